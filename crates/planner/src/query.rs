@@ -1,0 +1,166 @@
+//! A query as the planner receives it: relational algebra over ids, with the catalog's statistics.
+//!
+//! A [`ColumnId`] names one set of values, and is defined in one place, except that every branch
+//! of a union defines the union's columns. So two sides of a join never share an id, and an
+//! expression stays valid wherever its columns are in reach. Unused columns may be left in: the
+//! planner drops them.
+
+use std::sync::Arc;
+
+use pivotwell_protocol::{
+    Aggregate, Bytes, ColumnId, ExprId, File, Rows, SortKey, TableId, UnnestList, Value, Window,
+};
+
+#[derive(Clone, Debug)]
+pub struct Query {
+    pub root: Relation,
+    /// The result's columns, in order. A column may repeat.
+    pub output: Vec<ColumnId>,
+    /// Indexed by [`ColumnId`].
+    pub columns: Vec<Column>,
+    /// Indexed by [`ExprId`].
+    pub exprs: Vec<Expr>,
+    /// Indexed by [`TableId`].
+    pub tables: Vec<Table>,
+    /// Subplans that are computed once and read in several places. One may use those before it.
+    pub shared: Vec<Relation>,
+}
+
+#[derive(Clone, Debug)]
+pub enum Relation {
+    Scan {
+        table: TableId,
+        /// The fields that the query or the filters use, by their position in the table.
+        fields: Vec<(usize, ColumnId)>,
+        filters: Vec<ExprId>,
+        /// The estimated share of rows that pass all of the filters.
+        selectivity: f64,
+    },
+    Filter {
+        input: Box<Relation>,
+        /// One conjunct. `a AND b` is two filters.
+        predicate: ExprId,
+    },
+    /// Yields exactly these columns. One that is only passed on keeps its id.
+    Project {
+        input: Box<Relation>,
+        columns: Vec<(ColumnId, Value)>,
+    },
+    Join {
+        kind: JoinType,
+        left: Box<Relation>,
+        right: Box<Relation>,
+        keys: Vec<Equality>,
+        /// The other conjuncts of the condition.
+        residual: Vec<ExprId>,
+    },
+    Aggregate {
+        input: Box<Relation>,
+        aggregate: Aggregate,
+    },
+    Window {
+        input: Box<Relation>,
+        window: Window,
+    },
+    Unnest {
+        input: Box<Relation>,
+        lists: Vec<UnnestList>,
+        preserve_nulls: bool,
+    },
+    /// Matters only to a limit or the result above it, with nothing but projections in between.
+    Sort {
+        input: Box<Relation>,
+        keys: Vec<SortKey>,
+    },
+    Limit {
+        input: Box<Relation>,
+        skip: u64,
+        fetch: Option<u64>,
+    },
+    /// `UNION ALL`. Each input yields `columns`. With no inputs, it is the empty relation.
+    Union {
+        inputs: Vec<Relation>,
+        columns: Vec<ColumnId>,
+    },
+    /// Reads `Query::shared[index]`. Each pair is an id of this reader's own and the column it reads.
+    Shared {
+        index: usize,
+        columns: Vec<(ColumnId, ColumnId)>,
+    },
+    /// `WITH RECURSIVE`. Both `seed` and `step` yield `columns`, and `step` reads the rows of the
+    /// round before through [`Relation::LastRound`].
+    Recursive {
+        seed: Box<Relation>,
+        step: Box<Relation>,
+        columns: Vec<ColumnId>,
+        distinct: bool,
+    },
+    /// Each pair is an id of this reader's own and the column of the recursive relation it reads.
+    LastRound {
+        columns: Vec<(ColumnId, ColumnId)>,
+    },
+}
+
+/// All but `Inner` and `Full` preserve the left input.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum JoinType {
+    Inner,
+    Full,
+    Left,
+    Semi,
+    Anti,
+    Mark(ColumnId),
+}
+
+/// Two columns of the same type.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Equality {
+    pub left: ColumnId,
+    pub right: ColumnId,
+    pub null_safe: bool,
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct Column {
+    /// For people to read.
+    pub name: String,
+    /// The average bytes of a value in memory.
+    pub width: f64,
+    /// Of a scanned column: the catalog's count of distinct values in the whole table.
+    pub distinct: Option<f64>,
+    /// The most distinct values that its type or its known range allows, whatever the row count.
+    pub distinct_limit: Option<f64>,
+    /// Of a scanned column: the catalog's share of NULLs.
+    pub null_share: f64,
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct Expr {
+    /// For people to read.
+    pub text: String,
+    /// The columns that it reads.
+    pub columns: Vec<ColumnId>,
+    /// Of a predicate: the estimated share of rows that pass.
+    pub selectivity: f64,
+    /// It can answer differently twice on the same rows, like `random()`, or a window function
+    /// or an aggregate that depends on the order of ties.
+    pub volatile: bool,
+    /// It can raise an error for some row, so it must not be moved to see rows that it would not.
+    pub fallible: bool,
+}
+
+#[derive(Clone, Debug)]
+pub struct Table {
+    pub name: String,
+    /// The catalog's row count, which may be wrong by any factor.
+    pub catalog_rows: Rows,
+    /// The files, pinned for the whole query.
+    pub files: Vec<ListedFile>,
+}
+
+#[derive(Clone, Debug)]
+pub struct ListedFile {
+    pub file: Arc<File>,
+    /// The rows of each row group, and its uncompressed size.
+    pub row_groups: Vec<(Rows, Bytes)>,
+}

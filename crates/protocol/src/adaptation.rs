@@ -1,0 +1,60 @@
+//! The record of a pivot. The ledger's entry and the row of `system.adaptations` are this one value.
+
+use derive_more::Display;
+use serde::{Deserialize, Serialize};
+
+use crate::{Bytes, JoinId, PlanVersion, Rows, Size};
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Adaptation {
+    /// The version that this pivot began. A spill begins none, and names the one it happened in.
+    pub version: PlanVersion,
+    pub kind: PivotKind,
+    pub join: Option<JoinId>,
+    pub from: Option<Strategy>,
+    pub to: Option<Strategy>,
+    pub reason: String,
+    pub estimated: Option<Size>,
+    pub observed: Size,
+    /// Committed slices of the join that the pivot left in place.
+    pub slices_kept: u64,
+    /// Slices of the join that were still to run.
+    pub slices_remaining: u64,
+    /// Rows already released to the client.
+    pub rows_streamed: Rows,
+}
+
+#[derive(Clone, Copy, Debug, Display, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[display(rename_all = "snake_case")]
+pub enum PivotKind {
+    BroadcastToShuffle,
+    ShuffleToBroadcast,
+    SwapSides,
+    ReorderJoins,
+    RuntimeFilter,
+    SplitSkew,
+    Resize,
+    Spill,
+    Prune,
+}
+
+/// How the two sides of a join meet.
+#[derive(Clone, Copy, Debug, Display, PartialEq, Eq, Serialize, Deserialize)]
+#[display(rename_all = "snake_case")]
+pub enum Strategy {
+    /// Every worker holds the whole build side, and the probe side stays where it is.
+    Broadcast,
+    /// Both sides are partitioned by key, and each task joins a range of buckets.
+    Shuffle,
+}
+
+/// A query's running totals, as `system.queries` shows them.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Totals {
+    pub plan_version: PlanVersion,
+    pub rows_streamed: Rows,
+    pub bytes_shuffled: Bytes,
+    pub bytes_broadcast: Bytes,
+    pub bytes_spilled: Bytes,
+    pub attempts_retried: u64,
+}

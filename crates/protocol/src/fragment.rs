@@ -1,0 +1,254 @@
+//! Fragments: what a stage does to each of its slices.
+//!
+//! ```text
+//!   source -> step -> step -> ... -> sink
+//!               ^
+//!               a join step also reads a sealed build side
+//! ```
+//!
+//! A fragment is plain data over column and expression ids. The worker turns it into a
+//! single-partition physical plan with the help of the query's program, which says what the ids
+//! mean. Columns are found by id and never by position. Every column is nullable.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Blocks, BroadcastId, ColumnId, ExchangeId, ExprId, JoinId, Size, TableId};
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Fragment {
+    pub source: Source,
+    pub steps: Vec<Step>,
+    pub sink: Sink,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Source {
+    /// Reads the slice's [`FileRows`](crate::FileRows).
+    Scan(Scan),
+    /// Reads these columns of the slice's [`Blocks`]. With no columns, it still yields the rows.
+    Exchange { columns: Vec<ColumnId> },
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Scan {
+    pub table: TableId,
+    /// Each field of the table that `output` or a filter may use, by its position in the table.
+    pub fields: Vec<(usize, ColumnId)>,
+    /// Exact: a row passes only if all are true.
+    pub filters: Vec<ExprId>,
+    pub runtime_filters: Vec<RuntimeFilter>,
+    pub output: Vec<ColumnId>,
+}
+
+/// Permission to drop rows whose `column` is NULL or is not among the `key`s of a sealed side.
+/// It is never a duty: the join above decides.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct RuntimeFilter {
+    pub id: BroadcastId,
+    pub column: ColumnId,
+    pub side: Vec<Blocks>,
+    pub key: ColumnId,
+    pub rows: crate::Rows,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Step {
+    Join(Join),
+    Apply(Operator),
+}
+
+/// A step with one input.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Operator {
+    Filter(ExprId),
+    /// Yields exactly these columns.
+    Project(Vec<(ColumnId, Value)>),
+    /// Yields the keys and every call's `states`. A group may come out more than once.
+    PartialAggregate(Aggregate),
+    /// Merges the output of a partial aggregate. Yields the keys and every call's `output`.
+    FinalAggregate(Aggregate),
+    /// Sorts as the calls need, and yields its input and every call's output.
+    Window(Window),
+    Sort {
+        keys: Vec<SortKey>,
+        fetch: Option<u64>,
+    },
+    Limit {
+        skip: u64,
+        fetch: Option<u64>,
+    },
+    /// Yields its input, but with each list in `lists` replaced by its elements, side by side.
+    Unnest {
+        lists: Vec<UnnestList>,
+        preserve_nulls: bool,
+    },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Value {
+    Column(ColumnId),
+    Expr(ExprId),
+    Null,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Aggregate {
+    /// Input columns. They keep their ids, unless there are grouping sets.
+    pub keys: Vec<ColumnId>,
+    pub sets: Option<GroupingSets>,
+    pub calls: Vec<AggregateCall>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct GroupingSets {
+    /// For each set, which of the keys are NULL in it.
+    pub nulled: Vec<Vec<bool>>,
+    /// The columns that take the keys' place in the output, and last DataFusion's grouping id.
+    pub outputs: Vec<ColumnId>,
+}
+
+impl Aggregate {
+    /// The output columns that identify a group.
+    pub fn group(&self) -> &[ColumnId] {
+        self.sets.as_ref().map_or(&self.keys, |sets| &sets.outputs)
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct AggregateCall {
+    /// An aggregate function over the partial aggregate's input columns.
+    pub call: ExprId,
+    pub states: Vec<ColumnId>,
+    pub output: ColumnId,
+}
+
+/// Window functions that share their partitioning and order.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Window {
+    /// Columns on which the rows of one window partition all agree.
+    pub partition: Vec<ColumnId>,
+    pub calls: Vec<(ColumnId, ExprId)>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SortKey {
+    pub column: ColumnId,
+    pub descending: bool,
+    pub nulls_first: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct UnnestList {
+    pub list: ColumnId,
+    pub depth: usize,
+    pub element: ColumnId,
+}
+
+/// Joins the rows that flow through the fragment (the probe side) to a sealed build side.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Join {
+    pub id: JoinId,
+    pub kind: JoinKind,
+    /// With no keys, every pair of rows is a candidate.
+    pub keys: Vec<JoinKey>,
+    /// A pair matches only if all are true.
+    pub residual: Vec<ExprId>,
+    pub build: Build,
+    /// Set when the build side is preserved but this task sees only some of the probe rows. The
+    /// task then yields no build row on its own, and writes down which ones it matched instead.
+    pub marks: Option<Marks>,
+    /// Both sides have a column only if one side alone reaches the output: it is that side's.
+    pub output: Vec<ColumnId>,
+}
+
+/// An equality between two columns of the same type.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct JoinKey {
+    pub probe: ColumnId,
+    pub build: ColumnId,
+    /// `IS NOT DISTINCT FROM` rather than `=`.
+    pub null_safe: bool,
+}
+
+/// Named by the side that is preserved, since left and right stop meaning anything after a swap.
+/// A mark join yields each row of its side once, with a column that is true if it matched and
+/// false if not.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum JoinKind {
+    Inner,
+    Full,
+    Outer(Side),
+    Semi(Side),
+    Anti(Side),
+    Mark(Side, ColumnId),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Side {
+    Probe,
+    Build,
+}
+
+impl JoinKind {
+    /// Whether a row of `side` is decided by all of its matches together, so that it must be
+    /// decided exactly once.
+    pub fn preserves(self, side: Side) -> bool {
+        match self {
+            Self::Inner => false,
+            Self::Full => true,
+            Self::Outer(own) | Self::Semi(own) | Self::Anti(own) | Self::Mark(own, _) => {
+                own == side
+            }
+        }
+    }
+
+    /// Whether each matching pair is a row of the output.
+    pub fn yields_pairs(self) -> bool {
+        matches!(self, Self::Inner | Self::Full | Self::Outer(_))
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Build {
+    pub side: Vec<Blocks>,
+    /// The columns to read: those that the keys, the residual, the marks and the output use.
+    pub columns: Vec<ColumnId>,
+    /// The measured size of the whole side.
+    pub size: Size,
+    /// `Some`: each worker reserves memory for the whole side without waiting, or refuses, and
+    /// builds one table for all its tasks. `None`: each task builds from its slice's buckets.
+    pub broadcast: Option<BroadcastId>,
+}
+
+/// Where a task writes the build rows that it matched, at least once each.
+///
+/// A row's identity is its content in `columns`, the build columns that the keys and the residual
+/// use. Rows that agree there share their fate, so this survives repartitioning and recomputation.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Marks {
+    pub exchange: ExchangeId,
+    /// The output is hashed by all of these, in this order.
+    pub columns: Vec<ColumnId>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Sink {
+    pub exchange: ExchangeId,
+    /// What to store, in this order. The steps may yield more. A result may repeat a column.
+    pub columns: Vec<ColumnId>,
+    pub layout: Layout,
+    /// Columns to summarize in [`Output::sketches`](crate::Output::sketches).
+    pub sketch: Vec<ColumnId>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Layout {
+    /// In buckets, by the hash of these columns. With none, every row is in bucket 0.
+    Hashed(Vec<ColumnId>),
+    /// The writer sorts, so that a reader can ask for a range of keys.
+    Sorted(Vec<SortKey>),
+    /// In the order written, for the coordinator to collect.
+    Result,
+    /// Counted and sketched, but not stored.
+    Discarded,
+}

@@ -1,0 +1,22 @@
+//! The words that every part of Pivotwell shares: ids, units, errors, and what nodes send each
+//! other. Plain data only, with no DataFusion, clock or socket.
+
+mod adaptation;
+mod error;
+mod fragment;
+mod ids;
+mod message;
+mod settings;
+mod sketch;
+mod slice;
+mod units;
+
+pub use adaptation::*;
+pub use error::*;
+pub use fragment::*;
+pub use ids::*;
+pub use message::*;
+pub use settings::*;
+pub use sketch::*;
+pub use slice::*;
+pub use units::*;

@@ -1,0 +1,165 @@
+//! The conversation between a coordinator and a worker.
+//!
+//! It runs over one ordered, two-way stream that the worker opens and begins with
+//! [`Report::Hello`]. The stream is the worker's incarnation: when it breaks, the worker drops all
+//! that it did for this coordinator and connects again as a stranger. So no message is ever lost
+//! or repeated without both ends knowing.
+//!
+//! ```text
+//!   coordinator                          worker
+//!                   <- Hello
+//!     Open ->                            once a query, before all else about it
+//!     Seal ->                            before any task that reads the exchange
+//!     Run ->
+//!                   <- Heartbeat         several times a second, busy or idle
+//!                   <- Ended             exactly once for each Run, also after Cancel or Close
+//!     Close ->
+//! ```
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    AttemptId, BroadcastId, Bytes, Error, ExchangeId, Fragment, HotBucket, JoinId, QueryId, Rows,
+    Size, Sketch, Slice, SortBoundary, StageId,
+};
+
+pub const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(50);
+
+/// From a coordinator to a worker.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Order {
+    /// `program` says what the query's column, expression and table ids mean.
+    Open { query: QueryId, program: bytes::Bytes },
+    /// Replaces any earlier manifest of the same exchange.
+    Seal { query: QueryId, manifest: Arc<Manifest> },
+    /// The worker starts it at once. The coordinator counts the slots.
+    Run(Task),
+    /// Stops the attempt if it is running, and discards whatever it wrote.
+    Cancel { query: QueryId, attempt: AttemptId },
+    /// No later task is expected to use this table or filter. One that does builds it again.
+    Release { query: QueryId, broadcast: BroadcastId },
+    /// Stops and discards everything of the query.
+    Close { query: QueryId },
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Task {
+    pub query: QueryId,
+    pub stage: StageId,
+    pub attempt: AttemptId,
+    pub fragment: Arc<Fragment>,
+    pub slice: Slice,
+}
+
+/// The committed outputs of a sealed exchange. Nothing else is ever read.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Manifest {
+    pub exchange: ExchangeId,
+    /// The addresses of the workers that hold them.
+    pub holders: Vec<String>,
+    pub outputs: Vec<OutputLocation>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct OutputLocation {
+    pub attempt: AttemptId,
+    /// A position in [`Manifest::holders`].
+    pub holder: u32,
+    /// All of the output's rows, for the reader to verify. With none, there is nothing to ask for.
+    pub rows: Rows,
+}
+
+/// From a worker to a coordinator.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Report {
+    Hello(Hello),
+    Heartbeat(Heartbeat),
+    Ended { query: QueryId, attempt: AttemptId, outcome: Result<Finished, Failure> },
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Hello {
+    pub name: String,
+    /// Where other nodes read its outputs.
+    pub address: String,
+    pub version: String,
+    pub slots: u32,
+    pub memory_budget: Bytes,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Heartbeat {
+    /// The process's peak resident memory.
+    pub memory_peak: Bytes,
+    pub running: Vec<(QueryId, AttemptId, Counts)>,
+}
+
+/// What an attempt has done so far.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Counts {
+    /// Rows that the source has yielded, after its filters.
+    pub source: Rows,
+    /// One entry for each join step, in the fragment's order.
+    pub joins: Vec<JoinCounts>,
+    /// Rows that have reached the sink.
+    pub written: Rows,
+    /// Bytes read from exchanges, local or remote, other than for a broadcast.
+    pub shuffled: Bytes,
+    /// Bytes read to build a broadcast table or filter. Only the attempt that built it counts them.
+    pub broadcast: Bytes,
+    pub spilled: Bytes,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct JoinCounts {
+    pub join: JoinId,
+    /// Probe rows that have been taken up.
+    pub probed: Rows,
+    pub yielded: Rows,
+    /// Not zero if the build side did not fit, and the task went on partitioned on disk.
+    pub spilled: Bytes,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Finished {
+    pub counts: Counts,
+    /// The sink's output, then one for each join step that has marks. Empty ones are listed too.
+    pub outputs: Vec<Output>,
+    /// A small result travels with its report, as the page that the coordinator would have fetched.
+    pub inline_result: Option<bytes::Bytes>,
+}
+
+/// What one attempt wrote to one exchange.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Output {
+    pub exchange: ExchangeId,
+    pub size: Size,
+    /// Of a hashed output.
+    pub hot_buckets: Vec<HotBucket>,
+    /// Of a sorted output: the keys of up to 64 evenly spaced rows.
+    pub samples: Vec<SortBoundary>,
+    /// One for each column in [`Sink::sketch`](crate::Sink::sketch).
+    pub sketches: Vec<Sketch>,
+}
+
+/// Why an attempt left no output.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, thiserror::Error)]
+pub enum Failure {
+    #[error("the attempt was cancelled")]
+    Cancelled,
+    /// The worker could not reserve the memory for this join's broadcast.
+    #[error("the broadcast of {join} was refused: it needs {needed} and {available} is free")]
+    Refused { join: JoinId, needed: Bytes, available: Bytes },
+    /// A holder could not be reached, fell silent, or did not have an output whole.
+    #[error("{exchange} could not be read from {holder}: {reason}")]
+    Unreadable { exchange: ExchangeId, holder: String, reason: String },
+    /// Trouble of this worker's own, such as a full disk. Another worker may do better.
+    #[error(transparent)]
+    Worker(Error),
+    /// Any other attempt would end the same way.
+    #[error(transparent)]
+    Query(Error),
+}

@@ -1,0 +1,53 @@
+//! What `SET pivotwell.…` controls. No setting changes an answer.
+
+use derive_more::{Display, FromStr};
+use serde::{Deserialize, Serialize};
+
+use crate::Bytes;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Settings {
+    /// Off is the reference run: plan version 1 runs to the end.
+    pub adaptive: bool,
+    /// Off: file sizes and footers cut slices and skip data, but tell the planner nothing.
+    pub file_statistics: bool,
+    /// The factor between estimate and count that asks for a new plan.
+    pub divergence_threshold: f64,
+    /// The largest side that may be broadcast. `None` derives it from the workers' budget.
+    pub broadcast_limit: Option<Bytes>,
+    pub join_strategy: JoinStrategy,
+    pub join_order: JoinOrder,
+    /// Any number but 0 seeds legal pivots at random moments.
+    pub pivot_chaos: u64,
+}
+
+impl Default for Settings {
+    fn default() -> Self {
+        Self {
+            adaptive: true,
+            file_statistics: true,
+            divergence_threshold: 4.0,
+            broadcast_limit: None,
+            join_strategy: JoinStrategy::Auto,
+            join_order: JoinOrder::Auto,
+            pivot_chaos: 0,
+        }
+    }
+}
+
+/// The strategy of every join in plan version 1.
+#[derive(Clone, Copy, Debug, Display, FromStr, PartialEq, Eq, Serialize, Deserialize)]
+#[display(rename_all = "snake_case")]
+pub enum JoinStrategy {
+    Auto,
+    Broadcast,
+    Shuffle,
+}
+
+/// The order of the joins in plan version 1.
+#[derive(Clone, Copy, Debug, Display, FromStr, PartialEq, Eq, Serialize, Deserialize)]
+#[display(rename_all = "snake_case")]
+pub enum JoinOrder {
+    Auto,
+    Written,
+}

@@ -1,0 +1,89 @@
+//! What an attempt tells the planner about the values that it wrote.
+
+use hyperloglockless::HyperLogLog;
+use serde::{Deserialize, Serialize};
+
+use crate::{ColumnId, Rows, Size};
+
+/// A summary of one column. It works on the same hashes that choose buckets, so the heavy
+/// hitters of two columns can be matched without their values.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Sketch {
+    pub column: ColumnId,
+    pub nulls: Rows,
+    pub distinct: Distinct,
+    /// The hashes of the most frequent values, NULL aside, with about how many rows have each.
+    /// At most [`MAX_HEAVY_HITTERS`], and only values that clearly stand out.
+    pub heavy: Vec<(u64, Rows)>,
+}
+
+pub const MAX_HEAVY_HITTERS: usize = 16;
+
+/// A bucket that holds more than 1/[`HOT_BUCKET_DIVISOR`] of an output's rows or bytes.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct HotBucket {
+    pub bucket: u16,
+    pub size: Size,
+}
+
+pub const HOT_BUCKET_DIVISOR: u64 = 64;
+
+/// A mergeable count of distinct hashes, good to about 3%.
+#[derive(Clone, Serialize, Deserialize)]
+#[serde(from = "Vec<u8>", into = "Vec<u8>")]
+pub struct Distinct(HyperLogLog);
+
+const PRECISION: u8 = 10;
+
+impl Default for Distinct {
+    fn default() -> Self {
+        Self(HyperLogLog::seeded(PRECISION, 0))
+    }
+}
+
+impl From<Distinct> for Vec<u8> {
+    fn from(distinct: Distinct) -> Self {
+        distinct.0.parts().0.to_vec()
+    }
+}
+
+impl From<Vec<u8>> for Distinct {
+    fn from(mut registers: Vec<u8>) -> Self {
+        registers.resize(1 << PRECISION, 0);
+        registers.iter_mut().for_each(|rank| *rank = (*rank).min(63));
+        let zeros = registers.iter().filter(|&&rank| rank == 0).count();
+        let sum = registers.iter().map(|&rank| 1.0 / (1u64 << rank) as f64).sum();
+        let hasher = Self::default().0.parts().1.clone();
+        Self(HyperLogLog::from_parts(registers.into(), hasher, zeros, sum))
+    }
+}
+
+impl Distinct {
+    #[inline]
+    pub fn insert(&mut self, hash: u64) {
+        // The rows of one slice often share their top bits, which chose their bucket.
+        let mixed = (hash ^ (hash >> 29)).wrapping_mul(0xbf58_476d_1ce4_e5b9);
+        self.0.insert_hash(mixed ^ (mixed >> 32));
+    }
+
+    pub fn merge(&mut self, other: &Self) {
+        // It refuses only a sketch of another precision, and there are none.
+        let _ = self.0.union(&other.0);
+    }
+
+    pub fn estimate(&self) -> f64 {
+        self.0.raw_count()
+    }
+}
+
+impl PartialEq for Distinct {
+    fn eq(&self, other: &Self) -> bool {
+        self.0.iter().eq(other.0.iter())
+    }
+}
+
+impl std::fmt::Debug for Distinct {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(f, "~{:.0}", self.estimate())
+    }
+}

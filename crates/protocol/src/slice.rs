@@ -1,0 +1,75 @@
+//! Slices: pieces of input, named by what they cover and never by a plan.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Bytes, ExchangeId};
+
+/// Every hashed exchange has the same buckets, so any two can be joined bucket by bucket, and the
+/// same output serves a broadcast, a shuffle of any width or a local read.
+pub const BUCKETS: u16 = 1 << BUCKET_BITS;
+pub const BUCKET_BITS: u32 = 12;
+pub const ALL_BUCKETS: Range<u16> = 0..BUCKETS;
+
+/// The top bits of a key's hash. Hash tables use the others.
+pub fn bucket_of(hash: u64) -> u16 {
+    (hash >> (64 - BUCKET_BITS)) as u16
+}
+
+/// What one attempt reads from its fragment's source.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Slice {
+    /// May be empty: an aggregate over nothing still has a row to make.
+    pub pieces: Vec<Piece>,
+    /// The buckets that this slice reads from each partitioned build side.
+    pub buckets: Range<u16>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Piece {
+    Rows(FileRows),
+    Blocks(Blocks),
+}
+
+/// Rows of a table's file, by position. The range may begin or end inside a row group.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct FileRows {
+    pub file: Arc<File>,
+    pub rows: Range<u64>,
+}
+
+/// A file as it was when the query listed it. A worker that finds it otherwise fails the query.
+/// A table that is not stored (`VALUES`, `generate_series`) has one file with an empty location.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct File {
+    pub location: String,
+    pub size: Bytes,
+    pub modified_ns: i64,
+}
+
+/// Rows of a sealed exchange. They are chosen by content, so a recomputed output gives the same.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Blocks {
+    pub exchange: ExchangeId,
+    /// Positions in the exchange's [`Manifest`](crate::Manifest).
+    pub outputs: Range<u32>,
+    pub selection: Selection,
+}
+
+/// Which rows of each output to read.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Selection {
+    /// Of a hashed output. Of any other, [`ALL_BUCKETS`] reads every row, in the order written.
+    Buckets(Range<u16>),
+    /// Of the rows in these buckets, those for which the hash of all stored columns, divided by
+    /// `of`, leaves a remainder in `shares`. It divides a bucket that one key has made too large.
+    Shares { buckets: Range<u16>, shares: Range<u32>, of: u32 },
+    /// Of a sorted output, the rows whose encoded sort key is at least `from` and below `to`.
+    Keys { from: Option<SortBoundary>, to: Option<SortBoundary> },
+}
+
+/// A sort key in Arrow's row format, in which byte order is sort order.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct SortBoundary(pub Vec<u8>);
