@@ -1,1 +1,3 @@
+//! The physical operators that are our own: the join, the exchange, and what they share.
 
+pub mod failure;
