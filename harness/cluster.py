@@ -1,0 +1,163 @@
+"""A cluster on this machine, one process a node, and the faults that can befall a node.
+
+The cluster runs in a process group of its own, so that no node outlives `stop`.
+"""
+
+import contextlib
+import json
+import os
+import shutil
+import signal
+import subprocess
+import time
+from collections.abc import Callable, Iterable
+from dataclasses import dataclass
+from pathlib import Path
+
+import psycopg
+
+from harness import paths
+
+_PATIENCE_SECONDS = 60
+
+
+def wait_until(condition: Callable[[], object], what: str, seconds: float = _PATIENCE_SECONDS):
+    """Returns the condition's first true value."""
+    deadline = time.monotonic() + seconds
+    while not (value := condition()):
+        if time.monotonic() > deadline:
+            raise TimeoutError(f"waited {seconds} s for {what}")
+        time.sleep(0.02)
+    return value
+
+
+@dataclass
+class Node:
+    """One entry of `cluster.json`."""
+
+    name: str
+    role: str
+    pid: int
+    address: str
+    dir: Path
+    command: list[str]
+
+    def kill(self) -> None:
+        os.kill(self.pid, signal.SIGKILL)
+        wait_until(lambda: not self.alive, f"{self.name} to die")
+
+    def pause(self) -> None:
+        os.kill(self.pid, signal.SIGSTOP)
+
+    def resume(self) -> None:
+        os.kill(self.pid, signal.SIGCONT)
+
+    @property
+    def alive(self) -> bool:
+        # A killed process keeps its sockets until its last thread has gone.
+        status = self._status()
+        return bool(status) and (not status["State"].startswith("Z") or status["Threads"] != "1")
+
+    @property
+    def peak_memory_bytes(self) -> int:
+        return int(self._status()["VmHWM"].removesuffix(" kB")) * 1024
+
+    def _status(self) -> dict[str, str]:
+        try:
+            lines = Path(f"/proc/{self.pid}/status").read_text().splitlines()
+        except (FileNotFoundError, ProcessLookupError):
+            return {}
+        return {key: value.strip() for key, _, value in (line.partition(":") for line in lines)}
+
+
+class Cluster:
+    """Runs `pivotwell cluster` for the length of a `with` block. It may be started again."""
+
+    def __init__(
+        self,
+        folder: Path,
+        allow: Iterable[Path] = (),
+        workers: int = 4,
+        slots: int = 2,
+        memory: str = "4GiB",
+    ):
+        self.folder = folder
+        self.log = folder / "cluster.log"
+        self.nodes: list[Node] = []
+        self.addresses: dict[str, str] = {}
+        self._command = [paths.PROGRAM, "cluster", "--dir", folder, "--port", "0"]
+        self._command += ["--workers", str(workers), "--worker-slots", str(slots)]
+        self._command += ["--worker-memory", memory]
+        for path in allow:
+            self._command += ["--allow-path", path]
+        self._processes: list[subprocess.Popen] = []
+
+    def __enter__(self) -> "Cluster":
+        self.start()
+        return self
+
+    def __exit__(self, *_) -> None:
+        self.stop()
+
+    def start(self) -> None:
+        manifest = self.folder / "cluster.json"
+        self.folder.mkdir(parents=True, exist_ok=True)
+        manifest.unlink(missing_ok=True)
+        process = self._spawn(self._command)
+        try:
+            wait_until(lambda: manifest.exists() or process.poll() is not None, "the cluster")
+            if process.returncode is not None:
+                raise RuntimeError(f"the cluster did not start:\n{self.log.read_text()}")
+        except BaseException:
+            self.stop()
+            raise
+        described = json.loads(manifest.read_text())
+        self.nodes = [
+            Node(n["name"], n["role"], n["pid"], n["address"], Path(n["dir"]), n["command"])
+            for n in described.pop("nodes")
+        ]
+        self.addresses = described
+
+    def stop(self) -> None:
+        for process in self._processes:
+            process.terminate()
+        for process in self._processes:
+            with contextlib.suppress(subprocess.TimeoutExpired):
+                process.wait(timeout=15)
+            with contextlib.suppress(ProcessLookupError):
+                os.killpg(process.pid, signal.SIGKILL)
+            process.wait()
+        self._processes = []
+
+    def restart(self, node: Node, empty_disk: bool = False) -> None:
+        """Starts a node again, first killing it if it lives. It may not be ready on return."""
+        if node.alive:
+            node.kill()
+        if empty_disk:
+            shutil.rmtree(node.dir)
+            node.dir.mkdir()
+        node.pid = self._spawn(node.command).pid
+
+    @property
+    def coordinator(self) -> Node:
+        return self.nodes[0]
+
+    @property
+    def workers(self) -> list[Node]:
+        return [node for node in self.nodes if node.role == "worker"]
+
+    @property
+    def url(self) -> str:
+        """For `psql` and other libpq clients."""
+        return f"postgresql://analyst@{self.addresses['sql']}/pivotwell"
+
+    def connect(self, **options) -> psycopg.Connection:
+        return psycopg.connect(self.url, **{"autocommit": True, **options})
+
+    def _spawn(self, command: list) -> subprocess.Popen:
+        with self.log.open("a") as log:
+            process = subprocess.Popen(
+                command, stdin=subprocess.DEVNULL, stdout=log, stderr=log, start_new_session=True
+            )
+        self._processes.append(process)
+        return process

@@ -1,0 +1,68 @@
+"""A data set loaded into both a cluster and the oracle, with statistics that can be made false."""
+
+from harness.answers import Expected, WrongAnswer
+from harness.client import Client, Result
+from harness.cluster import Cluster
+from harness.datasets import DataSet
+from harness.oracle import Oracle
+from harness.statistics import Lie, Size, Sizes
+
+
+class Database:
+    """The tables exist for the length of a `with` block, and start with true statistics."""
+
+    def __init__(self, cluster: Cluster, data: DataSet, oracle_threads: int = 2):
+        self.cluster = cluster
+        self.tables = data.tables
+        self.client = Client(cluster)
+        self.oracle = Oracle(self.tables, oracle_threads)
+        self._expected: dict[str, Expected] = {}
+        self._true_sizes: Sizes = {}
+        self._false_sizes: Sizes = {}
+
+    def __enter__(self) -> "Database":
+        for name, folder in self.tables.items():
+            self.client.execute(
+                f"CREATE EXTERNAL TABLE {name} STORED AS PARQUET LOCATION '{folder}/'"
+            )
+            self.client.execute(f"ANALYZE {name}")
+        for name, *size in self.client.records(
+            "SELECT name, row_count, size_bytes FROM system.tables"
+        ):
+            if name in self.tables:
+                self._true_sizes[name] = Size(*size)
+        return self
+
+    def __exit__(self, error_type, *_) -> None:
+        if error_type is None and not self.client.connection.closed:
+            for name in self.tables:
+                self.client.execute(f"DROP TABLE {name}")
+        self.client.close()
+        self.oracle.close()
+
+    def set_statistics(self, lie: Lie | None) -> None:
+        """Makes the catalog tell this lie, or with `None` the truth."""
+        sizes = lie(self._true_sizes) if lie else {}
+        for name in self._false_sizes.keys() - sizes.keys():
+            self.client.execute(f"ANALYZE {name}")
+        for name, size in sizes.items() - self._false_sizes.items():
+            self.client.execute(
+                f"ALTER TABLE {name} SET (row_count = {size.rows}, size_bytes = {size.bytes})"
+            )
+        self._false_sizes = sizes
+
+    def expect(self, sql: str) -> Expected:
+        if sql not in self._expected:
+            self._expected[sql] = self.oracle.expect(sql)
+        return self._expected[sql]
+
+    def check(self, sql: str, **settings) -> Result:
+        """Runs a query as `Client.run` does, and raises `WrongAnswer` unless DuckDB agrees."""
+        __tracebackhide__ = True
+        expected = self.expect(sql)
+        result = self.client.run(sql, **settings)
+        try:
+            expected.check(result.rows)
+        except WrongAnswer as wrong:
+            raise WrongAnswer(f"{wrong}\nwith {settings}:\n{sql}") from None
+        return result

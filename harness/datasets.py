@@ -1,0 +1,111 @@
+"""The data sets that tests and benchmarks query, made on first use and cached.
+
+A data set is a folder with one folder of Parquet files for each table. It appears whole or not
+at all, and several processes may ask for it at once: one makes it while the others wait.
+"""
+
+import fcntl
+import hashlib
+import math
+import shutil
+import subprocess
+from collections.abc import Callable
+from dataclasses import dataclass
+from pathlib import Path
+
+import duckdb
+import duckdb_extensions
+
+from harness import paths
+
+SUITES = ("tpch", "tpcds", "freight")
+
+_TPC_GENERATORS = {"tpch": "dbgen", "tpcds": "dsdgen"}
+_MOST_FILES_PER_TABLE = 16
+
+
+@dataclass(frozen=True)
+class DataSet:
+    folder: Path
+
+    @property
+    def tables(self) -> dict[str, Path]:
+        """Each table's folder, by name."""
+        return {file.parent.name: file.parent for file in sorted(self.folder.glob("*/*.parquet"))}
+
+
+def dataset(suite: str, scale: float) -> DataSet:
+    """The tables of a suite at a scale."""
+    make = _make_freight if suite == "freight" else lambda *args: _make_tpc(suite, *args)
+    return DataSet(_cached(f"{suite}-{scale:g}", lambda folder: make(scale, folder)))
+
+
+def from_script(script: Path) -> DataSet:
+    """The tables that a DuckDB script creates, each in several files."""
+    sql = script.read_text()
+
+    def make(folder: Path) -> None:
+        with duckdb.connect() as db:
+            db.execute(sql)
+            _export_all(db, folder, least_rows_per_file=4)
+
+    digest = hashlib.sha256(sql.encode()).hexdigest()[:12]
+    return DataSet(_cached(f"{script.stem}-{digest}", make))
+
+
+def queries(suite: str) -> dict[str, str]:
+    """The text of each query of a suite, by name."""
+    if suite == "freight":
+        files = sorted((paths.ROOT / "benchmarks" / "freight").glob("*.sql"))
+        return {file.stem: file.read_text().strip().rstrip(";") for file in files}
+    with _with_extension(suite) as db:
+        numbered = db.execute(f"SELECT query_nr, query FROM {suite}_queries()").fetchall()
+    return {f"{number:02}": sql.strip().rstrip(";") for number, sql in numbered}
+
+
+def _cached(name: str, make: Callable[[Path], None]) -> Path:
+    folder = paths.DATA / name
+    paths.DATA.mkdir(parents=True, exist_ok=True)
+    with open(paths.DATA / f".{name}.lock", "w") as lock:
+        fcntl.flock(lock, fcntl.LOCK_EX)
+        if not folder.exists():
+            partial = paths.DATA / f".{name}.partial"
+            shutil.rmtree(partial, ignore_errors=True)
+            partial.mkdir()
+            make(partial)
+            partial.rename(folder)
+    return folder
+
+
+def _with_extension(name: str, database: str = ":memory:") -> duckdb.DuckDBPyConnection:
+    db = duckdb.connect(database)
+    db.execute("SET enable_progress_bar = false")
+    duckdb_extensions.import_extension(name, con=db)
+    db.execute(f"LOAD {name}")
+    return db
+
+
+def _make_tpc(suite: str, scale: float, folder: Path) -> None:
+    scratch = folder / "scratch.duckdb"
+    with _with_extension(suite, str(scratch)) as db:
+        db.execute(f"CALL {_TPC_GENERATORS[suite]}(sf = {scale})")
+        _export_all(db, folder, least_rows_per_file=100_000)
+    scratch.unlink()
+    (folder / "queries").mkdir()
+    for name, sql in queries(suite).items():
+        (folder / "queries" / f"{name}.sql").write_text(f"{sql};\n")
+
+
+def _export_all(db: duckdb.DuckDBPyConnection, folder: Path, least_rows_per_file: int) -> None:
+    for (table,) in db.execute("SHOW TABLES").fetchall():
+        (folder / table).mkdir()
+        (rows,) = db.execute(f"SELECT coalesce(max(rowid) + 1, 1) FROM {table}").fetchone()
+        per_file = max(least_rows_per_file, math.ceil(rows / _MOST_FILES_PER_TABLE))
+        for number, start in enumerate(range(0, rows, per_file)):
+            part = f"SELECT * FROM {table} WHERE rowid >= {start} AND rowid < {start + per_file}"
+            db.execute(f"COPY ({part}) TO '{folder / table}/{number:05}.parquet'")
+
+
+def _make_freight(scale: float, folder: Path) -> None:
+    command = [paths.PROGRAM, "generate", "--scale", f"{scale:g}", "--seed", "1", "--out", folder]
+    subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
