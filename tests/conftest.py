@@ -1,0 +1,51 @@
+"""Clusters and loaded data sets. Each pytest process has its own, so tests may lie to a catalog."""
+
+import contextlib
+from collections.abc import Callable, Iterator
+from pathlib import Path
+
+import pytest
+
+from harness import datasets, paths
+from harness.cluster import Cluster
+from harness.database import Database
+from harness.datasets import DataSet
+
+TABLES = Path(__file__).parent / "tables"
+
+
+@pytest.fixture(scope="session")
+def load(tmp_path_factory) -> Iterator[Callable[[DataSet], Database]]:
+    """Gives a data set, with true statistics, on four workers that later tests use too."""
+    databases: dict[DataSet, Database] = {}
+    with contextlib.ExitStack() as stack:
+
+        def load(data: DataSet) -> Database:
+            if data not in databases or databases[data].client.connection.closed:
+                allow = [data.folder, tmp_path_factory.getbasetemp()]
+                cluster = stack.enter_context(Cluster(tmp_path_factory.mktemp("cluster"), allow))
+                databases[data] = stack.enter_context(Database(cluster, data))
+            databases[data].set_statistics(None)
+            return databases[data]
+
+        yield load
+
+
+@pytest.fixture
+def small(load) -> Database:
+    """The tables of `tables/small.sql`. The cluster may also read files under `tmp_path`."""
+    return load(datasets.from_script(TABLES / "small.sql"))
+
+
+@pytest.fixture
+def connection(small):
+    """A fresh psycopg connection, in autocommit, to the cluster of `small`."""
+    with small.cluster.connect() as connection:
+        yield connection
+
+
+@pytest.fixture
+def own_cluster(tmp_path) -> Iterator[Cluster]:
+    """An empty cluster that the test may damage. It can read the data sets and `tmp_path`."""
+    with Cluster(tmp_path / "cluster", allow=[paths.DATA, tmp_path]) as cluster:
+        yield cluster

@@ -1,0 +1,45 @@
+"""Runs each query in `sql/*.sql` over `tables/small.sql`, on both engines and under several plans.
+
+A query ends with a semicolon at the end of a line. A comment line before it may say more:
+
+    -- error: 22012           It must fail with this SQLSTATE.
+    -- duckdb: SELECT …       DuckDB spells it differently, or departs from PostgreSQL.
+"""
+
+import re
+from collections.abc import Iterator
+from pathlib import Path
+
+import psycopg
+import pytest
+
+PLANS = [
+    {},
+    {"adaptive": "off", "join_strategy": "shuffle", "join_order": "written"},
+    {"pivot_chaos": 1},
+]
+
+
+def cases() -> Iterator:
+    for file in sorted((Path(__file__).parent / "sql").glob("*.sql")):
+        lines, notes = [], {}
+        for number, line in enumerate(file.read_text().splitlines(), start=1):
+            if note := re.match(r"-- (error|duckdb): (.*)", line):
+                notes[note[1]] = note[2]
+            elif line.strip() and not line.startswith("--"):
+                lines.append(line)
+                if line.endswith(";"):
+                    yield pytest.param("\n".join(lines)[:-1], notes, id=f"{file.name}:{number}")
+                    lines, notes = [], {}
+        assert not lines, f"{file} does not end with a semicolon"
+
+
+@pytest.mark.parametrize(("sql", "notes"), list(cases()))
+def test_query(small, sql, notes):
+    for settings in PLANS:
+        if "error" in notes:
+            with pytest.raises(psycopg.Error) as raised:
+                small.client.run(sql, **settings)
+            assert raised.value.sqlstate == notes["error"], raised.value
+        else:
+            small.expect(notes.get("duckdb", sql)).check(small.client.run(sql, **settings).rows)
