@@ -1,0 +1,186 @@
+//! The program of a query: what its column, expression and table ids mean.
+//!
+//! The planner and the scheduler see only ids. The program goes to each worker once a query, and
+//! every fragment is compiled against it.
+//!
+//! - An expression reads unqualified columns that are named by their [`ColumnId`], such as `c17`.
+//! - Every column is nullable.
+//! - An expression is kept as it came back from its encoding, so the coordinator types the very
+//!   expression that the workers run, and one that cannot travel is refused when it is added.
+
+mod wire;
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use arrow::array::{Int64Array, RecordBatch};
+use arrow::datatypes::{DataType, Field, FieldRef, Schema, SchemaRef};
+use datafusion::common::{DFSchema, Result, internal_datafusion_err, internal_err};
+use datafusion::execution::{SessionState, TaskContext};
+use datafusion::logical_expr::Expr;
+use datafusion::logical_expr::execution_props::ExecutionProps;
+use datafusion::logical_expr::physical_planning_context::PhysicalPlanningContext;
+use datafusion::physical_expr::aggregate::{LoweredAggregate, LoweredAggregateBuilder};
+use datafusion::physical_expr::{PhysicalExpr, create_physical_expr};
+use datafusion::physical_plan::WindowExpr;
+use datafusion::physical_planner::create_window_expr_with_name;
+use pivotwell_protocol::{ColumnId, ExprId, TableId};
+
+#[derive(Clone, Debug, Default)]
+pub struct Program {
+    fields: Vec<FieldRef>,
+    exprs: Vec<Expr>,
+    tables: Vec<Table>,
+    encoded: wire::Encoded,
+}
+
+/// A source of rows. A scan names its fields by their position.
+#[derive(Clone, Debug, PartialEq)]
+pub enum Table {
+    /// Its files come with each slice.
+    Parquet { name: String, schema: SchemaRef },
+    /// Rows that travel in the program: `VALUES`, the row of a bare `SELECT`, a system table.
+    Batch(RecordBatch),
+    /// One `Int64` field, which is `start + n * step` in row `n`.
+    Series { start: i64, step: i64 },
+}
+
+impl Table {
+    pub fn schema(&self) -> SchemaRef {
+        match self {
+            Self::Parquet { schema, .. } => schema.clone(),
+            Self::Batch(batch) => batch.schema(),
+            Self::Series { .. } => {
+                Arc::new(Schema::new(vec![Field::new("value", DataType::Int64, true)]))
+            }
+        }
+    }
+
+    /// These rows of a table that is not stored. A series is made on the spot, so ask for one
+    /// batch at a time.
+    pub fn rows(&self, rows: Range<u64>) -> Result<RecordBatch> {
+        match self {
+            Self::Batch(batch) if rows.start <= rows.end && rows.end <= batch.num_rows() as u64 => {
+                Ok(batch.slice(rows.start as usize, (rows.end - rows.start) as usize))
+            }
+            Self::Series { start, step } => {
+                // The product may wrap on the way to a value that fits.
+                let values = rows.map(|row| start.wrapping_add(step.wrapping_mul(row as i64)));
+                let values = Arc::new(Int64Array::from_iter_values(values));
+                Ok(RecordBatch::try_new(self.schema(), vec![values])?)
+            }
+            _ => internal_err!("the program does not hold rows {rows:?} of this table"),
+        }
+    }
+}
+
+impl Program {
+    /// The column's field wherever its values travel.
+    pub fn field(&self, id: ColumnId) -> Result<&FieldRef> {
+        self.fields.get(id.index()).ok_or_else(|| internal_datafusion_err!("no column {id}"))
+    }
+
+    pub fn data_type(&self, id: ColumnId) -> Result<&DataType> {
+        Ok(self.field(id)?.data_type())
+    }
+
+    pub fn schema(&self, columns: &[ColumnId]) -> Result<SchemaRef> {
+        let fields = columns.iter().map(|&id| self.field(id).cloned());
+        Ok(Arc::new(Schema::new(fields.collect::<Result<Vec<_>>>()?)))
+    }
+
+    pub fn expr(&self, id: ExprId) -> Result<&Expr> {
+        self.exprs.get(id.index()).ok_or_else(|| internal_datafusion_err!("no expression {id}"))
+    }
+
+    pub fn table(&self, id: TableId) -> Result<&Table> {
+        self.tables.get(id.index()).ok_or_else(|| internal_datafusion_err!("no table {id}"))
+    }
+
+    /// A scalar expression, bound to the positions of its columns in `input`.
+    pub fn scalar(&self, id: ExprId, input: &SchemaRef) -> Result<Arc<dyn PhysicalExpr>> {
+        bind(self.expr(id)?, input)
+    }
+
+    /// An aggregate call over `input`, with its `FILTER` and `ORDER BY`. Its `field()` and
+    /// `state_fields()` have the types of the call's output and state columns.
+    pub fn aggregate(&self, id: ExprId, input: &SchemaRef) -> Result<LoweredAggregate> {
+        let logical = DFSchema::try_from(input.clone())?;
+        let (props, context) = (ExecutionProps::new(), PhysicalPlanningContext::default());
+        LoweredAggregateBuilder::new(self.expr(id)?, &logical, input, &props, &context)
+            .with_name(id.to_string())
+            .build()
+    }
+
+    /// A window call over `input`, whose result is named after `output`.
+    pub fn window(
+        &self,
+        id: ExprId,
+        output: ColumnId,
+        input: &SchemaRef,
+    ) -> Result<Arc<dyn WindowExpr>> {
+        let logical = DFSchema::try_from(input.clone())?;
+        let (props, context) = (ExecutionProps::new(), PhysicalPlanningContext::default());
+        create_window_expr_with_name(self.expr(id)?, output.to_string(), &logical, &props, &context)
+    }
+
+    pub fn add_column(&mut self, data_type: DataType) -> Result<ColumnId> {
+        self.encoded.columns.push(wire::encode_type(&data_type)?);
+        let id = ColumnId(self.fields.len() as u32);
+        self.fields.push(field(id, data_type));
+        Ok(id)
+    }
+
+    /// Functions travel by name, and are looked up in `functions`.
+    pub fn add_expr(&mut self, expr: &Expr, functions: &TaskContext) -> Result<ExprId> {
+        let encoded = wire::encode_expr(expr)?;
+        self.exprs.push(wire::decode_expr(&encoded, functions)?);
+        self.encoded.exprs.push(encoded);
+        Ok(ExprId(self.exprs.len() as u32 - 1))
+    }
+
+    pub fn add_table(&mut self, table: Table) -> Result<TableId> {
+        self.encoded.tables.push(wire::encode_table(&table)?);
+        self.tables.push(table);
+        Ok(TableId(self.tables.len() as u32 - 1))
+    }
+
+    pub fn encode(&self) -> bytes::Bytes {
+        self.encoded.to_bytes()
+    }
+
+    pub fn decode(bytes: &[u8], state: &SessionState) -> Result<Self> {
+        let encoded = wire::Encoded::from_bytes(bytes)?;
+        let functions = state.task_ctx();
+        let fields = (encoded.columns.iter().zip(0..))
+            .map(|(bytes, id)| Ok(field(ColumnId(id), wire::decode_type(bytes)?)));
+        let exprs = encoded.exprs.iter().map(|expr| wire::decode_expr(expr, &functions));
+        Ok(Self {
+            fields: fields.collect::<Result<_>>()?,
+            exprs: exprs.collect::<Result<_>>()?,
+            tables: encoded.tables.iter().map(wire::decode_table).collect::<Result<_>>()?,
+            encoded,
+        })
+    }
+}
+
+/// The expression that reads a column.
+pub fn column(id: ColumnId) -> Expr {
+    Expr::Column(datafusion::common::Column::new_unqualified(id.to_string()))
+}
+
+/// The column that a field or a column expression of this name stands for.
+pub fn column_id(name: &str) -> Option<ColumnId> {
+    name.strip_prefix('c')?.parse().ok().map(ColumnId)
+}
+
+/// Binds a scalar expression to the positions of its columns in `input`.
+pub(crate) fn bind(expr: &Expr, input: &SchemaRef) -> Result<Arc<dyn PhysicalExpr>> {
+    let logical = DFSchema::try_from(input.clone())?;
+    let (props, context) = (ExecutionProps::new(), PhysicalPlanningContext::default());
+    create_physical_expr(expr, &logical, &props, &context)
+}
+
+fn field(id: ColumnId, data_type: DataType) -> FieldRef {
+    Arc::new(Field::new(id.to_string(), data_type, true))
+}
