@@ -1,0 +1,169 @@
+//! DataFusion's errors, worded and coded as PostgreSQL's.
+//!
+//! An [`Error`] of ours anywhere in the chain of causes comes out unchanged.
+
+use std::error::Error as StdError;
+use std::sync::Arc;
+
+use datafusion::arrow::error::ArrowError;
+use datafusion::common::{Column, DataFusionError, SchemaError};
+use datafusion::sql::sqlparser::parser::ParserError;
+use pivotwell_protocol::{Error, SqlState};
+
+/// DataFusion tells most errors apart only by their words. The first phrase found decides.
+const PHRASES: &[(&str, SqlState)] = &[
+    ("divide by zero", SqlState::DIVISION_BY_ZERO),
+    ("division by zero", SqlState::DIVISION_BY_ZERO),
+    ("invalid function", SqlState::UNDEFINED_FUNCTION),
+    ("no function matches", SqlState::UNDEFINED_FUNCTION),
+    ("table function", SqlState::UNDEFINED_FUNCTION),
+    ("cannot cast string", SqlState::INVALID_TEXT_REPRESENTATION),
+    ("error parsing", SqlState::INVALID_TEXT_REPRESENTATION),
+    ("overflow", SqlState::NUMERIC_VALUE_OUT_OF_RANGE),
+    ("too large to store", SqlState::NUMERIC_VALUE_OUT_OF_RANGE),
+    ("too small to store", SqlState::NUMERIC_VALUE_OUT_OF_RANGE),
+    ("can't cast value", SqlState::NUMERIC_VALUE_OUT_OF_RANGE),
+    ("coerce", SqlState::DATATYPE_MISMATCH),
+    ("coercion", SqlState::DATATYPE_MISMATCH),
+    ("cannot infer common", SqlState::DATATYPE_MISMATCH),
+];
+
+/// Gives an error its SQLSTATE, a message without DataFusion's prefixes, and a hint if one helps.
+pub fn to_error(error: DataFusionError) -> Error {
+    translate(&error)
+}
+
+fn translate(error: &DataFusionError) -> Error {
+    use DataFusionError as E;
+    match error {
+        E::Context(_, cause) | E::Diagnostic(_, cause) => translate(cause),
+        E::Shared(cause) => translate(cause),
+        E::Collection(errors) if !errors.is_empty() => translate(&errors[0]),
+        E::External(cause) => from_cause(cause.as_ref()),
+        E::ArrowError(cause, _) => from_arrow(cause),
+        E::SQL(cause, _) => from_parser(cause),
+        E::SchemaError(cause, _) => from_schema(cause),
+        E::Plan(message) => from_planning(message),
+        E::Execution(message) => by_phrase(message, SqlState::DATA_EXCEPTION),
+        E::NotImplemented(message) => Error::new(SqlState::FEATURE_NOT_SUPPORTED, message),
+        E::Configuration(message) => Error::new(SqlState::INVALID_PARAMETER_VALUE, message),
+        E::ResourcesExhausted(message) => Error::new(SqlState::OUT_OF_MEMORY, message),
+        E::ParquetError(cause) => Error::new(SqlState::DATA_CORRUPTED, cause.to_string()),
+        E::ObjectStore(cause) => Error::new(SqlState::IO_ERROR, cause.to_string()),
+        E::IoError(cause) => from_io(cause),
+        E::Internal(message) => Error::internal(message),
+        other => Error::internal(other),
+    }
+}
+
+fn from_cause(outermost: &(dyn StdError + 'static)) -> Error {
+    let known = std::iter::successors(Some(outermost), |&cause| cause.source()).find_map(|cause| {
+        let shared = cause.downcast_ref::<Arc<DataFusionError>>().map(Arc::as_ref);
+        (cause.downcast_ref::<Error>().cloned())
+            .or_else(|| cause.downcast_ref().or(shared).map(translate))
+            .or_else(|| cause.downcast_ref().map(from_arrow))
+            .or_else(|| cause.downcast_ref().map(from_io))
+    });
+    known.unwrap_or_else(|| by_phrase(&outermost.to_string(), SqlState::DATA_EXCEPTION))
+}
+
+fn from_io(error: &std::io::Error) -> Error {
+    let state = match error.kind() {
+        std::io::ErrorKind::NotFound => SqlState::UNDEFINED_FILE,
+        std::io::ErrorKind::StorageFull => SqlState::DISK_FULL,
+        _ => SqlState::IO_ERROR,
+    };
+    Error::new(state, error.to_string())
+}
+
+fn from_arrow(error: &ArrowError) -> Error {
+    use ArrowError as E;
+    match error {
+        E::ExternalError(cause) => from_cause(cause.as_ref()),
+        E::DivideByZero => division_by_zero(),
+        E::ArithmeticOverflow(detail) => {
+            Error::new(SqlState::NUMERIC_VALUE_OUT_OF_RANGE, "numeric value out of range")
+                .with_detail(detail)
+        }
+        E::CastError(message) | E::ParseError(message) => {
+            by_phrase(message, SqlState::INVALID_TEXT_REPRESENTATION)
+        }
+        E::ComputeError(message) | E::InvalidArgumentError(message) => {
+            by_phrase(message, SqlState::DATA_EXCEPTION)
+        }
+        E::NotYetImplemented(message) => Error::new(SqlState::FEATURE_NOT_SUPPORTED, message),
+        E::MemoryError(message) => Error::new(SqlState::OUT_OF_MEMORY, message),
+        E::ParquetError(message) => Error::new(SqlState::DATA_CORRUPTED, message),
+        E::IoError(_, cause) => from_io(cause),
+        other => Error::internal(other),
+    }
+}
+
+fn from_parser(error: &ParserError) -> Error {
+    match error {
+        ParserError::TokenizerError(message) | ParserError::ParserError(message) => {
+            Error::new(SqlState::SYNTAX_ERROR, format!("syntax error: {message}"))
+        }
+        ParserError::RecursionLimitExceeded => too_complex(),
+    }
+}
+
+fn from_schema(error: &SchemaError) -> Error {
+    let ambiguous = |name: &str| {
+        Error::new(SqlState::AMBIGUOUS_COLUMN, format!("column reference \"{name}\" is ambiguous"))
+            .with_hint("Qualify it with its table, or give the tables or columns distinct aliases.")
+    };
+    match error {
+        SchemaError::AmbiguousReference { field } => ambiguous(&field.flat_name()),
+        SchemaError::DuplicateQualifiedField { qualifier, name } => {
+            ambiguous(&format!("{qualifier}.{name}"))
+        }
+        SchemaError::DuplicateUnqualifiedField { name } => ambiguous(name),
+        SchemaError::FieldNotFound { field, valid_fields } => unknown_column(field, valid_fields),
+    }
+}
+
+fn unknown_column(column: &Column, known: &[Column]) -> Error {
+    use datafusion::common::utils::datafusion_strsim::levenshtein;
+    let message = format!("column \"{}\" does not exist", column.flat_name());
+    let error = Error::new(SqlState::UNDEFINED_COLUMN, message);
+    let wanted = column.name.to_lowercase();
+    let distances =
+        known.iter().map(|other| (levenshtein(&wanted, &other.name.to_lowercase()), other));
+    match distances.min_by_key(|(distance, _)| *distance) {
+        Some((distance, nearest)) if distance <= 3.min(wanted.len() / 2) => error.with_hint(
+            format!("Perhaps you meant to reference the column {}.", nearest.quoted_flat_name()),
+        ),
+        _ => error,
+    }
+}
+
+fn from_planning(message: &str) -> Error {
+    let missing = message.strip_prefix("table '").and_then(|rest| rest.strip_suffix("' not found"));
+    let Some(table) = missing else {
+        return by_phrase(message, SqlState::SYNTAX_OR_ACCESS_RULE);
+    };
+    let table = table.trim_start_matches(&format!("{}.", crate::CATALOG));
+    let table = table.trim_start_matches(&format!("{}.", crate::SCHEMA));
+    Error::new(SqlState::UNDEFINED_TABLE, format!("relation \"{table}\" does not exist"))
+        .with_hint("SELECT name FROM system.tables lists the tables.")
+}
+
+fn by_phrase(message: &str, otherwise: SqlState) -> Error {
+    let lower = message.to_lowercase();
+    let found = PHRASES.iter().find(|(phrase, _)| lower.contains(phrase));
+    let state = found.map_or(otherwise, |(_, state)| *state);
+    match message.trim().split_once('\n') {
+        Some((first, rest)) => Error::new(state, first).with_hint(rest.trim()),
+        None => Error::new(state, message.trim()),
+    }
+}
+
+pub(crate) fn division_by_zero() -> Error {
+    Error::new(SqlState::DIVISION_BY_ZERO, "division by zero")
+}
+
+pub(crate) fn too_complex() -> Error {
+    Error::new(SqlState::STATEMENT_TOO_COMPLEX, "statement is too deeply nested")
+        .with_hint("Use IN for a long list of alternatives, or split the statement.")
+}
