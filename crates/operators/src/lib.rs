@@ -1,3 +1,4 @@
 //! The physical operators that are our own: the join, the exchange, and what they share.
 
 pub mod failure;
+pub mod hash;
