@@ -1,0 +1,270 @@
+//! The control stream: one two-way gRPC call that carries [`Report`]s up and [`Order`]s down.
+//!
+//! Messages are postcard, which does not describe itself. So the version travels in a header,
+//! and a worker of another version is refused before any of its bytes are read.
+
+use std::convert::Infallible;
+use std::marker::PhantomData;
+use std::task::{Context, Poll};
+
+use bytes::{Buf, BufMut};
+use futures::future::BoxFuture;
+use futures::stream::{self, BoxStream};
+use futures::{FutureExt, Stream, StreamExt, TryStreamExt};
+use pivotwell_protocol::{Error, Hello, Order, Report, Result, SqlState};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use tokio::net::TcpListener;
+use tokio::sync::{mpsc, oneshot};
+use tokio_stream::wrappers::UnboundedReceiverStream;
+use tonic::body::Body;
+use tonic::codec::{Codec, DecodeBuf, Decoder, EncodeBuf, Encoder};
+use tonic::codegen::{Service, http};
+use tonic::metadata::MetadataValue;
+use tonic::server::{NamedService, StreamingService};
+use tonic::{Request, Response, Status, Streaming};
+
+use crate::socket;
+
+/// The version that both ends must share.
+pub const VERSION: &str = env!("CARGO_PKG_VERSION");
+
+const VERSION_HEADER: &str = "pivotwell-version";
+const PATH: &str = "/pivotwell.Control/Join";
+const MAX_MESSAGE_BYTES: usize = 1 << 30;
+
+/// The coordinator's end of one worker's stream. Dropping `reports`, or every clone of `orders`,
+/// closes it.
+pub struct WorkerLink {
+    pub hello: Hello,
+    /// Never blocks. The slots that the coordinator counts bound what can wait in it.
+    pub orders: mpsc::UnboundedSender<Order>,
+    /// Everything after the hello. It ends when the stream breaks.
+    pub reports: BoxStream<'static, Report>,
+}
+
+/// Serves `listener` for as long as the returned stream is polled, and yields each worker that
+/// says hello.
+pub fn accept(listener: TcpListener) -> BoxStream<'static, WorkerLink> {
+    let (links, accepted) = mpsc::unbounded_channel();
+    let serving = socket::server()
+        .add_service(Control { links })
+        .serve_with_incoming(socket::incoming(listener))
+        .into_stream()
+        .filter_map(|ended| async move {
+            tracing::error!(?ended, "no longer accepting workers");
+            None
+        });
+    stream::select(UnboundedReceiverStream::new(accepted), serving).boxed()
+}
+
+/// The worker's end. `reports` is pulled only as fast as the coordinator reads. The orders end,
+/// or fail, when the stream breaks.
+pub async fn join(
+    coordinator: &str,
+    hello: Hello,
+    reports: impl Stream<Item = Report> + Send + 'static,
+) -> Result<BoxStream<'static, Result<Order>>> {
+    let version = MetadataValue::try_from(&hello.version).map_err(Error::internal)?;
+    let mut request = Request::new(stream::iter([Report::Hello(hello)]).chain(reports));
+    request.metadata_mut().insert(VERSION_HEADER, version);
+
+    let mut client = tonic::client::Grpc::new(socket::connect(coordinator)?)
+        .max_decoding_message_size(MAX_MESSAGE_BYTES);
+    client.ready().await.map_err(|cause| broken(Status::from_error(cause.into())))?;
+    let path = http::uri::PathAndQuery::from_static(PATH);
+    let response = client.streaming(request, path, Postcard::new()).await.map_err(broken)?;
+    Ok(response.into_inner().map_err(broken).boxed())
+}
+
+fn broken(status: Status) -> Error {
+    let state = match status.code() {
+        tonic::Code::FailedPrecondition => SqlState::PROTOCOL_VIOLATION,
+        _ => SqlState::CONNECTION_FAILURE,
+    };
+    Error::new(state, status.message())
+}
+
+#[derive(Clone)]
+struct Control {
+    links: mpsc::UnboundedSender<WorkerLink>,
+}
+
+type Orders = BoxStream<'static, Result<Order, Status>>;
+
+impl Control {
+    async fn admit(self, request: Request<Streaming<Report>>) -> Result<Response<Orders>, Status> {
+        let version = request.metadata().get(VERSION_HEADER).and_then(|value| value.to_str().ok());
+        if version != Some(VERSION) {
+            let refusal = format!(
+                "the coordinator runs version {VERSION} and this worker runs {}",
+                version.unwrap_or("an unknown one")
+            );
+            tracing::warn!(peer = ?request.remote_addr(), refusal, "refused a worker");
+            return Err(Status::failed_precondition(refusal));
+        }
+        let mut incoming = request.into_inner();
+        let Some(Report::Hello(hello)) = incoming.message().await? else {
+            return Err(Status::failed_precondition("the stream must begin with a hello"));
+        };
+
+        let (orders, outgoing) = mpsc::unbounded_channel();
+        let (listening, abandoned) = oneshot::channel::<()>();
+        let reports = stream::unfold((incoming, listening), |(mut incoming, listening)| async {
+            let report = incoming.message().await.ok()??;
+            Some((report, (incoming, listening)))
+        });
+        self.links
+            .send(WorkerLink { hello, orders, reports: reports.fuse().boxed() })
+            .map_err(|_| Status::unavailable("the coordinator is stopping"))?;
+        let outgoing = UnboundedReceiverStream::new(outgoing).take_until(abandoned);
+        Ok(Response::new(outgoing.map(Ok).boxed()))
+    }
+}
+
+impl NamedService for Control {
+    const NAME: &'static str = "pivotwell.Control";
+}
+
+impl StreamingService<Report> for Control {
+    type Response = Order;
+    type ResponseStream = Orders;
+    type Future = BoxFuture<'static, Result<Response<Orders>, Status>>;
+
+    fn call(&mut self, request: Request<Streaming<Report>>) -> Self::Future {
+        self.clone().admit(request).boxed()
+    }
+}
+
+impl Service<http::Request<Body>> for Control {
+    type Response = http::Response<Body>;
+    type Error = Infallible;
+    type Future = BoxFuture<'static, Result<Self::Response, Infallible>>;
+
+    fn poll_ready(&mut self, _: &mut Context<'_>) -> Poll<Result<(), Infallible>> {
+        Poll::Ready(Ok(()))
+    }
+
+    fn call(&mut self, request: http::Request<Body>) -> Self::Future {
+        let control = self.clone();
+        let mut server =
+            tonic::server::Grpc::new(Postcard::new()).max_decoding_message_size(MAX_MESSAGE_BYTES);
+        async move { Ok(server.streaming(control, request).await) }.boxed()
+    }
+}
+
+/// The codec of an end that sends `Out` and receives `In`.
+struct Postcard<Out, In>(PhantomData<fn(Out) -> In>);
+
+impl<Out, In> Postcard<Out, In> {
+    fn new() -> Self {
+        Self(PhantomData)
+    }
+}
+
+impl<Out, In> Codec for Postcard<Out, In>
+where
+    Out: Serialize + Send + 'static,
+    In: DeserializeOwned + Send + 'static,
+{
+    type Encode = Out;
+    type Decode = In;
+    type Encoder = Self;
+    type Decoder = Self;
+
+    fn encoder(&mut self) -> Self {
+        Self::new()
+    }
+
+    fn decoder(&mut self) -> Self {
+        Self::new()
+    }
+}
+
+impl<Out: Serialize, In> Encoder for Postcard<Out, In> {
+    type Item = Out;
+    type Error = Status;
+
+    fn encode(&mut self, message: Out, buffer: &mut EncodeBuf<'_>) -> Result<(), Status> {
+        let bytes = postcard::to_stdvec(&message).map_err(|e| Status::internal(e.to_string()))?;
+        buffer.put_slice(&bytes);
+        Ok(())
+    }
+}
+
+impl<Out, In: DeserializeOwned> Decoder for Postcard<Out, In> {
+    type Item = In;
+    type Error = Status;
+
+    fn decode(&mut self, buffer: &mut DecodeBuf<'_>) -> Result<Option<In>, Status> {
+        let bytes = buffer.copy_to_bytes(buffer.remaining());
+        postcard::from_bytes(&bytes).map(Some).map_err(|e| Status::data_loss(e.to_string()))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use pivotwell_protocol::{Bytes, Heartbeat, QueryId};
+
+    use super::*;
+
+    fn hello(version: &str) -> Hello {
+        Hello {
+            name: "worker-0".into(),
+            address: "127.0.0.1:1".into(),
+            version: version.into(),
+            slots: 2,
+            memory_budget: Bytes::mib(64),
+        }
+    }
+
+    /// A coordinator's address, and the links that it accepts.
+    async fn coordinator() -> (String, mpsc::UnboundedReceiver<WorkerLink>) {
+        let listener = socket::listen("127.0.0.1:0").await.unwrap();
+        let address = listener.local_addr().unwrap().to_string();
+        let (sender, links) = mpsc::unbounded_channel();
+        tokio::spawn(accept(listener).for_each(move |link| {
+            let _ = sender.send(link);
+            async {}
+        }));
+        (address, links)
+    }
+
+    #[tokio::test]
+    async fn messages_travel_both_ways_until_the_link_is_dropped() {
+        let (address, mut links) = coordinator().await;
+        let beat = Report::Heartbeat(Heartbeat::default());
+        let reports = stream::iter([beat.clone()]).chain(stream::pending());
+        let mut orders = join(&address, hello(VERSION), reports).await.unwrap();
+
+        let mut link = links.recv().await.unwrap();
+        assert_eq!(link.hello, hello(VERSION));
+        assert_eq!(link.reports.next().await, Some(beat));
+
+        let large = Order::Open { query: QueryId(7), program: vec![3; 20 << 20].into() };
+        link.orders.send(large.clone()).unwrap();
+        assert!(orders.next().await == Some(Ok(large)));
+
+        drop(link.reports);
+        assert!(!matches!(orders.next().await, Some(Ok(_))));
+    }
+
+    #[tokio::test]
+    async fn the_reports_end_when_the_worker_goes() {
+        let (address, mut links) = coordinator().await;
+        let (_alive, reports) = mpsc::unbounded_channel();
+        let orders = join(&address, hello(VERSION), UnboundedReceiverStream::new(reports)).await;
+        let mut link = links.recv().await.unwrap();
+        drop((orders, _alive));
+        assert_eq!(link.reports.next().await, None);
+    }
+
+    #[tokio::test]
+    async fn a_worker_of_another_version_is_told_both_versions() {
+        let (address, mut links) = coordinator().await;
+        let refusal = join(&address, hello("0.0.0-old"), stream::pending()).await.err().unwrap();
+        assert_eq!(refusal.state, SqlState::PROTOCOL_VIOLATION);
+        assert!(refusal.message.contains(VERSION) && refusal.message.contains("0.0.0-old"));
+        assert!(links.try_recv().is_err());
+    }
+}
