@@ -1,0 +1,14 @@
+"""A short run of the fuzzer. `python -m tests.fuzz` makes a long one."""
+
+import pytest
+
+from tests.fuzz.rounds import play
+
+ROUNDS = 4
+
+
+@pytest.mark.parametrize("first_seed", range(1, 33, ROUNDS))
+def test_random_queries(tmp_path, first_seed):
+    tally = play(tmp_path, range(first_seed, first_seed + ROUNDS))
+    assert not tally.failures, "\n".join(tally.failures[:3])
+    assert tally.pivots["broadcast_to_shuffle"] and tally.pivots["shuffle_to_broadcast"], tally
