@@ -43,7 +43,8 @@ class Database:
     def set_statistics(self, lie: Lie | None) -> None:
         """Makes the catalog tell this lie, or with `None` the truth."""
         sizes = lie(self._true_sizes) if lie else {}
-        for name in self._false_sizes.keys() - sizes.keys():
+        # A lie may wipe out detail, so the next one must start from the truth.
+        for name, _ in self._false_sizes.items() - sizes.items():
             self.client.execute(f"ANALYZE {name}")
         for name, size in sizes.items() - self._false_sizes.items():
             self.client.execute(

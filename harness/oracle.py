@@ -5,6 +5,7 @@ value, integers divide to integers, and the time zone is UTC.
 """
 
 import json
+import re
 import time
 from collections.abc import Iterator
 from dataclasses import dataclass
@@ -13,6 +14,9 @@ from pathlib import Path
 import duckdb
 
 from harness.answers import Expected, TieGroup, alike, canonical
+
+_LIMITS = ("LIMIT", "OFFSET", "FETCH")
+_TOKEN = re.compile(r"""'[^']*'|"[^"]*"|--.*|[\w.]+|[()]""")
 
 
 @dataclass
@@ -77,33 +81,55 @@ class Oracle:
         yield ties
 
     def _unlimited(self, sql: str) -> _Unlimited:
-        if not any(word in sql.lower() for word in ("order", "limit", "offset", "fetch")):
+        # The text is edited, and not the tree, as DuckDB prints some joins with another meaning.
+        clauses = _outermost_clauses(sql)
+        if not clauses.keys() - {"FROM"}:
             return _Unlimited(sql, [])
-        tree = json.loads(self._scalar("SELECT json_serialize_sql(?::varchar)", sql))
-        if tree["error"]:
-            raise duckdb.ParserException(tree["error_message"])
-        node = tree["statements"][0]["node"]
+        node = self._parse(sql)["statements"][0]["node"]
         modifiers = {modifier["type"]: modifier for modifier in node["modifiers"]}
         query = _Unlimited(sql, [])
+        if limit := modifiers.get("LIMIT_MODIFIER"):
+            query.offset = _constant(limit["offset"], query.offset)
+            query.limit = _constant(limit["limit"], query.limit)
+            query.sql = sql[: min(clauses.get(word, len(sql)) for word in _LIMITS)]
         if order := modifiers.get("ORDER_MODIFIER"):
             names = [name.lower() for name in self.db.sql(sql).columns]
+            hidden = []
             for key in order["orders"]:
                 column = _output_column(key["expression"], names, node)
                 if column is None:
-                    column = len(names) + query.hidden_columns
-                    node["select_list"].append(key["expression"])
-                    query.hidden_columns += 1
+                    column = len(names) + len(hidden)
+                    hidden.append(f", {self._print(key['expression'])} ")
                 query.sort_columns.append(column)
-        if limit := modifiers.get("LIMIT_MODIFIER"):
-            node["modifiers"].remove(limit)
-            query.offset = _constant(limit["offset"], query.offset)
-            query.limit = _constant(limit["limit"], query.limit)
-        if limit or query.hidden_columns:
-            query.sql = self._scalar("SELECT json_deserialize_sql(?::json)", json.dumps(tree))
+            end = clauses.get("FROM", clauses["ORDER"])
+            query.sql = query.sql[:end] + "".join(hidden) + query.sql[end:]
+            query.hidden_columns = len(hidden)
         return query
 
-    def _scalar(self, sql: str, argument: str):
-        return self.db.execute(sql, [argument]).fetchone()[0]
+    def _parse(self, sql: str) -> dict:
+        (text,) = self.db.execute("SELECT json_serialize_sql(?::varchar)", [sql]).fetchone()
+        tree = json.loads(text)
+        if tree["error"]:
+            raise duckdb.ParserException(tree["error_message"])
+        return tree
+
+    def _print(self, expression: dict) -> str:
+        tree = self._parse("SELECT 1")
+        tree["statements"][0]["node"]["select_list"] = [expression]
+        (sql,) = self.db.execute("SELECT json_deserialize_sql(?)", [json.dumps(tree)]).fetchone()
+        return sql.removeprefix("SELECT ")
+
+
+def _outermost_clauses(sql: str) -> dict[str, int]:
+    """Where `FROM`, `ORDER BY` and the limits begin, outside all parentheses."""
+    clauses, depth, previous = {}, 0, ""
+    for token in _TOKEN.finditer(sql):
+        word = token[0].upper()
+        depth += (word == "(") - (word == ")")
+        if depth == 0 and word in ("FROM", "ORDER", *_LIMITS) and previous != "DISTINCT":
+            clauses.setdefault(word, token.start())
+        previous = word
+    return clauses
 
 
 def _output_column(key: dict, names: list[str], node: dict) -> int | None:
