@@ -1,0 +1,18 @@
+"""Times a suite of queries on a local cluster, and checks every answer against DuckDB.
+
+    scripts/bench tpch --scale 10
+    scripts/bench freight --scale 10 --parts regret static --plot regret.svg
+    scripts/bench tpch --scale 1 --parts speed regret --queries 05 09 --lies inverted --repeats 1
+
+The parts:
+
+    speed     time with true statistics, and its ratio to DuckDB's on as many threads
+    regret    time under each lie, with file_statistics on and off, over the better of the
+              adaptive and the non-adaptive time with true statistics
+    static    the same for adaptive = off
+    overhead  adaptive over non-adaptive time, where no estimate had to be corrected
+    forced    time with true statistics, over that of the best plan that settings can force
+    latency   a join of two tiny tables
+
+A time is the median of the repeats. Regret, overhead and forced count any run as at least 100 ms.
+"""

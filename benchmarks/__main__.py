@@ -1,0 +1,80 @@
+"""The benchmark's command line. It exits with 1 if any answer was wrong or missing."""
+
+import argparse
+import os
+import subprocess
+import sys
+import tempfile
+from pathlib import Path
+
+import benchmarks
+from benchmarks import measure, plot, report, variants
+from benchmarks.results import Results
+from harness import datasets, paths
+from harness.cluster import Cluster
+from harness.database import Database
+from harness.statistics import LIES
+
+
+def parse_options() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(
+        "scripts/bench",
+        description=benchmarks.__doc__,
+        formatter_class=argparse.RawDescriptionHelpFormatter,
+    )
+    add = parser.add_argument
+    add("suite", nargs="?", choices=datasets.SUITES, default="tpch")
+    add("--scale", type=float, default=1)
+    add("--parts", nargs="+", choices=variants.PARTS, default=["speed", "regret", "latency"])
+    add("--queries", nargs="+", default=[""], metavar="PREFIX", help="default: all")
+    add("--lies", nargs="+", choices=LIES, default=list(LIES))
+    add("--repeats", type=int, default=3)
+    add("--patience", type=float, default=10, help="give up at this multiple of the usual time")
+    add("--workers", type=int, default=4)
+    add("--slots", type=int, default=3, help="cores of each worker")
+    add("--memory", default="4GiB", help="of each worker")
+    add("--json", help="where to write every run; default: under target/benchmarks")
+    add("--plot", metavar="SVG", help="where to draw the regret")
+    add("--show", nargs="+", metavar="JSON", help="report earlier results, and run nothing")
+    return parser.parse_args()
+
+
+def run(options: argparse.Namespace) -> Results:
+    queries = datasets.queries(options.suite)
+    queries = {name: queries[name] for name in queries if name.startswith(tuple(options.queries))}
+    if not queries:
+        sys.exit(f"No query of {options.suite} begins with any of {options.queries}.")
+    data = datasets.dataset(options.suite, options.scale)
+    results = Results(vars(options) | {"commit": commit(), "cores": os.cpu_count()})
+    size = {"workers": options.workers, "slots": options.slots, "memory": options.memory}
+    with (
+        tempfile.TemporaryDirectory(prefix="pivotwell-bench-") as scratch,
+        Cluster(Path(scratch) / "cluster", [data.folder, Path(scratch)], **size) as cluster,
+    ):
+        if "latency" in options.parts:
+            results.latency_seconds = measure.time_tiny_join(cluster, Path(scratch) / "tiny")
+        if needed := variants.needed(options.parts, options.lies):
+            with Database(cluster, data, options.workers * options.slots) as database:
+                measure.time_queries(database, queries, needed, results)
+    default = paths.TARGET / "benchmarks" / f"{options.suite}-{options.scale:g}.json"
+    results.save(Path(options.json or default))
+    return results
+
+
+def commit() -> str:
+    describe = ["git", "-C", paths.ROOT, "describe", "--always", "--dirty"]
+    return subprocess.run(describe, capture_output=True, text=True).stdout.strip() or "unknown"
+
+
+def main() -> int:
+    options = parse_options()
+    suites = [Results.load(Path(path)) for path in options.show] if options.show else [run(options)]
+    for results in suites:
+        print(report.table(results), report.summary(results), sep="\n\n")
+    if options.plot:
+        plot.draw(suites, Path(options.plot))
+    return int(any(results.faults for results in suites))
+
+
+if __name__ == "__main__":
+    sys.exit(main())

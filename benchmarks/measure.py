@@ -1,0 +1,93 @@
+"""Runs the queries. Each repeat goes through every variant, in an order of its own, so that a
+machine that drifts hurts them all alike.
+"""
+
+import sys
+from pathlib import Path
+from random import Random
+
+import duckdb
+import psycopg
+
+from benchmarks.results import Results, Run
+from benchmarks.variants import ADAPTIVE, TRUE, Variant
+from harness.answers import WrongAnswer
+from harness.cluster import Cluster, wait_until
+from harness.database import Database
+from harness.datasets import DataSet
+from harness.statistics import LIES
+
+_WARM_UP_LIMIT_SECONDS = 600
+_LEAST_LIMIT_SECONDS = 5
+_TINY_JOIN = "SELECT count(*), sum(a.v + b.v) FROM tiny_a a JOIN tiny_b b ON a.k = b.k"
+
+
+def time_queries(
+    database: Database, queries: dict[str, str], variants: list[Variant], results: Results
+) -> None:
+    setup, rng = results.setup, Random(0)
+    limits = _warm_up(database, queries, setup["patience"])
+    for repeat in range(setup["repeats"]):
+        for statistics in _shuffled(rng, {variant.statistics for variant in variants}):
+            print(f"repeat {repeat + 1}, {statistics} statistics", file=sys.stderr)
+            database.set_statistics(LIES.get(statistics))
+            for name, sql in queries.items():
+                for variant in _shuffled(rng, {v for v in variants if v.statistics == statistics}):
+                    if not _hopeless(results.runs_of(name, variant), variant):
+                        results.runs.append(_run(database, name, sql, variant, limits[name]))
+                if statistics == TRUE and "speed" in setup["parts"]:
+                    results.duckdb_seconds.setdefault(name, []).append(database.oracle.seconds(sql))
+
+
+def time_tiny_join(cluster: Cluster, folder: Path, repeats: int = 200) -> list[float]:
+    for table in ("tiny_a", "tiny_b"):
+        (folder / table).mkdir(parents=True)
+        rows = "SELECT i AS k, i % 7 AS v FROM range(100) AS t(i)"
+        duckdb.execute(f"COPY ({rows}) TO '{folder / table}/0.parquet'")
+    with Database(cluster, DataSet(folder)) as database:
+        database.check(_TINY_JOIN)
+        return [database.check(_TINY_JOIN).seconds for _ in range(repeats)]
+
+
+def _warm_up(database: Database, queries: dict[str, str], patience: float) -> dict[str, float]:
+    """Fills the caches of both engines, and returns the time limit of each query."""
+    print("warming up", file=sys.stderr)
+    limits = {}
+    for name, sql in queries.items():
+        run = _run(database, name, sql, ADAPTIVE, _WARM_UP_LIMIT_SECONDS)
+        usual_seconds = run.seconds if run.outcome == "right" else 0
+        limits[name] = max(_LEAST_LIMIT_SECONDS, patience * usual_seconds)
+    return limits
+
+
+def _hopeless(earlier: list[Run], variant: Variant) -> bool:
+    """A plan that cannot change, and has timed out once, would only do so again."""
+    return variant.adaptive == "off" and any(run.outcome == "timed out" for run in earlier)
+
+
+def _run(database: Database, name: str, sql: str, variant: Variant, limit: float) -> Run:
+    expected = database.expect(sql)
+    try:
+        result = database.client.run(sql, timeout_seconds=limit, **variant.settings)
+    except psycopg.Error as error:
+        timed_out = isinstance(error, psycopg.errors.QueryCanceled)
+        _await_idle_workers(database)
+        return Run(name, variant, "timed out" if timed_out else "failed", limit, error=str(error))
+    run = Run(name, variant, "right", result.seconds, [row.kind for row in result.adaptations])
+    run.bytes_shuffled = result.record.bytes_shuffled
+    run.bytes_broadcast = result.record.bytes_broadcast
+    try:
+        expected.check(result.rows)
+    except WrongAnswer as wrong:
+        run.outcome, run.error = "wrong", str(wrong)
+    return run
+
+
+def _await_idle_workers(database: Database) -> None:
+    """The remains of an abandoned query must not slow the next one."""
+    busy = "SELECT name FROM system.workers WHERE running_tasks > 0"
+    wait_until(lambda: not database.client.records(busy), "the workers to drop a query")
+
+
+def _shuffled(rng: Random, items: set) -> list:
+    return rng.sample(sorted(items), len(items))

@@ -1,0 +1,105 @@
+"""The raw runs of a benchmark, and the figures that are derived from them."""
+
+import json
+from dataclasses import asdict, dataclass, field
+from pathlib import Path
+from statistics import median
+from typing import Literal, NamedTuple
+
+from benchmarks.variants import ADAPTIVE, FORCED, STATIC, Variant, misled
+
+#: Differences below this are lost on an analyst, and in the noise.
+FLOOR_SECONDS = 0.1
+
+#: The pivots that mend a plan. The others improve one whose estimates may have been right.
+CORRECTIONS = {"broadcast_to_shuffle", "shuffle_to_broadcast", "swap_sides", "reorder_joins"}
+
+
+@dataclass
+class Run:
+    query: str
+    variant: Variant
+    outcome: Literal["right", "wrong", "failed", "timed out"]
+    #: A run that failed or timed out is charged its whole time limit.
+    seconds: float
+    pivots: list[str] = field(default_factory=list)
+    bytes_shuffled: int = 0
+    bytes_broadcast: int = 0
+    error: str | None = None
+
+
+class Ratio(NamedTuple):
+    value: float
+    #: False if the run above the line never finished, so that the value is a lower bound.
+    exact: bool
+    query: str
+    variant: Variant
+
+    def __str__(self) -> str:
+        return f"{'' if self.exact else '>='}{self.value:.2f}"
+
+
+@dataclass
+class Results:
+    #: The command's options, and the commit and machine that it ran on.
+    setup: dict
+    runs: list[Run] = field(default_factory=list)
+    duckdb_seconds: dict[str, list[float]] = field(default_factory=dict)
+    latency_seconds: list[float] = field(default_factory=list)
+
+    def save(self, path: Path) -> None:
+        path.parent.mkdir(parents=True, exist_ok=True)
+        plain = asdict(self)
+        for run in plain["runs"]:
+            run["variant"] = run["variant"]._asdict()
+        path.write_text(json.dumps(plain))
+
+    @staticmethod
+    def load(path: Path) -> "Results":
+        plain = json.loads(path.read_text())
+        runs = [Run(**run | {"variant": Variant(**run["variant"])}) for run in plain["runs"]]
+        return Results(**plain | {"runs": runs})
+
+    @property
+    def queries(self) -> list[str]:
+        return sorted({run.query for run in self.runs})
+
+    @property
+    def faults(self) -> list[Run]:
+        """Wrong answers and errors. Only a plan that may not adapt is allowed to time out."""
+        return [
+            run
+            for run in self.runs
+            if run.outcome in ("wrong", "failed")
+            or (run.outcome == "timed out" and run.variant.adaptive == "on")
+        ]
+
+    def runs_of(self, query: str, variant: Variant) -> list[Run]:
+        return [run for run in self.runs if run.query == query and run.variant == variant]
+
+    def seconds(self, query: str, variant: Variant = ADAPTIVE) -> float:
+        return median(run.seconds for run in self.runs_of(query, variant))
+
+    def duckdb(self, query: str) -> float:
+        return median(self.duckdb_seconds[query])
+
+    def regrets(self, query: str, adaptive: str) -> list[Ratio]:
+        variants = misled(self.setup["lies"], adaptive)
+        return [self._over_best(query, variant, [ADAPTIVE, STATIC]) for variant in variants]
+
+    def overhead(self, query: str) -> Ratio:
+        return self._over_best(query, ADAPTIVE, [STATIC])
+
+    def over_forced(self, query: str) -> Ratio:
+        """Its `variant` is the best forced plan."""
+        best = min(FORCED, key=lambda variant: self.seconds(query, variant))
+        return self._over_best(query, ADAPTIVE, [best])._replace(variant=best)
+
+    def estimated_well(self, query: str) -> bool:
+        return not any(CORRECTIONS & set(run.pivots) for run in self.runs_of(query, ADAPTIVE))
+
+    def _over_best(self, query: str, variant: Variant, yardsticks: list[Variant]) -> Ratio:
+        best = min(self.seconds(query, yardstick) for yardstick in yardsticks)
+        value = max(self.seconds(query, variant), FLOOR_SECONDS) / max(best, FLOOR_SECONDS)
+        exact = all(run.outcome == "right" for run in self.runs_of(query, variant))
+        return Ratio(value, exact, query, variant)

@@ -1,0 +1,48 @@
+"""The ways to run a query, and which of them each part of the benchmark needs."""
+
+from itertools import product
+from typing import NamedTuple
+
+PARTS = ("speed", "regret", "static", "overhead", "forced", "latency")
+TRUE = "true"
+
+
+class Variant(NamedTuple):
+    #: The name of a lie, or `TRUE`.
+    statistics: str = TRUE
+    adaptive: str = "on"
+    file_statistics: str = "on"
+    join_strategy: str = "auto"
+    join_order: str = "auto"
+
+    @property
+    def settings(self) -> dict[str, str]:
+        return {name: value for name, value in self._asdict().items() if name != "statistics"}
+
+    def __str__(self) -> str:
+        changed = [f"{k}={v}" for k, v in self.settings.items() if v != self._field_defaults[k]]
+        return " ".join([self.statistics, *changed])
+
+
+ADAPTIVE = Variant()
+STATIC = Variant(adaptive="off")
+FORCED = [
+    Variant(adaptive="off", join_strategy=strategy, join_order=order)
+    for strategy, order in product(("auto", "broadcast", "shuffle"), ("auto", "written"))
+]
+
+
+def misled(lies: list[str], adaptive: str) -> list[Variant]:
+    return [Variant(lie, adaptive, files) for lie, files in product(lies, ("on", "off"))]
+
+
+def needed(parts: list[str], lies: list[str]) -> list[Variant]:
+    by_part = {
+        "speed": [ADAPTIVE],
+        "regret": [ADAPTIVE, STATIC, *misled(lies, "on")],
+        "static": [ADAPTIVE, STATIC, *misled(lies, "off")],
+        "overhead": [ADAPTIVE, STATIC],
+        "forced": [ADAPTIVE, *FORCED],
+        "latency": [],
+    }
+    return list(dict.fromkeys(variant for part in parts for variant in by_part[part]))
