@@ -10,22 +10,23 @@ from harness import datasets, paths
 from harness.cluster import Cluster
 from harness.database import Database
 from harness.datasets import DataSet
+from harness.statistics import Lie
 
 TABLES = Path(__file__).parent / "tables"
 
 
 @pytest.fixture(scope="session")
-def load(tmp_path_factory) -> Iterator[Callable[[DataSet], Database]]:
-    """Gives a data set, with true statistics, on four workers that later tests use too."""
+def load(tmp_path_factory) -> Iterator[Callable[..., Database]]:
+    """Gives a data set, with true statistics or a lie, on four workers that later tests use too."""
     databases: dict[DataSet, Database] = {}
     with contextlib.ExitStack() as stack:
 
-        def load(data: DataSet) -> Database:
+        def load(data: DataSet, lie: Lie | None = None) -> Database:
             if data not in databases or databases[data].client.connection.closed:
                 allow = [data.folder, tmp_path_factory.getbasetemp()]
                 cluster = stack.enter_context(Cluster(tmp_path_factory.mktemp("cluster"), allow))
                 databases[data] = stack.enter_context(Database(cluster, data))
-            databases[data].set_statistics(None)
+            databases[data].set_statistics(lie)
             return databases[data]
 
         yield load
