@@ -1,0 +1,148 @@
+"""Each kind of pivot happens to each type of join that allows it, and keeps the answer."""
+
+import pytest
+
+from harness import datasets
+from harness.statistics import only
+from tests.conftest import TABLES
+
+# Each yields a row of `l`, a row of `r`, or both, as the columns `a` and `b`.
+JOINS = {
+    "inner": "SELECT l.id AS a, r.id AS b FROM {l} l JOIN {r} r ON l.k = r.k",
+    "left": "SELECT l.id AS a, r.id AS b FROM {l} l LEFT JOIN {r} r ON l.k = r.k",
+    "right": "SELECT l.id AS a, r.id AS b FROM {r} r RIGHT JOIN {l} l ON l.k = r.k",
+    "full": "SELECT l.id AS a, r.id AS b FROM {l} l FULL JOIN {r} r ON l.k = r.k",
+    "semi": "SELECT id AS a, v AS b FROM {l} l WHERE {exists}",
+    "anti": "SELECT id AS a, v AS b FROM {l} l WHERE NOT {exists}",
+    "mark": "SELECT id AS a, v AS b FROM {l} l WHERE v = 0 OR {exists}",
+    "not_in": "SELECT id AS a, v AS b FROM {l} l "
+    "WHERE k NOT IN (SELECT k FROM {r} r WHERE k IS NOT NULL)",
+}
+
+every_join = pytest.mark.parametrize("kind", JOINS)
+# All joins but inner and full preserve `l`. Either side may be the one that a pivot is about.
+either_way = pytest.mark.parametrize("way", [1, -1], ids=["l", "r"])
+no_files = {"file_statistics": "off"}
+
+
+def join(kind: str, left: str, right: str) -> str:
+    exists = f"EXISTS (SELECT 1 FROM {right} r WHERE r.k = l.k)"
+    return JOINS[kind].format(l=left, r=right, exists=exists)
+
+
+def digest(sql: str) -> str:
+    """A short answer that any lost, repeated or mismatched row would change."""
+    sums = "count(*), count(a), count(b), sum(a), sum(b), sum((a % 1009) * (b % 1013))"
+    return f"SELECT {sums} FROM ({sql}) AS joined"
+
+
+@pytest.fixture
+def provoke(load):
+    """Runs a query under a lie, checks its answer, and returns the pivots of one kind."""
+
+    def provoke(pivot: str, sql: str, lie=None, **settings) -> list:
+        database = load(datasets.from_script(TABLES / "pivots.sql"), lie)
+        result = database.check(sql, **settings)
+        assert result.pivots(pivot), f"only {[row.reason for row in result.adaptations]}"
+        return result.pivots(pivot)
+
+    return provoke
+
+
+@every_join
+@either_way
+def test_broadcast_to_shuffle(provoke, kind, way):
+    sql = digest(join(kind, *("medium", "large")[::way]))
+    pivot, *_ = provoke(
+        "broadcast_to_shuffle", sql, only(medium=1e-4), broadcast_limit=200_000, **no_files
+    )
+    assert (pivot.from_strategy, pivot.to_strategy) == ("broadcast", "shuffle")
+    assert pivot.observed_bytes > 200_000
+
+
+def test_a_side_is_too_big_by_its_bytes_and_not_its_rows(provoke):
+    sql = "SELECT max(w.note || l.v), count(*) FROM large l JOIN wide w ON l.k = w.k"
+    settings = {"join_strategy": "broadcast", "broadcast_limit": 1_000_000}
+    (pivot,) = provoke("broadcast_to_shuffle", sql, only(wide=1e-2), **settings, **no_files)
+    assert pivot.observed_rows <= 200
+
+
+@every_join
+@either_way
+def test_shuffle_to_broadcast(provoke, kind, way):
+    sql = digest(join(kind, *("little", "large")[::way]))
+    pivot, *_ = provoke("shuffle_to_broadcast", sql, only(little=1e6, large=1e3), **no_files)
+    assert (pivot.from_strategy, pivot.to_strategy) == ("shuffle", "broadcast")
+    assert pivot.observed_rows <= 200
+
+
+@every_join
+@either_way
+def test_swap_sides(provoke, kind, way):
+    sql = digest(join(kind, *("little", "large")[::way]))
+    provoke("swap_sides", sql, only(little=1e6, large=1e-4), **no_files)
+
+
+@pytest.mark.parametrize("kind", [kind for kind in JOINS if kind != "full"])
+def test_reorder_joins(provoke, kind):
+    """The join with `little` turns out to be the one that drops nearly all rows."""
+    later = f"SELECT a, b FROM ({join(kind, 'large', 'medium')}) j JOIN little ON a = little.k"
+    provoke("reorder_joins", digest(later), only(little=1e7), join_order="written", **no_files)
+
+
+@pytest.mark.parametrize("kind", [kind for kind in JOINS if kind != "full"])
+def test_runtime_filter(provoke, kind):
+    provoke("runtime_filter", digest(join(kind, "little", "large")))
+
+
+@pytest.mark.parametrize("kind", [kind for kind in JOINS if kind != "full"])
+def test_prune(provoke, kind):
+    nobody = "(SELECT * FROM little WHERE id + v < 0)"
+    provoke("prune", digest(join(kind, nobody, "large")))
+
+
+@every_join
+def test_resize(provoke, kind):
+    sql = digest(join(kind, "large", "medium"))
+    provoke("resize", sql, only(large=1e-4, medium=1e-4), join_strategy="shuffle", **no_files)
+
+
+@every_join
+@either_way
+@pytest.mark.parametrize("skewed", ["hot", "hot_at_last"])
+def test_split_skew(provoke, kind, way, skewed):
+    provoke("split_skew", digest(join(kind, *(skewed, "medium")[::way])), broadcast_limit=1000)
+
+
+@every_join
+def test_split_skew_of_a_key_that_is_hot_on_both_sides(provoke, kind):
+    provoke("split_skew", digest(join(kind, "hot", "warm")), broadcast_limit=1000)
+
+
+@pytest.mark.parametrize("kind", ["left", "right", "full", "anti", "mark"])
+def test_split_skew_of_a_hot_null(provoke, kind):
+    provoke("split_skew", digest(join(kind, "hot_null", "medium")), broadcast_limit=1000)
+
+
+@every_join
+@either_way
+@pytest.mark.parametrize("pivot", ["broadcast_to_shuffle", "shuffle_to_broadcast"])
+def test_strategy_changes_after_rows_reached_the_client(load, pivot, kind, way):
+    """Every row of the answer is unique, so one that came twice would make it wrong.
+
+    A seed decides only the odds of a pivot at each moment. Every run must be right, and some run
+    must pivot with part of the answer sent and part of the join still to do.
+    """
+    database = load(datasets.from_script(TABLES / "pivots.sql"))
+    sql = join(kind, *("port", "starboard")[::way])
+    for seed in range(1, 61):
+        result = database.check(sql, pivot_chaos=seed, join_strategy=pivot.split("_")[0])
+        assert len(set(result.rows)) == len(result.rows)
+        for row in result.pivots(pivot):
+            if (
+                0 < row.rows_streamed < len(result.rows)
+                and row.slices_kept
+                and row.slices_remaining
+            ):
+                return
+    pytest.fail(f"no seed gave a {pivot} in mid-stream")
