@@ -41,7 +41,7 @@ def test_a_sum_is_correctly_rounded(floats):
         f"SELECT site, avg(value), sum(DISTINCT value) FROM {JOINED} GROUP BY site",
         f"SELECT site, stddev(value), var_pop(value), corr(value, id) FROM {JOINED} GROUP BY site",
         f"SELECT DISTINCT site, sum(value) OVER (PARTITION BY site) FROM {JOINED}",
-        f"SELECT DISTINCT sensor, avg(value) OVER (PARTITION BY site ORDER BY sensor) FROM {JOINED}",
+        f"SELECT DISTINCT avg(value) OVER (PARTITION BY site ORDER BY sensor) FROM {JOINED}",
     ],
     ids=["whole", "grouped", "moments", "window", "running"],
 )
