@@ -1,0 +1,39 @@
+"""The benchmark computes what it says, and its command works."""
+
+import subprocess
+import sys
+
+import pytest
+
+from benchmarks.results import Results, Run
+from benchmarks.variants import ADAPTIVE, PARTS, STATIC, Variant
+from harness import paths
+
+
+@pytest.mark.parametrize(
+    ("adaptive", "static", "misled", "regret"),
+    [(1.0, 2.0, 3.0, "3.00"), (2.0, 1.0, 3.0, "3.00"), (0.01, 0.02, 0.15, "1.50")],
+)
+def test_regret_is_over_the_better_true_run_and_has_a_floor(adaptive, static, misled, regret):
+    runs = [
+        Run("q", ADAPTIVE, "right", adaptive),
+        Run("q", STATIC, "right", static),
+        Run("q", Variant("lie"), "right", misled),
+        Run("q", Variant("lie", file_statistics="off"), "timed out", misled),
+    ]
+    results = Results({"lies": ["lie"]}, runs)
+    assert list(map(str, results.regrets("q", "on"))) == [regret, f">={regret}"]
+    assert results.faults == runs[-1:]
+
+
+def test_every_part_runs(tmp_path):
+    def bench(*arguments) -> str:
+        command = [sys.executable, "-m", "benchmarks", *arguments]
+        return subprocess.check_output(command, cwd=paths.ROOT, text=True)
+
+    json, svg = tmp_path / "runs.json", tmp_path / "regret.svg"
+    little = ["--scale", "0.1", "--queries", "03", "--repeats", "1", "--lies", "inverted"]
+    printed = bench("tpch", *little, "--parts", *PARTS, "--json", json)
+    assert "answers: 11 right" in printed
+    assert bench("--show", json, "--plot", svg) == printed
+    assert "<svg" in svg.read_text()
