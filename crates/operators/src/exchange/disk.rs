@@ -1,0 +1,135 @@
+//! A run on disk: one file of checksummed blocks, each of them a small run with its own index.
+//!
+//! Memory keeps only where each block lies and begins. Files are not synced, since an output does
+//! not outlive its worker's process, and they are open only while they are read or written.
+
+use std::fs::File;
+use std::io::{BufWriter, Write};
+use std::ops::Range;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::sync::mpsc;
+
+use arrow::datatypes::SchemaRef;
+use datafusion::common::Result;
+use pivotwell_protocol::{Selection, SortBoundary};
+use tempfile::TempPath;
+
+use super::frame::Frame;
+use super::keys::KeyOrder;
+use super::run::Run;
+use super::size::Limit;
+
+/// The least that a reader of one bucket must read and verify.
+const BLOCK: Limit = Limit { rows: 1 << 20, bytes: 64 << 10 };
+
+/// How much of each block's first key is kept in memory.
+const FENCE_BYTES: usize = 256;
+
+const WRITE_BUFFER_BYTES: usize = 256 << 10;
+
+/// The folder of a store's files.
+pub(super) struct Folder {
+    path: PathBuf,
+    /// Files are deleted by a thread of their own, so that a discard never waits for the disk.
+    unwanted: mpsc::Sender<TempPath>,
+}
+
+impl Folder {
+    /// Creates the folder, or empties it.
+    pub fn open(path: &Path) -> std::io::Result<Self> {
+        if path.exists() {
+            std::fs::remove_dir_all(path)?;
+        }
+        std::fs::create_dir_all(path)?;
+        let (unwanted, files) = mpsc::channel();
+        let janitor = std::thread::Builder::new().name("exchange-janitor".into());
+        janitor.spawn(move || files.into_iter().for_each(drop))?;
+        Ok(Self { path: path.to_owned(), unwanted })
+    }
+
+    pub fn write(&self, run: &Run, order: Option<&KeyOrder>) -> Result<DiskRun> {
+        let (file, path) =
+            tempfile::Builder::new().prefix("run-").tempfile_in(&self.path)?.into_parts();
+        let mut file = BufWriter::with_capacity(WRITE_BUFFER_BYTES, file);
+        let (mut blocks, mut end) = (Vec::new(), 0);
+        for rows in BLOCK.cut(&run.rows) {
+            let block = run.slice(rows);
+            let frame = Frame::of_rows(end, &block.index, &block.rows)?;
+            frame.write_to(&mut file)?;
+            let first_key = order.map(|order| order.key_at(&block.rows, 0)).transpose()?;
+            let fence = first_key.as_ref().map(fence).unwrap_or_default().into();
+            let bytes = end..end + frame.stored_bytes() as u64;
+            end = bytes.end;
+            blocks.push(Block { bytes, buckets: block.index.buckets(), fence });
+        }
+        file.flush()?;
+        Ok(DiskRun { path: Some(path), blocks: blocks.into(), unwanted: self.unwanted.clone() })
+    }
+}
+
+pub(super) struct DiskRun {
+    /// `None` only while it is dropped.
+    path: Option<TempPath>,
+    blocks: Box<[Block]>,
+    unwanted: mpsc::Sender<TempPath>,
+}
+
+struct Block {
+    bytes: Range<u64>,
+    buckets: Range<u16>,
+    /// Of a sorted run: how its first key begins.
+    fence: Box<[u8]>,
+}
+
+fn fence(key: &SortBoundary) -> &[u8] {
+    &key.0[..key.0.len().min(FENCE_BYTES)]
+}
+
+impl DiskRun {
+    /// The blocks that may hold selected rows.
+    pub fn locate(&self, selection: &Selection) -> Range<usize> {
+        let blocks = &self.blocks;
+        match selection {
+            Selection::Buckets(buckets) | Selection::Shares { buckets, .. } => {
+                blocks.partition_point(|block| block.buckets.end <= buckets.start)
+                    ..blocks.partition_point(|block| block.buckets.start < buckets.end)
+            }
+            Selection::Keys { from, to } => {
+                let begin_below = |key: &[u8]| blocks.partition_point(|block| *block.fence < *key);
+                // Only a comparison of equal lengths proves that a whole key is below `from`.
+                from.as_ref().map_or(0, |from| begin_below(fence(from)).saturating_sub(1))
+                    ..to.as_ref().map_or(blocks.len(), |to| begin_below(&to.0))
+            }
+        }
+    }
+
+    pub fn open(&self) -> std::io::Result<File> {
+        File::open(self.path.as_deref().ok_or(std::io::ErrorKind::NotFound)?)
+    }
+
+    /// Reads and verifies one block of the opened `file`, and decodes `columns`, or all.
+    pub fn read(
+        &self,
+        file: &File,
+        block: usize,
+        schema: &SchemaRef,
+        columns: Option<&[usize]>,
+    ) -> Result<Run> {
+        let Range { start, end } = self.blocks[block].bytes;
+        let mut bytes = vec![0; (end - start) as usize];
+        file.read_exact_at(&mut bytes, start)?;
+        let frame = Frame::split_from(&mut bytes.into())?;
+        let index = frame.open(start)?;
+        Ok(Run { index, rows: frame.rows(schema, columns)? })
+    }
+}
+
+impl Drop for DiskRun {
+    fn drop(&mut self) {
+        if let Some(path) = self.path.take() {
+            // A path that cannot be sent is dropped here, which deletes its file too.
+            let _ = self.unwanted.send(path);
+        }
+    }
+}

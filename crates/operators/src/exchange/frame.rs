@@ -1,0 +1,134 @@
+//! The checksummed unit of the wire and the disk: an Arrow IPC message with a note of ours.
+//!
+//! The checksum is seeded with the frame's position, so a frame that is intact but missing,
+//! repeated or out of place is caught too.
+
+use std::collections::HashMap;
+use std::io::Write;
+
+use arrow::array::RecordBatch;
+use arrow::buffer::Buffer;
+use arrow::datatypes::{Schema, SchemaRef};
+use arrow::error::ArrowError;
+use arrow::ipc::convert::try_schema_from_flatbuffer_bytes;
+use arrow::ipc::reader::read_record_batch;
+use arrow::ipc::writer::{DictionaryTracker, EncodedData, IpcDataGenerator, IpcWriteOptions};
+use arrow::ipc::{MetadataVersion, root_as_message};
+use bytes::{Buf, Bytes};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+type Result<T> = std::result::Result<T, ArrowError>;
+
+/// Enough for every Arrow type, so that a stored body is decoded where it lies.
+const ALIGNMENT: usize = 16;
+
+/// Its three parts are those of a Flight message.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Frame {
+    /// Ends with the checksum of all three.
+    pub note: Bytes,
+    pub header: Bytes,
+    pub body: Bytes,
+}
+
+impl Frame {
+    pub(super) fn of_note(position: u64, note: &impl Serialize) -> Result<Self> {
+        Self::seal(position, note, EncodedData { ipc_message: vec![], arrow_data: vec![] })
+    }
+
+    pub(super) fn of_schema(position: u64, note: &impl Serialize, schema: &Schema) -> Result<Self> {
+        let message = IpcDataGenerator::default().schema_to_bytes_with_dictionary_tracker(
+            schema,
+            &mut DictionaryTracker::new(false),
+            &IpcWriteOptions::default(),
+        );
+        Self::seal(position, note, message)
+    }
+
+    /// `rows` must be flat.
+    pub(super) fn of_rows(
+        position: u64,
+        note: &impl Serialize,
+        rows: &RecordBatch,
+    ) -> Result<Self> {
+        let options = IpcWriteOptions::try_new(ALIGNMENT, false, MetadataVersion::V5)?;
+        let (_, message) = IpcDataGenerator::default().encode(
+            rows,
+            &mut DictionaryTracker::new(false),
+            &options,
+            &mut Default::default(),
+        )?;
+        Self::seal(position, note, message)
+    }
+
+    fn seal(position: u64, note: &impl Serialize, message: EncodedData) -> Result<Self> {
+        let mut note = postcard::to_stdvec(note).map_err(malformed)?;
+        let (header, body) = (message.ipc_message, message.arrow_data);
+        note.extend(checksum(position, [&note, &header, &body]).to_le_bytes());
+        Ok(Self { note: note.into(), header: header.into(), body: body.into() })
+    }
+
+    /// Verifies the frame and returns its note. Nothing else in it is to be trusted before.
+    pub(super) fn open<N: DeserializeOwned>(&self, position: u64) -> Result<N> {
+        match self.note.split_last_chunk() {
+            Some((note, sum))
+                if u64::from_le_bytes(*sum)
+                    == checksum(position, [note, &self.header, &self.body]) =>
+            {
+                postcard::from_bytes(note).map_err(malformed)
+            }
+            _ => Err(malformed("a checksum does not match")),
+        }
+    }
+
+    pub(super) fn schema(&self) -> Result<Schema> {
+        try_schema_from_flatbuffer_bytes(&self.header)
+    }
+
+    pub(super) fn rows(
+        &self,
+        schema: &SchemaRef,
+        columns: Option<&[usize]>,
+    ) -> Result<RecordBatch> {
+        let message = root_as_message(&self.header).map_err(malformed)?;
+        let batch =
+            message.header_as_record_batch().ok_or_else(|| malformed("rows are missing"))?;
+        let (body, schema) = (Buffer::from(self.body.clone()), SchemaRef::clone(schema));
+        read_record_batch(&body, batch, schema, &HashMap::new(), columns, &message.version())
+    }
+
+    /// How many bytes [`Self::write_to`] writes.
+    pub fn stored_bytes(&self) -> usize {
+        ALIGNMENT + self.body.len() + self.header.len() + self.note.len()
+    }
+
+    pub fn write_to(&self, out: &mut impl Write) -> std::io::Result<()> {
+        out.write_all(&(self.body.len() as u64).to_le_bytes())?;
+        out.write_all(&(self.header.len() as u32).to_le_bytes())?;
+        out.write_all(&(self.note.len() as u32).to_le_bytes())?;
+        [&self.body, &self.header, &self.note].into_iter().try_for_each(|part| out.write_all(part))
+    }
+
+    /// Takes one written frame off the front of `bytes`.
+    pub fn split_from(bytes: &mut Bytes) -> Result<Self> {
+        let short = |_| malformed("a frame is cut short");
+        let body = bytes.try_get_u64_le().map_err(short)? as usize;
+        let header = bytes.try_get_u32_le().map_err(short)? as usize;
+        let note = bytes.try_get_u32_le().map_err(short)? as usize;
+        if body.saturating_add(header + note) > bytes.len() {
+            return Err(malformed("a frame is cut short"));
+        }
+        let (body, header) = (bytes.split_to(body), bytes.split_to(header));
+        Ok(Self { body, header, note: bytes.split_to(note) })
+    }
+}
+
+fn checksum(position: u64, parts: [&[u8]; 3]) -> u64 {
+    parts.into_iter().fold(position, |seed, part| xxh3_64_with_seed(part, seed))
+}
+
+fn malformed(reason: impl ToString) -> ArrowError {
+    ArrowError::IpcError(reason.to_string())
+}

@@ -1,0 +1,103 @@
+//! The order of a sorted output. Keys are not stored: they are encoded from the rows when needed.
+
+use std::ops::Range;
+
+use arrow::array::RecordBatch;
+use arrow::compute::SortOptions;
+use arrow::datatypes::Schema;
+use arrow::error::ArrowError;
+use arrow::row::{RowConverter, Rows, SortField};
+use pivotwell_protocol::SortBoundary;
+
+type Result<T> = std::result::Result<T, ArrowError>;
+
+const MAX_SAMPLES: usize = 64;
+
+#[derive(Debug)]
+pub(super) struct KeyOrder {
+    /// Positions in the stored schema. There is at least one.
+    columns: Vec<usize>,
+    converter: RowConverter,
+}
+
+impl KeyOrder {
+    pub fn new(stored: &Schema, keys: Vec<(usize, SortOptions)>) -> Result<Self> {
+        let fields = keys.iter().map(|&(column, options)| {
+            SortField::new_with_options(stored.field(column).data_type().clone(), options)
+        });
+        let converter = RowConverter::new(fields.collect())?;
+        Ok(Self { columns: keys.into_iter().map(|(column, _)| column).collect(), converter })
+    }
+
+    fn encode(&self, batch: &RecordBatch, rows: Range<usize>) -> Result<Rows> {
+        let column = |&index: &usize| batch.column(index).slice(rows.start, rows.len());
+        self.converter.convert_columns(&self.columns.iter().map(column).collect::<Vec<_>>())
+    }
+
+    pub fn key_at(&self, batch: &RecordBatch, row: usize) -> Result<SortBoundary> {
+        Ok(SortBoundary(self.encode(batch, row..row + 1)?.row(0).data().to_vec()))
+    }
+
+    /// The positions of the rows of `batches`, counted through all of them, in key order.
+    pub fn sort(&self, batches: &[RecordBatch], samples: &mut Samples) -> Result<Vec<u32>> {
+        let mut keys = self.converter.empty_rows(batches.iter().map(|b| b.num_rows()).sum(), 0);
+        for batch in batches {
+            let columns: Vec<_> = self.columns.iter().map(|&i| batch.column(i).clone()).collect();
+            self.converter.append(&mut keys, &columns)?;
+        }
+        let key = |row: u32| keys.row(row as usize).data();
+        let mut order: Vec<_> = (0..keys.num_rows() as u32).map(|r| (prefix(key(r)), r)).collect();
+        order.sort_unstable_by_key(|&(prefix, _)| prefix);
+        for ties in order.chunk_by_mut(|a, b| a.0 == b.0) {
+            ties.sort_unstable_by_key(|&(_, row)| key(row));
+        }
+        let order: Vec<u32> = order.into_iter().map(|(_, row)| row).collect();
+        for rows in order.chunks(order.len().div_ceil(MAX_SAMPLES).max(1)) {
+            samples.0.push((SortBoundary(key(rows[rows.len() / 2]).to_vec()), rows.len()));
+        }
+        Ok(order)
+    }
+
+    /// How many rows of the sorted `batch` have a key below `boundary`.
+    pub fn rows_below(&self, batch: &RecordBatch, boundary: &SortBoundary) -> Result<usize> {
+        let (mut low, mut high) = (0, batch.num_rows());
+        while low < high {
+            let middle = low.midpoint(high);
+            if self.key_at(batch, middle)? < *boundary {
+                low = middle + 1;
+            } else {
+                high = middle;
+            }
+        }
+        Ok(low)
+    }
+}
+
+/// The first bytes of a key, which settle most comparisons without a visit to memory.
+fn prefix(key: &[u8]) -> [u32; 3] {
+    let mut bytes = [0; 12];
+    let length = key.len().min(bytes.len());
+    bytes[..length].copy_from_slice(&key[..length]);
+    std::array::from_fn(|word| u32::from_be_bytes(bytes.as_chunks().0[word]))
+}
+
+/// Keys from every run, each with the number of rows that it stands for.
+#[derive(Default)]
+pub(super) struct Samples(Vec<(SortBoundary, usize)>);
+
+impl Samples {
+    /// The keys of evenly spaced rows of the whole output, in order.
+    pub fn finish(mut self) -> Vec<SortBoundary> {
+        self.0.sort_unstable();
+        let rows: usize = self.0.iter().map(|(_, rows)| rows).sum();
+        let count = MAX_SAMPLES.min(rows);
+        let (mut chosen, mut passed) = (Vec::with_capacity(count), 0);
+        for (key, stands_for) in self.0 {
+            passed += stands_for;
+            while chosen.len() < count && (2 * chosen.len() + 1) * rows < 2 * count * passed {
+                chosen.push(key.clone());
+            }
+        }
+        chosen
+    }
+}

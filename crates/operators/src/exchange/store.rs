@@ -1,0 +1,195 @@
+//! The outputs that a worker holds.
+//!
+//! An output is entered when its writer is made, and can be read once that has finished. A discard
+//! takes the entry away, so a writer that finishes afterwards has nowhere to leave anything. Every
+//! run in memory is covered by a reservation for as long as anyone holds it.
+
+use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
+use std::path::Path;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::sync::{Arc, OnceLock};
+
+use arrow::datatypes::SchemaRef;
+use datafusion::common::{DataFusionError, Result};
+use datafusion::execution::memory_pool::{MemoryConsumer, MemoryPool, MemoryReservation};
+use parking_lot::Mutex;
+use pivotwell_protocol::{AttemptId, Bytes, Error, ExchangeId, Failure, QueryId, Rows, SqlState};
+
+use super::disk::{DiskRun, Folder};
+use super::keys::KeyOrder;
+use super::run::Run;
+use crate::failure::raise;
+
+pub(super) type OutputKey = (QueryId, AttemptId, ExchangeId);
+
+/// Cheap to clone.
+#[derive(Clone)]
+pub struct OutputStore(Arc<Shared>);
+
+struct Shared {
+    folder: Folder,
+    pool: Arc<dyn MemoryPool>,
+    /// Empty. Each run's reservation is split from it.
+    consumer: MemoryReservation,
+    memory_limit: usize,
+    held_bytes: Arc<AtomicUsize>,
+    outputs: Mutex<BTreeMap<OutputKey, Arc<StoredOutput>>>,
+}
+
+pub(super) struct StoredOutput {
+    /// The columns as they were written, and as they are read.
+    pub schema: SchemaRef,
+    /// Their flat types, and after them any sort key that is not among them.
+    pub stored: SchemaRef,
+    pub order: Option<KeyOrder>,
+    pub runs: Mutex<Vec<Place>>,
+    /// Set when the writer finishes.
+    pub rows: OnceLock<Rows>,
+    pub discarded: AtomicBool,
+}
+
+#[derive(Clone)]
+pub(super) enum Place {
+    Memory(Arc<HeldRun>),
+    Disk(Arc<DiskRun>),
+}
+
+pub(super) struct HeldRun {
+    pub run: Run,
+    claim: Claim,
+}
+
+/// A part of the store's limit, and as much of the pool.
+struct Claim {
+    bytes: usize,
+    held_bytes: Arc<AtomicUsize>,
+    reservation: MemoryReservation,
+}
+
+impl Drop for Claim {
+    fn drop(&mut self) {
+        self.held_bytes.fetch_sub(self.bytes, Ordering::Relaxed);
+    }
+}
+
+impl OutputStore {
+    /// A store in `folder`, which is emptied. It keeps at most `memory_limit` of `pool`.
+    pub fn new(
+        folder: &Path,
+        pool: Arc<dyn MemoryPool>,
+        memory_limit: Bytes,
+    ) -> pivotwell_protocol::Result<Self> {
+        let folder = Folder::open(folder).map_err(|cause| {
+            Error::new(SqlState::IO_ERROR, format!("cannot prepare {}: {cause}", folder.display()))
+        })?;
+        Ok(Self(Arc::new(Shared {
+            folder,
+            consumer: MemoryConsumer::new("stored outputs").register(&pool),
+            pool,
+            memory_limit: memory_limit.0 as usize,
+            held_bytes: Arc::default(),
+            outputs: Mutex::default(),
+        })))
+    }
+
+    /// Drops all that the attempt has written, and stops the writers that it has now.
+    pub fn discard_attempt(&self, query: QueryId, attempt: AttemptId) {
+        self.discard((query, attempt, ExchangeId(0))..=(query, attempt, ExchangeId(u32::MAX)));
+    }
+
+    /// Drops all that the query has written, and stops the writers that it has now.
+    pub fn discard_query(&self, query: QueryId) {
+        let last = (query, AttemptId(u32::MAX), ExchangeId(u32::MAX));
+        self.discard((query, AttemptId(0), ExchangeId(0))..=last);
+    }
+
+    fn discard(&self, keys: RangeInclusive<OutputKey>) {
+        let outputs: Vec<_> = self.0.outputs.lock().extract_if(keys, |_, _| true).collect();
+        outputs.iter().for_each(|(_, output)| output.discarded.store(true, Ordering::Relaxed));
+    }
+
+    /// The memory that stored runs hold now.
+    pub fn memory_bytes(&self) -> Bytes {
+        Bytes(self.0.held_bytes.load(Ordering::Relaxed) as u64)
+    }
+
+    /// Moves runs to disk, those of the oldest queries first, until `wanted` is freed or none is
+    /// left, and returns how much. It blocks while it writes. A run that is being read is freed
+    /// only when its reader moves on.
+    pub fn evict(&self, wanted: Bytes) -> Result<Bytes> {
+        let outputs: Vec<_> = self.0.outputs.lock().values().cloned().collect();
+        let mut freed = Bytes(0);
+        for output in outputs {
+            let count = output.runs.lock().len();
+            for index in 0..count {
+                if freed >= wanted {
+                    return Ok(freed);
+                }
+                let Place::Memory(held) = output.runs.lock()[index].clone() else { continue };
+                let written = self.write(&held.run, &output)?;
+                let before = std::mem::replace(&mut output.runs.lock()[index], written);
+                if matches!(before, Place::Memory(_)) {
+                    freed += Bytes(held.claim.bytes as u64);
+                }
+            }
+        }
+        Ok(freed)
+    }
+
+    pub(super) fn pool(&self) -> &Arc<dyn MemoryPool> {
+        &self.0.pool
+    }
+
+    /// Returns false if there already is such an output.
+    pub(super) fn enter(&self, key: OutputKey, output: &Arc<StoredOutput>) -> bool {
+        Arc::ptr_eq(self.0.outputs.lock().entry(key).or_insert_with(|| Arc::clone(output)), output)
+    }
+
+    pub(super) fn withdraw(&self, key: OutputKey, output: &Arc<StoredOutput>) {
+        let mut outputs = self.0.outputs.lock();
+        if outputs.get(&key).is_some_and(|entered| Arc::ptr_eq(entered, output)) {
+            outputs.remove(&key);
+        }
+    }
+
+    /// A finished output, and its rows.
+    pub(super) fn get(&self, key: OutputKey) -> Option<(Arc<StoredOutput>, Rows)> {
+        let output = self.0.outputs.lock().get(&key).cloned()?;
+        let rows = *output.rows.get()?;
+        Some((output, rows))
+    }
+
+    /// Adds `run` to `output`, in memory if both the store's limit and the pool allow.
+    pub(super) fn keep(&self, run: Run, output: &StoredOutput) -> Result<()> {
+        let place = match self.claim(run.memory_bytes()) {
+            Some(claim) => Place::Memory(Arc::new(HeldRun { run, claim })),
+            None => self.write(&run, output)?,
+        };
+        output.runs.lock().push(place);
+        Ok(())
+    }
+
+    /// Holds no lock while it asks the pool, whose answer may be to evict.
+    fn claim(&self, bytes: usize) -> Option<Claim> {
+        let held_bytes = Arc::clone(&self.0.held_bytes);
+        let total = held_bytes.fetch_add(bytes, Ordering::Relaxed) + bytes;
+        let claim = Claim { bytes, held_bytes, reservation: self.0.consumer.new_empty() };
+        (total <= self.0.memory_limit && claim.reservation.try_grow(bytes).is_ok()).then_some(claim)
+    }
+
+    fn write(&self, run: &Run, output: &StoredOutput) -> Result<Place> {
+        match self.0.folder.write(run, output.order.as_ref()) {
+            Ok(run) => Ok(Place::Disk(Arc::new(run))),
+            Err(DataFusionError::IoError(cause)) => {
+                let state = match cause.kind() {
+                    std::io::ErrorKind::StorageFull => SqlState::DISK_FULL,
+                    _ => SqlState::IO_ERROR,
+                };
+                let message = format!("a worker cannot write to its disk: {cause}");
+                Err(raise(Failure::Worker(Error::new(state, message))))
+            }
+            Err(other) => Err(other),
+        }
+    }
+}

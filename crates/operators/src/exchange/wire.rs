@@ -1,0 +1,292 @@
+//! What a reader asks of a holder, and how the answer is proved whole.
+//!
+//! ```text
+//!   Request ->
+//!           <- Begin              the columns as they were written
+//!           <- Page, Page, ...    flat rows, merged from all the outputs
+//!           <- End or Failed
+//! ```
+//!
+//! Frames are numbered through their checksums. Only an `End` whose count agrees with the pages
+//! ends a reply well: a stream that merely stops has failed.
+
+use std::collections::VecDeque;
+use std::fmt::Display;
+use std::sync::Arc;
+
+use arrow::array::RecordBatch;
+use arrow::datatypes::SchemaRef;
+use pivotwell_protocol::{
+    ALL_BUCKETS, AttemptId, Bytes, Error, ExchangeId, Failure, Output, QueryId, Rows, Selection,
+};
+use serde::{Deserialize, Serialize};
+
+use super::cursor::Cursor;
+use super::flat;
+use super::frame::Frame;
+use super::merge::{BATCH, Merger, PAGE};
+use super::store::OutputStore;
+
+/// The largest result that travels with its attempt's report.
+const INLINE_RESULT: Bytes = Bytes::kib(256);
+
+/// All that one reader needs from one holder.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Request {
+    /// The address that it is sent to.
+    pub holder: String,
+    pub query: QueryId,
+    /// By name. `None` is every column, in the order written.
+    pub columns: Option<Vec<String>>,
+    pub parts: Vec<Part>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Part {
+    pub exchange: ExchangeId,
+    pub selection: Selection,
+    /// Each with all of its rows, as the ledger has them.
+    pub outputs: Vec<(AttemptId, Rows)>,
+}
+
+impl Request {
+    /// Every row and column of one output.
+    pub fn whole(
+        holder: &str,
+        query: QueryId,
+        attempt: AttemptId,
+        exchange: ExchangeId,
+        rows: Rows,
+    ) -> Self {
+        let selection = Selection::Buckets(ALL_BUCKETS);
+        let parts = vec![Part { exchange, selection, outputs: vec![(attempt, rows)] }];
+        Self { holder: holder.into(), query, columns: None, parts }
+    }
+
+    /// Blames the holder for trouble that concerns no exchange more than another.
+    pub fn unreadable(&self, reason: impl Display) -> Failure {
+        let exchange = self.parts.first().map(|part| part.exchange).unwrap_or_default();
+        Failure::Unreadable { exchange, holder: self.holder.clone(), reason: reason.to_string() }
+    }
+
+    /// The rows of all the outputs, selected or not.
+    pub(super) fn most_rows(&self) -> Rows {
+        self.parts.iter().flat_map(|part| &part.outputs).map(|&(_, rows)| rows).sum()
+    }
+
+    /// How many rows the reply must have, if the manifest alone can tell.
+    fn exact_rows(&self) -> Option<Rows> {
+        let all = [Selection::Buckets(ALL_BUCKETS), Selection::Keys { from: None, to: None }];
+        self.parts.iter().all(|part| all.contains(&part.selection)).then(|| self.most_rows())
+    }
+}
+
+/// No other attempt would do better.
+pub(super) fn broken(cause: impl Display) -> Failure {
+    Failure::Query(Error::internal(cause))
+}
+
+#[derive(Serialize, Deserialize)]
+enum Note {
+    Begin,
+    Page(Rows),
+    End(Rows),
+    Failed(Failure),
+}
+
+/// The frames that answer a request. Making one takes CPU time, and may block on the disk.
+pub struct Reply {
+    state: Sending,
+    merger: Merger,
+    frames: u64,
+    rows: Rows,
+}
+
+enum Sending {
+    Unopened(OutputStore, Request),
+    Pages(Box<Cursor>),
+    Trailer,
+    Done,
+}
+
+impl OutputStore {
+    /// Does no work until its first frame is asked for.
+    pub fn reply(&self, request: Request) -> Reply {
+        let state = Sending::Unopened(self.clone(), request);
+        Reply { state, merger: Merger::new(PAGE), frames: 0, rows: Rows(0) }
+    }
+
+    /// The whole reply that the coordinator would fetch, if this finished result is small.
+    pub fn inline_result(
+        &self,
+        query: QueryId,
+        attempt: AttemptId,
+        output: &Output,
+    ) -> Option<bytes::Bytes> {
+        if output.size.rows == Rows(0) || output.size.bytes > INLINE_RESULT {
+            return None;
+        }
+        let mut bytes = Vec::new();
+        let request = Request::whole("", query, attempt, output.exchange, output.size.rows);
+        let mut reply = self.reply(request);
+        while let Some(frame) = reply.advance().ok()? {
+            frame.write_to(&mut bytes).ok()?;
+            reply.frames += 1;
+        }
+        Some(bytes.into())
+    }
+}
+
+impl Reply {
+    fn advance(&mut self) -> Result<Option<Frame>, Failure> {
+        let frame = match &mut self.state {
+            Sending::Unopened(store, request) => {
+                let cursor = Cursor::open(store, request)?;
+                let frame = Frame::of_schema(self.frames, &Note::Begin, cursor.schema());
+                self.state = Sending::Pages(Box::new(cursor));
+                frame
+            }
+            Sending::Pages(cursor) => {
+                let group = loop {
+                    if let Some(group) = self.merger.pop().map_err(broken)? {
+                        break Some(group);
+                    }
+                    match cursor.next() {
+                        Some(rows) => self.merger.push(rows?),
+                        None => {
+                            self.state = Sending::Trailer;
+                            break self.merger.rest();
+                        }
+                    }
+                };
+                let page = match group.as_deref() {
+                    None => return self.advance(),
+                    Some([only]) => only.clone(),
+                    Some(many) => flat::restore(many, many[0].schema_ref()).map_err(broken)?,
+                };
+                let rows = Rows(page.num_rows() as u64);
+                self.rows += rows;
+                Frame::of_rows(self.frames, &Note::Page(rows), &page)
+            }
+            Sending::Trailer => {
+                self.state = Sending::Done;
+                Frame::of_note(self.frames, &Note::End(self.rows))
+            }
+            Sending::Done => return Ok(None),
+        };
+        frame.map(Some).map_err(broken)
+    }
+}
+
+impl Iterator for Reply {
+    type Item = Frame;
+
+    fn next(&mut self) -> Option<Frame> {
+        let frame = self.advance().unwrap_or_else(|failure| {
+            self.state = Sending::Done;
+            Frame::of_note(self.frames, &Note::Failed(failure)).ok()
+        });
+        self.frames += 1;
+        frame
+    }
+}
+
+/// Verifies the frames of one reply, in order.
+pub struct Receiver {
+    request: Request,
+    frames: u64,
+    rows: Rows,
+    /// The columns as they were written, and their flat types.
+    schemas: Option<(SchemaRef, SchemaRef)>,
+    ended: bool,
+}
+
+impl Receiver {
+    pub fn new(request: Request) -> Self {
+        Self { request, frames: 0, rows: Rows(0), schemas: None, ended: false }
+    }
+
+    pub fn request(&self) -> &Request {
+        &self.request
+    }
+
+    /// Whether the reply has been proved whole.
+    pub fn has_ended(&self) -> bool {
+        self.ended
+    }
+
+    /// The failure of a reply whose frames stopped before it had ended.
+    pub fn cut_short(&self) -> Failure {
+        self.request.unreadable(format_args!("its reply stopped after {} rows", self.rows))
+    }
+
+    /// Verifies the next frame without decoding it, and returns how many rows it has.
+    pub fn verify(&mut self, frame: &Frame) -> Result<Rows, Failure> {
+        let note = frame.open(self.frames).map_err(|cause| self.request.unreadable(cause))?;
+        self.frames += 1;
+        match note {
+            Note::Begin => {
+                let schema = frame.schema().map_err(broken)?;
+                let flat = flat::schema(&schema);
+                self.schemas = Some((Arc::new(schema), flat));
+            }
+            Note::Page(rows) => {
+                self.rows += rows;
+                return Ok(rows);
+            }
+            Note::End(sent) => {
+                let expected = self.request.exact_rows().unwrap_or(sent);
+                if self.rows != sent || self.rows != expected {
+                    let reason = format!("{} rows arrived and not {expected}", self.rows);
+                    return Err(self.request.unreadable(reason));
+                }
+                self.ended = true;
+            }
+            Note::Failed(failure) => return Err(failure),
+        }
+        Ok(Rows(0))
+    }
+
+    /// Verifies the next frame, and returns its flat rows if it has any.
+    pub(super) fn decode(&mut self, frame: &Frame) -> Result<Option<RecordBatch>, Failure> {
+        let rows = self.verify(frame)?;
+        if rows == Rows(0) {
+            return Ok(None);
+        }
+        let (_, flat) = self.schemas.as_ref().ok_or_else(|| broken("a page before the schema"))?;
+        let page = frame.rows(flat, None).map_err(|cause| self.request.unreadable(cause))?;
+        if page.num_rows() as u64 != rows.0 {
+            return Err(self.request.unreadable("a page has the wrong number of rows"));
+        }
+        Ok(Some(page))
+    }
+}
+
+/// Turns the frames of a result back into the batches' columns and types, keeping their order.
+pub struct ResultDecoder {
+    receiver: Receiver,
+    pieces: VecDeque<RecordBatch>,
+}
+
+impl ResultDecoder {
+    pub fn new(request: Request) -> Self {
+        Self { receiver: Receiver::new(request), pieces: VecDeque::new() }
+    }
+
+    pub fn has_ended(&self) -> bool {
+        self.receiver.has_ended()
+    }
+
+    pub fn push(&mut self, frame: &Frame) -> Result<(), Failure> {
+        if let Some(page) = self.receiver.decode(frame)? {
+            self.pieces.extend(BATCH.cut(&page).map(|rows| page.slice(rows.start, rows.len())));
+        }
+        Ok(())
+    }
+
+    /// `None` when it needs another frame.
+    pub fn pop(&mut self) -> Option<Result<RecordBatch, Failure>> {
+        let (schema, _) = self.receiver.schemas.as_ref()?;
+        Some(flat::restore(&[self.pieces.pop_front()?], schema).map_err(broken))
+    }
+}

@@ -1,0 +1,111 @@
+//! Summarizes a column as it streams by: its NULLs, its distinct values and its heavy hitters.
+//!
+//! Every value reaches the distinct count. Heavy hitters come from a bounded random sample, which
+//! costs next to nothing for each row and finds any value that is frequent enough to matter.
+
+use arrow::array::{Array, ArrayRef};
+use datafusion::common::Result;
+use pivotwell_protocol::{ColumnId, Distinct, MAX_HEAVY_HITTERS, Rows, Sketch};
+
+use crate::hash::hash_rows;
+
+/// When the sample is this large, half of it is dropped and sampling slows by half.
+const MAX_SAMPLE: usize = 4096;
+
+/// A heavy hitter is sampled this often, and has this share of the values, at least.
+const MIN_SIGHTINGS: usize = 8;
+const MIN_SHARE_DIVISOR: usize = 128;
+
+/// A value with this share is heavy even if all the others are as frequent.
+const SURE_SHARE_DIVISOR: usize = 8;
+
+pub struct Sketcher {
+    column: ColumnId,
+    nulls: u64,
+    values: u64,
+    distinct: Distinct,
+    /// One value, chosen at random, from every `stride` in a row.
+    sample: Vec<u64>,
+    stride: u64,
+    /// How many values come before the next one to sample.
+    next_sampled: u64,
+    random: u64,
+    hashes: Vec<u64>,
+}
+
+impl Sketcher {
+    pub fn new(column: ColumnId) -> Self {
+        Self {
+            column,
+            nulls: 0,
+            values: 0,
+            distinct: Distinct::default(),
+            sample: Vec::new(),
+            stride: 1,
+            next_sampled: 0,
+            random: 0,
+            hashes: Vec::new(),
+        }
+    }
+
+    pub fn update(&mut self, array: &ArrayRef) -> Result<()> {
+        let mut hashes = std::mem::take(&mut self.hashes);
+        hash_rows(std::slice::from_ref(array), array.len(), &mut hashes)?;
+        self.update_hashed(array, &hashes);
+        self.hashes = hashes;
+        Ok(())
+    }
+
+    /// For a caller that already has the [`hash_rows`] of `array` alone.
+    pub fn update_hashed(&mut self, array: &dyn Array, hashes: &[u64]) {
+        match array.logical_nulls().filter(|nulls| nulls.null_count() > 0) {
+            Some(nulls) => {
+                self.nulls += nulls.null_count() as u64;
+                nulls.valid_slices().for_each(|(start, end)| self.insert(&hashes[start..end]));
+            }
+            None => self.insert(hashes),
+        }
+    }
+
+    fn insert(&mut self, hashes: &[u64]) {
+        hashes.iter().for_each(|&hash| self.distinct.insert(hash));
+        let first = self.values;
+        self.values += hashes.len() as u64;
+        while self.next_sampled < self.values {
+            self.sample.push(hashes[(self.next_sampled - first) as usize]);
+            if self.sample.len() == MAX_SAMPLE {
+                for kept in 0..MAX_SAMPLE / 2 {
+                    let chosen = 2 * kept + self.random_below(2) as usize;
+                    self.sample[kept] = self.sample[chosen];
+                }
+                self.sample.truncate(MAX_SAMPLE / 2);
+                self.stride *= 2;
+            }
+            let stride = self.stride;
+            self.next_sampled = self.sample.len() as u64 * stride + self.random_below(stride);
+        }
+    }
+
+    /// Repeatable, so that the same rows give the same sketch.
+    fn random_below(&mut self, bound: u64) -> u64 {
+        self.random += 1;
+        xxhash_rust::xxh3::xxh3_64(&self.random.to_le_bytes()) % bound
+    }
+
+    pub fn finish(mut self) -> Sketch {
+        self.sample.sort_unstable();
+        let sampled = self.sample.len();
+        let average = sampled as f64 / self.distinct.estimate().max(1.0);
+        let threshold = ((2.0 * average) as usize)
+            .clamp(sampled / MIN_SHARE_DIVISOR, sampled / SURE_SHARE_DIVISOR)
+            .max(MIN_SIGHTINGS);
+        let scale = |sightings: usize| Rows(sightings as u64 * self.values / sampled as u64);
+        let mut heavy: Vec<_> = (self.sample.chunk_by(|a, b| a == b))
+            .filter(|same| same.len() >= threshold)
+            .map(|same| (same[0], scale(same.len())))
+            .collect();
+        heavy.sort_by_key(|&(_, rows)| std::cmp::Reverse(rows));
+        heavy.truncate(MAX_HEAVY_HITTERS);
+        Sketch { column: self.column, nulls: Rows(self.nulls), distinct: self.distinct, heavy }
+    }
+}
