@@ -3,4 +3,5 @@
 pub mod exchange;
 pub mod failure;
 pub mod hash;
+pub mod join;
 pub mod sketch;

@@ -1,0 +1,227 @@
+//! Keeps batches to a sensible size: neither too wide, nor too short, nor holding on to memory
+//! that their rows do not use.
+
+use std::sync::Arc;
+
+use arrow::array::cast::AsArray;
+use arrow::array::types::ByteViewType;
+use arrow::array::{
+    Array, ArrayRef, GenericByteViewArray, OffsetSizeTrait, RecordBatch, RecordBatchOptions,
+    new_empty_array,
+};
+use arrow::compute::concat;
+use arrow::datatypes::{DataType, SchemaRef};
+use datafusion::common::Result;
+
+use super::NO_ROW;
+use super::pace::Pace;
+
+/// The join makes no batch larger than about this, unless a single row is.
+pub const MAX_BATCH_BYTES: usize = 2 << 20;
+
+/// Up to this many bytes, all rows are taken to be as wide as the widest.
+const NARROW_BYTES: u32 = 128;
+
+/// A batch that also works with no columns.
+pub fn batch_of(schema: SchemaRef, columns: Vec<ArrayRef>, rows: usize) -> Result<RecordBatch> {
+    let options = RecordBatchOptions::new().with_row_count(Some(rows));
+    Ok(RecordBatch::try_new_with_options(schema, columns, &options)?)
+}
+
+/// A batch, and how many bytes its rows have.
+pub struct Measured {
+    pub batch: RecordBatch,
+    widest: usize,
+    /// Empty if `widest` will do for all.
+    widths: Vec<u32>,
+}
+
+impl Measured {
+    pub fn new(batch: RecordBatch) -> Self {
+        let (mut fixed, mut widths) = (0, Vec::new());
+        batch.columns().iter().for_each(|column| measure(column, &mut fixed, &mut widths));
+        let varying = widths.iter().copied().max().unwrap_or(0);
+        if varying <= NARROW_BYTES {
+            widths = Vec::new();
+        }
+        widths.iter_mut().for_each(|width| *width = width.saturating_add(fixed));
+        Self { batch, widest: fixed as usize + varying as usize, widths }
+    }
+
+    pub fn widest(&self) -> usize {
+        self.widest
+    }
+
+    pub fn width(&self, row: u32) -> usize {
+        match self.widths.get(row as usize) {
+            Some(&width) => width as usize,
+            None if row == NO_ROW => 0,
+            None => self.widest,
+        }
+    }
+
+    pub fn memory(&self) -> usize {
+        batch_memory(&self.batch) + size_of_val(&self.widths[..])
+    }
+}
+
+/// Adds to `fixed` the bytes that every value has, and to `widths` what each has beyond them.
+fn measure(array: &dyn Array, fixed: &mut u32, widths: &mut Vec<u32>) {
+    fn lengths<O: OffsetSizeTrait>(offsets: &[O]) -> impl Iterator<Item = u32> {
+        offsets.windows(2).map(|pair| (pair[1] - pair[0]).as_usize() as u32)
+    }
+    fn add(widths: &mut Vec<u32>, more: impl Iterator<Item = u32>) {
+        if widths.is_empty() {
+            return widths.extend(more);
+        }
+        widths.iter_mut().zip(more).for_each(|(width, more)| *width = width.saturating_add(more));
+    }
+    fn views<T: ByteViewType>(array: &GenericByteViewArray<T>, widths: &mut Vec<u32>) {
+        if !array.data_buffers().is_empty() {
+            add(widths, array.lengths());
+        }
+    }
+    fn lists<O: OffsetSizeTrait>(offsets: &[O], items: &dyn Array, widths: &mut Vec<u32>) {
+        let (first, last) = (offsets[0].as_usize(), offsets[offsets.len() - 1].as_usize());
+        let (mut fixed, mut varying) = (0, Vec::new());
+        measure(&items.slice(first, last - first), &mut fixed, &mut varying);
+        let mut varying = varying.into_iter();
+        let width = |count: u32| {
+            let items = varying.by_ref().take(count as usize);
+            items.fold(count.saturating_mul(fixed), u32::saturating_add)
+        };
+        add(widths, lengths(offsets).map(width));
+    }
+
+    *fixed += array.data_type().primitive_width().unwrap_or(16) as u32;
+    match array.data_type() {
+        DataType::Boolean | DataType::Null => {}
+        primitive if primitive.is_primitive() => {}
+        DataType::Utf8View => views(array.as_string_view(), widths),
+        DataType::BinaryView => views(array.as_binary_view(), widths),
+        DataType::Utf8 => add(widths, lengths(array.as_string::<i32>().offsets())),
+        DataType::LargeUtf8 => add(widths, lengths(array.as_string::<i64>().offsets())),
+        DataType::Binary => add(widths, lengths(array.as_binary::<i32>().offsets())),
+        DataType::LargeBinary => add(widths, lengths(array.as_binary::<i64>().offsets())),
+        DataType::List(_) => {
+            lists(array.as_list::<i32>().offsets(), array.as_list::<i32>().values(), widths);
+        }
+        DataType::LargeList(_) => {
+            lists(array.as_list::<i64>().offsets(), array.as_list::<i64>().values(), widths);
+        }
+        DataType::Map(..) => lists(array.as_map().offsets(), array.as_map().entries(), widths),
+        DataType::Struct(_) => {
+            array.as_struct().columns().iter().for_each(|field| measure(field, fixed, widths));
+        }
+        _ => *fixed += (memory_of(array) / array.len().max(1)) as u32,
+    }
+}
+
+/// The memory that an array keeps alive, whether or not it uses it.
+pub fn memory_of(array: &dyn Array) -> usize {
+    array.get_buffer_memory_size()
+}
+
+pub fn batch_memory(batch: &RecordBatch) -> usize {
+    batch.columns().iter().map(|column| memory_of(column)).sum()
+}
+
+/// Copies the strings out of a view array that keeps more than `slack` times their bytes alive.
+pub fn shed_strings(array: ArrayRef, slack: f64) -> ArrayRef {
+    fn shed<T: ByteViewType>(array: &GenericByteViewArray<T>, slack: f64) -> Option<ArrayRef> {
+        let held: usize = array.data_buffers().iter().map(|buffer| buffer.capacity()).sum();
+        let wasteful = held > 0 && held as f64 > array.total_buffer_bytes_used() as f64 * slack;
+        wasteful.then(|| Arc::new(array.gc()) as ArrayRef)
+    }
+    let copy = match array.data_type() {
+        DataType::Utf8View => shed(array.as_string_view(), slack),
+        DataType::BinaryView => shed(array.as_binary_view(), slack),
+        _ => None,
+    };
+    copy.unwrap_or(array)
+}
+
+/// The same rows, copied wherever they kept much more than themselves alive.
+pub fn compact(batch: &RecordBatch) -> Result<RecordBatch> {
+    let compact = |column: &ArrayRef| {
+        let column = shed_strings(column.clone(), 1.1);
+        let data = column.to_data();
+        let used = data.get_slice_memory_size()?;
+        let own = data.buffers().first().map_or(0, |buffer| buffer.capacity());
+        let nulls = data.nulls().map_or(0, |nulls| nulls.buffer().capacity());
+        let is_view = matches!(column.data_type(), DataType::Utf8View | DataType::BinaryView);
+        let held = if is_view { own + nulls } else { memory_of(&column) };
+        if held <= used + used / 8 + 256 {
+            return Ok(column);
+        }
+        // Concatenating a single array would not copy it.
+        Ok(concat(&[&column, &new_empty_array(column.data_type())])?)
+    };
+    let columns = batch.columns().iter().map(compact).collect::<Result<_>>()?;
+    batch_of(batch.schema(), columns, batch.num_rows())
+}
+
+/// Concatenates a column at a time, so that only one is ever in memory twice.
+pub async fn concat_releasing(
+    schema: SchemaRef,
+    chunks: Vec<RecordBatch>,
+    pace: &mut Pace,
+) -> Result<RecordBatch> {
+    let rows = chunks.iter().map(RecordBatch::num_rows).sum();
+    let mut pieces = vec![Vec::with_capacity(chunks.len()); schema.fields().len()];
+    for chunk in chunks {
+        pieces.iter_mut().zip(chunk.columns()).for_each(|(all, piece)| all.push(piece.clone()));
+    }
+    let mut columns = Vec::new();
+    for (field, pieces) in schema.fields().iter().zip(pieces) {
+        columns.push(if pieces.is_empty() {
+            new_empty_array(field.data_type())
+        } else {
+            concat(&pieces.iter().map(AsRef::as_ref).collect::<Vec<_>>())?
+        });
+        pace.tick().await;
+    }
+    batch_of(schema, columns, rows)
+}
+
+/// Merges short batches, and lets others through uncopied. It does not keep their order.
+pub struct Coalescer {
+    max_rows: usize,
+    max_bytes: usize,
+    held: Vec<RecordBatch>,
+    rows: usize,
+    bytes: usize,
+}
+
+impl Coalescer {
+    /// A batch that it makes has at least half of one of these limits, and exceeds neither.
+    pub fn new(max_rows: usize, max_bytes: usize) -> Self {
+        Self { max_rows, max_bytes, held: Vec::new(), rows: 0, bytes: 0 }
+    }
+
+    pub fn push(&mut self, batch: RecordBatch) -> Result<Option<RecordBatch>> {
+        if batch.num_rows() == 0 {
+            return Ok(None);
+        }
+        if batch.num_rows() * 4 >= self.max_rows {
+            return Ok(Some(batch));
+        }
+        let batch = compact(&batch)?;
+        let bytes = batch_memory(&batch);
+        if bytes * 2 >= self.max_bytes {
+            return Ok(Some(batch));
+        }
+        self.rows += batch.num_rows();
+        self.bytes += bytes;
+        self.held.push(batch);
+        let full = self.rows * 4 >= self.max_rows * 3 || self.bytes * 2 >= self.max_bytes;
+        if full { self.flush() } else { Ok(None) }
+    }
+
+    pub fn flush(&mut self) -> Result<Option<RecordBatch>> {
+        (self.rows, self.bytes) = (0, 0);
+        let held = std::mem::take(&mut self.held);
+        let Some(first) = held.first() else { return Ok(None) };
+        Ok(Some(arrow::compute::concat_batches(first.schema_ref(), &held)?))
+    }
+}

@@ -1,0 +1,199 @@
+//! Lists the pairs of rows that might match, a bounded number at a time.
+//!
+//! A join that only asks *whether* a row matches is offered no more partners for it once it has,
+//! so duplicate keys cost it little on either side.
+
+use std::collections::HashMap;
+use std::ops::Range;
+
+use arrow::array::BooleanBufferBuilder;
+use arrow::buffer::BooleanBuffer;
+
+use super::NO_ROW;
+use super::batches::{MAX_BATCH_BYTES, Measured};
+use super::table::Groups;
+
+/// Row numbers, side by side. Where rows of one side come alone, the other list is empty.
+#[derive(Debug, Default)]
+pub struct Pairs {
+    pub probe: Vec<u32>,
+    pub build: Vec<u32>,
+}
+
+impl Pairs {
+    /// From a build row or [`NO_ROW`] for each probe row.
+    pub fn of_found(found: Vec<u32>) -> Self {
+        let mut pairs = Self { probe: (0..found.len() as u32).collect(), build: found };
+        if pairs.build.contains(&NO_ROW) {
+            pairs.retain(|_, build| build != NO_ROW as usize);
+        }
+        pairs
+    }
+
+    pub fn len(&self) -> usize {
+        self.probe.len().max(self.build.len())
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.len() == 0
+    }
+
+    #[inline(always)]
+    pub fn retain(&mut self, keep: impl Fn(usize, usize) -> bool) {
+        let (probe, build) = (&self.probe[..], &self.build[..self.probe.len()]);
+        let kept =
+            BooleanBuffer::collect_bool(probe.len(), |at| keep(probe[at] as _, build[at] as _));
+        self.select(&kept);
+    }
+
+    pub fn select(&mut self, kept: &BooleanBuffer) {
+        let count = kept.count_set_bits();
+        if count == kept.len() {
+            return;
+        }
+        let (probe, build) = (&mut self.probe[..], &mut self.build[..]);
+        for (to, from) in kept.set_indices().enumerate() {
+            (probe[to], build[to]) = (probe[from], build[from]);
+        }
+        self.probe.truncate(count);
+        self.build.truncate(count);
+    }
+
+    /// Takes as many from the front as fit in a batch, and at least one.
+    pub fn take_batch(&mut self, probe: Option<&Measured>, build: &Measured) -> Self {
+        let sides = || {
+            let sides = [(probe, &self.probe), (Some(build), &self.build)].into_iter();
+            sides.filter_map(|(side, rows)| side.zip((!rows.is_empty()).then_some(rows)))
+        };
+        if sides().map(|(side, _)| side.widest()).sum::<usize>() * self.len() <= MAX_BATCH_BYTES {
+            return std::mem::take(self);
+        }
+        let mut bytes = 0;
+        let fits = |&at: &usize| {
+            bytes += sides().map(|(side, rows)| side.width(rows[at])).sum::<usize>();
+            bytes <= MAX_BATCH_BYTES
+        };
+        let count = (0..self.len()).take_while(fits).count().max(1);
+        let front = |rows: &mut Vec<u32>| rows.drain(..count.min(rows.len())).collect();
+        Self { probe: front(&mut self.probe), build: front(&mut self.build) }
+    }
+
+    fn push_group(&mut self, probe_row: u32, build_rows: &[u32]) {
+        self.build.extend_from_slice(build_rows);
+        self.probe.resize(self.build.len(), probe_row);
+    }
+}
+
+/// The probe rows of one batch, each with the part of its group that it has yet to meet.
+/// Each method returns no pairs only when none are left.
+#[derive(Default)]
+pub struct Search {
+    rows: Vec<u32>,
+    spans: Vec<Range<u32>>,
+    next: usize,
+    /// Of [`Self::until_probe_matches`]: how many partners each row gets in this round.
+    round_width: usize,
+    /// Of [`Self::until_build_matches`]: how far the next row has got in a list of [`Unmatched`].
+    offset: usize,
+}
+
+/// The rows of large groups that may not have matched yet, by where the group starts.
+pub type Unmatched = HashMap<u32, Vec<u32>>;
+
+/// A group up to this size is cheaper to go through again than to keep a list for.
+const SMALL_GROUP: usize = 32;
+
+impl Search {
+    pub fn new(hits: Pairs, groups: &Groups) -> Self {
+        let spans = hits.build.iter().map(|&group| groups.span(group)).collect();
+        Self { rows: hits.probe, spans, next: 0, round_width: 1, offset: 0 }
+    }
+
+    /// Every pair, in the probe rows' order.
+    pub fn every_pair(&mut self, groups: &Groups, limit: usize) -> Pairs {
+        // Writing whole blocks and keeping a part of the last saves a branch on each group's size.
+        const BLOCK: usize = 8;
+        if self.next == self.spans.len() {
+            return Pairs::default();
+        }
+        let (mut probe, mut build) = (vec![0; limit + BLOCK], vec![0; limit + BLOCK]);
+        let mut count = 0;
+        while let Some(span) = self.spans.get_mut(self.next).filter(|_| count < limit) {
+            let (row, taken) = (self.rows[self.next], span.len().min(limit - count));
+            let mut written = 0;
+            while written < taken {
+                let (at, first) = (count + written, span.start + written as u32);
+                let positions: [u32; BLOCK] = std::array::from_fn(|index| first + index as u32);
+                probe[at..at + BLOCK].fill(row);
+                build[at..at + BLOCK].copy_from_slice(&positions);
+                written += BLOCK;
+            }
+            count += taken;
+            span.start += taken as u32;
+            self.next += usize::from(span.start == span.end);
+        }
+        probe.truncate(count);
+        build.truncate(count);
+        build.iter_mut().for_each(|position| *position = groups.members[*position as usize]);
+        Pairs { probe, build }
+    }
+
+    /// Goes round the probe rows that have not matched, with twice the partners each time, so that
+    /// a row meets at most about twice as many as it needed.
+    pub fn until_probe_matches(
+        &mut self,
+        groups: &Groups,
+        limit: usize,
+        matched: &[bool],
+    ) -> Pairs {
+        if self.next == self.rows.len() {
+            let rows = std::mem::take(&mut self.rows).into_iter();
+            let open = rows.zip(std::mem::take(&mut self.spans));
+            let open = open.filter(|(row, span)| !matched[*row as usize] && !span.is_empty());
+            (self.rows, self.spans) = open.unzip();
+            self.next = 0;
+            self.round_width = (self.round_width * 2).min(limit);
+        }
+        let mut pairs = Pairs::default();
+        while let Some(span) = self.spans.get_mut(self.next).filter(|_| pairs.len() < limit) {
+            let taken = span.len().min(self.round_width).min(limit - pairs.len()) as u32;
+            pairs.push_group(
+                self.rows[self.next],
+                groups.members_at(span.start..span.start + taken),
+            );
+            span.start += taken;
+            self.next += 1;
+        }
+        pairs
+    }
+
+    /// Pairs each probe row with those of its group that have not matched.
+    pub fn until_build_matches(
+        &mut self,
+        groups: &Groups,
+        limit: usize,
+        matched: &BooleanBufferBuilder,
+        unmatched: &mut Unmatched,
+    ) -> Pairs {
+        let is_open = |row: &u32| !matched.get_bit(*row as usize);
+        let mut pairs = Pairs::default();
+        while let Some(span) = self.spans.get(self.next).filter(|_| pairs.len() < limit) {
+            let (row, members) = (self.rows[self.next], groups.members_at(span.clone()));
+            if members.len() <= SMALL_GROUP {
+                pairs.build.extend(members.iter().copied().filter(is_open));
+                pairs.probe.resize(pairs.build.len(), row);
+                self.next += 1;
+                continue;
+            }
+            let open = unmatched.entry(span.start).or_insert_with(|| members.to_vec());
+            if self.offset == 0 {
+                open.retain(is_open);
+            }
+            let end = open.len().min(self.offset + limit - pairs.len());
+            pairs.push_group(row, &open[self.offset..end]);
+            (self.next, self.offset) =
+                if end == open.len() { (self.next + 1, 0) } else { (self.next, end) };
+        }
+        pairs
+    }
+}

@@ -1,0 +1,100 @@
+//! Reads a build side into compact chunks, for as long as there is memory to index them.
+
+use arrow::array::{BooleanArray, RecordBatch};
+use arrow::compute::filter_record_batch;
+use arrow::datatypes::DataType;
+use datafusion::common::Result;
+use datafusion::execution::SendableRecordBatchStream;
+use datafusion::execution::memory_pool::MemoryReservation;
+use futures::TryStreamExt;
+
+use super::batches::{Coalescer, MAX_BATCH_BYTES, compact, memory_of};
+use super::keys::KeyColumns;
+use super::pace::Pace;
+use super::table::{MAX_ROWS, OVERHEAD_PER_ROW};
+
+pub struct Collector {
+    /// `None` once it has ended.
+    side: Option<SendableRecordBatchStream>,
+    /// Set if rows that can match nothing are of no use.
+    only_matchable: Option<KeyColumns>,
+    chunk_rows: usize,
+    coalescer: Coalescer,
+    refused: Option<RecordBatch>,
+    pace: Pace,
+}
+
+impl Collector {
+    pub fn new(
+        side: SendableRecordBatchStream,
+        chunk_rows: usize,
+        only_matchable: Option<KeyColumns>,
+    ) -> Self {
+        let coalescer = Coalescer::new(chunk_rows, MAX_BATCH_BYTES);
+        let side = Some(side);
+        Self { side, only_matchable, chunk_rows, coalescer, refused: None, pace: Pace::new() }
+    }
+
+    pub async fn next(&mut self) -> Result<Option<RecordBatch>> {
+        if let Some(chunk) = self.refused.take() {
+            return Ok(Some(chunk));
+        }
+        while let Some(side) = &mut self.side {
+            self.pace.tick().await;
+            let chunk = match side.try_next().await? {
+                Some(batch) => self.coalescer.push(self.useful_rows(batch)?)?,
+                None => {
+                    self.side = None;
+                    self.coalescer.flush()?
+                }
+            };
+            if let Some(chunk) = chunk {
+                return compact(&chunk).map(Some);
+            }
+        }
+        Ok(None)
+    }
+
+    /// Takes chunks until the side ends or `reservation` cannot grow to build a table of them.
+    ///
+    /// One batch's worth is taken even if it is refused. Any operator holds as much unasked, and
+    /// with it the join gets on however little memory is free.
+    pub async fn fill(&mut self, reservation: &MemoryReservation) -> Result<Vec<RecordBatch>> {
+        let (mut chunks, mut rows, mut bytes) = (Vec::new(), 0, 0);
+        while let Some(chunk) = self.next().await? {
+            let cost = cost_in_table(&chunk);
+            (rows, bytes) = (rows + chunk.num_rows(), bytes + cost);
+            if chunks.is_empty() || (rows <= self.chunk_rows && bytes <= MAX_BATCH_BYTES) {
+                reservation.grow(cost);
+            } else if rows > MAX_ROWS || reservation.try_grow(cost).is_err() {
+                self.refused = Some(chunk);
+                break;
+            }
+            chunks.push(chunk);
+        }
+        Ok(chunks)
+    }
+
+    /// Whether the last [`Self::fill`] took all that was left.
+    pub fn is_drained(&self) -> bool {
+        self.refused.is_none()
+    }
+
+    fn useful_rows(&self, batch: RecordBatch) -> Result<RecordBatch> {
+        match self.only_matchable.as_ref().and_then(|keys| keys.matchable(&batch)) {
+            Some(rows) => Ok(filter_record_batch(&batch, &BooleanArray::from(rows.into_inner()))?),
+            None => Ok(batch),
+        }
+    }
+}
+
+/// A column is in memory twice while its chunks are concatenated. For one of a fixed width, the
+/// room for the index covers that, since the index comes later.
+fn cost_in_table(chunk: &RecordBatch) -> usize {
+    let columns = chunk.columns().iter().map(|column| match column.data_type() {
+        DataType::Utf8View | DataType::BinaryView | DataType::Boolean => memory_of(column),
+        primitive if primitive.is_primitive() => memory_of(column),
+        _ => 2 * memory_of(column),
+    });
+    columns.sum::<usize>() + chunk.num_rows() * OVERHEAD_PER_ROW
+}

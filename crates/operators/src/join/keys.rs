@@ -1,0 +1,149 @@
+//! The key columns of one side, and what it means for two keys to be equal.
+//!
+//! As in PostgreSQL, -0.0 equals 0.0 and NaN equals NaN, also inside lists and structs.
+
+use std::sync::Arc;
+
+use arrow::array::cast::AsArray;
+use arrow::array::types::{ByteViewType, Float16Type, Float32Type, Float64Type};
+use arrow::array::{
+    Array, ArrayRef, ArrowPrimitiveType, GenericByteViewArray, RecordBatch, make_array,
+    make_comparator,
+};
+use arrow::buffer::NullBuffer;
+use arrow::datatypes::{ArrowNativeType, DataType};
+use datafusion::common::Result;
+use pivotwell_protocol::{ColumnId, JoinKey, Side};
+
+use super::candidates::Pairs;
+use super::shape::position;
+use crate::hash::float_word;
+
+/// Where one side's batches have their keys.
+#[derive(Clone, Debug, PartialEq)]
+pub struct KeyColumns {
+    pub positions: Vec<usize>,
+    pub null_safe: Vec<bool>,
+}
+
+impl KeyColumns {
+    pub fn new(keys: &[JoinKey], side: Side, schema: &arrow::datatypes::Schema) -> Result<Self> {
+        let column =
+            |key: &JoinKey| -> ColumnId { if side == Side::Probe { key.probe } else { key.build } };
+        Ok(Self {
+            positions: keys
+                .iter()
+                .map(|key| position(schema, column(key)))
+                .collect::<Result<_>>()?,
+            null_safe: keys.iter().map(|key| key.null_safe).collect(),
+        })
+    }
+
+    /// The keys of `batch`, in a form in which equal values have equal bits.
+    pub fn values(&self, batch: &RecordBatch) -> Result<Vec<ArrayRef>> {
+        self.positions.iter().map(|&position| canonical(batch.column(position))).collect()
+    }
+
+    /// Which rows have no NULL where it rules out a match. `None` if all.
+    pub fn matchable(&self, batch: &RecordBatch) -> Option<NullBuffer> {
+        let strict = self.positions.iter().zip(&self.null_safe).filter(|(_, safe)| !**safe);
+        let nulls = strict.fold(None, |all, (&position, _)| {
+            NullBuffer::union(all.as_ref(), batch.column(position).logical_nulls().as_ref())
+        });
+        nulls.filter(|nulls| nulls.null_count() > 0)
+    }
+}
+
+fn canonical(array: &ArrayRef) -> Result<ArrayRef> {
+    type Half = <Float16Type as ArrowPrimitiveType>::Native;
+    let one_of_each = |value: f64| f64::from_bits(float_word(value));
+    Ok(match array.data_type() {
+        DataType::Float64 => {
+            Arc::new(array.as_primitive::<Float64Type>().unary::<_, Float64Type>(one_of_each))
+        }
+        DataType::Float32 => {
+            let floats = array.as_primitive::<Float32Type>();
+            Arc::new(floats.unary::<_, Float32Type>(|it| one_of_each(it.into()) as f32))
+        }
+        DataType::Float16 => {
+            let floats = array.as_primitive::<Float16Type>();
+            Arc::new(floats.unary::<_, Float16Type>(|it| Half::from_f64(one_of_each(it.into()))))
+        }
+        flat if flat.is_primitive() || flat.is_string() => array.clone(),
+        _ => {
+            let data = array.to_data();
+            let child = |child: &arrow::array::ArrayData| {
+                Ok(canonical(&make_array(child.clone()))?.to_data())
+            };
+            let children = data.child_data().iter().map(child).collect::<Result<_>>()?;
+            make_array(data.into_builder().child_data(children).build()?)
+        }
+    })
+}
+
+/// Keeps the pairs whose keys are not distinct. Both sides come from [`KeyColumns::values`].
+pub fn retain_equal(probe: &[ArrayRef], build: &[ArrayRef], pairs: &mut Pairs) -> Result<()> {
+    for (probe, build) in probe.iter().zip(build) {
+        match (probe.data_type(), probe.data_type().primitive_width()) {
+            (DataType::Utf8View, _) => {
+                retain_views(probe.as_string_view(), build.as_string_view(), pairs);
+            }
+            (_, Some(4)) => retain_natives::<u32>(probe, build, pairs),
+            (_, Some(8)) if !matches!(probe.data_type(), DataType::Interval(_)) => {
+                retain_natives::<u64>(probe, build, pairs);
+            }
+            _ => {
+                let compare = make_comparator(probe, build, Default::default())?;
+                pairs.retain(|left, right| compare(left, right).is_eq());
+            }
+        }
+    }
+    Ok(())
+}
+
+fn retain_natives<T: ArrowNativeType>(probe: &dyn Array, build: &dyn Array, pairs: &mut Pairs) {
+    let (probe_data, build_data) = (probe.to_data(), build.to_data());
+    let (left, right) = (probe_data.buffer::<T>(0), build_data.buffer::<T>(0));
+    retain_where(probe, build, pairs, |probe, build| left[probe] == right[build]);
+}
+
+fn retain_views<T: ByteViewType>(
+    probe: &GenericByteViewArray<T>,
+    build: &GenericByteViewArray<T>,
+    pairs: &mut Pairs,
+) {
+    let (left, right) = (probe.views(), build.views());
+    // A view starts with its length and four bytes, and a short one holds the rest as well.
+    retain_where(probe, build, pairs, |probe, build| {
+        let (left, right) = (left[probe], right[build]);
+        if left as u32 <= 12 { left == right } else { left as u64 == right as u64 }
+    });
+    if !probe.data_buffers().is_empty() {
+        retain_where(probe, build, pairs, |probe_row, build_row| {
+            left[probe_row] as u32 <= 12
+                || view_bytes(probe, probe_row) == view_bytes(build, build_row)
+        });
+    }
+}
+
+fn view_bytes<T: ByteViewType>(array: &GenericByteViewArray<T>, row: usize) -> &[u8] {
+    array.value(row).as_ref()
+}
+
+#[inline(always)]
+fn retain_where(
+    probe: &dyn Array,
+    build: &dyn Array,
+    pairs: &mut Pairs,
+    equal: impl Fn(usize, usize) -> bool,
+) {
+    if probe.null_count() == 0 && build.null_count() == 0 {
+        return pairs.retain(equal);
+    }
+    let (probe, build) = (probe.nulls(), build.nulls());
+    let valid = |nulls: Option<&NullBuffer>, row| nulls.is_none_or(|nulls| nulls.is_valid(row));
+    pairs.retain(|left, right| match (valid(probe, left), valid(build, right)) {
+        (true, true) => equal(left, right),
+        (left, right) => left == right,
+    });
+}

@@ -1,0 +1,37 @@
+//! The join: every kind, with or without keys, in memory or on disk.
+//!
+//! ```text
+//!   build rows -> collector -> table <------ lookup <- probe batch
+//!                    |           |             |
+//!                 refused        +------> candidates -> residual -> match bits -> output
+//!                    v                                                  |
+//!                  spill: one pass for each partition or chunk          +-> verdicts or marks
+//! ```
+//!
+//! A [`JoinTable`] never changes once built, so any number of tasks and attempts can share it.
+//! What a task has matched lives in its own pass over the table. Work is done in steps of bounded
+//! size, and nothing that a step allocates grows with the fan-out of a key.
+//!
+//! A broadcast table is built with `JoinTable::build(&join.keys, stream).await`, once
+//! `JoinTable::memory_needed(join.build.size)` has been reserved.
+
+mod batches;
+mod candidates;
+mod collector;
+mod exec;
+mod keys;
+mod output;
+mod pace;
+pub(crate) mod packing;
+mod pass;
+mod run;
+mod shape;
+mod slots;
+mod spill;
+mod table;
+
+pub use exec::{BuildSide, JoinCounters, JoinExec, MarkSink};
+pub use table::JoinTable;
+
+/// In a list of build rows, stands for none.
+const NO_ROW: u32 = u32::MAX;

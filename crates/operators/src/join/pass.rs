@@ -1,0 +1,338 @@
+//! One pass of the probe side over one table, as a machine that does a bounded step at a time.
+//!
+//! ```text
+//!   hungry -> matching -> probe verdicts -> hungry -> ... -> build verdicts or marks -> done
+//! ```
+//!
+//! A verdict is a preserved row on its own: unmatched for an outer or anti join, matched for a
+//! semi join, and either for a mark join.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+
+use arrow::array::{Array, ArrayRef, BooleanBufferBuilder, RecordBatch};
+use arrow::buffer::BooleanBuffer;
+use arrow::compute::prep_null_mask_filter;
+use datafusion::common::Result;
+use datafusion::common::cast::as_boolean_array;
+use pivotwell_protocol::{JoinKind, Side};
+
+use super::batches::Measured;
+use super::candidates::{Pairs, Search, Unmatched};
+use super::output::Sources;
+use super::shape::Shape;
+use super::{JoinCounters, JoinTable, NO_ROW};
+
+pub enum Step {
+    Rows(RecordBatch),
+    Marks(RecordBatch),
+    Busy,
+    /// It needs [`Pass::feed`] or [`Pass::finish`].
+    Hungry,
+    Done,
+}
+
+/// A table's place among the chunks of a build side that did not fit at once. Each chunk meets the
+/// same probe batches, whose rows are decided after the last.
+#[derive(Default)]
+pub struct Chunk {
+    pub is_later: bool,
+    pub has_more: bool,
+    /// For each probe batch, the rows that matched in the chunks so far.
+    pub matched: Vec<BooleanBuffer>,
+}
+
+pub struct Pass {
+    shape: Arc<Shape>,
+    table: Arc<JoinTable>,
+    counters: Arc<JoinCounters>,
+    step_rows: usize,
+    pub chunk: Chunk,
+    batches_done: usize,
+    /// Kept if the build side is preserved. Unless pairs are tested, a group's first row stands
+    /// for all of it.
+    build_matched: Option<BooleanBufferBuilder>,
+    unmatched: Unmatched,
+    state: State,
+}
+
+enum State {
+    Hungry,
+    Matching(Box<Matching>),
+    Deciding(Box<Verdicts>),
+    Done,
+}
+
+/// A probe batch that is being matched.
+struct Matching {
+    probe: Measured,
+    keys: Vec<ArrayRef>,
+    search: Search,
+    candidates: Pairs,
+    /// Kept if the probe side is preserved.
+    matched: Option<Vec<bool>>,
+    /// Kept if every probe row comes out exactly once, so that its columns need no copying.
+    partners: Option<Vec<u32>>,
+    rows_counted: usize,
+}
+
+/// Rows of one side that are yet to come out.
+struct Verdicts {
+    /// `None` if they are the build side's.
+    probe: Option<Measured>,
+    matched: BooleanBuffer,
+    wanted: BooleanBuffer,
+    next_row: usize,
+    queue: Pairs,
+}
+
+impl Pass {
+    pub fn new(
+        shape: Arc<Shape>,
+        table: Arc<JoinTable>,
+        counters: Arc<JoinCounters>,
+        step_rows: usize,
+        chunk: Chunk,
+    ) -> Self {
+        let build_matched = shape.kind.preserves(Side::Build).then(|| {
+            let mut bits = BooleanBufferBuilder::new(table.len());
+            bits.append_n(table.len(), false);
+            bits
+        });
+        let (unmatched, state) = (Unmatched::new(), State::Hungry);
+        let batches_done = 0;
+        Self {
+            shape,
+            table,
+            counters,
+            step_rows,
+            chunk,
+            batches_done,
+            build_matched,
+            unmatched,
+            state,
+        }
+    }
+
+    /// The most that a pass over `table` holds of its own.
+    pub fn memory_needed(shape: &Shape, table: &JoinTable) -> usize {
+        let lists = !shape.kind.yields_pairs() && shape.residual.is_some();
+        let bits_per_row = if lists && table.groups().is_some() { 48 } else { 3 };
+        if shape.kind.preserves(Side::Build) { table.len() * bits_per_row / 8 } else { 0 }
+    }
+
+    /// Takes up a probe batch of at most `step_rows` rows.
+    pub fn feed(&mut self, batch: RecordBatch) -> Result<()> {
+        let (kind, rows) = (self.shape.kind, batch.num_rows());
+        let keys = self.shape.probe_keys.values(&batch)?;
+        let hits = self.table.lookup(&keys, rows)?;
+        let earlier = self.chunk.matched.get(self.batches_done);
+        let matched = kind.preserves(Side::Probe).then(|| match earlier {
+            Some(earlier) => earlier.iter().collect(),
+            None => vec![false; rows],
+        });
+        let is_whole = !self.chunk.is_later && !self.chunk.has_more;
+        let once_each = matched.is_some() && kind.yields_pairs() && self.table.groups().is_none();
+        let mut matching = Box::new(Matching {
+            probe: Measured::new(batch),
+            keys,
+            search: Search::default(),
+            candidates: Pairs::default(),
+            matched,
+            partners: (once_each && is_whole).then(|| vec![NO_ROW; rows]),
+            rows_counted: 0,
+        });
+        if !self.tests_pairs() {
+            self.record(&mut matching, &hits);
+        }
+        if self.tests_pairs() || (kind.yields_pairs() && matching.partners.is_none()) {
+            match self.table.groups() {
+                Some(groups) => matching.search = Search::new(hits, groups),
+                None => matching.candidates = hits,
+            }
+        }
+        self.state = State::Matching(matching);
+        Ok(())
+    }
+
+    /// Learns that the probe side has ended.
+    pub fn finish(&mut self) {
+        let Some(mut matched) = self.build_matched.take() else {
+            return self.state = State::Done;
+        };
+        let has_marks = self.shape.marks.is_some();
+        // A group's rows all have the same mark, so one of them is enough to write down.
+        if let Some(groups) = self.table.groups().filter(|_| !self.tests_pairs() && !has_marks) {
+            for group in matched.finish_cloned().set_indices_u32() {
+                let members = groups.members_at(groups.span(group));
+                members.iter().for_each(|&row| matched.set_bit(row as usize, true));
+            }
+        }
+        let matched = matched.finish();
+        let wanted = if has_marks { matched.clone() } else { wanted(self.shape.kind, &matched) };
+        let verdicts =
+            Verdicts { probe: None, matched, wanted, next_row: 0, queue: Pairs::default() };
+        self.state = State::Deciding(Box::new(verdicts));
+    }
+
+    pub fn step(&mut self) -> Result<Step> {
+        let step = match std::mem::replace(&mut self.state, State::Done) {
+            State::Hungry => Step::Hungry,
+            State::Matching(matching) => self.match_some(matching)?,
+            State::Deciding(verdicts) => self.decide_some(verdicts)?,
+            State::Done => Step::Done,
+        };
+        if let Step::Rows(batch) = &step {
+            self.counters.yielded.fetch_add(batch.num_rows() as u64, Relaxed);
+        }
+        Ok(step)
+    }
+
+    /// Whether being in a probe row's group is not yet enough for a match.
+    fn tests_pairs(&self) -> bool {
+        self.shape.residual.is_some() || self.table.is_mixed()
+    }
+
+    fn match_some(&mut self, mut matching: Box<Matching>) -> Result<Step> {
+        if matching.candidates.is_empty() {
+            matching.candidates = self.more_candidates(&mut matching);
+        }
+        let mut pairs = matching.candidates.take_batch(Some(&matching.probe), &self.table.rows);
+        let Some(&last_row) = pairs.probe.last() else {
+            self.state = self.after_matching(*matching);
+            return Ok(Step::Busy);
+        };
+        self.count_probed(&mut matching, last_row as usize + 1);
+        if self.tests_pairs() {
+            self.test(&matching, &mut pairs)?;
+            self.record(&mut matching, &pairs);
+        }
+        let yields = self.shape.kind.yields_pairs() && matching.partners.is_none();
+        let step = if yields && !pairs.is_empty() {
+            Step::Rows(self.shape.output.gather(self.sources(&matching), &pairs)?)
+        } else {
+            Step::Busy
+        };
+        self.state = State::Matching(matching);
+        Ok(step)
+    }
+
+    fn more_candidates(&mut self, matching: &mut Matching) -> Pairs {
+        let Some(groups) = self.table.groups() else { return Pairs::default() };
+        let (search, limit) = (&mut matching.search, self.step_rows);
+        match (self.shape.kind.yields_pairs(), &matching.matched, &self.build_matched) {
+            (false, Some(matched), _) => search.until_probe_matches(groups, limit, matched),
+            (false, _, Some(matched)) => {
+                search.until_build_matches(groups, limit, matched, &mut self.unmatched)
+            }
+            _ => search.every_pair(groups, limit),
+        }
+    }
+
+    fn test(&self, matching: &Matching, pairs: &mut Pairs) -> Result<()> {
+        if self.table.is_mixed() {
+            self.table.retain_equal(&matching.keys, pairs)?;
+        }
+        if let Some(residual) = self.shape.residual.as_ref().filter(|_| !pairs.is_empty()) {
+            let input = residual.input.view(self.sources(matching), pairs)?;
+            let passed = residual.predicate.evaluate(&input)?.into_array(pairs.len())?;
+            let passed = as_boolean_array(&passed)?;
+            match passed.null_count() {
+                0 => pairs.select(passed.values()),
+                _ => pairs.select(prep_null_mask_filter(passed).values()),
+            }
+        }
+        Ok(())
+    }
+
+    fn record(&mut self, matching: &mut Matching, matches: &Pairs) {
+        if let Some(partners) = &mut matching.partners {
+            let pairs = matches.probe.iter().zip(&matches.build);
+            pairs.for_each(|(&probe, &build)| partners[probe as usize] = build);
+        } else if let Some(matched) = &mut matching.matched {
+            matches.probe.iter().for_each(|&row| matched[row as usize] = true);
+        }
+        if let Some(matched) = &mut self.build_matched {
+            let bits = matched.as_slice_mut();
+            matches.build.iter().for_each(|&row| bits[row as usize / 8] |= 1 << (row % 8));
+        }
+    }
+
+    fn count_probed(&self, matching: &mut Matching, rows: usize) {
+        if !self.chunk.is_later && rows > matching.rows_counted {
+            self.counters.probed.fetch_add((rows - matching.rows_counted) as u64, Relaxed);
+            matching.rows_counted = rows;
+        }
+    }
+
+    fn after_matching(&mut self, mut matching: Matching) -> State {
+        let rows = matching.probe.batch.num_rows();
+        self.count_probed(&mut matching, rows);
+        self.batches_done += 1;
+        let Some(matched) = matching.matched else { return State::Hungry };
+        let matched = BooleanBuffer::collect_bool(rows, |row| matched[row]);
+        if self.chunk.has_more {
+            match self.chunk.matched.get_mut(self.batches_done - 1) {
+                Some(earlier) => *earlier = matched,
+                None => self.chunk.matched.push(matched),
+            }
+            return State::Hungry;
+        }
+        let (next_row, queue) = match matching.partners {
+            Some(build) => (rows, Pairs { probe: (0..rows as u32).collect(), build }),
+            None => (0, Pairs::default()),
+        };
+        let (probe, wanted) = (Some(matching.probe), wanted(self.shape.kind, &matched));
+        State::Deciding(Box::new(Verdicts { probe, matched, wanted, next_row, queue }))
+    }
+
+    fn decide_some(&mut self, mut verdicts: Box<Verdicts>) -> Result<Step> {
+        if verdicts.queue.is_empty() {
+            verdicts.refill(self.step_rows);
+        }
+        let probe = verdicts.probe.as_ref();
+        if verdicts.queue.is_empty() {
+            return Ok(if probe.is_some() { Step::Hungry } else { Step::Done });
+        }
+        let rows = verdicts.queue.take_batch(probe, &self.table.rows);
+        let sources = Sources {
+            probe: probe.map(|probe| &probe.batch),
+            build: &self.table.rows.batch,
+            matched: Some(&verdicts.matched),
+        };
+        let step = match self.shape.marks.as_ref().filter(|_| probe.is_none()) {
+            Some(marks) => Step::Marks(marks.gather(sources, &rows)?),
+            None => Step::Rows(self.shape.output.gather(sources, &rows)?),
+        };
+        self.state = State::Deciding(verdicts);
+        Ok(step)
+    }
+
+    fn sources<'a>(&'a self, matching: &'a Matching) -> Sources<'a> {
+        Sources { probe: Some(&matching.probe.batch), build: &self.table.rows.batch, matched: None }
+    }
+}
+
+impl Verdicts {
+    fn refill(&mut self, limit: usize) {
+        let (first, end) = (self.next_row, self.wanted.len());
+        let rest = self.wanted.slice(first, end - first);
+        let mut rows = Vec::with_capacity(limit.min(rest.len()));
+        rows.extend(rest.set_indices_u32().take(limit).map(|row| row + first as u32));
+        self.next_row = rows.get(limit - 1).map_or(end, |&last| last as usize + 1);
+        match self.probe {
+            Some(_) => self.queue.probe = rows,
+            None => self.queue.build = rows,
+        }
+    }
+}
+
+/// Which rows of a preserved side come out on their own.
+fn wanted(kind: JoinKind, matched: &BooleanBuffer) -> BooleanBuffer {
+    match kind {
+        JoinKind::Inner => BooleanBuffer::new_unset(matched.len()),
+        JoinKind::Semi(_) => matched.clone(),
+        JoinKind::Full | JoinKind::Outer(_) | JoinKind::Anti(_) => !matched,
+        JoinKind::Mark(..) => BooleanBuffer::new_set(matched.len()),
+    }
+}

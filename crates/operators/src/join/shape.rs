@@ -1,0 +1,121 @@
+//! A join with its column ids resolved to positions in its inputs.
+
+use std::sync::Arc;
+
+use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
+use datafusion::common::{Result, internal_datafusion_err, internal_err};
+use datafusion::physical_expr::PhysicalExpr;
+use datafusion::physical_expr::utils::collect_columns;
+use pivotwell_protocol::{ColumnId, Join, JoinKind, Side};
+
+use super::keys::KeyColumns;
+use super::output::{Origin, Projection};
+
+pub struct Shape {
+    pub kind: JoinKind,
+    pub probe_keys: KeyColumns,
+    pub build_keys: KeyColumns,
+    pub residual: Option<Residual>,
+    pub output: Projection,
+    pub marks: Option<Projection>,
+}
+
+pub struct Residual {
+    pub predicate: Arc<dyn PhysicalExpr>,
+    /// Every column of both sides is in its place, but those that it does not read are left blank.
+    pub input: Projection,
+}
+
+impl Shape {
+    pub fn new(
+        join: &Join,
+        probe: SchemaRef,
+        build: SchemaRef,
+        residual: Option<Arc<dyn PhysicalExpr>>,
+    ) -> Result<Self> {
+        let probe_keys = KeyColumns::new(&join.keys, Side::Probe, &probe)?;
+        let build_keys = KeyColumns::new(&join.keys, Side::Build, &build)?;
+        for (&left, &right) in probe_keys.positions.iter().zip(&build_keys.positions) {
+            let (left, right) = (probe.field(left).data_type(), build.field(right).data_type());
+            if !left.equals_datatype(right) {
+                return internal_err!("{} compares {left} with {right}", join.id);
+            }
+        }
+        let sides = Sides { probe: &probe, build: &build };
+        let output = join.output.iter().map(|&column| sides.output(join.kind, column));
+        let marks = join.marks.as_ref().map(|marks| {
+            let columns = marks.columns.iter().map(|&column| sides.find(Side::Build, column));
+            columns.collect::<Result<Projection>>()
+        });
+        Ok(Self {
+            kind: join.kind,
+            probe_keys,
+            build_keys,
+            residual: residual.map(|predicate| sides.residual(predicate)).transpose()?,
+            output: output.collect::<Result<_>>()?,
+            marks: marks.transpose()?,
+        })
+    }
+
+    /// Whether this task has a use for build rows that match nothing.
+    pub fn yields_unmatched_build_rows(&self) -> bool {
+        let settles = self.kind.preserves(Side::Build) && self.marks.is_none();
+        settles && !matches!(self.kind, JoinKind::Semi(_))
+    }
+}
+
+pub fn position(schema: &Schema, column: ColumnId) -> Result<usize> {
+    let found = schema.column_with_name(&column.to_string()).map(|(position, _)| position);
+    found.ok_or_else(|| internal_datafusion_err!("a join needs {column}, but has only {schema}"))
+}
+
+struct Sides<'a> {
+    probe: &'a Schema,
+    build: &'a Schema,
+}
+
+impl Sides<'_> {
+    fn find(&self, side: Side, column: ColumnId) -> Result<(Field, Origin)> {
+        let schema = if side == Side::Probe { self.probe } else { self.build };
+        let position = position(schema, column)?;
+        Ok((schema.field(position).clone().with_nullable(true), Origin::Column(side, position)))
+    }
+
+    fn output(&self, kind: JoinKind, column: ColumnId) -> Result<(Field, Origin)> {
+        match kind {
+            JoinKind::Mark(_, mark) if mark == column => {
+                Ok((Field::new(column.to_string(), DataType::Boolean, true), Origin::Matched))
+            }
+            JoinKind::Semi(side) | JoinKind::Anti(side) | JoinKind::Mark(side, _) => {
+                self.find(side, column)
+            }
+            JoinKind::Inner | JoinKind::Full | JoinKind::Outer(_) => {
+                self.find(Side::Probe, column).or_else(|_| self.find(Side::Build, column))
+            }
+        }
+    }
+
+    fn residual(&self, predicate: Arc<dyn PhysicalExpr>) -> Result<Residual> {
+        let places = |side, schema: &Schema| {
+            let fields = schema.fields().iter().enumerate();
+            fields.map(|(at, field)| (Field::clone(field), Origin::Column(side, at))).collect()
+        };
+        let places: [Vec<_>; 2] =
+            [places(Side::Probe, self.probe), places(Side::Build, self.build)];
+        let places = places.concat();
+        let read = collect_columns(&predicate);
+        for column in &read {
+            if places.get(column.index()).is_none_or(|(field, _)| field.name() != column.name()) {
+                return internal_err!("{column} of a residual is not bound to the pair's schema");
+            }
+        }
+        let input = places.into_iter().enumerate().map(|(index, (field, origin))| {
+            if read.iter().any(|column| column.index() == index) {
+                (field, origin)
+            } else {
+                (Field::new(field.name(), DataType::Null, true), Origin::Blank)
+            }
+        });
+        Ok(Residual { input: input.collect(), predicate })
+    }
+}
