@@ -4,4 +4,5 @@ pub mod exchange;
 pub mod failure;
 pub mod hash;
 pub mod join;
+pub mod runtime_filter;
 pub mod sketch;

@@ -1,0 +1,301 @@
+//! Runtime filters: what a sealed side's keys let the other side's scans drop.
+//!
+//! A filter may pass any row, but drops only one whose key is NULL or is not among the side's.
+//! Integer keys that lie close together go into an exact bitmap, and all others into a Bloom filter.
+
+use std::fmt;
+use std::hash::{Hash, Hasher};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+use arrow::array::{Array, ArrayRef, BooleanArray, RecordBatch};
+use arrow::buffer::BooleanBuffer;
+use arrow::datatypes::{DataType, Schema};
+use datafusion::common::{Result, ScalarValue, internal_err};
+use datafusion::execution::SendableRecordBatchStream;
+use datafusion::functions_aggregate::min_max::{MaxAccumulator, MinAccumulator};
+use datafusion::logical_expr::{Accumulator, ColumnarValue};
+use datafusion::physical_expr::PhysicalExpr;
+use fastbloom::BloomFilter;
+use futures::TryStreamExt;
+use pivotwell_protocol::{Bytes, Rows};
+
+use crate::hash::hash_rows;
+use crate::join::packing::{self, Packing};
+
+const BLOOM_BITS_PER_KEY: u64 = 16;
+
+/// A bitmap may take this much for each key, or [`SMALL_BITMAP_BITS`] in all.
+const BITMAP_BITS_PER_KEY: u64 = 128;
+const SMALL_BITMAP_BITS: u64 = 1 << 23;
+
+/// The keys of a sealed side. It is built once on a worker, and shared by its tasks.
+pub struct KeyFilter {
+    key_type: DataType,
+    bounds: Option<(ScalarValue, ScalarValue)>,
+    members: Members,
+    empty: bool,
+}
+
+enum Members {
+    Exact { packing: Packing, bits: Vec<u64> },
+    Bloom(BloomFilter),
+}
+
+impl KeyFilter {
+    /// The most that [`Self::build`] holds at once.
+    pub fn memory_needed(rows: Rows) -> Bytes {
+        let keys = rows.0 * size_of::<i128>() as u64;
+        Bytes(keys + bitmap_limit(rows) / 8)
+    }
+
+    /// `keys` has one column, and `rows` rows.
+    pub async fn build(mut keys: SendableRecordBatchStream, rows: Rows) -> Result<Self> {
+        let key_type = match keys.schema().fields().as_ref() {
+            [field] => field.data_type().clone(),
+            fields => return internal_err!("a filter has one key, not {}", fields.len()),
+        };
+        let mut extremes = Extremes::new(&key_type)?;
+        let mut bloom = Bloom::new(rows);
+        // Whether integers fit a bitmap is known only when all have been seen.
+        let mut integers = Vec::new();
+        let mut empty = true;
+        while let Some(batch) = keys.try_next().await? {
+            let column = batch.column(0);
+            empty &= column.logical_null_count() == column.len();
+            if let Some(extremes) = &mut extremes {
+                extremes.observe(column)?;
+            }
+            if packing::is_integer(&key_type) {
+                integers.push(column.clone());
+            } else {
+                bloom.insert(column)?;
+            }
+            tokio::task::coop::consume_budget().await;
+        }
+        let members = match Members::exact(&integers, bitmap_limit(rows)) {
+            Some(exact) => exact,
+            None => {
+                integers.iter().try_for_each(|column| bloom.insert(column))?;
+                Members::Bloom(bloom.filter)
+            }
+        };
+        let bounds = extremes.filter(|_| !empty).map(Extremes::finish).transpose()?;
+        Ok(Self { key_type, bounds, members, empty })
+    }
+
+    /// The least and the greatest key, if there are any and files' statistics order them as we do.
+    pub fn bounds(&self) -> Option<&(ScalarValue, ScalarValue)> {
+        self.bounds.as_ref()
+    }
+
+    /// Whether no row at all can pass.
+    pub fn is_empty(&self) -> bool {
+        self.empty
+    }
+
+    /// What it holds now that it is built.
+    pub fn memory(&self) -> Bytes {
+        Bytes(match &self.members {
+            Members::Exact { bits, .. } => size_of_val(bits.as_slice()) as u64,
+            Members::Bloom(filter) => filter.num_bits() as u64 / 8,
+        })
+    }
+
+    /// A predicate on `key`, for one scan. It is never NULL.
+    pub fn predicate(self: &Arc<Self>, key: Arc<dyn PhysicalExpr>) -> Arc<dyn PhysicalExpr> {
+        Arc::new(KeyFilterExpr { key, filter: self.clone(), payoff: Arc::default() })
+    }
+
+    fn test(&self, keys: &ArrayRef) -> Result<BooleanBuffer> {
+        if !keys.data_type().equals_datatype(&self.key_type) {
+            return internal_err!("a filter of {} met {}", self.key_type, keys.data_type());
+        }
+        let mut words = Vec::new();
+        Ok(match &self.members {
+            Members::Exact { packing, bits } => {
+                packing.encode(std::slice::from_ref(keys), keys.len(), &mut words);
+                BooleanBuffer::collect_bool(words.len(), |row| {
+                    bits[(words[row] / 64) as usize] >> (words[row] % 64) & 1 == 1
+                })
+            }
+            Members::Bloom(filter) => {
+                hash_rows(std::slice::from_ref(keys), keys.len(), &mut words)?;
+                BooleanBuffer::collect_bool(words.len(), |row| {
+                    filter.contains_hash(words[row].rotate_left(12))
+                })
+            }
+        })
+    }
+}
+
+impl fmt::Debug for KeyFilter {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self.members {
+            Members::Exact { .. } => write!(f, "a bitmap of {}", self.memory()),
+            Members::Bloom(_) => write!(f, "a Bloom filter of {}", self.memory()),
+        }
+    }
+}
+
+fn bitmap_limit(rows: Rows) -> u64 {
+    (rows.0 * BITMAP_BITS_PER_KEY).max(SMALL_BITMAP_BITS)
+}
+
+impl Members {
+    fn exact(integers: &[ArrayRef], limit_bits: u64) -> Option<Self> {
+        let packing = Packing::of_chunks(integers).filter(|it| it.space() <= limit_bits)?;
+        let mut bits = vec![0u64; packing.space() as usize / 64 + 1];
+        let mut codes = Vec::new();
+        for column in integers {
+            packing.encode(std::slice::from_ref(column), column.len(), &mut codes);
+            for &code in codes.iter().filter(|&&code| code < packing.space()) {
+                bits[(code / 64) as usize] |= 1 << (code % 64);
+            }
+        }
+        Some(Self::Exact { packing, bits })
+    }
+}
+
+struct Bloom {
+    filter: BloomFilter,
+}
+
+impl Bloom {
+    fn new(rows: Rows) -> Self {
+        let bits = (rows.0 * BLOOM_BITS_PER_KEY).max(512) as usize;
+        Self { filter: BloomFilter::with_num_bits(bits).hashes(3) }
+    }
+
+    fn insert(&mut self, keys: &ArrayRef) -> Result<()> {
+        let mut hashes = Vec::new();
+        hash_rows(std::slice::from_ref(keys), keys.len(), &mut hashes)?;
+        let nulls = keys.logical_nulls();
+        for (row, hash) in hashes.into_iter().enumerate() {
+            if nulls.as_ref().is_none_or(|nulls| nulls.is_valid(row)) {
+                self.filter.insert_hash(hash.rotate_left(12));
+            }
+        }
+        Ok(())
+    }
+}
+
+struct Extremes(MinAccumulator, MaxAccumulator);
+
+impl Extremes {
+    /// Floats have none: a file's statistics leave out NaN, and may tell -0.0 from 0.0.
+    fn new(key_type: &DataType) -> Result<Option<Self>> {
+        let ordered = packing::is_integer(key_type) || key_type.is_string();
+        let new =
+            || Ok(Self(MinAccumulator::try_new(key_type)?, MaxAccumulator::try_new(key_type)?));
+        ordered.then(new).transpose()
+    }
+
+    fn observe(&mut self, keys: &ArrayRef) -> Result<()> {
+        self.0.update_batch(std::slice::from_ref(keys))?;
+        self.1.update_batch(std::slice::from_ref(keys))
+    }
+
+    fn finish(mut self) -> Result<(ScalarValue, ScalarValue)> {
+        Ok((self.0.evaluate()?, self.1.evaluate()?))
+    }
+}
+
+/// Decides whether testing is worth its cost. Files are often clustered, so a filter that drops
+/// nothing here may drop everything further on: it rests for a while, and then tries again.
+#[derive(Debug, Default)]
+struct Payoff {
+    tested: AtomicU64,
+    passed: AtomicU64,
+    resting_rows: AtomicU64,
+}
+
+impl Payoff {
+    const TRIAL_ROWS: u64 = 1 << 15;
+    const REST_ROWS: u64 = 1 << 19;
+    const USELESS_PERCENT: u64 = 90;
+
+    fn rests(&self, rows: u64) -> bool {
+        let spend = |left: u64| (left > 0).then(|| left.saturating_sub(rows));
+        self.resting_rows.fetch_update(Relaxed, Relaxed, spend).is_ok()
+    }
+
+    fn record(&self, tested: u64, passed: u64) {
+        let tested = self.tested.fetch_add(tested, Relaxed) + tested;
+        let passed = self.passed.fetch_add(passed, Relaxed) + passed;
+        if tested >= Self::TRIAL_ROWS {
+            self.tested.store(0, Relaxed);
+            self.passed.store(0, Relaxed);
+            if passed * 100 >= tested * Self::USELESS_PERCENT {
+                self.resting_rows.store(Self::REST_ROWS, Relaxed);
+            }
+        }
+    }
+}
+
+#[derive(Debug)]
+struct KeyFilterExpr {
+    key: Arc<dyn PhysicalExpr>,
+    filter: Arc<KeyFilter>,
+    payoff: Arc<Payoff>,
+}
+
+impl PhysicalExpr for KeyFilterExpr {
+    fn data_type(&self, _: &Schema) -> Result<DataType> {
+        Ok(DataType::Boolean)
+    }
+
+    fn nullable(&self, _: &Schema) -> Result<bool> {
+        Ok(false)
+    }
+
+    fn evaluate(&self, batch: &RecordBatch) -> Result<ColumnarValue> {
+        let rows = batch.num_rows();
+        let passes = if self.payoff.rests(rows as u64) {
+            BooleanBuffer::new_set(rows)
+        } else {
+            let passes = self.filter.test(&self.key.evaluate(batch)?.into_array(rows)?)?;
+            self.payoff.record(rows as u64, passes.count_set_bits() as u64);
+            passes
+        };
+        Ok(ColumnarValue::Array(Arc::new(BooleanArray::new(passes, None))))
+    }
+
+    fn children(&self) -> Vec<&Arc<dyn PhysicalExpr>> {
+        vec![&self.key]
+    }
+
+    fn with_new_children(
+        self: Arc<Self>,
+        children: Vec<Arc<dyn PhysicalExpr>>,
+    ) -> Result<Arc<dyn PhysicalExpr>> {
+        let Ok([key]) = <[_; 1]>::try_from(children) else {
+            return internal_err!("a runtime filter has one key");
+        };
+        Ok(Arc::new(Self { key, filter: self.filter.clone(), payoff: self.payoff.clone() }))
+    }
+
+    fn fmt_sql(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        fmt::Display::fmt(self, f)
+    }
+}
+
+impl fmt::Display for KeyFilterExpr {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{} IN {:?}", self.key, self.filter)
+    }
+}
+
+impl PartialEq for KeyFilterExpr {
+    fn eq(&self, other: &Self) -> bool {
+        self.key.eq(&other.key) && Arc::ptr_eq(&self.filter, &other.filter)
+    }
+}
+
+impl Eq for KeyFilterExpr {}
+
+impl Hash for KeyFilterExpr {
+    fn hash<H: Hasher>(&self, state: &mut H) {
+        self.key.hash(state);
+    }
+}
