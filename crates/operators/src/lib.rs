@@ -4,5 +4,6 @@ pub mod exchange;
 pub mod failure;
 pub mod hash;
 pub mod join;
+pub mod pace;
 pub mod runtime_filter;
 pub mod sketch;

@@ -14,7 +14,7 @@ use arrow::datatypes::{DataType, SchemaRef};
 use datafusion::common::Result;
 
 use super::NO_ROW;
-use super::pace::Pace;
+use crate::pace::Pace;
 
 /// The join makes no batch larger than about this, unless a single row is.
 pub const MAX_BATCH_BYTES: usize = 2 << 20;

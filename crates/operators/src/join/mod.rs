@@ -21,7 +21,6 @@ mod collector;
 mod exec;
 mod keys;
 mod output;
-mod pace;
 pub(crate) mod packing;
 mod pass;
 mod run;

@@ -18,10 +18,10 @@ use futures::TryStreamExt;
 use super::batches::{Coalescer, MAX_BATCH_BYTES};
 use super::collector::Collector;
 use super::keys::KeyColumns;
-use super::pace::Pace;
 use super::pass::{Chunk, Pass, Step};
 use super::spill::{BUFFER_BYTES, Spilled, Splitter};
 use super::{BuildSide, JoinExec, JoinTable};
+use crate::pace::Pace;
 
 pub struct Run {
     join: JoinExec,

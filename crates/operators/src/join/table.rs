@@ -18,10 +18,10 @@ use super::batches::{Measured, concat_releasing, memory_of};
 use super::candidates::Pairs;
 use super::collector::Collector;
 use super::keys::{KeyColumns, retain_equal};
-use super::pace::Pace;
 use super::packing::Packing;
 use super::slots::{Buckets, Ranks, Slots};
 use crate::hash::hash_rows;
+use crate::pace::Pace;
 
 /// The most that a row adds to its own bytes, at the height of building.
 pub(super) const OVERHEAD_PER_ROW: usize = 36;

@@ -8,6 +8,12 @@ pub struct Pace {
     since: Instant,
 }
 
+impl Default for Pace {
+    fn default() -> Self {
+        Self::new()
+    }
+}
+
 impl Pace {
     pub fn new() -> Self {
         Self { since: Instant::now() }
