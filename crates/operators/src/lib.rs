@@ -6,4 +6,5 @@ pub mod hash;
 pub mod join;
 pub mod pace;
 pub mod runtime_filter;
+pub mod scan;
 pub mod sketch;

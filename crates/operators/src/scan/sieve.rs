@@ -1,0 +1,186 @@
+//! Runs a batch through a scan's filters, in order.
+//!
+//! Copying out the survivors costs about as much as a comparison, so a filter usually also sees
+//! rows that are already rejected. If it fails on them, it is asked again without them.
+
+use std::sync::Arc;
+
+use arrow::array::{Array, ArrayRef, BooleanArray, BooleanBufferBuilder, RecordBatch};
+use arrow::array::{AsArray, RecordBatchOptions};
+use arrow::buffer::BooleanBuffer;
+use arrow::compute::FilterBuilder;
+use arrow::datatypes::{DataType, SchemaRef};
+use datafusion::common::tree_node::{Transformed, TreeNode};
+use datafusion::common::{Result, internal_datafusion_err, internal_err};
+use datafusion::physical_expr::PhysicalExpr;
+use datafusion::physical_expr::expressions::Column;
+use datafusion::physical_expr::utils::collect_columns;
+
+/// The survivors are copied out before the next filter once they are fewer than one in this many.
+const COMPACT_BELOW_ONE_IN: usize = 4;
+
+pub(super) struct Sieve {
+    filters: Vec<Filter>,
+}
+
+struct Filter {
+    /// The fields that it reads. `predicate` is bound to a batch of only these.
+    fields: Vec<usize>,
+    schema: SchemaRef,
+    predicate: Arc<dyn PhysicalExpr>,
+}
+
+impl Sieve {
+    pub fn new(fields: &SchemaRef, filters: &[Arc<dyn PhysicalExpr>]) -> Result<Self> {
+        let filters = filters.iter().map(|filter| Filter::new(fields, filter));
+        Ok(Self { filters: filters.collect::<Result<_>>()? })
+    }
+
+    pub fn reads(&self, field: usize) -> bool {
+        self.filters.iter().any(|filter| filter.fields.contains(&field))
+    }
+
+    /// `columns` has an entry for each field, and an array for each that the sieve reads.
+    pub fn sift(&self, columns: Vec<Option<ArrayRef>>, rows: usize) -> Result<Sifted> {
+        let mut sifted = Sifted::new(columns, rows);
+        for filter in &self.filters {
+            if !sifted.prepare() {
+                break;
+            }
+            let passing = filter.test(&mut sifted).or_else(|error| match sifted.compact() {
+                true => filter.test(&mut sifted),
+                false => Err(error),
+            })?;
+            sifted.keep(passing);
+        }
+        Ok(sifted)
+    }
+}
+
+impl Filter {
+    fn new(all: &SchemaRef, predicate: &Arc<dyn PhysicalExpr>) -> Result<Self> {
+        let mut fields: Vec<_> = collect_columns(predicate).iter().map(Column::index).collect();
+        fields.sort_unstable();
+        let rebound = predicate.clone().transform(|expr| {
+            let Some(column) = expr.downcast_ref::<Column>() else {
+                return Ok(Transformed::no(expr));
+            };
+            let position = fields.partition_point(|&field| field < column.index());
+            Ok(Transformed::yes(Arc::new(Column::new(column.name(), position)) as _))
+        })?;
+        Ok(Self { schema: Arc::new(all.project(&fields)?), fields, predicate: rebound.data })
+    }
+
+    fn test(&self, sifted: &mut Sifted) -> Result<BooleanBuffer> {
+        let batch = sifted.batch(&self.fields, &self.schema)?;
+        let verdicts = self.predicate.evaluate(&batch)?.into_array(batch.num_rows())?;
+        if verdicts.data_type() == &DataType::Null {
+            return Ok(BooleanBuffer::new_unset(verdicts.len()));
+        }
+        let Some(verdicts) = verdicts.as_boolean_opt() else {
+            return internal_err!("the filter {} is not boolean", self.predicate);
+        };
+        Ok(match verdicts.nulls() {
+            Some(nulls) => verdicts.values() & nulls.inner(),
+            None => verdicts.values().clone(),
+        })
+    }
+}
+
+/// A batch on its way through the sieve. Its *candidates* are the rows that filters are shown.
+pub(super) struct Sifted {
+    /// All rows of each column.
+    columns: Vec<Option<ArrayRef>>,
+    rows: usize,
+    /// Which rows are candidates, unless all are.
+    candidates: Option<Candidates>,
+    /// Which candidates survive, unless all do.
+    passing: Option<BooleanBuffer>,
+    survivors: usize,
+}
+
+struct Candidates {
+    mask: BooleanBuffer,
+    selector: arrow::compute::FilterPredicate,
+    /// The columns that have been cut down to the candidates so far.
+    columns: Vec<Option<ArrayRef>>,
+}
+
+impl Sifted {
+    fn new(columns: Vec<Option<ArrayRef>>, rows: usize) -> Self {
+        Self { columns, rows, candidates: None, passing: None, survivors: rows }
+    }
+
+    /// The survivors' values of these fields, and which rows they are.
+    pub fn finish(
+        mut self,
+        fields: &[usize],
+        schema: &SchemaRef,
+    ) -> Result<(RecordBatch, BooleanBuffer)> {
+        self.compact();
+        let batch = self.batch(fields, schema)?;
+        Ok((batch, self.candidates.map_or_else(|| BooleanBuffer::new_set(self.rows), |c| c.mask)))
+    }
+
+    /// Gets ready for the next filter, if any row is left for it.
+    fn prepare(&mut self) -> bool {
+        if self.survivors > 0 && self.survivors * COMPACT_BELOW_ONE_IN < self.candidate_count() {
+            self.compact();
+        }
+        self.survivors > 0
+    }
+
+    fn candidate_count(&self) -> usize {
+        self.candidates.as_ref().map_or(self.rows, |candidates| candidates.selector.count())
+    }
+
+    fn keep(&mut self, passing: BooleanBuffer) {
+        let passing = match &self.passing {
+            Some(earlier) => earlier & &passing,
+            None => passing,
+        };
+        self.survivors = passing.count_set_bits();
+        self.passing = (self.survivors < passing.len()).then_some(passing);
+    }
+
+    /// Makes the survivors the only candidates. Says whether that changed anything.
+    fn compact(&mut self) -> bool {
+        let Some(passing) = self.passing.take() else {
+            return false;
+        };
+        let mask = match &self.candidates {
+            None => passing,
+            Some(candidates) => {
+                let mut mask = BooleanBufferBuilder::new(self.rows);
+                mask.append_n(self.rows, false);
+                for (row, passes) in candidates.mask.set_indices().zip(&passing) {
+                    mask.set_bit(row, passes);
+                }
+                mask.finish()
+            }
+        };
+        let selector = FilterBuilder::new(&BooleanArray::new(mask.clone(), None)).build();
+        let columns = vec![None; self.columns.len()];
+        self.candidates = Some(Candidates { mask, selector, columns });
+        true
+    }
+
+    /// The candidates' values of one field.
+    fn column(&mut self, field: usize) -> Result<ArrayRef> {
+        let whole = self.columns[field].as_ref();
+        let whole = whole.ok_or_else(|| internal_datafusion_err!("field {field} is not read"))?;
+        let Some(candidates) = &mut self.candidates else {
+            return Ok(whole.clone());
+        };
+        Ok(match &mut candidates.columns[field] {
+            Some(column) => column.clone(),
+            empty => empty.insert(candidates.selector.filter(whole)?).clone(),
+        })
+    }
+
+    fn batch(&mut self, fields: &[usize], schema: &SchemaRef) -> Result<RecordBatch> {
+        let columns = fields.iter().map(|&field| self.column(field)).collect::<Result<_>>()?;
+        let options = RecordBatchOptions::new().with_row_count(Some(self.candidate_count()));
+        Ok(RecordBatch::try_new_with_options(schema.clone(), columns, &options)?)
+    }
+}
