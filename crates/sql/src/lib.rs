@@ -1,1 +1,2 @@
+pub mod compile;
 pub mod program;

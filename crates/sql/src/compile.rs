@@ -1,0 +1,235 @@
+//! Turns a task into a physical plan of one partition.
+//!
+//! ```text
+//!   ScanExec or ExchangeReadExec -> JoinExec or one of DataFusion's operators -> ... -> SinkExec
+//! ```
+//!
+//! The plan is built as the fragment says, and no optimizer sees it: the planner has decided.
+//! Between any two steps, each field is named by its [`ColumnId`], is nullable, and has the
+//! program's type. A batch with no columns still has its row count.
+
+mod aggregate;
+mod operator;
+mod project;
+mod sink;
+#[cfg(test)]
+mod tests;
+
+use std::collections::HashMap;
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+
+use arrow::datatypes::Schema;
+use datafusion::common::{Result, internal_datafusion_err, internal_err};
+use datafusion::physical_expr::expressions::Column;
+use datafusion::physical_expr::{PhysicalExpr, conjunction_opt};
+use datafusion::physical_plan::ExecutionPlan;
+use pivotwell_operators::exchange::{ExchangeReadExec, ExchangeReader, OutputStore};
+use pivotwell_operators::join::{BuildSide, JoinExec, JoinTable};
+use pivotwell_operators::runtime_filter::KeyFilter;
+use pivotwell_operators::scan::{self, Files, ScanExec};
+use pivotwell_protocol::{
+    Aggregate, Blocks, BroadcastId, ColumnId, ExchangeId, FileRows, Join, Manifest, Operator,
+    Piece, QueryId, Scan, Selection, Source, Step, Task,
+};
+
+use self::project::ProjectExec;
+use self::sink::Outputs;
+pub use self::sink::{Progress, SinkExec};
+use crate::program::{Program, Table, column_id};
+
+type Plan = Arc<dyn ExecutionPlan>;
+
+/// What a worker knows of a query and has for it, at the moment when a task arrives.
+#[derive(Clone)]
+pub struct Surroundings {
+    pub query: QueryId,
+    pub program: Arc<Program>,
+    pub manifests: Arc<HashMap<ExchangeId, Arc<Manifest>>>,
+    pub files: Arc<Files>,
+    pub store: OutputStore,
+    pub reader: ExchangeReader,
+}
+
+/// What the worker has built for a task. Every broadcast table is here. A filter may not be.
+#[derive(Default)]
+pub struct Broadcasts {
+    pub tables: HashMap<BroadcastId, Arc<JoinTable>>,
+    pub filters: HashMap<BroadcastId, Arc<KeyFilter>>,
+}
+
+impl Surroundings {
+    /// A plan that reads these columns of `blocks`, and adds their size to `bytes`.
+    pub fn read(
+        &self,
+        blocks: &[Blocks],
+        columns: &[ColumnId],
+        bytes: &Arc<AtomicU64>,
+    ) -> Result<ExchangeReadExec> {
+        let manifests = |exchange| self.manifests.get(&exchange).cloned();
+        let schema = self.program.schema(columns)?;
+        self.reader.plan(self.query, blocks, schema, manifests, bytes.clone())
+    }
+}
+
+/// The plan of one attempt. It counts into `progress` as it runs.
+pub fn compile(
+    task: &Task,
+    surroundings: &Surroundings,
+    broadcasts: &Broadcasts,
+    progress: &Arc<Progress>,
+) -> Result<SinkExec> {
+    let outputs = Outputs::new(task, &surroundings.store);
+    let mut compiler = Compiler { task, surroundings, broadcasts, progress, outputs };
+    let source = compiler.source()?;
+    let schema = source.schema();
+    let mut plan: Plan = Arc::new(ProjectExec::rename(source, schema)?.counting(&progress.source));
+    let program = &surroundings.program;
+    let mut steps = task.fragment.steps.iter().peekable();
+    while let Some(step) = steps.next() {
+        plan = match step {
+            Step::Join(join) => compiler.join(join, plan)?,
+            Step::Apply(Operator::PartialAggregate(partial))
+                if steps.next_if(|next| merges(next, partial)).is_some() =>
+            {
+                aggregate::whole(program, partial, plan)?
+            }
+            Step::Apply(operator) => operator::apply(program, operator, plan)?,
+        };
+    }
+    SinkExec::try_new(plan, &task.fragment.sink, compiler.outputs, progress.clone())
+}
+
+fn merges(step: &Step, partial: &Aggregate) -> bool {
+    matches!(step, Step::Apply(Operator::FinalAggregate(merged)) if merged == partial)
+}
+
+struct Compiler<'a> {
+    task: &'a Task,
+    surroundings: &'a Surroundings,
+    broadcasts: &'a Broadcasts,
+    progress: &'a Progress,
+    outputs: Outputs,
+}
+
+impl Compiler<'_> {
+    fn source(&self) -> Result<Plan> {
+        let (mut rows, mut blocks) = (Vec::new(), Vec::new());
+        for piece in self.task.slice.pieces.iter().cloned() {
+            match piece {
+                Piece::Rows(piece) => rows.push(piece),
+                Piece::Blocks(piece) => blocks.push(piece),
+            }
+        }
+        match &self.task.fragment.source {
+            Source::Scan(scan) if blocks.is_empty() => self.scan(scan, rows),
+            Source::Exchange { columns } if rows.is_empty() => {
+                Ok(Arc::new(self.surroundings.read(&blocks, columns, &self.progress.shuffled)?))
+            }
+            _ => internal_err!("the slice of {} does not fit its source", self.task.attempt),
+        }
+    }
+
+    fn scan(&self, scan: &Scan, pieces: Vec<FileRows>) -> Result<Plan> {
+        let program = &self.surroundings.program;
+        let (stored, ids): (Vec<_>, Vec<_>) = scan.fields.iter().copied().unzip();
+        let fields = program.schema(&ids)?;
+        let source = match program.table(scan.table)? {
+            Table::Parquet { schema, .. } => {
+                let stored = schema.project(&stored)?;
+                let names = stored.fields().iter().map(|field| field.name().clone()).collect();
+                scan::Source::Parquet { files: self.surroundings.files.clone(), names }
+            }
+            table => {
+                let table = table.clone();
+                scan::Source::Computed(Box::new(move |rows| {
+                    Ok(table.rows(rows)?.project(&stored)?)
+                }))
+            }
+        };
+        let filters = scan.filters.iter().map(|&filter| program.scalar(filter, &fields));
+        let runtime_filters = scan.runtime_filters.iter().filter_map(|wanted| {
+            let filter = self.broadcasts.filters.get(&wanted.id)?;
+            Some(position(&fields, wanted.column).map(|field| (field, filter.clone())))
+        });
+        Ok(Arc::new(ScanExec::try_new(scan::Scan {
+            source,
+            pieces,
+            filters: filters.collect::<Result<_>>()?,
+            runtime_filters: runtime_filters.collect::<Result<_>>()?,
+            output: scan.output.iter().map(|&id| position(&fields, id)).collect::<Result<_>>()?,
+            fields,
+        })?))
+    }
+
+    fn join(&mut self, join: &Join, probe: Plan) -> Result<Plan> {
+        let Surroundings { program, .. } = self.surroundings;
+        let build = match join.build.broadcast {
+            Some(id) => match self.broadcasts.tables.get(&id) {
+                Some(table) => BuildSide::Shared(table.clone()),
+                None => return internal_err!("{id} has not been built"),
+            },
+            None => {
+                let blocks = within(&join.build.side, &self.task.slice.buckets);
+                let shuffled = &self.progress.shuffled;
+                let side = self.surroundings.read(&blocks, &join.build.columns, shuffled)?;
+                BuildSide::Own(Arc::new(side))
+            }
+        };
+        let pair = JoinExec::pair_schema(&probe.schema(), &build.schema());
+        let residual = join.residual.iter().map(|&conjunct| program.scalar(conjunct, &pair));
+        let residual = conjunction_opt(residual.collect::<Result<Vec<_>>>()?);
+        let marks = match &join.marks {
+            Some(marks) => Some(self.outputs.marks(marks, &*program.schema(&marks.columns)?)?),
+            None => None,
+        };
+        let exec = JoinExec::try_new(join, probe, build, residual, marks)?;
+        self.progress.watch(exec.counters());
+        Ok(Arc::new(exec))
+    }
+}
+
+/// The part of a build side that lies in `buckets`.
+fn within(side: &[Blocks], buckets: &Range<u16>) -> Vec<Blocks> {
+    let narrow = |mut blocks: Blocks| {
+        if let Selection::Buckets(own) | Selection::Shares { buckets: own, .. } =
+            &mut blocks.selection
+        {
+            *own = own.start.max(buckets.start)..own.end.min(buckets.end);
+            if own.start >= own.end {
+                return None;
+            }
+        }
+        Some(blocks)
+    };
+    side.iter().cloned().filter_map(narrow).collect()
+}
+
+fn position(schema: &Schema, id: ColumnId) -> Result<usize> {
+    let found = schema.fields().iter().position(|field| column_id(field.name()) == Some(id));
+    found.ok_or_else(|| internal_datafusion_err!("a step reads {id}, which is not in its input"))
+}
+
+fn column(schema: &Schema, id: ColumnId) -> Result<Arc<dyn PhysicalExpr>> {
+    let position = position(schema, id)?;
+    Ok(Arc::new(Column::new(schema.field(position).name(), position)))
+}
+
+fn columns_of(schema: &Schema) -> Result<Vec<ColumnId>> {
+    let ids = schema.fields().iter().map(|field| column_id(field.name()));
+    ids.collect::<Option<_>>()
+        .ok_or_else(|| internal_datafusion_err!("a field has no id: {schema}"))
+}
+
+/// These columns of `input`, in this order.
+fn select(program: &Program, input: Plan, columns: &[ColumnId]) -> Result<Plan> {
+    let schema = input.schema();
+    let values = columns.iter().map(|&id| column(&schema, id)).collect::<Result<_>>()?;
+    Ok(Arc::new(ProjectExec::try_new(input, values, program.schema(columns)?)?))
+}
+
+/// All of `input`'s columns, by position, as these.
+fn rename(program: &Program, input: Plan, columns: &[ColumnId]) -> Result<Plan> {
+    Ok(Arc::new(ProjectExec::rename(input, program.schema(columns)?)?))
+}

@@ -1,0 +1,140 @@
+//! Partial and final aggregation. They run in different tasks, and must agree on the states
+//! between them, so both bind each call to the same schema: the columns that it reads.
+
+use std::sync::Arc;
+
+use arrow::datatypes::{DataType, Schema, SchemaRef};
+use datafusion::common::{Result, ScalarValue, internal_err, not_impl_err};
+use datafusion::logical_expr::{Volatility, create_udaf};
+use datafusion::physical_expr::aggregate::{AggregateExprBuilder, AggregateFunctionExpr};
+use datafusion::physical_expr::expressions::lit;
+use datafusion::physical_expr::{LexOrdering, PhysicalExpr};
+use datafusion::physical_plan::aggregates::{AggregateExec, AggregateMode, PhysicalGroupBy};
+use datafusion::physical_plan::placeholder_row::PlaceholderRowExec;
+use datafusion::physical_plan::sorts::sort::SortExec;
+use itertools::Itertools;
+use pivotwell_protocol::{Aggregate, ColumnId};
+
+use super::{Plan, column, rename, select};
+use crate::program::{Program, column_id};
+
+pub(super) fn partial(program: &Program, aggregate: &Aggregate, input: Plan) -> Result<Plan> {
+    let plan = over_rows(program, aggregate, AggregateMode::Partial, input)?;
+    rename(program, plan, &with_states(aggregate))
+}
+
+/// Both halves in one hash table, for when they follow each other in one task.
+pub(super) fn whole(program: &Program, aggregate: &Aggregate, input: Plan) -> Result<Plan> {
+    let plan = over_rows(program, aggregate, AggregateMode::Single, input)?;
+    rename(program, plan, &with_outputs(aggregate))
+}
+
+fn over_rows(
+    program: &Program,
+    aggregate: &Aggregate,
+    mode: AggregateMode,
+    input: Plan,
+) -> Result<Plan> {
+    if with_outputs(aggregate).is_empty() {
+        return Ok(bare_row());
+    }
+    let schema = input.schema();
+    let keys = named(&aggregate.keys, &schema)?;
+    let groups = match &aggregate.sets {
+        None if keys.is_empty() => PhysicalGroupBy::default(),
+        None => PhysicalGroupBy::new_single(keys),
+        Some(sets) => {
+            let nulls = aggregate.keys.iter().map(|&key| {
+                Ok((lit(ScalarValue::try_from(program.data_type(key)?)?), key.to_string()))
+            });
+            PhysicalGroupBy::new(keys, nulls.collect::<Result<_>>()?, sets.nulled.clone(), true)
+        }
+    };
+    let (calls, filters) = (aggregate.calls.iter())
+        .map(|call| program.aggregate(call.call, &schema))
+        .map_ok(|bound| (bound.aggregate, bound.filter))
+        .collect::<Result<(Vec<_>, Vec<_>)>>()?;
+    let input = match required_order(&calls)? {
+        Some(order) => Arc::new(SortExec::new(order, input)),
+        None => input,
+    };
+    let stand_ins = calls.iter().map(stand_in).collect::<Result<_>>()?;
+    let plan = AggregateExec::try_new(mode, groups, stand_ins, filters, input, schema)?;
+    Ok(Arc::new(plan.with_new_aggr_exprs(calls)))
+}
+
+pub(super) fn merge(program: &Program, aggregate: &Aggregate, input: Plan) -> Result<Plan> {
+    if with_outputs(aggregate).is_empty() {
+        return Ok(bare_row());
+    }
+    // DataFusion finds the states by position.
+    let input = select(program, input, &with_states(aggregate))?;
+    let groups = match named(aggregate.group(), &input.schema())? {
+        keys if keys.is_empty() => PhysicalGroupBy::default(),
+        keys => PhysicalGroupBy::new_single(keys),
+    };
+    let mut read = Vec::new();
+    for call in &aggregate.calls {
+        let columns = program.expr(call.call)?.column_refs();
+        read.extend(columns.into_iter().filter_map(|column| column_id(&column.name)));
+    }
+    let arguments = program.schema(&read.into_iter().sorted().dedup().collect_vec())?;
+    let calls: Vec<_> = (aggregate.calls.iter())
+        .map(|call| Ok(program.aggregate(call.call, &arguments)?.aggregate))
+        .collect::<Result<_>>()?;
+    let filters = vec![None; calls.len()];
+    let plan =
+        AggregateExec::try_new(AggregateMode::Final, groups, calls, filters, input, arguments)?;
+    rename(program, Arc::new(plan), &with_outputs(aggregate))
+}
+
+/// What an aggregate with no keys and no calls makes of any input. DataFusion's cannot yield it.
+fn bare_row() -> Plan {
+    Arc::new(PlaceholderRowExec::new(Arc::new(Schema::empty())))
+}
+
+fn with_outputs(aggregate: &Aggregate) -> Vec<ColumnId> {
+    let outputs = aggregate.calls.iter().map(|call| call.output);
+    aggregate.group().iter().copied().chain(outputs).collect()
+}
+
+fn with_states(aggregate: &Aggregate) -> Vec<ColumnId> {
+    let states = aggregate.calls.iter().flat_map(|call| &call.states);
+    aggregate.group().iter().chain(states).copied().collect()
+}
+
+fn named(keys: &[ColumnId], input: &SchemaRef) -> Result<Vec<(Arc<dyn PhysicalExpr>, String)>> {
+    keys.iter().map(|&key| Ok((column(input, key)?, key.to_string()))).collect()
+}
+
+/// A call with the same states as `call`, and no `ORDER BY`.
+///
+/// DataFusion reverses ordered calls to fit them to one order, and refuses those that do not fit.
+/// The final aggregate would not learn of a reversal, so DataFusion is not shown the orders.
+fn stand_in(call: &Arc<AggregateFunctionExpr>) -> Result<Arc<AggregateFunctionExpr>> {
+    if call.order_bys().is_empty() {
+        return Ok(call.clone());
+    }
+    let states = call.state_fields()?.iter().map(|state| state.data_type().clone()).collect();
+    let function = create_udaf(
+        call.name(),
+        vec![DataType::Boolean],
+        Arc::new(call.field().data_type().clone()),
+        Volatility::Immutable,
+        Arc::new(|_| internal_err!("a stand-in was run")),
+        Arc::new(states),
+    );
+    let builder = AggregateExprBuilder::new(Arc::new(function), vec![lit(true)]);
+    Ok(Arc::new(builder.alias(call.name()).build()?))
+}
+
+/// The order in which the calls that cannot sort for themselves must see their rows.
+fn required_order(calls: &[Arc<AggregateFunctionExpr>]) -> Result<Option<LexOrdering>> {
+    let needy = calls.iter().filter(|call| call.fun().name() == "nth_value");
+    let orders = needy.map(|call| call.order_bys()).collect_vec();
+    let longest = orders.iter().copied().max_by_key(|order| order.len()).unwrap_or_default();
+    if !orders.iter().all(|order| longest.starts_with(order)) {
+        return not_impl_err!("nth_value aggregates with different orders");
+    }
+    Ok(LexOrdering::new(longest.iter().cloned()))
+}

@@ -1,0 +1,215 @@
+//! The root of every plan, which writes the attempt's outputs, and the counts that it reports.
+//!
+//! Outputs become readable only after the input has ended without an error.
+
+use std::fmt;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+use arrow::datatypes::Schema;
+use datafusion::common::tree_node::TreeNodeRecursion;
+use datafusion::common::{Result, internal_datafusion_err, internal_err};
+use datafusion::execution::{SendableRecordBatchStream, TaskContext};
+use datafusion::physical_expr::{EquivalenceProperties, PhysicalExpr};
+use datafusion::physical_plan::execution_plan::{Boundedness, EmissionType};
+use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
+use datafusion::physical_plan::{
+    DisplayAs, DisplayFormatType, ExecutionPlan, Partitioning, PlanProperties,
+};
+use futures::{FutureExt, StreamExt, TryStreamExt, future};
+use parking_lot::Mutex;
+use pivotwell_operators::exchange::{OutputStore, OutputWriter};
+use pivotwell_operators::join::{JoinCounters, MarkSink};
+use pivotwell_operators::pace::Pace;
+use pivotwell_protocol::{
+    AttemptId, Bytes, Counts, Finished, Layout, Marks, Output, QueryId, Rows, Sink, Task,
+};
+
+use super::Plan;
+
+/// What an attempt has done so far. It can be read from any thread while the attempt runs.
+#[derive(Default)]
+pub struct Progress {
+    pub(super) source: Arc<AtomicU64>,
+    pub(super) shuffled: Arc<AtomicU64>,
+    /// The bytes read for the broadcast tables and filters that this attempt began to build.
+    pub broadcast: Arc<AtomicU64>,
+    written: AtomicU64,
+    spilled: AtomicU64,
+    joins: Mutex<Vec<Arc<JoinCounters>>>,
+}
+
+impl Progress {
+    pub(super) fn watch(&self, join: Arc<JoinCounters>) {
+        self.joins.lock().push(join);
+    }
+
+    pub fn counts(&self) -> Counts {
+        let joins: Vec<_> = self.joins.lock().iter().map(|join| join.counts()).collect();
+        let spilled_by_joins = joins.iter().map(|join| join.spilled).sum();
+        Counts {
+            source: Rows(self.source.load(Relaxed)),
+            joins,
+            written: Rows(self.written.load(Relaxed)),
+            shuffled: Bytes(self.shuffled.load(Relaxed)),
+            broadcast: Bytes(self.broadcast.load(Relaxed)),
+            spilled: Bytes(self.spilled.load(Relaxed)) + spilled_by_joins,
+        }
+    }
+}
+
+/// A writer that can be finished once.
+type Writer = Arc<Mutex<Option<OutputWriter>>>;
+
+fn push(writer: &Writer, batch: &arrow::array::RecordBatch) -> Result<()> {
+    writer.lock().as_mut().ok_or_else(run_twice)?.push(batch)
+}
+
+fn run_twice() -> datafusion::error::DataFusionError {
+    internal_datafusion_err!("an attempt's plan was run twice")
+}
+
+/// The outputs of one attempt.
+pub(super) struct Outputs {
+    query: QueryId,
+    attempt: AttemptId,
+    store: OutputStore,
+    marks: Vec<Writer>,
+}
+
+impl Outputs {
+    pub fn new(task: &Task, store: &OutputStore) -> Self {
+        Self { query: task.query, attempt: task.attempt, store: store.clone(), marks: Vec::new() }
+    }
+
+    pub fn marks(&mut self, marks: &Marks, schema: &Schema) -> Result<MarkSink> {
+        let sink = Sink {
+            exchange: marks.exchange,
+            columns: marks.columns.clone(),
+            layout: Layout::Hashed(marks.columns.clone()),
+            sketch: Vec::new(),
+        };
+        let writer = self.writer(&sink, schema)?;
+        self.marks.push(writer.clone());
+        Ok(Arc::new(move |batch| future::ready(push(&writer, &batch)).boxed()))
+    }
+
+    fn writer(&self, sink: &Sink, input: &Schema) -> Result<Writer> {
+        Ok(Arc::new(Mutex::new(Some(self.store.writer(self.query, self.attempt, sink, input)?))))
+    }
+}
+
+/// Runs its input to the end and yields no rows. What it wrote is then in [`Self::finished`].
+#[derive(Clone)]
+pub struct SinkExec {
+    input: Plan,
+    rows: Writer,
+    is_result: bool,
+    outputs: Arc<Outputs>,
+    progress: Arc<Progress>,
+    finished: Arc<Mutex<Option<Finished>>>,
+    properties: Arc<PlanProperties>,
+}
+
+impl SinkExec {
+    pub(super) fn try_new(
+        input: Plan,
+        sink: &Sink,
+        outputs: Outputs,
+        progress: Arc<Progress>,
+    ) -> Result<Self> {
+        let properties = PlanProperties::new(
+            EquivalenceProperties::new(Arc::new(Schema::empty())),
+            Partitioning::UnknownPartitioning(1),
+            EmissionType::Final,
+            Boundedness::Bounded,
+        );
+        Ok(Self {
+            rows: outputs.writer(sink, &input.schema())?,
+            input,
+            is_result: sink.layout == Layout::Result,
+            outputs: Arc::new(outputs),
+            progress,
+            finished: Arc::default(),
+            properties: Arc::new(properties),
+        })
+    }
+
+    /// The attempt's report, once its stream has ended.
+    pub fn finished(&self) -> Option<Finished> {
+        self.finished.lock().take()
+    }
+
+    async fn write(self, mut batches: SendableRecordBatchStream) -> Result<()> {
+        let mut pace = Pace::new();
+        while let Some(batch) = batches.try_next().await? {
+            push(&self.rows, &batch)?;
+            self.progress.written.fetch_add(batch.num_rows() as u64, Relaxed);
+            pace.tick().await;
+        }
+        drop(batches);
+
+        let Outputs { query, attempt, store, marks } = &*self.outputs;
+        let finish = |writer: &Writer| writer.lock().take().ok_or_else(run_twice)?.finish();
+        let outputs: Vec<Output> =
+            [&self.rows].into_iter().chain(marks).map(finish).collect::<Result<_>>()?;
+        let inline_result =
+            self.is_result.then(|| store.inline_result(*query, *attempt, &outputs[0])).flatten();
+        self.progress.spilled.store(spilled_bytes(&self.input) as u64, Relaxed);
+        let counts = self.progress.counts();
+        *self.finished.lock() = Some(Finished { counts, outputs, inline_result });
+        Ok(())
+    }
+}
+
+/// What DataFusion's own operators have spilled.
+fn spilled_bytes(plan: &Plan) -> usize {
+    let own = plan.metrics().and_then(|metrics| metrics.spilled_bytes()).unwrap_or(0);
+    own + plan.children().into_iter().map(spilled_bytes).sum::<usize>()
+}
+
+impl ExecutionPlan for SinkExec {
+    fn name(&self) -> &str {
+        "SinkExec"
+    }
+
+    fn properties(&self) -> &Arc<PlanProperties> {
+        &self.properties
+    }
+
+    fn children(&self) -> Vec<&Plan> {
+        vec![&self.input]
+    }
+
+    fn apply_expressions(
+        &self,
+        _: &mut dyn FnMut(&Arc<dyn PhysicalExpr>) -> Result<TreeNodeRecursion>,
+    ) -> Result<TreeNodeRecursion> {
+        Ok(TreeNodeRecursion::Continue)
+    }
+
+    fn with_new_children(self: Arc<Self>, children: Vec<Plan>) -> Result<Plan> {
+        match <[Plan; 1]>::try_from(children) {
+            Ok([input]) => Ok(Arc::new(Self { input, ..Self::clone(&self) })),
+            Err(_) => internal_err!("a sink has one input"),
+        }
+    }
+
+    fn execute(&self, _: usize, context: Arc<TaskContext>) -> Result<SendableRecordBatchStream> {
+        let written = self.clone().write(self.input.execute(0, context)?);
+        let errors = written.into_stream().try_filter_map(|()| future::ok(None));
+        Ok(Box::pin(RecordBatchStreamAdapter::new(self.schema(), errors.boxed())))
+    }
+}
+
+impl fmt::Debug for SinkExec {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "SinkExec: {} of {}", self.outputs.attempt, self.outputs.query)
+    }
+}
+
+impl DisplayAs for SinkExec {
+    fn fmt_as(&self, _: DisplayFormatType, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        fmt::Debug::fmt(self, f)
+    }
+}
