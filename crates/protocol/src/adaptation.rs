@@ -1,6 +1,6 @@
 //! The record of a pivot. The ledger's entry and the row of `system.adaptations` are this one value.
 
-use derive_more::Display;
+use derive_more::{Display, FromStr};
 use serde::{Deserialize, Serialize};
 
 use crate::{Bytes, JoinId, PlanVersion, Rows, Size};
@@ -24,8 +24,10 @@ pub struct Adaptation {
     pub rows_streamed: Rows,
 }
 
-#[derive(Clone, Copy, Debug, Display, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Display, FromStr, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Serialize, Deserialize)]
 #[display(rename_all = "snake_case")]
+#[from_str(rename_all = "snake_case")]
 pub enum PivotKind {
     BroadcastToShuffle,
     ShuffleToBroadcast,
@@ -39,7 +41,7 @@ pub enum PivotKind {
 }
 
 /// How the two sides of a join meet.
-#[derive(Clone, Copy, Debug, Display, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Display, FromStr, PartialEq, Eq, Serialize, Deserialize)]
 #[display(rename_all = "snake_case")]
 pub enum Strategy {
     /// Every worker holds the whole build side, and the probe side stays where it is.
