@@ -301,7 +301,9 @@ fn read_adaptation(row: &Row) -> rusqlite::Result<AdaptationRecord> {
     })
 }
 
-fn variant<T: std::str::FromStr<Err = derive_more::FromStrError>>(name: &str) -> rusqlite::Result<T> {
+fn variant<T: std::str::FromStr<Err = derive_more::FromStrError>>(
+    name: &str,
+) -> rusqlite::Result<T> {
     Ok(name.parse().map_err(FromSqlError::other)?)
 }
 

@@ -1,2 +1,5 @@
 pub mod compile;
 pub mod program;
+mod statistics;
+pub mod system;
+pub mod tables;

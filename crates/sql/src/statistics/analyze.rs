@@ -1,0 +1,195 @@
+//! `ANALYZE`, as ordinary queries: aggregates over every row, and then a random sample.
+//!
+//! So it runs on the workers, within their memory, and survives what any query survives.
+
+use std::future::Future;
+use std::sync::Arc;
+
+use arrow::array::{Array, ArrayRef, AsArray, RecordBatch, UInt32Array};
+use arrow::compute::{cast, concat_batches, take};
+use arrow::datatypes::{DataType, Field, SchemaRef};
+use arrow::error::ArrowError;
+use datafusion::common::{DataFusionError, ScalarValue, internal_datafusion_err};
+use itertools::Itertools;
+use pivotwell_catalog::{ColumnStatistics, Statistics, Table};
+use pivotwell_protocol::{Error, Result, Rows};
+use rand::seq::SliceRandom;
+
+use super::{VIEW_BYTES, fixed_width, total_bytes};
+
+const SAMPLE_ROWS: usize = 4096;
+const SAMPLE_BYTES: f64 = (2 << 20) as f64;
+/// The first draw is this small, in case the rows are far wider than the catalog believes.
+const TRIAL_ROWS: usize = 64;
+/// Each column's sketch takes memory in every task.
+const COLUMNS_A_QUERY: usize = 64;
+/// A longer least or greatest value is not kept.
+const LONGEST_BOUND_BYTES: usize = 256;
+/// A sketched count this near the number of values is taken to mean that all are distinct.
+const SKETCH_ERROR: f64 = 0.025;
+
+pub(crate) async fn analyze<Answer>(
+    table: &Table,
+    run: &impl Fn(String) -> Answer,
+) -> Result<Statistics>
+where
+    Answer: Future<Output = Result<Vec<RecordBatch>>>,
+{
+    let (name, schema) = (quote(&table.definition.name), &table.definition.schema);
+    let (mut rows, mut columns) = (Rows(0), Vec::new());
+    for fields in schema.fields().chunks(COLUMNS_A_QUERY) {
+        let list = fields.iter().flat_map(|field| aggregates(field)).enumerate();
+        let list = list.map(|(at, aggregate)| format!("{aggregate} AS a{at}")).join(", ");
+        let answer = run(format!("SELECT count(*), {list} FROM public.{name}")).await?;
+        let mut answer = Row::of(&answer).map_err(Error::internal)?;
+        rows = Rows(answer.number().map_err(Error::internal)? as u64);
+        for field in fields {
+            columns.push(read_column(field, rows, &mut answer).map_err(Error::internal)?);
+        }
+    }
+
+    let mut sample = RecordBatch::new_empty(Arc::clone(schema));
+    let all_measured = columns.iter().all(|column| column.width > 0.0);
+    let mut wanted = if all_measured { affordable_rows(&columns) } else { TRIAL_ROWS };
+    for _ in 0..if all_measured { 1 } else { 2 } {
+        let drawn = run(sample_query(&name, rows, wanted)).await?;
+        sample = shuffle(schema, &drawn, wanted).map_err(Error::internal)?;
+        measure_nested(&mut columns, &sample);
+        wanted = affordable_rows(&columns);
+    }
+    let sample = (sample.num_rows() > 0).then_some(sample);
+    Ok(Statistics { rows, bytes: total_bytes(rows, &columns), columns, sample })
+}
+
+/// What is asked about a column, in the order in which [`read_column`] reads the answers.
+fn aggregates(field: &Field) -> Vec<String> {
+    let (column, data_type) = (quote(field.name()), field.data_type());
+    let mut list = vec![format!("count({column})")];
+    if is_ordered(data_type) {
+        list.push(match data_type.is_floating() {
+            true => format!("approx_distinct(CAST({column} AS VARCHAR))"),
+            false => format!("approx_distinct({column})"),
+        });
+        list.extend([format!("min({column})"), format!("max({column})")]);
+    }
+    if *data_type == DataType::Utf8View {
+        let (length, inline) = (format!("octet_length({column})"), super::INLINE_BYTES);
+        list.push(format!("sum(CASE WHEN {length} > {inline} THEN {length} ELSE 0 END)"));
+    }
+    list
+}
+
+fn is_ordered(data_type: &DataType) -> bool {
+    use DataType::*;
+    data_type.is_primitive() || matches!(data_type, Boolean | Utf8View | BinaryView)
+}
+
+/// The width is left at 0 where it takes a sample to tell.
+fn read_column(
+    field: &Field,
+    rows: Rows,
+    answer: &mut Row,
+) -> Result<ColumnStatistics, DataFusionError> {
+    let (data_type, rows) = (field.data_type(), rows.0 as f64);
+    let values = answer.number()?;
+    let mut column = ColumnStatistics {
+        null_share: (rows - values) / rows.max(1.0),
+        width: fixed_width(data_type).unwrap_or(0.0),
+        ..ColumnStatistics::default()
+    };
+    if is_ordered(data_type) {
+        let sketched = answer.number()?;
+        let all_distinct = sketched >= values * (1.0 - SKETCH_ERROR);
+        column.distinct = Some(if all_distinct { values } else { sketched });
+        let (min, max) = (answer.value()?.cast_to(data_type)?, answer.value()?.cast_to(data_type)?);
+        column.range = (is_useful_bound(&min) && is_useful_bound(&max)).then_some((min, max));
+    }
+    if *data_type == DataType::Utf8View {
+        column.width = VIEW_BYTES + answer.number()? / rows.max(1.0);
+    }
+    Ok(column)
+}
+
+fn is_useful_bound(value: &ScalarValue) -> bool {
+    match value {
+        ScalarValue::Float32(Some(number)) => number.is_finite(),
+        ScalarValue::Float64(Some(number)) => number.is_finite(),
+        _ => !value.is_null() && value.size() <= size_of::<ScalarValue>() + LONGEST_BOUND_BYTES,
+    }
+}
+
+fn affordable_rows(columns: &[ColumnStatistics]) -> usize {
+    ((SAMPLE_BYTES / super::row_width(columns)) as usize).clamp(1, SAMPLE_ROWS)
+}
+
+/// Draws somewhat more than `wanted`. The limit is far enough above that to cut only a table that
+/// has grown since it was counted, since a limit favours the first rows.
+fn sample_query(name: &str, rows: Rows, wanted: usize) -> String {
+    let expected = wanted as f64 + 4.0 * (wanted as f64).sqrt();
+    let share = (expected / rows.0.max(1) as f64).min(1.0);
+    let limit = 2 * expected as u64 + 32;
+    format!(
+        "SELECT * FROM public.{name} WHERE random() < CAST('{share:e}' AS DOUBLE) LIMIT {limit}"
+    )
+}
+
+/// Up to `wanted` of the rows, in random order, in buffers that hold nothing else.
+fn shuffle(
+    schema: &SchemaRef,
+    drawn: &[RecordBatch],
+    wanted: usize,
+) -> Result<RecordBatch, ArrowError> {
+    let Some(first) = drawn.first() else { return Ok(RecordBatch::new_empty(Arc::clone(schema))) };
+    let drawn = concat_batches(first.schema_ref(), drawn)?;
+    let mut order: Vec<u32> = (0..drawn.num_rows() as u32).collect();
+    order.shuffle(&mut rand::rng());
+    order.truncate(wanted);
+    let order = UInt32Array::from(order);
+    let columns = drawn.columns().iter().zip(schema.fields()).map(|(column, field)| {
+        let column = cast(&take(column, &order, None)?, field.data_type())?;
+        Ok(match field.data_type() {
+            DataType::Utf8View => Arc::new(column.as_string_view().gc()) as ArrayRef,
+            DataType::BinaryView => Arc::new(column.as_binary_view().gc()),
+            _ => column,
+        })
+    });
+    RecordBatch::try_new(Arc::clone(schema), columns.collect::<Result<_, ArrowError>>()?)
+}
+
+/// Gives a width to the columns that SQL cannot measure.
+fn measure_nested(columns: &mut [ColumnStatistics], sample: &RecordBatch) {
+    for (column, values) in columns.iter_mut().zip(sample.columns()) {
+        if fixed_width(values.data_type()).is_none() && *values.data_type() != DataType::Utf8View {
+            let bytes = values.to_data().get_slice_memory_size().unwrap_or(0);
+            column.width = (bytes as f64 / values.len().max(1) as f64).max(VIEW_BYTES);
+        }
+    }
+}
+
+fn quote(name: &str) -> String {
+    format!("\"{}\"", name.replace('"', "\"\""))
+}
+
+/// The values of a one-row answer, from left to right.
+struct Row<'a>(std::slice::Iter<'a, ArrayRef>);
+
+impl<'a> Row<'a> {
+    fn of(answer: &'a [RecordBatch]) -> Result<Self, DataFusionError> {
+        let batch = answer.iter().find(|batch| batch.num_rows() > 0);
+        let batch = batch.ok_or_else(|| internal_datafusion_err!("an aggregate gave no row"))?;
+        Ok(Self(batch.columns().iter()))
+    }
+
+    fn value(&mut self) -> Result<ScalarValue, DataFusionError> {
+        let column = self.0.next().ok_or_else(|| internal_datafusion_err!("too few columns"))?;
+        ScalarValue::try_from_array(column, 0)
+    }
+
+    /// NULL, the sum of no rows, is 0.
+    fn number(&mut self) -> Result<f64, DataFusionError> {
+        match self.value()?.cast_to(&DataType::Float64)? {
+            ScalarValue::Float64(Some(number)) => Ok(number),
+            _ => Ok(0.0),
+        }
+    }
+}

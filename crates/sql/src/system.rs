@@ -1,0 +1,185 @@
+//! The schema `system`: what the cluster is doing and has done, as tables.
+//!
+//! A scan takes its rows when it is planned, from the catalog and from the running cluster.
+
+mod filter;
+mod rows;
+#[cfg(test)]
+mod tests;
+
+use std::sync::Arc;
+
+use arrow::array::RecordBatch;
+use arrow::datatypes::SchemaRef;
+use async_trait::async_trait;
+use datafusion::catalog::{MemorySchemaProvider, SchemaProvider, Session, TableProvider};
+use datafusion::datasource::memory::MemorySourceConfig;
+use datafusion::error::DataFusionError;
+use datafusion::logical_expr::{Expr, TableProviderFilterPushDown, TableType};
+use datafusion::physical_plan::ExecutionPlan;
+use futures::StreamExt;
+use pivotwell_catalog::{Catalog, QueryFilter};
+use pivotwell_protocol::{Bytes, Error, QueryId, Result, Totals};
+
+use crate::tables::Tables;
+
+pub const SYSTEM: &str = "system";
+
+/// How many queries are read from the history at a time.
+const QUERIES_A_BATCH: usize = 4096;
+const TABLES_LISTED_AT_ONCE: usize = 16;
+
+/// What only the running coordinator knows.
+pub trait Live: Send + Sync + 'static {
+    fn workers(&self) -> Vec<WorkerRow>;
+
+    /// The totals so far of a query that has not ended.
+    fn totals(&self, query: QueryId) -> Option<Totals>;
+}
+
+/// A row of `system.workers`.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct WorkerRow {
+    pub name: String,
+    pub address: String,
+    /// `active` if it takes work.
+    pub state: String,
+    pub slots: u32,
+    pub memory_budget: Bytes,
+    pub memory_peak: Bytes,
+    pub running_tasks: u32,
+}
+
+/// Makes the schema `system` visible to every statement.
+pub fn register(tables: &Tables, live: Arc<dyn Live>) -> Result<()> {
+    let schema = MemorySchemaProvider::new();
+    let kinds = [
+        ("queries", Kind::Queries, rows::queries(&[])?),
+        ("adaptations", Kind::Adaptations, rows::adaptations(&[])?),
+        ("workers", Kind::Workers, rows::workers(&[])?),
+        ("tables", Kind::Tables, rows::tables(&[])?),
+    ];
+    for (name, kind, no_rows) in kinds {
+        let (tables, live) = (tables.downgrade(), Arc::clone(&live));
+        let table = SystemTable { kind, schema: no_rows.schema(), tables, live };
+        schema.register_table(name.to_owned(), Arc::new(table)).map_err(Error::internal)?;
+    }
+    tables.register_schema(SYSTEM, Arc::new(schema));
+    Ok(())
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Kind {
+    Queries,
+    Adaptations,
+    Workers,
+    Tables,
+}
+
+struct SystemTable {
+    kind: Kind,
+    schema: SchemaRef,
+    /// Weak, since the tables hold this schema.
+    tables: crate::tables::WeakTables,
+    live: Arc<dyn Live>,
+}
+
+impl SystemTable {
+    async fn read(&self, filters: &[Expr]) -> Result<Vec<RecordBatch>> {
+        let tables = self.tables.upgrade()?;
+        let (catalog, live) = (tables.catalog().clone(), Arc::clone(&self.live));
+        let filter = filter::narrowest(filters);
+        let reading = match self.kind {
+            Kind::Workers => return Ok(vec![rows::workers(&live.workers())?]),
+            Kind::Tables => return Ok(vec![read_tables(&tables).await?]),
+            Kind::Queries => {
+                tokio::task::spawn_blocking(move || read_queries(&catalog, &*live, filter))
+            }
+            Kind::Adaptations => {
+                tokio::task::spawn_blocking(move || read_adaptations(&catalog, filter))
+            }
+        };
+        reading.await.map_err(Error::internal)?
+    }
+}
+
+fn read_queries(
+    catalog: &Catalog,
+    live: &dyn Live,
+    mut filter: QueryFilter,
+) -> Result<Vec<RecordBatch>> {
+    let mut batches = Vec::new();
+    loop {
+        let mut records = catalog.queries(&filter, QUERIES_A_BATCH)?;
+        let Some(last) = records.last() else { return Ok(batches) };
+        filter.ids.start = last.id.0 + 1;
+        for record in records.iter_mut().filter(|record| record.finished_at.is_none()) {
+            if let Some(totals) = live.totals(record.id) {
+                // The recorded version is the one whose adaptations are sure to be readable.
+                record.totals = Totals { plan_version: record.totals.plan_version, ..totals };
+            }
+        }
+        batches.push(rows::queries(&records)?);
+    }
+}
+
+fn read_adaptations(catalog: &Catalog, filter: QueryFilter) -> Result<Vec<RecordBatch>> {
+    let (mut ids, mut batches) = (filter.ids, Vec::new());
+    loop {
+        let records = catalog.adaptations(ids.clone(), QUERIES_A_BATCH)?;
+        let Some(last) = records.last() else { return Ok(batches) };
+        ids.start = last.query.0 + 1;
+        batches.push(rows::adaptations(&records)?);
+    }
+}
+
+/// A table that cannot be listed is shown all the same, with no count of files.
+async fn read_tables(tables: &Tables) -> Result<RecordBatch> {
+    let counting = tables.catalog().tables().into_iter().map(|table| async move {
+        let files = tables.count_files(Arc::clone(&table)).await.ok();
+        (table, files)
+    });
+    let counting = futures::stream::iter(counting.collect::<Vec<_>>());
+    rows::tables(&counting.buffered(TABLES_LISTED_AT_ONCE).collect::<Vec<_>>().await)
+}
+
+#[async_trait]
+impl TableProvider for SystemTable {
+    fn schema(&self) -> SchemaRef {
+        Arc::clone(&self.schema)
+    }
+
+    fn table_type(&self) -> TableType {
+        TableType::View
+    }
+
+    fn supports_filters_pushdown(
+        &self,
+        filters: &[&Expr],
+    ) -> Result<Vec<TableProviderFilterPushDown>, DataFusionError> {
+        let is_history = matches!(self.kind, Kind::Queries | Kind::Adaptations);
+        let support = filters.iter().map(|it| match is_history && filter::narrows(it) {
+            true => TableProviderFilterPushDown::Inexact,
+            false => TableProviderFilterPushDown::Unsupported,
+        });
+        Ok(support.collect())
+    }
+
+    async fn scan(
+        &self,
+        _state: &dyn Session,
+        projection: Option<&Vec<usize>>,
+        filters: &[Expr],
+        _limit: Option<usize>,
+    ) -> Result<Arc<dyn ExecutionPlan>, DataFusionError> {
+        let read = self.read(filters).await;
+        let batches = read.map_err(|error| DataFusionError::External(Box::new(error)))?;
+        Ok(MemorySourceConfig::try_new_exec(&[batches], self.schema(), projection.cloned())?)
+    }
+}
+
+impl std::fmt::Debug for SystemTable {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.debug_tuple("SystemTable").field(&self.kind).finish()
+    }
+}

@@ -1,0 +1,117 @@
+//! The columns of each system table. A table's schema is that of its batch of no rows.
+
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, Int64Array, RecordBatch, StringViewArray, TimestampMicrosecondArray};
+use chrono::{DateTime, Utc};
+use pivotwell_catalog::{AdaptationRecord, QueryRecord, Table};
+use pivotwell_protocol::{Error, Result};
+
+use super::WorkerRow;
+
+pub fn queries(rows: &[QueryRecord]) -> Result<RecordBatch> {
+    Columns::of(rows)
+        .count("query_id", |it| it.id.0)
+        .text("application_name", |it| Some(&it.application_name))
+        .text("user_name", |it| Some(&it.user_name))
+        .text("sql", |it| Some(&it.sql))
+        .text("state", |it| Some(it.state.to_string()))
+        .time("submitted_at", |it| it.submitted_at)
+        .time("finished_at", |it| it.finished_at)
+        .count("plan_version", |it| u64::from(it.totals.plan_version.0))
+        .count("rows_streamed", |it| it.totals.rows_streamed.0)
+        .count("bytes_shuffled", |it| it.totals.bytes_shuffled.0)
+        .count("bytes_broadcast", |it| it.totals.bytes_broadcast.0)
+        .count("bytes_spilled", |it| it.totals.bytes_spilled.0)
+        .count("attempts_retried", |it| it.totals.attempts_retried)
+        .text("error", |it| it.error.as_ref())
+        .text("sqlstate", |it| it.sqlstate.as_ref())
+        .finish()
+}
+
+pub fn adaptations(rows: &[AdaptationRecord]) -> Result<RecordBatch> {
+    Columns::of(rows)
+        .count("query_id", |it| it.query.0)
+        .count("plan_version", |it| u64::from(it.adaptation.version.0))
+        .time("occurred_at", |it| it.occurred_at)
+        .text("kind", |it| Some(it.adaptation.kind.to_string()))
+        .count("join_id", |it| it.adaptation.join.map(|join| u64::from(join.0)))
+        .text("from_strategy", |it| it.adaptation.from.map(|from| from.to_string()))
+        .text("to_strategy", |it| it.adaptation.to.map(|to| to.to_string()))
+        .text("reason", |it| Some(&it.adaptation.reason))
+        .count("estimated_rows", |it| it.adaptation.estimated.map(|size| size.rows.0))
+        .count("observed_rows", |it| it.adaptation.observed.rows.0)
+        .count("estimated_bytes", |it| it.adaptation.estimated.map(|size| size.bytes.0))
+        .count("observed_bytes", |it| it.adaptation.observed.bytes.0)
+        .count("slices_kept", |it| it.adaptation.slices_kept)
+        .count("slices_remaining", |it| it.adaptation.slices_remaining)
+        .count("rows_streamed", |it| it.adaptation.rows_streamed.0)
+        .finish()
+}
+
+pub fn workers(rows: &[WorkerRow]) -> Result<RecordBatch> {
+    Columns::of(rows)
+        .text("name", |it| Some(&it.name))
+        .text("address", |it| Some(&it.address))
+        .text("state", |it| Some(&it.state))
+        .count("memory_budget_bytes", |it| it.memory_budget.0)
+        .count("memory_peak_bytes", |it| it.memory_peak.0)
+        .count("running_tasks", |it| u64::from(it.running_tasks))
+        .count("slots", |it| u64::from(it.slots))
+        .finish()
+}
+
+/// Each table comes with its number of files.
+pub fn tables(rows: &[(Arc<Table>, Option<u64>)]) -> Result<RecordBatch> {
+    Columns::of(rows)
+        .text("name", |(it, _)| Some(&it.definition.name))
+        .text("kind", |_| Some("external"))
+        .count("row_count", |(it, _)| it.statistics.rows.0)
+        .count("size_bytes", |(it, _)| it.statistics.bytes.0)
+        .time("analyzed_at", |(it, _)| it.analyzed_at)
+        .count("files", |(_, files)| *files)
+        .count("files_under_replicated", |_| 0)
+        .text("location", |(it, _)| Some(&it.definition.location))
+        .finish()
+}
+
+/// Turns rows into a batch, one column at a time.
+struct Columns<'a, Row> {
+    rows: &'a [Row],
+    columns: Vec<(&'static str, ArrayRef, bool)>,
+}
+
+impl<'a, Row> Columns<'a, Row> {
+    fn of(rows: &'a [Row]) -> Self {
+        Self { rows, columns: Vec::new() }
+    }
+
+    fn count<T: Into<Option<u64>>>(self, name: &'static str, get: impl Fn(&Row) -> T) -> Self {
+        let signed = |count: u64| i64::try_from(count).unwrap_or(i64::MAX);
+        let values: Int64Array = self.rows.iter().map(|row| get(row).into().map(signed)).collect();
+        self.with(name, Arc::new(values))
+    }
+
+    fn text<T: AsRef<str>>(self, name: &'static str, get: impl Fn(&'a Row) -> Option<T>) -> Self {
+        let values: StringViewArray = self.rows.iter().map(get).collect();
+        self.with(name, Arc::new(values))
+    }
+
+    fn time<T>(self, name: &'static str, get: impl Fn(&Row) -> T) -> Self
+    where
+        T: Into<Option<DateTime<Utc>>>,
+    {
+        let micros = self.rows.iter().map(|row| get(row).into().map(|at| at.timestamp_micros()));
+        let values = micros.collect::<TimestampMicrosecondArray>().with_timezone("UTC");
+        self.with(name, Arc::new(values))
+    }
+
+    fn with(mut self, name: &'static str, values: ArrayRef) -> Self {
+        self.columns.push((name, values, true));
+        self
+    }
+
+    fn finish(self) -> Result<RecordBatch> {
+        RecordBatch::try_from_iter_with_nullable(self.columns).map_err(Error::internal)
+    }
+}

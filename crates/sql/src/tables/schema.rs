@@ -1,0 +1,194 @@
+//! A table's schema, from those of its files.
+//!
+//! Columns are matched by exact name, and one that a file lacks is NULL there, so all are nullable.
+//! Each kind of value gets one Arrow type, whichever way its writer chose to encode it. Types are
+//! merged only where no value can change.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use arrow::compute::can_cast_types;
+use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType, Field, FieldRef, Schema, SchemaRef};
+use itertools::Itertools;
+use pivotwell_catalog::TableDefinition;
+use pivotwell_protocol::{Error, Result, SqlState};
+
+use super::footer::Footer;
+
+/// The columns of all files, in the order in which they first appear.
+pub fn infer(footers: &[Arc<Footer>]) -> Result<SchemaRef> {
+    let mut fields: Vec<Field> = Vec::new();
+    let mut first_seen: HashMap<&str, (usize, &Footer)> = HashMap::new();
+    for footer in footers.iter().unique_by(|footer| &footer.schema) {
+        check_names(footer)?;
+        for field in footer.schema.fields() {
+            let found = column_type(field.data_type());
+            let Some(&(position, first)) = first_seen.get(field.name().as_str()) else {
+                first_seen.insert(field.name(), (fields.len(), footer));
+                fields.push(Field::new(field.name(), found, true));
+                continue;
+            };
+            let merged = merge(fields[position].data_type(), &found)
+                .ok_or_else(|| conflict(&fields[position], first.location(), field, footer))?;
+            fields[position].set_data_type(merged);
+        }
+    }
+    Ok(Arc::new(Schema::new(fields)))
+}
+
+/// The schema that a statement gave. Each of its columns must be in some file.
+pub fn declare(declared: &Schema, footers: &[Arc<Footer>]) -> Result<SchemaRef> {
+    let schemas = footers.iter().map(|footer| &footer.schema).unique();
+    let names: Vec<_> = schemas.flat_map(|it| it.fields()).map(|it| it.name()).unique().collect();
+    let fields = declared.fields().iter().map(|field| {
+        if names.contains(&field.name()) {
+            return Ok(Field::new(field.name(), column_type(field.data_type()), true));
+        }
+        let message = format!("column \"{}\" is in none of the files", field.name());
+        Err(Error::new(SqlState::UNDEFINED_COLUMN, message)
+            .with_detail(format!("They have \"{}\".", names.iter().join("\", \"")))
+            .with_hint("Write a name that has capital letters in double quotes."))
+    });
+    Ok(Arc::new(Schema::new(fields.collect::<Result<Vec<_>>>()?)))
+}
+
+/// Checks that a file's rows can be read as rows of the table.
+pub fn check_fit(table: &TableDefinition, footer: &Footer) -> Result<()> {
+    check_names(footer)?;
+    let mut in_common = 0;
+    for field in footer.schema.fields() {
+        let Ok(column) = table.schema.field_with_name(field.name()) else { continue };
+        let (wanted, found) = (column.data_type(), column_type(field.data_type()));
+        let fits = merge(wanted, &found).as_ref() == Some(wanted)
+            || (table.declared && can_cast_types(&found, wanted));
+        if !fits {
+            return Err(conflict(column, "the table", field, footer));
+        }
+        in_common += 1;
+    }
+    if in_common == 0 {
+        let message = format!("{} has none of the table's columns", footer.location());
+        return Err(Error::new(SqlState::DATATYPE_MISMATCH, message)
+            .with_hint("Move the file out of the table's folder, or create the table again."));
+    }
+    Ok(())
+}
+
+fn check_names(footer: &Footer) -> Result<()> {
+    let repeated = footer.schema.fields().iter().map(|field| field.name()).duplicates().next();
+    repeated.map_or(Ok(()), |name| {
+        let message = format!("{} has two columns named \"{name}\"", footer.location());
+        Err(Error::new(SqlState::AMBIGUOUS_COLUMN, message))
+    })
+}
+
+fn conflict(expected: &Field, source: &str, found: &Field, footer: &Footer) -> Error {
+    let message = format!(
+        "column \"{}\" has conflicting types: {} in {source}, and {} in {}",
+        found.name(),
+        plain_type(expected.data_type()),
+        plain_type(found.data_type()),
+        footer.location(),
+    );
+    Error::new(SqlState::DATATYPE_MISMATCH, message).with_hint(
+        "Rewrite the file, or declare the columns in CREATE EXTERNAL TABLE to cast them.",
+    )
+}
+
+fn column_type(stored: &DataType) -> DataType {
+    match plain_type(stored) {
+        DataType::Utf8 => DataType::Utf8View,
+        DataType::Binary => DataType::BinaryView,
+        other => other,
+    }
+}
+
+fn plain_type(stored: &DataType) -> DataType {
+    use DataType::*;
+    match stored {
+        Dictionary(_, values) => plain_type(values),
+        RunEndEncoded(_, values) => plain_type(values.data_type()),
+        LargeUtf8 | Utf8View => Utf8,
+        LargeBinary | BinaryView | FixedSizeBinary(_) => Binary,
+        Float16 => Float32,
+        Date64 => Date32,
+        Decimal32(precision, scale) | Decimal64(precision, scale) => Decimal128(*precision, *scale),
+        Timestamp(unit, Some(_)) => Timestamp(*unit, Some("UTC".into())),
+        List(item) | LargeList(item) | ListView(item) | LargeListView(item) => list_of(item),
+        FixedSizeList(item, _) => list_of(item),
+        Struct(fields) => {
+            let plain = |it: &FieldRef| Field::new(it.name(), plain_type(it.data_type()), true);
+            Struct(fields.iter().map(plain).collect())
+        }
+        other => other.clone(),
+    }
+}
+
+fn list_of(item: &Field) -> DataType {
+    DataType::new_list(plain_type(item.data_type()), true)
+}
+
+/// The narrowest type that holds the values of both.
+fn merge(a: &DataType, b: &DataType) -> Option<DataType> {
+    use DataType::*;
+    Some(match (a, b) {
+        _ if a == b => a.clone(),
+        (Null, other) | (other, Null) => other.clone(),
+        _ if a.is_integer() && b.is_integer() => return merge_integers(a, b),
+        _ if a.is_floating() && b.is_floating() => Float64,
+        (Decimal128(p1, s1), Decimal128(p2, s2)) => {
+            let whole = |precision: &u8, scale: &i8| i16::from(*precision) - i16::from(*scale);
+            let scale = *s1.max(s2);
+            let precision = u8::try_from(whole(p1, s1).max(whole(p2, s2)) + i16::from(scale));
+            Decimal128(precision.ok().filter(|it| *it <= DECIMAL128_MAX_PRECISION)?, scale)
+        }
+        (Timestamp(u1, z1), Timestamp(u2, z2)) if z1 == z2 => Timestamp(*u1.max(u2), z1.clone()),
+        (List(a), List(b)) => DataType::new_list(merge(a.data_type(), b.data_type())?, true),
+        _ => return None,
+    })
+}
+
+fn merge_integers(a: &DataType, b: &DataType) -> Option<DataType> {
+    use DataType::*;
+    let holds = |wide: &DataType, narrow: &DataType| match (
+        wide.is_signed_integer(),
+        narrow.is_signed_integer(),
+    ) {
+        (false, true) => false,
+        (true, false) => wide.primitive_width() > narrow.primitive_width(),
+        _ => wide.primitive_width() >= narrow.primitive_width(),
+    };
+    let by_width = [UInt8, Int8, UInt16, Int16, UInt32, Int32, UInt64, Int64];
+    by_width.into_iter().find(|wide| holds(wide, a) && holds(wide, b))
+}
+
+#[cfg(test)]
+mod tests {
+    use DataType::*;
+    use arrow::datatypes::TimeUnit::{Microsecond, Millisecond};
+
+    use super::*;
+
+    #[test]
+    fn types_merge_only_where_no_value_can_change() {
+        let utc = || Some("UTC".into());
+        let cases = [
+            (Int32, Int64, Some(Int64)),
+            (UInt32, Int8, Some(Int64)),
+            (UInt64, Int8, None),
+            (Int64, Float64, None),
+            (Null, Utf8View, Some(Utf8View)),
+            (Decimal128(10, 2), Decimal128(6, 4), Some(Decimal128(12, 4))),
+            (Decimal128(38, 0), Decimal128(6, 4), None),
+            (Timestamp(Millisecond, None), Timestamp(Microsecond, utc()), None),
+            (
+                Timestamp(Millisecond, utc()),
+                Timestamp(Microsecond, utc()),
+                Some(Timestamp(Microsecond, utc())),
+            ),
+        ];
+        for (a, b, merged) in cases {
+            assert_eq!((merge(&a, &b), merge(&b, &a)), (merged.clone(), merged), "{a} and {b}");
+        }
+    }
+}
