@@ -1,1 +1,82 @@
-fn main() {}
+//! The one program: a node, a local cluster, the shell and the demo.
+
+mod allocator;
+mod cluster;
+mod node;
+mod shell;
+mod signals;
+
+use std::process::ExitCode;
+
+use clap::{Parser, Subcommand};
+
+/// A distributed SQL engine whose running joins fix their own plans.
+#[derive(Parser)]
+#[command(name = "pivotwell", version)]
+struct Program {
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    /// Start a whole cluster on this machine, one process a node, and stay in the foreground.
+    Cluster(cluster::Flags),
+    /// Run a coordinator.
+    Coordinator(node::CoordinatorFlags),
+    /// Run a worker.
+    Worker(node::WorkerFlags),
+    /// Run SQL on a cluster. Exits with 0 only if every answer arrived whole.
+    Sql(shell::Flags),
+}
+
+fn main() -> ExitCode {
+    let outcome = match Program::parse().command {
+        Command::Cluster(flags) => block_on(Some(1), cluster::run(flags)),
+        Command::Coordinator(flags) => block_on(None, node::run_coordinator(flags)),
+        Command::Worker(flags) => block_on(Some(flags.network_threads()), node::run_worker(flags)),
+        Command::Sql(flags) => block_on(Some(1), shell::run(flags)),
+    };
+    match outcome {
+        Ok(()) => ExitCode::SUCCESS,
+        Err(error) => {
+            report(&error);
+            ExitCode::FAILURE
+        }
+    }
+}
+
+/// `threads` is one a core if not given.
+fn block_on(
+    threads: Option<usize>,
+    command: impl Future<Output = anyhow::Result<()>>,
+) -> anyhow::Result<()> {
+    /// Plans are trees, and DataFusion walks them by recursion. Only what is used is resident.
+    const STACK_BYTES: usize = 64 << 20;
+    let mut builder = tokio::runtime::Builder::new_multi_thread();
+    if let Some(threads) = threads {
+        builder.worker_threads(threads);
+    }
+    let runtime = builder.thread_stack_size(STACK_BYTES).enable_all().build()?;
+    let outcome = runtime.block_on(command);
+    runtime.shutdown_background();
+    outcome
+}
+
+/// Says on stderr what happened and what to do about it.
+fn report(error: &anyhow::Error) {
+    let from_server = error.downcast_ref().and_then(tokio_postgres::Error::as_db_error);
+    let (detail, hint) = if let Some(error) = from_server {
+        eprintln!("ERROR {}: {}", error.code().code(), error.message());
+        (error.detail(), error.hint())
+    } else {
+        eprintln!("ERROR: {error:#}");
+        let ours = error.downcast_ref::<pivotwell_protocol::Error>();
+        ours.map_or((None, None), |error| (error.detail.as_deref(), error.hint.as_deref()))
+    };
+    for (label, text) in [("DETAIL", detail), ("HINT", hint)] {
+        if let Some(text) = text {
+            eprintln!("{label}: {text}");
+        }
+    }
+}

@@ -1,0 +1,225 @@
+//! `pivotwell cluster`: a whole cluster on this machine, one process a node.
+//!
+//! The nodes are ordinary `coordinator` and `worker` processes that know nothing of this one. It
+//! starts them, says where they are, and stops them. It restarts none, and outlives them all.
+//!
+//! ```text
+//!   DIR/cluster.json    there from when every worker is active until the cluster stops
+//!   DIR/catalog.db      tables and history
+//!   DIR/logs/NAME.log
+//!   DIR/NAME/           a node's own folder
+//! ```
+
+mod layout;
+mod ports;
+mod process;
+
+use std::fs::{File, TryLockError};
+use std::num::NonZeroUsize;
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail};
+use clap::Args;
+use futures::future::join_all;
+use pivotwell_protocol::Bytes;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+use tokio::signal::unix::{SignalKind, signal};
+
+pub use layout::Description;
+use layout::Role;
+use ports::Ports;
+use process::Process;
+
+use crate::node::{LogFlags, allow_many_open_files};
+use crate::signals::stop_requested;
+
+pub const DEFAULT_PORT: u16 = 5433;
+
+const TIME_TO_START: Duration = Duration::from_secs(120);
+const TIME_BETWEEN_LOOKS: Duration = Duration::from_millis(10);
+
+#[derive(Args)]
+pub struct Flags {
+    /// The folder for the catalog, the logs and each node's files.
+    #[arg(long, env = "PIVOTWELL_DIR", default_value = "pivotwell-data")]
+    dir: PathBuf,
+    #[arg(long, env = "PIVOTWELL_WORKERS", value_name = "COUNT", default_value = "4")]
+    workers: NonZeroUsize,
+    /// How many cores a worker may keep busy. [default: its share of the machine's]
+    #[arg(long, env = "PIVOTWELL_WORKER_SLOTS", value_name = "COUNT")]
+    worker_slots: Option<NonZeroUsize>,
+    /// The bound on each worker's resident memory. [default: its share of 3/4 of the machine's]
+    #[arg(long, env = "PIVOTWELL_WORKER_MEMORY", value_name = "SIZE")]
+    worker_memory: Option<Bytes>,
+    /// Only 1 is supported.
+    #[arg(long, env = "PIVOTWELL_COORDINATORS", value_name = "COUNT", default_value = "1")]
+    coordinators: NonZeroUsize,
+    /// The PostgreSQL port. 0 picks a free one.
+    #[arg(long, env = "PIVOTWELL_PORT", default_value_t = DEFAULT_PORT)]
+    port: u16,
+    /// A folder that SQL may read. May repeat.
+    #[arg(long, env = "PIVOTWELL_ALLOW_PATH", value_name = "PATH", value_delimiter = ',')]
+    #[arg(default_value = ".")]
+    allow_path: Vec<PathBuf>,
+    #[command(flatten)]
+    log: LogFlags,
+}
+
+pub async fn run(flags: Flags) -> Result<()> {
+    let stop = stop_requested()?;
+    let mut cluster = Cluster::prepare(&flags)?;
+    let outcome = tokio::select! {
+        biased;
+        () = stop => Ok(()),
+        outcome = async {
+            cluster.start().await?;
+            cluster.announce();
+            cluster.report_deaths().await
+        } => outcome,
+    };
+    cluster.stop().await;
+    outcome
+}
+
+pub struct Cluster {
+    dir: PathBuf,
+    description: Description,
+    /// In the order of the description's nodes.
+    processes: Vec<Process>,
+    _ports: Ports,
+    _ownership: File,
+}
+
+impl Cluster {
+    /// Claims the folder and the ports, and starts nothing.
+    pub fn prepare(flags: &Flags) -> Result<Self> {
+        if flags.coordinators.get() > 1 {
+            bail!(
+                "--coordinators {} is not supported: the embedded catalog has one owner, so a \
+                 cluster has one coordinator",
+                flags.coordinators
+            );
+        }
+        allow_many_open_files();
+        let dir = std::path::absolute(&flags.dir).context("--dir is not a path")?;
+        let ownership = claim(&dir)?;
+        Description::withdraw(&dir);
+        let mut ports = Ports::default();
+        let description = layout::lay_out(flags, &dir, &mut ports)?;
+        Ok(Self { dir, description, processes: Vec::new(), _ports: ports, _ownership: ownership })
+    }
+
+    /// Starts the nodes, waits until every worker is active, and writes `cluster.json`.
+    pub async fn start(&mut self) -> Result<()> {
+        // Workers come second, so that their first attempt to connect succeeds.
+        self.spawn(Role::Coordinator)?;
+        self.wait_for_workers(0).await?;
+        let workers = self.spawn(Role::Worker)?;
+        self.wait_for_workers(workers).await?;
+        self.description.publish(&self.dir)
+    }
+
+    pub async fn stop(&mut self) {
+        Description::withdraw(&self.dir);
+        let mut revived = process::find_others(&self.description.nodes, &self.processes);
+        join_all(self.processes.iter_mut().chain(&mut revived).map(Process::stop)).await;
+    }
+
+    fn spawn(&mut self, role: Role) -> Result<usize> {
+        let before = self.processes.len();
+        for node in self.description.nodes.iter_mut().filter(|node| node.role == role) {
+            let process = Process::spawn(&node.command, &log_file(&self.dir, &node.name))
+                .with_context(|| format!("could not start {}", node.name))?;
+            node.pid = process.pid();
+            self.processes.push(process);
+        }
+        Ok(self.processes.len() - before)
+    }
+
+    async fn wait_for_workers(&mut self, wanted: usize) -> Result<()> {
+        let deadline = Instant::now() + TIME_TO_START;
+        loop {
+            let asking = active_workers(&self.description.http);
+            let active = tokio::time::timeout(Duration::from_secs(1), asking).await.ok().flatten();
+            if let Some((name, status)) = self.next_death() {
+                let log = log_file(&self.dir, &name);
+                bail!("{name} could not start ({status}). {} ends:\n{}", log.display(), tail(&log));
+            }
+            if active >= Some(wanted) {
+                return Ok(());
+            }
+            if Instant::now() > deadline {
+                let logs = self.dir.join("logs");
+                bail!("the nodes were not ready within {TIME_TO_START:?}: see {}", logs.display());
+            }
+            tokio::time::sleep(TIME_BETWEEN_LOOKS).await;
+        }
+    }
+
+    fn announce(&self) {
+        let Description { sql, nodes, .. } = &self.description;
+        say(&format!(
+            "Pivotwell is ready, with {} workers. Connect with either of:\n\n  \
+             pivotwell sql --cluster {}\n  psql postgresql://{sql}/pivotwell\n\nCtrl-C stops it.",
+            nodes.iter().filter(|node| node.role == Role::Worker).count(),
+            self.dir.display(),
+        ));
+    }
+
+    async fn report_deaths(&mut self) -> Result<()> {
+        let mut child_changed = signal(SignalKind::child())?;
+        loop {
+            while let Some((name, status)) = self.next_death() {
+                say(&format!("{name} has ended ({status}). cluster.json has its command."));
+            }
+            child_changed.recv().await;
+        }
+    }
+
+    fn next_death(&mut self) -> Option<(String, std::process::ExitStatus)> {
+        let mut nodes = self.description.nodes.iter().zip(&mut self.processes);
+        nodes.find_map(|(node, process)| process.newly_ended().map(|it| (node.name.clone(), it)))
+    }
+}
+
+/// Takes the lock that keeps a second cluster out of `dir`. It ends with the process.
+fn claim(dir: &Path) -> Result<File> {
+    let lock = std::fs::create_dir_all(dir.join("logs"))
+        .and_then(|()| File::create(dir.join("cluster.lock")))
+        .with_context(|| format!("could not write to {}", dir.display()))?;
+    match lock.try_lock() {
+        Ok(()) => Ok(lock),
+        Err(TryLockError::WouldBlock) => {
+            bail!("{} is in use by another cluster: stop it, or give another --dir", dir.display())
+        }
+        Err(TryLockError::Error(error)) => bail!("could not lock {}: {error}", dir.display()),
+    }
+}
+
+/// Asks `/health`, which unlike a query leaves no trace in the history.
+async fn active_workers(http: &str) -> Option<usize> {
+    let mut stream = TcpStream::connect(http).await.ok()?;
+    stream.write_all(b"GET /health HTTP/1.0\r\n\r\n").await.ok()?;
+    let mut response = String::new();
+    stream.read_to_string(&mut response).await.ok()?;
+    let health: serde_json::Value =
+        serde_json::from_str(response.split_once("\r\n\r\n")?.1).ok()?;
+    health["active_workers"].as_u64().map(|count| count as usize)
+}
+
+fn log_file(dir: &Path, name: &str) -> PathBuf {
+    dir.join("logs").join(format!("{name}.log"))
+}
+
+fn tail(log: &Path) -> String {
+    let text = std::fs::read_to_string(log).unwrap_or_default();
+    let lines: Vec<_> = text.lines().collect();
+    lines[lines.len().saturating_sub(5)..].join("\n")
+}
+
+/// Unlike `eprintln!`, it does not mind if nobody is listening any more.
+fn say(text: &str) {
+    let _ = std::io::Write::write_all(&mut std::io::stderr(), format!("{text}\n").as_bytes());
+}

@@ -1,0 +1,134 @@
+//! `cluster.json`: where each node is, and the command that starts it.
+//!
+//! A command names every flag, with absolute paths and fixed ports, so it does the same from any
+//! folder at any later time.
+
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result};
+use pivotwell_protocol::Bytes;
+use serde::{Deserialize, Serialize};
+
+use super::Flags;
+use super::ports::Ports;
+use crate::node::{cores, memory_for_workers};
+
+const FILE_NAME: &str = "cluster.json";
+
+#[derive(Serialize, Deserialize)]
+pub struct Description {
+    pub sql: String,
+    pub flight: String,
+    pub http: String,
+    /// Coordinators come first.
+    pub nodes: Vec<Node>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Node {
+    pub name: String,
+    pub role: Role,
+    pub pid: u32,
+    /// Where other nodes reach it.
+    pub address: String,
+    pub dir: PathBuf,
+    pub command: Vec<String>,
+}
+
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize, derive_more::Display)]
+#[serde(rename_all = "lowercase")]
+#[display(rename_all = "lowercase")]
+pub enum Role {
+    Coordinator,
+    Worker,
+}
+
+impl Description {
+    pub fn read(dir: &Path) -> Result<Self> {
+        let path = dir.join(FILE_NAME);
+        let text = std::fs::read_to_string(&path).with_context(|| {
+            format!("no cluster is running in {}: could not read {FILE_NAME}", dir.display())
+        })?;
+        serde_json::from_str(&text).with_context(|| format!("{} is damaged", path.display()))
+    }
+
+    pub(super) fn publish(&self, dir: &Path) -> Result<()> {
+        let (draft, path) = (dir.join(".cluster.json.new"), dir.join(FILE_NAME));
+        std::fs::write(&draft, serde_json::to_string_pretty(self)? + "\n")
+            .and_then(|()| std::fs::rename(&draft, &path))
+            .with_context(|| format!("could not write {}", path.display()))
+    }
+
+    pub(super) fn withdraw(dir: &Path) {
+        let _ = std::fs::remove_file(dir.join(FILE_NAME));
+    }
+}
+
+/// Every node, with no process yet.
+pub fn lay_out(flags: &Flags, dir: &Path, ports: &mut Ports) -> Result<Description> {
+    let sql = ports.reserve(flags.port).with_context(|| {
+        format!("port {} is taken: give another --port, or 0 for any free one", flags.port)
+    })?;
+    let mut next_to_sql = |distance| {
+        let wanted = flags.port.checked_add(distance).filter(|_| flags.port != 0).unwrap_or(0);
+        ports.reserve(wanted).or_else(|_| ports.reserve(0)).context("no port is free")
+    };
+    let (flight, http) = (next_to_sql(1)?, next_to_sql(2)?);
+    let own = [
+        ("--sql", sql.to_string()),
+        ("--flight", flight.to_string()),
+        ("--http", http.to_string()),
+        ("--catalog", text(&dir.join("catalog.db"))?),
+    ];
+    let mut nodes = vec![node(flags, dir, Role::Coordinator, 0, flight, &own)?];
+
+    let workers = flags.workers.get();
+    let slots = flags.worker_slots.map_or((cores().get() / workers).max(1), usize::from);
+    let share_of_memory = || memory_for_workers().map(|all| Bytes(all.0 / workers as u64));
+    let memory = flags.worker_memory.map_or_else(share_of_memory, Ok)?;
+    for number in 0..workers {
+        let address = ports.reserve(0).context("no port is free")?;
+        let own = [
+            ("--name", name(Role::Worker, number)),
+            ("--listen", address.to_string()),
+            ("--coordinator", flight.to_string()),
+            ("--slots", slots.to_string()),
+            ("--memory", memory.0.to_string()),
+        ];
+        nodes.push(node(flags, dir, Role::Worker, number, address, &own)?);
+    }
+    let [sql, flight, http] = [sql, flight, http].map(|address| address.to_string());
+    Ok(Description { sql, flight, http, nodes })
+}
+
+fn node(
+    flags: &Flags,
+    cluster_dir: &Path,
+    role: Role,
+    number: usize,
+    address: SocketAddr,
+    own_flags: &[(&str, String)],
+) -> Result<Node> {
+    let name = name(role, number);
+    let dir = cluster_dir.join(&name);
+    std::fs::create_dir_all(&dir).with_context(|| format!("could not make {}", dir.display()))?;
+    let mut all_flags = own_flags.to_vec();
+    all_flags.push(("--dir", text(&dir)?));
+    for path in &flags.allow_path {
+        all_flags.push(("--allow-path", text(&std::path::absolute(path)?)?));
+    }
+    all_flags.push(("--log", flags.log.log.clone()));
+    all_flags.push(("--log-format", flags.log.log_format.to_string()));
+    let mut command = vec![text(&std::env::current_exe()?)?, role.to_string()];
+    command.extend(all_flags.into_iter().flat_map(|(flag, value)| [flag.to_owned(), value]));
+    Ok(Node { name, role, pid: 0, address: address.to_string(), dir, command })
+}
+
+fn name(role: Role, number: usize) -> String {
+    format!("{role}-{number}")
+}
+
+fn text(path: &Path) -> Result<String> {
+    path.to_str().map(str::to_owned).with_context(|| format!("{} is not UTF-8", path.display()))
+}

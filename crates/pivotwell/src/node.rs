@@ -1,0 +1,169 @@
+//! `pivotwell coordinator` and `pivotwell worker`: one node in this process.
+
+use std::io::IsTerminal;
+use std::net::SocketAddr;
+use std::num::NonZeroUsize;
+use std::path::PathBuf;
+
+use anyhow::{Context, Result, anyhow};
+use clap::{Args, ValueEnum};
+use nix::sys::resource::{Resource, getrlimit, setrlimit};
+use pivotwell_protocol::Bytes;
+use tracing_subscriber::EnvFilter;
+
+use crate::signals::stop_requested;
+
+#[derive(Args)]
+pub struct CoordinatorFlags {
+    /// Where clients connect, with the PostgreSQL protocol.
+    #[arg(long, env = "PIVOTWELL_SQL", value_name = "IP:PORT", default_value = "127.0.0.1:5433")]
+    sql: SocketAddr,
+    /// Where workers connect, with gRPC.
+    #[arg(long, env = "PIVOTWELL_FLIGHT", value_name = "IP:PORT")]
+    #[arg(default_value = "127.0.0.1:5434")]
+    flight: SocketAddr,
+    /// Where /health and /metrics are served.
+    #[arg(long, env = "PIVOTWELL_HTTP", value_name = "IP:PORT", default_value = "127.0.0.1:5435")]
+    http: SocketAddr,
+    /// A folder for results that clients have yet to read. It may be emptied between runs.
+    #[arg(long, env = "PIVOTWELL_DIR", default_value = "pivotwell-data/coordinator-0")]
+    dir: PathBuf,
+    /// The file that holds the tables, their statistics and the query history.
+    #[arg(long, env = "PIVOTWELL_CATALOG", value_name = "FILE")]
+    #[arg(default_value = "pivotwell-data/catalog.db")]
+    catalog: PathBuf,
+    /// A folder that SQL may read. May repeat. With none, SQL reads no file.
+    #[arg(long, env = "PIVOTWELL_ALLOW_PATH", value_name = "PATH", value_delimiter = ',')]
+    allow_path: Vec<PathBuf>,
+    #[command(flatten)]
+    log: LogFlags,
+}
+
+#[derive(Args)]
+pub struct WorkerFlags {
+    /// Its name in system.workers, unique in the cluster. [default: the host's name and the port]
+    #[arg(long, env = "PIVOTWELL_NAME")]
+    name: Option<String>,
+    /// Where to serve other nodes.
+    #[arg(long, env = "PIVOTWELL_LISTEN", value_name = "HOST:PORT")]
+    #[arg(default_value = "127.0.0.1:7001")]
+    listen: String,
+    /// Where other nodes reach it, if not at --listen.
+    #[arg(long, env = "PIVOTWELL_ADVERTISE", value_name = "HOST:PORT")]
+    advertise: Option<String>,
+    /// The --flight address of the coordinator to work for.
+    #[arg(long, env = "PIVOTWELL_COORDINATOR", value_name = "HOST:PORT", value_delimiter = ',')]
+    #[arg(default_value = "127.0.0.1:5434")]
+    coordinator: Vec<String>,
+    /// A folder of its own for exchanges and spills. It may be emptied between runs.
+    /// [default: pivotwell-data/NAME]
+    #[arg(long, env = "PIVOTWELL_DIR")]
+    dir: Option<PathBuf>,
+    /// How many cores it may keep busy.
+    #[arg(long, env = "PIVOTWELL_SLOTS", visible_alias = "worker-slots", default_value_t = cores())]
+    slots: NonZeroUsize,
+    /// The bound on the whole process's resident memory. [default: 3/4 of the machine's]
+    #[arg(long, env = "PIVOTWELL_MEMORY", visible_alias = "worker-memory", value_name = "SIZE")]
+    memory: Option<Bytes>,
+    /// A folder that SQL may read. May repeat. With none, SQL reads no file.
+    #[arg(long, env = "PIVOTWELL_ALLOW_PATH", value_name = "PATH", value_delimiter = ',')]
+    allow_path: Vec<PathBuf>,
+    #[command(flatten)]
+    log: LogFlags,
+}
+
+#[derive(Args, Clone)]
+pub struct LogFlags {
+    /// What to log: a level, or directives such as "info,pivotwell_worker=debug".
+    #[arg(long, env = "PIVOTWELL_LOG", value_name = "FILTER", default_value = "info")]
+    pub log: String,
+    #[arg(long, env = "PIVOTWELL_LOG_FORMAT", value_name = "FORMAT", default_value = "text")]
+    pub log_format: LogFormat,
+}
+
+#[derive(Clone, Copy, ValueEnum, derive_more::Display)]
+#[display(rename_all = "lowercase")]
+pub enum LogFormat {
+    Text,
+    Json,
+}
+
+impl WorkerFlags {
+    /// Tasks compute on threads of their own. These only move bytes.
+    pub fn network_threads(&self) -> usize {
+        self.slots.get().div_ceil(2).max(2)
+    }
+}
+
+pub async fn run_coordinator(flags: CoordinatorFlags) -> Result<()> {
+    let stop = prepare(&flags.log)?;
+    let config = pivotwell_coordinator::Config {
+        sql: flags.sql,
+        workers: flags.flight,
+        http: flags.http,
+        dir: flags.dir,
+        catalog: flags.catalog,
+        allow_paths: flags.allow_path.iter().map(|it| it.to_string_lossy().into()).collect(),
+    };
+    Ok(pivotwell_coordinator::run(config, stop).await?)
+}
+
+pub async fn run_worker(flags: WorkerFlags) -> Result<()> {
+    let stop = prepare(&flags.log)?;
+    let name = flags.name.unwrap_or_else(|| default_name(&flags.listen));
+    let config = pivotwell_worker::Config {
+        dir: flags.dir.unwrap_or_else(|| PathBuf::from("pivotwell-data").join(&name)),
+        name,
+        listen: flags.listen,
+        advertise: flags.advertise,
+        coordinators: flags.coordinator,
+        slots: flags.slots.get(),
+        memory: flags.memory.map_or_else(memory_for_workers, Ok)?,
+        allow_paths: flags.allow_path,
+    };
+    Ok(pivotwell_worker::run(config, stop).await?)
+}
+
+/// Readies the process to be a node, and returns the request to stop.
+fn prepare(flags: &LogFlags) -> Result<impl Future<Output = ()> + use<>> {
+    let filter = EnvFilter::try_new(&flags.log).context("--log is not a filter")?;
+    let logger = tracing_subscriber::fmt().with_env_filter(filter).with_writer(std::io::stderr);
+    // A node whose log has no reader or no room goes on working.
+    let logger = logger.log_internal_errors(false);
+    match flags.log_format {
+        LogFormat::Text => logger.with_ansi(std::io::stderr().is_terminal()).init(),
+        LogFormat::Json => logger.json().init(),
+    }
+    allow_many_open_files();
+    Ok(stop_requested()?)
+}
+
+/// A node holds a socket for every other, and the usual limit is 1,024.
+pub fn allow_many_open_files() {
+    let raised = getrlimit(Resource::RLIMIT_NOFILE)
+        .and_then(|(_, hard)| setrlimit(Resource::RLIMIT_NOFILE, hard, hard));
+    if let Err(error) = raised {
+        tracing::warn!(%error, "the limit on open files could not be raised");
+    }
+}
+
+fn default_name(listen: &str) -> String {
+    let host = std::fs::read_to_string("/proc/sys/kernel/hostname").unwrap_or("worker".into());
+    format!("{}-{}", host.trim(), listen.rsplit(':').next().unwrap_or_default())
+}
+
+pub fn cores() -> NonZeroUsize {
+    std::thread::available_parallelism().unwrap_or(NonZeroUsize::MIN)
+}
+
+/// Three quarters of the machine's memory, or of the container's. The rest caches files.
+pub fn memory_for_workers() -> Result<Bytes> {
+    let read = |path| std::fs::read_to_string(path).unwrap_or_default();
+    let machine_kib = read("/proc/meminfo").split_whitespace().nth(1).map(str::parse);
+    let machine = machine_kib.and_then(Result::ok).map(Bytes::kib);
+    let limits = ["/sys/fs/cgroup/memory.max", "/sys/fs/cgroup/memory/memory.limit_in_bytes"];
+    let container = limits.into_iter().filter_map(|path| read(path).trim().parse().ok().map(Bytes));
+    let least = container.chain(machine).min();
+    let least = least.ok_or_else(|| anyhow!("this machine's memory is unknown: give a budget"))?;
+    Ok(Bytes(least.0 / 4 * 3))
+}

@@ -1,0 +1,62 @@
+//! Cutting text into statements, at the semicolons that are not in a string or a comment.
+
+use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
+use datafusion::sql::sqlparser::tokenizer::{Location, Token, Tokenizer};
+
+pub struct Script<'a> {
+    pub statements: Vec<&'a str>,
+    /// The last statement has no semicolon, so more of it may be on its way.
+    pub is_open: bool,
+}
+
+/// Text that cannot be read is left in the last statement, for the server to say what is wrong.
+pub fn split(text: &str) -> Script<'_> {
+    let mut tokens = Vec::new();
+    let readable = Tokenizer::new(&PostgreSqlDialect {}, text)
+        .tokenize_with_location_into_buf(&mut tokens)
+        .is_ok();
+    let mut offsets = text.char_indices().scan(Location::new(1, 1), |next, (offset, character)| {
+        let here = *next;
+        *next = match character {
+            '\n' => Location::new(here.line + 1, 1),
+            _ => Location::new(here.line, here.column + 1),
+        };
+        Some((here, offset))
+    });
+    let (mut statements, mut start, mut has_words) = (Vec::new(), 0, false);
+    for token in tokens {
+        match token.token {
+            Token::Whitespace(_) => {}
+            Token::SemiColon => {
+                let Some((_, end)) = offsets.find(|(at, _)| *at == token.span.start) else { break };
+                statements.extend(has_words.then(|| text[start..end].trim()));
+                (start, has_words) = (end + 1, false);
+            }
+            _ => has_words = true,
+        }
+    }
+    let is_open = has_words || !readable;
+    statements.extend(is_open.then(|| text[start..].trim()));
+    Script { statements, is_open }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_bare_semicolon_ends_a_statement() {
+        let script = split("SELECT 'ä;', $$;$$;;\n/* ; */ SELECT \"a;b\" -- ;\n; -- the end");
+        assert_eq!(script.statements, ["SELECT 'ä;', $$;$$", "/* ; */ SELECT \"a;b\" -- ;"]);
+        assert!(!script.is_open);
+    }
+
+    #[test]
+    fn an_unfinished_statement_is_kept_and_open() {
+        for rest in ["SELECT 2", "SELECT 'a;", "'a;"] {
+            let text = format!("SELECT 1; {rest}");
+            let script = split(&text);
+            assert_eq!((script.statements, script.is_open), (vec!["SELECT 1", rest], true));
+        }
+    }
+}
