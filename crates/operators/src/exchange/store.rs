@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::path::Path;
-use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 
 use arrow::datatypes::SchemaRef;
@@ -30,10 +30,9 @@ pub struct OutputStore(Arc<Shared>);
 struct Shared {
     folder: Folder,
     pool: Arc<dyn MemoryPool>,
-    /// Empty. Each run's reservation is split from it.
-    consumer: MemoryReservation,
+    /// One for all runs, so that the pool sees the store as the one large consumer that it is.
+    reservation: Arc<MemoryReservation>,
     memory_limit: usize,
-    held_bytes: Arc<AtomicUsize>,
     outputs: Mutex<BTreeMap<OutputKey, Arc<StoredOutput>>>,
 }
 
@@ -57,19 +56,13 @@ pub(super) enum Place {
 
 pub(super) struct HeldRun {
     pub run: Run,
-    claim: Claim,
-}
-
-/// A part of the store's limit, and as much of the pool.
-struct Claim {
     bytes: usize,
-    held_bytes: Arc<AtomicUsize>,
-    reservation: MemoryReservation,
+    reservation: Arc<MemoryReservation>,
 }
 
-impl Drop for Claim {
+impl Drop for HeldRun {
     fn drop(&mut self) {
-        self.held_bytes.fetch_sub(self.bytes, Ordering::Relaxed);
+        self.reservation.shrink(self.bytes);
     }
 }
 
@@ -85,10 +78,9 @@ impl OutputStore {
         })?;
         Ok(Self(Arc::new(Shared {
             folder,
-            consumer: MemoryConsumer::new("stored outputs").register(&pool),
+            reservation: Arc::new(MemoryConsumer::new("stored outputs").register(&pool)),
             pool,
             memory_limit: memory_limit.0 as usize,
-            held_bytes: Arc::default(),
             outputs: Mutex::default(),
         })))
     }
@@ -111,7 +103,7 @@ impl OutputStore {
 
     /// The memory that stored runs hold now.
     pub fn memory_bytes(&self) -> Bytes {
-        Bytes(self.0.held_bytes.load(Ordering::Relaxed) as u64)
+        Bytes(self.0.reservation.size() as u64)
     }
 
     /// Moves runs to disk, those of the oldest queries first, until `wanted` is freed or none is
@@ -130,7 +122,7 @@ impl OutputStore {
                 let written = self.write(&held.run, &output)?;
                 let before = std::mem::replace(&mut output.runs.lock()[index], written);
                 if matches!(before, Place::Memory(_)) {
-                    freed += Bytes(held.claim.bytes as u64);
+                    freed += Bytes(held.bytes as u64);
                 }
             }
         }
@@ -162,20 +154,18 @@ impl OutputStore {
 
     /// Adds `run` to `output`, in memory if both the store's limit and the pool allow.
     pub(super) fn keep(&self, run: Run, output: &StoredOutput) -> Result<()> {
-        let place = match self.claim(run.memory_bytes()) {
-            Some(claim) => Place::Memory(Arc::new(HeldRun { run, claim })),
-            None => self.write(&run, output)?,
+        let (bytes, reservation) = (run.memory_bytes(), Arc::clone(&self.0.reservation));
+        // No lock is held while the pool is asked, because its answer may be to evict.
+        let place = if reservation.try_grow(bytes).is_err() {
+            self.write(&run, output)?
+        } else if reservation.size() <= self.0.memory_limit {
+            Place::Memory(Arc::new(HeldRun { run, bytes, reservation }))
+        } else {
+            reservation.shrink(bytes);
+            self.write(&run, output)?
         };
         output.runs.lock().push(place);
         Ok(())
-    }
-
-    /// Holds no lock while it asks the pool, whose answer may be to evict.
-    fn claim(&self, bytes: usize) -> Option<Claim> {
-        let held_bytes = Arc::clone(&self.0.held_bytes);
-        let total = held_bytes.fetch_add(bytes, Ordering::Relaxed) + bytes;
-        let claim = Claim { bytes, held_bytes, reservation: self.0.consumer.new_empty() };
-        (total <= self.0.memory_limit && claim.reservation.try_grow(bytes).is_ok()).then_some(claim)
     }
 
     fn write(&self, run: &Run, output: &StoredOutput) -> Result<Place> {
