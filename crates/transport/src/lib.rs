@@ -4,4 +4,5 @@
 //! hold for all of them is set in one place.
 
 pub mod control;
+pub mod flight;
 pub mod socket;

@@ -9,7 +9,7 @@ use tonic::transport::{Channel, Endpoint, Server};
 
 /// How much a peer may send ahead of its reader, on one stream and on one connection. The second
 /// is far larger, so that a few streams whose readers are busy cannot stall the others.
-const STREAM_WINDOW_BYTES: u32 = 4 << 20;
+const STREAM_WINDOW_BYTES: u32 = pivotwell_operators::exchange::STREAM_WINDOW_BYTES as u32;
 const CONNECTION_WINDOW_BYTES: u32 = 1 << 30;
 const FRAME_BYTES: u32 = 1 << 20;
 

@@ -1,0 +1,23 @@
+//! Outputs over Arrow Flight: one `DoGet` whose ticket is a request, and whose messages are frames.
+//!
+//! What the frames mean, and whether they are whole, is the exchange's business. This module moves
+//! them, and tells a silent holder from a busy one: a server with nothing to send yet says so
+//! several times within the time for which a client will wait.
+
+mod client;
+mod server;
+
+use std::time::Duration;
+
+pub use client::Client;
+pub use server::serve;
+
+/// A client gives up after this many intervals in a row without a byte. They are counted, not
+/// timed, so that a pause of its own process is not blamed on the holder.
+const SILENT_INTERVALS: u32 = 8;
+
+/// The longest that a server leaves a client without a message.
+const KEEP_ALIVE_INTERVAL: Duration = Duration::from_millis(250);
+
+/// A frame has at least one row, however large.
+const MAX_MESSAGE_BYTES: usize = i32::MAX as usize;
