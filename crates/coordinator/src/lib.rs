@@ -1,5 +1,7 @@
 //! The coordinator: sockets and clocks around the scheduler.
 
+pub mod spool;
+
 use std::net::SocketAddr;
 use std::path::PathBuf;
 
