@@ -1,9 +1,32 @@
 //! A worker: a Ballista executor with our engine plugged in, and the loop that takes its orders.
+//!
+//! ```text
+//!   coordinator -> incarnation -> attempt -> broadcast (built once) -> compile -> engine
+//!                                                                                   |
+//!   other nodes <------------------- Flight <------------------- output store <-----+
+//! ```
+//!
+//! A worker keeps nothing that cannot be computed again, and starts with an empty store.
 
+mod attempt;
+mod broadcast;
+mod engine;
+mod incarnation;
+mod memory;
+mod node;
+mod once;
+#[cfg(test)]
+mod tests;
+
+use std::net::SocketAddr;
 use std::path::PathBuf;
+use std::sync::Arc;
 
-use pivotwell_protocol::{Bytes, Result};
-use pivotwell_transport::socket;
+use futures::future::join_all;
+use pivotwell_protocol::{Bytes, Error, Result, SqlState};
+use pivotwell_transport::{flight, socket};
+
+use crate::node::{Node, Threads};
 
 #[derive(Clone, Debug)]
 pub struct Config {
@@ -24,9 +47,53 @@ pub struct Config {
     pub allow_paths: Vec<PathBuf>,
 }
 
-/// Works for the coordinators until `shutdown` completes. It fails only if it cannot start.
+/// Works for the coordinators until `shutdown` completes. A coordinator that is away is no
+/// error: the worker goes on calling it.
 pub async fn run(config: Config, shutdown: impl Future<Output = ()>) -> Result<()> {
-    let _listener = socket::listen(&config.listen).await?;
-    shutdown.await;
-    Ok(())
+    config.check()?;
+    let (compute, network) = (Threads::compute(config.slots)?, Threads::network(config.slots)?);
+    // A socket is served by the runtime that opened it.
+    let listen = config.listen.clone();
+    let listener = network.handle.spawn(async move { socket::listen(&listen).await });
+    let listener = listener.await.map_err(Error::internal)??;
+    let address = config.address(listener.local_addr().map_err(Error::internal)?)?;
+
+    let node = Arc::new(Node::new(&config, address, &compute, &network)?);
+    let serving = network.handle.spawn(flight::serve(listener, node.store.clone(), config.slots));
+    tracing::info!(name = config.name, address = node.hello.address, "the worker is ready");
+    let incarnations = config
+        .coordinators
+        .iter()
+        .map(|coordinator| incarnation::serve(node.clone(), coordinator.clone()));
+    tokio::select! {
+        () = shutdown => Ok(()),
+        _ = join_all(incarnations) => Ok(()),
+        ended = serving => Err(Error::internal(format!("outputs are no longer served: {ended:?}"))),
+    }
+}
+
+impl Config {
+    fn check(&self) -> Result<()> {
+        let invalid = |message| Err(Error::new(SqlState::INVALID_PARAMETER_VALUE, message));
+        if self.slots == 0 || self.coordinators.is_empty() {
+            return invalid("a worker needs at least one slot and one coordinator".to_owned());
+        }
+        if self.memory < memory::SMALLEST_BUDGET {
+            let (given, least) = (self.memory, memory::SMALLEST_BUDGET);
+            return invalid(format!("a worker needs at least {least} of memory, not {given}"));
+        }
+        self.coordinators.iter().try_for_each(|address| socket::connect(address).map(drop))
+    }
+
+    fn address(&self, bound: SocketAddr) -> Result<String> {
+        match &self.advertise {
+            Some(address) => Ok(address.clone()),
+            None if bound.ip().is_unspecified() => {
+                let message = format!("other nodes cannot reach this worker at {bound}");
+                Err(Error::new(SqlState::INVALID_PARAMETER_VALUE, message)
+                    .with_hint("Give the address that they can reach with --advertise."))
+            }
+            None => Ok(bound.to_string()),
+        }
+    }
 }

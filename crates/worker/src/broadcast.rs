@@ -1,0 +1,150 @@
+//! The hash tables and runtime filters that one query's tasks share on this worker.
+//!
+//! Memory is reserved before a row is read, and the reservation never waits. Without it a table
+//! is refused, so that the coordinator can choose another strategy, and a filter is done without.
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+
+use datafusion::execution::memory_pool::{MemoryConsumer, MemoryPool, MemoryReservation};
+use futures::future::{try_join, try_join_all};
+use pivotwell_operators::exchange::OutputStore;
+use pivotwell_operators::join::JoinTable;
+use pivotwell_operators::runtime_filter::KeyFilter;
+use pivotwell_protocol::{
+    BroadcastId, Bytes, Failure, Fragment, Join, RuntimeFilter, Source, Step,
+};
+use pivotwell_sql::compile::{Broadcasts, Surroundings};
+
+use crate::engine::to_failure;
+use crate::memory::Pool;
+use crate::once::Once;
+
+type Held<T> = (Arc<T>, Arc<MemoryReservation>);
+
+pub struct Shelf {
+    pool: Arc<Pool>,
+    tables: Once<Held<JoinTable>>,
+    filters: Once<Option<Held<KeyFilter>>>,
+}
+
+/// What one task uses. It stays paid for until the task has ended, even if it is released.
+#[derive(Default)]
+pub struct Loan {
+    pub broadcasts: Broadcasts,
+    reservations: Vec<Arc<MemoryReservation>>,
+}
+
+/// How a task would read a side, should it be the one to build from it.
+#[derive(Clone)]
+pub struct Supply {
+    pub surroundings: Surroundings,
+    pub bytes_read: Arc<AtomicU64>,
+}
+
+impl Shelf {
+    pub fn new(pool: Arc<Pool>) -> Self {
+        Self { pool, tables: Once::default(), filters: Once::default() }
+    }
+
+    /// All that `fragment` needs. Tasks that arrive together each take up a different build.
+    pub async fn lend(&self, fragment: &Fragment, supply: &Supply) -> Result<Loan, Failure> {
+        let tables = fragment.steps.iter().filter_map(|step| match step {
+            Step::Join(join) => Some(self.table(join.build.broadcast?, join, supply)),
+            Step::Apply(_) => None,
+        });
+        let filters = match &fragment.source {
+            Source::Scan(scan) => scan.runtime_filters.as_slice(),
+            Source::Exchange { .. } => &[],
+        };
+        let tables = try_join_all(tables.collect::<Vec<_>>());
+        let filters = try_join_all(filters.iter().map(|filter| self.filter(filter, supply)));
+        let (tables, filters) = try_join(tables, filters).await?;
+
+        let mut loan = Loan::default();
+        for (id, (table, reservation)) in tables {
+            loan.broadcasts.tables.insert(id, table);
+            loan.reservations.push(reservation);
+        }
+        for (id, (filter, reservation)) in filters.into_iter().flatten() {
+            loan.broadcasts.filters.insert(id, filter);
+            loan.reservations.push(reservation);
+        }
+        Ok(loan)
+    }
+
+    /// Returns what was on the shelf, for the caller to drop where that may take a while.
+    pub fn release(&self, id: BroadcastId) -> impl Send + use<> {
+        (self.tables.release(id), self.filters.release(id))
+    }
+
+    async fn table(
+        &self,
+        id: BroadcastId,
+        join: &Join,
+        supply: &Supply,
+    ) -> Result<(BroadcastId, Held<JoinTable>), Failure> {
+        let build = || build_table(join.clone(), self.pool.clone(), supply.clone());
+        Ok((id, self.tables.get(id, build).await?))
+    }
+
+    async fn filter(
+        &self,
+        filter: &RuntimeFilter,
+        supply: &Supply,
+    ) -> Result<Option<(BroadcastId, Held<KeyFilter>)>, Failure> {
+        let build = || build_filter(filter.clone(), self.pool.clone(), supply.clone());
+        let built = self.filters.get(filter.id, build).await?;
+        if built.is_none() {
+            // A later task may find more room.
+            self.filters.release(filter.id);
+        }
+        Ok(built.map(|built| (filter.id, built)))
+    }
+}
+
+async fn build_table(
+    join: Join,
+    pool: Arc<Pool>,
+    Supply { surroundings, bytes_read }: Supply,
+) -> Result<Held<JoinTable>, Failure> {
+    let needed = JoinTable::memory_needed(join.build.size);
+    make_room(&pool, &surroundings.store, needed)?;
+    let refusal = || Failure::Refused { join: join.id, needed, available: pool.available() };
+    let reservation = reserve(&pool, "a broadcast", needed).ok_or_else(refusal)?;
+
+    let side = surroundings.read(&join.build.side, &join.build.columns, &bytes_read);
+    let table = JoinTable::build(&join.keys, side.map_err(to_failure)?.stream()).await;
+    let table = table.map_err(to_failure)?;
+    reservation.resize(table.memory().0 as usize);
+    Ok((Arc::new(table), reservation))
+}
+
+async fn build_filter(
+    filter: RuntimeFilter,
+    pool: Arc<Pool>,
+    Supply { surroundings, bytes_read }: Supply,
+) -> Result<Option<Held<KeyFilter>>, Failure> {
+    let needed = KeyFilter::memory_needed(filter.rows);
+    let Some(reservation) = reserve(&pool, "a runtime filter", needed) else {
+        return Ok(None);
+    };
+    let keys = surroundings.read(&filter.side, &[filter.key], &bytes_read).map_err(to_failure)?;
+    let built = KeyFilter::build(keys.stream(), filter.rows).await.map_err(to_failure)?;
+    reservation.resize(built.memory().0 as usize);
+    Ok(Some((Arc::new(built), reservation)))
+}
+
+/// Moves stored outputs to disk, if that is all that stands in the way.
+fn make_room(pool: &Pool, store: &OutputStore, needed: Bytes) -> Result<(), Failure> {
+    let available = pool.available();
+    if available < needed && needed <= available + store.memory_bytes() {
+        store.evict(needed - available).map_err(to_failure)?;
+    }
+    Ok(())
+}
+
+fn reserve(pool: &Arc<Pool>, name: &str, bytes: Bytes) -> Option<Arc<MemoryReservation>> {
+    let reservation = MemoryConsumer::new(name).register(&(pool.clone() as Arc<dyn MemoryPool>));
+    reservation.try_grow(bytes.0 as usize).is_ok().then(|| Arc::new(reservation))
+}

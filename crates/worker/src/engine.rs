@@ -1,0 +1,171 @@
+//! Ballista's executor, with our engine in the place of its shuffle writers.
+//!
+//! The executor registers each running attempt, aborts it on request, and catches its panics.
+
+use std::fmt;
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use ballista_core::JobId;
+use ballista_core::error::BallistaError;
+use ballista_core::registry::BallistaFunctionRegistry;
+use ballista_core::serde::protobuf::{ExecutorRegistration, ShuffleWritePartition};
+use ballista_core::serde::scheduler::TaskKey;
+use ballista_executor::execution_engine::{ExecutionEngine, QueryStageExecutor};
+use ballista_executor::executor::Executor;
+use ballista_executor::metrics::ExecutorMetricsCollector;
+use datafusion::common::{DataFusionError, Result};
+use datafusion::execution::{SessionState, TaskContext};
+use datafusion::physical_plan::display::DisplayableExecutionPlan;
+use datafusion::physical_plan::metrics::MetricsSet;
+use datafusion::physical_plan::{ExecutionPlan, collect};
+use datafusion::prelude::SessionConfig;
+use pivotwell_operators::failure;
+use pivotwell_protocol::{Error, Failure, Finished, SqlState, Task};
+use pivotwell_sql::compile::SinkExec;
+use tokio_util::sync::CancellationToken;
+
+use crate::Config;
+
+pub struct Engine {
+    executor: Executor,
+    context: Arc<TaskContext>,
+}
+
+impl Engine {
+    pub fn new(config: &Config, state: &SessionState) -> Self {
+        let (runtime, options) = (state.runtime_env().clone(), state.config().clone());
+        let executor = Executor::new(
+            ExecutorRegistration { id: config.name.clone(), ..Default::default() },
+            &config.dir.to_string_lossy(),
+            Arc::new(move |_| Ok(runtime.clone())),
+            Arc::new(move || options.clone()),
+            Arc::new(BallistaFunctionRegistry::from(state)),
+            Arc::new(Stages),
+            config.slots,
+            Arc::new(Stages),
+        );
+        Self { executor, context: state.task_ctx() }
+    }
+
+    /// Runs `plan` on the calling thread. When this returns, none of its work is left running.
+    pub async fn run(
+        &self,
+        task: &Task,
+        plan: SinkExec,
+        cancelled: &CancellationToken,
+    ) -> Result<Finished, Failure> {
+        let (job, stage, attempt) =
+            (JobId::new(task.query.to_string()), task.stage.index(), task.attempt.index());
+        let plan = Arc::new(plan);
+        let (dir, options) = (self.executor.work_dir(), self.context.session_config());
+        let exec = Stages
+            .create_query_stage_exec(
+                job.clone(),
+                stage,
+                attempt,
+                vec![0],
+                plan.clone(),
+                dir,
+                options,
+            )
+            .map_err(to_failure)?;
+
+        let key = TaskKey { job_id: job.clone(), stage_id: stage, task_id: attempt };
+        let running = self.executor.execute_query_stage(key, exec, self.context.clone());
+        tokio::pin!(running);
+        // The executor knows an attempt only from its first poll, so that must come first.
+        let ended = tokio::select! {
+            biased;
+            ended = &mut running => ended,
+            () = cancelled.cancelled() => {
+                self.executor.cancel_task(job, stage, attempt).await.map_err(from_ballista)?;
+                running.await
+            }
+        };
+        ended.map_err(from_ballista)?;
+        plan.finished().ok_or_else(|| Failure::Query(Error::internal("a sink did not finish")))
+    }
+}
+
+/// Says whose fault an error is. Our operators say so themselves. Of DataFusion's errors, those
+/// of memory and of spill files are this worker's, and all others are the query's.
+pub fn to_failure(error: DataFusionError) -> Failure {
+    failure::find(&error).unwrap_or_else(|| {
+        let error = pivotwell_dialect::to_error(error);
+        match error.state {
+            SqlState::OUT_OF_MEMORY
+            | SqlState::DISK_FULL
+            | SqlState::IO_ERROR
+            | SqlState::UNDEFINED_FILE => Failure::Worker(error),
+            _ => Failure::Query(error),
+        }
+    })
+}
+
+fn from_ballista(error: BallistaError) -> Failure {
+    match error {
+        BallistaError::Cancelled => Failure::Cancelled,
+        BallistaError::DataFusionError(error) => to_failure(*error),
+        BallistaError::ArrowError(error) => to_failure(DataFusionError::ArrowError(error, None)),
+        BallistaError::IoError(error) => to_failure(error.into()),
+        BallistaError::Internal(panic) => Failure::Query(Error::internal(panic)),
+        other => Failure::Query(Error::internal(other)),
+    }
+}
+
+struct Stages;
+
+impl ExecutionEngine for Stages {
+    fn create_query_stage_exec(
+        &self,
+        _: JobId,
+        _: usize,
+        _: usize,
+        _: Vec<usize>,
+        plan: Arc<dyn ExecutionPlan>,
+        _: &str,
+        _: &SessionConfig,
+    ) -> Result<Arc<dyn QueryStageExecutor>> {
+        Ok(Arc::new(Stage(plan)))
+    }
+}
+
+impl ExecutorMetricsCollector for Stages {
+    fn record_stage(
+        &self,
+        job: &JobId,
+        stage: usize,
+        id: usize,
+        plan: Arc<dyn QueryStageExecutor>,
+    ) {
+        tracing::trace!(%job, stage, attempt = id, %plan, "an attempt ended");
+    }
+}
+
+/// A plan whose root stores its own output.
+#[derive(Debug)]
+struct Stage(Arc<dyn ExecutionPlan>);
+
+#[async_trait]
+impl QueryStageExecutor for Stage {
+    /// Lists no files: the index of an output's buckets stays with the worker that holds it.
+    async fn execute_query_stage(
+        &self,
+        _: usize,
+        context: Arc<TaskContext>,
+    ) -> Result<Vec<ShuffleWritePartition>> {
+        collect(self.0.clone(), context).await?;
+        Ok(Vec::new())
+    }
+
+    fn collect_plan_metrics(&self) -> Vec<MetricsSet> {
+        ballista_core::utils::collect_plan_metrics(self.0.as_ref())
+    }
+}
+
+impl fmt::Display for Stage {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        DisplayableExecutionPlan::with_metrics(self.0.as_ref()).indent(false).fmt(f)
+    }
+}
