@@ -1,15 +1,16 @@
 //! The scan: rows of a table by position, with the filters that they must pass.
 //!
 //! ```text
-//!   FileRows -> row groups and pages that statistics cannot rule out          (prune)
-//!            -> decode the columns that filters read -> sieve                 (sieve)
-//!            -> decode the other columns, for the surviving rows only         (row_group)
+//!   FileRows -> row groups and pages that statistics cannot rule out             (prune)
+//!            -> decode the columns that filters read -> sieve                    (sieve)
+//!            -> decode the other columns, for the survivors only if they are few (row_group)
 //! ```
 //!
 //! - A file is read only if it is as the query listed it, before and after.
 //! - Statistics and runtime filters only save work. The exact filters see every row that is left.
 //! - Reads and decoding happen on the thread that polls, which is given up between batches.
 
+mod columns;
 mod files;
 mod prune;
 mod row_group;
@@ -241,7 +242,7 @@ impl FileScan {
             return Ok(Progress::Done);
         };
         // A scan has no cheaper way to go on, so it is counted and the operators above give way.
-        reservation.resize(row_group::footprint(&self.file, wanted.row_group));
+        reservation.resize(columns::footprint(&self.file, wanted.row_group));
         self.reading = Some(RowGroupScan::new(&self.file, wanted, shape, sieve)?);
         Ok(Progress::Working)
     }

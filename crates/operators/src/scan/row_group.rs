@@ -1,34 +1,35 @@
-//! Reads one row group, decoding each column once and as late as possible.
+//! Reads one row group, decoding each column once.
 //!
-//! The *early* columns, which filters read, are decoded and sifted a window at a time. Only then
-//! are the *late* columns decoded, for the window's survivors. With none, they are never read.
+//! The *early* columns are those that filters read, and the *late* ones the rest of the output.
+//! The first batch tells how the late ones are best read:
+//!
+//! - *Abreast* of the early ones, if many rows survive. Skipping a few rows costs more than
+//!   decoding them.
+//! - *Deferred*, if few do. A window of early columns is sifted first, and the late ones are
+//!   decoded for its survivors only. With none, they are never read.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use arrow::array::{
-    ArrayRef, BooleanBufferBuilder, RecordBatch, RecordBatchOptions, new_null_array,
-};
-use arrow::compute::{BatchCoalescer, CastOptions};
-use arrow::datatypes::SchemaRef;
-use datafusion::common::nested_struct::cast_column;
+use arrow::array::{BooleanBufferBuilder, RecordBatch, RecordBatchOptions};
+use arrow::compute::BatchCoalescer;
 use datafusion::common::{Result, internal_datafusion_err};
-use parquet::arrow::ProjectionMask;
-use parquet::arrow::arrow_reader::{
-    ParquetRecordBatchReader, ParquetRecordBatchReaderBuilder, RowSelection,
-};
-use pivotwell_protocol::{Error, SqlState};
+use parquet::arrow::arrow_reader::RowSelection;
 
 use super::Shape;
-use super::files::{OpenFile, fail};
+use super::columns::Columns;
+use super::files::OpenFile;
 use super::prune::Wanted;
-use super::sieve::Sieve;
+use super::sieve::{Sieve, Sifted};
+
+/// Late columns are deferred if fewer than one row in this many survives.
+const DEFER_BELOW_ONE_IN: usize = 64;
+
+/// Survivors are gathered into full batches if fewer than one row in this many is left.
+const COALESCE_BELOW_ONE_IN: usize = 4;
 
 /// A window ends when its survivors' early columns reach this size.
 const WINDOW_BYTES: usize = 8 << 20;
-
-/// What a column's decoder is taken to hold at most: a dictionary, a page and its compressed form.
-const DECODER_BYTES: i64 = 4 << 20;
 
 pub(super) enum Progress {
     Batch(RecordBatch),
@@ -42,197 +43,183 @@ impl Progress {
     }
 }
 
-/// About how much memory reading a row group takes.
-pub(super) fn footprint(file: &OpenFile, row_group: usize) -> usize {
-    let leaves = file.footer.parquet_schema();
-    let chunks = file.footer.metadata().row_group(row_group).columns().iter().enumerate();
-    chunks
-        .filter(|(leaf, _)| file.roots.contains(&Some(leaves.get_column_root_idx(*leaf))))
-        .map(|(_, chunk)| chunk.uncompressed_size().saturating_mul(2).clamp(0, DECODER_BYTES))
-        .sum::<i64>() as usize
+/// The row group that is being read, and how its fields are divided.
+struct Layout {
+    wanted: Wanted,
+    /// The output's fields that are early, and those that are late.
+    held: Vec<usize>,
+    late: Vec<usize>,
 }
 
 pub(super) struct RowGroupScan {
-    wanted: Wanted,
+    layout: Layout,
     early: Columns,
-    /// The early fields that the output has, and the output's other fields.
-    held: Vec<usize>,
-    held_schema: SchemaRef,
-    late: Vec<usize>,
-    /// The survivors' `held` columns, on their way into full batches, and after.
-    coalescer: BatchCoalescer,
-    window: VecDeque<RecordBatch>,
-    window_bytes: usize,
-    /// One bit for each wanted row that has been sifted: whether it survived in this window.
-    survivors: BooleanBufferBuilder,
-    /// Set while the window is being given out.
-    draining: Option<Columns>,
+    way: Way,
+}
+
+enum Way {
+    Undecided,
+    Abreast(Abreast),
+    Deferred(Deferred),
 }
 
 impl RowGroupScan {
     pub fn new(file: &OpenFile, wanted: Wanted, shape: &Shape, sieve: &Sieve) -> Result<Self> {
-        let output = &shape.scan.output;
         let all = 0..shape.scan.fields.fields().len();
-        let mut early: Vec<_> = all.clone().filter(|&field| sieve.reads(field)).collect();
-        if early.is_empty() {
-            early = all.clone().filter(|field| output.contains(field)).collect();
-        }
-        let (held, late): (Vec<_>, _) =
-            all.filter(|field| output.contains(field)).partition(|field| early.contains(field));
-        let held_schema = Arc::new(shape.scan.fields.project(&held)?);
+        let early: Vec<_> = all.clone().filter(|&field| sieve.reads(field)).collect();
+        let output = all.filter(|field| shape.scan.output.contains(field));
+        let (held, late) = output.partition(|field| early.contains(field));
         Ok(Self {
-            early: Columns::new(file, wanted.row_group, wanted.rows.clone(), early, shape)?,
-            coalescer: BatchCoalescer::new(held_schema.clone(), shape.batch_rows),
-            window: VecDeque::new(),
-            window_bytes: 0,
-            survivors: BooleanBufferBuilder::new(0),
-            draining: None,
-            wanted,
-            held,
-            held_schema,
-            late,
+            early: Columns::new(file, wanted.row_group, wanted.rows.clone(), &early, shape)?,
+            layout: Layout { wanted, held, late },
+            way: Way::Undecided,
         })
     }
 
     pub fn step(&mut self, file: &OpenFile, shape: &Shape, sieve: &Sieve) -> Result<Progress> {
-        if let Some(late) = &mut self.draining {
-            if let Some(held) = self.window.pop_front() {
-                let (columns, rows) = late.next(file, shape)?;
-                return self.assemble(columns, rows, &held, shape);
-            }
-            self.draining = None;
+        let ready = match &mut self.way {
+            Way::Undecided => None,
+            Way::Abreast(abreast) => abreast.output.next_completed_batch(),
+            Way::Deferred(deferred) => deferred.pop(&self.layout, file, shape)?,
+        };
+        if let Some(batch) = ready {
+            return Ok(Progress::Batch(batch));
         }
         if self.early.remaining == 0 {
             return Ok(Progress::Done);
         }
 
         let (columns, rows) = self.early.next(file, shape)?;
-        let (held, survivors) = sieve.sift(columns, rows)?.finish(&self.held, &self.held_schema)?;
-        let first_in_line = self.window.is_empty() && self.coalescer.is_empty();
-        if self.late.is_empty() && first_in_line && held.num_rows() * 4 >= rows {
-            return self.assemble(Vec::new(), held.num_rows(), &held, shape);
+        let sifted = sieve.sift(columns, rows)?;
+        if matches!(self.way, Way::Undecided) {
+            let few = sifted.survivors() * DEFER_BELOW_ONE_IN < rows;
+            self.way = match few && !self.layout.late.is_empty() {
+                true => Way::Deferred(Deferred::new(&self.layout, shape)?),
+                false => Way::Abreast(Abreast::new(&self.layout, file, shape)?),
+            };
         }
-        self.survivors.append_buffer(&survivors);
-        self.coalescer.push_batch(held)?;
-        let full = self.early.remaining == 0 || self.window_bytes >= WINDOW_BYTES;
-        if full {
-            self.coalescer.finish_buffered_batch()?;
-        }
-        while let Some(batch) = self.coalescer.next_completed_batch() {
-            self.window_bytes += batch.get_array_memory_size();
-            self.window.push_back(batch);
-        }
-        if full {
-            self.close_window(file, shape)?;
+        match &mut self.way {
+            Way::Undecided => {}
+            Way::Abreast(abreast) => return abreast.push(sifted, file, shape),
+            Way::Deferred(deferred) => {
+                if deferred.push(sifted, &self.layout)? || self.early.remaining == 0 {
+                    deferred.close_window(self.early.remaining, &self.layout, file, shape)?;
+                }
+            }
         }
         Ok(Progress::Working)
     }
+}
 
-    fn close_window(&mut self, file: &OpenFile, shape: &Shape) -> Result<()> {
-        let sifted = self.survivors.len();
-        self.survivors.append_n(self.early.remaining, false);
-        let survivors = RowSelection::from_boolean_buffer(self.survivors.finish());
-        self.survivors.append_n(sifted, false);
-        self.window_bytes = 0;
-        if !self.window.is_empty() {
-            let rows = match self.late.is_empty() || self.wanted.rows.skipped_row_count() == 0 {
-                true => survivors,
-                false => self.wanted.rows.and_then(&survivors),
-            };
-            let late = Columns::new(file, self.wanted.row_group, rows, self.late.clone(), shape)?;
-            self.draining = Some(late);
+struct Abreast {
+    late: Columns,
+    output: BatchCoalescer,
+}
+
+impl Abreast {
+    fn new(Layout { wanted, late, .. }: &Layout, file: &OpenFile, shape: &Shape) -> Result<Self> {
+        Ok(Self {
+            late: Columns::new(file, wanted.row_group, wanted.rows.clone(), late, shape)?,
+            output: BatchCoalescer::new(shape.output.clone(), shape.batch_rows),
+        })
+    }
+
+    fn push(&mut self, mut sifted: Sifted, file: &OpenFile, shape: &Shape) -> Result<Progress> {
+        let (columns, rows) = self.late.next(file, shape)?;
+        sifted.add(columns);
+        let (batch, _) = sifted.finish(&shape.scan.output, &shape.output)?;
+        if self.output.is_empty() && batch.num_rows() * COALESCE_BELOW_ONE_IN >= rows {
+            return Ok(Progress::of(batch));
         }
+        self.output.push_batch(batch)?;
+        if self.late.remaining == 0 {
+            self.output.finish_buffered_batch()?;
+        }
+        Ok(Progress::Working)
+    }
+}
+
+struct Deferred {
+    /// The survivors' held columns, on their way into full batches, and after.
+    held: BatchCoalescer,
+    window: VecDeque<RecordBatch>,
+    window_bytes: usize,
+    /// One bit for each wanted row that has been sifted: whether it survived in this window.
+    survivors: BooleanBufferBuilder,
+    /// Set while a closed window is being given out.
+    late: Option<Columns>,
+}
+
+impl Deferred {
+    fn new(layout: &Layout, shape: &Shape) -> Result<Self> {
+        let schema = Arc::new(shape.scan.fields.project(&layout.held)?);
+        Ok(Self {
+            held: BatchCoalescer::new(schema, shape.batch_rows),
+            window: VecDeque::new(),
+            window_bytes: 0,
+            survivors: BooleanBufferBuilder::new(0),
+            late: None,
+        })
+    }
+
+    /// Says whether the window is full.
+    fn push(&mut self, sifted: Sifted, layout: &Layout) -> Result<bool> {
+        let (held, survivors) = sifted.finish(&layout.held, &self.held.schema())?;
+        self.survivors.append_buffer(&survivors);
+        self.held.push_batch(held)?;
+        while let Some(batch) = self.held.next_completed_batch() {
+            self.window_bytes += batch.get_array_memory_size();
+            self.window.push_back(batch);
+        }
+        Ok(self.window_bytes >= WINDOW_BYTES)
+    }
+
+    fn close_window(
+        &mut self,
+        unsifted: usize,
+        Layout { wanted, late, .. }: &Layout,
+        file: &OpenFile,
+        shape: &Shape,
+    ) -> Result<()> {
+        self.held.finish_buffered_batch()?;
+        self.window.extend(self.held.next_completed_batch());
+        self.window_bytes = 0;
+        if self.window.is_empty() {
+            return Ok(());
+        }
+        let sifted = self.survivors.len();
+        self.survivors.append_n(unsifted, false);
+        let mut rows = RowSelection::from_boolean_buffer(self.survivors.finish());
+        self.survivors.append_n(sifted, false);
+        if wanted.rows.skipped_row_count() > 0 {
+            rows = wanted.rows.and_then(&rows);
+        }
+        self.late = Some(Columns::new(file, wanted.row_group, rows, late, shape)?);
         Ok(())
     }
 
-    fn assemble(
-        &self,
-        mut columns: Vec<Option<ArrayRef>>,
-        rows: usize,
-        held: &RecordBatch,
+    /// The next batch of a closed window.
+    fn pop(
+        &mut self,
+        layout: &Layout,
+        file: &OpenFile,
         shape: &Shape,
-    ) -> Result<Progress> {
-        columns.resize(shape.scan.fields.fields().len(), None);
-        for (&field, column) in self.held.iter().zip(held.columns()) {
+    ) -> Result<Option<RecordBatch>> {
+        let Some(late) = &mut self.late else {
+            return Ok(None);
+        };
+        let Some(held) = self.window.pop_front() else {
+            self.late = None;
+            return Ok(None);
+        };
+        let (mut columns, rows) = late.next(file, shape)?;
+        for (&field, column) in layout.held.iter().zip(held.columns()) {
             columns[field] = Some(column.clone());
         }
         let output = shape.scan.output.iter().map(|&field| columns[field].clone());
         let output = output.collect::<Option<_>>().filter(|_| rows == held.num_rows());
         let output = output.ok_or_else(|| internal_datafusion_err!("a scan lost its place"))?;
         let options = RecordBatchOptions::new().with_row_count(Some(rows));
-        Ok(Progress::of(RecordBatch::try_new_with_options(shape.output.clone(), output, &options)?))
+        Ok(Some(RecordBatch::try_new_with_options(shape.output.clone(), output, &options)?))
     }
-}
-
-/// Decodes some of the scan's fields for some rows of a row group. All batches but the last are
-/// full, so two of these over the same rows stay in step.
-struct Columns {
-    /// Each field, with its position in what `reader` yields if the file has it.
-    fields: Vec<(usize, Option<usize>)>,
-    reader: Option<ParquetRecordBatchReader>,
-    remaining: usize,
-}
-
-impl Columns {
-    fn new(
-        file: &OpenFile,
-        row_group: usize,
-        rows: RowSelection,
-        fields: Vec<usize>,
-        shape: &Shape,
-    ) -> Result<Self> {
-        let mut roots: Vec<_> = fields.iter().filter_map(|&field| file.roots[field]).collect();
-        roots.sort_unstable();
-        roots.dedup();
-        let position = |field: usize| roots.binary_search(&file.roots[field]?).ok();
-        let fields = fields.into_iter().map(|field| (field, position(field))).collect();
-        let remaining = rows.row_count();
-        if roots.is_empty() {
-            return Ok(Self { fields, reader: None, remaining });
-        }
-        let (handle, footer) = (file.handle.clone(), file.footer.clone());
-        let mut builder = ParquetRecordBatchReaderBuilder::new_with_metadata(handle, footer)
-            .with_projection(ProjectionMask::roots(file.footer.parquet_schema(), roots))
-            .with_row_groups(vec![row_group])
-            .with_batch_size(shape.batch_rows);
-        if rows.skipped_row_count() > 0 {
-            builder = builder.with_row_selection(rows);
-        }
-        Ok(Self { fields, reader: Some(file.handle.decode(|| builder.build())?), remaining })
-    }
-
-    /// The next batch, with an entry for each of the scan's fields, and its row count.
-    fn next(&mut self, file: &OpenFile, shape: &Shape) -> Result<(Vec<Option<ArrayRef>>, usize)> {
-        let rows = self.remaining.min(shape.batch_rows);
-        self.remaining -= rows;
-        let mut stored = Vec::new();
-        if let Some(reader) = &mut self.reader {
-            match file.handle.decode(|| reader.next().transpose())? {
-                Some(batch) if batch.num_rows() == rows => stored = batch.into_parts().1,
-                _ => return Err(file.handle.undecodable("Its row counts contradict its pages.")),
-            }
-        }
-        let mut columns = vec![None; shape.scan.fields.fields().len()];
-        for &(field, position) in &self.fields {
-            let data_type = shape.scan.fields.field(field).data_type();
-            columns[field] = Some(match position.map(|position| &stored[position]) {
-                None => new_null_array(data_type, rows),
-                Some(column) if column.data_type() == data_type => column.clone(),
-                Some(column) => {
-                    let strict = CastOptions { safe: false, ..CastOptions::default() };
-                    cast_column(column, data_type, &strict)
-                        .map_err(|cause| fail(mismatch(file, field, &cause.strip_backtrace())))?
-                }
-            });
-        }
-        Ok((columns, rows))
-    }
-}
-
-fn mismatch(file: &OpenFile, field: usize, cause: &str) -> Error {
-    let name = file.roots[field].map_or("", |root| file.footer.schema().field(root).name());
-    let message = format!("column \"{name}\" of {} does not fit the table", file.handle.location());
-    Error::new(SqlState::DATATYPE_MISMATCH, message)
-        .with_detail(cause)
-        .with_hint("Create the table again with a type that fits all of its files.")
 }

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use arrow::array::{Array, ArrayRef, BooleanArray, BooleanBufferBuilder, RecordBatch};
 use arrow::array::{AsArray, RecordBatchOptions};
 use arrow::buffer::BooleanBuffer;
-use arrow::compute::FilterBuilder;
+use arrow::compute::{FilterBuilder, FilterPredicate};
 use arrow::datatypes::{DataType, SchemaRef};
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{Result, internal_datafusion_err, internal_err};
@@ -101,7 +101,7 @@ pub(super) struct Sifted {
 
 struct Candidates {
     mask: BooleanBuffer,
-    selector: arrow::compute::FilterPredicate,
+    selector: FilterPredicate,
     /// The columns that have been cut down to the candidates so far.
     columns: Vec<Option<ArrayRef>>,
 }
@@ -109,6 +109,17 @@ struct Candidates {
 impl Sifted {
     fn new(columns: Vec<Option<ArrayRef>>, rows: usize) -> Self {
         Self { columns, rows, candidates: None, passing: None, survivors: rows }
+    }
+
+    pub fn survivors(&self) -> usize {
+        self.survivors
+    }
+
+    /// Takes in all rows of more fields.
+    pub fn add(&mut self, columns: Vec<Option<ArrayRef>>) {
+        for (own, added) in self.columns.iter_mut().zip(columns) {
+            *own = own.take().or(added);
+        }
     }
 
     /// The survivors' values of these fields, and which rows they are.
@@ -159,7 +170,8 @@ impl Sifted {
                 mask.finish()
             }
         };
-        let selector = FilterBuilder::new(&BooleanArray::new(mask.clone(), None)).build();
+        let selector =
+            FilterBuilder::new(&BooleanArray::new(mask.clone(), None)).optimize().build();
         let columns = vec![None; self.columns.len()];
         self.candidates = Some(Candidates { mask, selector, columns });
         true

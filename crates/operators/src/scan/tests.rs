@@ -119,10 +119,10 @@ async fn failure(scan: Scan) -> SqlState {
 async fn early_and_late_columns_line_up_for_any_range_and_selectivity() {
     let table = Table::new();
     for rows in [0..50_000, 1..2, 19_999..20_001, 12_345..45_678, 40_000..50_000, 9..9] {
-        for below in [0, 1, 5, 10] {
-            let filters = [col("tenth").lt(lit(below)), (col("id") % lit(3)).not_eq(lit(0))];
+        for (below, every) in [(0, 1), (1, 1), (1, 101), (5, 3), (10, 1), (10, 997)] {
+            let filters = [col("tenth").lt(lit(below)), (col("id") % lit(every)).eq(lit(0))];
             let expected: Vec<i64> = (rows.start as i64..rows.end as i64)
-                .filter(|id| id % 10 < below && id % 3 != 0)
+                .filter(|id| id % 10 < below && id % every == 0)
                 .collect();
             let batch = run(table.scan(rows.clone(), &filters, &[2, 0, 3])).await.unwrap();
             assert_eq!(integers(&batch, 1), expected);
@@ -144,9 +144,9 @@ async fn a_row_group_larger_than_a_window_is_read_whole() {
     let column = |modulus| Arc::new(Int64Array::from_iter_values((0..rows).map(|n| n % modulus)));
     let batch = RecordBatch::try_from_iter([("id", column(rows) as _), ("tenth", column(10) as _)]);
     let table = Table::of(batch.unwrap(), rows as usize);
-    let filter = (col("id") % lit(7)).not_eq(lit(0));
+    let filter = (col("id") % lit(7)).not_eq(lit(0)).and((col("id") / lit(20_000)).gt(lit(0)));
     let batch = run(table.scan(5..rows as u64, &[filter], &[0, 1])).await.unwrap();
-    let expected = (5..rows).filter(|id| id % 7 != 0);
+    let expected = (20_000..rows).filter(|id| id % 7 != 0);
     assert!(integers(&batch, 0).into_iter().eq(expected.clone()));
     assert!(integers(&batch, 1).into_iter().eq(expected.map(|id| id % 10)));
 }

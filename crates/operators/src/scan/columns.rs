@@ -1,0 +1,104 @@
+//! Decodes a file's columns into the types of the table's fields.
+
+use arrow::array::{ArrayRef, new_null_array};
+use arrow::compute::CastOptions;
+use datafusion::common::Result;
+use datafusion::common::nested_struct::cast_column;
+use parquet::arrow::ProjectionMask;
+use parquet::arrow::arrow_reader::{
+    ParquetRecordBatchReader, ParquetRecordBatchReaderBuilder, RowSelection,
+};
+use pivotwell_protocol::{Error, SqlState};
+
+use super::Shape;
+use super::files::{OpenFile, fail};
+
+/// What a column's decoder is taken to hold at most: a dictionary, a page and its compressed form.
+const DECODER_BYTES: i64 = 4 << 20;
+
+/// About how much memory reading a row group takes.
+pub(super) fn footprint(file: &OpenFile, row_group: usize) -> usize {
+    let leaves = file.footer.parquet_schema();
+    let chunks = file.footer.metadata().row_group(row_group).columns().iter().enumerate();
+    chunks
+        .filter(|(leaf, _)| file.roots.contains(&Some(leaves.get_column_root_idx(*leaf))))
+        .map(|(_, chunk)| chunk.uncompressed_size().saturating_mul(2).clamp(0, DECODER_BYTES))
+        .sum::<i64>() as usize
+}
+
+/// Decodes some of the scan's fields for some rows of a row group. All batches but the last are
+/// full, so two of these over the same rows stay in step.
+pub(super) struct Columns {
+    /// Each field, with its position in what `reader` yields if the file has it.
+    fields: Vec<(usize, Option<usize>)>,
+    reader: Option<ParquetRecordBatchReader>,
+    pub remaining: usize,
+}
+
+impl Columns {
+    pub fn new(
+        file: &OpenFile,
+        row_group: usize,
+        rows: RowSelection,
+        fields: &[usize],
+        shape: &Shape,
+    ) -> Result<Self> {
+        let mut roots: Vec<_> = fields.iter().filter_map(|&field| file.roots[field]).collect();
+        roots.sort_unstable();
+        roots.dedup();
+        let position = |field: usize| roots.binary_search(&file.roots[field]?).ok();
+        let fields = fields.iter().map(|&field| (field, position(field))).collect();
+        let remaining = rows.row_count();
+        if roots.is_empty() {
+            return Ok(Self { fields, reader: None, remaining });
+        }
+        let (handle, footer) = (file.handle.clone(), file.footer.clone());
+        let mut builder = ParquetRecordBatchReaderBuilder::new_with_metadata(handle, footer)
+            .with_projection(ProjectionMask::roots(file.footer.parquet_schema(), roots))
+            .with_row_groups(vec![row_group])
+            .with_batch_size(shape.batch_rows);
+        if rows.skipped_row_count() > 0 {
+            builder = builder.with_row_selection(rows);
+        }
+        Ok(Self { fields, reader: Some(file.handle.decode(|| builder.build())?), remaining })
+    }
+
+    /// The next batch, with an entry for each of the scan's fields, and its row count.
+    pub fn next(
+        &mut self,
+        file: &OpenFile,
+        shape: &Shape,
+    ) -> Result<(Vec<Option<ArrayRef>>, usize)> {
+        let rows = self.remaining.min(shape.batch_rows);
+        self.remaining -= rows;
+        let mut stored = Vec::new();
+        if let Some(reader) = &mut self.reader {
+            match file.handle.decode(|| reader.next().transpose())? {
+                Some(batch) if batch.num_rows() == rows => stored = batch.into_parts().1,
+                _ => return Err(file.handle.undecodable("Its row counts contradict its pages.")),
+            }
+        }
+        let mut columns = vec![None; shape.scan.fields.fields().len()];
+        for &(field, position) in &self.fields {
+            let data_type = shape.scan.fields.field(field).data_type();
+            columns[field] = Some(match position.map(|position| &stored[position]) {
+                None => new_null_array(data_type, rows),
+                Some(column) if column.data_type() == data_type => column.clone(),
+                Some(column) => {
+                    let strict = CastOptions { safe: false, ..CastOptions::default() };
+                    cast_column(column, data_type, &strict)
+                        .map_err(|cause| fail(mismatch(file, field, &cause.strip_backtrace())))?
+                }
+            });
+        }
+        Ok((columns, rows))
+    }
+}
+
+fn mismatch(file: &OpenFile, field: usize, cause: &str) -> Error {
+    let name = file.roots[field].map_or("", |root| file.footer.schema().field(root).name());
+    let message = format!("column \"{name}\" of {} does not fit the table", file.handle.location());
+    Error::new(SqlState::DATATYPE_MISMATCH, message)
+        .with_detail(cause)
+        .with_hint("Create the table again with a type that fits all of its files.")
+}
