@@ -1,3 +1,33 @@
 //! Decides what runs and how, and decides again as the facts come in.
+//!
+//! One invariant carries the whole design: **the plan is always a relational expression for
+//! exactly the work that remains.** Progress rewrites it. A sealed subtree becomes a leaf, and a
+//! stage that is halted leaves its source holding only the uncommitted slices. So a pivot is an
+//! ordinary rewrite of a query that happens to be smaller, and needs no compensation.
+//!
+//! The planner is pure. [`Planner`] is told of commits and counts, and answers with [`Command`]s.
 
+mod checkpoint;
+mod cost;
+mod estimate;
+mod explain;
+mod facts;
+mod graph;
+mod launch;
+mod legality;
+mod order;
+mod pipeline;
+mod pivots;
+mod plan;
+mod planner;
 pub mod query;
+mod remainder;
+mod scout;
+mod slicing;
+mod stage;
+mod translate;
+
+pub use cost::Capacity;
+pub use pivots::MAX_PIVOTS_PER_JOIN;
+pub use planner::{Command, Planner};
+pub use stage::{PlannedSlice, Stage};

@@ -12,13 +12,41 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Blocks, BroadcastId, ColumnId, ExchangeId, ExprId, JoinId, Size, TableId};
+use crate::{Blocks, BroadcastId, ColumnId, ExchangeId, ExprId, JoinId, Size, Strategy, TableId};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Fragment {
     pub source: Source,
     pub steps: Vec<Step>,
     pub sink: Sink,
+}
+
+impl Fragment {
+    pub fn joins(&self) -> impl Iterator<Item = &Join> {
+        self.steps.iter().filter_map(|step| match step {
+            Step::Join(join) => Some(join),
+            Step::Apply(_) => None,
+        })
+    }
+
+    pub fn runtime_filters(&self) -> &[RuntimeFilter] {
+        match &self.source {
+            Source::Scan(scan) => &scan.runtime_filters,
+            Source::Exchange { .. } => &[],
+        }
+    }
+
+    /// The tables and filters that a worker builds once for all tasks of this fragment.
+    pub fn broadcasts(&self) -> impl Iterator<Item = BroadcastId> {
+        let tables = self.joins().filter_map(|join| join.build.broadcast);
+        tables.chain(self.runtime_filters().iter().map(|filter| filter.id))
+    }
+
+    /// What the fragment reads besides its source.
+    pub fn sides(&self) -> impl Iterator<Item = &Blocks> {
+        let builds = self.joins().flat_map(|join| &join.build.side);
+        builds.chain(self.runtime_filters().iter().flat_map(|filter| &filter.side))
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -159,6 +187,12 @@ pub struct Join {
     pub marks: Option<Marks>,
     /// Both sides have a column only if one side alone reaches the output: it is that side's.
     pub output: Vec<ColumnId>,
+}
+
+impl Join {
+    pub fn strategy(&self) -> Strategy {
+        if self.build.broadcast.is_some() { Strategy::Broadcast } else { Strategy::Shuffle }
+    }
 }
 
 /// An equality between two columns of the same type.

@@ -1,0 +1,237 @@
+//! Compares counts with estimates. Every count corrects the planner's beliefs, and one that is off
+//! by the divergence threshold also asks for a new plan.
+
+use pivotwell_protocol::{ColumnId, ExchangeId, JoinKind, Layout, Rows, Size, StageId, TableId};
+
+use crate::facts::factor_between;
+use crate::plan::Plan;
+use crate::planner::Planner;
+
+/// A stage is extrapolated once this share of it, or this many of its slices, have committed.
+const SHARE_TO_EXTRAPOLATE: f64 = 0.25;
+const SLICES_TO_EXTRAPOLATE: usize = 4;
+/// A join's fan-out is believed once it has taken in or yielded this many rows.
+const ROWS_TO_JUDGE_A_JOIN: f64 = 100_000.0;
+
+/// Why the plan is reconsidered.
+#[derive(Clone, Debug)]
+pub struct Trigger {
+    pub reason: String,
+    pub estimated: Option<Size>,
+    pub observed: Size,
+}
+
+impl Trigger {
+    fn factor(&self) -> f64 {
+        const NOTEWORTHY_BYTES: f64 = 1e6;
+        let (estimated, observed) = (self.estimated.unwrap_or_default(), self.observed);
+        let bytes = |size: Size| (size.bytes.0 as f64).max(NOTEWORTHY_BYTES);
+        factor_between(estimated.rows.0 as f64, observed.rows.0 as f64)
+            .max(factor_between(bytes(estimated), bytes(observed)))
+    }
+}
+
+impl Planner {
+    /// Whether the two diverge. If so, the plan will be reconsidered.
+    pub(crate) fn compare(
+        &mut self,
+        estimated: Size,
+        observed: Size,
+        reason: impl FnOnce(&Self) -> String,
+    ) -> bool {
+        let mut trigger = Trigger { reason: String::new(), estimated: Some(estimated), observed };
+        let diverges = trigger.factor() >= self.settings.divergence_threshold;
+        if diverges && self.surprise.as_ref().is_none_or(|known| known.factor() < trigger.factor())
+        {
+            trigger.reason = reason(self);
+            self.surprise = Some(trigger);
+        }
+        diverges
+    }
+
+    /// The first checkpoint: the footers of the pinned files say how many rows each table has.
+    pub(crate) fn observe_listing(&mut self) {
+        for table in (0..self.facts.tables.len() as u32).map(TableId) {
+            let rows = self.facts.listed_rows(table);
+            let believed =
+                std::mem::replace(&mut self.facts.table_rows[table.index()], rows.0 as f64);
+            let columns = self.facts.columns_of(table);
+            let (estimated, observed) =
+                (self.facts.size(believed, &columns), self.facts.size(rows.0 as f64, &columns));
+            self.compare(estimated, observed, |planner| {
+                format!(
+                    "the files of {} hold {rows} rows, not {believed:.0}",
+                    planner.facts.tables[table.index()].name
+                )
+            });
+            for scan in
+                self.facts.scans.iter_mut().filter(|scan| scan.table == table && !scan.filtered)
+            {
+                (scan.counted, scan.exact) = (rows, true);
+            }
+        }
+    }
+
+    /// Learns from a stage's commits so far, and says whether the plan should be looked at.
+    pub(crate) fn checkpoint(&mut self, id: StageId) -> bool {
+        if self.scouts.contains(&id) {
+            self.observe_scout(id);
+            return false;
+        }
+        let stage = &self.stages[id.index()];
+        let telling = stage.share_done() >= SHARE_TO_EXTRAPOLATE
+            || stage.slices_committed() >= SLICES_TO_EXTRAPOLATE;
+        let diverged = telling && self.observe_source(id) | self.extrapolate(id);
+        diverged | self.watch_joins(id)
+    }
+
+    fn observe_source(&mut self, id: StageId) -> bool {
+        let stage = &self.stages[id.index()];
+        let limited = self.facts.exchange(stage.fragment.sink.exchange).enough.is_some();
+        let Some(scan) =
+            stage.scan.filter(|_| stage.fragment.runtime_filters().is_empty() && !limited)
+        else {
+            return false;
+        };
+        let (passed, read) = (stage.counts.source, stage.committed_input_rows);
+        let facts = &mut self.facts.scans[scan.0];
+        facts.counted = facts.counted.max(passed);
+        let table = facts.table;
+        let selectivity = (passed.0 as f64).max(0.5) / read.max(1.0);
+        let (believed, rows) = (self.facts.scan_rows(scan), self.facts.listed_rows(table).0 as f64);
+        let columns = self.facts.columns_of(table);
+        let diverged = self.compare(self.facts.size(believed, &columns), self.facts.size(rows * selectivity, &columns), |planner| {
+            let name = &planner.facts.tables[table.index()].name;
+            format!("the scan of {name} has yielded {passed} rows, on course for {:.0} and not {believed:.0}", rows * selectivity)
+        });
+        if diverged {
+            self.facts.table_rows[table.index()] = rows;
+            self.facts.scans[scan.0].selectivity = selectivity;
+        }
+        diverged
+    }
+
+    /// Projects the size of an exchange from the stages that are writing it.
+    fn extrapolate(&mut self, id: StageId) -> bool {
+        let sink = &self.stages[id.index()].fragment.sink;
+        let (target, columns) = (sink.exchange, sink.columns.clone());
+        let exchange = self.facts.exchange(target);
+        if !matches!(exchange.layout, Layout::Hashed(_)) || exchange.enough.is_some() {
+            return false;
+        }
+        let (expected, committed) = (exchange.expected, exchange.size);
+        let writers: Vec<_> =
+            self.running().filter(|(_, stage)| stage.fragment.sink.exchange == target).collect();
+        let to_come = writers.iter().map(|(_, stage)| {
+            stage.counts.written.0 as f64 * (1.0 / stage.share_done().max(1e-9) - 1.0)
+        });
+        let rows = committed.rows.0 as f64 + to_come.sum::<f64>();
+        // One of several writers can show that an estimate is too low, but not that it is too high.
+        if rows < expected.rows.0 as f64 && (writers.len() > 1 || !exchange.intact) {
+            return false;
+        }
+        self.facts.observe_width(&columns, committed);
+        let projected = self.facts.size(rows, &columns);
+        let diverged = self.compare(expected, projected, |planner| {
+            format!(
+                "{} has {} rows so far, on course for {rows:.0} and not {}",
+                planner.describe_exchange(target),
+                committed.rows,
+                expected.rows
+            )
+        });
+        if diverged {
+            self.facts.exchange_mut(target).expected = projected;
+        }
+        diverged
+    }
+
+    /// An exchange is complete. Returns the source that reads it.
+    pub(crate) fn seal(&mut self, id: ExchangeId, columns: Vec<ColumnId>) -> Plan {
+        let exchange = self.facts.exchange(id);
+        let (expected, size, parts) = (exchange.expected, exchange.size, exchange.parts(id));
+        if self.settings.adaptive && matches!(exchange.layout, Layout::Hashed(_)) {
+            self.facts.observe_width(&columns, size);
+            self.observe_keys(id);
+            self.compare(expected, size, |planner| {
+                format!(
+                    "{} sealed at {} rows, not {}",
+                    planner.describe_exchange(id),
+                    size.rows,
+                    expected.rows
+                )
+            });
+        }
+        Plan::sealed(parts, columns)
+    }
+
+    /// Takes up an exchange's sketches. A key far more frequent than the rest is a divergence too.
+    pub(crate) fn observe_keys(&mut self, id: ExchangeId) {
+        const NOTEWORTHY_ROWS: Rows = Rows(1000);
+        let (sketches, rows) =
+            (self.facts.exchange(id).sketches.clone(), self.facts.exchange(id).size.rows);
+        for sketch in &sketches {
+            let Some(&(_, count)) = sketch.heavy.first().filter(|hot| hot.1 >= NOTEWORTHY_ROWS)
+            else {
+                continue;
+            };
+            let column = [sketch.column];
+            let even = 1.0 / self.facts.domain(sketch.column, rows.0 as f64).distinct;
+            let believed =
+                rows.0 as f64 * self.facts.heavy(sketch.column).first().map_or(even, |hot| hot.1);
+            self.compare(
+                self.facts.size(believed, &column),
+                self.facts.size(count.0 as f64, &column),
+                |planner| {
+                    format!(
+                        "one value of {} is in {count} of {rows} rows",
+                        planner.facts.columns[sketch.column.index()].name
+                    )
+                },
+            );
+        }
+        self.facts.observe_sketches(&sketches, rows);
+    }
+
+    /// Compares each running join's fan-out with its estimate, counting uncommitted work too, since
+    /// a slice that explodes may never commit.
+    pub(crate) fn watch_joins(&mut self, id: StageId) -> bool {
+        let fragment = self.stages[id.index()].fragment.clone();
+        let mut diverged = false;
+        for (index, join) in fragment.joins().enumerate() {
+            let stage = &self.stages[id.index()];
+            let ((probed, yielded), believed) = (stage.seen_at(index), stage.fanouts[index]);
+            if probed == 0.0 || probed.max(yielded) < ROWS_TO_JUDGE_A_JOIN || believed == 0.0 {
+                continue;
+            }
+            let (estimated, observed) = (
+                self.facts.size(probed * believed, &join.output),
+                self.facts.size(yielded, &join.output),
+            );
+            let reason = |_: &Self| {
+                format!(
+                    "{} has made {yielded:.0} rows of {probed:.0}, not {:.0}",
+                    join.id,
+                    probed * believed
+                )
+            };
+            if !self.compare(estimated, observed, reason) {
+                continue;
+            }
+            diverged = true;
+            let fanout = yielded.max(1.0) / probed;
+            self.stages[id.index()].fanouts[index] = fanout;
+            let correction = match join.keys.first().filter(|_| join.kind == JoinKind::Inner) {
+                Some(key) => self
+                    .facts
+                    .corrections
+                    .entry((key.probe.min(key.build), key.probe.max(key.build)))
+                    .or_insert(1.0),
+                None => self.facts.join_corrections.entry(join.id).or_insert(1.0),
+            };
+            *correction *= fanout / believed;
+        }
+        // A better order comes first. Only work that has none is merely spread over more tasks.
+        diverged || self.resize(id)
+    }
+}

@@ -1,0 +1,110 @@
+//! What work costs, in nanoseconds of one core. Only the ratios matter.
+
+use pivotwell_protocol::{Bytes, Settings, Strategy};
+
+/// The cluster, as far as a plan depends on it.
+#[derive(Clone, Copy, Debug)]
+pub struct Capacity {
+    pub workers: u32,
+    /// Of all workers together.
+    pub slots: u32,
+    /// The smallest budget of any worker.
+    pub worker_memory: Bytes,
+}
+
+/// Less work than this is not worth a task of its own.
+pub const SMALLEST_TASK: f64 = 2e6;
+/// More work than this in one task delays pivots, retries and other queries.
+pub const LARGEST_TASK: f64 = 250e6;
+
+/// A table of up to this many bytes stays in a core's caches.
+const CACHED: f64 = 4e6;
+
+#[derive(Clone, Copy, Debug)]
+pub struct Costs {
+    pub capacity: Capacity,
+    pub broadcast_limit: Bytes,
+}
+
+/// One input of a join.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Input {
+    pub rows: f64,
+    pub width: f64,
+    /// It has been written to an exchange already.
+    pub sealed: bool,
+    /// That exchange is hashed by this join's keys.
+    pub in_place: bool,
+}
+
+impl Costs {
+    pub fn new(capacity: Capacity, settings: &Settings) -> Self {
+        // A hash table takes up to twice its rows' size, and several are in use at once.
+        let from_budget = Bytes(capacity.worker_memory.0 / 16);
+        Self { capacity, broadcast_limit: settings.broadcast_limit.unwrap_or(from_budget) }
+    }
+
+    pub fn slots(&self) -> usize {
+        self.capacity.slots.max(1) as usize
+    }
+
+    /// The cost of bringing the sides together and matching them, but not of the output.
+    pub fn join(&self, strategy: Strategy, probe: Input, build: Input, marked: bool) -> f64 {
+        let written = if build.sealed { 0.0 } else { write(build.rows, build.width) };
+        let table = read(build.rows, build.width) + build.rows * (8.0 + 0.1 * build.width);
+        match strategy {
+            Strategy::Broadcast => {
+                let tasks = (scan(probe.rows, probe.width) / SMALLEST_TASK).max(1.0);
+                // While a worker builds its copy, its other slots have little to do.
+                let copies =
+                    tasks.min(f64::from(self.capacity.workers + self.capacity.slots) / 2.0);
+                let misses = (build.rows * (16.0 + build.width) / CACHED).max(1.0).log2();
+                let settling =
+                    if marked { moved(build.rows.min(probe.rows), 8.0) + table } else { 0.0 };
+                written + table * copies + probe.rows * (3.0 + 1.5 * misses) + settling
+            }
+            Strategy::Shuffle => {
+                let again = if build.sealed && !build.in_place {
+                    moved(build.rows, build.width)
+                } else {
+                    0.0
+                };
+                let shuffled = if probe.in_place { 0.0 } else { moved(probe.rows, probe.width) };
+                written + again + table + shuffled + probe.rows * 5.0
+            }
+        }
+    }
+
+    /// The cheaper strategy, and its cost.
+    pub fn best(&self, probe: Input, build: Input, keyed: bool, marked: bool) -> (Strategy, f64) {
+        let broadcast = self.join(Strategy::Broadcast, probe, build, marked);
+        let shuffle = self.join(Strategy::Shuffle, probe, build, marked);
+        let fits = build.rows * build.width <= self.broadcast_limit.0 as f64;
+        if fits && (broadcast <= shuffle + SMALLEST_TASK || !keyed) {
+            (Strategy::Broadcast, broadcast)
+        } else {
+            (Strategy::Shuffle, shuffle)
+        }
+    }
+}
+
+pub fn scan(rows: f64, width: f64) -> f64 {
+    rows * (6.0 + 0.4 * width)
+}
+
+/// Putting together the rows that a join yields.
+pub fn gather(rows: f64, width: f64) -> f64 {
+    rows * (2.0 + 0.15 * width)
+}
+
+pub fn write(rows: f64, width: f64) -> f64 {
+    rows * (8.0 + 0.5 * width)
+}
+
+pub fn read(rows: f64, width: f64) -> f64 {
+    rows * (2.0 + 0.5 * width)
+}
+
+pub fn moved(rows: f64, width: f64) -> f64 {
+    write(rows, width) + read(rows, width)
+}

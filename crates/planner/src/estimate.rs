@@ -1,0 +1,196 @@
+//! Estimates for a plan, and the little that is certain about it.
+
+use pivotwell_protocol::{
+    ALL_BUCKETS, Aggregate, Blocks, ColumnId, Layout, Operator, Selection, Side, Size, Value,
+};
+
+use crate::cost::Input;
+use crate::facts::Facts;
+use crate::graph::Graph;
+use crate::plan::{Apply, Awaited, Columns, Filling, Join, Origin, Plan};
+
+/// About how many rows a partial aggregate sees before its task ends.
+const ROWS_PER_PARTIAL: f64 = 500_000.0;
+const ELEMENTS_PER_LIST: f64 = 4.0;
+const ROUNDS_PER_RECURSION: f64 = 10.0;
+
+/// Rows that a plan certainly has, and certainly does not exceed.
+#[derive(Clone, Copy, Debug)]
+pub struct Bounds {
+    pub least: u64,
+    pub most: u64,
+}
+
+impl Facts {
+    pub fn rows(&self, plan: &Plan) -> f64 {
+        match plan {
+            Plan::Source(source) => match &source.origin {
+                Origin::Table(scan) => {
+                    self.scan_rows(scan.id) * scan.share * scan.runtime_selectivity
+                }
+                Origin::Sealed { parts, .. } => self.parts_size(parts).rows.0 as f64,
+            },
+            Plan::Apply(apply) => self.applied_rows(apply),
+            Plan::Join(join) => self.join_rows(join),
+            Plan::Union(inputs) => inputs.iter().map(|input| self.rows(input)).sum(),
+            Plan::Filling(filling) => self.filling_rows(filling),
+            Plan::Awaited(Awaited::Shared(index), _) => self.shared_rows[*index],
+            Plan::Awaited(Awaited::Marks(exchange), _) => {
+                self.exchange(*exchange).expected.rows.0 as f64
+            }
+            Plan::Awaited(Awaited::LastRound, _) => 1.0,
+            Plan::Recursive(recursive) => self.rows(&recursive.round) * ROUNDS_PER_RECURSION,
+        }
+    }
+
+    pub fn join_rows(&self, join: &Join) -> f64 {
+        if join.marks.is_some() && !join.kind.yields_pairs() {
+            return 0.0;
+        }
+        let graph = Graph::new(join, self);
+        graph.rows(graph.all())
+    }
+
+    fn filling_rows(&self, filling: &Filling) -> f64 {
+        let exchange = self.exchange(filling.exchange);
+        exchange.expected.rows.max(exchange.size.rows).0 as f64
+    }
+
+    fn applied_rows(&self, apply: &Apply) -> f64 {
+        let rows = self.rows(&apply.input);
+        match &apply.operator {
+            Operator::Filter(predicate) => rows * self.expr(*predicate).selectivity,
+            Operator::Project(_) | Operator::Window(_) => rows,
+            Operator::PartialAggregate(aggregate) => {
+                let sets = aggregate.sets.as_ref().map_or(1, |sets| sets.nulled.len()) as f64;
+                let tasks = (rows / ROWS_PER_PARTIAL).ceil().max(1.0);
+                (self.groups(aggregate, rows) * tasks).min(rows.max(1.0) * sets)
+            }
+            Operator::FinalAggregate(aggregate) => self.groups(aggregate, rows),
+            Operator::Sort { fetch, .. } | Operator::Limit { fetch, .. } => {
+                fetch.map_or(rows, |fetch| rows.min(fetch as f64))
+            }
+            Operator::Unnest { .. } => rows * ELEMENTS_PER_LIST,
+        }
+    }
+
+    fn groups(&self, aggregate: &Aggregate, rows: f64) -> f64 {
+        let distinct = aggregate.keys.iter().map(|&key| self.domain(key, rows).distinct);
+        distinct.product::<f64>().min(rows).max(1.0)
+    }
+
+    /// The estimated size of those columns of `plan` that are `needed`.
+    pub fn plan_size(&self, plan: &Plan, needed: &Columns) -> Size {
+        self.size(self.rows(plan), plan.columns().intersection(needed))
+    }
+
+    /// What has been committed of `plan` so far.
+    pub fn committed(&self, plan: &Plan) -> Size {
+        match plan {
+            Plan::Filling(filling) => self.exchange(filling.exchange).size,
+            Plan::Union(inputs) => inputs.iter().map(|input| self.committed(input)).sum(),
+            plan => plan.sealed_parts().map(|parts| self.parts_size(&parts)).unwrap_or_default(),
+        }
+    }
+
+    pub fn bounds(&self, plan: &Plan) -> Bounds {
+        let unknown = Bounds { least: 0, most: u64::MAX };
+        match plan {
+            Plan::Source(source) => match &source.origin {
+                Origin::Table(scan) => {
+                    let facts = &self.scans[scan.id.0];
+                    let whole = scan.share == 1.0 && scan.runtime_filters.is_empty();
+                    Bounds {
+                        least: if whole { facts.counted.0 } else { 0 },
+                        most: if facts.exact { facts.counted.0 } else { u64::MAX },
+                    }
+                }
+                Origin::Sealed { parts, .. } => {
+                    let most = self.parts_bound(parts).rows.0;
+                    let whole = |part: &Blocks| part.selection == Selection::Buckets(ALL_BUCKETS);
+                    Bounds { least: if parts.iter().all(whole) { most } else { 0 }, most }
+                }
+            },
+            Plan::Apply(apply) if matches!(apply.operator, Operator::Project(_)) => {
+                self.bounds(&apply.input)
+            }
+            Plan::Filling(filling) => {
+                let exchange = self.exchange(filling.exchange);
+                let input = filling.input.as_ref().filter(|_| exchange.intact);
+                let bounds = input.map_or(unknown, |input| self.bounds(input));
+                Bounds { least: bounds.least.max(exchange.size.rows.0), ..bounds }
+            }
+            _ => unknown,
+        }
+    }
+
+    /// One side of a join, for costing. `needed` is what is wanted of the join.
+    pub fn input(&self, join: &Join, side: Side, needed: &Columns) -> Input {
+        let plan = join.side(side);
+        let parts = plan.sealed_parts();
+        let layout = parts.as_ref().and_then(|parts| self.parts_layout(parts));
+        Input {
+            rows: self.rows(plan),
+            width: self.width(plan.columns().intersection(&self.needed_of(join, side, needed))),
+            sealed: parts.is_some(),
+            in_place: layout == Some(&Layout::Hashed(join.key_columns(side))),
+        }
+    }
+
+    /// The columns that a join needs of one side, if `needed` is wanted of the join. Like every
+    /// such set, it may also name columns that the side does not have.
+    pub fn needed_of(&self, join: &Join, side: Side, needed: &Columns) -> Columns {
+        let mut columns = if join.shows(side) { needed.clone() } else { Columns::new() };
+        columns.extend(join.key_columns(side));
+        columns.extend(join.residual.iter().flat_map(|&expr| &self.expr(expr).columns));
+        columns
+    }
+
+    /// The columns that an operator needs of its input, if `needed` is wanted of it.
+    pub fn needed_by(&self, operator: &Operator, needed: &Columns) -> Columns {
+        let read = |expr| self.expr(expr).columns.clone();
+        let besides = |own: Vec<ColumnId>| needed.iter().copied().chain(own).collect();
+        match operator {
+            Operator::Filter(predicate) => besides(read(*predicate)),
+            Operator::Project(columns) => columns
+                .iter()
+                .filter(|column| needed.contains(&column.0))
+                .flat_map(|column| match column.1 {
+                    Value::Column(source) => vec![source],
+                    Value::Expr(expr) => read(expr),
+                    Value::Null => Vec::new(),
+                })
+                .collect(),
+            Operator::PartialAggregate(aggregate) => {
+                let arguments = aggregate.calls.iter().flat_map(|call| read(call.call));
+                aggregate.keys.iter().copied().chain(arguments).collect()
+            }
+            Operator::FinalAggregate(aggregate) => {
+                let states = aggregate.calls.iter().flat_map(|call| &call.states);
+                aggregate.group().iter().chain(states).copied().collect()
+            }
+            Operator::Window(window) => {
+                let arguments = window.calls.iter().flat_map(|call| read(call.1));
+                besides(arguments.chain(window.partition.iter().copied()).collect())
+            }
+            Operator::Sort { keys, .. } => besides(keys.iter().map(|key| key.column).collect()),
+            Operator::Limit { .. } => needed.clone(),
+            Operator::Unnest { lists, .. } => besides(lists.iter().map(|list| list.list).collect()),
+        }
+    }
+
+    /// The columns needed of each of [`Plan::children`].
+    pub fn needed_of_children(&self, plan: &Plan, needed: &Columns) -> Vec<Columns> {
+        let all = |columns: &[ColumnId]| vec![columns.iter().copied().collect()];
+        match plan {
+            Plan::Source(_) | Plan::Awaited(..) => Vec::new(),
+            Plan::Apply(apply) => vec![self.needed_by(&apply.operator, needed)],
+            Plan::Join(join) => {
+                [Side::Probe, Side::Build].map(|side| self.needed_of(join, side, needed)).into()
+            }
+            Plan::Union(inputs) => vec![needed.clone(); inputs.len()],
+            Plan::Filling(filling) => all(&filling.columns),
+            Plan::Recursive(recursive) => all(&recursive.columns),
+        }
+    }
+}

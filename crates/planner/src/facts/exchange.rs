@@ -1,0 +1,149 @@
+//! What has been committed to an exchange. It only ever grows.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use pivotwell_protocol::{
+    ALL_BUCKETS, BUCKETS, Blocks, Bytes, ExchangeId, HotBucket, Layout, MAX_HEAVY_HITTERS, Output,
+    Rows, Selection, Size, Sketch, SortBoundary, WorkerId,
+};
+
+#[derive(Clone, Debug)]
+pub struct Exchange {
+    pub layout: Layout,
+    /// The size that the current plan was made for.
+    pub expected: Size,
+    pub size: Size,
+    /// In the order of their commits, which is their order in the manifest.
+    pub outputs: Vec<Held>,
+    pub sketches: Vec<Sketch>,
+    /// Lower bounds: only the outputs in which a bucket stood out are counted.
+    pub hot_buckets: BTreeMap<u16, Size>,
+    /// Sort keys, each with the number of rows that it stands for.
+    pub samples: Vec<(SortBoundary, f64)>,
+    /// Under a `LIMIT`: it may be sealed as soon as it has this many rows.
+    pub enough: Option<Rows>,
+    /// Its plan still describes all of it, so what was committed could be thrown away.
+    pub intact: bool,
+}
+
+#[derive(Clone, Debug)]
+pub struct Held {
+    pub holder: WorkerId,
+    pub size: Size,
+    hot_buckets: Vec<HotBucket>,
+}
+
+impl Exchange {
+    pub fn new(layout: Layout, expected: Size) -> Self {
+        Self {
+            layout,
+            expected,
+            size: Size::default(),
+            outputs: Vec::new(),
+            sketches: Vec::new(),
+            hot_buckets: BTreeMap::new(),
+            samples: Vec::new(),
+            enough: None,
+            intact: true,
+        }
+    }
+
+    pub fn add(&mut self, holder: WorkerId, output: &Output) {
+        self.size += output.size;
+        self.outputs.push(Held {
+            holder,
+            size: output.size,
+            hot_buckets: output.hot_buckets.clone(),
+        });
+        for hot in &output.hot_buckets {
+            *self.hot_buckets.entry(hot.bucket).or_default() += hot.size;
+        }
+        let weight = output.size.rows.0 as f64 / output.samples.len().max(1) as f64;
+        self.samples.extend(output.samples.iter().map(|sample| (sample.clone(), weight)));
+        for sketch in &output.sketches {
+            match self.sketches.iter_mut().find(|merged| merged.column == sketch.column) {
+                Some(merged) => merge(merged, sketch),
+                None => self.sketches.push(sketch.clone()),
+            }
+        }
+    }
+
+    /// All that has been committed.
+    pub fn parts(&self, id: ExchangeId) -> Vec<Blocks> {
+        let outputs = 0..self.outputs.len() as u32;
+        let all = Blocks { exchange: id, outputs, selection: Selection::Buckets(ALL_BUCKETS) };
+        if self.size.rows.0 == 0 { Vec::new() } else { vec![all] }
+    }
+
+    pub fn size_of(&self, blocks: &Blocks) -> Size {
+        let held = &self.outputs[blocks.outputs.start as usize..blocks.outputs.end as usize];
+        held.iter().map(|output| output.size_of(&blocks.selection)).sum()
+    }
+}
+
+impl Held {
+    /// Takes the buckets that did not stand out to be all alike.
+    fn size_of(&self, selection: &Selection) -> Size {
+        let buckets = selected_buckets(selection);
+        let portion = match selection {
+            Selection::Shares { shares, of, .. } => shares.len() as f64 / f64::from(*of),
+            _ if buckets == ALL_BUCKETS => return self.size,
+            _ => 1.0,
+        };
+        let selected = |of: fn(&Size) -> u64| {
+            let hot = || self.hot_buckets.iter();
+            let inside = hot().filter(|hot| buckets.contains(&hot.bucket)).map(|hot| of(&hot.size));
+            let ordinary = of(&self.size).saturating_sub(hot().map(|hot| of(&hot.size)).sum());
+            let even = ordinary as f64 * buckets.len() as f64 / f64::from(BUCKETS);
+            ((inside.sum::<u64>() as f64 + even) * portion).ceil() as u64
+        };
+        Size {
+            rows: Rows(selected(|size| size.rows.0)),
+            bytes: Bytes(selected(|size| size.bytes.0)),
+        }
+    }
+}
+
+fn merge(merged: &mut Sketch, sketch: &Sketch) {
+    merged.nulls += sketch.nulls;
+    merged.distinct.merge(&sketch.distinct);
+    for &(hash, rows) in &sketch.heavy {
+        match merged.heavy.iter_mut().find(|known| known.0 == hash) {
+            Some(known) => known.1 += rows,
+            None => merged.heavy.push((hash, rows)),
+        }
+    }
+    merged.heavy.sort_by_key(|&(hash, rows)| (std::cmp::Reverse(rows), hash));
+    merged.heavy.truncate(4 * MAX_HEAVY_HITTERS);
+}
+
+pub fn selected_buckets(selection: &Selection) -> Range<u16> {
+    match selection {
+        Selection::Buckets(buckets) | Selection::Shares { buckets, .. } => buckets.clone(),
+        Selection::Keys { .. } => ALL_BUCKETS,
+    }
+}
+
+pub fn in_buckets(parts: &[Blocks], buckets: Range<u16>) -> Vec<Blocks> {
+    restricted(parts, &[buckets])
+}
+
+/// Those of the hashed `parts` that lie in `ranges`, which must not overlap.
+pub fn restricted(parts: &[Blocks], ranges: &[Range<u16>]) -> Vec<Blocks> {
+    let mut kept = Vec::new();
+    for part in parts {
+        for range in ranges {
+            let mut part = part.clone();
+            if let Selection::Buckets(buckets) | Selection::Shares { buckets, .. } =
+                &mut part.selection
+            {
+                *buckets = buckets.start.max(range.start)..buckets.end.min(range.end);
+                if buckets.start < buckets.end {
+                    kept.push(part);
+                }
+            }
+        }
+    }
+    kept
+}

@@ -1,0 +1,410 @@
+//! Decides what runs next: walks the plan from the top, and launches each pipeline whose inputs
+//! are sealed.
+//!
+//! A join's build side runs first, and all but the cheap work on its probe side is held back until
+//! that has sealed. Only then is it known whether the probe side need be shuffled at all, and which
+//! of its rows can be dropped at the scan.
+
+use std::mem::take;
+use std::sync::Arc;
+
+use pivotwell_protocol::{
+    self as protocol, Blocks, BroadcastId, Build, ColumnId, Counts, JoinKind, Layout, Marks,
+    Operator, Rows, Side, Sink, StageId, Strategy, Value,
+};
+
+use crate::cost::SMALLEST_TASK;
+use crate::legality;
+use crate::pipeline::{Cut, Pipeline};
+use crate::plan::{Awaited, Columns, Filling, Join, Origin, Plan, Role, Source};
+use crate::planner::{Command, Planner};
+use crate::slicing::{Portion, Slicer};
+use crate::stage::{Launched, Stage};
+use crate::translate::added_join;
+
+/// Work that is launched even while held back: to wait would cost more than it could save.
+const CHEAP_WORK: f64 = 4.0 * SMALLEST_TASK;
+
+/// What the plan above asks of a subtree.
+#[derive(Clone, Copy)]
+struct Demand<'a> {
+    needed: &'a Columns,
+    held_back: bool,
+}
+
+/// How a subtree must be stored.
+#[derive(Clone, Copy)]
+struct Storage<'a> {
+    layout: &'a Layout,
+    /// Parts that are already stored in another layout will not do.
+    strict: bool,
+    enough: Option<Rows>,
+}
+
+impl Planner {
+    pub(crate) fn launch_ready(&mut self) {
+        let mut plans = take(&mut self.plans);
+        self.shared_wanted.fill(None);
+        if let Some((result, shared)) = plans.split_last_mut() {
+            self.prepare(result, Demand { needed: &Columns::new(), held_back: false });
+            for (index, plan) in shared.iter_mut().enumerate().rev() {
+                if let Some(held_back) = self.shared_wanted[index] {
+                    let needed = &plan.columns();
+                    let storage = Storage {
+                        layout: &Layout::Hashed(Vec::new()),
+                        strict: false,
+                        enough: None,
+                    };
+                    self.store(plan, storage, Demand { needed, held_back });
+                }
+            }
+        }
+        self.plans = plans;
+    }
+
+    /// Launches what `plan` waits for, and returns the pipelines through it that could start now.
+    fn prepare(&mut self, plan: &mut Plan, demand: Demand<'_>) -> Vec<Pipeline> {
+        match plan {
+            Plan::Source(source) if source.stage.is_none() => {
+                return vec![Pipeline::new(source, demand.needed, &self.facts)];
+            }
+            Plan::Union(inputs) => {
+                let mut pipelines = Vec::new();
+                for (branch, input) in inputs.iter_mut().enumerate() {
+                    for mut pipeline in self.prepare(input, demand) {
+                        pipeline.path.push(branch);
+                        pipelines.push(pipeline);
+                    }
+                }
+                return pipelines;
+            }
+            Plan::Apply(apply) => {
+                let below = Demand {
+                    needed: &self.facts.needed_by(&apply.operator, demand.needed),
+                    ..demand
+                };
+                let mut pipelines = self.prepare(&mut apply.input, below);
+                if let Some(layout) = &apply.needs
+                    && pipelines.first_mut().is_some_and(|pipeline| !pipeline.try_gather(layout))
+                {
+                    let storage =
+                        Storage { layout, strict: true, enough: enough_for(&apply.operator) };
+                    self.store(&mut apply.input, storage, below);
+                    pipelines.clear();
+                }
+                pipelines.iter_mut().for_each(|pipeline| {
+                    pipeline.apply(&apply.operator, demand.needed, &self.facts)
+                });
+                return pipelines;
+            }
+            Plan::Join(_) => return self.prepare_join(plan, demand),
+            Plan::Filling(filling) => self.fill(filling),
+            Plan::Recursive(recursive) => {
+                let needed = &recursive.columns.iter().copied().collect();
+                let storage = Storage {
+                    layout: &Layout::Hashed(recursive.columns.clone()),
+                    strict: false,
+                    enough: None,
+                };
+                self.store(&mut recursive.round, storage, Demand { needed, ..demand });
+            }
+            Plan::Awaited(Awaited::Shared(index), _) => {
+                *self.shared_wanted[*index].get_or_insert(true) &= demand.held_back
+            }
+            Plan::Source(_) | Plan::Awaited(..) => {}
+        }
+        Vec::new()
+    }
+
+    fn prepare_join(&mut self, plan: &mut Plan, demand: Demand<'_>) -> Vec<Pipeline> {
+        let Plan::Join(join) = plan else { return Vec::new() };
+        self.check_strategy(join, demand.needed);
+        let built = self.prepare_build(join, demand);
+        let needed = &self.facts.needed_of(join, Side::Probe, demand.needed);
+        if built {
+            self.add_runtime_filters(join);
+        }
+        let below =
+            Demand { needed, held_back: demand.held_back || !built && self.holds_back(join.id) };
+        let mut pipelines = self.prepare(&mut join.probe, below);
+        let keys = join.key_columns(Side::Probe);
+        if join.strategy == Strategy::Shuffle
+            && pipelines.first_mut().is_some_and(|pipeline| !pipeline.try_align(&keys))
+        {
+            if built || !below.held_back {
+                self.store(
+                    &mut join.probe,
+                    Storage { layout: &Layout::Hashed(keys), strict: true, enough: None },
+                    below,
+                );
+            }
+            return Vec::new();
+        }
+        if !built || pipelines.is_empty() {
+            return Vec::new();
+        }
+        if let Some(rewritten) = self.rewrite_at_launch(join, demand) {
+            *plan = rewritten;
+            return self.prepare(plan, demand);
+        }
+        if legality::needs_marks(join) {
+            return Vec::new();
+        }
+        let fanout = self.facts.join_rows(join) / self.facts.rows(&join.probe).max(1.0);
+        for pipeline in &mut pipelines {
+            if join.role == Role::Hot {
+                pipeline.cut = Cut::HotBuckets;
+            }
+            let step = self.join_step(join, &pipeline.columns, demand.needed);
+            pipeline.join(step, fanout, &self.facts);
+        }
+        pipelines
+    }
+
+    /// The last chance to change a join whose probe is about to start.
+    fn rewrite_at_launch(&mut self, join: &mut Join, demand: Demand<'_>) -> Option<Plan> {
+        if demand.held_back {
+            return None;
+        }
+        if self.swap_sealed_sides(join) {
+            return Some(Plan::Join(Box::new(join.clone())));
+        }
+        self.split_skew(join)
+            .or_else(|| legality::needs_marks(join).then(|| self.with_marks(join, demand.needed)))
+    }
+
+    /// Whether the build side is sealed as the join's strategy needs it.
+    fn prepare_build(&mut self, join: &mut Join, demand: Demand<'_>) -> bool {
+        let sealed = join.build.sealed_parts().unwrap_or_default();
+        if let Some(Layout::Hashed(by)) = self.facts.parts_layout(&sealed) {
+            join.keys.sort_by_key(|key| by.iter().position(|&column| column == key.build));
+        }
+        let layout = &Layout::Hashed(join.key_columns(Side::Build));
+        let storage = Storage { layout, strict: join.strategy == Strategy::Shuffle, enough: None };
+        let needed = &self.facts.needed_of(join, Side::Build, demand.needed);
+        self.store(&mut join.build, storage, Demand { needed, ..demand })
+    }
+
+    /// Whether `plan` is sealed as `storage` asks. If not, starts to write those parts that are not.
+    fn store(&mut self, plan: &mut Plan, storage: Storage<'_>, demand: Demand<'_>) -> bool {
+        let stored = |planner: &Self, branch: &Plan| {
+            let fits = |part: &Blocks| {
+                !storage.strict || planner.facts.exchange(part.exchange).layout == *storage.layout
+            };
+            branch.sealed_parts().is_some_and(|parts| parts.iter().all(fits))
+        };
+        let branches = match take(plan) {
+            Plan::Union(branches) => branches,
+            plan => vec![plan],
+        };
+        let (mut kept, mut ready, mut work) = (Vec::new(), Vec::new(), 0.0);
+        let mut complete = true;
+        for mut branch in branches {
+            let is_stored = stored(self, &branch);
+            let pipelines = if is_stored { Vec::new() } else { self.prepare(&mut branch, demand) };
+            work +=
+                pipelines.iter().map(|pipeline| pipeline.input_rows * pipeline.work).sum::<f64>();
+            complete &= is_stored;
+            if pipelines.is_empty() { kept.push(branch) } else { ready.push(branch) }
+        }
+        if demand.held_back && work > CHEAP_WORK {
+            kept.append(&mut ready);
+        }
+        if !ready.is_empty() {
+            let input = Plan::union(ready);
+            let columns: Vec<_> = input.columns().intersection(demand.needed).copied().collect();
+            let mut filling = self.new_filling(input, storage.layout.clone(), columns);
+            self.facts.exchange_mut(filling.exchange).enough = storage.enough;
+            self.fill(&mut filling);
+            kept.push(Plan::Filling(Box::new(filling)));
+        }
+        *plan = Plan::union(kept);
+        complete
+    }
+
+    pub(crate) fn new_filling(
+        &mut self,
+        input: Plan,
+        layout: Layout,
+        columns: Vec<ColumnId>,
+    ) -> Filling {
+        let expected = self.facts.size(self.facts.rows(&input), &columns);
+        Filling { exchange: self.facts.add_exchange(layout, expected), input: Some(input), columns }
+    }
+
+    fn fill(&mut self, filling: &mut Filling) {
+        let Some(input) = &mut filling.input else { return };
+        let needed = &filling.columns.iter().copied().collect();
+        let layout = self.facts.exchange(filling.exchange).layout.clone();
+        let keys = filling.columns.iter().filter(|column| self.join_keys.contains(column));
+        let sketch =
+            keys.copied().filter(|_| self.settings.adaptive && matches!(layout, Layout::Hashed(_)));
+        let sink = Sink {
+            exchange: filling.exchange,
+            columns: filling.columns.clone(),
+            sketch: sketch.collect(),
+            layout,
+        };
+        for mut pipeline in self.prepare(input, Demand { needed, held_back: false }) {
+            let fragment = pipeline.fragment(sink.clone());
+            let at_least = self.fewest_slices(&pipeline.source);
+            let portions = Slicer {
+                facts: &self.facts,
+                costs: &self.costs,
+                pipeline: &pipeline,
+                fragment: &fragment,
+                at_least,
+            }
+            .cut();
+            let stage = self.launch(&pipeline, fragment, portions);
+            if let Some(source) = source_at(input, &mut pipeline.path) {
+                source.stage = Some(stage);
+            }
+        }
+    }
+
+    pub(crate) fn launch(
+        &mut self,
+        pipeline: &Pipeline,
+        fragment: protocol::Fragment,
+        portions: Vec<Portion>,
+    ) -> StageId {
+        if let Err(error) = legality::check(&fragment, pipeline.cut) {
+            self.commands.push(Command::Fail(error));
+        }
+        let (id, fragment) = (StageId(self.stages.len() as u32), Arc::new(fragment));
+        let scan = match &pipeline.source.origin {
+            Origin::Table(scan) => Some(scan),
+            Origin::Sealed { .. } => None,
+        };
+        let volatile_scan = scan
+            .is_some_and(|scan| scan.filters.iter().any(|&expr| self.facts.expr(expr).volatile));
+        self.held.extend(fragment.broadcasts());
+        self.commands.push(Command::Launch(Stage {
+            id,
+            version: self.version,
+            fragment: fragment.clone(),
+            slices: portions.iter().map(Portion::planned).collect(),
+            ordered: pipeline.cut == Cut::Keys,
+            repeatable: pipeline.repeatable && !volatile_scan,
+        }));
+        self.stages.push(Launched {
+            version: self.version,
+            fragment,
+            cut: pipeline.cut,
+            committed: vec![false; portions.len()],
+            slices_left: portions.len(),
+            input_rows: portions.iter().map(|portion| portion.rows).sum(),
+            portions,
+            committed_input_rows: 0.0,
+            counts: Counts::default(),
+            underway: Default::default(),
+            scan: scan.map(|scan| scan.id),
+            estimated_source_rows: pipeline.source_rows,
+            planned_fanouts: pipeline.fanouts.clone(),
+            fanouts: pipeline.fanouts.clone(),
+            running: true,
+        });
+        id
+    }
+
+    fn join_step(
+        &mut self,
+        join: &Join,
+        probe_columns: &Columns,
+        needed: &Columns,
+    ) -> protocol::Join {
+        let side = join.build.sealed_parts().unwrap_or_default();
+        let columns = &join.build.columns() & &self.facts.needed_of(join, Side::Build, needed);
+        let shown = [(Side::Probe, probe_columns), (Side::Build, &columns)]
+            .into_iter()
+            .filter(|side| join.shows(side.0));
+        let mut output: Vec<_> =
+            shown.flat_map(|side| side.1.intersection(needed)).copied().collect();
+        if let JoinKind::Mark(_, mark) = join.kind {
+            output.push(mark);
+        }
+        let build = Build {
+            size: self.facts.parts_bound(&side),
+            side,
+            columns: columns.into_iter().collect(),
+            broadcast: None,
+        };
+        let Join { id, kind, ref keys, ref residual, ref marks, .. } = *join;
+        let mut step = protocol::Join {
+            id,
+            kind,
+            keys: keys.clone(),
+            residual: residual.clone(),
+            build,
+            marks: marks.clone(),
+            output,
+        };
+        if join.strategy == Strategy::Broadcast {
+            step.build.broadcast = Some(self.table_for(&step));
+        }
+        step
+    }
+
+    /// A table that the workers may still hold from before a pivot is used again.
+    fn table_for(&mut self, step: &protocol::Join) -> BroadcastId {
+        if let Some(known) = self.tables.iter().find(|known| known.0 == *step) {
+            return known.1;
+        }
+        let id = self.next_broadcast.advance();
+        self.tables.push((step.clone(), id));
+        id
+    }
+
+    /// Splits a join that preserves a replicated build side in two: one that yields what can be
+    /// decided from the probe side and writes marks, and one that gives the build rows their verdict.
+    fn with_marks(&mut self, join: &Join, needed: &Columns) -> Plan {
+        let own = join.build.columns();
+        let mut columns = join.key_columns(Side::Build);
+        columns.extend(
+            join.residual
+                .iter()
+                .flat_map(|&expr| &self.facts.expr(expr).columns)
+                .filter(|column| own.contains(column)),
+        );
+        let mut distinct = Columns::new();
+        columns.retain(|&column| distinct.insert(column));
+        let expected = self.facts.size(self.facts.rows(&join.build), &columns);
+        let exchange = self.facts.add_exchange(Layout::Hashed(columns.clone()), expected);
+
+        let kind = match join.kind {
+            JoinKind::Semi(_) => JoinKind::Semi(Side::Probe),
+            JoinKind::Mark(_, mark) => JoinKind::Mark(Side::Probe, mark),
+            _ => JoinKind::Anti(Side::Probe),
+        };
+        let marks = Plan::Awaited(Awaited::Marks(exchange), columns.clone());
+        let mut verdicts =
+            added_join(self.next_join.advance(), kind, join.build.clone(), marks, &columns);
+        if join.kind.yields_pairs() {
+            let value =
+                |column| if own.contains(&column) { Value::Column(column) } else { Value::Null };
+            let padded =
+                (&join.columns() & needed).into_iter().map(|column| (column, value(column)));
+            verdicts = verdicts.apply(Operator::Project(padded.collect()));
+        }
+        let marking = Join { marks: Some(Marks { exchange, columns }), ..join.clone() };
+        Plan::Union(vec![Plan::Join(Box::new(marking)), verdicts])
+    }
+}
+
+fn enough_for(operator: &Operator) -> Option<Rows> {
+    match operator {
+        Operator::Limit { skip, fetch } => fetch.map(|fetch| Rows(fetch.saturating_add(*skip))),
+        _ => None,
+    }
+}
+
+fn source_at<'a>(plan: &'a mut Plan, path: &mut Vec<usize>) -> Option<&'a mut Source> {
+    match plan {
+        Plan::Source(source) => Some(source),
+        Plan::Apply(apply) => source_at(&mut apply.input, path),
+        Plan::Join(join) => source_at(&mut join.probe, path),
+        Plan::Union(inputs) => source_at(inputs.get_mut(path.pop()?)?, path),
+        Plan::Filling(_) | Plan::Awaited(..) | Plan::Recursive(_) => None,
+    }
+}

@@ -1,0 +1,126 @@
+//! Which rewrites keep the answer. Every pivot asks here, and [`check`] has the last word on every
+//! fragment before it is launched.
+//!
+//! | The task sees                | Probe side preserved | Build side preserved          |
+//! |------------------------------|----------------------|-------------------------------|
+//! | whole buckets of both sides  | decided in the task  | decided in the task           |
+//! | some probe rows, all matches | decided in the task  | only with marks, decided last |
+//!
+//! No task ever sees only a part of a probe row's matches, so there is no third line.
+
+use pivotwell_protocol::{
+    ColumnId, Error, Fragment, JoinKey, JoinKind, Operator, Result, Side, Step, Strategy, Value,
+};
+
+use crate::facts::Facts;
+use crate::pipeline::Cut;
+use crate::plan::{Filling, Join, Role};
+
+/// Whether the join's sides may change places. Marks are about one side, and stay with it.
+pub fn may_flip(join: &Join) -> bool {
+    join.role == Role::Written && join.marks.is_none()
+}
+
+/// Whether the join may change places with its neighbours.
+pub fn may_move(join: &Join, facts: &Facts) -> bool {
+    may_flip(join)
+        && join.kind != JoinKind::Full
+        && join.residual.iter().all(|&expr| !facts.expr(expr).volatile)
+}
+
+/// Whether the join's strategy may change. The parts of a split join are shuffles for good.
+pub fn may_change_strategy(join: &Join) -> bool {
+    matches!(join.role, Role::Written | Role::Added)
+}
+
+/// Whether what was committed to an exchange may be thrown away, for its plan to be run anew.
+pub fn may_abandon(filling: &Filling, facts: &Facts) -> bool {
+    let unmarked =
+        |input: &crate::plan::Plan| input.joins().iter().all(|join| join.marks.is_none());
+    facts.exchange(filling.exchange).intact && filling.input.as_ref().is_some_and(unmarked)
+}
+
+/// Whether a projection only drops columns, which any plan does by itself.
+pub fn only_selects(columns: &[(ColumnId, Value)]) -> bool {
+    columns.iter().all(|&(column, value)| value == Value::Column(column))
+}
+
+/// Whether the build side's verdicts must go through marks.
+pub fn needs_marks(join: &Join) -> bool {
+    let replicated = join.strategy == Strategy::Broadcast || join.role == Role::Hot;
+    replicated && join.kind.preserves(Side::Build) && join.marks.is_none()
+}
+
+/// Whether a probe row that matches no build row on `key` can be dropped without a trace.
+pub fn may_filter_probe(join: &Join, key: &JoinKey) -> bool {
+    let dropped = !join.kind.preserves(Side::Probe) || join.kind == JoinKind::Semi(Side::Probe);
+    dropped && !key.null_safe
+}
+
+/// Whether rows of `side` that a join above will drop can be dropped before this join too.
+pub fn may_filter_through(join: &Join, side: Side) -> bool {
+    may_flip(join)
+        && join.kind != JoinKind::Full
+        && (join.kind == JoinKind::Inner || join.kind.preserves(side))
+}
+
+/// The input column on which rows can be dropped before `operator`, for a join above that would
+/// drop them on `column`.
+pub fn filter_column_below(operator: &Operator, column: ColumnId) -> Option<ColumnId> {
+    match operator {
+        Operator::Filter(_) => Some(column),
+        Operator::Project(columns) => match columns.iter().find(|output| output.0 == column)?.1 {
+            Value::Column(source) => Some(source),
+            Value::Expr(_) | Value::Null => None,
+        },
+        Operator::PartialAggregate(aggregate) | Operator::FinalAggregate(aggregate) => {
+            (aggregate.sets.is_none() && aggregate.keys.contains(&column)).then_some(column)
+        }
+        Operator::Window(_)
+        | Operator::Sort { .. }
+        | Operator::Limit { .. }
+        | Operator::Unnest { .. } => None,
+    }
+}
+
+/// Whether the join yields nothing if `side` is empty.
+pub fn empty_if_empty(join: &Join, side: Side) -> bool {
+    let other = crate::plan::other(side);
+    let verdicts_elsewhere = other == Side::Build && join.marks.is_some();
+    !join.kind.preserves(other) || matches!(join.kind, JoinKind::Semi(_)) || verdicts_elsewhere
+}
+
+/// Whether the operator yields a row even when its input has none.
+pub fn yields_without_input(operator: &Operator) -> bool {
+    match operator {
+        Operator::PartialAggregate(aggregate) | Operator::FinalAggregate(aggregate) => {
+            let mut sets = aggregate.sets.iter().flat_map(|sets| &sets.nulled);
+            aggregate.keys.is_empty() || sets.any(|nulled| nulled.iter().all(|&null| null))
+        }
+        _ => false,
+    }
+}
+
+/// Refuses a fragment that, cut in this way, could decide a row twice or miss its matches.
+pub fn check(fragment: &Fragment, cut: Cut) -> Result<()> {
+    for step in &fragment.steps {
+        let legal = match step {
+            Step::Join(join) => {
+                let sees_all =
+                    join.build.broadcast.is_none() && matches!(cut, Cut::Buckets | Cut::Whole);
+                let decides_build = join.kind.preserves(Side::Build) && join.marks.is_none();
+                let finds_matches =
+                    join.build.broadcast.is_some() || !matches!(cut, Cut::Anywhere | Cut::Keys);
+                finds_matches && (sees_all || !decides_build)
+            }
+            Step::Apply(Operator::FinalAggregate(_) | Operator::Window(_)) => {
+                matches!(cut, Cut::Buckets | Cut::Whole)
+            }
+            Step::Apply(_) => true,
+        };
+        if !legal {
+            return Err(Error::internal(format!("{step:?} cannot run in slices cut as {cut:?}")));
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,334 @@
+//! Searches a join graph for its cheapest tree, and builds the plan for it.
+//!
+//! The search is exhaustive over bushy trees and both sides of each join. A larger graph is first
+//! shrunk greedily, so that planning time stays bounded.
+
+use std::collections::BTreeMap;
+
+use pivotwell_protocol::{JoinKey, JoinKind, Layout, Operator, Side, Strategy};
+
+use crate::cost::{self, Costs};
+use crate::graph::{Class, Graph, Member, Set, members, within};
+use crate::plan::{Columns, Join, Plan};
+use crate::translate::new_join;
+
+const EXHAUSTIVE_INPUTS: usize = 9;
+/// A join without keys is ruinous if an estimate is wrong, so it is chosen only when it must be.
+const KEYLESS_PENALTY: f64 = 100.0;
+
+/// A tree, as the probe and build side of each set that it joins.
+pub type Tree = BTreeMap<Set, (Set, Set)>;
+
+pub struct Search<'a> {
+    graph: &'a Graph<'a>,
+    costs: &'a Costs,
+    /// For each input, the width of its columns that are needed above the joins.
+    payloads: Vec<f64>,
+    /// For each input, the inputs that it shares a key with.
+    neighbours: Vec<Set>,
+    /// For each input that has been written, the inputs that it is hashed to meet.
+    written: Vec<Option<Set>>,
+    attached: Set,
+}
+
+/// A set of inputs, joined in the best way found.
+#[derive(Clone, Copy)]
+struct Joined {
+    set: Set,
+    rows: f64,
+    width: f64,
+    neighbours: Set,
+    cost: f64,
+}
+
+impl<'a> Search<'a> {
+    pub fn new(graph: &'a Graph<'a>, costs: &'a Costs, needed: &Columns) -> Self {
+        let mut neighbours = vec![0; graph.inputs.len()];
+        let mut attached = 0;
+        for class in &graph.classes {
+            members(class.inputs).for_each(|index| neighbours[index] |= class.inputs);
+        }
+        for (index, input) in graph.inputs.iter().enumerate() {
+            if let Some(attachment) = &input.attachment {
+                attached |= 1 << index;
+                neighbours[index] =
+                    if attachment.join.keys.is_empty() { 0 } else { attachment.needs };
+            }
+        }
+        let payloads =
+            graph.inputs.iter().map(|input| graph.facts.width(input.columns.intersection(needed)));
+        let written = (0..graph.inputs.len()).map(|index| hashed_to_meet(graph, index)).collect();
+        Self { graph, costs, payloads: payloads.collect(), neighbours, written, attached }
+    }
+
+    pub fn current(&self) -> Tree {
+        let placed = self.graph.placed.iter();
+        placed.map(|join| (join.probe | join.build, (join.probe, join.build))).collect()
+    }
+
+    /// The cost of joining `set` as `tree` says.
+    pub fn cost(&self, tree: &Tree, set: Set) -> f64 {
+        self.evaluate(tree, set).cost
+    }
+
+    fn evaluate(&self, tree: &Tree, set: Set) -> Joined {
+        let mut joined = self.describe(set);
+        if let Some(&(probe, build)) = tree.get(&set) {
+            joined.cost =
+                self.join(&joined, &self.evaluate(tree, probe), &self.evaluate(tree, build)).1;
+        }
+        joined
+    }
+
+    /// The cheapest tree. `bias` scales the cost of each candidate join, or forbids it.
+    pub fn best(&self, bias: &dyn Fn(Set, Set) -> f64) -> Option<Tree> {
+        let mut tree = Tree::new();
+        let mut parts: Vec<_> =
+            members(self.graph.all()).map(|index| self.describe(1 << index)).collect();
+        while parts.len() > EXHAUSTIVE_INPUTS {
+            self.join_cheapest_pair(&mut parts, &mut tree, bias)?;
+        }
+        let mut best: Vec<Option<(Joined, usize)>> = vec![None; 1 << parts.len()];
+        for choice in 1..best.len() {
+            if choice.is_power_of_two() {
+                best[choice] = Some((parts[choice.trailing_zeros() as usize], 0));
+                continue;
+            }
+            let set = members(choice as Set).fold(0, |set, part| set | parts[part].set);
+            if !self.can_stand(set) {
+                continue;
+            }
+            let whole = self.describe(set);
+            let mut left = (choice - 1) & choice;
+            while left > 0 {
+                if let (Some((probe, _)), Some((build, _))) = (&best[left], &best[choice ^ left])
+                    && best[choice].is_none_or(|known| probe.cost + build.cost < known.0.cost)
+                {
+                    let cost = self.join(&whole, probe, build).1 * bias(probe.set, build.set);
+                    if cost < best[choice].map_or(f64::INFINITY, |known| known.0.cost) {
+                        best[choice] = Some((Joined { cost, ..whole }, left));
+                    }
+                }
+                left = (left - 1) & choice;
+            }
+        }
+        let mut pending = vec![best.len() - 1];
+        while let Some(choice) = pending.pop() {
+            let (joined, left) = best[choice]?;
+            if left != 0 {
+                tree.insert(joined.set, (best[left]?.0.set, best[choice ^ left]?.0.set));
+                pending.extend([left, choice ^ left]);
+            }
+        }
+        Some(tree)
+    }
+
+    /// Joins the two parts that shrink the work most, among those with a key if there are any.
+    fn join_cheapest_pair(
+        &self,
+        parts: &mut Vec<Joined>,
+        tree: &mut Tree,
+        bias: &dyn Fn(Set, Set) -> f64,
+    ) -> Option<()> {
+        let pairs = || parts.iter().flat_map(|a| parts.iter().map(move |b| (*a, *b)));
+        let possible = |(a, b): &(Joined, Joined)| {
+            a.set != b.set && self.can_stand(a.set | b.set) && bias(a.set, b.set).is_finite()
+        };
+        let any_keyed = pairs().filter(possible).any(|(a, b)| keyed(&a, &b));
+        let candidates = pairs().filter(possible).filter(|(a, b)| keyed(a, b) || !any_keyed);
+        let (_, joined, probe, build) = candidates
+            .map(|(probe, build)| {
+                let mut joined = self.describe(probe.set | build.set);
+                joined.cost = self.join(&joined, &probe, &build).1;
+                let growth = joined.rows / probe.rows.max(build.rows);
+                ((joined.cost - probe.cost - build.cost) * growth, joined, probe.set, build.set)
+            })
+            .min_by(|a, b| a.0.total_cmp(&b.0))?;
+        tree.insert(joined.set, (probe, build));
+        parts.retain(|part| part.set & joined.set == 0);
+        parts.push(joined);
+        Some(())
+    }
+
+    /// Whether each attached input in a set of several has what it attaches to.
+    fn can_stand(&self, set: Set) -> bool {
+        let attachments =
+            members(set & self.attached).flat_map(|index| &self.graph.inputs[index].attachment);
+        attachments.into_iter().all(|attachment| within(attachment.needs, set))
+    }
+
+    fn describe(&self, set: Set) -> Joined {
+        const KEY_WIDTH: f64 = 8.0;
+        let crossing = |inputs: Set| inputs & set != 0 && !within(inputs, set);
+        let open = self.graph.classes.iter().filter(|class| crossing(class.inputs)).count()
+            + self.graph.predicates.iter().filter(|predicate| crossing(predicate.needs)).count()
+            + members(self.attached)
+                .filter(|&index| crossing(self.neighbours[index] | 1 << index))
+                .count();
+        Joined {
+            set,
+            rows: self.graph.rows(set),
+            width: members(set).map(|index| self.payloads[index]).sum::<f64>()
+                + KEY_WIDTH * open as f64,
+            neighbours: members(set).fold(0, |all, index| all | self.neighbours[index]),
+            cost: 0.0,
+        }
+    }
+
+    /// The better strategy for a join, and the cost of the join with all below it.
+    fn join(&self, whole: &Joined, probe: &Joined, build: &Joined) -> (Strategy, f64) {
+        let input = |side: &Joined, other: &Joined| {
+            let written = self.written[side.set.trailing_zeros() as usize]
+                .filter(|_| side.set.is_power_of_two());
+            let in_place = written.is_some_and(|meets| meets & other.set != 0);
+            cost::Input { rows: side.rows, width: side.width, sealed: written.is_some(), in_place }
+        };
+        let marked = probe.set.is_power_of_two() && probe.set & self.attached != 0;
+        let keyed = keyed(probe, build);
+        let (strategy, matching) =
+            self.costs.best(input(probe, build), input(build, probe), keyed, marked);
+        let pairs = match (keyed, probe.rows.min(build.rows) <= 1.0) {
+            (true, _) => 0.0,
+            (false, true) => probe.rows * build.rows,
+            (false, false) => probe.rows * build.rows * KEYLESS_PENALTY,
+        };
+        (
+            strategy,
+            probe.cost + build.cost + matching + pairs + cost::gather(whole.rows, whole.width),
+        )
+    }
+
+    /// The plan for `tree`. A join that is still between the same inputs keeps its id and history.
+    pub fn plan(&self, tree: &Tree) -> Plan {
+        let kept = |probe: Set, build: Set| {
+            tree.get(&(probe | build)).is_some_and(|sides| sides.0 == probe || sides.0 == build)
+        };
+        let inner = self.graph.placed.iter().filter(|old| old.join.kind == JoinKind::Inner);
+        let mut spare: Vec<_> =
+            inner.filter(|old| !kept(old.probe, old.build)).map(|old| old.join).collect();
+        spare.sort_by_key(|join| std::cmp::Reverse(join.id));
+        self.assemble(tree, self.graph.all(), &mut spare)
+    }
+
+    fn assemble(&self, tree: &Tree, set: Set, spare: &mut Vec<&Join>) -> Plan {
+        // A condition on an attached input alone is about the join's output, NULLs and all.
+        let tested = |needs: Set, set: Set| {
+            within(needs, set) && !(set.is_power_of_two() && set & self.attached != 0)
+        };
+        let (probe, build) = tree.get(&set).copied().unwrap_or_default();
+        let due = self.graph.predicates.iter().filter(|predicate| {
+            tested(predicate.needs, set)
+                && !tested(predicate.needs, probe)
+                && !tested(predicate.needs, build)
+        });
+        let mut due: Vec<_> = due.map(|predicate| predicate.expr).collect();
+        let plan = if set.is_power_of_two() {
+            self.graph.inputs[set.trailing_zeros() as usize].plan.clone()
+        } else {
+            let sides = (self.assemble(tree, probe, spare), self.assemble(tree, build, spare));
+            let mut join = self.bare_join(probe, build, spare);
+            (join.probe, join.build) = sides;
+            if self.attachment(probe, build).is_none() {
+                join.residual = std::mem::take(&mut due);
+            }
+            Plan::Join(Box::new(join))
+        };
+        due.into_iter().fold(plan, |plan, expr| plan.apply(Operator::Filter(expr)))
+    }
+
+    /// The join as it stands that has one of these sides attached, and whether it must be flipped.
+    fn attachment(&self, probe: Set, build: Set) -> Option<(&'a Join, bool)> {
+        [(build, Side::Build), (probe, Side::Probe)].into_iter().find_map(|(set, side)| {
+            let attachment =
+                self.graph.inputs[set.trailing_zeros() as usize].attachment.as_ref()?;
+            set.is_power_of_two().then_some((attachment.join, attachment.side != side))
+        })
+    }
+
+    /// The join of two sets, without its inputs.
+    fn bare_join(&self, probe: Set, build: Set, spare: &mut Vec<&Join>) -> Join {
+        let same = self.graph.placed.iter().find(|old| {
+            (old.probe, old.build) == (probe, build) || (old.probe, old.build) == (build, probe)
+        });
+        let attachment = self.attachment(probe, build);
+        let (old, flip) = match (attachment, same) {
+            (Some(attachment), _) => attachment,
+            (None, Some(old)) => (old.join, old.probe != probe),
+            (None, None) => (spare.pop().unwrap_or(self.graph.placed[0].join), false),
+        };
+        let mut join =
+            new_join(old.id, old.kind, Plan::default(), Plan::default(), old.keys.clone());
+        (join.residual, join.strategy, join.history) =
+            (old.residual.clone(), old.strategy, old.history);
+        join.expected_build = old.expected_build.filter(|_| same.is_some());
+        if flip {
+            join.flip();
+        }
+        if attachment.is_none() {
+            join.keys =
+                self.graph.classes.iter().flat_map(|class| keys(class, probe, build)).collect();
+        }
+        if same.is_none() {
+            let sides = (self.describe(probe), self.describe(build));
+            join.strategy = self.join(&self.describe(probe | build), &sides.0, &sides.1).0;
+            join.history = old.history.moved();
+        } else if flip {
+            join.history.swapped = true;
+        }
+        join
+    }
+}
+
+fn keyed(a: &Joined, b: &Joined) -> bool {
+    a.neighbours & b.set != 0 || b.neighbours & a.set != 0
+}
+
+/// The equalities that make all of a class's columns on the two sides equal.
+fn keys(class: &Class, probe: Set, build: Set) -> Vec<JoinKey> {
+    let side = |set: Set| {
+        let mut columns: Vec<&Member> =
+            class.members.iter().filter(|member| set & 1 << member.input != 0).collect();
+        // Once two inputs of a class have met, all its columns there are equal, and one will do.
+        if (class.inputs & set).count_ones() > 1 {
+            columns.truncate(1);
+        }
+        columns
+    };
+    let (probes, builds) = (side(probe), side(build));
+    let (Some(&first_probe), Some(&first_build)) = (probes.first(), builds.first()) else {
+        return Vec::new();
+    };
+    let pairs = probes.iter().map(|&member| (member, first_build));
+    pairs
+        .chain(builds[1..].iter().map(|&member| (first_probe, member)))
+        .map(|(probe, build)| JoinKey {
+            probe: probe.column,
+            build: build.column,
+            null_safe: class.null_safe,
+        })
+        .collect()
+}
+
+/// If an input is sealed, the inputs that it could join without being shuffled again.
+fn hashed_to_meet(graph: &Graph<'_>, index: usize) -> Option<Set> {
+    let input = &graph.inputs[index];
+    let parts = input.plan.sealed_parts()?;
+    let Some(Layout::Hashed(columns)) = graph.facts.parts_layout(&parts) else {
+        return Some(0);
+    };
+    if let Some(attachment) = &input.attachment {
+        return Some(if attachment.join.key_columns(attachment.side) == *columns {
+            attachment.needs
+        } else {
+            0
+        });
+    }
+    let partners = columns.iter().map(|column| {
+        let classes = graph
+            .classes
+            .iter()
+            .filter(|class| class.members.iter().any(|member| member.column == *column));
+        classes.fold(0, |set, class| set | class.inputs)
+    });
+    Some(partners.reduce(|a, b| a & b).unwrap_or(0))
+}

@@ -1,0 +1,233 @@
+//! A pipeline being put together, from its source upwards.
+//!
+//! It knows how its rows are distributed, so that a step whose rows already meet needs no exchange,
+//! and what that step then demands of the way that the source is cut.
+
+use pivotwell_protocol::{
+    self as protocol, ColumnId, ExprId, Fragment, JoinKind, Layout, Operator, Side, Sink, Step,
+    Value,
+};
+
+use crate::cost;
+use crate::facts::Facts;
+use crate::plan::{Columns, Origin, Source};
+
+/// A source of up to this many rows may as well be one task.
+const FEW_ROWS: f64 = 16_384.0;
+
+/// How a source may be cut into slices.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Cut {
+    Anywhere,
+    /// Into ranges of whole buckets.
+    Buckets,
+    /// Anywhere within each of some single buckets.
+    HotBuckets,
+    /// Into ranges of the sort key.
+    Keys,
+    /// Not at all.
+    Whole,
+}
+
+#[derive(Clone, Debug)]
+pub struct Pipeline {
+    pub source: Source,
+    /// The branch taken at each union, from the source up.
+    pub path: Vec<usize>,
+    pub steps: Vec<Step>,
+    pub cut: Cut,
+    /// The rows of the source before any filter. They come from footers or commits, not estimates.
+    pub input_rows: f64,
+    pub source_rows: f64,
+    /// Estimated rows out of each join for each row in.
+    pub fanouts: Vec<f64>,
+    /// Estimated nanoseconds for each input row.
+    pub work: f64,
+    /// Estimated rows out for each input row.
+    pub flow: f64,
+    pub columns: Columns,
+    pub repeatable: bool,
+    source_columns: Vec<ColumnId>,
+    /// The source's layout, in terms of the columns that flow now.
+    layout: Option<Layout>,
+    skewed: bool,
+    few: bool,
+}
+
+impl Pipeline {
+    pub fn new(source: &Source, needed: &Columns, facts: &Facts) -> Self {
+        let (all, input_rows, source_rows, layout, skewed) = match &source.origin {
+            Origin::Table(scan) => {
+                let input = scan.extents.iter().map(|extent| extent.len() as f64).sum::<f64>();
+                let passing = input * facts.scans[scan.id.0].selectivity * scan.runtime_selectivity;
+                (scan.fields.iter().map(|field| field.1).collect(), input, passing, None, false)
+            }
+            Origin::Sealed { parts, columns } => {
+                let rows = facts.parts_size(parts).rows.0 as f64;
+                let stands_out =
+                    |size: &protocol::Size| size.rows.0 as f64 > (rows / 32.0).max(FEW_ROWS);
+                let skewed = facts.hot_buckets(parts).values().any(stands_out);
+                (columns.clone(), rows, rows, facts.parts_layout(parts).cloned(), skewed)
+            }
+        };
+        let source_columns: Vec<_> =
+            all.into_iter().filter(|column| needed.contains(column)).collect();
+        Self {
+            source: source.clone(),
+            path: Vec::new(),
+            steps: Vec::new(),
+            cut: Cut::Anywhere,
+            input_rows,
+            source_rows,
+            fanouts: Vec::new(),
+            work: cost::scan(1.0, facts.width(&source_columns)),
+            flow: source_rows / input_rows.max(1.0),
+            columns: source_columns.iter().copied().collect(),
+            repeatable: true,
+            source_columns,
+            layout,
+            skewed,
+            few: input_rows <= FEW_ROWS,
+        }
+    }
+
+    /// Whether it only reads sealed blocks.
+    pub fn is_bare(&self) -> bool {
+        self.steps.is_empty() && matches!(self.source.origin, Origin::Sealed { .. })
+    }
+
+    /// Arranges for the rows that `needs` wants together to be in one task, if no exchange is needed.
+    pub fn try_gather(&mut self, needs: &Layout) -> bool {
+        let cut = match (needs, &self.layout) {
+            _ if !self.path.is_empty() => return false,
+            _ if self.cut == Cut::Whole => Cut::Whole,
+            (Layout::Hashed(keys), _) if keys.is_empty() && self.is_bare() => Cut::Whole,
+            (Layout::Hashed(keys), Some(Layout::Hashed(by)))
+                if !by.is_empty()
+                    && by.iter().all(|column| keys.contains(column))
+                    && (self.is_bare() || !self.skewed) =>
+            {
+                Cut::Buckets
+            }
+            (Layout::Sorted(_), Some(layout)) if layout == needs && self.is_bare() => Cut::Keys,
+            _ if self.few => Cut::Whole,
+            _ => return false,
+        };
+        self.cut = cut;
+        true
+    }
+
+    /// Arranges to meet a build side bucket by bucket, if the rows are already hashed by `keys`.
+    pub fn try_align(&mut self, keys: &[ColumnId]) -> bool {
+        let hashed = matches!(&self.layout, Some(Layout::Hashed(by)) if by == keys);
+        let aligned = self.path.is_empty()
+            && if self.is_bare() {
+                hashed || self.input_rows == 0.0
+            } else {
+                hashed && !self.skewed
+            };
+        if aligned && self.cut != Cut::Whole {
+            self.cut = Cut::Buckets;
+        }
+        aligned
+    }
+
+    pub fn apply(&mut self, operator: &Operator, needed: &Columns, facts: &Facts) {
+        let volatile = |expr: ExprId| facts.expr(expr).volatile;
+        let mut operator = operator.clone();
+        self.work += self.flow
+            * if matches!(operator, Operator::Filter(_) | Operator::Project(_)) {
+                2.0
+            } else {
+                25.0
+            };
+        match &mut operator {
+            Operator::Filter(predicate) => {
+                self.flow *= facts.expr(*predicate).selectivity;
+                self.repeatable &= !volatile(*predicate);
+            }
+            Operator::Project(columns) => {
+                columns.retain(|column| needed.contains(&column.0));
+                self.repeatable &= !columns
+                    .iter()
+                    .any(|column| matches!(column.1, Value::Expr(expr) if volatile(expr)));
+                self.rename(|old| {
+                    columns.iter().find(|new| new.1 == Value::Column(old)).map(|new| new.0)
+                });
+                self.columns = columns.iter().map(|column| column.0).collect();
+            }
+            Operator::PartialAggregate(aggregate) => {
+                self.repeatable &= !aggregate.calls.iter().any(|call| volatile(call.call));
+                self.rename(|old| aggregate.group().contains(&old).then_some(old));
+                let states = aggregate.calls.iter().flat_map(|call| &call.states);
+                self.columns = aggregate.group().iter().chain(states).copied().collect();
+                self.flow /= 4.0;
+            }
+            Operator::FinalAggregate(aggregate) => {
+                self.repeatable &= !aggregate.calls.iter().any(|call| volatile(call.call));
+                let outputs = aggregate.calls.iter().map(|call| &call.output);
+                self.columns = aggregate.group().iter().chain(outputs).copied().collect();
+            }
+            Operator::Window(window) => {
+                self.repeatable &= !window.calls.iter().any(|call| volatile(call.1));
+                self.columns.extend(window.calls.iter().map(|call| call.0));
+            }
+            Operator::Sort { fetch, .. } => self.repeatable &= fetch.is_none(),
+            Operator::Limit { .. } => self.repeatable = false,
+            Operator::Unnest { lists, .. } => {
+                self.columns.retain(|column| lists.iter().all(|list| list.list != *column));
+                self.columns.extend(lists.iter().map(|list| list.element));
+                self.few = false;
+            }
+        }
+        self.steps.push(Step::Apply(operator));
+    }
+
+    pub fn join(&mut self, join: protocol::Join, fanout: f64, facts: &Facts) {
+        let pads_probe = matches!(join.kind, JoinKind::Full | JoinKind::Outer(Side::Build));
+        let decides_build = join.kind.preserves(Side::Build) && join.marks.is_none();
+        // An equal key may stand in for one that is dropped, unless one of the two was padded.
+        self.rename(|old| {
+            let twin = join.keys.iter().find(|key| key.probe == old).map(|key| key.build);
+            let twin_holds =
+                join.kind == JoinKind::Inner || decides_build && join.kind != JoinKind::Full;
+            let candidates = [(!pads_probe).then_some(old), twin.filter(|_| twin_holds)];
+            candidates.into_iter().flatten().find(|column| join.output.contains(column))
+        });
+        if self.cut == Cut::HotBuckets {
+            self.layout = None;
+        }
+        let tried = if join.keys.is_empty() { join.build.size.rows.0 as f64 } else { fanout };
+        self.work += self.flow * (5.0 + tried + cost::gather(fanout, facts.width(&join.output)));
+        self.flow *= fanout;
+        self.few = false;
+        self.repeatable &= !join.residual.iter().any(|&expr| facts.expr(expr).volatile);
+        self.columns = join.output.iter().copied().collect();
+        self.fanouts.push(fanout);
+        self.steps.push(Step::Join(join));
+    }
+
+    fn rename(&mut self, new_name: impl Fn(ColumnId) -> Option<ColumnId>) {
+        self.layout = match &self.layout {
+            Some(Layout::Hashed(by)) => {
+                by.iter().map(|&old| new_name(old)).collect::<Option<_>>().map(Layout::Hashed)
+            }
+            _ => None,
+        };
+    }
+
+    pub fn fragment(&self, sink: Sink) -> Fragment {
+        let columns = self.source_columns.clone();
+        let source = match &self.source.origin {
+            Origin::Table(scan) => protocol::Source::Scan(protocol::Scan {
+                table: scan.table,
+                fields: scan.fields.clone(),
+                filters: scan.filters.clone(),
+                runtime_filters: scan.runtime_filters.clone(),
+                output: columns,
+            }),
+            Origin::Sealed { .. } => protocol::Source::Exchange { columns },
+        };
+        Fragment { source, steps: self.steps.clone(), sink }
+    }
+}

@@ -1,0 +1,136 @@
+//! Splits a shuffle's hot buckets over many tasks.
+//!
+//! Rows match only within a bucket, so a join of any kind is the union of its joins over disjoint
+//! sets of buckets. The hot ones become a join of their own, whose larger side is divided among
+//! tasks and whose smaller side each task reads whole.
+
+use std::ops::Range;
+
+use pivotwell_protocol::{BUCKETS, Blocks, Bytes, PivotKind, Rows, Side, Size, Strategy};
+
+use crate::checkpoint::Trigger;
+use crate::cost::SMALLEST_TASK;
+use crate::facts::{in_buckets, restricted};
+use crate::legality;
+use crate::plan::{Join, Plan, Role};
+use crate::planner::Planner;
+
+/// A bucket is hot if it alone would keep a slot busy for this share of the whole stage.
+const SHARE_OF_THE_STAGE: f64 = 0.5;
+const LEAST_HOT_WORK: f64 = 4.0 * SMALLEST_TASK;
+
+struct Bucket {
+    number: u16,
+    probe: Size,
+    build: Size,
+    work: f64,
+}
+
+impl Planner {
+    pub(crate) fn split_skew(&mut self, join: &Join) -> Option<Plan> {
+        if !self.settings.adaptive
+            || join.strategy != Strategy::Shuffle
+            || !legality::may_change_strategy(join)
+        {
+            return None;
+        }
+        let (probe, build) = (join.probe.sealed_parts()?, join.build.sealed_parts()?);
+        let whole = self.facts.parts_size(&probe) + self.facts.parts_size(&build);
+        let too_much =
+            (work(whole) * SHARE_OF_THE_STAGE / self.costs.slots() as f64).max(LEAST_HOT_WORK);
+        let mut hot = self.outstanding_buckets(join, &probe, &build);
+        // A join that had to be cut finer has shown that its rows cost more than their size says.
+        let forced = if join.history.resizes > 0 || self.chaos_insists() { 2 } else { 0 };
+        hot.truncate(hot.iter().take_while(|bucket| bucket.work > too_much).count().max(forced));
+        let hottest = hot.first()?;
+
+        let size = hottest.probe + hottest.build;
+        let even = |all: u64| all / u64::from(BUCKETS);
+        let trigger = Trigger {
+            reason: format!(
+                "one bucket has {} of the {} rows of both sides; {} are split",
+                size.rows,
+                whole.rows,
+                hot.len()
+            ),
+            estimated: Some(Size {
+                rows: Rows(even(whole.rows.0)),
+                bytes: Bytes(even(whole.bytes.0)),
+            }),
+            observed: size,
+        };
+        self.record(PivotKind::SplitSkew, self.moment(join), Strategy::Shuffle, trigger);
+
+        hot.sort_by_key(|bucket| bucket.number);
+        let part = |role, buckets: &[Range<u16>]| {
+            let side = |side: Side, parts| {
+                Plan::sealed(
+                    restricted(parts, buckets),
+                    join.side(side).columns().into_iter().collect(),
+                )
+            };
+            Join {
+                role,
+                probe: side(Side::Probe, &probe),
+                build: side(Side::Build, &build),
+                ..join.clone()
+            }
+        };
+        let mut parts = Vec::new();
+        for flip in [false, true] {
+            let chosen = hot.iter().filter(|bucket| {
+                flip == (legality::may_flip(join) && work(bucket.build) > work(bucket.probe))
+            });
+            let buckets: Vec<_> = chosen.map(|bucket| bucket.number..bucket.number + 1).collect();
+            if !buckets.is_empty() {
+                let mut part = part(Role::Hot, &buckets);
+                if flip {
+                    part.flip();
+                }
+                parts.push(part);
+            }
+        }
+        let starts = [0].into_iter().chain(hot.iter().map(|bucket| bucket.number + 1));
+        let between = starts.zip(hot.iter().map(|bucket| bucket.number).chain([BUCKETS]));
+        parts.push(part(Role::Cold, &between.map(|(start, end)| start..end).collect::<Vec<_>>()));
+        Some(Plan::Union(parts.into_iter().map(|part| Plan::Join(Box::new(part))).collect()))
+    }
+
+    /// The buckets that stood out on either side, the most work first.
+    fn outstanding_buckets(&self, join: &Join, probe: &[Blocks], build: &[Blocks]) -> Vec<Bucket> {
+        let (hot_probe, hot_build) = (self.facts.hot_buckets(probe), self.facts.hot_buckets(build));
+        let nulls = join
+            .keys
+            .iter()
+            .filter(|key| !key.null_safe)
+            .map(|key| self.facts.null_share(key.build));
+        let null_rows = nulls.fold(0.0, f64::max) * self.facts.parts_size(build).rows.0 as f64;
+        let mut numbers: Vec<u16> = hot_probe.keys().chain(hot_build.keys()).copied().collect();
+        numbers.sort_unstable();
+        numbers.dedup();
+        let mut buckets: Vec<_> = numbers
+            .into_iter()
+            .map(|number| {
+                let [probe, build] = [probe, build]
+                    .map(|parts| self.facts.parts_size(&in_buckets(parts, number..number + 1)));
+                // A key that is frequent on both sides multiplies, unless it is the NULL that matches nothing.
+                let is_null = crate::facts::factor_between(null_rows, build.rows.0 as f64) < 1.2;
+                let multiplies =
+                    hot_probe.contains_key(&number) && hot_build.contains_key(&number) && !is_null;
+                let tests_pairs = join.kind.yields_pairs() || !join.residual.is_empty();
+                let pairs = if multiplies && tests_pairs {
+                    probe.rows.0 as f64 * build.rows.0 as f64
+                } else {
+                    0.0
+                };
+                Bucket { number, probe, build, work: work(probe + build) + 4.0 * pairs }
+            })
+            .collect();
+        buckets.sort_by(|a, b| b.work.total_cmp(&a.work));
+        buckets
+    }
+}
+
+fn work(size: Size) -> f64 {
+    20.0 * size.rows.0 as f64 + size.bytes.0 as f64
+}

@@ -1,0 +1,406 @@
+//! The plan: a relational expression for the work that remains.
+//!
+//! A *pipeline* runs from a [`Source`] up through operators, unions and the probe sides of joins to
+//! the nearest [`Filling`]. Exchanges are not planned ahead: a subtree is wrapped in a `Filling`
+//! at the moment it is launched, so until then nothing stands in the way of a better idea.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use pivotwell_protocol::{
+    Blocks, Bytes, ColumnId, ExchangeId, ExprId, FileRows, JoinId, JoinKey, JoinKind, Layout,
+    Marks, Operator, RuntimeFilter, Side, Size, StageId, Strategy, TableId,
+};
+
+use crate::legality;
+
+pub type Columns = BTreeSet<ColumnId>;
+
+#[derive(Clone, Debug)]
+pub enum Plan {
+    Source(Source),
+    Apply(Box<Apply>),
+    Join(Box<Join>),
+    Union(Vec<Plan>),
+    Filling(Box<Filling>),
+    /// Rows that another part of the plan makes. It turns into a source when they are sealed.
+    Awaited(Awaited, Vec<ColumnId>),
+    Recursive(Box<Recursive>),
+}
+
+#[derive(Clone, Debug)]
+pub struct Source {
+    pub origin: Origin,
+    /// The stage that is reading it. The origin still includes the slices that it has committed.
+    pub stage: Option<StageId>,
+    /// How often its slices have been cut finer in mid-flight.
+    pub recuts: u8,
+}
+
+#[derive(Clone, Debug)]
+pub enum Origin {
+    Table(Scan),
+    /// With no parts, it is the empty relation.
+    Sealed {
+        parts: Vec<Blocks>,
+        columns: Vec<ColumnId>,
+    },
+}
+
+/// One appearance of a table in the query.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct ScanId(pub usize);
+
+#[derive(Clone, Debug)]
+pub struct Scan {
+    pub id: ScanId,
+    pub table: TableId,
+    pub fields: Vec<(usize, ColumnId)>,
+    pub filters: Vec<ExprId>,
+    pub runtime_filters: Vec<RuntimeFilter>,
+    /// The estimated share of rows that pass the runtime filters.
+    pub runtime_selectivity: f64,
+    pub extents: Arc<[Extent]>,
+    /// The share of the table that the extents cover.
+    pub share: f64,
+}
+
+/// A row group, or a part of one.
+#[derive(Clone, Debug)]
+pub struct Extent {
+    pub rows: FileRows,
+    pub bytes: Bytes,
+}
+
+#[derive(Clone, Debug)]
+pub struct Apply {
+    pub input: Plan,
+    pub operator: Operator,
+    /// Which rows must meet in one task. `Hashed` by no columns means all of them.
+    pub needs: Option<Layout>,
+}
+
+#[derive(Clone, Debug)]
+pub struct Join {
+    pub id: JoinId,
+    pub kind: JoinKind,
+    pub probe: Plan,
+    pub build: Plan,
+    pub keys: Vec<JoinKey>,
+    pub residual: Vec<ExprId>,
+    pub strategy: Strategy,
+    /// The estimate of the build side that the strategy was chosen for.
+    pub expected_build: Option<Size>,
+    /// Set once the verdicts on a preserved build side have been handed to a join of their own.
+    pub marks: Option<Marks>,
+    pub role: Role,
+    pub history: History,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Role {
+    /// A join of the query.
+    Written,
+    /// A join that the planner added. Both sides have the same column ids, so it stays in place.
+    Added,
+    /// The ordinary buckets of a join whose skew was split.
+    Cold,
+    /// The hot buckets of a join whose skew was split. Several tasks may share one bucket.
+    Hot,
+}
+
+/// What has been tried. It is what keeps pivots from repeating.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct History {
+    /// The strategy has been weighed against the size of the sealed build side.
+    pub weighed: bool,
+    pub build_ruled_out: bool,
+    pub probe_ruled_out: bool,
+    pub filtered: bool,
+    pub swapped: bool,
+    pub moves: u8,
+    pub resizes: u8,
+}
+
+/// An exchange that is being written. It stands for its committed outputs together with `input`.
+#[derive(Clone, Debug)]
+pub struct Filling {
+    pub exchange: ExchangeId,
+    /// `None` once every pipeline has committed.
+    pub input: Option<Plan>,
+    pub columns: Vec<ColumnId>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Awaited {
+    Shared(usize),
+    /// Sealed when no join that writes them is left in the plan.
+    Marks(ExchangeId),
+    LastRound,
+}
+
+#[derive(Clone, Debug)]
+pub struct Recursive {
+    /// The round to run next.
+    pub round: Plan,
+    /// The pattern for every later round. It is not part of the running plan.
+    pub step: Plan,
+    pub columns: Vec<ColumnId>,
+    /// For `UNION` without `ALL`: the rows of all earlier rounds.
+    pub seen: Option<Vec<Blocks>>,
+}
+
+impl Default for Plan {
+    fn default() -> Self {
+        Self::sealed(Vec::new(), Vec::new())
+    }
+}
+
+impl Plan {
+    pub fn source(origin: Origin) -> Self {
+        Self::Source(Source { origin, stage: None, recuts: 0 })
+    }
+
+    pub fn sealed(parts: Vec<Blocks>, columns: Vec<ColumnId>) -> Self {
+        Self::source(Origin::Sealed { parts, columns })
+    }
+
+    pub fn apply(self, operator: Operator) -> Self {
+        Self::Apply(Box::new(Apply { input: self, operator, needs: None }))
+    }
+
+    pub fn apply_after(self, needs: Layout, operator: Operator) -> Self {
+        Self::Apply(Box::new(Apply { input: self, operator, needs: Some(needs) }))
+    }
+
+    /// The union of at least one plan, flattened, and without those known to be empty.
+    pub fn union(inputs: impl IntoIterator<Item = Plan>) -> Self {
+        let (mut branches, mut empty) = (Vec::new(), None);
+        for input in inputs {
+            match input {
+                Self::Union(nested) => branches.extend(nested),
+                input if input.is_empty() => empty = Some(input),
+                input => branches.push(input),
+            }
+        }
+        if branches.len() > 1 {
+            Self::Union(branches)
+        } else {
+            branches.pop().or(empty).unwrap_or_default()
+        }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        matches!(self, Self::Source(Source { origin: Origin::Sealed { parts, .. }, stage: None, .. })
+            if parts.is_empty())
+    }
+
+    /// The blocks that make up this plan, if there is nothing left to compute.
+    pub fn sealed_parts(&self) -> Option<Vec<Blocks>> {
+        match self {
+            Self::Source(Source { origin: Origin::Sealed { parts, .. }, .. }) => {
+                Some(parts.clone())
+            }
+            Self::Union(inputs) => inputs
+                .iter()
+                .map(Self::sealed_parts)
+                .collect::<Option<Vec<_>>>()
+                .map(|p| p.concat()),
+            _ => None,
+        }
+    }
+
+    pub fn columns(&self) -> Columns {
+        match self {
+            Self::Source(source) => match &source.origin {
+                Origin::Table(scan) => scan.fields.iter().map(|field| field.1).collect(),
+                Origin::Sealed { columns, .. } => columns.iter().copied().collect(),
+            },
+            Self::Apply(apply) => apply.columns(),
+            Self::Join(join) => join.columns(),
+            Self::Union(inputs) => {
+                inputs.iter().map(Self::columns).reduce(|a, b| &a & &b).unwrap_or_default()
+            }
+            Self::Filling(filling) => filling.columns.iter().copied().collect(),
+            Self::Awaited(_, columns) => columns.iter().copied().collect(),
+            Self::Recursive(recursive) => recursive.columns.iter().copied().collect(),
+        }
+    }
+
+    pub fn children(&self) -> Vec<&Plan> {
+        match self {
+            Self::Source(_) | Self::Awaited(..) => Vec::new(),
+            Self::Apply(apply) => vec![&apply.input],
+            Self::Join(join) => vec![&join.probe, &join.build],
+            Self::Union(inputs) => inputs.iter().collect(),
+            Self::Filling(filling) => filling.input.iter().collect(),
+            Self::Recursive(recursive) => vec![&recursive.round],
+        }
+    }
+
+    pub fn children_mut(&mut self) -> Vec<&mut Plan> {
+        match self {
+            Self::Source(_) | Self::Awaited(..) => Vec::new(),
+            Self::Apply(apply) => vec![&mut apply.input],
+            Self::Join(join) => vec![&mut join.probe, &mut join.build],
+            Self::Union(inputs) => inputs.iter_mut().collect(),
+            Self::Filling(filling) => filling.input.iter_mut().collect(),
+            Self::Recursive(recursive) => vec![&mut recursive.round],
+        }
+    }
+
+    /// Visits every node, parents first.
+    pub fn visit<'a>(&'a self, visitor: &mut impl FnMut(&'a Plan)) {
+        visitor(self);
+        self.children().into_iter().for_each(|child| child.visit(visitor));
+    }
+
+    /// Visits every node, children first.
+    pub fn rewrite(&mut self, visitor: &mut impl FnMut(&mut Plan)) {
+        self.children_mut().into_iter().for_each(|child| child.rewrite(visitor));
+        visitor(self);
+    }
+
+    pub fn joins(&self) -> Vec<&Join> {
+        let mut joins = Vec::new();
+        self.visit(&mut |plan| {
+            if let Plan::Join(join) = plan {
+                joins.push(&**join);
+            }
+        });
+        joins
+    }
+
+    /// The node of the join `id`, unless its skew has been split.
+    pub fn find_join(&mut self, id: JoinId) -> Option<&mut Plan> {
+        if matches!(self, Self::Join(join) if join.id == id && legality::may_change_strategy(join))
+        {
+            return Some(self);
+        }
+        self.children_mut().into_iter().find_map(|child| child.find_join(id))
+    }
+
+    /// The sources of the pipelines that lead here.
+    pub fn drivers(&self) -> Vec<&Source> {
+        match self {
+            Self::Source(source) => vec![source],
+            Self::Apply(apply) => apply.input.drivers(),
+            Self::Join(join) => join.probe.drivers(),
+            Self::Union(inputs) => inputs.iter().flat_map(Self::drivers).collect(),
+            Self::Filling(_) | Self::Awaited(..) | Self::Recursive(_) => Vec::new(),
+        }
+    }
+}
+
+impl Extent {
+    pub fn len(&self) -> u64 {
+        self.rows.rows.end - self.rows.rows.start
+    }
+}
+
+impl Apply {
+    fn columns(&self) -> Columns {
+        match &self.operator {
+            Operator::Filter(_) | Operator::Sort { .. } | Operator::Limit { .. } => {
+                self.input.columns()
+            }
+            Operator::Project(columns) => columns.iter().map(|column| column.0).collect(),
+            Operator::PartialAggregate(aggregate) => {
+                let states = aggregate.calls.iter().flat_map(|call| &call.states);
+                aggregate.group().iter().chain(states).copied().collect()
+            }
+            Operator::FinalAggregate(aggregate) => {
+                let outputs = aggregate.calls.iter().map(|call| &call.output);
+                aggregate.group().iter().chain(outputs).copied().collect()
+            }
+            Operator::Window(window) => self
+                .input
+                .columns()
+                .into_iter()
+                .chain(window.calls.iter().map(|call| call.0))
+                .collect(),
+            Operator::Unnest { lists, .. } => {
+                let mut columns = self.input.columns();
+                columns.retain(|column| lists.iter().all(|list| list.list != *column));
+                columns.extend(lists.iter().map(|list| list.element));
+                columns
+            }
+        }
+    }
+}
+
+impl Join {
+    pub fn side(&self, side: Side) -> &Plan {
+        match side {
+            Side::Probe => &self.probe,
+            Side::Build => &self.build,
+        }
+    }
+
+    pub fn key_columns(&self, side: Side) -> Vec<ColumnId> {
+        self.keys
+            .iter()
+            .map(|key| if side == Side::Probe { key.probe } else { key.build })
+            .collect()
+    }
+
+    /// Whether the columns of `side` reach the output.
+    pub fn shows(&self, side: Side) -> bool {
+        self.kind.yields_pairs() || self.kind.preserves(side)
+    }
+
+    pub fn columns(&self) -> Columns {
+        let sides = [Side::Probe, Side::Build].into_iter().filter(|&side| self.shows(side));
+        let mut columns: Columns = sides.flat_map(|side| self.side(side).columns()).collect();
+        if let JoinKind::Mark(_, mark) = self.kind {
+            columns.insert(mark);
+        }
+        columns
+    }
+
+    /// Exchanges the sides. The join means the same.
+    pub fn flip(&mut self) {
+        std::mem::swap(&mut self.probe, &mut self.build);
+        self.keys.iter_mut().for_each(|key| std::mem::swap(&mut key.probe, &mut key.build));
+        self.kind = flipped(self.kind);
+        self.expected_build = None;
+        self.history = self.history.flipped();
+        if self.history.build_ruled_out {
+            self.strategy = Strategy::Shuffle;
+        }
+    }
+}
+
+impl History {
+    /// What still holds once the join is between other inputs.
+    pub fn moved(self) -> Self {
+        Self { swapped: self.swapped, moves: self.moves, resizes: self.resizes, ..Self::default() }
+    }
+
+    fn flipped(self) -> Self {
+        Self {
+            weighed: false,
+            filtered: false,
+            build_ruled_out: self.probe_ruled_out,
+            probe_ruled_out: self.build_ruled_out,
+            ..self
+        }
+    }
+}
+
+pub fn other(side: Side) -> Side {
+    match side {
+        Side::Probe => Side::Build,
+        Side::Build => Side::Probe,
+    }
+}
+
+fn flipped(kind: JoinKind) -> JoinKind {
+    match kind {
+        JoinKind::Inner | JoinKind::Full => kind,
+        JoinKind::Outer(side) => JoinKind::Outer(other(side)),
+        JoinKind::Semi(side) => JoinKind::Semi(other(side)),
+        JoinKind::Anti(side) => JoinKind::Anti(other(side)),
+        JoinKind::Mark(side, mark) => JoinKind::Mark(other(side), mark),
+    }
+}

@@ -1,0 +1,263 @@
+//! One query's planner: events in, commands out.
+
+use std::collections::BTreeSet;
+use std::mem::take;
+
+use pivotwell_protocol::{
+    self as protocol, Adaptation, BroadcastId, Bytes, ColumnId, Counts, Error, ExchangeId,
+    Finished, JoinId, JoinOrder, JoinStrategy, Layout, PlanVersion, Settings, StageId, Strategy,
+    WorkerId,
+};
+
+use crate::checkpoint::Trigger;
+use crate::cost::{Capacity, Costs};
+use crate::facts::Facts;
+use crate::pivots::Chaos;
+use crate::plan::{Columns, History, Plan};
+use crate::query::Query;
+use crate::stage::{Launched, Stage};
+use crate::translate::Translator;
+
+/// What the scheduler must do, in this order.
+#[derive(Clone, Debug)]
+pub enum Command {
+    /// Comes before every stage of the version that it begins.
+    Record(Adaptation),
+    Launch(Stage),
+    /// Retire the stage's uncommitted slices. None of them may commit from now on.
+    Stop(StageId),
+    /// Nothing has read this exchange, and nothing will.
+    Discard(ExchangeId),
+    Release(BroadcastId),
+    /// Every slice of the result has been committed.
+    Finish,
+    Fail(Error),
+}
+
+#[derive(Clone, Debug)]
+pub struct Planner {
+    pub(crate) settings: Settings,
+    pub(crate) costs: Costs,
+    pub(crate) facts: Facts,
+    /// The shared subplans, and last the result's.
+    pub(crate) plans: Vec<Plan>,
+    pub(crate) output: Vec<ColumnId>,
+    pub(crate) result: ExchangeId,
+    pub(crate) version: PlanVersion,
+    /// By [`StageId`].
+    pub(crate) stages: Vec<Launched>,
+    pub(crate) scouts: Vec<StageId>,
+    /// The largest divergence that the plan has not been reconsidered for.
+    pub(crate) surprise: Option<Trigger>,
+    pub(crate) chaos: Option<Chaos>,
+    pub(crate) adaptations: Vec<Adaptation>,
+    pub(crate) commands: Vec<Command>,
+    pub(crate) join_keys: Columns,
+    /// For each shared subplan that is waited for, whether all that wait for it are held back.
+    pub(crate) shared_wanted: Vec<Option<bool>>,
+    pub(crate) tables: Vec<(protocol::Join, BroadcastId)>,
+    pub(crate) held: BTreeSet<BroadcastId>,
+    pub(crate) next_join: JoinId,
+    pub(crate) next_broadcast: BroadcastId,
+}
+
+impl Planner {
+    /// Makes plan version 1, from the catalog alone.
+    pub fn new(query: Query, settings: Settings, capacity: Capacity) -> Self {
+        let mut facts = Facts::new(query.columns, query.exprs, query.tables);
+        let mut next_join = JoinId(1);
+        let mut translator = Translator { facts: &mut facts, next_join: &mut next_join };
+        let mut plans: Vec<_> =
+            query.shared.into_iter().map(|shared| translator.plan(shared)).collect();
+        plans.push(translator.result(query.root));
+        let keys = plans.iter().flat_map(Plan::joins).flat_map(|join| &join.keys);
+        let mut planner = Self {
+            costs: Costs::new(capacity, &settings),
+            chaos: Chaos::new(&settings),
+            join_keys: keys.flat_map(|key| [key.probe, key.build]).collect(),
+            shared_wanted: vec![None; plans.len() - 1],
+            settings,
+            facts,
+            plans,
+            output: query.output,
+            result: ExchangeId::default(),
+            version: PlanVersion(1),
+            stages: Vec::new(),
+            scouts: Vec::new(),
+            surprise: None,
+            adaptations: Vec::new(),
+            commands: Vec::new(),
+            tables: Vec::new(),
+            held: BTreeSet::new(),
+            next_join,
+            next_broadcast: BroadcastId::default(),
+        };
+        planner.make_first_plan();
+        planner
+    }
+
+    fn make_first_plan(&mut self) {
+        self.estimate_shared();
+        if self.settings.join_order == JoinOrder::Auto {
+            self.order_joins();
+        }
+        let needed = self.needed_of_roots();
+        let mut plans = take(&mut self.plans);
+        for (plan, needed) in plans.iter_mut().zip(needed) {
+            self.choose_strategies(plan, &needed);
+        }
+        let result =
+            self.new_filling(plans.pop().unwrap_or_default(), Layout::Result, self.output.clone());
+        self.result = result.exchange;
+        plans.push(Plan::Filling(Box::new(result)));
+        self.plans = plans;
+    }
+
+    fn choose_strategies(&self, plan: &mut Plan, needed: &Columns) {
+        if let Plan::Join(join) = plan {
+            join.strategy = match self.settings.join_strategy {
+                JoinStrategy::Shuffle if !join.keys.is_empty() => Strategy::Shuffle,
+                JoinStrategy::Shuffle | JoinStrategy::Broadcast => Strategy::Broadcast,
+                JoinStrategy::Auto => self.cheaper_strategy(join, needed),
+            };
+            join.history = History::default();
+            join.expected_build = Some(self.expected_build(join, needed));
+        }
+        let below = self.facts.needed_of_children(plan, needed);
+        for (child, needed) in plan.children_mut().into_iter().zip(below) {
+            self.choose_strategies(child, &needed);
+        }
+    }
+
+    /// The columns that are needed of each of the plans.
+    pub(crate) fn needed_of_roots(&self) -> Vec<Columns> {
+        let shared = self.plans[..self.plans.len() - 1].iter().map(Plan::columns);
+        shared.chain([self.output.iter().copied().collect()]).collect()
+    }
+
+    pub(crate) fn estimate_shared(&mut self) {
+        self.facts.shared_rows.clear();
+        for plan in &self.plans[..self.plans.len() - 1] {
+            let rows = self.facts.rows(plan);
+            self.facts.shared_rows.push(rows);
+        }
+    }
+
+    pub fn version(&self) -> PlanVersion {
+        self.version
+    }
+
+    pub fn start(&mut self) -> Vec<Command> {
+        if self.settings.adaptive {
+            if self.settings.file_statistics {
+                self.observe_listing();
+            }
+            self.launch_scouts();
+        }
+        self.advance()
+    }
+
+    /// A slice has been committed. Its outputs take the next places in their exchanges' manifests.
+    pub fn commit(
+        &mut self,
+        id: StageId,
+        slice: usize,
+        holder: WorkerId,
+        finished: &Finished,
+    ) -> Vec<Command> {
+        let stage = &mut self.stages[id.index()];
+        stage.commit(slice, &finished.counts);
+        let complete = stage.slices_left == 0;
+        let mut decisive = complete;
+        self.record_spills(id, &finished.counts);
+        for output in &finished.outputs {
+            let exchange = self.facts.exchange_mut(output.exchange);
+            let fitted = exchange.size.bytes <= self.costs.broadcast_limit;
+            exchange.add(holder, output);
+            decisive |= fitted && exchange.size.bytes > self.costs.broadcast_limit;
+            decisive |= exchange.enough.is_some_and(|enough| exchange.size.rows >= enough);
+        }
+        if self.settings.adaptive {
+            decisive |= self.checkpoint(id);
+        }
+        if complete {
+            self.halt_all([id]);
+        }
+        if decisive | self.cause_chaos() { self.advance() } else { take(&mut self.commands) }
+    }
+
+    /// An attempt that has not committed, and perhaps never will, has counted this much.
+    pub fn progress(&mut self, id: StageId, slice: usize, counts: &Counts) -> Vec<Command> {
+        let stage = &mut self.stages[id.index()];
+        if !self.settings.adaptive
+            || !stage.running
+            || stage.committed[slice]
+            || counts.joins.is_empty()
+        {
+            return Vec::new();
+        }
+        stage.underway.insert(slice, counts.clone());
+        if self.watch_joins(id) { self.advance() } else { Vec::new() }
+    }
+
+    /// A worker has refused the memory for a running join's broadcast.
+    pub fn refused(&mut self, join: JoinId, needed: Bytes, available: Bytes) -> Vec<Command> {
+        let reason =
+            format!("a worker refused the {needed} that the table needs, with {available} free");
+        self.change_strategy(join, Strategy::Shuffle, reason);
+        self.advance()
+    }
+
+    fn advance(&mut self) -> Vec<Command> {
+        if self.scouts.iter().any(|scout| self.stages[scout.index()].running) {
+            return take(&mut self.commands);
+        }
+        self.settle();
+        if let Some(trigger) = self.surprise.take() {
+            self.estimate_shared();
+            self.reorder(&trigger);
+            self.settle();
+        }
+        // A pivot on the way down may have left nothing to launch until the plan has settled again.
+        for _ in 0..2 {
+            self.launch_ready();
+            if self.running().next().is_some() {
+                break;
+            }
+            self.settle();
+        }
+        self.release_broadcasts();
+        if !matches!(self.plans.last(), Some(Plan::Filling(_))) {
+            self.commands.push(Command::Finish);
+        } else if self.running().next().is_none() {
+            self.commands
+                .push(Command::Fail(Error::internal("the plan has work left, but none can start")));
+        }
+        take(&mut self.commands)
+    }
+
+    fn release_broadcasts(&mut self) {
+        let used: BTreeSet<_> =
+            self.running().flat_map(|(_, stage)| stage.fragment.broadcasts()).collect();
+        self.commands.extend(self.held.difference(&used).copied().map(Command::Release));
+        self.tables.retain(|table| used.contains(&table.1));
+        self.held = used;
+    }
+
+    pub(crate) fn running(&self) -> impl Iterator<Item = (StageId, &Launched)> {
+        (0..).map(StageId).zip(&self.stages).filter(|(_, stage)| stage.running)
+    }
+
+    /// Runs `change` on the node of the join `id`, if it is still in the plan.
+    pub(crate) fn with_join<T>(
+        &mut self,
+        id: JoinId,
+        change: impl FnOnce(&mut Self, &mut Plan) -> T,
+    ) -> Option<T> {
+        let mut plans = take(&mut self.plans);
+        let changed =
+            plans.iter_mut().find_map(|plan| plan.find_join(id)).map(|node| change(self, node));
+        self.plans = plans;
+        changed
+    }
+}

@@ -1,0 +1,309 @@
+//! Takes what has been done out of the plan, so that it again describes only what remains.
+
+use std::collections::BTreeSet;
+use std::mem::take;
+use std::ops::Range;
+
+use pivotwell_protocol::{ExchangeId, JoinId, JoinKind, Side, StageId, Strategy};
+
+use crate::facts::restricted;
+use crate::legality;
+use crate::pipeline::Cut;
+use crate::plan::{Awaited, Origin, Plan, Recursive, Source};
+use crate::planner::{Command, Planner};
+use crate::stage::Launched;
+use crate::translate::{added_join, deduplicated};
+
+/// What is left of the pipeline that a stage was running.
+#[derive(Clone, Copy, PartialEq)]
+enum Left {
+    /// The pipeline is not in this subtree, or has been dealt with inside it.
+    Elsewhere,
+    Part,
+    Nothing,
+}
+
+impl Planner {
+    /// Retires the stage's uncommitted slices, and leaves just those in its source. `plan` must
+    /// hold the whole pipeline.
+    pub(crate) fn halt(&mut self, plan: &mut Plan, id: StageId) {
+        let stage = &mut self.stages[id.index()];
+        if take(&mut stage.running) && stage.slices_left > 0 {
+            self.commands.push(Command::Stop(id));
+        }
+        let stage = &self.stages[id.index()];
+        if stage.slices_committed() > 0 {
+            self.facts.exchange_mut(stage.fragment.sink.exchange).intact = false;
+        }
+        subtract(plan, id, stage);
+    }
+
+    /// Halts stages wherever in the plan they are.
+    pub(crate) fn halt_all(&mut self, stages: impl IntoIterator<Item = StageId>) {
+        let mut plans = take(&mut self.plans);
+        for stage in stages {
+            plans.iter_mut().for_each(|plan| self.halt(plan, stage));
+        }
+        self.plans = plans;
+    }
+
+    pub(crate) fn stages_through(&self, join: JoinId) -> Vec<StageId> {
+        self.running().filter(|(_, stage)| stage.runs_through(join)).map(|(id, _)| id).collect()
+    }
+
+    /// Stops writing the exchanges at the top of `plan`. What they hold is read where it lies,
+    /// and the rest flows on without being written.
+    pub(crate) fn dissolve(&mut self, plan: &mut Plan) {
+        match plan {
+            Plan::Union(inputs) => {
+                inputs.iter_mut().for_each(|input| self.dissolve(input));
+                *plan = Plan::union(take(inputs));
+            }
+            Plan::Filling(filling) => {
+                let drivers = filling.input.iter().flat_map(Plan::drivers);
+                for stage in drivers.filter_map(|source| source.stage).collect::<Vec<_>>() {
+                    self.halt(plan, stage);
+                }
+                if let Plan::Filling(filling) = take(plan) {
+                    let parts = self.facts.exchange(filling.exchange).parts(filling.exchange);
+                    *plan = Plan::union(
+                        [Plan::sealed(parts, filling.columns)].into_iter().chain(filling.input),
+                    );
+                }
+            }
+            _ => {}
+        }
+    }
+
+    /// Stops every stage in a subtree that is about to be dropped.
+    pub(crate) fn stop_within(&mut self, plan: &mut Plan) {
+        plan.rewrite(&mut |node| {
+            if let Plan::Source(source) = node {
+                self.stop(source);
+            }
+        });
+    }
+
+    /// Stops the stage that reads `source`, and forgets its progress.
+    pub(crate) fn stop(&mut self, source: &mut Source) {
+        if let Some(id) = source.stage.take() {
+            self.stages[id.index()].running = false;
+            self.commands.push(Command::Stop(id));
+        }
+    }
+
+    /// Replaces all that is complete by its sealed output, until nothing changes.
+    pub(crate) fn settle(&mut self) {
+        let mut plans = take(&mut self.plans);
+        loop {
+            let joins = plans.iter().flat_map(Plan::joins);
+            let marking: BTreeSet<_> =
+                joins.filter_map(|join| Some(join.marks.as_ref()?.exchange)).collect();
+            let mut changed = false;
+            for index in 0..plans.len() {
+                let (earlier, later) = plans.split_at_mut(index);
+                later[0].rewrite(&mut |node| changed |= self.settle_node(node, earlier, &marking));
+            }
+            if !changed {
+                break;
+            }
+        }
+        self.plans = plans;
+    }
+
+    fn settle_node(
+        &mut self,
+        plan: &mut Plan,
+        shared: &[Plan],
+        marking: &BTreeSet<ExchangeId>,
+    ) -> bool {
+        let settled = match plan {
+            Plan::Filling(filling) => {
+                let exchange = self.facts.exchange(filling.exchange);
+                let enough = exchange.enough.is_some_and(|enough| exchange.size.rows >= enough);
+                if !enough && !filling.input.as_ref().is_none_or(Plan::is_empty) {
+                    return false;
+                }
+                filling.input.iter_mut().for_each(|input| self.stop_within(input));
+                self.seal(filling.exchange, take(&mut filling.columns))
+            }
+            Plan::Awaited(Awaited::Marks(exchange), columns) if !marking.contains(exchange) => {
+                Plan::sealed(self.facts.exchange(*exchange).parts(*exchange), take(columns))
+            }
+            Plan::Awaited(Awaited::Shared(index), columns) => match shared[*index].sealed_parts() {
+                Some(parts) => Plan::sealed(parts, take(columns)),
+                None => return false,
+            },
+            Plan::Union(inputs) => {
+                return self.merge_union(inputs).map(|merged| *plan = merged).is_some();
+            }
+            Plan::Apply(apply)
+                if apply.input.is_empty() && !legality::yields_without_input(&apply.operator) =>
+            {
+                Plan::sealed(Vec::new(), plan.columns().into_iter().collect())
+            }
+            Plan::Join(join) => match self.prune(join) {
+                Some(empty) => empty,
+                None => return false,
+            },
+            Plan::Recursive(recursive) => match self.next_round(recursive) {
+                Some(unrolled) => unrolled,
+                None => return false,
+            },
+            _ => return false,
+        };
+        *plan = settled;
+        true
+    }
+
+    /// Flattens a union, drops its empty branches, and joins up sealed ones of the same layout.
+    fn merge_union(&self, inputs: &mut Vec<Plan>) -> Option<Plan> {
+        let before = inputs.len();
+        let mut merged: Vec<Plan> = Vec::new();
+        for input in take(inputs) {
+            let Some((parts, columns)) = idle_blocks(&input) else {
+                merged.push(input);
+                continue;
+            };
+            let layout = self.facts.parts_layout(parts);
+            let alike = |other: &&mut Plan| {
+                idle_blocks(other).is_some_and(|other| self.facts.parts_layout(other.0) == layout)
+            };
+            match merged.iter_mut().find(alike) {
+                Some(Plan::Source(Source {
+                    origin: Origin::Sealed { parts: all, columns: common },
+                    ..
+                })) => {
+                    all.extend_from_slice(parts);
+                    common.retain(|column| columns.contains(column));
+                }
+                _ => merged.push(input),
+            }
+        }
+        let untidy = |input: &Plan| input.is_empty() || matches!(input, Plan::Union(_));
+        if merged.len() < before.max(2) || merged.iter().any(untidy) {
+            return Some(Plan::union(merged));
+        }
+        *inputs = merged;
+        None
+    }
+
+    /// Once a round is sealed, the recursion is that round together with a recursion from the next.
+    fn next_round(&mut self, recursive: &Recursive) -> Option<Plan> {
+        let parts = recursive.round.sealed_parts()?;
+        let Recursive { step, columns, seen, .. } = recursive;
+        let done = Plan::sealed(parts.clone(), columns.clone());
+        if parts.is_empty() {
+            return Some(done);
+        }
+        let mut round = step.clone();
+        round.rewrite(&mut |node| match node {
+            Plan::Awaited(Awaited::LastRound, read) => {
+                *node = Plan::sealed(parts.clone(), take(read))
+            }
+            Plan::Join(join) => join.id = self.next_join.advance(),
+            _ => {}
+        });
+        let seen = seen.as_ref().map(|seen| [seen.as_slice(), &parts].concat());
+        if let Some(seen) = &seen {
+            let (new, earlier) =
+                (deduplicated(round, columns), Plan::sealed(seen.clone(), columns.clone()));
+            round = added_join(
+                self.next_join.advance(),
+                JoinKind::Anti(Side::Probe),
+                new,
+                earlier,
+                columns,
+            );
+        }
+        let rest = Recursive { round, step: step.clone(), columns: columns.clone(), seen };
+        Some(Plan::Union(vec![done, Plan::Recursive(Box::new(rest))]))
+    }
+}
+
+/// The parts and columns of a sealed source that no stage is reading.
+fn idle_blocks(
+    plan: &Plan,
+) -> Option<(&[pivotwell_protocol::Blocks], &[pivotwell_protocol::ColumnId])> {
+    match plan {
+        Plan::Source(Source { origin: Origin::Sealed { parts, columns }, stage: None, .. }) => {
+            Some((parts, columns))
+        }
+        _ => None,
+    }
+}
+
+fn subtract(plan: &mut Plan, id: StageId, stage: &Launched) -> Left {
+    match plan {
+        Plan::Source(source) if source.stage == Some(id) => keep_uncommitted(source, stage),
+        Plan::Source(_) | Plan::Awaited(..) => Left::Elsewhere,
+        Plan::Apply(apply) => subtract(&mut apply.input, id, stage),
+        Plan::Join(join) => {
+            subtract(&mut join.build, id, stage);
+            let left = subtract(&mut join.probe, id, stage);
+            // The build rows in the committed buckets have had their verdict.
+            let decided = join.kind.preserves(Side::Build)
+                && join.marks.is_none()
+                && join.strategy == Strategy::Shuffle;
+            if left == Left::Part && decided && stage.cut == Cut::Buckets {
+                let parts = restricted(
+                    &join.build.sealed_parts().unwrap_or_default(),
+                    &uncommitted_buckets(stage),
+                );
+                join.build = Plan::sealed(parts, join.build.columns().into_iter().collect());
+            }
+            left
+        }
+        Plan::Union(inputs) => {
+            inputs.retain_mut(|input| subtract(input, id, stage) != Left::Nothing);
+            if inputs.is_empty() { Left::Nothing } else { Left::Elsewhere }
+        }
+        Plan::Filling(filling) => {
+            filling.input.take_if(|input| subtract(input, id, stage) == Left::Nothing);
+            Left::Elsewhere
+        }
+        Plan::Recursive(recursive) => subtract(&mut recursive.round, id, stage),
+    }
+}
+
+fn keep_uncommitted(source: &mut Source, stage: &Launched) -> Left {
+    source.stage = None;
+    if stage.slices_left == 0 {
+        return Left::Nothing;
+    }
+    if stage.slices_committed() > 0 {
+        let rest = stage
+            .portions
+            .iter()
+            .zip(&stage.committed)
+            .filter(|slice| !slice.1)
+            .map(|slice| slice.0);
+        match &mut source.origin {
+            Origin::Table(scan) => {
+                scan.extents = rest.flat_map(|portion| portion.extents.clone()).collect();
+                scan.share *= 1.0 - stage.share_done();
+            }
+            Origin::Sealed { parts, .. } if stage.cut == Cut::Buckets => {
+                *parts = restricted(parts, &uncommitted_buckets(stage))
+            }
+            Origin::Sealed { parts, .. } => {
+                *parts = rest.flat_map(|portion| portion.blocks.clone()).collect()
+            }
+        }
+    }
+    Left::Part
+}
+
+fn uncommitted_buckets(stage: &Launched) -> Vec<Range<u16>> {
+    let rest = stage.portions.iter().zip(&stage.committed).filter(|slice| !slice.1);
+    let mut ranges: Vec<_> = rest.map(|slice| slice.0.buckets.clone()).collect();
+    ranges.sort_by_key(|range| range.start);
+    ranges.dedup_by(|next, last| {
+        let touches = last.end == next.start;
+        if touches {
+            last.end = next.end;
+        }
+        touches
+    });
+    ranges
+}

@@ -1,0 +1,347 @@
+//! Cuts a pipeline's source into slices: enough to keep every slot busy, and none too small to be
+//! worth its messages. The sizes are true ones, so a plan never fixes a width beforehand.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use pivotwell_protocol::{
+    ALL_BUCKETS, BUCKETS, Blocks, Bytes, FileRows, Fragment, Layout, Piece, Selection, Side, Size,
+    Slice, WorkerId,
+};
+
+use crate::cost::{self, Costs, LARGEST_TASK, SMALLEST_TASK};
+use crate::facts::{Facts, in_buckets, selected_buckets};
+use crate::pipeline::{Cut, Pipeline};
+use crate::plan::{Extent, Origin};
+use crate::stage::PlannedSlice;
+
+/// Slices for each slot. More even out the end of a stage, but each slice of a shuffle calls on
+/// every worker.
+const SCAN_WAVES: usize = 5;
+const SHUFFLE_WAVES: usize = 3;
+/// The most of its inputs that one task should have to hold.
+const LARGEST_BUCKET_SLICE: Bytes = Bytes::mib(24);
+const LARGEST_SCAN_SLICE: Bytes = Bytes::mib(192);
+/// A row group is decoded from its start, so smaller parts of one mostly repeat each other's work.
+const SMALLEST_PART_OF_ROW_GROUP: f64 = 65_536.0;
+/// A result slice is held back until it is complete, so these are cut finer.
+const RESULT_WORK_FACTOR: f64 = 4.0;
+const SHARES: u32 = 4096;
+
+/// A slice, in the planner's terms.
+#[derive(Clone, Debug)]
+pub struct Portion {
+    pub extents: Vec<Extent>,
+    pub blocks: Vec<Blocks>,
+    pub buckets: Range<u16>,
+    pub near: Option<WorkerId>,
+    /// Before any filter.
+    pub rows: f64,
+}
+
+pub struct Slicer<'a> {
+    pub facts: &'a Facts,
+    pub costs: &'a Costs,
+    pub pipeline: &'a Pipeline,
+    pub fragment: &'a Fragment,
+    /// Cut into at least this many, however small they get.
+    pub at_least: usize,
+}
+
+impl Portion {
+    pub fn of_extents(extents: Vec<Extent>) -> Self {
+        let rows = extents.iter().map(|extent| extent.len() as f64).sum();
+        Self { extents, blocks: Vec::new(), buckets: ALL_BUCKETS, near: None, rows }
+    }
+
+    fn of_blocks(blocks: Vec<Blocks>, buckets: Range<u16>, facts: &Facts) -> Self {
+        let rows = facts.parts_size(&blocks).rows.0 as f64;
+        Self { extents: Vec::new(), blocks, buckets, near: None, rows }
+    }
+
+    pub fn planned(&self) -> PlannedSlice {
+        let mut ranges: Vec<FileRows> = Vec::new();
+        for Extent { rows: next, .. } in &self.extents {
+            match ranges.last_mut() {
+                Some(last) if last.rows.end == next.rows.start && last.file == next.file => {
+                    last.rows.end = next.rows.end
+                }
+                _ => ranges.push(next.clone()),
+            }
+        }
+        let blocks = self.blocks.iter().cloned().map(Piece::Blocks);
+        let pieces = ranges.into_iter().map(Piece::Rows).chain(blocks).collect();
+        PlannedSlice { slice: Slice { pieces, buckets: self.buckets.clone() }, near: self.near }
+    }
+}
+
+impl Slicer<'_> {
+    /// At least one slice, even of an empty source.
+    pub fn cut(&self) -> Vec<Portion> {
+        let mut portions = match (&self.pipeline.source.origin, self.pipeline.cut) {
+            (Origin::Table(scan), Cut::Whole) => vec![Portion::of_extents(scan.extents.to_vec())],
+            (Origin::Table(scan), _) => spread(self.by_rows(&scan.extents)),
+            (Origin::Sealed { parts, .. }, cut) => match cut {
+                Cut::Whole => vec![Portion::of_blocks(parts.clone(), ALL_BUCKETS, self.facts)],
+                Cut::Anywhere => {
+                    self.where_they_lie(parts, ALL_BUCKETS, self.count(0.0, SHUFFLE_WAVES))
+                }
+                Cut::Buckets => self.by_buckets(parts),
+                Cut::HotBuckets => self.within_buckets(parts),
+                Cut::Keys => self.by_keys(parts),
+            },
+        };
+        if portions.is_empty() {
+            portions.push(Portion::of_extents(Vec::new()));
+        }
+        portions
+    }
+
+    /// How many slices the pipeline's work, and `extra` besides, is worth.
+    fn count(&self, extra: f64, waves: usize) -> usize {
+        let Pipeline { input_rows, work, flow, .. } = self.pipeline;
+        let sink = &self.fragment.sink;
+        let factor = if sink.layout == Layout::Result { RESULT_WORK_FACTOR } else { 1.0 };
+        let work = extra
+            + input_rows * (work + factor * cost::write(*flow, self.facts.width(&sink.columns)));
+        // The estimated part of the work may be far off, so it can only add so many.
+        let certain = extra + cost::scan(*input_rows, 100.0);
+        let slots = self.costs.slots();
+        let long = (work / LARGEST_TASK).min((certain / LARGEST_TASK).max(slots as f64 * 32.0));
+        let count = ((work / SMALLEST_TASK) as usize).min((slots * waves).max(long as usize));
+        count.max(self.at_least).max(1)
+    }
+
+    fn by_rows(&self, extents: &[Extent]) -> Vec<Portion> {
+        let rows = self.pipeline.input_rows;
+        let bytes: Bytes = extents.iter().map(|extent| extent.bytes).sum();
+        let mut count = self.count(0.0, SCAN_WAVES);
+        if self.pipeline.work < cost::scan(8.0, 50.0) {
+            let parts = ((rows / SMALLEST_PART_OF_ROW_GROUP) as usize).min(2 * self.costs.slots());
+            count = count.min(extents.len().max(parts).max(self.at_least));
+        }
+        count = count.max(extents.len().min((bytes.0 / LARGEST_SCAN_SLICE.0) as usize));
+        let target = (rows / count.max(1) as f64).max(1.0);
+        let units = extents.iter().flat_map(|extent| {
+            let parts = (extent.len() as f64 / target).round().max(1.0) as u64;
+            divide(0..extent.len(), parts).map(move |part| part_of(extent, part))
+        });
+        let packed = pack(units.map(|extent| (extent.len() as f64, extent)), target);
+        packed.into_iter().map(Portion::of_extents).collect()
+    }
+
+    /// Slices that each read the outputs of one worker.
+    fn where_they_lie(&self, parts: &[Blocks], buckets: Range<u16>, count: usize) -> Vec<Portion> {
+        let target = (self.facts.parts_size(parts).bytes.0.max(self.facts.parts_size(parts).rows.0)
+            as f64
+            / count as f64)
+            .max(1.0);
+        let weight = |size: Size| size.bytes.0.max(size.rows.0) as f64;
+        let mut held: BTreeMap<WorkerId, Vec<(f64, Blocks)>> = BTreeMap::new();
+        for part in parts {
+            let exchange = self.facts.exchange(part.exchange);
+            for output in part
+                .outputs
+                .clone()
+                .filter(|&output| exchange.outputs[output as usize].size.rows.0 > 0)
+            {
+                let blocks = Blocks { outputs: output..output + 1, ..part.clone() };
+                let size = exchange.size_of(&blocks);
+                let ways = ((weight(size) / target).round() as u64).clamp(1, size.rows.0.max(1));
+                let pieces = self
+                    .split(blocks, size, ways)
+                    .into_iter()
+                    .map(|piece| (weight(size) / ways as f64, piece));
+                held.entry(exchange.outputs[output as usize].holder).or_default().extend(pieces);
+            }
+        }
+        if count == 1 && held.len() > 1 {
+            return vec![Portion::of_blocks(parts.to_vec(), buckets, self.facts)];
+        }
+        let slices = held.into_iter().flat_map(|(holder, units)| {
+            pack(units.into_iter(), target).into_iter().map(move |blocks| (holder, blocks))
+        });
+        let portion = |(holder, blocks)| Portion {
+            near: Some(holder),
+            ..Portion::of_blocks(blocks, buckets.clone(), self.facts)
+        };
+        spread(slices.map(portion).collect())
+    }
+
+    /// Divides one output by bucket where that is even, and else by the content of whole rows.
+    fn split(&self, blocks: Blocks, size: Size, ways: u64) -> Vec<Blocks> {
+        if ways == 1 {
+            return vec![blocks];
+        }
+        let buckets = selected_buckets(&blocks.selection);
+        let hot = self.facts.hot_buckets(std::slice::from_ref(&blocks));
+        let even = buckets.len() as u64 >= ways
+            && hot.values().all(|hot| hot.rows.0 * ways <= size.rows.0);
+        let by_shares = |all: Range<u32>| {
+            let parts = divide(all.start.into()..all.end.into(), ways);
+            parts.map(|part| Selection::Shares {
+                buckets: buckets.clone(),
+                shares: part.start as u32..part.end as u32,
+                of: SHARES,
+            })
+        };
+        let selections: Vec<_> = match &blocks.selection {
+            Selection::Shares { shares, .. } => by_shares(shares.clone()).collect(),
+            _ if even => divide(buckets.start.into()..buckets.end.into(), ways)
+                .map(|part| Selection::Buckets(part.start as u16..part.end as u16))
+                .collect(),
+            _ => by_shares(0..SHARES).collect(),
+        };
+        selections.into_iter().map(|selection| Blocks { selection, ..blocks.clone() }).collect()
+    }
+
+    fn partitioned_builds(&self) -> Vec<Blocks> {
+        let joins = self.fragment.joins().filter(|join| join.build.broadcast.is_none());
+        joins.flat_map(|join| join.build.side.clone()).collect()
+    }
+
+    fn by_buckets(&self, parts: &[Blocks]) -> Vec<Portion> {
+        let builds = self.partitioned_builds();
+        let built = self.facts.parts_size(&builds);
+        let all = [parts, &builds].concat();
+        let memory = self.costs.capacity.worker_memory.0 * u64::from(self.costs.capacity.workers)
+            / self.costs.slots() as u64;
+        let largest = LARGEST_BUCKET_SLICE.0.min(memory / 16).max(1);
+        let held = if builds.is_empty() { self.facts.parts_size(parts).bytes } else { built.bytes };
+        let count = self
+            .count(built.rows.0 as f64 * 15.0 + built.bytes.0 as f64, SHUFFLE_WAVES)
+            .max((held.0 / largest) as usize);
+        if count == 1 {
+            return vec![Portion::of_blocks(parts.to_vec(), ALL_BUCKETS, self.facts)];
+        }
+        let weights = self.bucket_weights(&all);
+        let target = (weights.iter().sum::<f64>() / count as f64).max(1.0);
+        let ranges =
+            pack((0..BUCKETS).map(|bucket| (weights[usize::from(bucket)], bucket)), target);
+        let decides_build = self
+            .fragment
+            .joins()
+            .any(|join| join.kind.preserves(Side::Build) && join.marks.is_none());
+        let mut portions: Vec<_> = ranges
+            .iter()
+            .map(|buckets| buckets[0]..buckets[buckets.len() - 1] + 1)
+            .map(|buckets| {
+                Portion::of_blocks(in_buckets(parts, buckets.clone()), buckets, self.facts)
+            })
+            .filter(|portion| decides_build || !portion.blocks.is_empty())
+            .collect();
+        // The heaviest first, so that a hot bucket does not run on alone at the end.
+        portions.sort_by_key(|portion| {
+            std::cmp::Reverse(
+                (2.0 * portion.rows * count as f64 / self.pipeline.input_rows.max(1.0)) as u64 / 3,
+            )
+        });
+        portions
+    }
+
+    fn bucket_weights(&self, parts: &[Blocks]) -> Vec<f64> {
+        let weight = |size: Size| size.bytes.0 as f64 + 16.0 * size.rows.0 as f64;
+        let mut weights = vec![0.0; usize::from(BUCKETS)];
+        for part in parts {
+            let (buckets, part) = (selected_buckets(&part.selection), std::slice::from_ref(part));
+            let mut ordinary = weight(self.facts.parts_size(part));
+            for (bucket, size) in self.facts.hot_buckets(part) {
+                weights[usize::from(bucket)] += weight(size);
+                ordinary -= weight(size);
+            }
+            let even = ordinary.max(0.0) / buckets.len() as f64;
+            buckets.for_each(|bucket| weights[usize::from(bucket)] += even);
+        }
+        weights
+    }
+
+    /// Every slice of a hot bucket builds that bucket's table again, which bounds their number.
+    fn within_buckets(&self, parts: &[Blocks]) -> Vec<Portion> {
+        let builds = self.partitioned_builds();
+        let hot: std::collections::BTreeSet<u16> =
+            parts.iter().flat_map(|part| selected_buckets(&part.selection)).collect();
+        let mut portions = Vec::new();
+        for buckets in hot.into_iter().map(|bucket| bucket..bucket + 1) {
+            let probe = in_buckets(parts, buckets.clone());
+            let rows = self.facts.parts_size(&probe).rows.0 as f64;
+            let built = self.facts.parts_size(&in_buckets(&builds, buckets.clone())).rows.0 as f64;
+            let work = rows * self.pipeline.work.max(built.min(1e6));
+            let ways = (work / SMALLEST_TASK.max(built * 30.0)) as usize;
+            let ways = ways.min(self.costs.slots() * SHUFFLE_WAVES).max(self.at_least).max(2);
+            portions.extend(self.where_they_lie(&probe, buckets, ways));
+        }
+        // A hot bucket is too much for the one worker that wrote most of it.
+        portions.iter_mut().for_each(|portion| portion.near = None);
+        portions
+    }
+
+    fn by_keys(&self, parts: &[Blocks]) -> Vec<Portion> {
+        let size = self.facts.parts_size(parts);
+        let count =
+            self.count(0.0, SHUFFLE_WAVES).max((size.bytes.0 / LARGEST_BUCKET_SLICE.0) as usize);
+        let mut samples: Vec<_> =
+            parts.iter().flat_map(|part| &self.facts.exchange(part.exchange).samples).collect();
+        samples.sort_by(|a, b| a.0.cmp(&b.0));
+        let rows = size.rows.0 as f64 / count as f64;
+        let runs = pack(samples.into_iter().map(|(key, weight)| (*weight, key)), rows.max(1.0));
+        let mut bounds: Vec<_> = runs.iter().skip(1).map(|run| Some(run[0].clone())).collect();
+        bounds.dedup();
+        let starts = [None].into_iter().chain(bounds.clone());
+        starts
+            .zip(bounds.into_iter().chain([None]))
+            .map(|(from, to)| {
+                let selection = Selection::Keys { from, to };
+                let blocks = parts
+                    .iter()
+                    .map(|part| Blocks { selection: selection.clone(), ..part.clone() });
+                Portion { rows, ..Portion::of_blocks(blocks.collect(), ALL_BUCKETS, self.facts) }
+            })
+            .collect()
+    }
+}
+
+/// Rows `part` of an extent, counted from its start.
+pub fn part_of(extent: &Extent, part: Range<u64>) -> Extent {
+    let start = extent.rows.rows.start;
+    let bytes = Bytes(extent.bytes.0 / extent.len().max(1) * (part.end - part.start));
+    Extent {
+        rows: FileRows {
+            file: extent.rows.file.clone(),
+            rows: start + part.start..start + part.end,
+        },
+        bytes,
+    }
+}
+
+/// Up to `ways` ranges of about the same length that cover `range`.
+fn divide(range: Range<u64>, ways: u64) -> impl Iterator<Item = Range<u64>> {
+    let at = move |way: u64| {
+        range.start
+            + (u128::from(range.end - range.start) * u128::from(way) / u128::from(ways)) as u64
+    };
+    (0..ways).map(move |way| at(way)..at(way + 1)).filter(|part| !part.is_empty())
+}
+
+/// Groups neighbours so that each group weighs about `target`. No group is empty.
+fn pack<T>(units: impl Iterator<Item = (f64, T)>, target: f64) -> Vec<Vec<T>> {
+    let mut groups: Vec<Vec<T>> = Vec::new();
+    let mut filled = 0.0;
+    for (weight, unit) in units {
+        match groups.last_mut() {
+            Some(group) if filled + weight / 2.0 <= target || weight == 0.0 => group.push(unit),
+            _ => {
+                groups.push(vec![unit]);
+                filled = 0.0;
+            }
+        }
+        filled += weight;
+    }
+    groups
+}
+
+/// Reorders slices so that every prefix is spread over the whole source, and so is a fair sample.
+fn spread(portions: Vec<Portion>) -> Vec<Portion> {
+    let mut numbered: Vec<_> = portions.into_iter().enumerate().collect();
+    numbered.sort_by_key(|(position, _)| position.reverse_bits());
+    numbered.into_iter().map(|(_, portion)| portion).collect()
+}

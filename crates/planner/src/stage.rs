@@ -1,0 +1,103 @@
+//! A stage as it is handed to the scheduler, and as the planner follows it afterwards.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use pivotwell_protocol::{
+    Counts, Fragment, Join, JoinCounts, JoinId, PlanVersion, Slice, StageId, WorkerId,
+};
+
+use crate::pipeline::Cut;
+use crate::plan::ScanId;
+use crate::slicing::Portion;
+
+#[derive(Clone, Debug)]
+pub struct Stage {
+    pub id: StageId,
+    pub version: PlanVersion,
+    pub fragment: Arc<Fragment>,
+    /// Disjoint, covering the source, and in the order in which they should run.
+    pub slices: Vec<PlannedSlice>,
+    /// The result is the slices' outputs in this order.
+    pub ordered: bool,
+    /// Two attempts at a slice give outputs that mean the same.
+    pub repeatable: bool,
+}
+
+#[derive(Clone, Debug)]
+pub struct PlannedSlice {
+    pub slice: Slice,
+    /// The worker that holds its input.
+    pub near: Option<WorkerId>,
+}
+
+#[derive(Clone, Debug)]
+pub struct Launched {
+    pub version: PlanVersion,
+    pub fragment: Arc<Fragment>,
+    pub cut: Cut,
+    pub portions: Vec<Portion>,
+    pub committed: Vec<bool>,
+    pub slices_left: usize,
+    /// The input rows of all slices, and of the committed ones.
+    pub input_rows: f64,
+    pub committed_input_rows: f64,
+    /// Summed over the committed slices.
+    pub counts: Counts,
+    /// The latest counts of slices that have not committed.
+    pub underway: BTreeMap<usize, Counts>,
+    pub scan: Option<ScanId>,
+    pub estimated_source_rows: f64,
+    /// For each join step, its estimated rows out for each probe row: at launch, and now.
+    pub planned_fanouts: Vec<f64>,
+    pub fanouts: Vec<f64>,
+    pub running: bool,
+}
+
+impl Launched {
+    pub fn commit(&mut self, slice: usize, counts: &Counts) {
+        self.committed[slice] = true;
+        self.slices_left -= 1;
+        self.committed_input_rows += self.portions[slice].rows;
+        self.underway.remove(&slice);
+        self.counts.source += counts.source;
+        self.counts.written += counts.written;
+        self.counts.joins.resize(counts.joins.len(), JoinCounts::default());
+        for (sum, join) in self.counts.joins.iter_mut().zip(&counts.joins) {
+            sum.probed += join.probed;
+            sum.yielded += join.yielded;
+        }
+    }
+
+    pub fn slices_committed(&self) -> usize {
+        self.portions.len() - self.slices_left
+    }
+
+    pub fn share_done(&self) -> f64 {
+        if self.slices_left == 0 {
+            1.0
+        } else {
+            self.committed_input_rows / self.input_rows.max(1.0)
+        }
+    }
+
+    pub fn joins(&self) -> impl Iterator<Item = &Join> {
+        self.fragment.joins()
+    }
+
+    pub fn runs_through(&self, join: JoinId) -> bool {
+        self.joins().any(|step| step.id == join)
+    }
+
+    /// Rows probed and yielded at the join step `index`, by slices committed or not.
+    pub fn seen_at(&self, index: usize) -> (f64, f64) {
+        let joins = self
+            .underway
+            .values()
+            .chain([&self.counts])
+            .filter_map(|counts| counts.joins.get(index));
+        joins.fold((0.0, 0.0), |sum, join| {
+            (sum.0 + join.probed.0 as f64, sum.1 + join.yielded.0 as f64)
+        })
+    }
+}

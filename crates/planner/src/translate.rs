@@ -1,0 +1,220 @@
+//! Turns a [`Relation`] into a [`Plan`] with its joins in the written order.
+
+use pivotwell_protocol::{
+    Aggregate, ColumnId, ExprId, FileRows, JoinId, JoinKey, JoinKind, Layout, Operator, Side,
+    Strategy, TableId, Value,
+};
+
+use crate::facts::Facts;
+use crate::plan::{Awaited, Extent, History, Join, Origin, Plan, Recursive, Role, Scan};
+use crate::query::{JoinType, Relation};
+
+pub struct Translator<'a> {
+    pub facts: &'a mut Facts,
+    pub next_join: &'a mut JoinId,
+}
+
+impl Translator<'_> {
+    /// The plan whose rows go to the client, in order if the query gives one.
+    pub fn result(&mut self, relation: Relation) -> Plan {
+        match relation {
+            Relation::Project { input, columns } => {
+                let input = self.result(*input);
+                self.project(input, columns)
+            }
+            Relation::Sort { input, keys } => self
+                .plan(*input)
+                .apply_after(Layout::Sorted(keys.clone()), Operator::Sort { keys, fetch: None }),
+            relation => self.plan(relation),
+        }
+    }
+
+    pub fn plan(&mut self, relation: Relation) -> Plan {
+        match relation {
+            Relation::Scan { table, fields, filters, selectivity } => {
+                self.scan(table, fields, filters, selectivity)
+            }
+            Relation::Filter { input, predicate } => {
+                self.plan(*input).apply(Operator::Filter(predicate))
+            }
+            Relation::Project { input, columns } => {
+                let input = self.plan(*input);
+                self.project(input, columns)
+            }
+            Relation::Join { kind, left, right, keys, residual } => {
+                let (probe, build) = (self.plan(*left), self.plan(*right));
+                let keys = keys.iter().map(|key| JoinKey {
+                    probe: key.left,
+                    build: key.right,
+                    null_safe: key.null_safe,
+                });
+                let mut join =
+                    new_join(self.next_join.advance(), kind_of(kind), probe, build, keys.collect());
+                join.residual = residual;
+                Plan::Join(Box::new(join))
+            }
+            Relation::Aggregate { input, aggregate } => {
+                for (&output, &key) in aggregate.group().iter().zip(&aggregate.keys) {
+                    self.facts.derive(output, key);
+                }
+                aggregated(self.plan(*input), aggregate)
+            }
+            Relation::Window { input, window } => self
+                .plan(*input)
+                .apply_after(Layout::Hashed(window.partition.clone()), Operator::Window(window)),
+            Relation::Unnest { input, lists, preserve_nulls } => {
+                self.plan(*input).apply(Operator::Unnest { lists, preserve_nulls })
+            }
+            Relation::Sort { input, .. } => self.plan(*input),
+            Relation::Limit { input, skip, fetch } => self.limit(*input, skip, fetch),
+            Relation::Union { inputs, columns } if inputs.is_empty() => {
+                Plan::sealed(Vec::new(), columns)
+            }
+            Relation::Union { inputs, .. } => {
+                Plan::union(inputs.into_iter().map(|input| self.plan(input)).collect::<Vec<_>>())
+            }
+            Relation::Shared { index, columns } => self.renamed(Awaited::Shared(index), &columns),
+            Relation::LastRound { columns } => self.renamed(Awaited::LastRound, &columns),
+            Relation::Recursive { seed, step, columns, distinct } => {
+                let (mut round, step) = (self.plan(*seed), self.plan(*step));
+                if distinct {
+                    round = deduplicated(round, &columns);
+                }
+                Plan::Recursive(Box::new(Recursive {
+                    round,
+                    step,
+                    columns,
+                    seen: distinct.then(Vec::new),
+                }))
+            }
+        }
+    }
+
+    fn scan(
+        &mut self,
+        table: TableId,
+        fields: Vec<(usize, ColumnId)>,
+        filters: Vec<ExprId>,
+        selectivity: f64,
+    ) -> Plan {
+        let mut extents = Vec::new();
+        for listed in &self.facts.tables[table.index()].files {
+            let mut start = 0;
+            for &(rows, bytes) in listed.row_groups.iter().filter(|group| group.0.0 > 0) {
+                let rows = start..start + rows.0;
+                start = rows.end;
+                extents.push(Extent { rows: FileRows { file: listed.file.clone(), rows }, bytes });
+            }
+        }
+        Plan::source(Origin::Table(Scan {
+            id: self.facts.add_scan(table, &fields, !filters.is_empty(), selectivity),
+            table,
+            fields,
+            filters,
+            runtime_filters: Vec::new(),
+            runtime_selectivity: 1.0,
+            extents: extents.into(),
+            share: 1.0,
+        }))
+    }
+
+    fn project(&mut self, input: Plan, columns: Vec<(ColumnId, Value)>) -> Plan {
+        for &(column, value) in &columns {
+            match value {
+                Value::Column(source) => self.facts.derive(column, source),
+                Value::Expr(expr) => {
+                    if let [source] = self.facts.exprs[expr.index()].columns[..] {
+                        self.facts.derive(column, source);
+                    }
+                }
+                Value::Null => {}
+            }
+        }
+        input.apply(Operator::Project(columns))
+    }
+
+    fn renamed(&mut self, awaited: Awaited, columns: &[(ColumnId, ColumnId)]) -> Plan {
+        let input = Plan::Awaited(awaited, columns.iter().map(|pair| pair.1).collect());
+        self.project(input, columns.iter().map(|&(own, read)| (own, Value::Column(read))).collect())
+    }
+
+    /// Each slice keeps the rows that could make it, and one task decides among those.
+    fn limit(&mut self, input: Relation, skip: u64, fetch: Option<u64>) -> Plan {
+        let most = fetch.map(|fetch| fetch.saturating_add(skip));
+        let together = Layout::Hashed(Vec::new());
+        let limit = Operator::Limit { skip, fetch };
+        match input {
+            Relation::Project { input, columns } => {
+                let input = self.limit(*input, skip, fetch);
+                self.project(input, columns)
+            }
+            Relation::Sort { input, keys } => {
+                let sort = Operator::Sort { keys, fetch: most };
+                let mut plan = self.plan(*input);
+                if most.is_some() {
+                    plan = plan.apply(sort.clone());
+                }
+                plan.apply_after(together, sort).apply(limit)
+            }
+            input @ Relation::Limit { .. } => self.plan(input).apply(limit),
+            input => self
+                .plan(input)
+                .apply(Operator::Limit { skip: 0, fetch: most })
+                .apply_after(together, limit),
+        }
+    }
+}
+
+pub fn new_join(id: JoinId, kind: JoinKind, probe: Plan, build: Plan, keys: Vec<JoinKey>) -> Join {
+    Join {
+        id,
+        kind,
+        probe,
+        build,
+        keys,
+        residual: Vec::new(),
+        strategy: Strategy::Broadcast,
+        expected_build: None,
+        marks: None,
+        role: Role::Written,
+        history: History::default(),
+    }
+}
+
+/// A join of the planner's own, of rows to other rows with the same content in `columns`.
+pub fn added_join(
+    id: JoinId,
+    kind: JoinKind,
+    probe: Plan,
+    build: Plan,
+    columns: &[ColumnId],
+) -> Plan {
+    let keys =
+        columns.iter().map(|&column| JoinKey { probe: column, build: column, null_safe: true });
+    Plan::Join(Box::new(Join {
+        role: Role::Added,
+        ..new_join(id, kind, probe, build, keys.collect())
+    }))
+}
+
+pub fn deduplicated(input: Plan, columns: &[ColumnId]) -> Plan {
+    aggregated(input, Aggregate { keys: columns.to_vec(), sets: None, calls: Vec::new() })
+}
+
+fn aggregated(input: Plan, aggregate: Aggregate) -> Plan {
+    input.apply(Operator::PartialAggregate(aggregate.clone())).apply_after(
+        Layout::Hashed(aggregate.group().to_vec()),
+        Operator::FinalAggregate(aggregate),
+    )
+}
+
+fn kind_of(written: JoinType) -> JoinKind {
+    match written {
+        JoinType::Inner => JoinKind::Inner,
+        JoinType::Full => JoinKind::Full,
+        JoinType::Left => JoinKind::Outer(Side::Probe),
+        JoinType::Semi => JoinKind::Semi(Side::Probe),
+        JoinType::Anti => JoinKind::Anti(Side::Probe),
+        JoinType::Mark(mark) => JoinKind::Mark(Side::Probe, mark),
+    }
+}
