@@ -1,1 +1,18 @@
+//! Runs the planners' stages on the workers, and keeps every answer exact while workers fail.
+//!
+//! It is a pure state machine. [`Scheduler::step`] takes the time and one [`Event`], and returns
+//! the [`Action`]s that the caller must carry out in order. There is no clock, socket or thread
+//! inside, so a race is a short script and a seed replays exactly.
 
+mod event;
+mod ledger;
+mod placement;
+mod recovery;
+mod release;
+mod run;
+mod scheduler;
+mod workers;
+
+pub use event::{Action, Event};
+pub use scheduler::{Limits, Scheduler};
+pub use workers::{Liveness, Worker};

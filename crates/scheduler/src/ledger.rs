@@ -1,0 +1,245 @@
+//! A query's ledger: the one place where output comes to exist.
+//!
+//! It commits one attempt for each slice, whatever its plan version, and none for a slice that was
+//! retired. Readers are given manifests, which name committed attempts only. So whatever else a
+//! worker writes, however late, is never read.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use pivotwell_planner::Stage;
+use pivotwell_protocol::{
+    AttemptId, ExchangeId, Layout, Manifest, Output, OutputLocation, Piece, Rows, StageId, WorkerId,
+};
+
+#[derive(Debug, Default)]
+pub struct Ledger {
+    pub stages: BTreeMap<StageId, StageEntry>,
+    pub exchanges: BTreeMap<ExchangeId, ExchangeEntry>,
+    /// The attempts that may still commit. A report about any other is ignored.
+    pub attempts: BTreeMap<AttemptId, Attempt>,
+    /// The stages that have slices waiting.
+    pub wanting: BTreeSet<StageId>,
+    next_attempt: AttemptId,
+}
+
+#[derive(Debug)]
+pub struct StageEntry {
+    pub stage: Stage,
+    pub slices: Vec<SliceEntry>,
+    pub waiting: BTreeSet<usize>,
+    pub reads: BTreeSet<ExchangeId>,
+    /// How long its committed attempts took together, and how many they were.
+    pub timing: (Duration, u32),
+    /// After a failure, nothing of it is tried again before this time.
+    pub not_before: Duration,
+}
+
+#[derive(Debug, Default)]
+pub struct SliceEntry {
+    pub state: Slice,
+    /// Where its outputs stand in their manifests, once it has committed. A recomputation takes
+    /// the same places, so that slices which name them stay true.
+    pub places: Option<Vec<(ExchangeId, usize)>>,
+    pub failures: u32,
+}
+
+#[derive(Debug, Default, PartialEq, Eq)]
+pub enum Slice {
+    #[default]
+    Waiting,
+    Running {
+        attempts: Vec<AttemptId>,
+    },
+    Committed {
+        attempt: AttemptId,
+    },
+    Retired,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Attempt {
+    pub stage: StageId,
+    pub slice: usize,
+    pub worker: WorkerId,
+    pub started_at: Duration,
+}
+
+#[derive(Debug, Default)]
+pub struct ExchangeEntry {
+    /// In the order of their first commits.
+    pub outputs: Vec<OutputEntry>,
+    /// The positions of the outputs that cannot be read at present.
+    pub lost: BTreeSet<usize>,
+    /// The manifest as it was last made, and the workers that have been sent it.
+    published: Option<(Arc<Manifest>, BTreeSet<WorkerId>)>,
+}
+
+#[derive(Clone, Debug)]
+pub struct OutputEntry {
+    pub stage: StageId,
+    pub slice: usize,
+    pub attempt: AttemptId,
+    pub holder: WorkerId,
+    pub address: String,
+    pub rows: Rows,
+}
+
+/// Attempts that can no longer commit. Their workers should stop them and drop what they wrote.
+pub type Dismissed = Vec<(AttemptId, WorkerId)>;
+
+impl StageEntry {
+    pub fn is_result(&self) -> bool {
+        self.stage.fragment.sink.layout == Layout::Result
+    }
+}
+
+impl Ledger {
+    pub fn add_stage(&mut self, stage: Stage) {
+        let pieces = stage.slices.iter().flat_map(|planned| &planned.slice.pieces);
+        let sources =
+            pieces.filter_map(
+                |piece| if let Piece::Blocks(blocks) = piece { Some(blocks) } else { None },
+            );
+        let entry = StageEntry {
+            reads: sources.chain(stage.fragment.sides()).map(|blocks| blocks.exchange).collect(),
+            slices: stage.slices.iter().map(|_| SliceEntry::default()).collect(),
+            waiting: (0..stage.slices.len()).collect(),
+            timing: (Duration::ZERO, 0),
+            not_before: Duration::ZERO,
+            stage,
+        };
+        self.wanting.insert(entry.stage.id);
+        self.stages.insert(entry.stage.id, entry);
+    }
+
+    pub fn slice(&self, stage: StageId, slice: usize) -> &SliceEntry {
+        &self.stages[&stage].slices[slice]
+    }
+
+    /// Moves a slice on, and dismisses the attempts that were running it.
+    pub fn set(&mut self, stage: StageId, slice: usize, state: Slice) -> Dismissed {
+        let Some(entry) = self.stages.get_mut(&stage) else { return Vec::new() };
+        if state == Slice::Waiting {
+            entry.waiting.insert(slice)
+        } else {
+            entry.waiting.remove(&slice)
+        };
+        if entry.waiting.is_empty() {
+            self.wanting.remove(&stage)
+        } else {
+            self.wanting.insert(stage)
+        };
+        let Slice::Running { attempts } = std::mem::replace(&mut entry.slices[slice].state, state)
+        else {
+            return Vec::new();
+        };
+        attempts
+            .into_iter()
+            .filter_map(|id| Some((id, self.attempts.remove(&id)?.worker)))
+            .collect()
+    }
+
+    fn running_mut(&mut self, attempt: &Attempt) -> Option<&mut Vec<AttemptId>> {
+        match &mut self.stages.get_mut(&attempt.stage)?.slices[attempt.slice].state {
+            Slice::Running { attempts } => Some(attempts),
+            _ => None,
+        }
+    }
+
+    /// Begins an attempt at a slice that is waiting, or a further one at a slice that is running.
+    pub fn begin(&mut self, attempt: Attempt) -> AttemptId {
+        let id = self.next_attempt.advance();
+        match self.running_mut(&attempt) {
+            Some(attempts) => attempts.push(id),
+            None => {
+                drop(self.set(attempt.stage, attempt.slice, Slice::Running { attempts: vec![id] }))
+            }
+        }
+        self.attempts.insert(id, attempt);
+        id
+    }
+
+    /// Gives up an attempt. Its slice waits again, unless another attempt is running it.
+    pub fn withdraw(&mut self, id: AttemptId) -> Option<Attempt> {
+        let attempt = self.attempts.remove(&id)?;
+        let attempts = self.running_mut(&attempt)?;
+        attempts.retain(|&other| other != id);
+        if attempts.is_empty() {
+            self.set(attempt.stage, attempt.slice, Slice::Waiting);
+        }
+        Some(attempt)
+    }
+
+    /// Commits an attempt, if it may still commit. Returns its rivals, and whether this is the
+    /// slice's first commit rather than a recomputation.
+    pub fn commit(
+        &mut self,
+        id: AttemptId,
+        address: &str,
+        outputs: &[Output],
+        now: Duration,
+    ) -> Option<(Dismissed, bool)> {
+        let Attempt { stage, slice, worker, started_at } = self.attempts.remove(&id)?;
+        let rivals = self.set(stage, slice, Slice::Committed { attempt: id });
+        let entry = self.stages.get_mut(&stage)?;
+        entry.timing = (entry.timing.0 + now.saturating_sub(started_at), entry.timing.1 + 1);
+        let first = entry.slices[slice].places.is_none();
+        let places = entry.slices[slice].places.get_or_insert_default();
+        for output in outputs {
+            let exchange = self.exchanges.entry(output.exchange).or_default();
+            let committed = OutputEntry {
+                stage,
+                slice,
+                attempt: id,
+                holder: worker,
+                address: address.to_owned(),
+                rows: output.size.rows,
+            };
+            exchange.published = None;
+            if let Some(&(_, position)) = places.iter().find(|place| place.0 == output.exchange) {
+                exchange.outputs[position] = committed;
+                exchange.lost.remove(&position);
+            } else {
+                places.push((output.exchange, exchange.outputs.len()));
+                exchange.outputs.push(committed);
+            }
+        }
+        Some((rivals, first))
+    }
+
+    /// Retires the slices of a stage that have never committed.
+    pub fn retire(&mut self, stage: StageId) -> Dismissed {
+        let slices = self.stages.get(&stage).map_or(&[][..], |entry| &entry.slices);
+        let uncommitted: Vec<_> =
+            (0..slices.len()).filter(|&slice| slices[slice].places.is_none()).collect();
+        uncommitted.into_iter().flat_map(|slice| self.set(stage, slice, Slice::Retired)).collect()
+    }
+
+    /// The manifest of a sealed exchange, unless `worker` has been sent it as it now stands.
+    pub fn manifest_for(
+        &mut self,
+        exchange: ExchangeId,
+        worker: WorkerId,
+    ) -> Option<Arc<Manifest>> {
+        let entry = self.exchanges.entry(exchange).or_default();
+        let (manifest, sent) = entry
+            .published
+            .get_or_insert_with(|| (Arc::new(manifest(exchange, &entry.outputs)), BTreeSet::new()));
+        sent.insert(worker).then(|| manifest.clone())
+    }
+}
+
+fn manifest(exchange: ExchangeId, entries: &[OutputEntry]) -> Manifest {
+    let mut manifest = Manifest { exchange, holders: Vec::new(), outputs: Vec::new() };
+    let mut numbers = BTreeMap::new();
+    for entry in entries {
+        let holder = *numbers.entry(&entry.address).or_insert_with(|| {
+            manifest.holders.push(entry.address.clone());
+            manifest.holders.len() as u32 - 1
+        });
+        manifest.outputs.push(OutputLocation { attempt: entry.attempt, holder, rows: entry.rows });
+    }
+    manifest
+}

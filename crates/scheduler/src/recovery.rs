@@ -1,0 +1,216 @@
+//! What a query does when attempts fail, workers vanish or links break.
+//!
+//! A second attempt is harmless, so nothing waits for a verdict on a worker. Its attempts are made
+//! again elsewhere at once, and its outputs are recomputed when a waiting slice needs them, by the
+//! fragment that they were committed under.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use pivotwell_protocol::{
+    AttemptId, Error, ExchangeId, Failure, Order, SqlState, StageId, WorkerId,
+};
+
+use crate::ledger::{Attempt, OutputEntry, Slice};
+use crate::run::{Context, Run};
+
+/// A slice that has failed this often fails its query.
+const MAX_FAILURES: u32 = 12;
+const FIRST_BACKOFF: Duration = Duration::from_millis(20);
+const LONGEST_BACKOFF: Duration = Duration::from_secs(5);
+
+/// Workers that look healthy to the coordinator, but have failed this query.
+#[derive(Debug, Default)]
+pub struct Suspicions {
+    /// A reader, and a holder that it could not read from. A worker's own trouble names it twice.
+    broken: BTreeSet<(WorkerId, WorkerId)>,
+    /// Few workers that between them touch every broken link. The query does without them.
+    pub shunned: BTreeSet<WorkerId>,
+}
+
+impl Suspicions {
+    fn add(&mut self, reader: WorkerId, holder: WorkerId) {
+        self.broken.insert((reader, holder));
+        self.shunned =
+            self.broken.iter().filter(|link| link.0 == link.1).map(|link| link.0).collect();
+        loop {
+            let mut blame = BTreeMap::<WorkerId, u32>::new();
+            for (reader, holder) in self
+                .broken
+                .iter()
+                .filter(|link| !self.shunned.contains(&link.0) && !self.shunned.contains(&link.1))
+            {
+                *blame.entry(*reader).or_default() += 2;
+                *blame.entry(*holder).or_default() += 3;
+            }
+            let Some((worst, _)) = blame.into_iter().max_by_key(|entry| entry.1) else { return };
+            self.shunned.insert(worst);
+        }
+    }
+}
+
+impl Run {
+    pub fn failed(&mut self, cx: &mut Context<'_>, id: AttemptId, failure: Failure) {
+        let Some(attempt) = self.abandon(cx, id) else { return };
+        let error = match failure {
+            Failure::Query(error) => return self.fail(error),
+            Failure::Refused { join, needed, available } => {
+                if self.ledger.slice(attempt.stage, attempt.slice).places.is_none() {
+                    self.consult(cx, |planner| planner.refused(join, needed, available));
+                }
+                Error::new(SqlState::OUT_OF_MEMORY, failure.to_string())
+                    .with_hint("Run fewer queries at once, or raise --worker-memory.")
+            }
+            Failure::Unreadable { exchange, ref holder, .. } => {
+                self.unreadable(cx, attempt.worker, exchange, holder);
+                Error::new(SqlState::IO_ERROR, failure.to_string())
+                    .with_hint("Check the network between the nodes, and their disks.")
+            }
+            Failure::Worker(error) => {
+                self.suspicions.add(attempt.worker, attempt.worker);
+                error
+            }
+            Failure::Cancelled => Error::internal(format!("{id} was cancelled by nobody")),
+        };
+        self.count_failure(cx, &attempt, error);
+    }
+
+    fn count_failure(&mut self, cx: &Context<'_>, attempt: &Attempt, error: Error) {
+        let Some(stage) = self.ledger.stages.get_mut(&attempt.stage) else { return };
+        let failures = &mut stage.slices[attempt.slice].failures;
+        *failures += 1;
+        if *failures >= MAX_FAILURES {
+            let detail = error.detail.clone().unwrap_or_else(|| {
+                format!("A task failed {failures} times, and this was the last.")
+            });
+            self.fail(error.with_detail(detail));
+        } else if *failures > 1 {
+            stage.not_before = cx.now + LONGEST_BACKOFF.min(FIRST_BACKOFF * (1 << (*failures - 2)));
+        }
+    }
+
+    /// Gives up an attempt, so that its slice is tried again.
+    fn abandon(&mut self, cx: &mut Context<'_>, id: AttemptId) -> Option<Attempt> {
+        let attempt = self.ledger.withdraw(id)?;
+        self.totals.attempts_retried += 1;
+        self.dismiss(cx, vec![(id, attempt.worker)]);
+        Some(attempt)
+    }
+
+    fn abandon_where(&mut self, cx: &mut Context<'_>, doomed: impl Fn(&Self, &Attempt) -> bool) {
+        let attempts = self.ledger.attempts.iter().filter(|(_, attempt)| doomed(self, attempt));
+        for id in attempts.map(|(&id, _)| id).collect::<Vec<_>>() {
+            self.abandon(cx, id);
+        }
+    }
+
+    fn unreadable(
+        &mut self,
+        cx: &mut Context<'_>,
+        reader: WorkerId,
+        exchange: ExchangeId,
+        address: &str,
+    ) {
+        let outputs = self.ledger.exchanges.get(&exchange).map_or(&[][..], |entry| &entry.outputs);
+        let holders =
+            outputs.iter().filter(|output| output.address == address && output.rows.0 > 0);
+        // The coordinator's own failure to fetch a result names no committed output.
+        let holder = holders.map(|output| output.holder).max().unwrap_or(reader);
+        self.suspicions.add(reader, holder);
+        if self.suspicions.shunned.contains(&holder) {
+            self.lose_outputs(cx, holder);
+        }
+    }
+
+    /// The worker has gone or fallen silent.
+    pub fn do_without(&mut self, cx: &mut Context<'_>, worker: WorkerId) {
+        self.abandon_where(cx, |_, attempt| attempt.worker == worker);
+        self.lose_outputs(cx, worker);
+    }
+
+    /// Whoever is reading them would only hold a slot until a deadline, and so is stopped too.
+    fn lose_outputs(&mut self, cx: &mut Context<'_>, holder: WorkerId) {
+        let mut damaged = BTreeSet::new();
+        for (&id, exchange) in &mut self.ledger.exchanges {
+            for (position, output) in exchange.outputs.iter().enumerate() {
+                if output.holder == holder && output.rows.0 > 0 && exchange.lost.insert(position) {
+                    damaged.insert(id);
+                }
+            }
+        }
+        self.abandon_where(cx, |run, attempt| {
+            !run.ledger.stages[&attempt.stage].reads.is_disjoint(&damaged)
+        });
+    }
+
+    /// A silent worker has spoken. What it holds, and nobody has begun to recompute, is good again.
+    pub fn welcome_back(&mut self, worker: WorkerId) {
+        let stages = &self.ledger.stages;
+        let stands = |output: &OutputEntry| {
+            output.holder == worker
+                && stages[&output.stage].slices[output.slice].state
+                    == Slice::Committed { attempt: output.attempt }
+        };
+        for exchange in self.ledger.exchanges.values_mut() {
+            exchange.lost.retain(|&position| !stands(&exchange.outputs[position]));
+        }
+    }
+
+    /// Whether all that a stage reads is there. If not, sets about recomputing it.
+    pub fn ensure_inputs(&mut self, cx: &mut Context<'_>, stage: StageId) -> bool {
+        let exchanges =
+            self.ledger.stages[&stage].reads.iter().filter_map(|id| self.ledger.exchanges.get(id));
+        let lost: Vec<_> = exchanges
+            .flat_map(|entry| entry.lost.iter().map(|&position| entry.outputs[position].clone()))
+            .collect();
+        for output in &lost {
+            if matches!(
+                self.ledger.slice(output.stage, output.slice).state,
+                Slice::Committed { .. }
+            ) {
+                self.recompute(cx, output);
+            }
+        }
+        lost.is_empty()
+    }
+
+    fn recompute(&mut self, cx: &mut Context<'_>, output: &OutputEntry) {
+        let entry = &self.ledger.stages[&output.stage];
+        let places = entry.slices[output.slice].places.clone().unwrap_or_default();
+        let reads_it =
+            |reads: &BTreeSet<ExchangeId>| places.iter().any(|place| reads.contains(&place.0));
+        if !entry.stage.repeatable {
+            let readers = || self.ledger.stages.values().filter(|reader| reads_it(&reader.reads));
+            let relied_on = readers()
+                .flat_map(|reader| &reader.slices)
+                .any(|slice| matches!(slice.state, Slice::Committed { .. }));
+            if relied_on || entry.is_result() {
+                // Only the very same rows will do now. While their holder may yet answer, it is waited for.
+                let silent = cx
+                    .workers
+                    .get(output.holder)
+                    .is_some_and(|worker| worker.liveness == crate::Liveness::Silent);
+                return if silent { () } else { self.fail(unrepeatable(output)) };
+            }
+            for broadcast in readers().flat_map(|reader| reader.stage.fragment.broadcasts()) {
+                self.opened.iter().for_each(|&worker| {
+                    cx.send(worker, Order::Release { query: self.id, broadcast })
+                });
+            }
+        }
+        // A slice's outputs commit together, so they are replaced together.
+        for &(exchange, position) in &places {
+            self.ledger.exchanges.entry(exchange).or_default().lost.insert(position);
+        }
+        self.abandon_where(cx, |run, attempt| reads_it(&run.ledger.stages[&attempt.stage].reads));
+        self.ledger.set(output.stage, output.slice, Slice::Waiting);
+        self.dismiss(cx, vec![(output.attempt, output.holder)]);
+        self.totals.attempts_retried += 1;
+    }
+}
+
+fn unrepeatable(output: &OutputEntry) -> Error {
+    Error::new(SqlState::SERIALIZATION_FAILURE, format!("rows that cannot be computed again were lost with {}", output.address))
+        .with_detail("They came from a LIMIT, a window with ties or a volatile function, and later work depends on them.")
+        .with_hint("Run the query again.")
+}

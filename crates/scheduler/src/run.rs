@@ -1,0 +1,238 @@
+//! One running query: it carries reports to the ledger and the planner, and the planner's commands
+//! to the workers.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::time::Duration;
+
+use pivotwell_planner::{Command, Planner};
+use pivotwell_protocol::{
+    Adaptation, AttemptId, Counts, Error, ExchangeId, Failure, Finished, Order, PlanVersion,
+    QueryId, Result, Totals, WorkerId,
+};
+
+use crate::event::Action;
+use crate::ledger::{Dismissed, Ledger};
+use crate::recovery::Suspicions;
+use crate::release::{Page, Releases};
+use crate::workers::Workers;
+
+/// What a query may see and do during one step.
+pub struct Context<'a> {
+    pub now: Duration,
+    pub workers: &'a mut Workers,
+    pub actions: &'a mut Vec<Action>,
+}
+
+impl Context<'_> {
+    pub fn send(&mut self, worker: WorkerId, order: Order) {
+        if self.workers.get(worker).is_some() {
+            self.actions.push(Action::Send { worker, order });
+        }
+    }
+}
+
+#[derive(Debug)]
+pub struct Run {
+    pub id: QueryId,
+    pub planner: Box<Planner>,
+    pub program: bytes::Bytes,
+    pub ledger: Ledger,
+    pub releases: Releases,
+    pub suspicions: Suspicions,
+    pub totals: Totals,
+    /// The workers that have been sent the program.
+    pub opened: BTreeSet<WorkerId>,
+    /// Result attempts that have finished on their workers, and are being fetched.
+    pub collecting: BTreeMap<AttemptId, Finished>,
+    /// The slot time that it has had.
+    pub service: Duration,
+    /// Set once it is over.
+    pub outcome: Option<Result<()>>,
+}
+
+impl Run {
+    pub fn new(id: QueryId, planner: Box<Planner>, program: bytes::Bytes) -> Self {
+        Self {
+            id,
+            planner,
+            program,
+            ledger: Ledger::default(),
+            releases: Releases::default(),
+            suspicions: Suspicions::default(),
+            totals: Totals { plan_version: PlanVersion(1), ..Totals::default() },
+            opened: BTreeSet::new(),
+            collecting: BTreeMap::new(),
+            service: Duration::ZERO,
+            outcome: None,
+        }
+    }
+
+    pub fn fail(&mut self, error: Error) {
+        self.outcome.get_or_insert(Err(error));
+    }
+
+    /// Tells the planner something, and does what it answers.
+    pub fn consult(
+        &mut self,
+        cx: &mut Context<'_>,
+        tell: impl FnOnce(&mut Planner) -> Vec<Command>,
+    ) {
+        let Ok(commands) = catch_unwind(AssertUnwindSafe(|| tell(&mut self.planner))) else {
+            return self.fail(Error::internal("the planner broke an invariant"));
+        };
+        let query = self.id;
+        for command in commands {
+            match command {
+                Command::Record(adaptation) => {
+                    self.totals.plan_version = adaptation.version;
+                    let adaptation =
+                        Adaptation { rows_streamed: self.totals.rows_streamed, ..adaptation };
+                    cx.actions.push(Action::Record { query, adaptation });
+                }
+                Command::Launch(stage) => self.ledger.add_stage(stage),
+                Command::Stop(stage) => {
+                    let dismissed = self.ledger.retire(stage);
+                    self.dismiss(cx, dismissed);
+                }
+                Command::Discard(exchange) => self.discard(cx, exchange),
+                Command::Release(broadcast) => {
+                    self.opened
+                        .iter()
+                        .for_each(|&worker| cx.send(worker, Order::Release { query, broadcast }));
+                }
+                Command::Finish => drop(self.outcome.get_or_insert(Ok(()))),
+                Command::Fail(error) => self.fail(error),
+            }
+        }
+    }
+
+    pub fn dismiss(&mut self, cx: &mut Context<'_>, dismissed: Dismissed) {
+        for (attempt, worker) in dismissed {
+            cx.send(worker, Order::Cancel { query: self.id, attempt });
+        }
+    }
+
+    fn discard(&mut self, cx: &mut Context<'_>, exchange: ExchangeId) {
+        let outputs = self.ledger.exchanges.remove(&exchange).unwrap_or_default().outputs;
+        self.dismiss(cx, outputs.iter().map(|output| (output.attempt, output.holder)).collect());
+    }
+
+    pub fn progress(&mut self, cx: &mut Context<'_>, id: AttemptId, counts: &Counts) {
+        if let Some(&attempt) = self.ledger.attempts.get(&id) {
+            self.consult(cx, |planner| planner.progress(attempt.stage, attempt.slice, counts));
+        }
+    }
+
+    pub fn ended(
+        &mut self,
+        cx: &mut Context<'_>,
+        id: AttemptId,
+        outcome: Result<Finished, Failure>,
+    ) {
+        let Some(&attempt) = self.ledger.attempts.get(&id) else { return };
+        self.service += cx.now.saturating_sub(attempt.started_at);
+        let mut finished = match outcome {
+            Ok(finished) => finished,
+            Err(failure) => return self.failed(cx, id, failure),
+        };
+        let fragment = &self.ledger.stages[&attempt.stage].stage.fragment;
+        let marks = fragment.joins().filter_map(|join| Some(join.marks.as_ref()?.exchange));
+        if !finished
+            .outputs
+            .iter()
+            .map(|output| output.exchange)
+            .eq([fragment.sink.exchange].into_iter().chain(marks))
+        {
+            return self.fail(Error::internal(format!(
+                "{id} reported outputs that its fragment does not have"
+            )));
+        }
+        let (exchange, rows) = (finished.outputs[0].exchange, finished.outputs[0].size.rows);
+        if !self.ledger.stages[&attempt.stage].is_result() || rows.0 == 0 || self.recomputes(id) {
+            return self.commit(cx, id, &finished);
+        }
+        let holder = cx
+            .workers
+            .get(attempt.worker)
+            .map(|worker| worker.hello.address.clone())
+            .unwrap_or_default();
+        let inline = finished.inline_result.take();
+        cx.actions.push(Action::Collect {
+            query: self.id,
+            attempt: id,
+            exchange,
+            holder,
+            rows,
+            inline,
+        });
+        self.collecting.insert(id, finished);
+    }
+
+    /// Whether the attempt's slice has committed before. A result slice is recomputed only for its
+    /// marks, and its rows are not released again.
+    fn recomputes(&self, id: AttemptId) -> bool {
+        let attempt = self.ledger.attempts.get(&id);
+        attempt
+            .is_some_and(|attempt| self.ledger.slice(attempt.stage, attempt.slice).places.is_some())
+    }
+
+    pub fn collected(&mut self, cx: &mut Context<'_>, id: AttemptId, outcome: Result<(), Failure>) {
+        let finished =
+            self.collecting.remove(&id).filter(|_| self.ledger.attempts.contains_key(&id));
+        match (finished, outcome) {
+            (Some(finished), Ok(())) => self.commit(cx, id, &finished),
+            (Some(_), Err(failure)) => self.failed(cx, id, failure),
+            (None, _) => cx.actions.push(Action::Discard { query: self.id, attempt: id }),
+        }
+    }
+
+    fn commit(&mut self, cx: &mut Context<'_>, id: AttemptId, finished: &Finished) {
+        let Some(&attempt) = self.ledger.attempts.get(&id) else { return };
+        let address = cx
+            .workers
+            .get(attempt.worker)
+            .map(|worker| worker.hello.address.as_str())
+            .unwrap_or_default();
+        let Some((rivals, first)) = self.ledger.commit(id, address, &finished.outputs, cx.now)
+        else {
+            return;
+        };
+        self.dismiss(cx, rivals);
+        self.totals.bytes_shuffled += finished.counts.shuffled;
+        self.totals.bytes_broadcast += finished.counts.broadcast;
+        self.totals.bytes_spilled += finished.counts.spilled;
+        if !first {
+            return;
+        }
+        let stage = &self.ledger.stages[&attempt.stage];
+        if stage.is_result() {
+            let page = Page { attempt: id, holder: attempt.worker, size: finished.outputs[0].size };
+            for page in self.releases.add(stage.stage.ordered.then_some(attempt.slice), page) {
+                self.totals.rows_streamed += page.size.rows;
+                cx.actions.push(Action::Release { query: self.id, attempt: page.attempt });
+            }
+        }
+        self.consult(cx, |planner| {
+            planner.commit(attempt.stage, attempt.slice, attempt.worker, finished)
+        });
+    }
+
+    /// The client has a slice's rows, so the worker's copy can go, unless marks go with it.
+    pub fn consumed(&mut self, cx: &mut Context<'_>, attempt: AttemptId) {
+        let results = self.ledger.stages.values().filter(|entry| entry.is_result());
+        let marked =
+            results.flat_map(|entry| entry.stage.fragment.joins()).any(|join| join.marks.is_some());
+        if let Some(page) = self.releases.consume(attempt).filter(|_| !marked) {
+            cx.send(page.holder, Order::Cancel { query: self.id, attempt });
+        }
+    }
+
+    pub fn close(self, cx: &mut Context<'_>) {
+        let query = self.id;
+        self.opened.iter().for_each(|&worker| cx.send(worker, Order::Close { query }));
+        let outcome =
+            self.outcome.unwrap_or_else(|| Err(Error::internal("a query was closed while it ran")));
+        cx.actions.push(Action::End { query, outcome, totals: self.totals, planner: self.planner });
+    }
+}

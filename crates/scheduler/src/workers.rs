@@ -1,0 +1,132 @@
+//! The workers: who is there, who has room, and who has fallen silent.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use pivotwell_planner::Capacity;
+use pivotwell_protocol::{AttemptId, Bytes, Hello, QueryId, WorkerId};
+
+/// After this long a worker's work is done elsewhere. A mistake costs only duplicate work.
+const SILENT_AFTER: Duration = Duration::from_millis(750);
+/// After this long its stream is ended, and what it holds is given up for good.
+const DEAD_AFTER: Duration = Duration::from_secs(60);
+
+#[derive(Clone, Debug)]
+pub struct Worker {
+    pub hello: Hello,
+    pub liveness: Liveness,
+    pub memory_peak: Bytes,
+    /// Attempts that it has been sent and has not reported ended, cancelled ones too.
+    pub running: BTreeSet<(QueryId, AttemptId)>,
+    heard_at: Duration,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Liveness {
+    Active,
+    Silent,
+}
+
+#[derive(Debug, Default)]
+pub struct Workers {
+    all: BTreeMap<WorkerId, Worker>,
+    /// The active workers, the least loaded first.
+    by_load: BTreeSet<(u64, WorkerId)>,
+    slots: u32,
+}
+
+impl Worker {
+    fn load(&self) -> u64 {
+        ((self.running.len() as u64) << 16) / u64::from(self.hello.slots.max(1))
+    }
+
+    /// Whether it can take a task, if `extra` tasks may wait for a slot.
+    pub fn has_room(&self, extra: usize) -> bool {
+        self.liveness == Liveness::Active
+            && self.running.len() < self.hello.slots.max(1) as usize + extra
+    }
+}
+
+impl Workers {
+    pub fn get(&self, id: WorkerId) -> Option<&Worker> {
+        self.all.get(&id)
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = (WorkerId, &Worker)> {
+        self.all.iter().map(|(&id, worker)| (id, worker))
+    }
+
+    /// The active workers, the least loaded first.
+    pub fn by_load(&self) -> impl Iterator<Item = (WorkerId, &Worker)> {
+        self.by_load.iter().map(|&(_, id)| (id, &self.all[&id]))
+    }
+
+    /// The slots of the active workers.
+    pub fn slots(&self) -> u32 {
+        self.slots
+    }
+
+    pub fn capacity(&self) -> Option<Capacity> {
+        let worker_memory = self.all.values().map(|worker| worker.hello.memory_budget).min()?;
+        Some(Capacity {
+            workers: self.by_load.len().max(1) as u32,
+            slots: self.slots.max(1),
+            worker_memory,
+        })
+    }
+
+    pub fn add(&mut self, id: WorkerId, hello: Hello, now: Duration) {
+        let (memory_peak, running) = (Bytes(0), BTreeSet::new());
+        self.all.insert(
+            id,
+            Worker { hello, liveness: Liveness::Silent, memory_peak, running, heard_at: now },
+        );
+        self.hear(id, now);
+    }
+
+    pub fn remove(&mut self, id: WorkerId) -> Option<Worker> {
+        self.update(id, |worker| worker.liveness = Liveness::Silent);
+        self.all.remove(&id)
+    }
+
+    pub fn update<T>(&mut self, id: WorkerId, change: impl FnOnce(&mut Worker) -> T) -> Option<T> {
+        let worker = self.all.get_mut(&id)?;
+        if self.by_load.remove(&(worker.load(), id)) {
+            self.slots -= worker.hello.slots;
+        }
+        let changed = change(worker);
+        if worker.liveness == Liveness::Active {
+            self.by_load.insert((worker.load(), id));
+            self.slots += worker.hello.slots;
+        }
+        Some(changed)
+    }
+
+    /// Notes a sign of life, and says whether the worker had been silent.
+    pub fn hear(&mut self, id: WorkerId, now: Duration) -> bool {
+        let Some(worker) = self.all.get_mut(&id) else { return false };
+        worker.heard_at = now;
+        worker.liveness == Liveness::Silent
+            && self.update(id, |worker| worker.liveness = Liveness::Active).is_some()
+    }
+
+    /// Does not hold against the workers a time during which the coordinator was not listening.
+    pub fn forgive(&mut self, lapse: Duration) {
+        self.all.values_mut().for_each(|worker| worker.heard_at += lapse);
+    }
+
+    /// The workers that have just fallen silent, and those that have been so for too long.
+    pub fn overdue(&mut self, now: Duration) -> (Vec<WorkerId>, Vec<WorkerId>) {
+        let unheard = |limit| {
+            self.iter().filter(move |(_, worker)| now.saturating_sub(worker.heard_at) > limit)
+        };
+        let silent =
+            unheard(SILENT_AFTER).filter(|(_, worker)| worker.liveness == Liveness::Active);
+        let silent: Vec<_> = silent.map(|(id, _)| id).collect();
+        let dead = unheard(DEAD_AFTER).map(|(id, _)| id).collect();
+        for &id in &silent {
+            self.update(id, |worker| worker.liveness = Liveness::Silent);
+        }
+        (silent, dead)
+    }
+}
