@@ -34,7 +34,7 @@ fn main() -> ExitCode {
     let outcome = match Program::parse().command {
         Command::Cluster(flags) => block_on(Some(1), cluster::run(flags)),
         Command::Coordinator(flags) => block_on(None, node::run_coordinator(flags)),
-        Command::Worker(flags) => block_on(Some(flags.network_threads()), node::run_worker(flags)),
+        Command::Worker(flags) => block_on(Some(1), node::run_worker(flags)),
         Command::Sql(flags) => block_on(Some(1), shell::run(flags)),
     };
     match outcome {

@@ -88,13 +88,6 @@ pub enum LogFormat {
     Json,
 }
 
-impl WorkerFlags {
-    /// Tasks compute on threads of their own. These only move bytes.
-    pub fn network_threads(&self) -> usize {
-        self.slots.get().div_ceil(2).max(2)
-    }
-}
-
 pub async fn run_coordinator(flags: CoordinatorFlags) -> Result<()> {
     let stop = prepare(&flags.log)?;
     let config = pivotwell_coordinator::Config {

@@ -22,9 +22,9 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use futures::future::join_all;
 use pivotwell_protocol::{Bytes, Error, Result, SqlState};
 use pivotwell_transport::{flight, socket};
+use tokio::task::JoinSet;
 
 use crate::node::{Node, Threads};
 
@@ -48,7 +48,8 @@ pub struct Config {
 }
 
 /// Works for the coordinators until `shutdown` completes. A coordinator that is away is no
-/// error: the worker goes on calling it.
+/// error: the worker goes on calling it. One thread is enough for the caller's runtime, since
+/// computing and moving outputs get threads of their own.
 pub async fn run(config: Config, shutdown: impl Future<Output = ()>) -> Result<()> {
     config.check()?;
     let (compute, network) = (Threads::compute(config.slots)?, Threads::network(config.slots)?);
@@ -61,13 +62,13 @@ pub async fn run(config: Config, shutdown: impl Future<Output = ()>) -> Result<(
     let node = Arc::new(Node::new(&config, address, &compute, &network)?);
     let serving = network.handle.spawn(flight::serve(listener, node.store.clone(), config.slots));
     tracing::info!(name = config.name, address = node.hello.address, "the worker is ready");
-    let incarnations = config
-        .coordinators
-        .iter()
-        .map(|coordinator| incarnation::serve(node.clone(), coordinator.clone()));
+    let mut incarnations = JoinSet::new();
+    for coordinator in &config.coordinators {
+        incarnations.spawn(incarnation::serve(node.clone(), coordinator.clone()));
+    }
     tokio::select! {
         () = shutdown => Ok(()),
-        _ = join_all(incarnations) => Ok(()),
+        ended = incarnations.join_next() => Err(Error::internal(format!("no orders: {ended:?}"))),
         ended = serving => Err(Error::internal(format!("outputs are no longer served: {ended:?}"))),
     }
 }
