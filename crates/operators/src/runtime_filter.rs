@@ -58,7 +58,7 @@ impl KeyFilter {
         let mut extremes = Extremes::new(&key_type)?;
         let mut bloom = Bloom::new(rows);
         // Whether integers fit a bitmap is known only when all have been seen.
-        let mut integers = Vec::new();
+        let (is_integer, mut integers) = (packing::is_integer(&key_type), Vec::new());
         let mut empty = true;
         while let Some(batch) = keys.try_next().await? {
             let column = batch.column(0);
@@ -66,14 +66,15 @@ impl KeyFilter {
             if let Some(extremes) = &mut extremes {
                 extremes.observe(column)?;
             }
-            if packing::is_integer(&key_type) {
+            if is_integer {
                 integers.push(column.clone());
             } else {
                 bloom.insert(column)?;
             }
             tokio::task::coop::consume_budget().await;
         }
-        let members = match Members::exact(&integers, bitmap_limit(rows)) {
+        let exact = is_integer.then(|| Members::exact(&integers, bitmap_limit(rows))).flatten();
+        let members = match exact {
             Some(exact) => exact,
             None => {
                 integers.iter().try_for_each(|column| bloom.insert(column))?;
@@ -297,5 +298,86 @@ impl Eq for KeyFilterExpr {}
 impl Hash for KeyFilterExpr {
     fn hash<H: Hasher>(&self, state: &mut H) {
         self.key.hash(state);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use arrow::array::cast::AsArray;
+    use arrow::array::{Float64Array, Int64Array, StringViewArray};
+    use datafusion::physical_expr::expressions::Column;
+    use datafusion::physical_plan::memory::MemoryStream;
+
+    use super::*;
+
+    fn batch(keys: ArrayRef) -> RecordBatch {
+        RecordBatch::try_from_iter_with_nullable([("c0", keys, true)]).unwrap()
+    }
+
+    async fn filter(keys: ArrayRef) -> Arc<KeyFilter> {
+        let (rows, all) = (keys.len(), batch(keys));
+        let halves = vec![all.slice(0, rows / 2), all.slice(rows / 2, rows - rows / 2)];
+        let stream = Box::pin(MemoryStream::try_new(halves, all.schema(), None).unwrap());
+        let filter = KeyFilter::build(stream, Rows(rows as u64)).await.unwrap();
+        assert!(filter.memory() <= KeyFilter::memory_needed(Rows(rows as u64)));
+        Arc::new(filter)
+    }
+
+    fn predicate(filter: &Arc<KeyFilter>) -> Arc<dyn PhysicalExpr> {
+        filter.predicate(Arc::new(Column::new("c0", 0)))
+    }
+
+    fn passing(predicate: &Arc<dyn PhysicalExpr>, keys: ArrayRef) -> Vec<usize> {
+        let passes = predicate.evaluate(&batch(keys)).unwrap().into_array(0).unwrap();
+        passes.as_boolean().values().set_indices().collect()
+    }
+
+    fn integers(values: impl IntoIterator<Item = i64>) -> ArrayRef {
+        Arc::new(Int64Array::from_iter_values(values))
+    }
+
+    #[tokio::test]
+    async fn close_integers_are_filtered_exactly() {
+        let filter = filter(Arc::new(Int64Array::from(vec![Some(70), None, Some(-3)]))).await;
+        assert_eq!(filter.bounds(), Some(&((-3i64).into(), 70i64.into())));
+        let keys = [Some(i64::MIN), Some(-4), Some(-3), None, Some(0), Some(70), Some(71)];
+        assert_eq!(passing(&predicate(&filter), Arc::new(Int64Array::from(keys.to_vec()))), [2, 5]);
+    }
+
+    #[tokio::test]
+    async fn a_bloom_filter_passes_every_key_and_few_others() {
+        let spread = |rows: std::ops::Range<i64>| integers(rows.map(|row| row << 32));
+        let texts = |rows: std::ops::Range<i64>| -> ArrayRef {
+            Arc::new(StringViewArray::from_iter_values(rows.map(|row| format!("key {row}"))))
+        };
+        for keys in [spread, texts] {
+            let predicate = predicate(&filter(keys(0..10_000)).await);
+            assert_eq!(passing(&predicate, keys(0..10_000)).len(), 10_000);
+            assert!(passing(&predicate, keys(10_000..20_000)).len() < 100);
+        }
+    }
+
+    #[tokio::test]
+    async fn floats_pass_as_they_join_and_have_no_bounds() {
+        let filter = filter(Arc::new(Float64Array::from(vec![0.0, f64::NAN]))).await;
+        let keys = Arc::new(Float64Array::from(vec![-0.0, -f64::NAN, 1.0]));
+        assert_eq!(passing(&predicate(&filter), keys), [0, 1]);
+        assert_eq!(filter.bounds(), None);
+    }
+
+    #[tokio::test]
+    async fn a_side_of_only_nulls_passes_nothing() {
+        let filter = filter(Arc::new(Int64Array::new_null(2))).await;
+        assert!(filter.is_empty() && filter.bounds().is_none());
+        assert!(passing(&predicate(&filter), integers([0, 1])).is_empty());
+    }
+
+    #[tokio::test]
+    async fn a_filter_that_drops_nothing_rests_and_then_tries_again() {
+        let predicate = predicate(&filter(integers([1])).await);
+        let repeated = |key, rows| integers(std::iter::repeat_n(key, rows as usize));
+        passing(&predicate, repeated(1, Payoff::TRIAL_ROWS));
+        assert!(!passing(&predicate, repeated(2, Payoff::REST_ROWS)).is_empty());
+        assert!(passing(&predicate, repeated(2, 10)).is_empty());
     }
 }
