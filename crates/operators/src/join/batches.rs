@@ -38,8 +38,7 @@ pub struct Measured {
 
 impl Measured {
     pub fn new(batch: RecordBatch) -> Self {
-        let (mut fixed, mut widths) = (0, Vec::new());
-        batch.columns().iter().for_each(|column| measure(column, &mut fixed, &mut widths));
+        let (fixed, mut widths) = measure_rows(&batch);
         let varying = widths.iter().copied().max().unwrap_or(0);
         if varying <= NARROW_BYTES {
             widths = Vec::new();
@@ -63,6 +62,13 @@ impl Measured {
     pub fn memory(&self) -> usize {
         batch_memory(&self.batch) + size_of_val(&self.widths[..])
     }
+}
+
+/// The bytes that every row has, and what each has beyond them, if any do.
+fn measure_rows(batch: &RecordBatch) -> (u32, Vec<u32>) {
+    let (mut fixed, mut widths) = (0, Vec::new());
+    batch.columns().iter().for_each(|column| measure(column, &mut fixed, &mut widths));
+    (fixed, widths)
 }
 
 /// Adds to `fixed` the bytes that every value has, and to `widths` what each has beyond them.
@@ -194,7 +200,7 @@ pub struct Coalescer {
 }
 
 impl Coalescer {
-    /// A batch that it makes has at least half of one of these limits, and exceeds neither.
+    /// A batch that it makes exceeds neither of these limits.
     pub fn new(max_rows: usize, max_bytes: usize) -> Self {
         Self { max_rows, max_bytes, held: Vec::new(), rows: 0, bytes: 0 }
     }
@@ -207,7 +213,10 @@ impl Coalescer {
             return Ok(Some(batch));
         }
         let batch = compact(&batch)?;
-        let bytes = batch_memory(&batch);
+        // Views can share a string, which whoever copies them will have to hold many times.
+        let (fixed, widths) = measure_rows(&batch);
+        let varying: usize = widths.iter().map(|&width| width as usize).sum();
+        let bytes = batch_memory(&batch).max(fixed as usize * batch.num_rows() + varying);
         if bytes * 2 >= self.max_bytes {
             return Ok(Some(batch));
         }
