@@ -34,3 +34,6 @@ pub use table::JoinTable;
 
 /// In a list of build rows, stands for none.
 const NO_ROW: u32 = u32::MAX;
+
+#[cfg(test)]
+mod tests;
