@@ -190,7 +190,10 @@ impl Run {
                     .workers
                     .get(output.holder)
                     .is_some_and(|worker| worker.liveness == crate::Liveness::Silent);
-                return if silent { () } else { self.fail(unrepeatable(output)) };
+                if !silent {
+                    self.fail(unrepeatable(output));
+                }
+                return;
             }
             for broadcast in readers().flat_map(|reader| reader.stage.fragment.broadcasts()) {
                 self.opened.iter().for_each(|&worker| {
