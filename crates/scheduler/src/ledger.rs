@@ -13,6 +13,8 @@ use pivotwell_protocol::{
     AttemptId, ExchangeId, Layout, Manifest, Output, OutputLocation, Piece, Rows, StageId, WorkerId,
 };
 
+use crate::copies::Spare;
+
 #[derive(Debug, Default)]
 pub struct Ledger {
     pub stages: BTreeMap<StageId, StageEntry>,
@@ -34,6 +36,8 @@ pub struct StageEntry {
     pub timing: (Duration, u32),
     /// After a failure, nothing of it is tried again before this time.
     pub not_before: Duration,
+    /// Of a stage that makes second copies: the position of the output that each slice copies.
+    pub copying: Option<Vec<usize>>,
 }
 
 #[derive(Debug, Default)]
@@ -72,8 +76,10 @@ pub struct ExchangeEntry {
     pub outputs: Vec<OutputEntry>,
     /// The positions of the outputs that cannot be read at present.
     pub lost: BTreeSet<usize>,
+    /// Some of its outputs could come out differently if they were computed again.
+    pub unrepeatable: bool,
     /// The manifest as it was last made, and the workers that have been sent it.
-    published: Option<(Arc<Manifest>, BTreeSet<WorkerId>)>,
+    pub published: Option<(Arc<Manifest>, BTreeSet<WorkerId>)>,
 }
 
 #[derive(Clone, Debug)]
@@ -84,6 +90,7 @@ pub struct OutputEntry {
     pub holder: WorkerId,
     pub address: String,
     pub rows: Rows,
+    pub spare: Option<Spare>,
 }
 
 /// Attempts that can no longer commit. Their workers should stop them and drop what they wrote.
@@ -96,7 +103,7 @@ impl StageEntry {
 }
 
 impl Ledger {
-    pub fn add_stage(&mut self, stage: Stage) {
+    pub fn add_stage(&mut self, stage: Stage) -> &mut StageEntry {
         let pieces = stage.slices.iter().flat_map(|planned| &planned.slice.pieces);
         let sources =
             pieces.filter_map(
@@ -108,10 +115,11 @@ impl Ledger {
             waiting: (0..stage.slices.len()).collect(),
             timing: (Duration::ZERO, 0),
             not_before: Duration::ZERO,
+            copying: None,
             stage,
         };
         self.wanting.insert(entry.stage.id);
-        self.stages.insert(entry.stage.id, entry);
+        self.stages.entry(entry.stage.id).or_insert(entry)
     }
 
     pub fn slice(&self, stage: StageId, slice: usize) -> &SliceEntry {
@@ -196,8 +204,10 @@ impl Ledger {
                 holder: worker,
                 address: address.to_owned(),
                 rows: output.size.rows,
+                spare: None,
             };
             exchange.published = None;
+            exchange.unrepeatable |= !entry.stage.repeatable;
             if let Some(&(_, position)) = places.iter().find(|place| place.0 == output.exchange) {
                 exchange.outputs[position] = committed;
                 exchange.lost.remove(&position);

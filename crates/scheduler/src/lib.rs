@@ -4,6 +4,7 @@
 //! the [`Action`]s that the caller must carry out in order. There is no clock, socket or thread
 //! inside, so a race is a short script and a seed replays exactly.
 
+mod copies;
 mod event;
 mod ledger;
 mod placement;

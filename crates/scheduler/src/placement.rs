@@ -21,7 +21,7 @@ impl Run {
         let mut after = None;
         // Stages are launched in the order of need, and recomputed ones are older than any.
         while let Some(&stage) = self.ledger.wanting.iter().find(|&&stage| Some(stage) > after) {
-            let retried = self.totals.attempts_retried;
+            let before = (self.totals.attempts_retried, self.ledger.stages.len());
             let ready =
                 self.ledger.stages[&stage].not_before <= cx.now && self.ensure_inputs(cx, stage);
             if self.outcome.is_some() {
@@ -31,7 +31,9 @@ impl Run {
                 self.dispatch(cx, stage, slice, worker);
                 return true;
             }
-            after = (retried == self.totals.attempts_retried).then_some(stage);
+            // Making sure of the inputs may have set other stages waiting.
+            after = (before == (self.totals.attempts_retried, self.ledger.stages.len()))
+                .then_some(stage);
         }
         false
     }
@@ -47,7 +49,7 @@ impl Run {
         let plenty = entry.waiting.len() > cx.workers.slots() as usize;
         let extra = usize::from(plenty)
             + usize::from(self.service < SHORT_QUERY && self.ledger.attempts.is_empty());
-        let free = self.free_worker(cx, extra, None)?;
+        let free = self.free_worker(cx, extra, self.ledger.original_holder(entry, first))?;
         let near = |slice: usize| entry.stage.slices[slice].near;
         if near(first).is_none() {
             return Some((first, free));

@@ -131,9 +131,17 @@ impl Run {
     /// Whoever is reading them would only hold a slot until a deadline, and so is stopped too.
     fn lose_outputs(&mut self, cx: &mut Context<'_>, holder: WorkerId) {
         let mut damaged = BTreeSet::new();
-        for (&id, exchange) in &mut self.ledger.exchanges {
-            for (position, output) in exchange.outputs.iter().enumerate() {
-                if output.holder == holder && output.rows.0 > 0 && exchange.lost.insert(position) {
+        let lengths = self.ledger.exchanges.iter().map(|(&id, entry)| (id, entry.outputs.len()));
+        for (id, length) in lengths.collect::<Vec<_>>() {
+            for position in 0..length {
+                let replaced = self.ledger.fall_back(id, position, holder);
+                let exchange = self.ledger.exchanges.entry(id).or_default();
+                let output = &exchange.outputs[position];
+                if replaced
+                    || output.holder == holder
+                        && output.rows.0 > 0
+                        && exchange.lost.insert(position)
+                {
                     damaged.insert(id);
                 }
             }
@@ -147,9 +155,8 @@ impl Run {
     pub fn welcome_back(&mut self, worker: WorkerId) {
         let stages = &self.ledger.stages;
         let stands = |output: &OutputEntry| {
-            output.holder == worker
-                && stages[&output.stage].slices[output.slice].state
-                    == Slice::Committed { attempt: output.attempt }
+            let state = &stages[&output.stage].slices[output.slice].state;
+            output.holder == worker && matches!(state, Slice::Committed { .. })
         };
         for exchange in self.ledger.exchanges.values_mut() {
             exchange.lost.retain(|&position| !stands(&exchange.outputs[position]));
@@ -172,6 +179,7 @@ impl Run {
             }
         }
         lost.is_empty()
+            && (cx.workers.by_load().nth(1).is_none() || self.ledger.ensure_copies(stage))
     }
 
     fn recompute(&mut self, cx: &mut Context<'_>, output: &OutputEntry) {
@@ -180,7 +188,12 @@ impl Run {
         let reads_it =
             |reads: &BTreeSet<ExchangeId>| places.iter().any(|place| reads.contains(&place.0));
         if !entry.stage.repeatable {
-            let readers = || self.ledger.stages.values().filter(|reader| reads_it(&reader.reads));
+            let readers = || {
+                self.ledger
+                    .stages
+                    .values()
+                    .filter(|reader| reader.copying.is_none() && reads_it(&reader.reads))
+            };
             let relied_on = readers()
                 .flat_map(|reader| &reader.slices)
                 .any(|slice| matches!(slice.state, Slice::Committed { .. }));
@@ -204,6 +217,7 @@ impl Run {
         // A slice's outputs commit together, so they are replaced together.
         for &(exchange, position) in &places {
             self.ledger.exchanges.entry(exchange).or_default().lost.insert(position);
+            self.ledger.forget_copy(exchange, position);
         }
         self.abandon_where(cx, |run, attempt| reads_it(&run.ledger.stages[&attempt.stage].reads));
         self.ledger.set(output.stage, output.slice, Slice::Waiting);

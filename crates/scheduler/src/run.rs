@@ -90,7 +90,9 @@ impl Run {
                         Adaptation { rows_streamed: self.totals.rows_streamed, ..adaptation };
                     cx.actions.push(Action::Record { query, adaptation });
                 }
-                Command::Launch(stage) => self.ledger.add_stage(stage),
+                Command::Launch(stage) => {
+                    self.ledger.add_stage(stage);
+                }
                 Command::Stop(stage) => {
                     let dismissed = self.ledger.retire(stage);
                     self.dismiss(cx, dismissed);
@@ -194,6 +196,9 @@ impl Run {
             .get(attempt.worker)
             .map(|worker| worker.hello.address.as_str())
             .unwrap_or_default();
+        if let Some(rivals) = self.ledger.commit_copy(id, address) {
+            return self.dismiss(cx, rivals);
+        }
         let Some((rivals, first)) = self.ledger.commit(id, address, &finished.outputs, cx.now)
         else {
             return;

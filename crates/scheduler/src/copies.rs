@@ -1,0 +1,144 @@
+//! Second copies of outputs that could not be computed again to the same effect.
+//!
+//! Before such an exchange is read by slices that commit one by one, another worker copies each of
+//! its outputs. The copying is a stage like any other, of the scheduler's own. When a holder is
+//! lost, the copy takes the output's place, and is copied in turn.
+
+use std::sync::Arc;
+
+use pivotwell_planner::{PlannedSlice, Stage};
+use pivotwell_protocol::{
+    ALL_BUCKETS, AttemptId, Blocks, ExchangeId, Fragment, Layout, Piece, Selection, Sink,
+    Slice as Input, Source, StageId, WorkerId,
+};
+
+use crate::ledger::{Dismissed, Ledger, Slice, StageEntry};
+
+/// Where the second copy of an output is.
+#[derive(Clone, Debug)]
+pub struct Spare {
+    attempt: AttemptId,
+    holder: WorkerId,
+    address: String,
+}
+
+/// Counted down from the top, clear of the planner's stages.
+fn copier_of(exchange: ExchangeId) -> StageId {
+    StageId(u32::MAX - exchange.0)
+}
+
+impl Ledger {
+    /// Whether all that `stage` reads has the copies it should have. If not, sets about making them.
+    pub fn ensure_copies(&mut self, stage: StageId) -> bool {
+        let reader = &self.stages[&stage];
+        // A lone slice that is itself unrepeatable commits or not as one, and is copied in its turn.
+        if reader.copying.is_some() || reader.slices.len() == 1 && !reader.stage.repeatable {
+            return true;
+        }
+        let mut copied = true;
+        for exchange in reader.reads.clone() {
+            if !self.stages.contains_key(&copier_of(exchange)) {
+                self.add_copier(exchange, stage);
+            }
+            let slices =
+                self.stages.get(&copier_of(exchange)).map_or(&[][..], |copier| &copier.slices);
+            copied &= slices.iter().all(|slice| matches!(slice.state, Slice::Committed { .. }));
+        }
+        copied
+    }
+
+    fn add_copier(&mut self, exchange: ExchangeId, reader: StageId) {
+        let Some(entry) = self.exchanges.get(&exchange).filter(|entry| entry.unrepeatable) else {
+            return;
+        };
+        let precious = |&position: &usize| {
+            let output = &entry.outputs[position];
+            output.rows.0 > 0 && !self.stages[&output.stage].stage.repeatable
+        };
+        let positions: Vec<_> = (0..entry.outputs.len()).filter(precious).collect();
+        let Some(&first) = positions.first() else { return };
+        let sink = sink_for(&self.stages[&entry.outputs[first].stage].stage.fragment, exchange);
+        let source = Source::Exchange { columns: sink.columns.clone() };
+        let slices = positions.iter().map(|&position| {
+            let outputs = position as u32..position as u32 + 1;
+            let pieces = vec![Piece::Blocks(Blocks {
+                exchange,
+                outputs,
+                selection: Selection::Buckets(ALL_BUCKETS),
+            })];
+            PlannedSlice { slice: Input { pieces, buckets: ALL_BUCKETS }, near: None }
+        });
+        let stage = Stage {
+            id: copier_of(exchange),
+            version: self.stages[&reader].stage.version,
+            fragment: Arc::new(Fragment { source, steps: Vec::new(), sink }),
+            slices: slices.collect(),
+            ordered: false,
+            repeatable: true,
+        };
+        self.add_stage(stage).copying = Some(positions);
+    }
+
+    /// The worker that a slice must not run on, because it copies what that worker holds.
+    pub fn original_holder(&self, entry: &StageEntry, slice: usize) -> Option<WorkerId> {
+        let position = entry.copying.as_ref()?[slice];
+        Some(self.exchanges.get(&entry.stage.fragment.sink.exchange)?.outputs[position].holder)
+    }
+
+    /// Commits an attempt of a copying stage. Any other attempt is left alone.
+    pub fn commit_copy(&mut self, id: AttemptId, address: &str) -> Option<Dismissed> {
+        let attempt = *self.attempts.get(&id)?;
+        let copier = &self.stages[&attempt.stage];
+        let position = copier.copying.as_ref()?[attempt.slice];
+        let output =
+            &mut self.exchanges.get_mut(&copier.stage.fragment.sink.exchange)?.outputs[position];
+        output.spare =
+            Some(Spare { attempt: id, holder: attempt.worker, address: address.to_owned() });
+        self.attempts.remove(&id);
+        Some(self.set(attempt.stage, attempt.slice, Slice::Committed { attempt: id }))
+    }
+
+    /// Does without `holder` for one output, if it has a copy. Says whether the copy took its place.
+    pub fn fall_back(&mut self, exchange: ExchangeId, position: usize, holder: WorkerId) -> bool {
+        let Some(entry) = self.exchanges.get_mut(&exchange) else { return false };
+        let output = &mut entry.outputs[position];
+        let original = output.holder;
+        let Some(spare) =
+            output.spare.take_if(|spare| holder == original || holder == spare.holder)
+        else {
+            return false;
+        };
+        if holder == original {
+            (output.attempt, output.holder, output.address) =
+                (spare.attempt, spare.holder, spare.address);
+            entry.published = None;
+        }
+        self.forget_copy(exchange, position);
+        holder == original
+    }
+
+    /// The output must be copied again, if it was copied before.
+    pub fn forget_copy(&mut self, exchange: ExchangeId, position: usize) {
+        let copier = copier_of(exchange);
+        let positions = self.stages.get(&copier).and_then(|entry| entry.copying.as_ref());
+        let slice = positions.and_then(|positions| positions.binary_search(&position).ok());
+        if let Some(slice) = slice
+            .filter(|&slice| matches!(self.slice(copier, slice).state, Slice::Committed { .. }))
+        {
+            self.set(copier, slice, Slice::Waiting);
+        }
+    }
+}
+
+/// How `fragment` stores what it writes to `exchange`, as its output or as marks.
+fn sink_for(fragment: &Fragment, exchange: ExchangeId) -> Sink {
+    let marks = fragment
+        .joins()
+        .filter_map(|join| join.marks.as_ref())
+        .find(|marks| marks.exchange == exchange);
+    let (columns, layout) = match marks {
+        Some(marks) => (marks.columns.clone(), Layout::Hashed(marks.columns.clone())),
+        None => (fragment.sink.columns.clone(), fragment.sink.layout.clone()),
+    };
+    Sink { exchange, columns, layout, sketch: Vec::new() }
+}
