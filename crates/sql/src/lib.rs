@@ -1,5 +1,7 @@
 pub mod compile;
+pub mod lower;
 pub mod program;
 mod statistics;
 pub mod system;
 pub mod tables;
+mod selectivity;

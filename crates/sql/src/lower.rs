@@ -1,0 +1,258 @@
+//! Lowering: an optimized logical plan becomes a [`Query`] over ids, and the [`Program`] that says
+//! what the ids mean.
+//!
+//! - A column that is only renamed or passed on keeps its id, and selecting columns takes no
+//!   operator, so the planner sees whole join graphs.
+//! - Keys of joins, groups, windows and sorts are columns. Any other is computed below.
+//! - Each column has the type that the logical plan gave it, since the expressions above were
+//!   coerced to that. Where the physical expression yields another, it is cast.
+
+mod aggregate;
+mod definitions;
+mod effects;
+mod join;
+mod order;
+mod scan;
+mod sharing;
+mod snapshot;
+mod unnest;
+mod window;
+
+use std::collections::HashMap;
+
+use arrow::datatypes::SchemaRef;
+use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
+use datafusion::common::{DFSchema, Result, internal_err, not_impl_err};
+use datafusion::execution::SessionState;
+use datafusion::logical_expr::utils::split_conjunction_owned;
+use datafusion::logical_expr::{Distinct, Expr, LogicalPlan, Projection, RecursiveQuery, Union};
+use itertools::Itertools;
+use pivotwell_planner::query::{Query, Relation};
+use pivotwell_protocol::{ColumnId, TableId, Value};
+
+use self::definitions::Definitions;
+use crate::program::{self, Program};
+
+#[derive(Clone, Debug)]
+pub struct Lowered {
+    pub query: Query,
+    pub program: Program,
+    /// The result's fields under their own names. All are nullable.
+    pub schema: SchemaRef,
+}
+
+/// Lowers the plan of a query, as `pivotwell_dialect::optimize` returns it. Reads the small tables
+/// that are not stored, such as the system's, and no file.
+pub async fn lower(
+    plan: &LogicalPlan,
+    state: &SessionState,
+) -> pivotwell_protocol::Result<Lowered> {
+    let snapshots = snapshot::take_all(plan, state).await;
+    snapshots
+        .and_then(|snapshots| Lowering::new(plan, state, snapshots)?.finish(plan))
+        .map_err(pivotwell_dialect::to_error)
+}
+
+struct Lowering {
+    definitions: Definitions,
+    snapshots: snapshot::Snapshots,
+    names: scan::Names,
+    stored_tables: HashMap<String, TableId>,
+    sharing: sharing::Sharing,
+    /// The recursive queries whose steps are being lowered, with their columns.
+    recursions: Vec<(String, Vec<ColumnId>)>,
+}
+
+/// A lowered plan.
+struct Node {
+    relation: Relation,
+    /// One for each field of the plan. They may repeat, and the relation may yield more.
+    columns: Vec<ColumnId>,
+}
+
+impl Node {
+    /// Rewrites an expression over the plan's `schema` to read this node's columns.
+    fn resolve(&self, expr: &Expr, schema: &DFSchema) -> Result<Expr> {
+        resolve(expr, |column| Ok(self.columns[schema.index_of_column(column)?]))
+    }
+
+    /// Its relation, yielding the `computed` columns as well as its own.
+    fn with(self, computed: Vec<(ColumnId, Value)>) -> Relation {
+        project(self.relation, &self.columns, computed)
+    }
+}
+
+impl Lowering {
+    fn new(
+        plan: &LogicalPlan,
+        state: &SessionState,
+        snapshots: snapshot::Snapshots,
+    ) -> Result<Self> {
+        Ok(Self {
+            definitions: Definitions::new(state.task_ctx()),
+            snapshots,
+            names: scan::Names::of(plan)?,
+            stored_tables: HashMap::new(),
+            sharing: sharing::Sharing::of(plan)?,
+            recursions: Vec::new(),
+        })
+    }
+
+    fn finish(mut self, plan: &LogicalPlan) -> Result<Lowered> {
+        let Node { relation: root, columns: output } = self.lower(plan)?;
+        let Definitions { program, columns, exprs, tables, .. } = self.definitions;
+        let fields = plan.schema().fields().iter();
+        let fields = fields.map(|field| field.as_ref().clone().with_nullable(true));
+        let schema = SchemaRef::new(arrow::datatypes::Schema::new(fields.collect_vec()));
+        let shared = self.sharing.into_relations();
+        let query = Query { root, output, columns, exprs, tables, shared };
+        Ok(Lowered { query, program, schema })
+    }
+
+    #[recursive::recursive]
+    fn lower(&mut self, plan: &LogicalPlan) -> Result<Node> {
+        match self.read_shared(plan)? {
+            Some(reader) => Ok(reader),
+            None => self.lower_unshared(plan),
+        }
+    }
+
+    fn lower_unshared(&mut self, plan: &LogicalPlan) -> Result<Node> {
+        let node = match plan {
+            LogicalPlan::TableScan(scan) => self.scan(scan),
+            LogicalPlan::Values(values) => self.values(values),
+            LogicalPlan::EmptyRelation(empty) => self.empty(empty),
+            LogicalPlan::Projection(projection) => self.projection(projection),
+            LogicalPlan::Filter(filter) => {
+                let input = self.lower(&filter.input)?;
+                let predicate = input.resolve(&filter.predicate, filter.input.schema())?;
+                self.filter(input, predicate)
+            }
+            LogicalPlan::Join(join) => self.join(join),
+            LogicalPlan::Aggregate(aggregate) => self.aggregate(aggregate),
+            LogicalPlan::Distinct(Distinct::All(input)) => self.distinct(input),
+            LogicalPlan::Window(window) => self.window(window),
+            LogicalPlan::Sort(sort) => self.sort(sort),
+            LogicalPlan::Limit(limit) => self.limit(limit),
+            LogicalPlan::Union(union) => self.union(union),
+            LogicalPlan::Unnest(unnest) => self.unnest(unnest),
+            LogicalPlan::RecursiveQuery(recursive) => self.recursive(recursive),
+            LogicalPlan::SubqueryAlias(alias) => self.lower(&alias.input),
+            LogicalPlan::Subquery(subquery) => self.lower(&subquery.subquery),
+            LogicalPlan::Repartition(repartition) => self.lower(&repartition.input),
+            other => not_impl_err!("a query cannot contain {}", other.display()),
+        };
+        self.conform(node?, plan.schema())
+    }
+
+    /// Casts the columns whose types are not those of `schema`.
+    fn conform(&mut self, node: Node, schema: &DFSchema) -> Result<Node> {
+        if node.columns.len() != schema.fields().len() {
+            return internal_err!("{} columns were lowered for {schema}", node.columns.len());
+        }
+        let mut casts = Vec::new();
+        let columns = node.columns.iter().zip(schema.fields()).map(|(&id, field)| {
+            if self.definitions.program.data_type(id)? == field.data_type() {
+                return Ok(id);
+            }
+            self.definitions.compute(program::column(id), Some(field.data_type()), &mut casts)
+        });
+        let columns = columns.collect::<Result<Vec<_>>>()?;
+        Ok(Node { relation: project(node.relation, &columns, casts), columns })
+    }
+
+    fn projection(&mut self, projection: &Projection) -> Result<Node> {
+        let input = self.lower(&projection.input)?;
+        let (mut columns, mut computed) = (Vec::new(), Vec::new());
+        for (expr, field) in projection.expr.iter().zip(projection.schema.fields()) {
+            let resolved = input.resolve(expr, projection.input.schema())?;
+            let id = self.definitions.compute(resolved, Some(field.data_type()), &mut computed)?;
+            if let Expr::Alias(alias) = expr {
+                self.definitions.offer_name(id, &alias.name);
+            }
+            columns.push(id);
+        }
+        Ok(Node { relation: project(input.relation, &columns, computed), columns })
+    }
+
+    fn filter(&mut self, mut node: Node, predicate: Expr) -> Result<Node> {
+        for conjunct in split_conjunction_owned(predicate) {
+            let predicate = self.definitions.predicate(conjunct)?;
+            node.relation = Relation::Filter { input: Box::new(node.relation), predicate };
+        }
+        Ok(node)
+    }
+
+    fn union(&mut self, union: &Union) -> Result<Node> {
+        let branches: Vec<_> = union.inputs.iter().map(|input| self.lower(input)).try_collect()?;
+        let columns = union.schema.fields().iter().enumerate().map(|(position, field)| {
+            let sources = branches.iter().map(|branch| branch.columns[position]);
+            self.definitions.merged_column(field, sources)
+        });
+        let columns: Vec<_> = columns.try_collect()?;
+        let inputs = branches.into_iter().map(|branch| self.redefine(branch, &columns));
+        Ok(Node {
+            relation: Relation::Union { inputs: inputs.try_collect()?, columns: columns.clone() },
+            columns,
+        })
+    }
+
+    fn recursive(&mut self, query: &RecursiveQuery) -> Result<Node> {
+        let columns = self.definitions.unknown_columns(&query.schema)?;
+        let seed = self.lower(&query.static_term)?;
+        let seed = Box::new(self.redefine(seed, &columns)?);
+        self.recursions.push((query.name.clone(), columns.clone()));
+        let step = self.lower(&query.recursive_term)?;
+        self.recursions.pop();
+        let step = Box::new(self.redefine(step, &columns)?);
+        let distinct = query.is_distinct;
+        let relation = Relation::Recursive { seed, step, columns: columns.clone(), distinct };
+        Ok(Node { relation, columns })
+    }
+
+    /// Makes a branch yield its columns under the ids, and with the types, that all branches share.
+    fn redefine(&mut self, branch: Node, shared: &[ColumnId]) -> Result<Relation> {
+        if branch.columns.len() != shared.len() {
+            return internal_err!("the branches of a union differ in their number of columns");
+        }
+        let values = (shared.iter().zip(branch.columns))
+            .map(|(&id, own)| Ok((id, self.definitions.value_for(id, own)?)));
+        let columns = values.collect::<Result<_>>()?;
+        Ok(Relation::Project { input: Box::new(branch.relation), columns })
+    }
+}
+
+/// Rewrites an expression to read columns by their ids, and drops its aliases.
+fn resolve(
+    expr: &Expr,
+    id_of: impl Fn(&datafusion::common::Column) -> Result<ColumnId>,
+) -> Result<Expr> {
+    let resolved = expr.clone().transform_up(|node| match node {
+        Expr::Column(column) => Ok(Transformed::yes(program::column(id_of(&column)?))),
+        Expr::Alias(alias) => Ok(Transformed::yes(*alias.expr)),
+        Expr::Exists(_)
+        | Expr::InSubquery(_)
+        | Expr::ScalarSubquery(_)
+        | Expr::SetComparison(_)
+        | Expr::OuterReferenceColumn(..) => {
+            not_impl_err!("this subquery cannot be turned into a join: {node}")
+        }
+        _ => Ok(Transformed::no(node)),
+    });
+    resolved.data()
+}
+
+/// `input`, yielding at least `kept` and `computed`. With nothing to compute, that is `input`.
+fn project(input: Relation, kept: &[ColumnId], computed: Vec<(ColumnId, Value)>) -> Relation {
+    if computed.is_empty() {
+        return input;
+    }
+    let passed = kept.iter().map(|&id| (id, Value::Column(id)));
+    let columns = computed.into_iter().chain(passed).unique_by(|(id, _)| *id);
+    Relation::Project { input: Box::new(input), columns: columns.sorted_by_key(|c| c.0).collect() }
+}
+
+/// Identifies a part of the plan for as long as the plan is borrowed.
+fn address<T>(part: &T) -> usize {
+    std::ptr::from_ref(part).addr()
+}

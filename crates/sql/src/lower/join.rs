@@ -1,0 +1,218 @@
+//! Joins. Those that preserve the right input are mirrored, and every equality between the two
+//! sides becomes a key, wherever the plan had it.
+
+use arrow::datatypes::DataType;
+use datafusion::common::{Column, NullEquality, Result, not_impl_err};
+use datafusion::logical_expr::type_coercion::binary::comparison_coercion;
+use datafusion::logical_expr::utils::{can_hash, split_conjunction_owned};
+use datafusion::logical_expr::{
+    BinaryExpr, Expr, Join, JoinType as Logical, Operator, binary_expr,
+};
+use itertools::Itertools;
+use pivotwell_planner::query::{Equality, JoinType, Relation};
+use pivotwell_protocol::{ColumnId, Value};
+
+use super::definitions::columns_of;
+use super::{Lowering, Node, project, resolve};
+use crate::selectivity::Profile;
+
+impl Lowering {
+    pub(super) fn join(&mut self, join: &Join) -> Result<Node> {
+        if join.null_aware {
+            return not_impl_err!("this form of NOT IN is not supported");
+        }
+        let (mut left, mut right) = (self.lower(&join.left)?, self.lower(&join.right)?);
+        let conjuncts = condition(join, &left, &right)?;
+        let (kind, columns) = self.output(join.join_type, &left.columns, &right.columns)?;
+        if matches!(
+            join.join_type,
+            Logical::Right | Logical::RightSemi | Logical::RightAnti | Logical::RightMark
+        ) {
+            std::mem::swap(&mut left, &mut right);
+        }
+        let (mut keys, mut residual) = (Vec::new(), Vec::new());
+        for conjunct in conjuncts.into_iter().unique() {
+            match self.key(&conjunct, &mut left, &mut right)? {
+                Some(key) if keys.contains(&key) => {}
+                Some(key) => keys.push(key),
+                None => residual.push(self.definitions.predicate(conjunct)?),
+            }
+        }
+        let (left, right) = (Box::new(left.relation), Box::new(right.relation));
+        Ok(Node { relation: Relation::Join { kind, left, right, keys, residual }, columns })
+    }
+
+    /// The kind of the join once mirrored, and its columns in the order of the plan's fields.
+    fn output(
+        &mut self,
+        kind: Logical,
+        left: &[ColumnId],
+        right: &[ColumnId],
+    ) -> Result<(JoinType, Vec<ColumnId>)> {
+        let mut marked = |side: &[ColumnId]| {
+            let profile = Profile::of_type(&DataType::Boolean);
+            let mark = self.definitions.column("matched", &DataType::Boolean, profile)?;
+            Result::<_>::Ok((JoinType::Mark(mark), [side, &[mark]].concat()))
+        };
+        Ok(match kind {
+            Logical::Inner => (JoinType::Inner, [left, right].concat()),
+            Logical::Full => (JoinType::Full, [left, right].concat()),
+            Logical::Left | Logical::Right => (JoinType::Left, [left, right].concat()),
+            Logical::LeftSemi => (JoinType::Semi, left.to_vec()),
+            Logical::RightSemi => (JoinType::Semi, right.to_vec()),
+            Logical::LeftAnti => (JoinType::Anti, left.to_vec()),
+            Logical::RightAnti => (JoinType::Anti, right.to_vec()),
+            Logical::LeftMark => marked(left)?,
+            Logical::RightMark => marked(right)?,
+        })
+    }
+
+    /// The conjunct as a key, if it equates a value of each side. The sides gain what it computes.
+    fn key(
+        &mut self,
+        conjunct: &Expr,
+        left: &mut Node,
+        right: &mut Node,
+    ) -> Result<Option<Equality>> {
+        let Expr::BinaryExpr(BinaryExpr { left: a, op, right: b }) = conjunct else {
+            return Ok(None);
+        };
+        if !matches!(op, Operator::Eq | Operator::IsNotDistinctFrom) || conjunct.is_volatile() {
+            return Ok(None);
+        }
+        let reads_only = |expr: &Expr, side: &Node| {
+            let columns = columns_of(expr);
+            !columns.is_empty() && columns.iter().all(|id| side.columns.contains(id))
+        };
+        let mut orders = [(a, b), (b, a)].into_iter();
+        let Some((a, b)) = orders.find(|(a, b)| reads_only(a, left) && reads_only(b, right)) else {
+            return Ok(None);
+        };
+        let types = (self.definitions.type_of(a)?, self.definitions.type_of(b)?);
+        let common = comparison_coercion(&types.0, &types.1);
+        let Some(common) = common.filter(|common| can_hash(common) && !common.is_null()) else {
+            return Ok(None);
+        };
+        Ok(Some(Equality {
+            left: self.key_column(a, &common, left)?,
+            right: self.key_column(b, &common, right)?,
+            null_safe: *op == Operator::IsNotDistinctFrom,
+        }))
+    }
+
+    fn key_column(&mut self, key: &Expr, as_type: &DataType, side: &mut Node) -> Result<ColumnId> {
+        let mut computed = Vec::new();
+        let id = self.definitions.compute(key.clone(), Some(as_type), &mut computed)?;
+        if let [(_, Value::Expr(expr))] = computed[..] {
+            let expr = &self.definitions.exprs[expr.index()];
+            let empty = Relation::Union { inputs: Vec::new(), columns: Vec::new() };
+            let input = std::mem::replace(&mut side.relation, empty);
+            side.relation = match expr.fallible {
+                true => extend(input, computed),
+                false => extend_lowest(input, computed, &expr.columns),
+            };
+        }
+        Ok(id)
+    }
+}
+
+/// All conjuncts of the join's condition.
+fn condition(join: &Join, left: &Node, right: &Node) -> Result<Vec<Expr>> {
+    let (left_schema, right_schema) = (join.left.schema(), join.right.schema());
+    let equals = match join.null_equality {
+        NullEquality::NullEqualsNothing => Operator::Eq,
+        NullEquality::NullEqualsNull => Operator::IsNotDistinctFrom,
+    };
+    let mut conjuncts = Vec::new();
+    for (a, b) in &join.on {
+        let (a, b) = (left.resolve(a, left_schema)?, right.resolve(b, right_schema)?);
+        conjuncts.push(binary_expr(a, equals, b));
+    }
+    if let Some(filter) = &join.filter {
+        // A field under the very name is preferred to one that the name only could mean.
+        let id_of = |column: &Column| {
+            let exact = |schema: &datafusion::common::DFSchema| {
+                schema.iter().position(|(relation, field)| {
+                    relation == column.relation.as_ref() && *field.name() == column.name
+                })
+            };
+            let found = (exact(left_schema).map(|at| left.columns[at]))
+                .or_else(|| exact(right_schema).map(|at| right.columns[at]))
+                .or_else(|| left_schema.maybe_index_of_column(column).map(|at| left.columns[at]));
+            found.map_or_else(|| Ok(right.columns[right_schema.index_of_column(column)?]), Ok)
+        };
+        conjuncts.extend(split_conjunction_owned(resolve(filter, id_of)?));
+    }
+    Ok(conjuncts)
+}
+
+fn extend(input: Relation, computed: Vec<(ColumnId, Value)>) -> Relation {
+    let kept = yielded(&input);
+    project(input, &kept, computed)
+}
+
+/// Computes a key on the smallest input of a tree of joins whose rows carry the columns that it
+/// `reads` unchanged to the top. That leaves the join graph in one piece.
+#[recursive::recursive]
+fn extend_lowest(tree: Relation, computed: Vec<(ColumnId, Value)>, reads: &[ColumnId]) -> Relation {
+    let has_all = |input: &Relation| {
+        let own = yielded(input);
+        reads.iter().all(|id| own.contains(id))
+    };
+    let below = |input: Relation, computed| Box::new(extend_lowest(input, computed, reads));
+    match tree {
+        Relation::Join { kind, left, right, keys, residual }
+            if kind != JoinType::Full && has_all(&left) =>
+        {
+            Relation::Join { kind, left: below(*left, computed), right, keys, residual }
+        }
+        Relation::Join { kind: kind @ JoinType::Inner, left, right, keys, residual }
+            if has_all(&right) =>
+        {
+            Relation::Join { kind, left, right: below(*right, computed), keys, residual }
+        }
+        Relation::Filter { input, predicate } if is_join(&input) => {
+            Relation::Filter { input: below(*input, computed), predicate }
+        }
+        other => extend(other, computed),
+    }
+}
+
+fn is_join(mut relation: &Relation) -> bool {
+    while let Relation::Filter { input, .. } = relation {
+        relation = input;
+    }
+    matches!(relation, Relation::Join { .. })
+}
+
+/// Every column that a relation yields.
+#[recursive::recursive]
+fn yielded(relation: &Relation) -> Vec<ColumnId> {
+    match relation {
+        Relation::Scan { fields, .. } => fields.iter().map(|field| field.1).collect(),
+        Relation::Filter { input, .. }
+        | Relation::Sort { input, .. }
+        | Relation::Limit { input, .. } => yielded(input),
+        Relation::Project { columns, .. } => columns.iter().map(|column| column.0).collect(),
+        Relation::Join { kind, left, right, .. } => match kind {
+            JoinType::Semi | JoinType::Anti => yielded(left),
+            JoinType::Mark(mark) => [yielded(left), vec![*mark]].concat(),
+            _ => [yielded(left), yielded(right)].concat(),
+        },
+        Relation::Aggregate { aggregate, .. } => {
+            let outputs = aggregate.calls.iter().map(|call| call.output);
+            aggregate.group().iter().copied().chain(outputs).collect()
+        }
+        Relation::Window { input, window } => {
+            yielded(input).into_iter().chain(window.calls.iter().map(|call| call.0)).collect()
+        }
+        Relation::Unnest { input, lists, .. } => {
+            let replace = |id| lists.iter().find(|list| list.list == id).map_or(id, |l| l.element);
+            yielded(input).into_iter().map(replace).collect()
+        }
+        Relation::Union { columns, .. } | Relation::Recursive { columns, .. } => columns.clone(),
+        Relation::Shared { columns, .. } | Relation::LastRound { columns } => {
+            columns.iter().map(|column| column.0).collect()
+        }
+    }
+}

@@ -1,0 +1,200 @@
+//! The leaves of a plan: stored tables, rows that travel in the program, and the last round of a
+//! recursive query.
+
+use std::collections::{HashMap, HashSet};
+use std::sync::Arc;
+
+use arrow::array::{RecordBatch, RecordBatchOptions, new_null_array};
+use arrow::datatypes::{Schema, SchemaRef};
+use datafusion::catalog::cte_worktable::CteWorkTable;
+use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
+use datafusion::common::{DFSchema, Result, ScalarValue, internal_datafusion_err, internal_err};
+use datafusion::datasource::source_as_provider;
+use datafusion::logical_expr::utils::split_conjunction;
+use datafusion::logical_expr::{EmptyRelation, Expr, LogicalPlan, TableScan, Values};
+use itertools::Itertools;
+use pivotwell_planner::query::{self, ListedFile, Relation};
+use pivotwell_protocol::{Bytes, Rows, TableId};
+
+use super::snapshot::Snapshot;
+use super::{Lowering, Node, address, resolve};
+use crate::program::{self, Table};
+use crate::selectivity::Profile;
+use crate::tables::ExternalTable;
+
+/// What to call scanned columns: a field's name, after its table's alias if it is not unique.
+pub(super) struct Names {
+    /// By the address of the scan.
+    aliases: HashMap<usize, String>,
+    repeated: HashSet<String>,
+}
+
+impl Names {
+    pub fn of(plan: &LogicalPlan) -> Result<Self> {
+        let (mut aliases, mut fields) = (HashMap::new(), Vec::new());
+        plan.apply(|node| {
+            match node {
+                LogicalPlan::TableScan(scan) => fields.extend(scan.projected_schema.fields()),
+                LogicalPlan::SubqueryAlias(alias) if !alias.alias.table().starts_with("__") => {
+                    if let LogicalPlan::TableScan(scan) = alias.input.as_ref() {
+                        aliases.insert(address(scan), alias.alias.table().to_owned());
+                    }
+                }
+                _ => {}
+            }
+            Ok(TreeNodeRecursion::Continue)
+        })?;
+        let repeated = fields.into_iter().map(|field| field.name()).duplicates().cloned().collect();
+        Ok(Self { aliases, repeated })
+    }
+
+    fn of_field(&self, scan: &TableScan, field: &str) -> String {
+        if !self.repeated.contains(field) {
+            return field.to_owned();
+        }
+        let alias = self.aliases.get(&address(scan));
+        format!("{}.{field}", alias.map_or(scan.table_name.table(), String::as_str))
+    }
+}
+
+impl Lowering {
+    pub(super) fn scan(&mut self, scan: &TableScan) -> Result<Node> {
+        let provider = source_as_provider(&scan.source)?;
+        if let Some(table) = provider.downcast_ref::<ExternalTable>() {
+            return self.stored(scan, table);
+        }
+        if let Some(table) = provider.downcast_ref::<CteWorkTable>() {
+            return self.last_round(scan, table.name());
+        }
+        let snapshot = self.snapshots.get(&address(scan)).cloned();
+        let snapshot = snapshot.ok_or_else(|| internal_datafusion_err!("a scan was not read"))?;
+        self.unstored(scan.table_name.table(), snapshot, &scan.projected_schema)
+    }
+
+    fn stored(&mut self, scan: &TableScan, stored: &ExternalTable) -> Result<Node> {
+        let (schema, statistics) = (scan.source.schema(), stored.catalog_statistics());
+        let projected = projected(scan);
+        let filtered = scan.filters.iter().flat_map(Expr::column_refs);
+        let filtered: Vec<_> =
+            filtered.map(|column| schema.index_of(&column.name)).try_collect()?;
+        let source = self.definitions.estimator.add_sample(statistics.sample.clone());
+        let mut fields = Vec::new();
+        for &position in projected.iter().chain(&filtered).sorted().dedup() {
+            let field = schema.field(position);
+            let profile = Profile::of_stored(field.data_type(), statistics, source, position);
+            let name = self.names.of_field(scan, field.name());
+            fields.push((position, self.definitions.column(&name, field.data_type(), profile)?));
+        }
+        let ids: HashMap<_, _> = fields.iter().copied().collect();
+        let filters = (scan.filters.iter().flat_map(split_conjunction))
+            .map(|filter| resolve(filter, |column| Ok(ids[&schema.index_of(&column.name)?])));
+        let (filters, selectivity) = self.definitions.scan_filters(filters.try_collect()?)?;
+        let table = self.stored_table(stored, schema)?;
+        Ok(Node {
+            relation: Relation::Scan { table, fields, filters, selectivity },
+            columns: projected.iter().map(|position| ids[position]).collect(),
+        })
+    }
+
+    fn stored_table(&mut self, stored: &ExternalTable, schema: SchemaRef) -> Result<TableId> {
+        let name = stored.name().to_owned();
+        if let Some(&id) = self.stored_tables.get(&name) {
+            return Ok(id);
+        }
+        let catalog_rows = stored.catalog_statistics().rows;
+        let listing =
+            query::Table { name: name.clone(), catalog_rows, files: stored.files().to_vec() };
+        let id = self.definitions.table(Table::Parquet { name: name.clone(), schema }, listing)?;
+        self.stored_tables.insert(name, id);
+        Ok(id)
+    }
+
+    fn last_round(&mut self, scan: &TableScan, name: &str) -> Result<Node> {
+        let Some((_, all)) = self.recursions.iter().rfind(|(own, _)| own == name) else {
+            return internal_err!("{name} is read outside of its recursive query");
+        };
+        let read = projected(scan).into_iter().map(|position| all[position]).collect_vec();
+        let columns: Vec<_> = read.iter().map(|&id| self.definitions.copy_of(id)).try_collect()?;
+        let pairs = columns.iter().copied().zip(read).collect();
+        Ok(Node { relation: Relation::LastRound { columns: pairs }, columns })
+    }
+
+    pub(super) fn values(&mut self, values: &Values) -> Result<Node> {
+        let fields = values.schema.fields();
+        let arrays = fields.iter().enumerate().map(|(position, field)| {
+            let cells = values.values.iter().map(|row| constant(&row[position]));
+            let cells = cells.map(|cell| cell?.cast_to(field.data_type()));
+            cells.process_results(|cells| ScalarValue::iter_to_array(cells))?
+        });
+        let batch = batch(&values.schema, arrays.try_collect()?, values.values.len())?;
+        self.unstored("VALUES", batch, &values.schema)
+    }
+
+    pub(super) fn empty(&mut self, empty: &EmptyRelation) -> Result<Node> {
+        if empty.produce_one_row {
+            let nulls = empty.schema.fields().iter().map(|f| new_null_array(f.data_type(), 1));
+            return self.unstored(
+                "one row",
+                batch(&empty.schema, nulls.collect(), 1)?,
+                &empty.schema,
+            );
+        }
+        let columns = self.definitions.unknown_columns(&empty.schema)?;
+        Ok(Node {
+            relation: Relation::Union { inputs: Vec::new(), columns: columns.clone() },
+            columns,
+        })
+    }
+
+    /// Scans the first fields of a table that travels in the program, one for each of `schema`.
+    fn unstored(&mut self, name: &str, snapshot: Snapshot, schema: &DFSchema) -> Result<Node> {
+        let Snapshot { table, rows } = snapshot;
+        let (mut columns, mut row_width) = (Vec::new(), 0.0);
+        for (position, (named, own)) in
+            schema.fields().iter().zip(table.schema().fields()).enumerate()
+        {
+            let profile = match &table {
+                Table::Batch(batch) => Profile::of_array(batch.column(position)),
+                Table::Series { start, step } => Profile::of_series(*start, *step, rows),
+                Table::Parquet { .. } => Profile::of_type(own.data_type()),
+            };
+            row_width += profile.width;
+            columns.push(self.definitions.column(named.name(), own.data_type(), profile)?);
+        }
+        let size = Bytes((rows as f64 * row_width) as u64);
+        let file = ListedFile { file: Arc::default(), row_groups: vec![(Rows(rows), size)] };
+        let listing =
+            query::Table { name: name.to_owned(), catalog_rows: Rows(rows), files: vec![file] };
+        let table = self.definitions.table(table, listing)?;
+        let fields = columns.iter().copied().enumerate().collect();
+        let relation = Relation::Scan { table, fields, filters: Vec::new(), selectivity: 1.0 };
+        Ok(Node { relation, columns })
+    }
+}
+
+/// The positions in the table of the fields that a scan yields.
+pub(super) fn projected(scan: &TableScan) -> Vec<usize> {
+    scan.projection.clone().unwrap_or_else(|| (0..scan.projected_schema.fields().len()).collect())
+}
+
+/// The value of a cell of `VALUES`. Taking it here pins one that is volatile.
+fn constant(cell: &Expr) -> Result<ScalarValue> {
+    if let Expr::Literal(value, _) = cell {
+        return Ok(value.clone());
+    }
+    let cell = resolve(cell, |column| internal_err!("VALUES reads {column}"))?;
+    let options = RecordBatchOptions::new().with_row_count(Some(1));
+    let row = RecordBatch::try_new_with_options(Arc::new(Schema::empty()), Vec::new(), &options)?;
+    let value = program::bind(&cell, row.schema_ref())?.evaluate(&row)?;
+    ScalarValue::try_from_array(&value.into_array(1)?, 0)
+}
+
+fn batch(schema: &DFSchema, arrays: Vec<arrow::array::ArrayRef>, rows: usize) -> Result<Snapshot> {
+    let fields = schema.fields().iter().zip(&arrays).map(|(field, array)| {
+        arrow::datatypes::Field::new(field.name(), array.data_type().clone(), true)
+    });
+    let schema = Arc::new(Schema::new(fields.collect_vec()));
+    let options = RecordBatchOptions::new().with_row_count(Some(rows));
+    let batch = RecordBatch::try_new_with_options(schema, arrays, &options)?;
+    Ok(Snapshot { table: Table::Batch(batch), rows: rows as u64 })
+}

@@ -1,0 +1,65 @@
+//! Window functions: one [`Window`] for each distinct partitioning and order.
+//!
+//! In the program, a call partitions and orders by plain columns.
+
+use datafusion::common::{Result, internal_err};
+use datafusion::logical_expr::{self as logical, Expr, SortExpr};
+use itertools::Itertools;
+use pivotwell_planner::query::Relation;
+use pivotwell_protocol::{ColumnId, Value, Window};
+
+use super::{Lowering, Node};
+use crate::program;
+
+/// The keys that have been computed for the calls so far, so that equal keys are one column.
+#[derive(Default)]
+struct Keys {
+    known: Vec<(Expr, ColumnId)>,
+    computed: Vec<(ColumnId, Value)>,
+}
+
+impl Lowering {
+    pub(super) fn window(&mut self, plan: &logical::Window) -> Result<Node> {
+        let input = self.lower(&plan.input)?;
+        let mut columns = input.columns.clone();
+        let mut keys = Keys::default();
+        let mut windows: Vec<(Window, Vec<SortExpr>)> = Vec::new();
+        for expr in &plan.window_expr {
+            let Expr::WindowFunction(mut call) = input.resolve(expr, plan.input.schema())? else {
+                return internal_err!("{expr} is not a window function");
+            };
+            let partition = (call.params.partition_by.iter())
+                .filter(|key| !matches!(key, Expr::Literal(..)))
+                .map(|key| self.window_key(key, &mut keys));
+            let partition = partition.process_results(|ids| ids.sorted().dedup().collect_vec())?;
+            call.params.partition_by = partition.iter().copied().map(program::column).collect();
+            for key in &mut call.params.order_by {
+                key.expr = program::column(self.window_key(&key.expr, &mut keys)?);
+            }
+            let order = call.params.order_by.clone();
+
+            let (call, read) = self.definitions.expr(&Expr::WindowFunction(call))?;
+            let field =
+                self.definitions.program.window(call, ColumnId::default(), &read)?.field()?;
+            let output = self.definitions.result_of(call, field.data_type())?;
+            columns.push(output);
+            match windows.iter_mut().find(|(own, by)| own.partition == partition && *by == order) {
+                Some((window, _)) => window.calls.push((output, call)),
+                None => windows.push((Window { partition, calls: vec![(output, call)] }, order)),
+            }
+        }
+        let relation = windows.into_iter().fold(input.with(keys.computed), |input, (window, _)| {
+            Relation::Window { input: Box::new(input), window }
+        });
+        Ok(Node { relation, columns })
+    }
+
+    fn window_key(&mut self, key: &Expr, keys: &mut Keys) -> Result<ColumnId> {
+        if let Some((_, id)) = keys.known.iter().find(|(known, _)| known == key) {
+            return Ok(*id);
+        }
+        let id = self.definitions.compute(key.clone(), None, &mut keys.computed)?;
+        keys.known.push((key.clone(), id));
+        Ok(id)
+    }
+}
