@@ -1,12 +1,33 @@
 //! The coordinator: sockets and clocks around the scheduler.
+//!
+//! ```text
+//! client -> postgres -> session -> driver -> workers
+//!                          |         |
+//!                          +- catalog +
+//! ```
+
+mod driver;
+mod http;
+mod metrics;
+mod postgres;
+mod session;
 
 pub mod spool;
 
 use std::net::SocketAddr;
 use std::path::PathBuf;
+use std::sync::Arc;
 
-use pivotwell_protocol::{Error, Result, SqlState};
+use pivotwell_catalog::Catalog;
+use pivotwell_protocol::{Error, QueryId, Result, SqlState, Totals};
+use pivotwell_sql::system::{self, WorkerRow};
+use pivotwell_sql::tables::Tables;
 use tokio::net::TcpListener;
+use tokio_util::sync::CancellationToken;
+
+use driver::Driver;
+use metrics::Metrics;
+use session::{Engine, Threads};
 
 #[derive(Clone, Debug)]
 pub struct Config {
@@ -25,10 +46,30 @@ pub struct Config {
 
 /// Serves until `shutdown` completes.
 pub async fn run(config: Config, shutdown: impl Future<Output = ()>) -> Result<()> {
-    let _sql = listen("SQL clients", config.sql).await?;
-    let _workers = listen("workers", config.workers).await?;
-    let _http = listen("HTTP", config.http).await?;
-    shutdown.await;
+    let sql = listen("SQL clients", config.sql).await?;
+    let workers = listen("workers", config.workers).await?;
+    let http = listen("HTTP", config.http).await?;
+
+    let catalog = Catalog::open(&config.catalog)?;
+    let base = pivotwell_dialect::session_state();
+    let allowed: Vec<_> = config.allow_paths.iter().map(PathBuf::from).collect();
+    let tables = Tables::new(catalog.clone(), base, &allowed)?;
+    let driver = Driver::start(catalog.clone(), config.dir.join("spool"), workers)?;
+    system::register(&tables, Arc::new(LiveCluster(driver.clone())))?;
+    let (threads, metrics) = (Threads::new()?, Metrics::new());
+    let engine = Arc::new(Engine { catalog, tables, driver, threads, metrics });
+    tracing::info!(sql = %config.sql, workers = %config.workers, http = %config.http, "listening");
+
+    let stopping = CancellationToken::new();
+    let web = axum::serve(http, http::router(engine.clone())).into_future();
+    tokio::join!(
+        postgres::serve(sql, engine, stopping.clone()),
+        stopping.run_until_cancelled(web),
+        async {
+            shutdown.await;
+            stopping.cancel();
+        }
+    );
     Ok(())
 }
 
@@ -38,4 +79,16 @@ async fn listen(purpose: &str, address: SocketAddr) -> Result<TcpListener> {
         Error::new(SqlState::SYSTEM_ERROR, message)
             .with_hint("Stop the program that has the port, or choose another port.")
     })
+}
+
+struct LiveCluster(Driver);
+
+impl system::Live for LiveCluster {
+    fn workers(&self) -> Vec<WorkerRow> {
+        self.0.workers()
+    }
+
+    fn totals(&self, query: QueryId) -> Option<Totals> {
+        self.0.totals(query)
+    }
 }

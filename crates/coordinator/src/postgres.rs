@@ -1,0 +1,105 @@
+//! The PostgreSQL protocol, over `pgwire`'s messages.
+//!
+//! Whatever a connection waits for on behalf of a statement (a plan, a row, or room in the socket),
+//! it waits for under the session's [`Interrupt`], and its socket is read all the while. So a cancel
+//! request, a timeout or a client's going ends the statement at any moment. The next batch of a
+//! result is asked for only when the last is in the socket.
+
+mod connection;
+mod extended;
+mod numeric;
+mod parameters;
+mod rows;
+mod startup;
+mod text;
+mod types;
+mod wire;
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use pgwire::messages::PgWireFrontendMessage;
+use pivotwell_protocol::{Error, SqlState};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::mpsc;
+use tokio_util::sync::CancellationToken;
+use tokio_util::task::TaskTracker;
+
+use crate::session::{Engine, Interrupt};
+use connection::Connection;
+use wire::{Inbox, client_gone};
+
+const STARTUP_TIMEOUT: Duration = Duration::from_secs(60);
+/// How long clients get to take the news of a shutdown.
+const FAREWELL_TIMEOUT: Duration = Duration::from_secs(1);
+/// The pause after a failed `accept`, which mostly means that no file descriptor is free.
+const ACCEPT_BACKOFF: Duration = Duration::from_millis(100);
+/// How far a client may send ahead before its socket is left unread.
+const MESSAGES_AHEAD: usize = 64;
+
+/// The open sessions, by the process id and secret that their clients cancel with.
+#[derive(Default)]
+struct CancelKeys(Mutex<HashMap<(i32, i32), Interrupt>>);
+
+/// Serves clients until `shutdown`, then ends their statements.
+pub async fn serve(listener: TcpListener, engine: Arc<Engine>, shutdown: CancellationToken) {
+    let keys = Arc::new(CancelKeys::default());
+    let clients = TaskTracker::new();
+    while let Some(accepted) = shutdown.run_until_cancelled(listener.accept()).await {
+        match accepted {
+            Ok((socket, _)) => {
+                clients.spawn(serve_client(socket, engine.clone(), keys.clone(), shutdown.clone()));
+            }
+            Err(error) => {
+                tracing::warn!(%error, "could not accept a client");
+                tokio::time::sleep(ACCEPT_BACKOFF).await;
+            }
+        }
+    }
+    clients.close();
+    let _ = tokio::time::timeout(FAREWELL_TIMEOUT, clients.wait()).await;
+}
+
+async fn serve_client(
+    socket: TcpStream,
+    engine: Arc<Engine>,
+    keys: Arc<CancelKeys>,
+    shutdown: CancellationToken,
+) {
+    let greeting = tokio::time::timeout(STARTUP_TIMEOUT, startup::greet(socket, &engine, &keys));
+    let Some(Ok(Some(client))) = shutdown.run_until_cancelled(greeting).await else { return };
+    let interrupt = client.session.interrupt().clone();
+    keys.0.lock().insert(client.key, interrupt.clone());
+    engine.metrics.connections.inc();
+
+    let (messages, received) = mpsc::channel(MESSAGES_AHEAD);
+    let watch = async {
+        let read = shutdown.run_until_cancelled(read_messages(client.inbox, messages)).await;
+        interrupt.close(read.unwrap_or_else(|| {
+            Error::new(SqlState::ADMIN_SHUTDOWN, "the coordinator is shutting down")
+        }));
+        std::future::pending().await
+    };
+    tokio::select! {
+        () = Connection::new(client.session, client.outbox).serve(received) => {}
+        () = watch => {}
+    }
+
+    engine.metrics.connections.dec();
+    keys.0.lock().remove(&client.key);
+}
+
+/// Passes messages on until the connection is over, and returns why it is.
+async fn read_messages(mut inbox: Inbox, messages: mpsc::Sender<PgWireFrontendMessage>) -> Error {
+    loop {
+        match inbox.receive().await {
+            None | Some(Ok(PgWireFrontendMessage::Terminate(_))) => return client_gone(),
+            Some(Err(violation)) => return violation,
+            Some(Ok(message)) => {
+                let _ = messages.send(message).await;
+            }
+        }
+    }
+}

@@ -1,0 +1,155 @@
+//! One client's conversation: the order of messages, the simple protocol, and sending rows.
+
+use std::collections::HashMap;
+
+use pgwire::messages::PgWireFrontendMessage;
+use pgwire::messages::response::{
+    CommandComplete, EmptyQueryResponse, ReadyForQuery, TransactionStatus,
+};
+use pgwire::messages::startup::ParameterStatus;
+use pivotwell_protocol::Result;
+use tokio::sync::mpsc;
+
+use super::extended::{Portal, Prepared};
+use super::rows::RowEncoder;
+use super::types::{Format, row_description};
+use super::wire::{Outbox, error_response, violation};
+use crate::session::{Answer, Outcome, Session};
+
+pub struct Connection {
+    pub(super) session: Session,
+    pub(super) outbox: Outbox,
+    pub(super) prepared: HashMap<String, Prepared>,
+    pub(super) portals: HashMap<String, Portal>,
+    /// The values of the session's variables, as the client was last told them.
+    reported: HashMap<&'static str, String>,
+    /// After an error, the extended protocol ignores all messages up to the next `Sync`.
+    skipping: bool,
+}
+
+impl Connection {
+    pub fn new(session: Session, outbox: Outbox) -> Self {
+        let (prepared, portals, reported) = Default::default();
+        Self { session, outbox, prepared, portals, reported, skipping: false }
+    }
+
+    pub async fn serve(mut self, mut messages: mpsc::Receiver<PgWireFrontendMessage>) {
+        self.ready().await;
+        while let Some(message) = messages.recv().await {
+            self.handle(message).await;
+            if self.outbox.is_full() {
+                let _ = self.outbox.flush().await;
+            }
+        }
+        self.close_portals().await;
+        self.session.close().await;
+        if let Some(reason) = self.session.interrupt().closed() {
+            self.outbox.push(error_response("FATAL", &reason));
+            let _ = self.outbox.flush().await;
+        }
+    }
+
+    async fn handle(&mut self, message: PgWireFrontendMessage) {
+        use PgWireFrontendMessage::*;
+        let extended = message.is_extended_query();
+        let handled = match message {
+            Sync(_) => return self.ready().await,
+            // An error is due as soon as the client asks, even among the ignored messages.
+            Flush(_) => return drop(self.outbox.flush().await),
+            _ if self.skipping => return,
+            Query(query) => self.query(&query.query).await,
+            Parse(parse) => self.parse(parse).await,
+            Bind(bind) => self.bind(bind).await,
+            Describe(describe) => self.describe(describe).await,
+            Execute(execute) => self.execute(execute).await,
+            Close(close) => self.close(close).await,
+            _ => Err(violation("unexpected message")),
+        };
+        if let Err(error) = handled {
+            self.skipping = true;
+            if self.session.interrupt().closed().is_none() {
+                self.outbox.push(error_response("ERROR", &error));
+                let _ = self.outbox.flush().await;
+            }
+        }
+        if !extended {
+            self.ready().await;
+        }
+    }
+
+    async fn ready(&mut self) {
+        self.skipping = false;
+        self.session.end_statement();
+        let status = if self.session.in_transaction() {
+            TransactionStatus::Transaction
+        } else {
+            self.close_portals().await;
+            TransactionStatus::Idle
+        };
+        if self.session.interrupt().closed().is_some() {
+            return;
+        }
+        for (name, value) in self.session.reported_variables() {
+            if self.reported.insert(name, value.clone()).as_ref() != Some(&value) {
+                self.outbox.push(ParameterStatus::new(name.into(), value));
+            }
+        }
+        self.outbox.push(ReadyForQuery::new(status));
+        let _ = self.outbox.flush().await;
+    }
+
+    async fn query(&mut self, sql: &str) -> Result<()> {
+        self.session.begin_statement();
+        let statements = self.session.parse(sql).await?;
+        if statements.is_empty() {
+            self.outbox.push(EmptyQueryResponse::new());
+        }
+        for statement in statements {
+            self.session.begin_statement();
+            let tag = match self.session.execute(&statement, Vec::new()).await? {
+                Outcome::Done(done) => self.apply(done).await,
+                Outcome::Rows(mut answer) => {
+                    let formats = vec![Format::Text; answer.schema().fields().len()];
+                    self.outbox.push(row_description(answer.schema(), &formats));
+                    let sent = self.send_rows(&mut answer, &formats, u64::MAX).await?;
+                    answer.tag(sent)
+                }
+            };
+            self.outbox.push(CommandComplete::new(tag));
+            self.session.end_statement();
+        }
+        Ok(())
+    }
+
+    /// Sends `most` rows, or fewer if the answer ends, and returns how many.
+    pub(super) async fn send_rows(
+        &mut self,
+        answer: &mut Answer,
+        formats: &[Format],
+        most: u64,
+    ) -> Result<u64> {
+        let interrupt = self.session.interrupt();
+        let outbox = &mut self.outbox;
+        let sending = async {
+            let mut sent = 0;
+            while let Some(batch) = answer.next(most - sent).await? {
+                let encoder = RowEncoder::new(&batch, answer.schema(), formats)?;
+                for row in 0..batch.num_rows() {
+                    encoder.write(row, outbox.buffer());
+                    if outbox.is_full() || row + 1 == batch.num_rows() {
+                        interrupt.guard(outbox.flush()).await?;
+                        // Encoding for a fast client would otherwise keep this thread to itself.
+                        tokio::task::yield_now().await;
+                    }
+                }
+                sent += batch.num_rows() as u64;
+            }
+            Ok(sent)
+        };
+        let sent: Result<u64> = sending.await;
+        if let Err(error) = &sent {
+            answer.fail(error).await;
+        }
+        sent
+    }
+}

@@ -1,0 +1,244 @@
+//! The extended protocol: prepared statements and portals.
+//!
+//! A prepared statement holds no plan. Each portal is planned with its own parameters, and sees
+//! the tables as they are then.
+
+use arrow::datatypes::Schema;
+use pgwire::api::Type;
+use pgwire::messages::data::{NoData, ParameterDescription};
+use pgwire::messages::extendedquery::*;
+use pgwire::messages::response::{CommandComplete, EmptyQueryResponse};
+use pivotwell_protocol::{Error, Result, SqlState};
+
+use super::connection::Connection;
+use super::parameters;
+use super::types::{Format, arrow_type, column_types, postgres_type, row_description};
+use super::wire::violation;
+use crate::session::{Answer, Done, Outcome, Parameter, Release, Statement};
+
+pub struct Prepared {
+    /// `None` if the text held no statement.
+    statement: Option<Statement>,
+    parameters: Vec<Type>,
+    /// The types of the result's columns, once the client has been told them.
+    promised: Option<Vec<Type>>,
+}
+
+pub struct Portal {
+    state: PortalState,
+    format_codes: Vec<i16>,
+    promised: Option<Vec<Type>>,
+}
+
+enum PortalState {
+    Empty,
+    Bound(Statement, Vec<Parameter>),
+    Open(Answer),
+    Done(String),
+}
+
+impl Connection {
+    pub(super) async fn parse(&mut self, parse: Parse) -> Result<()> {
+        let name = parse.name.unwrap_or_default();
+        if !name.is_empty() && self.prepared.contains_key(&name) {
+            let message = format!("prepared statement \"{name}\" already exists");
+            return Err(Error::new(SqlState::DUPLICATE_PREPARED_STATEMENT, message));
+        }
+        self.prepared.remove(&name);
+        self.session.begin_statement();
+        let mut statements = self.session.parse(&parse.query).await?;
+        let statement = statements.pop();
+        if !statements.is_empty() {
+            let message = "cannot insert multiple commands into a prepared statement";
+            return Err(Error::new(SqlState::SYNTAX_ERROR, message));
+        }
+        let declared = parse.type_oids.iter().map(|oid| Type::from_oid(*oid));
+        let mut parameters: Vec<_> = declared.map(|known| known.unwrap_or(Type::UNKNOWN)).collect();
+        let needed = statement.as_ref().map_or(0, Statement::parameter_count);
+        parameters.resize(parameters.len().max(needed), Type::UNKNOWN);
+        self.prepared.insert(name, Prepared { statement, parameters, promised: None });
+        self.outbox.push(ParseComplete::new());
+        Ok(())
+    }
+
+    pub(super) async fn bind(&mut self, bind: Bind) -> Result<()> {
+        let name = bind.statement_name.unwrap_or_default();
+        let prepared = self.prepared.get(&name).ok_or_else(|| no_statement(&name))?;
+        let (given, needed) = (bind.parameters.len(), prepared.parameters.len());
+        if given != needed {
+            return Err(violation(format!(
+                "bind message supplies {given} parameters, but the statement requires {needed}"
+            )));
+        }
+        let formats = Format::expand(&bind.parameter_format_codes, given)?;
+        let values = (prepared.parameters.iter().zip(formats).zip(&bind.parameters))
+            .map(|((of, format), bytes)| parameters::decode(of, format, bytes.as_deref()))
+            .collect::<Result<_>>()?;
+        let statement = prepared.statement.clone();
+        let portal = Portal {
+            state: statement.map_or(PortalState::Empty, |bound| PortalState::Bound(bound, values)),
+            format_codes: bind.result_column_format_codes,
+            promised: prepared.promised.clone(),
+        };
+        if let Some(replaced) = self.portals.insert(bind.portal_name.unwrap_or_default(), portal) {
+            replaced.close().await;
+        }
+        self.outbox.push(BindComplete::new());
+        Ok(())
+    }
+
+    pub(super) async fn describe(&mut self, describe: Describe) -> Result<()> {
+        let name = describe.name.unwrap_or_default();
+        self.session.begin_statement();
+        if describe.target_type == TARGET_TYPE_BYTE_STATEMENT {
+            return self.describe_statement(&name).await;
+        }
+        let mut portal = self.take_portal(&name)?;
+        // Planning it now, for good, saves planning it once to describe it and again to run it.
+        if matches!(&portal.state, PortalState::Bound(statement, _) if statement.has_rows()) {
+            self.open(&mut portal).await?;
+        }
+        let described = match &portal.state {
+            PortalState::Open(answer) => self.describe_rows(answer.schema(), &portal.format_codes),
+            _ => {
+                self.outbox.push(NoData::new());
+                Ok(())
+            }
+        };
+        self.put_portal(name, portal);
+        described
+    }
+
+    async fn describe_statement(&mut self, name: &str) -> Result<()> {
+        let prepared = self.prepared.get_mut(name).ok_or_else(|| no_statement(name))?;
+        let mut columns = None;
+        if let Some(statement) = &prepared.statement {
+            let declared = prepared.parameters.iter().map(arrow_type).collect();
+            let description = self.session.describe(statement, declared).await?;
+            for (parameter, inferred) in prepared.parameters.iter_mut().zip(&description.parameters)
+            {
+                if *parameter == Type::UNKNOWN {
+                    *parameter = postgres_type(inferred);
+                }
+            }
+            columns = description.columns;
+        }
+        prepared.promised = columns.as_deref().map(column_types);
+        let oids = prepared.parameters.iter().map(Type::oid).collect();
+        self.outbox.push(ParameterDescription::new(oids));
+        match columns {
+            Some(columns) => self.describe_rows(&columns, &[])?,
+            None => self.outbox.push(NoData::new()),
+        }
+        Ok(())
+    }
+
+    fn describe_rows(&mut self, schema: &Schema, format_codes: &[i16]) -> Result<()> {
+        let formats = Format::expand(format_codes, schema.fields().len())?;
+        self.outbox.push(row_description(schema, &formats));
+        Ok(())
+    }
+
+    pub(super) async fn execute(&mut self, execute: Execute) -> Result<()> {
+        let name = execute.name.unwrap_or_default();
+        let most = u64::try_from(execute.max_rows).ok().filter(|most| *most > 0);
+        self.session.begin_statement();
+        let mut portal = self.take_portal(&name)?;
+        self.open(&mut portal).await?;
+        match &mut portal.state {
+            PortalState::Empty | PortalState::Bound(..) => {
+                self.outbox.push(EmptyQueryResponse::new());
+            }
+            PortalState::Done(tag) => self.outbox.push(CommandComplete::new(tag.clone())),
+            PortalState::Open(answer) => {
+                let formats = Format::expand(&portal.format_codes, answer.schema().fields().len())?;
+                let sent = self.send_rows(answer, &formats, most.unwrap_or(u64::MAX)).await?;
+                if most == Some(sent) {
+                    self.outbox.push(PortalSuspended::new());
+                } else {
+                    self.outbox.push(CommandComplete::new(answer.tag(sent)));
+                }
+            }
+        }
+        self.put_portal(name, portal);
+        self.session.end_statement();
+        Ok(())
+    }
+
+    /// Runs the portal's statement, if that is still to do.
+    async fn open(&mut self, portal: &mut Portal) -> Result<()> {
+        let PortalState::Bound(statement, parameters) = &mut portal.state else { return Ok(()) };
+        portal.state = match self.session.execute(statement, std::mem::take(parameters)).await? {
+            Outcome::Done(done) => PortalState::Done(self.apply(done).await),
+            Outcome::Rows(mut answer) => {
+                let types = column_types(answer.schema());
+                if portal.promised.as_ref().is_some_and(|promised| *promised != types) {
+                    let message = "cached plan must not change result type";
+                    let error = Error::new(SqlState::FEATURE_NOT_SUPPORTED, message)
+                        .with_hint("Prepare the statement again.");
+                    answer.fail(&error).await;
+                    return Err(error);
+                }
+                PortalState::Open(answer)
+            }
+        };
+        Ok(())
+    }
+
+    pub(super) async fn close(&mut self, close: Close) -> Result<()> {
+        let name = close.name.unwrap_or_default();
+        if close.target_type == TARGET_TYPE_BYTE_STATEMENT {
+            self.prepared.remove(&name);
+        } else if let Some(portal) = self.portals.remove(&name) {
+            portal.close().await;
+        }
+        self.outbox.push(CloseComplete::new());
+        Ok(())
+    }
+
+    /// Lets go of what the statement released, and returns its tag.
+    pub(super) async fn apply(&mut self, done: Done) -> String {
+        for release in done.releases {
+            match release {
+                Release::Prepared(Some(name)) => drop(self.prepared.remove(&name)),
+                Release::Prepared(None) => self.prepared.retain(|name, _| name.is_empty()),
+                Release::Answers => self.close_portals().await,
+            }
+        }
+        done.tag
+    }
+
+    pub(super) async fn close_portals(&mut self) {
+        for (_, portal) in self.portals.drain() {
+            portal.close().await;
+        }
+    }
+
+    /// A cursor can be addressed as a portal. A portal that fails is not put back.
+    fn take_portal(&mut self, name: &str) -> Result<Portal> {
+        if let Some(portal) = self.portals.remove(name) {
+            return Ok(portal);
+        }
+        let state = PortalState::Open(self.session.fetch(name, u64::MAX)?);
+        Ok(Portal { state, format_codes: Vec::new(), promised: None })
+    }
+
+    fn put_portal(&mut self, name: String, portal: Portal) {
+        if self.session.fetch(&name, 0).is_err() {
+            self.portals.insert(name, portal);
+        }
+    }
+}
+
+impl Portal {
+    async fn close(self) {
+        if let PortalState::Open(answer) = self.state {
+            answer.close().await;
+        }
+    }
+}
+
+fn no_statement(name: &str) -> Error {
+    let message = format!("prepared statement \"{name}\" does not exist");
+    Error::new(SqlState::INVALID_STATEMENT_NAME, message)
+}

@@ -1,0 +1,70 @@
+//! PostgreSQL's binary `numeric`: a header, then digits in base 10,000.
+
+use bytes::{Buf, BufMut};
+
+const NEGATIVE: u16 = 0x4000;
+
+/// `text` is a plain decimal, such as `-12.50`.
+pub fn encode(text: &[u8], out: &mut Vec<u8>) {
+    let (sign, text) = text.strip_prefix(b"-").map_or((0, text), |rest| (NEGATIVE, rest));
+    let mut parts = text.splitn(2, |byte| *byte == b'.');
+    let (whole, fraction) = (parts.next().unwrap_or_default(), parts.next().unwrap_or_default());
+    let value = |digits: &[u8]| digits.iter().fold(0, |sum, d| sum * 10 + u16::from(d - b'0'));
+    let groups: Vec<u16> = (whole.rchunks(4).rev().map(value))
+        .chain(fraction.chunks(4).map(|digits| value(digits) * 10u16.pow(4 - digits.len() as u32)))
+        .collect();
+    let end = groups.iter().rposition(|group| *group != 0).map_or(0, |last| last + 1);
+    let start = groups.iter().position(|group| *group != 0).unwrap_or(0);
+    out.put_u16((end - start) as u16);
+    out.put_i16(if end == 0 { 0 } else { whole.len().div_ceil(4) as i16 - 1 - start as i16 });
+    out.put_u16(sign);
+    out.put_u16(fraction.len() as u16);
+    groups[start..end].iter().for_each(|group| out.put_u16(*group));
+}
+
+pub fn decode(mut bytes: &[u8]) -> Option<String> {
+    let count = bytes.try_get_u16().ok()?;
+    let weight = i32::from(bytes.try_get_i16().ok()?);
+    let sign = match bytes.try_get_u16().ok()? {
+        0 => "",
+        NEGATIVE => "-",
+        0xC000 => return Some("NaN".into()),
+        0xD000 => return Some("Infinity".into()),
+        0xF000 => return Some("-Infinity".into()),
+        _ => return None,
+    };
+    let scale = usize::from(bytes.try_get_u16().ok()?);
+    let groups: Vec<u16> = (0..count)
+        .map(|_| bytes.try_get_u16().ok().filter(|group| *group < 10_000))
+        .collect::<Option<_>>()?;
+    let digits = |power: i32| {
+        let group = usize::try_from(weight - power).ok().and_then(|index| groups.get(index));
+        format!("{:04}", group.unwrap_or(&0))
+    };
+    let whole: String = (0..=weight).rev().map(digits).collect();
+    let fraction: String = (1..=scale.div_ceil(4)).map(|place| digits(-(place as i32))).collect();
+    let point = if scale == 0 { "" } else { "." };
+    Some(format!("{sign}{:0>1}{point}{}", whole.trim_start_matches('0'), &fraction[..scale]))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn groups_are_counted_from_the_point() {
+        let mut out = Vec::new();
+        encode(b"-12345.60", &mut out);
+        assert_eq!(out, [0, 3, 0, 1, 0x40, 0, 0, 2, 0, 1, 0x09, 0x29, 0x17, 0x70]);
+    }
+
+    #[test]
+    fn values_come_back_as_they_went() {
+        for text in ["0", "0.00", "10000", "-0.00001", "100000000.00010", "99999999999999999999.9"]
+        {
+            let mut out = Vec::new();
+            encode(text.as_bytes(), &mut out);
+            assert_eq!(decode(&out).as_deref(), Some(text));
+        }
+    }
+}

@@ -1,0 +1,85 @@
+//! Reads the values of a `Bind` message, in either format.
+
+use bytes::Buf;
+use pgwire::api::Type;
+use pivotwell_protocol::{Error, Result, SqlState};
+
+use super::types::{EPOCH_DAYS, Format, MICROS_PER_DAY, array_element, arrow_type};
+use super::{numeric, text};
+use crate::session::{Parameter, Value};
+
+pub fn decode(postgres: &Type, format: Format, bytes: Option<&[u8]>) -> Result<Parameter> {
+    let value = match (bytes, format) {
+        (None, _) => Some(Value::Null),
+        (Some(bytes), Format::Binary) => from_binary(postgres, bytes),
+        (Some(bytes), Format::Text) => {
+            std::str::from_utf8(bytes).ok().and_then(|text| from_text(postgres, text))
+        }
+    };
+    let value = value.ok_or_else(|| {
+        let message = format!("a parameter is not a valid value of type {postgres}");
+        Error::new(SqlState::INVALID_TEXT_REPRESENTATION, message)
+    })?;
+    Ok(Parameter { data_type: arrow_type(postgres), value })
+}
+
+fn from_text(postgres: &Type, text: &str) -> Option<Value> {
+    if let Some(element) = array_element(postgres) {
+        return Value::parse_list(text, |text| from_text(&element, text));
+    }
+    let (&Type::BYTEA, Some(hex)) = (postgres, text.strip_prefix("\\x")) else {
+        return Some(Value::Text(text.into()));
+    };
+    let pairs = (0..hex.len()).step_by(2);
+    let bytes = pairs.map(|at| u8::from_str_radix(hex.get(at..at + 2)?, 16).ok());
+    bytes.collect::<Option<_>>().map(Value::Bytes)
+}
+
+fn from_binary(postgres: &Type, mut bytes: &[u8]) -> Option<Value> {
+    if let Some(element) = array_element(postgres) {
+        return list_from_binary(&element, bytes);
+    }
+    let mut out = Vec::new();
+    match *postgres {
+        Type::BYTEA => return Some(Value::Bytes(bytes.into())),
+        Type::NUMERIC => return numeric::decode(bytes).map(Value::Text),
+        Type::TEXT | Type::VARCHAR | Type::BPCHAR | Type::NAME | Type::JSON | Type::UNKNOWN => {
+            out.extend_from_slice(std::mem::take(&mut bytes));
+        }
+        Type::BOOL => out.push(if bytes.try_get_u8().ok()? == 0 { b'f' } else { b't' }),
+        Type::INT2 => text::integer(bytes.try_get_i16().ok()?, &mut out),
+        Type::INT4 => text::integer(bytes.try_get_i32().ok()?, &mut out),
+        Type::INT8 => text::integer(bytes.try_get_i64().ok()?, &mut out),
+        Type::OID => text::integer(bytes.try_get_u32().ok()?, &mut out),
+        Type::FLOAT4 => text::float(bytes.try_get_f32().ok()?, 1e6, &mut out),
+        Type::FLOAT8 => text::float(bytes.try_get_f64().ok()?, 1e15, &mut out),
+        Type::DATE => text::date(i64::from(bytes.try_get_i32().ok()?) + EPOCH_DAYS, &mut out),
+        Type::TIME => text::time(bytes.try_get_u64().ok()?, &mut out),
+        Type::TIMESTAMP | Type::TIMESTAMPTZ => {
+            let micros = bytes.try_get_i64().ok()?.checked_add(EPOCH_DAYS * MICROS_PER_DAY)?;
+            text::timestamp(micros, *postgres == Type::TIMESTAMPTZ, &mut out);
+        }
+        Type::INTERVAL => {
+            let micros = bytes.try_get_i64().ok()?;
+            let (days, months) = (bytes.try_get_i32().ok()?, bytes.try_get_i32().ok()?);
+            out = format!("{months} months {days} days {micros} microseconds").into();
+        }
+        _ => return None,
+    }
+    String::from_utf8(out).ok().filter(|_| bytes.is_empty()).map(Value::Text)
+}
+
+fn list_from_binary(element: &Type, mut bytes: &[u8]) -> Option<Value> {
+    let mut word = || bytes.try_get_i32().ok();
+    let (dimensions, _has_nulls, _element_type) = (word()?, word()?, word()?);
+    let (count, _lower_bound) = match dimensions {
+        0 => (0, 1),
+        1 => (word()?, word()?),
+        _ => return None,
+    };
+    let elements = (0..count).map(|_| match usize::try_from(bytes.try_get_i32().ok()?) {
+        Ok(length) => from_binary(element, bytes.split_off(..length)?),
+        Err(_) => Some(Value::Null),
+    });
+    elements.collect::<Option<_>>().map(Value::List)
+}

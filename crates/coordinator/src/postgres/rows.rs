@@ -1,0 +1,320 @@
+//! Arrow batches as `DataRow` messages.
+//!
+//! A column's type and format are looked at once a batch, to choose the function that writes its
+//! values. Writing cannot fail, so the output only ever holds whole messages.
+
+use arrow::array::{Array, ArrayRef, AsArray, RecordBatch, StringViewArray};
+use arrow::compute::{CastOptions, cast_with_options};
+use arrow::datatypes::*;
+use arrow::error::ArrowError;
+use arrow::util::display::{ArrayFormatter, FormatOptions};
+use bytes::BufMut;
+use pgwire::api::Type;
+use pgwire::messages::data::MESSAGE_TYPE_BYTE_DATA_ROW;
+use pivotwell_protocol::{Error, Result, SqlState};
+
+use super::types::{EPOCH_DAYS, Format, MICROS_PER_DAY, column_types, list_element, postgres_type};
+use super::{numeric, text};
+
+pub struct RowEncoder {
+    columns: Vec<Column>,
+}
+
+impl RowEncoder {
+    /// A client decodes rows by the types that it was `told`, so a batch of others is an error.
+    pub fn new(batch: &RecordBatch, told: &Schema, formats: &[Format]) -> Result<Self> {
+        if column_types(told) != column_types(batch.schema_ref()) {
+            let actual = batch.schema();
+            return Err(Error::internal(format!("a query planned as ({told}) yields ({actual})")));
+        }
+        let columns = batch.columns().iter().zip(formats);
+        let columns = columns.map(|(array, format)| Column::new(array, *format));
+        Ok(Self { columns: columns.collect::<Result<_>>()? })
+    }
+
+    pub fn write(&self, row: usize, out: &mut Vec<u8>) {
+        out.push(MESSAGE_TYPE_BYTE_DATA_ROW);
+        let start = out.len();
+        out.put_i32(0);
+        out.put_u16(self.columns.len() as u16);
+        self.columns.iter().for_each(|column| column.write_field(row, out));
+        let length = (out.len() - start) as i32;
+        out[start..start + 4].copy_from_slice(&length.to_be_bytes());
+    }
+}
+
+/// Writes the value at a position, which is not NULL.
+type Writer = Box<dyn Fn(usize, &mut Vec<u8>) + Send + Sync>;
+
+struct Column {
+    nulls: Option<arrow::buffer::NullBuffer>,
+    writer: Writer,
+}
+
+impl Column {
+    fn new(array: &ArrayRef, format: Format) -> Result<Self> {
+        Ok(Self { nulls: array.logical_nulls(), writer: writer(array, format)? })
+    }
+
+    fn is_null(&self, row: usize) -> bool {
+        self.nulls.as_ref().is_some_and(|nulls| nulls.is_null(row))
+    }
+
+    /// Writes the value after its length.
+    #[inline]
+    fn write_field(&self, row: usize, out: &mut Vec<u8>) {
+        out.extend_from_slice(&(-1i32).to_be_bytes());
+        if !self.is_null(row) {
+            let start = out.len();
+            (self.writer)(row, out);
+            let length = (out.len() - start) as i32;
+            out[start - 4..start].copy_from_slice(&length.to_be_bytes());
+        }
+    }
+}
+
+fn writer(array: &ArrayRef, format: Format) -> Result<Writer> {
+    match array.data_type() {
+        DataType::Dictionary(_, values) => return writer(&cast(array, values)?, format),
+        DataType::RunEndEncoded(_, values) => {
+            return writer(&cast(array, values.data_type())?, format);
+        }
+        other => {
+            if let Some(element) = list_element(other) {
+                return list(array, element, format);
+            }
+        }
+    }
+    let binary = format == Format::Binary;
+    match postgres_type(array.data_type()) {
+        Type::BOOL => {
+            let values = array.as_boolean().clone();
+            let forms = if binary { [0, 1] } else { *b"ft" };
+            Ok(Box::new(move |row, out| out.push(forms[usize::from(values.value(row))])))
+        }
+        Type::INT2 if binary => each::<Int16Type>(array, |value, out| out.put_i16(value)),
+        Type::INT4 if binary => each::<Int32Type>(array, |value, out| out.put_i32(value)),
+        Type::INT8 if binary => each::<Int64Type>(array, |value, out| out.put_i64(value)),
+        Type::INT2 | Type::INT4 | Type::INT8 => each::<Int64Type>(array, text::integer),
+        Type::FLOAT4 if binary => each::<Float32Type>(array, |value, out| out.put_f32(value)),
+        Type::FLOAT8 if binary => each::<Float64Type>(array, |value, out| out.put_f64(value)),
+        Type::FLOAT4 => each::<Float32Type>(array, |value, out| text::float(value, 1e6, out)),
+        Type::FLOAT8 => each::<Float64Type>(array, |value, out| text::float(value, 1e15, out)),
+        Type::NUMERIC => decimal(array, binary),
+        Type::DATE => date(array, binary),
+        Type::TIME => time(array, binary),
+        Type::TIMESTAMP | Type::TIMESTAMPTZ => timestamp(array, binary),
+        Type::INTERVAL => interval(array, binary),
+        Type::BYTEA => {
+            let values = cast(array, &DataType::LargeBinary)?.as_binary::<i64>().clone();
+            let write =
+                if binary { |value: &[u8], out: &mut Vec<u8>| out.put(value) } else { text::bytes };
+            Ok(Box::new(move |row, out| write(values.value(row), out)))
+        }
+        _ => {
+            let values = strings(array)?;
+            Ok(Box::new(move |row, out| out.extend_from_slice(values.value(row).as_bytes())))
+        }
+    }
+}
+
+/// Applies `write` to the values as `T`s.
+fn each<T: ArrowPrimitiveType>(
+    array: &ArrayRef,
+    write: impl Fn(T::Native, &mut Vec<u8>) + Send + Sync + 'static,
+) -> Result<Writer> {
+    let values = match array.as_primitive_opt::<T>() {
+        Some(array) => array.values().clone(),
+        None => cast(array, &T::DATA_TYPE)?.as_primitive::<T>().values().clone(),
+    };
+    Ok(Box::new(move |row, out| write(values[row], out)))
+}
+
+fn strings(array: &ArrayRef) -> Result<StringViewArray> {
+    if array.data_type().is_string() {
+        return Ok(cast(array, &DataType::Utf8View)?.as_string_view().clone());
+    }
+    let options = FormatOptions::new().with_null("NULL");
+    let formatter = ArrayFormatter::try_new(array, &options).map_err(unsendable)?;
+    let values = (0..array.len()).map(|row| formatter.value(row).try_to_string().map(Some));
+    values.collect::<Result<_, _>>().map_err(unsendable)
+}
+
+fn decimal(array: &ArrayRef, binary: bool) -> Result<Writer> {
+    let write = move |unscaled: &str, scale, out: &mut Vec<u8>| {
+        let start = out.len();
+        text::decimal(unscaled, scale, out);
+        if binary {
+            numeric::encode(&out.split_off(start), out);
+        }
+    };
+    match *array.data_type() {
+        DataType::Decimal256(_, scale) => {
+            each::<Decimal256Type>(array, move |value, out| write(&value.to_string(), scale, out))
+        }
+        DataType::Decimal128(_, scale) => each::<Decimal128Type>(array, move |value, out| {
+            let mut buffer = itoa::Buffer::new();
+            match i64::try_from(value) {
+                Ok(narrow) => write(buffer.format(narrow), scale, out),
+                Err(_) => write(buffer.format(value), scale, out),
+            }
+        }),
+        DataType::Decimal32(_, scale) | DataType::Decimal64(_, scale) => {
+            decimal(&cast(array, &DataType::Decimal128(38, scale))?, binary)
+        }
+        _ => decimal(&cast(array, &DataType::Decimal128(38, 0))?, binary),
+    }
+}
+
+fn date(array: &ArrayRef, binary: bool) -> Result<Writer> {
+    each::<Date32Type>(array, move |days, out| match binary {
+        true => out.put_i32(days.saturating_sub(EPOCH_DAYS as i32)),
+        false => text::date(days.into(), out),
+    })
+}
+
+fn time(array: &ArrayRef, binary: bool) -> Result<Writer> {
+    each::<Time64MicrosecondType>(array, move |micros, out| match binary {
+        true => out.put_i64(micros),
+        false => text::time(micros.unsigned_abs(), out),
+    })
+}
+
+fn timestamp(array: &ArrayRef, binary: bool) -> Result<Writer> {
+    let DataType::Timestamp(unit, zone) = array.data_type().clone() else {
+        return Err(Error::internal("a timestamp column has another type"));
+    };
+    let zoned = zone.is_some();
+    let write = move |micros: i64, out: &mut Vec<u8>| match binary {
+        true => out.put_i64(micros.saturating_sub(EPOCH_DAYS * MICROS_PER_DAY)),
+        false => text::timestamp(micros, zoned, out),
+    };
+    if unit == TimeUnit::Nanosecond {
+        // A cast rounds towards 1970, which could move an earlier time into the next day.
+        return each::<Int64Type>(array, move |nanos, out| write(nanos.div_euclid(1000), out));
+    }
+    each::<Int64Type>(&cast(array, &DataType::Timestamp(TimeUnit::Microsecond, zone))?, write)
+}
+
+fn interval(array: &ArrayRef, binary: bool) -> Result<Writer> {
+    let write = move |months, days, micros, out: &mut Vec<u8>| match binary {
+        true => {
+            out.put_i64(micros);
+            out.put_i32(days);
+            out.put_i32(months);
+        }
+        false => text::interval(months, days, micros, out),
+    };
+    match array.data_type() {
+        DataType::Duration(_) => each::<DurationMicrosecondType>(array, move |micros, out| {
+            write(0, (micros / MICROS_PER_DAY) as i32, micros % MICROS_PER_DAY, out)
+        }),
+        _ => each::<IntervalMonthDayNanoType>(array, move |value, out| {
+            write(value.months, value.days, value.nanoseconds / 1000, out)
+        }),
+    }
+}
+
+fn list(array: &ArrayRef, element: &DataType, format: Format) -> Result<Writer> {
+    let nested = list_element(element).is_some();
+    if nested && format == Format::Binary {
+        let message = "a list of lists cannot be sent in binary format";
+        return Err(Error::new(SqlState::FEATURE_NOT_SUPPORTED, message)
+            .with_hint("Ask for text format, or flatten the list."));
+    }
+    let lists = cast(array, &DataType::new_large_list(element.clone(), true))?;
+    let offsets = lists.as_list::<i64>().offsets().clone();
+    let elements = Column::new(lists.as_list::<i64>().values(), format)?;
+    let positions = move |row: usize| offsets[row] as usize..offsets[row + 1] as usize;
+    if format == Format::Binary {
+        let oid = postgres_type(element).oid();
+        return Ok(Box::new(move |row, out| {
+            let positions = positions(row);
+            out.put_i32((!positions.is_empty()).into());
+            out.put_i32(positions.clone().any(|position| elements.is_null(position)).into());
+            out.put_u32(oid);
+            if !positions.is_empty() {
+                out.put_i32(positions.len() as i32);
+                out.put_i32(1);
+            }
+            positions.for_each(|position| elements.write_field(position, out));
+        }));
+    }
+    Ok(Box::new(move |row, out| {
+        out.push(b'{');
+        for (index, position) in positions(row).enumerate() {
+            if index > 0 {
+                out.push(b',');
+            }
+            let start = out.len();
+            if elements.is_null(position) {
+                out.extend_from_slice(b"NULL");
+                continue;
+            }
+            (elements.writer)(position, out);
+            if !nested {
+                text::quote_element(start, out);
+            }
+        }
+        out.push(b'}');
+    }))
+}
+
+/// Fails where Arrow's default would make a NULL.
+fn cast(array: &ArrayRef, to: &DataType) -> Result<ArrayRef> {
+    let options = CastOptions { safe: false, ..CastOptions::default() };
+    cast_with_options(array, to, &options).map_err(unsendable)
+}
+
+fn unsendable(error: ArrowError) -> Error {
+    Error::new(SqlState::DATA_EXCEPTION, format!("a value has no form in PostgreSQL: {error}"))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use arrow::array::*;
+
+    use super::*;
+
+    fn first_as_text(array: impl Array + 'static) -> Option<String> {
+        let column = Column::new(&(Arc::new(array) as ArrayRef), Format::Text).unwrap();
+        let mut out = Vec::new();
+        column.write_field(0, &mut out);
+        (out[..4] != [0xff; 4]).then(|| String::from_utf8(out.split_off(4)).unwrap())
+    }
+
+    #[test]
+    fn wide_numbers_keep_every_digit() {
+        assert_eq!(first_as_text(UInt64Array::from(vec![u64::MAX])).unwrap(), u64::MAX.to_string());
+        let digits = "7".repeat(70);
+        let wide = Decimal256Array::from(vec![i256::from_string(&digits).unwrap()]);
+        let text = first_as_text(wide.with_precision_and_scale(76, 1).unwrap());
+        assert_eq!(text.unwrap(), format!("{}.7", &digits[1..]));
+    }
+
+    #[test]
+    fn a_zoned_timestamp_is_the_same_instant_in_utc() {
+        let noon = TimestampSecondArray::from(vec![43_200]).with_timezone("Asia/Tokyo");
+        assert_eq!(first_as_text(noon).unwrap(), "1970-01-01 12:00:00+00");
+        let early = TimestampNanosecondArray::from(vec![-1]);
+        assert_eq!(first_as_text(early).unwrap(), "1969-12-31 23:59:59.999999");
+    }
+
+    #[test]
+    fn nulls_are_found_wherever_arrow_keeps_them() {
+        assert_eq!(first_as_text(NullArray::new(1)), None);
+        let values = Arc::new(StringArray::from(vec![None::<&str>]));
+        assert_eq!(first_as_text(DictionaryArray::new(Int8Array::from(vec![0]), values)), None);
+    }
+
+    #[test]
+    fn list_elements_are_quoted_where_they_could_be_misread() {
+        let mut lists = ListBuilder::new(StringBuilder::new());
+        lists.append_value([Some("skipped")]);
+        lists.append_value([Some("a"), None, Some("NULL"), Some(""), Some("x \"y\"")]);
+        let text = first_as_text(lists.finish().slice(1, 1));
+        assert_eq!(text.unwrap(), r#"{a,NULL,"NULL","","x \"y\""}"#);
+    }
+}

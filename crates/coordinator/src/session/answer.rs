@@ -1,0 +1,175 @@
+//! The rows of a statement, as its client takes them.
+//!
+//! An answer ends once, with its last row or with an error, and its row in the history is complete
+//! before anyone is told which. After an error it repeats that error, and never looks complete.
+
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, RecordBatch, StringArray};
+use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
+use futures::stream::BoxStream;
+use futures::{FutureExt, StreamExt};
+use pivotwell_protocol::{Error, Result, Totals};
+use tokio::sync::Mutex;
+
+use super::Interrupt;
+use super::history::{Record, abandoned};
+use crate::driver::RunningQuery;
+
+pub struct Answer {
+    schema: SchemaRef,
+    verb: Verb,
+    reader: Arc<Mutex<Reader>>,
+}
+
+#[derive(Clone, Copy)]
+pub(super) enum Verb {
+    Select,
+    /// Some rows of a cursor's answer, which goes on after them.
+    Fetch {
+        remaining: u64,
+    },
+    Other(&'static str),
+}
+
+pub(super) enum Source {
+    Cluster(RunningQuery),
+    Coordinator(BoxStream<'static, Result<RecordBatch>>),
+}
+
+struct Reader {
+    interrupt: Interrupt,
+    /// The rest of a batch of which fewer rows were asked for.
+    held: Option<RecordBatch>,
+    state: State,
+}
+
+enum State {
+    Open { source: Source, record: Option<Record> },
+    Ended(Result<()>),
+}
+
+impl Answer {
+    pub(super) fn new(
+        verb: Verb,
+        schema: SchemaRef,
+        source: Source,
+        record: Option<Record>,
+        interrupt: Interrupt,
+    ) -> Self {
+        let reader = Reader { interrupt, held: None, state: State::Open { source, record } };
+        Self { schema, verb, reader: Arc::new(Mutex::new(reader)) }
+    }
+
+    /// Columns of text, each with its name.
+    pub(super) fn of_text(tag: &'static str, columns: Vec<(&str, Vec<String>)>) -> Self {
+        let schema = text_schema(columns.iter().map(|(name, _)| *name));
+        let arrays =
+            columns.into_iter().map(|(_, values)| Arc::new(StringArray::from(values)) as ArrayRef);
+        let batch = RecordBatch::try_new(schema.clone(), arrays.collect()).map_err(Error::internal);
+        let source = Source::Coordinator(futures::stream::iter([batch]).boxed());
+        Self::new(Verb::Other(tag), schema, source, None, Interrupt::default())
+    }
+
+    /// The next `count` rows.
+    pub(super) fn fetch(&self, count: u64) -> Self {
+        let verb = Verb::Fetch { remaining: count };
+        Self { schema: self.schema.clone(), verb, reader: self.reader.clone() }
+    }
+
+    pub fn schema(&self) -> &SchemaRef {
+        &self.schema
+    }
+
+    /// How PostgreSQL sums the statement up, after `rows` rows.
+    pub fn tag(&self, rows: u64) -> String {
+        match self.verb {
+            Verb::Select => format!("SELECT {rows}"),
+            Verb::Fetch { .. } => format!("FETCH {rows}"),
+            Verb::Other(tag) => tag.into(),
+        }
+    }
+
+    /// From one row to `most`. `None` at the end, or if `most` is 0.
+    pub async fn next(&mut self, most: u64) -> Result<Option<RecordBatch>> {
+        let Verb::Fetch { remaining } = &mut self.verb else {
+            return self.reader.lock().await.next(most).await;
+        };
+        let batch = self.reader.lock().await.next(most.min(*remaining)).await?;
+        *remaining -= batch.as_ref().map_or(0, |batch| batch.num_rows() as u64);
+        Ok(batch)
+    }
+
+    /// Stops the query, because its rows could not be delivered.
+    pub async fn fail(&mut self, error: &Error) {
+        self.reader.lock().await.end(Err(error.clone())).await;
+    }
+
+    /// Stops the query, if its client has not taken all rows.
+    pub async fn close(self) {
+        if matches!(self.verb, Verb::Fetch { .. }) {
+            return;
+        }
+        let reader = &mut *self.reader.lock().await;
+        if let State::Open { source, .. } = &mut reader.state {
+            let all_taken =
+                reader.held.is_none() && matches!(source.next().now_or_never(), Some(Ok(None)));
+            reader.end(if all_taken { Ok(()) } else { Err(abandoned()) }).await;
+        }
+    }
+}
+
+impl Reader {
+    async fn next(&mut self, most: u64) -> Result<Option<RecordBatch>> {
+        if most == 0 {
+            return Ok(None);
+        }
+        loop {
+            let source = match &mut self.state {
+                State::Open { source, .. } => source,
+                State::Ended(outcome) => return outcome.clone().map(|()| None),
+            };
+            if let Some(batch) = self.held.take() {
+                let (rows, taken) = (batch.num_rows(), most.min(batch.num_rows() as u64) as usize);
+                self.held = (taken < rows).then(|| batch.slice(taken, rows - taken));
+                return Ok(Some(batch.slice(0, taken)));
+            }
+            match self.interrupt.guard(source.next()).await {
+                Ok(Some(batch)) => self.held = Some(batch).filter(|batch| batch.num_rows() > 0),
+                outcome => self.end(outcome.map(drop)).await,
+            }
+        }
+    }
+
+    async fn end(&mut self, outcome: Result<()>) {
+        if matches!(self.state, State::Ended(_)) {
+            return;
+        }
+        self.held = None;
+        let state = std::mem::replace(&mut self.state, State::Ended(outcome.clone()));
+        if let State::Open { source, record: Some(record) } = state {
+            record.end(source.stop(), outcome.as_ref().err()).await;
+        }
+    }
+}
+
+impl Source {
+    pub async fn next(&mut self) -> Result<Option<RecordBatch>> {
+        match self {
+            Self::Cluster(running) => running.next().await.transpose(),
+            Self::Coordinator(batches) => batches.next().await.transpose(),
+        }
+    }
+
+    pub fn stop(self) -> Totals {
+        match self {
+            Self::Cluster(running) => running.totals(),
+            Self::Coordinator(_) => Totals::default(),
+        }
+    }
+}
+
+pub(super) fn text_schema<'a>(names: impl IntoIterator<Item = &'a str>) -> SchemaRef {
+    let fields = names.into_iter().map(|name| Field::new(name, DataType::Utf8, false));
+    Arc::new(Schema::new(fields.collect::<Vec<_>>()))
+}

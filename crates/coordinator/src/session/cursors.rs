@@ -1,0 +1,62 @@
+//! Cursors: answers with names. A cursor's query starts when it is declared, and waits for its
+//! reader like any other.
+
+use pivotwell_protocol::{Error, Result, SqlState};
+
+use super::transaction::no_transaction;
+use super::{Answer, Session};
+
+pub struct Cursor {
+    pub answer: Answer,
+    pub outlives_transaction: bool,
+}
+
+impl Session {
+    /// The next `count` rows of a cursor.
+    pub fn fetch(&self, name: &str, count: u64) -> Result<Answer> {
+        let cursor = self.cursors.get(name).ok_or_else(|| no_cursor(name))?;
+        Ok(cursor.answer.fetch(count))
+    }
+
+    /// Stops the queries of all cursors.
+    pub async fn close(&mut self) {
+        self.close_cursors(|_| true).await;
+    }
+
+    pub(super) fn check_declare(&self, name: &str, hold: bool) -> Result<()> {
+        if self.cursors.contains_key(name) {
+            let message = format!("cursor \"{name}\" already exists");
+            return Err(Error::new(SqlState::DUPLICATE_CURSOR, message));
+        }
+        if hold || self.in_transaction() { Ok(()) } else { Err(no_transaction("DECLARE CURSOR")) }
+    }
+
+    pub(super) async fn skip(&self, name: &str, count: u64) -> Result<String> {
+        let (mut rows, mut skipped) = (self.fetch(name, count)?, 0);
+        while let Some(batch) = rows.next(u64::MAX).await? {
+            skipped += batch.num_rows();
+        }
+        Ok(format!("MOVE {skipped}"))
+    }
+
+    pub(super) async fn close_cursor(&mut self, name: Option<String>) -> Result<&'static str> {
+        match name {
+            Some(name) => {
+                self.cursors.remove(&name).ok_or_else(|| no_cursor(&name))?.answer.close().await
+            }
+            None => self.close().await,
+        }
+        Ok("CLOSE CURSOR")
+    }
+
+    pub(super) async fn close_cursors(&mut self, which: impl Fn(&Cursor) -> bool) {
+        let closing: Vec<_> = self.cursors.extract_if(|_, cursor| which(cursor)).collect();
+        for (_, cursor) in closing {
+            cursor.answer.close().await;
+        }
+    }
+}
+
+fn no_cursor(name: &str) -> Error {
+    Error::new(SqlState::INVALID_CURSOR_NAME, format!("cursor \"{name}\" does not exist"))
+}

@@ -1,0 +1,60 @@
+//! The statements that change the catalog.
+
+use datafusion::logical_expr::{DdlStatement, LogicalPlan};
+use datafusion::sql::parser::Statement as Parsed;
+use datafusion::sql::sqlparser::ast;
+use pivotwell_protocol::{Error, Result};
+use pivotwell_sql::tables::Tables;
+
+use super::answer::Verb;
+use super::statement::Place;
+use super::{Answer, Session, Statement};
+
+impl Session {
+    /// Is not interrupted, so that an error always means that nothing changed.
+    pub(super) async fn define(&self, statement: &Statement) -> Result<&'static str> {
+        let (tables, statement) = (self.engine.tables.clone(), statement.clone());
+        self.engine.threads.finish(async move { define(&tables, statement.syntax()?).await }).await
+    }
+
+    /// Each of its queries is in the history, under the text of the statement.
+    pub(super) async fn analyze(
+        &self,
+        statement: &Statement,
+        analyze: &ast::Analyze,
+    ) -> Result<&'static str> {
+        let run = async |sql: String| {
+            let query = self.parse(&sql).await?.pop();
+            let query = query.ok_or_else(|| Error::internal("ANALYZE made an empty query"))?;
+            let record = self.record(statement, Place::Cluster).await?;
+            let (schema, source, record) = self.start(&query, record, Vec::new()).await?;
+            let mut answer =
+                Answer::new(Verb::Select, schema, source, record, self.interrupt.clone());
+            let mut batches = Vec::new();
+            while let Some(batch) = answer.next(u64::MAX).await? {
+                batches.push(batch);
+            }
+            Ok(batches)
+        };
+        self.engine.tables.analyze(analyze, run).await.map(|()| "ANALYZE")
+    }
+}
+
+async fn define(tables: &Tables, parsed: Parsed) -> Result<&'static str> {
+    if let Parsed::Statement(statement) = &parsed {
+        return match &**statement {
+            ast::Statement::Drop { names, if_exists, .. } => {
+                tables.drop(names, *if_exists).await.map(|()| "DROP TABLE")
+            }
+            ast::Statement::AlterTable(alter) => tables.alter(alter).await.map(|()| "ALTER TABLE"),
+            _ => Err(Error::internal("a statement defines no table")),
+        };
+    }
+    let state = tables.state_for(&parsed).await?;
+    match pivotwell_dialect::plan(&state, parsed).await? {
+        LogicalPlan::Ddl(DdlStatement::CreateExternalTable(create)) => {
+            tables.create_external(&create).await.map(|()| "CREATE TABLE")
+        }
+        _ => Err(Error::internal("a statement defines no table")),
+    }
+}

@@ -1,0 +1,200 @@
+//! Binds parameters, by putting literals in their places in the syntax tree.
+//!
+//! So a query means and is planned the same whether its values were written out or bound, and a
+//! parameter may stand wherever a literal may. A parameter of no type is a quoted literal.
+
+use std::ops::ControlFlow;
+
+use arrow::datatypes::DataType;
+use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
+use datafusion::logical_expr::{Expr as PlannedExpr, LogicalPlan};
+use datafusion::sql::sqlparser::ast::{self, Expr};
+use datafusion::sql::sqlparser::dialect::GenericDialect;
+use datafusion::sql::sqlparser::parser::Parser;
+use pivotwell_protocol::{Error, Result, SqlState};
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct Parameter {
+    /// `None` leaves the type to the query.
+    pub data_type: Option<DataType>,
+    pub value: Value,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum Value {
+    Null,
+    /// As it would be written between quotes.
+    Text(String),
+    Bytes(Vec<u8>),
+    List(Vec<Value>),
+}
+
+impl Value {
+    /// Reads a list of one dimension, such as `{1,NULL,"a \"b\""}`.
+    pub fn parse_list(text: &str, element: impl Fn(&str) -> Option<Self>) -> Option<Self> {
+        let inside = text.trim().strip_prefix('{')?.strip_suffix('}')?;
+        let mut characters = inside.chars().chain((!inside.trim().is_empty()).then_some(','));
+        let (mut values, mut item) = (Vec::new(), String::new());
+        let (mut in_quotes, mut was_quoted) = (false, false);
+        while let Some(character) = characters.next() {
+            match character {
+                '\\' => item.push(characters.next()?),
+                '"' => (in_quotes, was_quoted) = (!in_quotes, true),
+                _ if in_quotes => item.push(character),
+                '{' | '}' => return None,
+                ',' => {
+                    let text = if was_quoted { &item } else { item.trim_end() };
+                    let null = !was_quoted && text.eq_ignore_ascii_case("null");
+                    values.push(if null { Self::Null } else { element(text)? });
+                    (item, was_quoted) = (String::new(), false);
+                }
+                ' ' if item.is_empty() || was_quoted => {}
+                _ => item.push(character),
+            }
+        }
+        (!in_quotes).then_some(Self::List(values))
+    }
+}
+
+/// The number in `$1`.
+pub fn number(placeholder: &str) -> Option<usize> {
+    let number: u16 = placeholder.strip_prefix('$')?.parse().ok()?;
+    (number > 0).then_some(number.into())
+}
+
+/// With `keep_untyped`, the parameters of no type stay placeholders.
+pub fn bind(query: &mut ast::Query, parameters: &[Parameter], keep_untyped: bool) -> Result<()> {
+    let replace = |expr: &mut Expr| {
+        let Expr::Value(ast::ValueWithSpan { value: ast::Value::Placeholder(name), .. }) = expr
+        else {
+            return Ok(());
+        };
+        let parameter = number(name).and_then(|number| parameters.get(number - 1));
+        let Parameter { data_type, value } = parameter.ok_or_else(|| {
+            Error::new(SqlState::UNDEFINED_PARAMETER, format!("there is no parameter {name}"))
+        })?;
+        if data_type.is_some() || !keep_untyped {
+            *expr = literal(value, data_type.as_ref())?;
+        }
+        Ok(())
+    };
+    let visited = ast::visit_expressions_mut(query, |expr| match replace(expr) {
+        Ok(()) => ControlFlow::Continue(()),
+        Err(error) => ControlFlow::Break(error),
+    });
+    visited.break_value().map_or(Ok(()), Err)
+}
+
+/// Gives each parameter of no type the one that its place in `plan` calls for, if any.
+pub fn infer(plan: &LogicalPlan, parameters: &mut [Parameter]) {
+    let mut infer_in = |expr: &PlannedExpr| {
+        let (placeholder, cast) = match expr {
+            PlannedExpr::Cast(cast) => (&*cast.expr, Some(&cast.field)),
+            other => (other, None),
+        };
+        if let PlannedExpr::Placeholder(placeholder) = placeholder
+            && let Some(field) = cast.or(placeholder.field.as_ref())
+            && let Some(parameter) = number(&placeholder.id).and_then(|n| parameters.get_mut(n - 1))
+            && sql_type(field.data_type()).is_some()
+        {
+            parameter.data_type.get_or_insert_with(|| field.data_type().clone());
+        }
+        Ok(TreeNodeRecursion::Continue)
+    };
+    let _ = plan.apply_with_subqueries(|node| node.apply_expressions(|e| e.apply(&mut infer_in)));
+}
+
+fn literal(value: &Value, data_type: Option<&DataType>) -> Result<Expr> {
+    let mut name = data_type.and_then(sql_type);
+    let element = match data_type {
+        Some(DataType::List(element)) => Some(element.data_type()),
+        _ => None,
+    };
+    let bare = match value {
+        Value::Null => Expr::value(ast::Value::Null),
+        Value::Text(text) if element.is_some() => {
+            let list = Value::parse_list(text, |item| Some(Value::Text(item.into())));
+            let message = format!("malformed array literal: \"{text}\"");
+            let list = list.ok_or(Error::new(SqlState::INVALID_TEXT_REPRESENTATION, message))?;
+            return literal(&list, data_type);
+        }
+        Value::Text(text) if data_type.is_some_and(DataType::is_decimal) => {
+            let (plain, exact_type) = decimal(text);
+            name = Some(exact_type);
+            Expr::value(ast::Value::SingleQuotedString(plain))
+        }
+        Value::Text(text) => {
+            name = name.filter(|_| !data_type.is_some_and(DataType::is_string));
+            Expr::value(ast::Value::SingleQuotedString(text.clone()))
+        }
+        Value::Bytes(bytes) => Expr::value(ast::Value::HexStringLiteral(
+            bytes.iter().map(|byte| format!("{byte:02x}")).collect(),
+        )),
+        Value::List(values) => {
+            // The elements' own types decide, since those of decimals depend on their digits.
+            name = name.filter(|_| values.is_empty());
+            let elem = values.iter().map(|value| literal(value, element)).collect::<Result<_>>()?;
+            Expr::Array(ast::Array { elem, named: true })
+        }
+    };
+    let Some(name) = name else { return Ok(bare) };
+    let parsed = Parser::new(&GenericDialect).try_with_sql(&name);
+    let data_type = parsed.and_then(|mut name| name.parse_data_type()).map_err(Error::internal)?;
+    let kind = ast::CastKind::Cast;
+    Ok(Expr::Cast { kind, expr: Box::new(bare), data_type, array: false, format: None })
+}
+
+/// The number without an exponent, and a type that holds all of its digits.
+fn decimal(text: &str) -> (String, String) {
+    const MAX_DIGITS: usize = 76;
+    let plain = match text.contains(['e', 'E']).then(|| text.trim().parse::<f64>()) {
+        Some(Ok(number)) => number.to_string(),
+        _ => text.trim().to_owned(),
+    };
+    let unsigned = plain.trim_start_matches(['-', '+']);
+    let (whole, fraction) = unsigned.split_once('.').unwrap_or((unsigned, ""));
+    let digits = whole.len() + fraction.len();
+    let exact = digits <= MAX_DIGITS && !unsigned.contains(char::is_alphabetic);
+    let name = match exact {
+        true => format!("DECIMAL({}, {})", digits.max(1), fraction.len()),
+        false => "DOUBLE".into(),
+    };
+    (plain, name)
+}
+
+/// The widest type of the same kind, so that binding never narrows a value.
+fn sql_type(data_type: &DataType) -> Option<String> {
+    use DataType::*;
+    let name = match data_type {
+        List(element) => return sql_type(element.data_type()).map(|name| name + "[]"),
+        Boolean => "BOOLEAN",
+        Float32 => "REAL",
+        Float64 => "DOUBLE",
+        Date32 | Date64 => "DATE",
+        Time32(_) | Time64(_) => "TIME",
+        Timestamp(_, None) => "TIMESTAMP(6)",
+        Timestamp(_, Some(_)) => "TIMESTAMPTZ(6)",
+        Interval(_) | Duration(_) => "INTERVAL",
+        Binary | LargeBinary | BinaryView => "BYTEA",
+        other if other.is_integer() => "BIGINT",
+        other if other.is_decimal() => "DECIMAL(38, 10)",
+        other if other.is_string() => "TEXT",
+        _ => return None,
+    };
+    Some(name.into())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_quoted_null_is_text() {
+        let text = |item: &str| Value::Text(item.into());
+        let read = |list| Value::parse_list(list, |item| Some(text(item)));
+        let items = vec![text("a b"), Value::Null, text("NULL"), text(""), text("\",")];
+        assert_eq!(read(r#"{a b, NULL,"NULL","","\","}"#), Some(Value::List(items)));
+        assert_eq!(read("{}"), Some(Value::List(Vec::new())));
+        assert_eq!(read(r#"{"a}"#), None);
+    }
+}

@@ -1,0 +1,251 @@
+//! The statements that a session runs. Whatever is not listed here is refused, and so never
+//! reaches DataFusion, which would read and write files anywhere.
+
+use std::ops::ControlFlow;
+use std::sync::Arc;
+
+use datafusion::sql::parser::Statement as Parsed;
+use datafusion::sql::resolve::resolve_table_references;
+use datafusion::sql::sqlparser::ast::{self, Ident};
+use datafusion::sql::sqlparser::tokenizer::Token;
+use pivotwell_dialect::{self as dialect, to_error};
+use pivotwell_protocol::{Error, Result, SqlState};
+
+use super::script::{self, Piece};
+use super::{parameters, utility};
+
+/// A comma list of tables, or a chain of `WITH` queries, is shallow as text and deep as a plan.
+const MAX_RELATIONS: usize = 5000;
+/// The schemas whose tables the coordinator holds itself.
+const LOCAL_SCHEMAS: [&str; 3] = ["system", "pg_catalog", "information_schema"];
+
+/// Holds no syntax tree of a query: see [`super::threads`].
+#[derive(Clone, Debug)]
+pub struct Statement {
+    pub(super) text: Arc<str>,
+    pub(super) command: Command,
+    parameter_count: usize,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub(super) enum Command {
+    Query(Place),
+    Explain {
+        place: Place,
+        analyze: bool,
+    },
+    /// Creates, drops or alters a table.
+    Define,
+    Analyze(ast::Analyze),
+    /// With no value, it resets.
+    Set {
+        name: String,
+        value: Option<String>,
+        local: bool,
+    },
+    ResetAll,
+    Show(Option<String>),
+    Begin,
+    End {
+        commit: bool,
+        chain: bool,
+    },
+    Declare {
+        name: String,
+        place: Place,
+        hold: bool,
+    },
+    Fetch {
+        name: String,
+        count: u64,
+        skip: bool,
+    },
+    Close(Option<String>),
+    Deallocate(Option<String>),
+    DiscardAll,
+    /// Has nothing to do here, but for answering with this tag.
+    Nothing(&'static str),
+}
+
+/// Where a query runs.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(super) enum Place {
+    /// It names system tables or none. It is left out of the history.
+    Coordinator,
+    Cluster,
+}
+
+impl Statement {
+    pub(super) fn parse_all(sql: &str) -> Result<Vec<Self>> {
+        script::split(sql)?.into_iter().map(Self::parse).collect()
+    }
+
+    fn parse(piece: Piece) -> Result<Self> {
+        let numbers = piece.tokens.iter().filter_map(|token| match token {
+            Token::Placeholder(name) => parameters::number(name),
+            _ => None,
+        });
+        let parameter_count = numbers.max().unwrap_or(0);
+        let command = match utility::parse(&piece.tokens)? {
+            Some(command) => command,
+            None => classify(syntax(piece.text)?)?.ok_or_else(|| unsupported(&piece.tokens))?,
+        };
+        Ok(Self { text: piece.text.into(), command, parameter_count })
+    }
+
+    pub fn parameter_count(&self) -> usize {
+        self.parameter_count
+    }
+
+    pub fn has_rows(&self) -> bool {
+        use Command::*;
+        matches!(self.command, Query(_) | Explain { .. } | Show(_) | Fetch { skip: false, .. })
+    }
+
+    /// The query that it runs, explains or declares a cursor for.
+    pub(super) fn query(&self) -> Result<Box<ast::Query>> {
+        query_in(syntax(&self.text)?).ok_or_else(|| Error::internal("a query has disappeared"))
+    }
+
+    pub(super) fn syntax(&self) -> Result<Parsed> {
+        syntax(&self.text)
+    }
+}
+
+pub(super) fn as_statement(query: Box<ast::Query>) -> Parsed {
+    Parsed::Statement(Box::new(ast::Statement::Query(query)))
+}
+
+/// A name as PostgreSQL reads it.
+pub(super) fn folded(name: &Ident) -> String {
+    if name.quote_style.is_some() { name.value.clone() } else { name.value.to_lowercase() }
+}
+
+fn syntax(text: &str) -> Result<Parsed> {
+    let one = <[Parsed; 1]>::try_from(dialect::parse(text)?);
+    one.map(|[parsed]| parsed).map_err(|_| Error::new(SqlState::SYNTAX_ERROR, "syntax error"))
+}
+
+fn query_in(parsed: Parsed) -> Option<Box<ast::Query>> {
+    match parsed {
+        Parsed::Explain(explain) => match *explain.statement {
+            Parsed::Statement(inner) if matches!(*inner, ast::Statement::Query(_)) => {
+                query_in(Parsed::Statement(inner))
+            }
+            _ => None,
+        },
+        Parsed::Statement(statement) => match *statement {
+            ast::Statement::Query(query) => Some(query),
+            ast::Statement::Declare { mut stmts } => stmts.pop()?.for_query,
+            _ => None,
+        },
+        _ => None,
+    }
+}
+
+/// `None` if it is not supported.
+fn classify(parsed: Parsed) -> Result<Option<Command>> {
+    use ast::Statement::*;
+    let statement = match &parsed {
+        Parsed::CreateExternalTable(_) => return Ok(Some(Command::Define)),
+        Parsed::Explain(explain) => {
+            let analyze = explain.options.analyze;
+            return Ok(place(parsed)?.map(|place| Command::Explain { place, analyze }));
+        }
+        Parsed::Statement(statement) => statement,
+        _ => return Ok(None),
+    };
+    Ok(match &**statement {
+        Query(_) => place(parsed)?.map(Command::Query),
+        Declare { stmts } => match &stmts[..] {
+            [ast::Declare { names, hold, binary: None | Some(false), .. }] if names.len() == 1 => {
+                let (name, hold) = (folded(&names[0]), *hold == Some(true));
+                place(parsed)?.map(|place| Command::Declare { name, place, hold })
+            }
+            _ => None,
+        },
+        Drop { object_type: ast::ObjectType::Table, .. } | AlterTable(_) => Some(Command::Define),
+        Analyze(analyze) if analyze.partitions.is_none() => Some(Command::Analyze(analyze.clone())),
+        StartTransaction { statements, .. } if statements.is_empty() => Some(Command::Begin),
+        Commit { chain, .. } => Some(Command::End { commit: true, chain: *chain }),
+        Rollback { savepoint: None, chain } => Some(Command::End { commit: false, chain: *chain }),
+        Rollback { .. } => Some(Command::Nothing("ROLLBACK")),
+        Savepoint { .. } => Some(Command::Nothing("SAVEPOINT")),
+        ReleaseSavepoint { .. } => Some(Command::Nothing("RELEASE")),
+        Close { cursor: ast::CloseCursor::All } => Some(Command::Close(None)),
+        Close { cursor: ast::CloseCursor::Specific { name } } => {
+            Some(Command::Close(Some(folded(name))))
+        }
+        Deallocate { name, .. } => {
+            Some(Command::Deallocate(Some(folded(name)).filter(|name| name != "all")))
+        }
+        Discard { object_type: ast::DiscardObject::ALL } => Some(Command::DiscardAll),
+        Discard { .. } => Some(Command::Nothing("DISCARD")),
+        UNLISTEN { .. } => Some(Command::Nothing("UNLISTEN")),
+        _ => None,
+    })
+}
+
+/// `None` if there is no query in it.
+fn place(parsed: Parsed) -> Result<Option<Place>> {
+    let Some(query) = query_in(parsed) else { return Ok(None) };
+    let mut relations = 0;
+    let counted = ast::visit_relations(&query, |_| {
+        relations += 1;
+        if relations > MAX_RELATIONS { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+    });
+    if counted.is_break() {
+        return Err(script::too_complex());
+    }
+    let (tables, _) = resolve_table_references(&as_statement(query), true).map_err(to_error)?;
+    let local =
+        tables.iter().all(|table| table.schema().is_some_and(|s| LOCAL_SCHEMAS.contains(&s)));
+    Ok(Some(if local { Place::Coordinator } else { Place::Cluster }))
+}
+
+fn unsupported(tokens: &[Token]) -> Error {
+    let word = |at: usize| tokens.get(at).map_or(String::new(), |t| t.to_string().to_uppercase());
+    let what = match &*word(0) {
+        "ALTER" | "CREATE" | "DROP" | "EXPLAIN" => format!("{} {}", word(0), word(1)),
+        "ANALYZE" | "DECLARE" => format!("this form of {}", word(0)),
+        _ => word(0),
+    };
+    Error::new(SqlState::FEATURE_NOT_SUPPORTED, format!("{what} is not supported")).with_hint(
+        "Pivotwell queries Parquet files in place: \
+         CREATE EXTERNAL TABLE t STORED AS PARQUET LOCATION '/path/'.",
+    )
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn command(sql: &str) -> Result<Command, SqlState> {
+        Statement::parse_all(sql).map(|mut all| all.remove(0).command).map_err(|error| error.state)
+    }
+
+    #[test]
+    fn one_user_table_or_series_sends_a_query_to_the_cluster() {
+        for (sql, place) in [
+            ("SELECT 1", Place::Coordinator),
+            ("WITH q AS (SELECT * FROM system.queries) SELECT * FROM q", Place::Coordinator),
+            ("SELECT (SELECT max(x) FROM t) FROM system.queries", Place::Cluster),
+            ("SELECT * FROM generate_series(1, 10)", Place::Cluster),
+        ] {
+            assert_eq!(command(sql), Ok(Command::Query(place)), "{sql}");
+        }
+    }
+
+    #[test]
+    fn nothing_that_writes_gets_through() {
+        for sql in [
+            "COPY (SELECT 1) TO '/tmp/x.csv'",
+            "EXPLAIN ANALYZE COPY (SELECT 1) TO '/tmp/x.csv'",
+            "EXPLAIN CREATE EXTERNAL TABLE t STORED AS CSV LOCATION '/etc/passwd'",
+            "CREATE TABLE t AS SELECT 1",
+            "INSERT INTO t VALUES (1)",
+        ] {
+            assert_eq!(command(sql), Err(SqlState::FEATURE_NOT_SUPPORTED), "{sql}");
+        }
+    }
+}

@@ -1,0 +1,308 @@
+//! What `SET`, `SHOW` and `RESET` work on.
+//!
+//! Drivers set many of PostgreSQL's variables as they connect. One that would change nothing here
+//! is accepted and remembered. One that would change an answer is accepted only with the value
+//! that already holds.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use pivotwell_protocol::{Bytes, Error, JoinOrder, JoinStrategy, Result, Settings, SqlState};
+
+#[derive(Clone, Default)]
+pub struct Variables {
+    pub settings: Settings,
+    pub statement_timeout: Option<Duration>,
+    remembered: BTreeMap<&'static str, String>,
+}
+
+struct Variable {
+    name: &'static str,
+    kind: Kind,
+}
+
+enum Kind {
+    Typed {
+        /// What the hint says that it takes.
+        takes: &'static str,
+        set: fn(&mut Variables, &str) -> Option<()>,
+        show: fn(&Variables) -> String,
+    },
+    Remembered {
+        default: &'static str,
+    },
+    /// May be set only to another spelling of its value.
+    Fixed {
+        value: &'static str,
+        spellings: &'static [&'static str],
+    },
+}
+
+const fn typed(
+    name: &'static str,
+    takes: &'static str,
+    set: fn(&mut Variables, &str) -> Option<()>,
+    show: fn(&Variables) -> String,
+) -> Variable {
+    Variable { name, kind: Kind::Typed { takes, set, show } }
+}
+
+const fn remembered(name: &'static str, default: &'static str) -> Variable {
+    Variable { name, kind: Kind::Remembered { default } }
+}
+
+const fn fixed(
+    name: &'static str,
+    value: &'static str,
+    spellings: &'static [&'static str],
+) -> Variable {
+    Variable { name, kind: Kind::Fixed { value, spellings } }
+}
+
+const VARIABLES: &[Variable] = &[
+    typed(
+        "pivotwell.adaptive",
+        "on or off",
+        |all, text| switch(text).map(|on| all.settings.adaptive = on),
+        |all| show_switch(all.settings.adaptive),
+    ),
+    typed(
+        "pivotwell.file_statistics",
+        "on or off",
+        |all, text| switch(text).map(|on| all.settings.file_statistics = on),
+        |all| show_switch(all.settings.file_statistics),
+    ),
+    typed(
+        "pivotwell.divergence_threshold",
+        "a factor of at least 1",
+        |all, text| {
+            let factor = text.parse().ok().filter(|factor| (1.0..f64::INFINITY).contains(factor));
+            factor.map(|factor| all.settings.divergence_threshold = factor)
+        },
+        |all| all.settings.divergence_threshold.to_string(),
+    ),
+    typed(
+        "pivotwell.broadcast_limit",
+        "a size such as '10MB' or '1GiB', or auto",
+        |all, text| {
+            all.settings.broadcast_limit =
+                if text == "auto" { None } else { Some(text.parse().ok()?) };
+            Some(())
+        },
+        |all| all.settings.broadcast_limit.map_or("auto".into(), show_size),
+    ),
+    typed(
+        "pivotwell.join_strategy",
+        "auto, broadcast or shuffle",
+        |all, text| text.parse::<JoinStrategy>().ok().map(|to| all.settings.join_strategy = to),
+        |all| all.settings.join_strategy.to_string(),
+    ),
+    typed(
+        "pivotwell.join_order",
+        "auto or written",
+        |all, text| text.parse::<JoinOrder>().ok().map(|to| all.settings.join_order = to),
+        |all| all.settings.join_order.to_string(),
+    ),
+    typed(
+        "pivotwell.pivot_chaos",
+        "a whole number, or 0 for none",
+        |all, text| {
+            let seed = text.parse().or_else(|_| text.parse().map(i64::cast_unsigned));
+            seed.ok().map(|seed| all.settings.pivot_chaos = seed)
+        },
+        |all| all.settings.pivot_chaos.to_string(),
+    ),
+    typed(
+        "statement_timeout",
+        "a number of milliseconds, or of us, ms, s, min, h or d",
+        |all, text| duration(text).map(|to| all.statement_timeout = (!to.is_zero()).then_some(to)),
+        |all| all.statement_timeout.map_or("0".into(), show_duration),
+    ),
+    remembered("application_name", ""),
+    remembered("client_min_messages", "notice"),
+    remembered("default_transaction_isolation", "read committed"),
+    remembered("default_transaction_read_only", "off"),
+    remembered("extra_float_digits", "1"),
+    remembered("idle_in_transaction_session_timeout", "0"),
+    remembered("jit", "off"),
+    remembered("lock_timeout", "0"),
+    remembered("search_path", "public"),
+    remembered("synchronous_commit", "on"),
+    remembered("transaction_isolation", "read committed"),
+    remembered("transaction_read_only", "off"),
+    fixed("bytea_output", "hex", &[]),
+    fixed("client_encoding", "UTF8", &["utf-8", "unicode", "sql_ascii"]),
+    fixed("DateStyle", "ISO, MDY", &["iso", "iso,mdy", "iso, ymd"]),
+    fixed("integer_datetimes", "on", &[]),
+    fixed("IntervalStyle", "postgres", &[]),
+    fixed("is_superuser", "on", &[]),
+    fixed("max_identifier_length", "63", &[]),
+    fixed("server_encoding", "UTF8", &[]),
+    fixed("server_version", concat!("16.0 (Pivotwell ", env!("CARGO_PKG_VERSION"), ")"), &[]),
+    fixed("server_version_num", "160000", &[]),
+    fixed("standard_conforming_strings", "on", &["true"]),
+    fixed("TimeZone", "UTC", &["etc/utc", "gmt", "etc/gmt", "z", "0", "+00", "+00:00", "local"]),
+];
+
+/// Those whose values clients expect to be told without asking.
+const REPORTED: [&str; 10] = [
+    "application_name",
+    "client_encoding",
+    "DateStyle",
+    "integer_datetimes",
+    "IntervalStyle",
+    "is_superuser",
+    "server_encoding",
+    "server_version",
+    "standard_conforming_strings",
+    "TimeZone",
+];
+
+impl Variables {
+    /// A driver that sends its own time zone or date style learns ours from the report, and can
+    /// still connect.
+    pub fn at_startup(settings: Vec<(String, String)>) -> Result<Self> {
+        let mut variables = Self::default();
+        for (name, value) in settings {
+            if !matches!(find(&name)?.kind, Kind::Fixed { .. }) {
+                variables.set(&name, &value)?;
+            }
+        }
+        Ok(variables)
+    }
+
+    pub fn set(&mut self, name: &str, text: &str) -> Result<()> {
+        let Variable { name, kind } = find(name)?;
+        let folded = text.trim().to_lowercase();
+        match kind {
+            Kind::Typed { takes, set, .. } => set(self, &folded).ok_or_else(|| {
+                let message = format!("invalid value for parameter \"{name}\": \"{text}\"");
+                Error::new(SqlState::INVALID_PARAMETER_VALUE, message)
+                    .with_hint(format!("It takes {takes}."))
+            })?,
+            Kind::Remembered { .. } => drop(self.remembered.insert(name, text.into())),
+            Kind::Fixed { value, spellings } => {
+                if !value.eq_ignore_ascii_case(&folded) && !spellings.contains(&&*folded) {
+                    let message =
+                        format!("parameter \"{name}\" cannot be changed from \"{value}\"");
+                    return Err(Error::new(SqlState::FEATURE_NOT_SUPPORTED, message));
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// The variable's proper name, and its value in a form that [`Self::set`] reads back.
+    pub fn show(&self, name: &str) -> Result<(&'static str, String)> {
+        find(name).map(|variable| self.entry(variable))
+    }
+
+    pub fn all(&self) -> impl Iterator<Item = (&'static str, String)> {
+        VARIABLES.iter().map(|variable| self.entry(variable))
+    }
+
+    pub fn reported(&self) -> impl Iterator<Item = (&'static str, String)> {
+        REPORTED.iter().filter_map(|name| self.show(name).ok())
+    }
+
+    pub fn application_name(&self) -> &str {
+        self.remembered.get("application_name").map_or("", String::as_str)
+    }
+
+    fn entry(&self, Variable { name, kind }: &Variable) -> (&'static str, String) {
+        let value = match kind {
+            Kind::Typed { show, .. } => show(self),
+            Kind::Remembered { default } => {
+                self.remembered.get(name).map_or(*default, String::as_str).into()
+            }
+            Kind::Fixed { value, .. } => (*value).into(),
+        };
+        (name, value)
+    }
+}
+
+fn find(name: &str) -> Result<&'static Variable> {
+    VARIABLES.iter().find(|variable| variable.name.eq_ignore_ascii_case(name)).ok_or_else(|| {
+        let message = format!("unrecognized configuration parameter \"{name}\"");
+        Error::new(SqlState::UNDEFINED_OBJECT, message).with_hint("SHOW ALL lists them.")
+    })
+}
+
+fn switch(text: &str) -> Option<bool> {
+    match text {
+        "on" | "true" | "t" | "yes" | "y" | "1" => Some(true),
+        "off" | "false" | "f" | "no" | "n" | "0" => Some(false),
+        _ => None,
+    }
+}
+
+fn show_switch(on: bool) -> String {
+    if on { "on" } else { "off" }.into()
+}
+
+const MILLISECONDS: [(&str, u64); 5] =
+    [("d", 86_400_000), ("h", 3_600_000), ("min", 60_000), ("s", 1000), ("ms", 1)];
+
+fn duration(text: &str) -> Option<Duration> {
+    let number = text.trim_end_matches(char::is_alphabetic);
+    let factor = match &text[number.len()..] {
+        "" => 1.0,
+        "us" => 0.001,
+        unit => MILLISECONDS.iter().find(|(name, _)| *name == unit)?.1 as f64,
+    };
+    let milliseconds = (number.trim().parse::<f64>().ok()? * factor).round();
+    let in_range = (0.0..=f64::from(i32::MAX)).contains(&milliseconds);
+    in_range.then(|| Duration::from_millis(milliseconds as u64))
+}
+
+fn show_duration(duration: Duration) -> String {
+    in_largest_unit(duration.as_millis() as u64, &MILLISECONDS)
+}
+
+fn show_size(size: Bytes) -> String {
+    let (k, ki) = (1000_u64, 1024_u64);
+    let units = [
+        ("GiB", ki.pow(3)),
+        ("GB", k.pow(3)),
+        ("MiB", ki.pow(2)),
+        ("MB", k.pow(2)),
+        ("KiB", ki),
+        ("kB", k),
+    ];
+    in_largest_unit(size.0, &units)
+}
+
+/// Exact, in the first of `units` that divides `count`.
+fn in_largest_unit(count: u64, units: &[(&str, u64)]) -> String {
+    let unit = units.iter().find(|(_, size)| count > 0 && count.is_multiple_of(*size));
+    unit.map_or(count.to_string(), |(name, size)| format!("{}{name}", count / size))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn what_is_shown_can_be_set() {
+        let mut variables = Variables::default();
+        for (name, value) in Variables::default().all() {
+            variables.set(name, &value).unwrap();
+        }
+        assert_eq!(variables.settings, Settings::default());
+    }
+
+    #[test]
+    fn units_are_read_and_shown() {
+        let mut variables = Variables::default();
+        for (name, given, shown) in [
+            ("statement_timeout", "1500", "1500ms"),
+            ("statement_timeout", "0.5 min", "30s"),
+            ("pivotwell.broadcast_limit", "10MB", "10MB"),
+            ("pivotwell.broadcast_limit", "1048576", "1MiB"),
+            ("pivotwell.broadcast_limit", "0", "0"),
+        ] {
+            variables.set(name, given).unwrap();
+            assert_eq!(variables.show(name).unwrap().1, shown);
+        }
+    }
+}
