@@ -1,6 +1,10 @@
+//! SQL on both sides of the planner: tables and their statistics, the lowering of a logical plan to
+//! ids, and the compiling of a fragment back into a physical plan.
+
 pub mod compile;
 pub mod lower;
 pub mod program;
+mod selectivity;
 mod statistics;
 pub mod system;
 pub mod tables;
