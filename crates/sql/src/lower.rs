@@ -15,6 +15,10 @@ mod order;
 mod scan;
 mod sharing;
 mod snapshot;
+#[cfg(test)]
+pub(crate) mod testing;
+#[cfg(test)]
+mod tests;
 mod unnest;
 mod window;
 

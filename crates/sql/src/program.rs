@@ -8,6 +8,8 @@
 //! - An expression is kept as it came back from its encoding, so the coordinator types the very
 //!   expression that the workers run, and one that cannot travel is refused when it is added.
 
+#[cfg(test)]
+mod tests;
 mod wire;
 
 use std::ops::Range;

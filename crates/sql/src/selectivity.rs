@@ -6,6 +6,8 @@
 
 mod formula;
 mod profile;
+#[cfg(test)]
+mod tests;
 
 use std::sync::Arc;
 
