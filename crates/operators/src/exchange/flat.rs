@@ -108,7 +108,8 @@ where
     V: ByteViewType,
     F: ByteArrayType<Offset = i32, Native = V::Native>,
 {
-    let total = array.total_bytes_len();
+    // A NULL may still have a length, and takes that much room here.
+    let total: usize = array.lengths().map(|length| length as usize).sum();
     i32::try_from(total).map_err(|_| ArrowError::OffsetOverflowError(total))?;
     // A short value is stored as a whole word, whose excess the next value overwrites.
     let mut data = vec![0; total + size_of::<u128>()];
