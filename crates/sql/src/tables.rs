@@ -28,17 +28,13 @@ use futures::future::try_join_all;
 use parking_lot::Mutex;
 use pivotwell_catalog::{Catalog, Table};
 pub use pivotwell_catalog::{ColumnStatistics, Statistics};
+pub use pivotwell_dialect::{CATALOG as DATABASE, SCHEMA as PUBLIC};
 use pivotwell_protocol::{Error, Result, SqlState};
 
 use access::AllowList;
 pub use external::ExternalTable;
 use listing::Listing;
 use namespace::{Namespace, Schemas};
-
-/// The only database.
-pub const DATABASE: &str = "pivotwell";
-/// The schema that holds every user's table.
-pub const PUBLIC: &str = "public";
 
 /// A handle on the catalog, the paths that SQL may read, and the footers read so far.
 #[derive(Clone)]
@@ -58,10 +54,7 @@ struct Shared {
 impl Tables {
     /// `base` has the functions, rules and options. Fails if an allowed path cannot be resolved.
     pub fn new(catalog: Catalog, mut base: SessionState, allow_paths: &[PathBuf]) -> Result<Self> {
-        let options = &mut base.config_mut().options_mut().catalog;
-        options.default_catalog = DATABASE.to_owned();
-        options.default_schema = PUBLIC.to_owned();
-        options.information_schema = true;
+        base.config_mut().options_mut().catalog.information_schema = true;
         let other_schemas = Schemas::default();
         base.register_catalog_list(Namespace::list(&catalog, &other_schemas, HashMap::new()));
         let allowed = AllowList::new(allow_paths)?;

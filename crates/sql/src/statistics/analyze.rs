@@ -54,7 +54,7 @@ where
     for _ in 0..if all_measured { 1 } else { 2 } {
         let drawn = run(sample_query(&name, rows, wanted)).await?;
         sample = shuffle(schema, &drawn, wanted).map_err(Error::internal)?;
-        measure_nested(&mut columns, &sample);
+        measure_in_sample(&mut columns, &sample);
         wanted = affordable_rows(&columns);
     }
     let sample = (sample.num_rows() > 0).then_some(sample);
@@ -157,10 +157,13 @@ fn shuffle(
 }
 
 /// Gives a width to the columns that SQL cannot measure.
-fn measure_nested(columns: &mut [ColumnStatistics], sample: &RecordBatch) {
+fn measure_in_sample(columns: &mut [ColumnStatistics], sample: &RecordBatch) {
     for (column, values) in columns.iter_mut().zip(sample.columns()) {
         if fixed_width(values.data_type()).is_none() && *values.data_type() != DataType::Utf8View {
-            let bytes = values.to_data().get_slice_memory_size().unwrap_or(0);
+            let bytes = match values.as_binary_view_opt() {
+                Some(views) => views.views().inner().len() + views.total_buffer_bytes_used(),
+                None => values.to_data().get_slice_memory_size().unwrap_or(0),
+            };
             column.width = (bytes as f64 / values.len().max(1) as f64).max(VIEW_BYTES);
         }
     }
