@@ -1,0 +1,134 @@
+"""Bad input gets a clear error. The cluster goes on, and no partial answer looks complete."""
+
+import socket
+import subprocess
+import uuid
+from pathlib import Path
+
+import psycopg
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+
+from harness import paths
+
+
+@pytest.fixture(autouse=True)
+def the_cluster_goes_on(small, connection):
+    yield
+    assert connection.execute("SELECT count(*) FROM a JOIN b USING (k)").fetchall() == [(12,)]
+    assert all(node.alive for node in small.cluster.nodes)
+
+
+@pytest.fixture
+def table(connection, tmp_path):
+    """The name of a table whose files are `0.parquet` to `2.parquet` in `tmp_path`."""
+    for number in range(3):
+        pq.write_table(pa.table({"n": range(50_000)}), tmp_path / f"{number}.parquet")
+    name = f"t{uuid.uuid4().hex}"
+    connection.execute(create(name, tmp_path))
+    yield name
+    connection.execute(f"DROP TABLE {name}")
+
+
+def create(name: str, location: Path | str) -> str:
+    return f"CREATE EXTERNAL TABLE {name} STORED AS PARQUET LOCATION '{location}'"
+
+
+def error_of(connection: psycopg.Connection, sql: str) -> psycopg.errors.Diagnostic:
+    with pytest.raises(psycopg.Error) as raised:
+        connection.execute(sql)
+    return raised.value.diag
+
+
+@pytest.mark.parametrize(
+    ("sql", "sqlstate", "mentions"),
+    [
+        ("SELEC 1", "42601", "SELEC"),
+        ("SELECT 'open", "42601", "Unterminated"),
+        ("SELECT * FROM nowhere", "42P01", "nowhere"),
+        ("SELECT nonsense FROM a", "42703", "nonsense"),
+        ("SELECT k FROM a, b", "42702", "k"),
+        ("SELECT nonsense(k) FROM a", "42883", "nonsense"),
+        ("SELECT $1", "42P02", "$1"),
+        ("SELECT id / v FROM a", "22012", "zero"),
+        ("SELECT CAST(s AS integer) FROM a WHERE id = 1", "22P02", "ant"),
+        ("DROP TABLE nowhere", "42P01", "nowhere"),
+        ("ANALYZE nowhere", "42P01", "nowhere"),
+        ("ALTER TABLE a SET (row_count = -1)", "22023", "row_count"),
+        ("DELETE FROM a", "0A000", "DELETE"),
+        ("CREATE VIEW v AS SELECT 1", "0A000", "CREATE VIEW"),
+        ("SELECT * INTO copy FROM a", "0A000", "table"),
+    ],
+)
+def test_bad_sql(connection, sql, sqlstate, mentions):
+    error = error_of(connection, sql)
+    assert error.sqlstate == sqlstate
+    assert mentions in error.message_primary
+
+
+@pytest.mark.parametrize(
+    "sql",
+    [
+        "SELECT " + "(" * 100_000 + "1" + ")" * 100_000,
+        "SELECT id" + " + id" * 100_000 + " FROM a",
+        "SELECT id FROM a" + " UNION ALL SELECT id FROM a" * 100_000,
+        "SELECT 1 FROM a" + ", a" * 100_000,
+    ],
+    ids=["brackets", "operators", "unions", "tables"],
+)
+def test_sql_that_is_too_deep(connection, sql):
+    assert error_of(connection, sql).sqlstate == "54001"
+
+
+def test_a_path_outside_the_allowed_ones(connection, tmp_path):
+    (tmp_path / "link").symlink_to("/etc")
+    for location in ["/etc/", "file:///etc/", f"{tmp_path}/{'../' * 20}etc/", tmp_path / "link"]:
+        assert error_of(connection, create("secret", location)).sqlstate == "42501", location
+
+
+def test_no_other_sql_reaches_a_file(connection, table, tmp_path):
+    for sql in [
+        f"COPY a TO '{tmp_path}/out.parquet'",
+        f"EXPLAIN ANALYZE COPY a TO '{tmp_path}/out.parquet'",
+        f"WITH q AS (SELECT 1) INSERT INTO {table} SELECT * FROM q",
+        f"SELECT * FROM '{tmp_path}/0.parquet'",
+    ]:
+        assert error_of(connection, sql).sqlstate in ("0A000", "42P01"), sql
+    assert len(list(tmp_path.iterdir())) == 3
+
+
+@pytest.mark.parametrize("damage", ["truncated", "overwritten"])
+def test_a_corrupt_file_is_named(connection, table, tmp_path, damage):
+    file = tmp_path / "1.parquet"
+    whole = file.read_bytes()
+    file.write_bytes(whole[:1000] if damage == "truncated" else whole[:4] + bytes(996) + whole[1000:])
+    error = error_of(connection, f"SELECT sum(n) FROM {table}")
+    assert error.sqlstate == "XX001"
+    assert "1.parquet" in f"{error.message_primary} {error.message_detail}"
+
+
+def test_a_vanished_folder_is_not_an_empty_table(connection, table, tmp_path):
+    tmp_path.rename(tmp_path.with_suffix(".gone"))
+    assert error_of(connection, f"SELECT count(*) FROM {table}").sqlstate == "58P01"
+
+
+def test_an_unknown_database(small):
+    with pytest.raises(psycopg.OperationalError, match='database "other" does not exist'):
+        small.cluster.connect(dbname="other")
+
+
+def test_a_client_of_another_protocol(small):
+    host, port = small.cluster.addresses["sql"].rsplit(":", 1)
+    with socket.create_connection((host, int(port)), timeout=30) as client:
+        client.sendall(b"GET / HTTP/1.1\r\n\r\n")
+        assert b"08P01" in client.makefile("rb").read()
+
+
+def test_a_taken_port(small, tmp_path):
+    port = small.cluster.addresses["sql"].rsplit(":", 1)[1]
+    command = [paths.PROGRAM, "cluster", "--dir", tmp_path, "--workers", "1", "--port", port]
+    ended = subprocess.run(command, capture_output=True, text=True, timeout=60)
+    assert ended.returncode != 0
+    assert port in ended.stderr and "in use" in ended.stderr
+    assert not (tmp_path / "cluster.json").exists()
