@@ -102,7 +102,9 @@ def test_no_other_sql_reaches_a_file(connection, table, tmp_path):
 def test_a_corrupt_file_is_named(connection, table, tmp_path, damage):
     file = tmp_path / "1.parquet"
     whole = file.read_bytes()
-    file.write_bytes(whole[:1000] if damage == "truncated" else whole[:4] + bytes(996) + whole[1000:])
+    file.write_bytes(
+        whole[:1000] if damage == "truncated" else whole[:4] + bytes(996) + whole[1000:]
+    )
     error = error_of(connection, f"SELECT sum(n) FROM {table}")
     assert error.sqlstate == "XX001"
     assert "1.parquet" in f"{error.message_primary} {error.message_detail}"

@@ -235,6 +235,22 @@ def test_psql(small):
     ]
 
 
+def test_psql_lists_and_describes_tables(small):
+    command = ["psql", small.cluster.url, "-XAt", "-c", r"\dt", "-c", r"\d c"]
+    lines = [line.split("|") for line in subprocess.check_output(command, text=True).splitlines()]
+    assert ["public", "types", "table"] in [line[:3] for line in lines]
+    assert [line[:2] for line in lines[-2:]] == [["v", "integer"], ["s", "text"]]
+
+
+def test_a_cursor_that_cannot_be_declared_raises_the_reason(connection):
+    with (
+        pytest.raises(errors.UndefinedColumn),
+        connection.transaction(),
+        connection.cursor("c") as c,
+    ):
+        c.execute("SELECT nonsense FROM a")
+
+
 def test_health_and_metrics(small):
     def get(path: str) -> str:
         with urllib.request.urlopen(f"http://{small.cluster.addresses['http']}{path}") as page:

@@ -19,15 +19,13 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use pivotwell_catalog::Catalog;
-use pivotwell_protocol::{Error, QueryId, Result, SqlState, Totals};
-use pivotwell_sql::system::{self, WorkerRow};
+use pivotwell_protocol::{Error, Result, SqlState};
 use pivotwell_sql::tables::Tables;
 use tokio::net::TcpListener;
 use tokio_util::sync::CancellationToken;
 
 use driver::Driver;
-use metrics::Metrics;
-use session::{Engine, Threads};
+use session::Engine;
 
 #[derive(Clone, Debug)]
 pub struct Config {
@@ -54,10 +52,8 @@ pub async fn run(config: Config, shutdown: impl Future<Output = ()>) -> Result<(
     let base = pivotwell_dialect::session_state();
     let allowed: Vec<_> = config.allow_paths.iter().map(PathBuf::from).collect();
     let tables = Tables::new(catalog.clone(), base, &allowed)?;
-    let driver = Driver::start(catalog.clone(), config.dir.join("spool"), workers)?;
-    system::register(&tables, Arc::new(LiveCluster(driver.clone())))?;
-    let (threads, metrics) = (Threads::new()?, Metrics::new());
-    let engine = Arc::new(Engine { catalog, tables, driver, threads, metrics });
+    let driver = Driver::start(catalog, config.dir.join("spool"), workers)?;
+    let engine = Arc::new(Engine::new(tables, driver)?);
     tracing::info!(sql = %config.sql, workers = %config.workers, http = %config.http, "listening");
 
     let stopping = CancellationToken::new();
@@ -79,16 +75,4 @@ async fn listen(purpose: &str, address: SocketAddr) -> Result<TcpListener> {
         Error::new(SqlState::SYSTEM_ERROR, message)
             .with_hint("Stop the program that has the port, or choose another port.")
     })
-}
-
-struct LiveCluster(Driver);
-
-impl system::Live for LiveCluster {
-    fn workers(&self) -> Vec<WorkerRow> {
-        self.0.workers()
-    }
-
-    fn totals(&self, query: QueryId) -> Option<Totals> {
-        self.0.totals(query)
-    }
 }

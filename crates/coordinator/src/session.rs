@@ -7,10 +7,13 @@
 mod answer;
 mod cursors;
 mod definitions;
+mod engine;
 mod history;
 mod interrupt;
 mod parameters;
+mod pg_catalog;
 mod query;
+mod request;
 mod script;
 mod statement;
 mod threads;
@@ -22,36 +25,19 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use arrow::datatypes::{DataType, SchemaRef};
-use pivotwell_catalog::Catalog;
-use pivotwell_protocol::{Result, Totals};
-use pivotwell_sql::tables::Tables;
+use pivotwell_protocol::Result;
 
 pub use answer::Answer;
-use answer::{Source, Verb, text_schema};
+use answer::text_schema;
 use cursors::Cursor;
-use history::Record;
+pub use engine::Engine;
 pub use interrupt::Interrupt;
 pub use parameters::{Parameter, Value};
-use query::Planned;
+use query::PLAN_COLUMN;
+use statement::Command;
 pub use statement::Statement;
-use statement::{Command, Place};
-pub use threads::Threads;
 use transaction::Transaction;
 use variables::Variables;
-
-use crate::driver::Driver;
-use crate::metrics::Metrics;
-
-const PLAN_COLUMN: &str = "QUERY PLAN";
-
-/// What all sessions share.
-pub struct Engine {
-    pub catalog: Catalog,
-    pub tables: Tables,
-    pub driver: Driver,
-    pub threads: Threads,
-    pub metrics: Metrics,
-}
 
 pub struct Session {
     engine: Arc<Engine>,
@@ -130,23 +116,11 @@ impl Session {
         statement: &Statement,
         declared: Vec<Option<DataType>>,
     ) -> Result<Description> {
-        let (parameters, schema) = match statement.command {
-            Command::Query(place)
-            | Command::Explain { place, .. }
-            | Command::Declare { place, .. } => {
-                let (engine, owned) = (self.engine.clone(), statement.clone());
-                let describing = async move { Planned::describe(&engine, &owned, declared).await };
-                let described = self.off_thread(describing).await;
-                if let Err(error) = &described
-                    && let Some(record) = self.record(statement, place).await?
-                {
-                    record.end(Totals::default(), Some(error)).await;
-                }
-                described.map(|(parameters, schema)| (parameters, Some(schema)))?
-            }
-            _ => {
-                (declared.into_iter().map(|given| given.unwrap_or(DataType::Utf8)).collect(), None)
-            }
+        let (parameters, schema) = if statement.place().is_some() {
+            let (parameters, schema) = self.describe_query(statement, declared).await?;
+            (parameters, Some(schema))
+        } else {
+            (declared.into_iter().map(|given| given.unwrap_or(DataType::Utf8)).collect(), None)
         };
         let columns = match &statement.command {
             Command::Explain { .. } => Some(text_schema([PLAN_COLUMN])),
@@ -164,23 +138,20 @@ impl Session {
     ) -> Result<Outcome> {
         let done = |tag: &str, releases| Ok(Outcome::Done(Done { tag: tag.into(), releases }));
         let tag = match statement.command.clone() {
-            Command::Query(place) => {
-                return self.query(statement, place, parameters).await.map(Outcome::Rows);
+            Command::Query(_) => {
+                return self.query(statement, &statement.text, parameters).await.map(Outcome::Rows);
             }
-            Command::Explain { place, analyze } => {
-                return self
-                    .explain(statement, place, analyze, parameters)
-                    .await
-                    .map(Outcome::Rows);
+            Command::Explain { analyze, .. } => {
+                return self.explain(statement, analyze, parameters).await.map(Outcome::Rows);
             }
             Command::Show(name) => return self.show(name.as_deref()).map(Outcome::Rows),
             Command::Fetch { name, count, skip: false } => {
                 return self.fetch(&name, count).map(Outcome::Rows);
             }
             Command::Fetch { name, count, skip: true } => &self.skip(&name, count).await?,
-            Command::Declare { name, place, hold } => {
+            Command::Declare { name, hold, .. } => {
                 self.check_declare(&name, hold)?;
-                let answer = self.query(statement, place, parameters).await?;
+                let answer = self.query(statement, &statement.text, parameters).await?;
                 self.cursors.insert(name, Cursor { answer, outlives_transaction: hold });
                 "DECLARE CURSOR"
             }
@@ -213,90 +184,5 @@ impl Session {
         work: impl Future<Output = Result<T>> + Send + 'static,
     ) -> Result<T> {
         self.interrupt.guard(self.engine.threads.run(work)).await
-    }
-
-    async fn record(&self, statement: &Statement, place: Place) -> Result<Option<Record>> {
-        if place == Place::Coordinator {
-            return Ok(None);
-        }
-        let application = self.variables.application_name();
-        Record::begin(&self.engine, application, &self.user, &statement.text).await.map(Some)
-    }
-
-    async fn start(
-        &self,
-        statement: &Statement,
-        record: Option<Record>,
-        mut parameters: Vec<Parameter>,
-    ) -> Result<(SchemaRef, Source, Option<Record>)> {
-        let (engine, statement) = (self.engine.clone(), statement.clone());
-        let (id, settings) =
-            (record.as_ref().map(|record| record.id), self.variables.settings.clone());
-        let starting = self.off_thread(async move {
-            let planned = Planned::new(&engine, &statement, &mut parameters).await?;
-            planned.start(&engine, id, settings).await
-        });
-        match starting.await {
-            Ok((schema, source)) => Ok((schema, source, record)),
-            Err(error) => {
-                if let Some(record) = record {
-                    record.end(Totals::default(), Some(&error)).await;
-                }
-                Err(error)
-            }
-        }
-    }
-
-    async fn query(
-        &self,
-        statement: &Statement,
-        place: Place,
-        parameters: Vec<Parameter>,
-    ) -> Result<Answer> {
-        let record = self.record(statement, place).await?;
-        let (schema, source, record) = self.start(statement, record, parameters).await?;
-        Ok(Answer::new(Verb::Select, schema, source, record, self.interrupt.clone()))
-    }
-
-    async fn explain(
-        &self,
-        statement: &Statement,
-        place: Place,
-        analyze: bool,
-        mut parameters: Vec<Parameter>,
-    ) -> Result<Answer> {
-        let mut analysis = None;
-        if analyze {
-            let record = self.record(statement, place).await?;
-            let (_, mut source, record) = self.start(statement, record, parameters.clone()).await?;
-            let draining = async {
-                while source.next().await?.is_some() {
-                    tokio::task::consume_budget().await;
-                }
-                Ok(())
-            };
-            let outcome = self.interrupt.guard(draining).await;
-            if let (Ok(()), Source::Cluster(running)) = (&outcome, &source) {
-                analysis = Some(running.analysis());
-            }
-            if let Some(record) = record {
-                record.end(source.stop(), outcome.as_ref().err()).await;
-            }
-            outcome?;
-        }
-        let (engine, statement) = (self.engine.clone(), statement.clone());
-        let settings = self.variables.settings.clone();
-        let explaining = self.off_thread(async move {
-            let planned = Planned::new(&engine, &statement, &mut parameters).await?;
-            planned.explain(&engine, place, &settings).await
-        });
-        let text = match analysis {
-            Some(analysis) => analysis,
-            None => explaining.await?,
-        };
-        Ok(Answer::of_text(
-            "EXPLAIN",
-            vec![(PLAN_COLUMN, text.lines().map(String::from).collect())],
-        ))
     }
 }

@@ -6,9 +6,7 @@ use datafusion::sql::sqlparser::ast;
 use pivotwell_protocol::{Error, Result};
 use pivotwell_sql::tables::Tables;
 
-use super::answer::Verb;
-use super::statement::Place;
-use super::{Answer, Session, Statement};
+use super::{Session, Statement};
 
 impl Session {
     /// Is not interrupted, so that an error always means that nothing changed.
@@ -26,10 +24,7 @@ impl Session {
         let run = async |sql: String| {
             let query = self.parse(&sql).await?.pop();
             let query = query.ok_or_else(|| Error::internal("ANALYZE made an empty query"))?;
-            let record = self.record(statement, Place::Cluster).await?;
-            let (schema, source, record) = self.start(&query, record, Vec::new()).await?;
-            let mut answer =
-                Answer::new(Verb::Select, schema, source, record, self.interrupt.clone());
+            let mut answer = self.query(&query, &statement.text, Vec::new()).await?;
             let mut batches = Vec::new();
             while let Some(batch) = answer.next(u64::MAX).await? {
                 batches.push(batch);

@@ -25,7 +25,7 @@ impl Record {
         let (owner, began) = (engine.clone(), Instant::now());
         let [application, user, sql] = [application, user, sql].map(String::from);
         let writing = engine.threads.finish(async move {
-            let id = owner.catalog.begin_query(&application, &user, &sql)?;
+            let id = owner.tables.catalog().begin_query(&application, &user, &sql)?;
             owner.metrics.queries_running.inc();
             Ok(Self { engine: owner, id, began, ended: false })
         });
@@ -52,7 +52,7 @@ impl Record {
         let message = error.as_ref().map(|error| error.message.as_str());
         tracing::info!(%query, state, seconds, rows = totals.rows_streamed.0, error = message, "query ended");
         self.engine.metrics.query_ended(state, seconds, &totals);
-        let catalog = self.engine.catalog.clone();
+        let catalog = self.engine.tables.catalog().clone();
         self.engine.threads.finish(async move {
             let written = catalog.end_query(query, &totals, error.as_ref());
             written

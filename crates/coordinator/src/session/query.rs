@@ -1,146 +1,122 @@
-//! From a query's text to its running plan. All of this runs on the planning [`threads`].
-//!
-//! [`threads`]: super::threads
+//! Running, describing and explaining queries. Each that is meant for the cluster gets its row in
+//! the history before it is planned, so one that fails or is cancelled there has a row too.
 
-use std::sync::Arc;
+use arrow::datatypes::{DataType, SchemaRef};
+use pivotwell_protocol::{Result, Totals};
 
-use arrow::array::RecordBatch;
-use arrow::datatypes::{DataType, Schema, SchemaRef};
-use datafusion::execution::SessionState;
-use datafusion::logical_expr::LogicalPlan;
-use datafusion::physical_plan::execute_stream;
-use datafusion::sql::sqlparser::ast;
-use futures::{Stream, StreamExt};
-use pivotwell_dialect::{self as dialect, to_error};
-use pivotwell_protocol::{Error, QueryId, Result, Settings, SqlState};
-use pivotwell_sql::lower::lower;
-use tokio::sync::mpsc;
+use super::answer::{Source, Verb};
+use super::history::Record;
+use super::pg_catalog::Viewer;
+use super::request::Request;
+use super::statement::Place;
+use super::{Answer, Parameter, Session, Statement, Value};
 
-use super::Engine;
-use super::answer::Source;
-use super::parameters::{self, Parameter, Value};
-use super::statement::{Place, Statement, as_statement};
+pub const PLAN_COLUMN: &str = "QUERY PLAN";
 
-/// A query with its tables pinned and its parameters bound, optimized.
-pub struct Planned {
-    state: SessionState,
-    plan: LogicalPlan,
-    /// As the client sees it. Names may repeat.
-    schema: SchemaRef,
-}
-
-impl Planned {
-    pub async fn new(
-        engine: &Engine,
+impl Session {
+    /// The history shows it under `text`.
+    pub(super) async fn query(
+        &self,
         statement: &Statement,
-        parameters: &mut [Parameter],
-    ) -> Result<Self> {
-        let mut query = statement.query()?;
-        let state = engine.tables.state_for(&as_statement(query.clone())).await?;
-        if parameters.iter().any(|parameter| parameter.data_type.is_none()) {
-            infer_types(&state, query.clone(), parameters).await?;
-        }
-        parameters::bind(&mut query, parameters, false)?;
-        let plan = dialect::plan(&state, as_statement(query)).await?;
-        if matches!(plan, LogicalPlan::Ddl(_) | LogicalPlan::Dml(_)) {
-            let message = "a query cannot create or change a table";
-            return Err(Error::new(SqlState::FEATURE_NOT_SUPPORTED, message));
-        }
-        let names = dialect::column_names(&plan);
-        let plan = dialect::optimize(&state, plan)?;
-        let fields = plan.schema().fields().iter().zip(names);
-        let fields: Vec<_> =
-            fields.map(|(field, name)| (**field).clone().with_name(name)).collect();
-        Ok(Self { state, plan, schema: Arc::new(Schema::new(fields)) })
+        text: &str,
+        parameters: Vec<Parameter>,
+    ) -> Result<Answer> {
+        let (schema, source, record) = self.start(statement, text, parameters).await?;
+        Ok(Answer::new(Verb::Select, schema, source, record, self.interrupt.clone()))
     }
 
-    /// The types of its parameters and of its columns, before any value is known.
-    pub async fn describe(
-        engine: &Engine,
+    pub(super) async fn describe_query(
+        &self,
         statement: &Statement,
         declared: Vec<Option<DataType>>,
     ) -> Result<(Vec<DataType>, SchemaRef)> {
         let null = |data_type| Parameter { data_type, value: Value::Null };
-        let mut parameters: Vec<_> = declared.into_iter().map(null).collect();
-        if parameters.iter().any(|parameter| parameter.data_type.is_none()) {
-            let query = statement.query()?;
-            let state = engine.tables.state_for(&as_statement(query.clone())).await?;
-            infer_types(&state, query, &mut parameters).await?;
+        let request = self.request(statement, declared.into_iter().map(null).collect());
+        let described = self.off_thread(request.describe()).await;
+        if let Err(error) = &described
+            && let Some(record) = self.record(statement, &statement.text).await?
+        {
+            record.end(Totals::default(), Some(error)).await;
         }
-        let types =
-            parameters.iter_mut().map(|p| p.data_type.get_or_insert(DataType::Utf8).clone());
-        let types = types.collect();
-        Ok((types, Self::new(engine, statement, &mut parameters).await?.schema))
+        described
     }
 
-    /// With an id, it runs on the cluster. Without, it runs here.
-    pub async fn start(
-        self,
-        engine: &Engine,
-        id: Option<QueryId>,
-        settings: Settings,
-    ) -> Result<(SchemaRef, Source)> {
-        let schema = self.schema.clone();
-        let source = match id {
-            Some(id) => {
-                let lowered = lower(&self.plan, &self.state).await?;
-                Source::Cluster(engine.driver.submit(id, lowered, settings))
-            }
-            None => Source::Coordinator(self.run_here(engine).boxed()),
+    pub(super) async fn explain(
+        &self,
+        statement: &Statement,
+        analyze: bool,
+        parameters: Vec<Parameter>,
+    ) -> Result<Answer> {
+        let analysis = match analyze {
+            true => self.run_for_analysis(statement, parameters.clone()).await?,
+            false => None,
         };
-        Ok((schema, source))
+        let text = match analysis {
+            Some(analysis) => analysis,
+            None => self.off_thread(self.request(statement, parameters).explain()).await?,
+        };
+        let lines = text.lines().map(String::from).collect();
+        Ok(Answer::of_text("EXPLAIN", vec![(PLAN_COLUMN, lines)]))
     }
 
-    pub async fn explain(
-        self,
-        engine: &Engine,
-        place: Place,
-        settings: &Settings,
-    ) -> Result<String> {
-        Ok(match place {
-            Place::Cluster => {
-                engine.driver.explain(&lower(&self.plan, &self.state).await?.query, settings)
+    /// Only a query on the cluster has an analysis.
+    async fn run_for_analysis(
+        &self,
+        statement: &Statement,
+        parameters: Vec<Parameter>,
+    ) -> Result<Option<String>> {
+        let (_, mut source, record) = self.start(statement, &statement.text, parameters).await?;
+        let draining = async {
+            while source.next().await?.is_some() {
+                tokio::task::consume_budget().await;
             }
-            Place::Coordinator => format!("On the coordinator:\n{}", self.plan.display_indent()),
-        })
+            Ok(match &source {
+                Source::Cluster(running) => Some(running.analysis()),
+                Source::Coordinator(_) => None,
+            })
+        };
+        let analysis = self.interrupt.guard(draining).await;
+        if let Some(record) = record {
+            record.end(source.stop(), analysis.as_ref().err()).await;
+        }
+        analysis
     }
 
-    /// Runs on a thread of its own, one batch ahead of the reader.
-    fn run_here(self, engine: &Engine) -> impl Stream<Item = Result<RecordBatch>> + use<> {
-        let (sender, mut receiver) = mpsc::channel(1);
-        let running = engine.threads.finish(async move {
-            let Self { mut state, plan, .. } = self;
-            state.config_mut().options_mut().execution.target_partitions = 1;
-            let produce = async {
-                let physical = state.query_planner().create_physical_plan(&plan, &state).await;
-                let physical = physical.map_err(to_error)?;
-                let mut batches = execute_stream(physical, state.task_ctx()).map_err(to_error)?;
-                while let Some(batch) = batches.next().await {
-                    let _ = sender.send(batch.map_err(to_error)?).await;
+    async fn start(
+        &self,
+        statement: &Statement,
+        text: &str,
+        parameters: Vec<Parameter>,
+    ) -> Result<(SchemaRef, Source, Option<Record>)> {
+        let record = self.record(statement, text).await?;
+        let id = record.as_ref().map(|record| record.id);
+        match self.off_thread(self.request(statement, parameters).start(id)).await {
+            Ok((schema, source)) => Ok((schema, source, record)),
+            Err(error) => {
+                if let Some(record) = record {
+                    record.end(Totals::default(), Some(&error)).await;
                 }
-                Ok(())
-            };
-            tokio::select! {
-                biased;
-                () = sender.closed() => Ok(()),
-                produced = produce => produced,
+                Err(error)
             }
-        });
-        let batches = futures::stream::poll_fn(move |context| receiver.poll_recv(context)).map(Ok);
-        batches.chain(futures::stream::once(running).filter_map(async |end| end.err().map(Err)))
+        }
     }
-}
 
-/// A query that cannot be planned around its placeholders tells nothing of their types. What is
-/// wrong with it, if anything, shows when it is planned with values.
-async fn infer_types(
-    state: &SessionState,
-    mut query: Box<ast::Query>,
-    parameters: &mut [Parameter],
-) -> Result<()> {
-    parameters::bind(&mut query, parameters, true)?;
-    if let Ok(plan) = dialect::plan(state, as_statement(query)).await {
-        parameters::infer(&plan, parameters);
+    async fn record(&self, statement: &Statement, text: &str) -> Result<Option<Record>> {
+        if statement.place() != Some(Place::Cluster) {
+            return Ok(None);
+        }
+        let application = self.variables.application_name();
+        Record::begin(&self.engine, application, &self.user, text).await.map(Some)
     }
-    Ok(())
+
+    fn request(&self, statement: &Statement, parameters: Vec<Parameter>) -> Request {
+        let cursors = self.cursors.keys().cloned().collect();
+        Request {
+            engine: self.engine.clone(),
+            statement: statement.clone(),
+            parameters,
+            settings: self.variables.settings.clone(),
+            viewer: Viewer { user: self.user.clone(), cursors },
+        }
+    }
 }

@@ -1,23 +1,19 @@
 //! The statements that a session runs. Whatever is not listed here is refused, and so never
 //! reaches DataFusion, which would read and write files anywhere.
 
-use std::ops::ControlFlow;
 use std::sync::Arc;
 
+use datafusion::common::TableReference;
 use datafusion::sql::parser::Statement as Parsed;
 use datafusion::sql::resolve::resolve_table_references;
 use datafusion::sql::sqlparser::ast::{self, Ident};
 use datafusion::sql::sqlparser::tokenizer::Token;
 use pivotwell_dialect::{self as dialect, to_error};
 use pivotwell_protocol::{Error, Result, SqlState};
+use pivotwell_sql::system::SYSTEM;
 
 use super::script::{self, Piece};
-use super::{parameters, utility};
-
-/// A comma list of tables, or a chain of `WITH` queries, is shallow as text and deep as a plan.
-const MAX_RELATIONS: usize = 5000;
-/// The schemas whose tables the coordinator holds itself.
-const LOCAL_SCHEMAS: [&str; 3] = ["system", "pg_catalog", "information_schema"];
+use super::{parameters, pg_catalog, utility};
 
 /// Holds no syntax tree of a query: see [`super::threads`].
 #[derive(Clone, Debug)]
@@ -72,6 +68,8 @@ pub(super) enum Command {
 pub(super) enum Place {
     /// It names system tables or none. It is left out of the history.
     Coordinator,
+    /// Also on the coordinator, and in the dialect of [`pg_catalog`].
+    PgCatalog,
     Cluster,
 }
 
@@ -88,6 +86,7 @@ impl Statement {
         let parameter_count = numbers.max().unwrap_or(0);
         let command = match utility::parse(&piece.tokens)? {
             Some(command) => command,
+            None if pg_catalog::answers(&piece) => Command::Query(Place::PgCatalog),
             None => classify(syntax(piece.text)?)?.ok_or_else(|| unsupported(&piece.tokens))?,
         };
         Ok(Self { text: piece.text.into(), command, parameter_count })
@@ -102,9 +101,22 @@ impl Statement {
         matches!(self.command, Query(_) | Explain { .. } | Show(_) | Fetch { skip: false, .. })
     }
 
+    /// `None` if it holds no query.
+    pub(super) fn place(&self) -> Option<Place> {
+        use Command::*;
+        match self.command {
+            Query(place) | Explain { place, .. } | Declare { place, .. } => Some(place),
+            _ => None,
+        }
+    }
+
     /// The query that it runs, explains or declares a cursor for.
     pub(super) fn query(&self) -> Result<Box<ast::Query>> {
-        query_in(syntax(&self.text)?).ok_or_else(|| Error::internal("a query has disappeared"))
+        let query = match self.place() {
+            Some(Place::PgCatalog) => pg_catalog::parse(&self.text),
+            _ => query_in(self.syntax()?),
+        };
+        query.ok_or_else(|| Error::internal("a query has disappeared"))
     }
 
     pub(super) fn syntax(&self) -> Result<Parsed> {
@@ -114,6 +126,10 @@ impl Statement {
 
 pub(super) fn as_statement(query: Box<ast::Query>) -> Parsed {
     Parsed::Statement(Box::new(ast::Statement::Query(query)))
+}
+
+pub(super) fn is_system_table(table: &TableReference) -> bool {
+    matches!(table.schema(), Some(SYSTEM | "information_schema"))
 }
 
 /// A name as PostgreSQL reads it.
@@ -189,17 +205,8 @@ fn classify(parsed: Parsed) -> Result<Option<Command>> {
 /// `None` if there is no query in it.
 fn place(parsed: Parsed) -> Result<Option<Place>> {
     let Some(query) = query_in(parsed) else { return Ok(None) };
-    let mut relations = 0;
-    let counted = ast::visit_relations(&query, |_| {
-        relations += 1;
-        if relations > MAX_RELATIONS { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
-    });
-    if counted.is_break() {
-        return Err(script::too_complex());
-    }
     let (tables, _) = resolve_table_references(&as_statement(query), true).map_err(to_error)?;
-    let local =
-        tables.iter().all(|table| table.schema().is_some_and(|s| LOCAL_SCHEMAS.contains(&s)));
+    let local = tables.iter().all(is_system_table);
     Ok(Some(if local { Place::Coordinator } else { Place::Cluster }))
 }
 

@@ -9,6 +9,9 @@ use std::time::Duration;
 
 use pivotwell_protocol::{Bytes, Error, JoinOrder, JoinStrategy, Result, Settings, SqlState};
 
+/// Drivers choose their behavior by the number at its start.
+pub const SERVER_VERSION: &str = concat!("16.0 (Pivotwell ", env!("CARGO_PKG_VERSION"), ")");
+
 #[derive(Clone, Default)]
 pub struct Variables {
     pub settings: Settings,
@@ -138,7 +141,7 @@ const VARIABLES: &[Variable] = &[
     fixed("is_superuser", "on", &[]),
     fixed("max_identifier_length", "63", &[]),
     fixed("server_encoding", "UTF8", &[]),
-    fixed("server_version", concat!("16.0 (Pivotwell ", env!("CARGO_PKG_VERSION"), ")"), &[]),
+    fixed("server_version", SERVER_VERSION, &[]),
     fixed("server_version_num", "160000", &[]),
     fixed("standard_conforming_strings", "on", &["true"]),
     fixed("TimeZone", "UTC", &["etc/utc", "gmt", "etc/gmt", "z", "0", "+00", "+00:00", "local"]),

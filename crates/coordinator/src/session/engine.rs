@@ -1,0 +1,54 @@
+//! What all sessions share.
+
+use std::sync::Arc;
+
+use datafusion::execution::disk_manager::{DiskManagerBuilder, DiskManagerMode};
+use datafusion::execution::runtime_env::{RuntimeEnv, RuntimeEnvBuilder};
+use pivotwell_dialect::to_error;
+use pivotwell_protocol::{QueryId, Result, Totals};
+use pivotwell_sql::system::{self, WorkerRow};
+use pivotwell_sql::tables::Tables;
+
+use super::pg_catalog::PgCatalog;
+use super::threads::Threads;
+use crate::driver::Driver;
+use crate::metrics::Metrics;
+
+/// For the operators of all queries that run on the coordinator itself.
+const LOCAL_MEMORY_BYTES: usize = 1 << 30;
+
+pub struct Engine {
+    pub driver: Driver,
+    pub metrics: Metrics,
+    pub(super) tables: Tables,
+    pub(super) pg_catalog: PgCatalog,
+    pub(super) threads: Threads,
+    pub(super) local_runtime: Arc<RuntimeEnv>,
+}
+
+impl Engine {
+    pub fn new(tables: Tables, driver: Driver) -> Result<Self> {
+        system::register(&tables, Arc::new(LiveCluster(driver.clone())))?;
+        let pg_catalog = PgCatalog::new(&tables).map_err(to_error)?;
+        let no_disk = DiskManagerBuilder::default().with_mode(DiskManagerMode::Disabled);
+        let local_runtime = RuntimeEnvBuilder::new()
+            .with_memory_limit(LOCAL_MEMORY_BYTES, 1.0)
+            .with_disk_manager_builder(no_disk)
+            .build_arc()
+            .map_err(to_error)?;
+        let (metrics, threads) = (Metrics::new(), Threads::new()?);
+        Ok(Self { driver, metrics, tables, pg_catalog, threads, local_runtime })
+    }
+}
+
+struct LiveCluster(Driver);
+
+impl system::Live for LiveCluster {
+    fn workers(&self) -> Vec<WorkerRow> {
+        self.0.workers()
+    }
+
+    fn totals(&self, query: QueryId) -> Option<Totals> {
+        self.0.totals(query)
+    }
+}

@@ -1,0 +1,155 @@
+//! From a query's text to its running plan. All of this runs on the planning
+//! [`threads`](super::threads).
+
+use std::sync::Arc;
+
+use arrow::array::RecordBatch;
+use arrow::datatypes::{DataType, Schema, SchemaRef};
+use datafusion::execution::{SessionState, TaskContext};
+use datafusion::logical_expr::LogicalPlan;
+use datafusion::physical_plan::execute_stream;
+use datafusion::sql::sqlparser::ast;
+use futures::{Stream, StreamExt};
+use pivotwell_dialect::{self as dialect, to_error};
+use pivotwell_protocol::{Error, QueryId, Result, Settings, SqlState};
+use pivotwell_sql::lower::lower;
+use tokio::sync::mpsc;
+
+use super::Engine;
+use super::answer::Source;
+use super::parameters::{self, Parameter};
+use super::pg_catalog::Viewer;
+use super::statement::{Place, Statement, as_statement};
+
+/// A query, with all that planning needs of its session.
+pub struct Request {
+    pub engine: Arc<Engine>,
+    pub statement: Statement,
+    pub parameters: Vec<Parameter>,
+    pub settings: Settings,
+    pub viewer: Viewer,
+}
+
+/// A query with its tables pinned.
+struct Pinned {
+    query: Box<ast::Query>,
+    state: SessionState,
+}
+
+/// Bound and optimized.
+struct Planned {
+    state: SessionState,
+    plan: LogicalPlan,
+    /// As the client sees it. Names may repeat.
+    schema: SchemaRef,
+}
+
+impl Request {
+    /// The types of its parameters, whose values are NULL, and of its columns.
+    pub async fn describe(mut self) -> Result<(Vec<DataType>, SchemaRef)> {
+        let pinned = self.pin().await?;
+        let untyped_is_text =
+            |it: &mut Parameter| it.data_type.get_or_insert(DataType::Utf8).clone();
+        let types = self.parameters.iter_mut().map(untyped_is_text).collect();
+        Ok((types, self.plan(pinned).await?.schema))
+    }
+
+    /// With an id, it runs on the cluster. Without, it runs here.
+    pub async fn start(mut self, id: Option<QueryId>) -> Result<(SchemaRef, Source)> {
+        let pinned = self.pin().await?;
+        let planned = self.plan(pinned).await?;
+        let schema = planned.schema.clone();
+        let source = match id {
+            Some(id) => {
+                let lowered = lower(&planned.plan, &planned.state).await?;
+                Source::Cluster(self.engine.driver.submit(id, lowered, self.settings))
+            }
+            None => Source::Coordinator(run_here(planned, &self.engine).boxed()),
+        };
+        Ok((schema, source))
+    }
+
+    pub async fn explain(mut self) -> Result<String> {
+        let pinned = self.pin().await?;
+        let Planned { state, plan, .. } = self.plan(pinned).await?;
+        Ok(match self.statement.place() {
+            Some(Place::Cluster) => {
+                self.engine.driver.explain(&lower(&plan, &state).await?.query, &self.settings)
+            }
+            _ => format!("On the coordinator:\n{}", plan.display_indent()),
+        })
+    }
+
+    /// Also finds the types of the parameters that have none. A query that cannot be planned around
+    /// its placeholders tells nothing of them, and may still be right once they have values.
+    async fn pin(&mut self) -> Result<Pinned> {
+        let query = self.statement.query()?;
+        let state = match self.browses() {
+            true => self.engine.pg_catalog.state_for(&self.viewer).await.map_err(to_error)?,
+            false => self.engine.tables.state_for(&as_statement(query.clone())).await?,
+        };
+        if self.parameters.iter().any(|parameter| parameter.data_type.is_none()) {
+            let mut partly_bound = query.clone();
+            parameters::bind(&mut partly_bound, &self.parameters, true)?;
+            if let Ok(plan) = self.resolve(&state, partly_bound).await {
+                parameters::infer(&plan, &mut self.parameters);
+            }
+        }
+        Ok(Pinned { query, state })
+    }
+
+    async fn plan(&self, Pinned { mut query, state }: Pinned) -> Result<Planned> {
+        parameters::bind(&mut query, &self.parameters, false)?;
+        let plan = self.resolve(&state, query).await?;
+        if matches!(plan, LogicalPlan::Ddl(_) | LogicalPlan::Dml(_)) {
+            let message = "a query cannot create or change a table";
+            return Err(Error::new(SqlState::FEATURE_NOT_SUPPORTED, message));
+        }
+        let names = dialect::column_names(&plan);
+        let plan = match self.browses() {
+            true => state.optimize(&plan).map_err(to_error)?,
+            false => dialect::optimize(&state, plan)?,
+        };
+        let fields = plan.schema().fields().iter().zip(names);
+        let fields = fields.map(|(field, name)| (**field).clone().with_name(name));
+        let schema = Arc::new(Schema::new(fields.collect::<Vec<_>>()));
+        Ok(Planned { state, plan, schema })
+    }
+
+    async fn resolve(&self, state: &SessionState, query: Box<ast::Query>) -> Result<LogicalPlan> {
+        match self.browses() {
+            true => state.statement_to_plan(as_statement(query)).await.map_err(to_error),
+            false => dialect::plan(state, as_statement(query)).await,
+        }
+    }
+
+    fn browses(&self) -> bool {
+        self.statement.place() == Some(Place::PgCatalog)
+    }
+}
+
+/// Runs on a thread of its own, one batch ahead of the reader.
+fn run_here(planned: Planned, engine: &Engine) -> impl Stream<Item = Result<RecordBatch>> + use<> {
+    let (sender, mut receiver) = mpsc::channel(1);
+    let runtime = engine.local_runtime.clone();
+    let running = engine.threads.finish(async move {
+        let Planned { mut state, plan, .. } = planned;
+        state.config_mut().options_mut().execution.target_partitions = 1;
+        let produce = async {
+            let physical = state.query_planner().create_physical_plan(&plan, &state).await;
+            let context = Arc::new(TaskContext::from(&state).with_runtime(runtime));
+            let mut batches = execute_stream(physical?, context)?;
+            while let Some(batch) = batches.next().await {
+                let _ = sender.send(batch?).await;
+            }
+            Ok(())
+        };
+        tokio::select! {
+            biased;
+            () = sender.closed() => Ok(()),
+            produced = produce => produced.map_err(to_error),
+        }
+    });
+    let batches = futures::stream::poll_fn(move |context| receiver.poll_recv(context)).map(Ok);
+    batches.chain(futures::stream::once(running).filter_map(async |end| end.err().map(Err)))
+}
