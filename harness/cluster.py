@@ -140,6 +140,9 @@ class Cluster:
             node.dir.mkdir()
         node.pid = self._spawn(node.command).pid
 
+    def log_of(self, node: Node) -> str:
+        return (self.folder / "logs" / f"{node.name}.log").read_text()
+
     @property
     def coordinator(self) -> Node:
         return self.nodes[0]

@@ -13,11 +13,11 @@ from pathlib import Path
 import psycopg
 import pytest
 
-PLANS = [
-    {},
-    {"adaptive": "off", "join_strategy": "shuffle", "join_order": "written"},
-    {"pivot_chaos": 1},
-]
+PLANS = {
+    "planned": {},
+    "shuffled": {"adaptive": "off", "join_strategy": "shuffle", "join_order": "written"},
+    "chaos": {"pivot_chaos": 1},
+}
 
 
 def cases() -> Iterator:
@@ -34,12 +34,12 @@ def cases() -> Iterator:
         assert not lines, f"{file} does not end with a semicolon"
 
 
+@pytest.mark.parametrize("plan", PLANS)
 @pytest.mark.parametrize(("sql", "notes"), list(cases()))
-def test_query(small, sql, notes):
-    for settings in PLANS:
-        if "error" in notes:
-            with pytest.raises(psycopg.Error) as raised:
-                small.client.run(sql, **settings)
-            assert raised.value.sqlstate == notes["error"], raised.value
-        else:
-            small.expect(notes.get("duckdb", sql)).check(small.client.run(sql, **settings).rows)
+def test_query(small, sql, notes, plan):
+    if "error" in notes:
+        with pytest.raises(psycopg.Error) as raised:
+            small.client.run(sql, **PLANS[plan])
+        assert raised.value.sqlstate == notes["error"], raised.value
+    else:
+        small.expect(notes.get("duckdb", sql)).check(small.client.run(sql, **PLANS[plan]).rows)

@@ -52,8 +52,9 @@ def play(folder: Path, seeds: Iterable[int], queries=range(QUERIES_PER_ROUND)) -
     with Cluster(folder / "cluster", allow=[folder]) as cluster:
         for seed in seeds:
             _play_round(cluster, folder / f"round-{seed}", seed, queries, tally)
-            if dead := [node.name for node in cluster.nodes if not node.alive]:
-                tally.failures.append(f"{dead} died in round {seed}:\n{cluster.log.read_text()}")
+            if dead := next((node for node in cluster.nodes if not node.alive), None):
+                last_words = cluster.log_of(dead)[-2000:]
+                tally.failures.append(f"{dead.name} died in round {seed}:\n{last_words}")
                 return tally
         _count_pivots(cluster, tally)
     return tally
