@@ -33,3 +33,6 @@ pub use size::compact_bytes;
 pub use store::OutputStore;
 pub use wire::{Part, Receiver, Reply, Request, ResultDecoder};
 pub use writer::OutputWriter;
+
+#[cfg(test)]
+mod tests;

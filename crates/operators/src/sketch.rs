@@ -109,3 +109,54 @@ impl Sketcher {
         Sketch { column: self.column, nulls: Rows(self.nulls), distinct: self.distinct, heavy }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use arrow::array::Int64Array;
+
+    use super::*;
+
+    fn sketch(values: impl Iterator<Item = Option<i64>>) -> Sketch {
+        let mut sketcher = Sketcher::new(ColumnId(0));
+        for chunk in values.collect::<Vec<_>>().chunks(1000) {
+            sketcher.update(&(Arc::new(Int64Array::from(chunk.to_vec())) as ArrayRef)).unwrap();
+        }
+        sketcher.finish()
+    }
+
+    fn hash(value: i64) -> u64 {
+        let mut hashes = Vec::new();
+        hash_rows(&[Arc::new(Int64Array::from(vec![value]))], 1, &mut hashes).unwrap();
+        hashes[0]
+    }
+
+    #[test]
+    fn finds_heavy_hitters_that_are_periodic_or_come_late() {
+        let sketch = sketch((0..1_000_000).map(|row| match row {
+            900_000.. => Some(-2),
+            _ if row % 4 == 0 => Some(-1),
+            _ if row % 4 == 1 => None,
+            _ => Some(row),
+        }));
+        assert_eq!(sketch.nulls, Rows(225_000));
+        assert!((sketch.distinct.estimate() / 450_000.0 - 1.0).abs() < 0.1);
+        let [(first, periodic), (second, late)] = sketch.heavy[..] else { panic!("{sketch:?}") };
+        assert_eq!((first, second), (hash(-1), hash(-2)));
+        assert!(periodic.0.abs_diff(225_000) < 25_000 && late.0.abs_diff(100_000) < 5000);
+    }
+
+    #[test]
+    fn no_value_of_an_even_column_stands_out() {
+        for distinct in [20, 100, 100_000] {
+            assert_eq!(sketch((0..100_000).map(|row| Some(row % distinct))).heavy, []);
+        }
+        assert_eq!(sketch([None, None].into_iter()).heavy, []);
+    }
+
+    #[test]
+    fn a_slice_that_holds_only_the_hot_key_reports_it() {
+        assert_eq!(sketch((0..50_000).map(|_| Some(9))).heavy, [(hash(9), Rows(50_000))]);
+    }
+}
