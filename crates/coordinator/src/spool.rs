@@ -30,23 +30,20 @@ pub struct Spool {
     dir: Arc<Path>,
     /// One permit for each byte of the limit.
     memory: Arc<Semaphore>,
-    remote: Arc<dyn Remote>,
+    workers: flight::Client,
 }
 
 impl Spool {
     /// Empties `dir`. Must be called on the runtime that is to carry the connections to workers.
     pub fn new(dir: impl Into<PathBuf>, memory_limit: Bytes) -> Result<Self> {
-        let client = flight::Client::new(tokio::runtime::Handle::current());
-        Self::with_remote(dir.into(), memory_limit, Arc::new(client))
-    }
-
-    fn with_remote(dir: PathBuf, memory_limit: Bytes, remote: Arc<dyn Remote>) -> Result<Self> {
+        let dir = dir.into();
         if dir.exists() {
             std::fs::remove_dir_all(&dir).map_err(disk_error)?;
         }
         std::fs::create_dir_all(&dir).map_err(disk_error)?;
         let permits = (memory_limit.0 as usize).min(Semaphore::MAX_PERMITS);
-        Ok(Self { dir: dir.into(), memory: Arc::new(Semaphore::new(permits)), remote })
+        let workers = flight::Client::new(tokio::runtime::Handle::current());
+        Ok(Self { dir: dir.into(), memory: Arc::new(Semaphore::new(permits)), workers })
     }
 
     /// Takes and verifies all of one result slice, from `inline` if its report carried it.
@@ -68,7 +65,7 @@ impl Spool {
         let request = Request::whole(holder, query, attempt, exchange, rows);
         let mut frames = match inline {
             Some(bytes) => inline_frames(bytes),
-            None => self.remote.fetch(&request),
+            None => self.workers.fetch(&request),
         };
         let mut receiver = Receiver::new(request.clone());
         let mut kept = Kept::default();
@@ -196,4 +193,133 @@ fn damaged(cause: impl Display) -> Error {
     Error::new(SqlState::DATA_CORRUPTED, "a result was damaged while the coordinator held it")
         .with_detail(cause.to_string())
         .with_hint("Check the coordinator's disk, and run the query again.")
+}
+
+#[cfg(test)]
+mod tests {
+    use arrow::array::{ArrayRef, StringViewArray};
+    use arrow::compute::concat_batches;
+    use datafusion::execution::memory_pool::UnboundedMemoryPool;
+    use futures::TryStreamExt;
+    use pivotwell_operators::exchange::OutputStore;
+    use pivotwell_protocol::{ColumnId, Layout, Output, Sink};
+    use pivotwell_transport::socket;
+    use tempfile::TempDir;
+
+    use super::*;
+
+    const QUERY: QueryId = QueryId(1);
+    const ATTEMPT: AttemptId = AttemptId(2);
+    const EXCHANGE: ExchangeId = ExchangeId(3);
+
+    /// A worker that holds a result slice, which repeats its one column.
+    struct Holder {
+        address: String,
+        store: OutputStore,
+        output: Output,
+        expected: RecordBatch,
+        dir: TempDir,
+    }
+
+    impl Holder {
+        async fn new(rows: usize) -> Self {
+            let (dir, pool) = (TempDir::new().unwrap(), Arc::new(UnboundedMemoryPool::default()));
+            let store = OutputStore::new(&dir.path().join("worker"), pool, Bytes::mib(64)).unwrap();
+            let names = (0..rows).map(|row| format!("shipment {row}"));
+            let names: ArrayRef = Arc::new(StringViewArray::from_iter_values(names));
+            let batch = RecordBatch::try_from_iter_with_nullable([("c0", names, true)]).unwrap();
+            let (columns, layout) = (vec![ColumnId(0); 2], Layout::Result);
+            let sink = Sink { exchange: EXCHANGE, columns, layout, sketch: vec![] };
+            let mut writer = store.writer(QUERY, ATTEMPT, &sink, &batch.schema()).unwrap();
+            writer.push(&batch).unwrap();
+            let (output, expected) = (writer.finish().unwrap(), batch.project(&[0, 0]).unwrap());
+
+            let listener = socket::listen("127.0.0.1:0").await.unwrap();
+            let address = listener.local_addr().unwrap().to_string();
+            tokio::spawn(flight::serve(listener, store.clone(), 1));
+            Self { address, store, output, expected, dir }
+        }
+
+        fn spool(&self, limit: Bytes) -> Spool {
+            Spool::new(self.dir.path().join("spool"), limit).unwrap()
+        }
+
+        async fn collect(
+            &self,
+            spool: &Spool,
+            inline: Option<bytes::Bytes>,
+        ) -> Result<Collected, Failure> {
+            spool
+                .collect(&self.address, QUERY, ATTEMPT, EXCHANGE, self.output.size.rows, inline)
+                .await
+        }
+
+        async fn assert_whole(&self, collected: Collected) {
+            let batches: Vec<_> = collected.try_collect().await.unwrap();
+            assert!(concat_batches(&self.expected.schema(), &batches).unwrap() == self.expected);
+        }
+    }
+
+    fn files(spool: &Spool) -> Vec<PathBuf> {
+        std::fs::read_dir(&spool.dir).unwrap().map(|entry| entry.unwrap().path()).collect()
+    }
+
+    #[tokio::test]
+    async fn slices_share_the_memory_limit_and_outlive_their_holder() {
+        let holder = Holder::new(50_000).await;
+        let spool = holder.spool(Bytes::mib(3));
+        let in_memory = holder.collect(&spool, None).await.unwrap();
+        assert_eq!(files(&spool).len(), 0);
+        let partly_on_disk = holder.collect(&spool, None).await.unwrap();
+        let abandoned = holder.collect(&spool, None).await.unwrap();
+        assert_eq!(files(&spool).len(), 2);
+
+        holder.store.discard_query(QUERY);
+        assert!(matches!(holder.collect(&spool, None).await, Err(Failure::Unreadable { .. })));
+        holder.assert_whole(in_memory).await;
+        holder.assert_whole(partly_on_disk).await;
+        drop(abandoned);
+        assert_eq!((files(&spool).len(), spool.memory.available_permits()), (0, 3 << 20));
+    }
+
+    #[tokio::test]
+    async fn an_inline_or_empty_result_needs_no_holder_but_must_be_whole() {
+        let holder = Holder::new(100).await;
+        let spool = holder.spool(Bytes::mib(1));
+        let inline = holder.store.inline_result(QUERY, ATTEMPT, &holder.output).unwrap();
+        holder.store.discard_query(QUERY);
+        holder.assert_whole(holder.collect(&spool, Some(inline.clone())).await.unwrap()).await;
+        for length in 0..inline.len() {
+            let cut = holder.collect(&spool, Some(inline.slice(..length))).await;
+            assert!(matches!(cut, Err(Failure::Unreadable { .. })));
+        }
+        let collect =
+            |rows, inline| spool.collect("", QUERY, ATTEMPT, EXCHANGE, Rows(rows), inline);
+        assert!(collect(101, Some(inline)).await.is_err());
+        assert_eq!(collect(0, None).await.unwrap().count().await, 0);
+    }
+
+    #[tokio::test]
+    async fn a_file_that_is_damaged_later_ends_the_rows_in_an_error() {
+        let holder = Holder::new(50_000).await;
+        let spool = holder.spool(Bytes(0));
+        let damages: [fn(&mut Vec<u8>); 2] =
+            [|file| file[900_000] ^= 1, |file| file.truncate(900_000)];
+        for damage in damages {
+            let collected = holder.collect(&spool, None).await.unwrap();
+            let path = &files(&spool)[0];
+            let mut file = std::fs::read(path).unwrap();
+            damage(&mut file);
+            std::fs::write(path, file).unwrap();
+            let error = collected.try_collect::<Vec<_>>().await.map(drop).unwrap_err();
+            assert_eq!(error.state, SqlState::DATA_CORRUPTED);
+        }
+    }
+
+    #[tokio::test]
+    async fn a_new_spool_empties_its_folder() {
+        let holder = Holder::new(100).await;
+        let _left = holder.collect(&holder.spool(Bytes(0)), None).await.unwrap();
+        assert_eq!(files(&holder.spool(Bytes(0))).len(), 0);
+    }
 }
