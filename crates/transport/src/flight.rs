@@ -6,6 +6,7 @@
 
 mod client;
 mod server;
+mod threads;
 
 use std::time::Duration;
 
@@ -21,3 +22,6 @@ const KEEP_ALIVE_INTERVAL: Duration = Duration::from_millis(250);
 
 /// A frame has at least one row, however large.
 const MAX_MESSAGE_BYTES: usize = i32::MAX as usize;
+
+#[cfg(test)]
+mod tests;

@@ -11,7 +11,9 @@ use tonic::transport::{Channel, Endpoint, Server};
 /// is far larger, so that a few streams whose readers are busy cannot stall the others.
 const STREAM_WINDOW_BYTES: u32 = pivotwell_operators::exchange::STREAM_WINDOW_BYTES as u32;
 const CONNECTION_WINDOW_BYTES: u32 = 1 << 30;
-const FRAME_BYTES: u32 = 1 << 20;
+
+/// A peer is heard only when a whole frame has arrived, so on a slow link a large one is silence.
+const FRAME_BYTES: u32 = 64 << 10;
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 

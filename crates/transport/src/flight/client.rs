@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::task::{Context, Poll};
 
 use arrow_flight::flight_service_client::FlightServiceClient;
@@ -26,32 +26,33 @@ use crate::socket;
 #[derive(Clone)]
 pub struct Client {
     sockets: Handle,
-    channels: Arc<Mutex<HashMap<String, Arc<Channel>>>>,
+    connections: Arc<Mutex<HashMap<String, Connection>>>,
 }
 
 impl Client {
     /// Connections and deadlines run on `sockets`, which should never be kept busy for long.
     pub fn new(sockets: Handle) -> Self {
-        Self { sockets, channels: Arc::default() }
+        Self { sockets, connections: Arc::default() }
     }
 
-    /// The channel to `holder`, and whether it was used before.
-    fn channel(&self, holder: &str) -> Result<(Arc<Channel>, bool), String> {
-        let mut channels = self.channels.lock();
-        if let Some(channel) = channels.get(holder) {
-            return Ok((Arc::clone(channel), true));
+    /// The connection to `holder`, and whether it was used before.
+    fn connection(&self, holder: &str) -> Result<(Connection, bool), String> {
+        let mut connections = self.connections.lock();
+        if let Some(connection) = connections.get(holder) {
+            return Ok((connection.clone(), true));
         }
         let _runtime = self.sockets.enter();
-        let channel = Arc::new(socket::connect(holder).map_err(|error| error.message)?);
-        channels.insert(holder.to_owned(), Arc::clone(&channel));
-        Ok((channel, false))
+        let channel = socket::connect(holder).map_err(|error| error.message)?;
+        let connection = Connection { channel, arrivals: Arc::default() };
+        connections.insert(holder.to_owned(), connection.clone());
+        Ok((connection, false))
     }
 
     /// Makes the next request connect afresh. TCP may take long to revive a stalled connection.
-    fn forget(&self, holder: &str, failed: &Arc<Channel>) {
-        let mut channels = self.channels.lock();
-        if channels.get(holder).is_some_and(|channel| Arc::ptr_eq(channel, failed)) {
-            channels.remove(holder);
+    fn forget(&self, holder: &str, failed: &Connection) {
+        let mut connections = self.connections.lock();
+        if connections.get(holder).is_some_and(|own| Arc::ptr_eq(&own.arrivals, &failed.arrivals)) {
+            connections.remove(holder);
         }
     }
 }
@@ -73,9 +74,7 @@ impl Remote for Client {
 struct Call {
     client: Client,
     holder: String,
-    channel: Arc<Channel>,
-    /// Set by every byte that arrives, so that a large frame on a slow link is not silence.
-    heard: Arc<AtomicBool>,
+    connection: Connection,
 }
 
 enum Trouble {
@@ -91,16 +90,10 @@ impl Call {
     ) -> Result<(Self, Streaming<FlightData>), String> {
         let mut retried = false;
         loop {
-            let (channel, used) = client.channel(&holder)?;
-            let call = Self {
-                client: client.clone(),
-                holder: holder.clone(),
-                channel,
-                heard: Arc::default(),
-            };
-            let watched = Watched(Channel::clone(&call.channel), Arc::clone(&call.heard));
-            let mut flight =
-                FlightServiceClient::new(watched).max_decoding_message_size(MAX_MESSAGE_BYTES);
+            let (connection, used) = client.connection(&holder)?;
+            let mut flight = FlightServiceClient::new(connection.clone())
+                .max_decoding_message_size(MAX_MESSAGE_BYTES);
+            let call = Self { client: client.clone(), holder: holder.clone(), connection };
             match call.watch(flight.do_get(ticket.clone())).await {
                 Ok(response) => return Ok((call, response.into_inner())),
                 // An idle connection may have died unnoticed while its holder is well.
@@ -129,8 +122,10 @@ impl Call {
         answer: impl Future<Output = Result<T, Status>>,
     ) -> Result<T, Trouble> {
         let mut answer = std::pin::pin!(answer);
+        let arrivals = || self.connection.arrivals.load(Ordering::Relaxed);
         let mut silent = 0;
         let trouble = loop {
+            let before = arrivals();
             let interval = {
                 let _runtime = self.client.sockets.enter();
                 tokio::time::timeout(KEEP_ALIVE_INTERVAL, &mut answer)
@@ -138,14 +133,14 @@ impl Call {
             match interval.await {
                 Ok(Ok(answer)) => return Ok(answer),
                 Ok(Err(status)) => break Trouble::Broken(status),
-                Err(_) if self.heard.swap(false, Ordering::Relaxed) => silent = 0,
+                Err(_) if arrivals() != before => silent = 0,
                 Err(_) => silent += 1,
             }
             if silent == SILENT_INTERVALS {
                 break Trouble::Silent;
             }
         };
-        self.client.forget(&self.holder, &self.channel);
+        self.client.forget(&self.holder, &self.connection);
         Err(trouble)
     }
 }
@@ -167,26 +162,31 @@ impl Trouble {
     }
 }
 
-/// A channel that raises a flag whenever bytes of a response arrive.
-struct Watched(Channel, Arc<AtomicBool>);
+/// A channel that counts the pieces of all its responses as they arrive. So a slow link is not
+/// taken for silence, either within a large frame or while one reply queues behind another.
+#[derive(Clone)]
+struct Connection {
+    channel: Channel,
+    arrivals: Arc<AtomicU64>,
+}
 
-impl Service<http::Request<Body>> for Watched {
+impl Service<http::Request<Body>> for Connection {
     type Response = http::Response<Body>;
     type Error = tonic::transport::Error;
     type Future = BoxFuture<'static, Result<Self::Response, Self::Error>>;
 
     fn poll_ready(&mut self, cx: &mut Context<'_>) -> Poll<Result<(), Self::Error>> {
-        self.0.poll_ready(cx)
+        self.channel.poll_ready(cx)
     }
 
     fn call(&mut self, request: http::Request<Body>) -> Self::Future {
-        let heard = Arc::clone(&self.1);
+        let arrivals = Arc::clone(&self.arrivals);
         let watch = move |body: Body| {
             Body::new(body.map_frame(move |frame| {
-                heard.store(true, Ordering::Relaxed);
+                arrivals.fetch_add(1, Ordering::Relaxed);
                 frame
             }))
         };
-        self.0.call(request).map_ok(|response| response.map(watch)).boxed()
+        self.channel.call(request).map_ok(|response| response.map(watch)).boxed()
     }
 }

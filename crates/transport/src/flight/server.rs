@@ -1,9 +1,8 @@
 //! Serves a worker's outputs.
 //!
-//! Frames are made on blocking threads, a bounded number at once, and only as fast as the client
-//! takes them. So neither encoding nor a slow disk delays the sockets, which also carry heartbeats.
+//! Frames are made on a few threads of their own, and only as fast as the client takes them.
+//! So neither encoding nor a slow disk delays the sockets, which also carry heartbeats.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use arrow_flight::flight_service_server::{FlightService, FlightServiceServer};
@@ -16,9 +15,9 @@ use futures::{Stream, StreamExt, TryStreamExt};
 use pivotwell_operators::exchange::{Frame, OutputStore, Reply};
 use pivotwell_protocol::{Error, SqlState};
 use tokio::net::TcpListener;
-use tokio::sync::Semaphore;
 use tonic::{Request, Response, Status, Streaming};
 
+use super::threads::Threads;
 use super::{KEEP_ALIVE_INTERVAL, MAX_MESSAGE_BYTES};
 use crate::socket;
 
@@ -29,38 +28,42 @@ const STUCK: Duration = Duration::from_secs(20);
 /// A thread makes frames until it has this much, so that a small reply takes one turn.
 const TURN_BYTES: usize = 128 << 10;
 
-/// Serves `store` until the future is dropped, making frames on at most `threads` threads.
+/// Serves `store` until the future is dropped, making frames on `threads` threads.
 pub async fn serve(listener: TcpListener, store: OutputStore, threads: usize) -> Result<(), Error> {
-    let outputs = Outputs { store, threads: Arc::new(Semaphore::new(threads.max(1))) };
+    serve_on(listener, store, Threads::start(threads).map_err(cannot_serve)?).await
+}
+
+pub(super) async fn serve_on(
+    listener: TcpListener,
+    store: OutputStore,
+    threads: Threads,
+) -> Result<(), Error> {
+    let service = FlightServiceServer::new(Outputs { store, threads });
     socket::server()
-        .add_service(FlightServiceServer::new(outputs).max_decoding_message_size(MAX_MESSAGE_BYTES))
+        .add_service(service.max_decoding_message_size(MAX_MESSAGE_BYTES))
         .serve_with_incoming(socket::incoming(listener))
         .await
-        .map_err(|cause| {
-            Error::new(SqlState::SYSTEM_ERROR, format!("cannot serve outputs: {cause}"))
-        })
+        .map_err(cannot_serve)
+}
+
+fn cannot_serve(cause: impl std::fmt::Display) -> Error {
+    Error::new(SqlState::SYSTEM_ERROR, format!("cannot serve outputs: {cause}"))
 }
 
 struct Outputs {
     store: OutputStore,
-    threads: Arc<Semaphore>,
+    threads: Threads,
 }
 
 type Messages<T> = BoxStream<'static, Result<T, Status>>;
 type Answer<T> = Result<Response<T>, Status>;
 
-fn frames(reply: Reply, threads: Arc<Semaphore>) -> impl Stream<Item = Result<Frame, Status>> {
+fn frames(reply: Reply, threads: Threads) -> impl Stream<Item = Result<Frame, Status>> {
     let turns = stream::try_unfold(Some(reply), move |reply| {
-        let threads = Arc::clone(&threads);
+        let turn = reply.map(|reply| threads.run(|| take_turn(reply)));
         async move {
-            let Some(reply) = reply else { return Ok(None) };
-            let thread =
-                threads.acquire_owned().await.map_err(|e| Status::internal(e.to_string()))?;
-            let turn = tokio::task::spawn_blocking(move || {
-                let _thread = thread;
-                take_turn(reply)
-            });
-            turn.await.map(Some).map_err(|panic| Status::internal(panic.to_string()))
+            let Some(turn) = turn else { return Ok(None) };
+            turn.await.map(Some).map_err(|_| Status::internal("it failed while making a frame"))
         }
     });
     turns.map_ok(|frames| stream::iter(frames).map(Ok)).try_flatten()
@@ -78,7 +81,7 @@ fn take_turn(mut reply: Reply) -> (Vec<Frame>, Option<Reply>) {
 }
 
 /// Fills each long wait for a frame with an empty message.
-pub(super) fn kept_alive(
+fn kept_alive(
     frames: impl Stream<Item = Result<Frame, Status>> + Send + 'static,
 ) -> Messages<FlightData> {
     let messages =
@@ -116,7 +119,7 @@ impl FlightService for Outputs {
     async fn do_get(&self, ticket: Request<Ticket>) -> Answer<Self::DoGetStream> {
         let request = postcard::from_bytes(&ticket.get_ref().ticket)
             .map_err(|cause| Status::invalid_argument(format!("a malformed ticket: {cause}")))?;
-        let frames = frames(self.store.reply(request), Arc::clone(&self.threads));
+        let frames = frames(self.store.reply(request), self.threads.clone());
         Ok(Response::new(kept_alive(frames)))
     }
 
