@@ -4,7 +4,7 @@
 pub mod compile;
 pub mod lower;
 pub mod program;
+mod selectivity;
 mod statistics;
 pub mod system;
 pub mod tables;
-mod selectivity;

@@ -18,6 +18,8 @@ use parquet::errors::ParquetError;
 use parquet::file::metadata::PageIndexPolicy;
 use parquet::file::reader::{ChunkReader, Length};
 use pivotwell_protocol::{Error, Failure, File, SqlState};
+use rustix::buffer::spare_capacity;
+use rustix::io::{Errno, pread};
 
 use crate::failure::raise;
 
@@ -171,8 +173,7 @@ impl Handle {
 
     fn remember(&self, cause: io::Error) -> io::Error {
         let kind = cause.kind();
-        // A read past the end of an unchanged file means that the footer lies.
-        if !matches!(kind, io::ErrorKind::UnexpectedEof | io::ErrorKind::Interrupted) {
+        if kind != io::ErrorKind::Interrupted {
             let _ = self.0.failure.set(cause);
         }
         kind.into()
@@ -197,8 +198,17 @@ impl ChunkReader for Handle {
         if start.saturating_add(length as u64) > self.len() {
             return Err(ParquetError::EOF("a page lies beyond the end of the file".into()));
         }
-        let mut bytes = vec![0; length];
-        self.0.opened.read_exact_at(&mut bytes, start).map_err(|cause| self.remember(cause))?;
+        // Not zeroed first: the allocator would do that by giving the pages back to the system.
+        let mut bytes = Vec::with_capacity(length);
+        while bytes.len() < length {
+            let position = start + bytes.len() as u64;
+            match pread(&self.0.opened, spare_capacity(&mut bytes), position) {
+                Ok(0) => return Err(ParquetError::EOF("the file ends inside a page".into())),
+                Ok(_) | Err(Errno::INTR) => {}
+                Err(cause) => return Err(self.remember(cause.into()).into()),
+            }
+        }
+        bytes.truncate(length);
         Ok(bytes.into())
     }
 }
