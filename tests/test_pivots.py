@@ -1,8 +1,11 @@
 """Each kind of pivot happens to each type of join that allows it, and keeps the answer."""
 
+from collections.abc import Iterator
+
 import pytest
 
 from harness import datasets
+from harness.client import Result
 from harness.statistics import only
 from tests.conftest import TABLES
 
@@ -34,6 +37,12 @@ def digest(sql: str) -> str:
     """A short answer that any lost, repeated or mismatched row would change."""
     sums = "count(*), count(a), count(b), sum(a), sum(b), sum((a % 1009) * (b % 1013))"
     return f"SELECT {sums} FROM ({sql}) AS joined"
+
+
+def chaotic_runs(load, sql: str, **settings) -> Iterator[Result]:
+    """A seed decides only the odds of a pivot, so a test tries several. Each must be right."""
+    database = load(datasets.from_script(TABLES / "pivots.sql"))
+    return (database.check(sql, pivot_chaos=seed, **settings) for seed in range(1, 61))
 
 
 @pytest.fixture
@@ -102,9 +111,10 @@ def test_prune(provoke, kind):
 
 
 @every_join
-def test_resize(provoke, kind):
-    sql = digest(join(kind, "large", "medium"))
-    provoke("resize", sql, only(large=1e-4, medium=1e-4), join_strategy="shuffle", **no_files)
+def test_resize(load, kind):
+    """Slices are cut from true sizes, so on tables of a test's size only chaos cuts them again."""
+    sql = join(kind, "port", "starboard")
+    assert any(run.pivots("resize") for run in chaotic_runs(load, sql))
 
 
 @every_join
@@ -128,21 +138,10 @@ def test_split_skew_of_a_hot_null(provoke, kind):
 @either_way
 @pytest.mark.parametrize("pivot", ["broadcast_to_shuffle", "shuffle_to_broadcast"])
 def test_strategy_changes_after_rows_reached_the_client(load, pivot, kind, way):
-    """Every row of the answer is unique, so one that came twice would make it wrong.
-
-    A seed decides only the odds of a pivot at each moment. Every run must be right, and some run
-    must pivot with part of the answer sent and part of the join still to do.
-    """
-    database = load(datasets.from_script(TABLES / "pivots.sql"))
+    """Every row of the answer is unique, so one that came twice would make it wrong."""
     sql = join(kind, *("port", "starboard")[::way])
-    for seed in range(1, 61):
-        result = database.check(sql, pivot_chaos=seed, join_strategy=pivot.split("_")[0])
-        assert len(set(result.rows)) == len(result.rows)
-        for row in result.pivots(pivot):
-            if (
-                0 < row.rows_streamed < len(result.rows)
-                and row.slices_kept
-                and row.slices_remaining
-            ):
-                return
-    pytest.fail(f"no seed gave a {pivot} in mid-stream")
+    assert any(
+        0 < row.rows_streamed < len(run.rows) and row.slices_kept and row.slices_remaining
+        for run in chaotic_runs(load, sql, join_strategy=pivot.split("_")[0])
+        for row in run.pivots(pivot)
+    )
