@@ -71,9 +71,10 @@ class Wire:
         self.socket = socket.socket(fileno=socket.dup(connection.fileno()))
         self.socket.settimeout(30)
         self.reader = self.socket.makefile("rb")
+        self.unsent = b""
 
     def send(self, kind: bytes, body: bytes = b"") -> None:
-        self.socket.sendall(kind + struct.pack("!i", len(body) + 4) + body)
+        self.unsent += kind + struct.pack("!i", len(body) + 4) + body
 
     def bind(self, sql: str) -> None:
         self.send(b"P", b"\0" + sql.encode() + b"\0\0\0")
@@ -83,8 +84,10 @@ class Wire:
         self.send(b"E", b"\0" + struct.pack("!i", most_rows))
 
     def sync(self) -> str:
-        """The kinds of the messages that come back."""
+        """Sends all messages at once, and returns the kinds of those that come back."""
         self.send(b"S")
+        self.socket.sendall(self.unsent)
+        self.unsent = b""
         kinds = ""
         while not kinds.endswith("Z") and (header := self.reader.read(5)):
             self.reader.read(struct.unpack("!i", header[1:])[0] - 4)
@@ -128,6 +131,7 @@ def test_a_parameter_comes_back_as_it_went(connection, value, placeholder):
         ("SELECT id FROM a ORDER BY id LIMIT %s OFFSET %s", ["2", 1], [2, 3]),
         ("SELECT id FROM a WHERE id = ANY(%s) ORDER BY id", [[2, 4]], [2, 4]),
         ("SELECT id FROM a WHERE s = ANY(%s) ORDER BY id", [["bee", "Dog"]], [3, 7]),
+        ("SELECT id FROM a WHERE id = ANY(%s) ORDER BY id", ["{2,4}"], [2, 4]),
         ("SELECT id FROM a WHERE upper(s) LIKE upper(%s)", ["b%"], [3]),
         ("SELECT id FROM a WHERE k IN (SELECT k FROM b WHERE v = %s)", [15], [6]),
         ("SELECT id FROM types WHERE day < %s AND price = %s", ["1970-01-01", "-0.01"], [2]),

@@ -3,6 +3,7 @@
 //! So a query means and is planned the same whether its values were written out or bound, and a
 //! parameter may stand wherever a literal may. A parameter of no type is a quoted literal.
 
+use std::collections::HashSet;
 use std::ops::ControlFlow;
 
 use arrow::datatypes::DataType;
@@ -56,52 +57,99 @@ impl Value {
     }
 }
 
-/// The number in `$1`.
-pub fn number(placeholder: &str) -> Option<usize> {
-    let number: u16 = placeholder.strip_prefix('$')?.parse().ok()?;
-    (number > 0).then_some(number.into())
+/// The position of the parameter that a placeholder stands for: 0 for `$1`.
+pub fn index(placeholder: &str) -> Option<usize> {
+    placeholder.strip_prefix('$')?.parse::<u16>().ok()?.checked_sub(1).map(usize::from)
 }
 
-/// With `keep_untyped`, the parameters of no type stay placeholders.
-pub fn bind(query: &mut ast::Query, parameters: &[Parameter], keep_untyped: bool) -> Result<()> {
-    let replace = |expr: &mut Expr| {
-        let Expr::Value(ast::ValueWithSpan { value: ast::Value::Placeholder(name), .. }) = expr
-        else {
-            return Ok(());
-        };
-        let parameter = number(name).and_then(|number| parameters.get(number - 1));
-        let Parameter { data_type, value } = parameter.ok_or_else(|| {
-            Error::new(SqlState::UNDEFINED_PARAMETER, format!("there is no parameter {name}"))
-        })?;
-        if data_type.is_some() || !keep_untyped {
+pub fn bind(query: &mut ast::Query, parameters: &[Parameter]) -> Result<()> {
+    rewrite(query, |expr| {
+        if let Some(Parameter { data_type, value }) = parameter(expr, parameters)? {
             *expr = literal(value, data_type.as_ref())?;
         }
         Ok(())
+    })
+}
+
+/// Gives each parameter of no type the one that its place in the query calls for, if any. A query
+/// that cannot be planned around its placeholders tells nothing, and may still be right with values.
+pub async fn infer<Planning>(
+    mut query: Box<ast::Query>,
+    parameters: &mut [Parameter],
+    plan: impl FnOnce(Box<ast::Query>) -> Planning,
+) -> Result<()>
+where
+    Planning: Future<Output = Result<LogicalPlan>>,
+{
+    let mut lists = HashSet::new();
+    rewrite(&mut query, |expr| {
+        if let Some(Parameter { data_type: Some(known), value }) = parameter(expr, parameters)? {
+            *expr = literal(value, Some(known))?;
+        } else if let Expr::AnyOp { left, compare_op, right, .. }
+        | Expr::AllOp { left, compare_op, right } = expr
+            && let Some(index) = placeholder(right).and_then(index)
+        {
+            // In `x = ANY($1)`, the elements have the type that `$1` has in `x = $1`.
+            lists.insert(index);
+            let (left, op, right) = (left.clone(), compare_op.clone(), right.clone());
+            *expr = Expr::BinaryOp { left, op, right };
+        }
+        Ok(())
+    })?;
+    if let Ok(plan) = plan(query).await {
+        adopt_types(&plan, parameters);
+    }
+    for index in lists {
+        let data_type = &mut parameters[index].data_type;
+        *data_type = Some(DataType::new_list(data_type.take().unwrap_or(DataType::Utf8), true));
+    }
+    Ok(())
+}
+
+fn adopt_types(plan: &LogicalPlan, parameters: &mut [Parameter]) {
+    let mut adopt = |node: &LogicalPlan, expr: &PlannedExpr| {
+        let (inner, demanded) = match (node, expr) {
+            (_, PlannedExpr::Cast(cast)) => (&*cast.expr, Some(cast.field.data_type())),
+            (LogicalPlan::Limit(_), _) => (expr, Some(&DataType::Int64)),
+            _ => (expr, None),
+        };
+        if let PlannedExpr::Placeholder(placeholder) = inner
+            && let Some(found) = demanded.or(placeholder.field.as_ref().map(|it| it.data_type()))
+            && let Some(parameter) = index(&placeholder.id).and_then(|at| parameters.get_mut(at))
+            && sql_type(found).is_some()
+        {
+            parameter.data_type.get_or_insert_with(|| found.clone());
+        }
+        Ok(TreeNodeRecursion::Continue)
     };
-    let visited = ast::visit_expressions_mut(query, |expr| match replace(expr) {
-        Ok(()) => ControlFlow::Continue(()),
-        Err(error) => ControlFlow::Break(error),
+    let _ = plan.apply_with_subqueries(|node| {
+        node.apply_expressions(|root| root.apply(|expr| adopt(node, expr)))
+    });
+}
+
+/// Changes each expression, after those inside it.
+fn rewrite(query: &mut ast::Query, mut change: impl FnMut(&mut Expr) -> Result<()>) -> Result<()> {
+    let visited = ast::visit_expressions_mut(query, |expr| {
+        change(expr).map_or_else(ControlFlow::Break, ControlFlow::Continue)
     });
     visited.break_value().map_or(Ok(()), Err)
 }
 
-/// Gives each parameter of no type the one that its place in `plan` calls for, if any.
-pub fn infer(plan: &LogicalPlan, parameters: &mut [Parameter]) {
-    let mut infer_in = |expr: &PlannedExpr| {
-        let (placeholder, cast) = match expr {
-            PlannedExpr::Cast(cast) => (&*cast.expr, Some(&cast.field)),
-            other => (other, None),
-        };
-        if let PlannedExpr::Placeholder(placeholder) = placeholder
-            && let Some(field) = cast.or(placeholder.field.as_ref())
-            && let Some(parameter) = number(&placeholder.id).and_then(|n| parameters.get_mut(n - 1))
-            && sql_type(field.data_type()).is_some()
-        {
-            parameter.data_type.get_or_insert_with(|| field.data_type().clone());
-        }
-        Ok(TreeNodeRecursion::Continue)
+fn placeholder(expr: &Expr) -> Option<&str> {
+    match expr {
+        Expr::Value(ast::ValueWithSpan { value: ast::Value::Placeholder(name), .. }) => Some(name),
+        _ => None,
+    }
+}
+
+/// `None` if `expr` is no placeholder.
+fn parameter<'a>(expr: &Expr, parameters: &'a [Parameter]) -> Result<Option<&'a Parameter>> {
+    let find = |name| {
+        index(name).and_then(|at| parameters.get(at)).ok_or_else(|| {
+            Error::new(SqlState::UNDEFINED_PARAMETER, format!("there is no parameter {name}"))
+        })
     };
-    let _ = plan.apply_with_subqueries(|node| node.apply_expressions(|e| e.apply(&mut infer_in)));
+    placeholder(expr).map(find).transpose()
 }
 
 fn literal(value: &Value, data_type: Option<&DataType>) -> Result<Expr> {

@@ -80,51 +80,52 @@ impl Request {
         })
     }
 
-    /// Also finds the types of the parameters that have none. A query that cannot be planned around
-    /// its placeholders tells nothing of them, and may still be right once they have values.
+    /// Also finds the types of the parameters that have none.
     async fn pin(&mut self) -> Result<Pinned> {
         let query = self.statement.query()?;
-        let state = match self.browses() {
-            true => self.engine.pg_catalog.state_for(&self.viewer).await.map_err(to_error)?,
-            false => self.engine.tables.state_for(&as_statement(query.clone())).await?,
+        let state = match self.statement.place() {
+            Some(Place::PgCatalog) => {
+                self.engine.pg_catalog.state_for(&self.viewer).await.map_err(to_error)?
+            }
+            _ => self.engine.tables.state_for(&as_statement(query.clone())).await?,
         };
         if self.parameters.iter().any(|parameter| parameter.data_type.is_none()) {
-            let mut partly_bound = query.clone();
-            parameters::bind(&mut partly_bound, &self.parameters, true)?;
-            if let Ok(plan) = self.resolve(&state, partly_bound).await {
-                parameters::infer(&plan, &mut self.parameters);
-            }
+            let place = self.statement.place();
+            let plan = |query| resolve(place, &state, query);
+            parameters::infer(query.clone(), &mut self.parameters, plan).await?;
         }
         Ok(Pinned { query, state })
     }
 
     async fn plan(&self, Pinned { mut query, state }: Pinned) -> Result<Planned> {
-        parameters::bind(&mut query, &self.parameters, false)?;
-        let plan = self.resolve(&state, query).await?;
+        parameters::bind(&mut query, &self.parameters)?;
+        let plan = resolve(self.statement.place(), &state, query).await?;
         if matches!(plan, LogicalPlan::Ddl(_) | LogicalPlan::Dml(_)) {
             let message = "a query cannot create or change a table";
             return Err(Error::new(SqlState::FEATURE_NOT_SUPPORTED, message));
         }
         let names = dialect::column_names(&plan);
-        let plan = match self.browses() {
-            true => state.optimize(&plan).map_err(to_error)?,
-            false => dialect::optimize(&state, plan)?,
+        let plan = match self.statement.place() {
+            Some(Place::PgCatalog) => state.optimize(&plan).map_err(to_error)?,
+            _ => dialect::optimize(&state, plan)?,
         };
         let fields = plan.schema().fields().iter().zip(names);
         let fields = fields.map(|(field, name)| (**field).clone().with_name(name));
         let schema = Arc::new(Schema::new(fields.collect::<Vec<_>>()));
         Ok(Planned { state, plan, schema })
     }
+}
 
-    async fn resolve(&self, state: &SessionState, query: Box<ast::Query>) -> Result<LogicalPlan> {
-        match self.browses() {
-            true => state.statement_to_plan(as_statement(query)).await.map_err(to_error),
-            false => dialect::plan(state, as_statement(query)).await,
+async fn resolve(
+    place: Option<Place>,
+    state: &SessionState,
+    query: Box<ast::Query>,
+) -> Result<LogicalPlan> {
+    match place {
+        Some(Place::PgCatalog) => {
+            state.statement_to_plan(as_statement(query)).await.map_err(to_error)
         }
-    }
-
-    fn browses(&self) -> bool {
-        self.statement.place() == Some(Place::PgCatalog)
+        _ => dialect::plan(state, as_statement(query)).await,
     }
 }
 

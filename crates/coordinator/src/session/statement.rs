@@ -79,11 +79,11 @@ impl Statement {
     }
 
     fn parse(piece: Piece) -> Result<Self> {
-        let numbers = piece.tokens.iter().filter_map(|token| match token {
-            Token::Placeholder(name) => parameters::number(name),
+        let indexes = piece.tokens.iter().filter_map(|token| match token {
+            Token::Placeholder(name) => parameters::index(name),
             _ => None,
         });
-        let parameter_count = numbers.max().unwrap_or(0);
+        let parameter_count = indexes.max().map_or(0, |last| last + 1);
         let command = match utility::parse(&piece.tokens)? {
             Some(command) => command,
             None if pg_catalog::answers(&piece) => Command::Query(Place::PgCatalog),
