@@ -302,12 +302,14 @@ impl<'a> Graph<'a> {
                 .iter()
                 .filter_map(|hot| Some(hot.1 * share_in_b(hot.0)?.1));
             factor = (both.sum::<f64>() * values(pair)).max(1.0);
-        } else if let Some([a, b]) = pairs.first() {
+        } else if !pairs.is_empty() {
             // The columns of a composite key are not independent: it has no more values than rows.
-            let most = pairs
-                .iter()
-                .map(values)
-                .fold(a.domain.table_rows.min(b.domain.table_rows), f64::max);
+            let rows = |side: usize| {
+                let domains = || pairs.iter().map(|pair| pair[side].domain);
+                let narrowed: f64 = domains().map(|domain| domain.narrowed).product();
+                domains().map(|domain| domain.table_rows).fold(1.0, f64::max) * narrowed
+            };
+            let most = pairs.iter().map(values).fold(rows(0).min(rows(1)), f64::max);
             factor = (pairs.iter().map(values).product::<f64>() / most).max(1.0);
         }
         let learned = |[a, b]: &[Member; 2]| {

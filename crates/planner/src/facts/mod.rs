@@ -74,6 +74,8 @@ pub struct Domain {
     pub distinct: f64,
     /// The rows of the table that the column comes from.
     pub table_rows: f64,
+    /// The share of the values that runtime filters have left.
+    pub narrowed: f64,
     /// It was scaled from a catalog that turned out to be wrong.
     pub doubtful: bool,
 }
@@ -260,7 +262,7 @@ impl Facts {
 
     /// The domain of a column in a relation of `rows` rows. Knowing nothing, it takes it for a key.
     pub fn domain(&self, column: ColumnId, rows: f64) -> Domain {
-        let mut domain = Domain { distinct: rows, table_rows: rows, doubtful: true };
+        let mut domain = Domain { distinct: rows, table_rows: rows, narrowed: 1.0, doubtful: true };
         let root = self.ancestry(column).last().unwrap_or(column);
         if let Some(&Lineage::Scanned(table)) = self.lineage.get(&root) {
             domain = self.scanned_domain(root, table);
@@ -277,6 +279,7 @@ impl Facts {
             domain.distinct = domain.distinct.max(seen.distinct);
         }
         if let Some(&narrowed) = self.narrowed.get(&column) {
+            domain.narrowed = (narrowed / domain.distinct).min(1.0);
             domain.distinct = domain.distinct.min(narrowed);
         }
         domain.distinct = domain.distinct.max(1.0);
@@ -287,13 +290,18 @@ impl Facts {
         let table_rows = self.table_rows[table.index()].max(1.0);
         let catalog_rows = (self.tables[table.index()].catalog_rows.0 as f64).max(1.0);
         let Some(distinct) = self.columns[column.index()].distinct else {
-            return Domain { distinct: table_rows, table_rows, doubtful: true };
+            return Domain { distinct: table_rows, table_rows, narrowed: 1.0, doubtful: true };
         };
         // A column that was nearly a key has grown or shrunk with its table. Others have not.
         let key_like = distinct * 10.0 > catalog_rows || catalog_rows <= 1.0;
         let distinct =
             if key_like { distinct.max(1.0) * table_rows / catalog_rows } else { distinct };
-        Domain { distinct: distinct.min(table_rows), table_rows, doubtful: self.doubts(table) }
+        Domain {
+            distinct: distinct.min(table_rows),
+            table_rows,
+            narrowed: 1.0,
+            doubtful: self.doubts(table),
+        }
     }
 }
 
