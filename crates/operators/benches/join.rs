@@ -2,7 +2,6 @@
 //! filter. Run it with `cargo bench -p pivotwell-operators --bench join [-- PART_OF_A_NAME]`.
 
 use std::sync::Arc;
-use std::time::{Duration, Instant};
 
 use arrow::array::{ArrayRef, Int64Array, RecordBatch, StringViewArray};
 use datafusion::common::{JoinType, NullEquality, Result};
@@ -13,6 +12,8 @@ use datafusion::physical_expr::expressions::col;
 use datafusion::physical_plan::ExecutionPlan;
 use datafusion::physical_plan::joins::{HashJoinExec, PartitionMode};
 use futures::TryStreamExt;
+use nix::sys::resource::{UsageWho, getrusage};
+use nix::sys::time::TimeValLike;
 use pivotwell_operators::join::{BuildSide, JoinExec};
 use pivotwell_operators::runtime_filter::KeyFilter;
 use pivotwell_protocol::{Build, ColumnId, Join, JoinId, JoinKey, JoinKind, Rows, Side, Size};
@@ -21,7 +22,7 @@ use pivotwell_protocol::{Build, ColumnId, Join, JoinId, JoinKey, JoinKind, Rows,
 static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 
 const PROBE_ROWS: u64 = 16_000_000;
-const RUNS: usize = 5;
+const RUNS: usize = 3;
 
 type Plan = Arc<dyn ExecutionPlan>;
 
@@ -38,10 +39,11 @@ enum Keys {
 /// Its name, kind and keys, its build rows, how many share a key, and one in how many probes hits.
 struct Case(&'static str, JoinKind, Keys, u64, u64, u64);
 
-const CASES: [Case; 14] = [
+const CASES: [Case; 15] = [
     Case("dense 10k", JoinKind::Inner, Keys::Spaced(1), 10_000, 1, 1),
     Case("dense 4M", JoinKind::Inner, Keys::Spaced(1), 4_000_000, 1, 1),
     Case("thinned 400k, 10% hit", JoinKind::Inner, Keys::Spaced(4), 400_000, 1, 10),
+    Case("sparse 400k, 10% hit", JoinKind::Inner, Keys::Spaced(400), 400_000, 1, 10),
     Case("thinned 4M", JoinKind::Inner, Keys::Spaced(32), 4_000_000, 1, 1),
     Case("sparse 4M", JoinKind::Inner, Keys::Spaced(1000), 4_000_000, 1, 1),
     Case("random 10k, 10% hit", JoinKind::Inner, Keys::Random, 10_000, 1, 10),
@@ -142,18 +144,24 @@ impl Case {
     }
 }
 
+/// Processor time depends less than the clock does on what else the machine is running.
+fn processor_micros() -> i64 {
+    let usage = getrusage(UsageWho::RUSAGE_SELF).expect("a process can ask about itself");
+    (usage.user_time() + usage.system_time()).num_microseconds()
+}
+
 /// The rows of a plan, and its best time in milliseconds.
-async fn time(plan: impl Fn() -> Result<Plan>, memory: usize) -> Result<(usize, u128)> {
-    let (mut rows, mut best) = (0, Duration::MAX);
+async fn time(plan: impl Fn() -> Result<Plan>, memory: usize) -> Result<(usize, i64)> {
+    let (mut rows, mut best) = (0, i64::MAX);
     for _ in 0..RUNS {
         let runtime = RuntimeEnvBuilder::new().with_memory_limit(memory, 1.0).build_arc()?;
         let context = Arc::new(TaskContext::default().with_runtime(runtime));
-        let (plan, start) = (plan()?, Instant::now());
+        let (plan, start) = (plan()?, processor_micros());
         let count = |rows, batch: RecordBatch| async move { Ok(rows + batch.num_rows()) };
         rows = plan.execute(0, context)?.try_fold(0, count).await?;
-        best = best.min(start.elapsed());
+        best = best.min(processor_micros() - start);
     }
-    Ok((rows, best.as_millis()))
+    Ok((rows, best / 1000))
 }
 
 async fn time_filter(name: &str, keys: Keys, rows: u64) -> Result<()> {
@@ -165,18 +173,18 @@ async fn time_filter(name: &str, keys: Keys, rows: u64) -> Result<()> {
     let probe = keys.side(0, (0..PROBE_ROWS).map(|row| scramble(row) % (rows * 10)))?;
     let predicate = filter.predicate(col("c1", &probe.schema())?);
     let batches: Vec<_> = probe.execute(0, Arc::default())?.try_collect().await?;
-    let (mut passed, mut best) = (0, Duration::MAX);
+    let (mut passed, mut best) = (0, i64::MAX);
     for _ in 0..RUNS {
-        let start = Instant::now();
+        let start = processor_micros();
         passed = 0;
         for batch in &batches {
             let passes = predicate.evaluate(batch)?.into_array(batch.num_rows())?;
             passed += arrow::array::AsArray::as_boolean(&passes).true_count();
         }
-        best = best.min(start.elapsed());
+        best = best.min(processor_micros() - start);
     }
     let percent = passed as f64 * 100.0 / PROBE_ROWS as f64;
-    println!("{name:24} {:5} ms   {percent:.2}% pass {filter:?}", best.as_millis());
+    println!("{name:24} {:5} ms   {percent:.2}% pass {filter:?}", best / 1000);
     Ok(())
 }
 
