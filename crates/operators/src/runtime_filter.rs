@@ -16,7 +16,6 @@ use datafusion::execution::SendableRecordBatchStream;
 use datafusion::functions_aggregate::min_max::{MaxAccumulator, MinAccumulator};
 use datafusion::logical_expr::{Accumulator, ColumnarValue};
 use datafusion::physical_expr::PhysicalExpr;
-use fastbloom::BloomFilter;
 use futures::TryStreamExt;
 use pivotwell_protocol::{Bytes, Rows};
 
@@ -39,7 +38,7 @@ pub struct KeyFilter {
 
 enum Members {
     Exact { packing: Packing, bits: Vec<u64> },
-    Bloom(BloomFilter),
+    Bloom(Bloom),
 }
 
 impl KeyFilter {
@@ -78,7 +77,7 @@ impl KeyFilter {
             Some(exact) => exact,
             None => {
                 integers.iter().try_for_each(|column| bloom.insert(column))?;
-                Members::Bloom(bloom.filter)
+                Members::Bloom(bloom)
             }
         };
         let bounds = extremes.filter(|_| !empty).map(Extremes::finish).transpose()?;
@@ -99,7 +98,7 @@ impl KeyFilter {
     pub fn memory(&self) -> Bytes {
         Bytes(match &self.members {
             Members::Exact { bits, .. } => size_of_val(bits.as_slice()) as u64,
-            Members::Bloom(filter) => filter.num_bits() as u64 / 8,
+            Members::Bloom(bloom) => size_of_val(bloom.words.as_slice()) as u64,
         })
     }
 
@@ -120,11 +119,9 @@ impl KeyFilter {
                     bits[(words[row] / 64) as usize] >> (words[row] % 64) & 1 == 1
                 })
             }
-            Members::Bloom(filter) => {
+            Members::Bloom(bloom) => {
                 hash_rows(std::slice::from_ref(keys), keys.len(), &mut words)?;
-                BooleanBuffer::collect_bool(words.len(), |row| {
-                    filter.contains_hash(words[row].rotate_left(12))
-                })
+                bloom.contains(&words)
             }
         })
     }
@@ -158,14 +155,30 @@ impl Members {
     }
 }
 
+/// A key sets four bits of one word, so a test is one load and has no branch.
 struct Bloom {
-    filter: BloomFilter,
+    words: Vec<u64>,
 }
 
 impl Bloom {
     fn new(rows: Rows) -> Self {
-        let bits = (rows.0 * BLOOM_BITS_PER_KEY).max(512) as usize;
-        Self { filter: BloomFilter::with_num_bits(bits).hashes(3) }
+        Self { words: vec![0; (rows.0 * BLOOM_BITS_PER_KEY / 64) as usize + 64] }
+    }
+
+    #[inline(always)]
+    fn place(&self, hash: u64) -> usize {
+        ((u128::from(hash) * self.words.len() as u128) >> 64) as usize
+    }
+
+    #[inline(always)]
+    fn bits(hash: u64) -> u64 {
+        [0, 6, 12, 18].into_iter().fold(0, |bits, shift| bits | 1 << (hash >> shift & 63))
+    }
+
+    fn contains(&self, hashes: &[u64]) -> BooleanBuffer {
+        // Loading in a loop of its own lets the cache misses overlap.
+        let words: Vec<u64> = hashes.iter().map(|&hash| self.words[self.place(hash)]).collect();
+        BooleanBuffer::collect_bool(hashes.len(), |row| Self::bits(hashes[row]) & !words[row] == 0)
     }
 
     fn insert(&mut self, keys: &ArrayRef) -> Result<()> {
@@ -174,7 +187,8 @@ impl Bloom {
         let nulls = keys.logical_nulls();
         for (row, hash) in hashes.into_iter().enumerate() {
             if nulls.as_ref().is_none_or(|nulls| nulls.is_valid(row)) {
-                self.filter.insert_hash(hash.rotate_left(12));
+                let place = self.place(hash);
+                self.words[place] |= Self::bits(hash);
             }
         }
         Ok(())
