@@ -20,14 +20,26 @@ pub struct Pairs {
     pub build: Vec<u32>,
 }
 
+/// The positions of the `true`s, found without a branch on each.
+#[inline(always)]
+pub fn rows_where(tests: impl ExactSizeIterator<Item = bool>) -> Vec<u32> {
+    let (mut rows, mut count) = (vec![0; tests.len()], 0);
+    for (row, passes) in tests.enumerate() {
+        rows[count] = row as u32;
+        count += usize::from(passes);
+    }
+    rows.truncate(count);
+    rows
+}
+
 impl Pairs {
     /// From a build row or [`NO_ROW`] for each probe row.
     pub fn of_found(found: Vec<u32>) -> Self {
-        let mut pairs = Self { probe: (0..found.len() as u32).collect(), build: found };
-        if pairs.build.contains(&NO_ROW) {
-            pairs.retain(|_, build| build != NO_ROW as usize);
+        if !found.contains(&NO_ROW) {
+            return Self { probe: (0..found.len() as u32).collect(), build: found };
         }
-        pairs
+        let probe = rows_where(found.iter().map(|&row| row != NO_ROW));
+        Self { build: probe.iter().map(|&row| found[row as usize]).collect(), probe }
     }
 
     pub fn len(&self) -> usize {

@@ -7,11 +7,11 @@ use std::sync::Arc;
 use arrow::array::cast::AsArray;
 use arrow::array::types::{ByteViewType, Float16Type, Float32Type, Float64Type};
 use arrow::array::{
-    Array, ArrayRef, ArrowPrimitiveType, GenericByteViewArray, RecordBatch, make_array,
+    Array, ArrayData, ArrayRef, ArrowPrimitiveType, GenericByteViewArray, RecordBatch, make_array,
     make_comparator,
 };
 use arrow::buffer::NullBuffer;
-use arrow::datatypes::{ArrowNativeType, DataType};
+use arrow::datatypes::{ArrowNativeType, DataType, Schema};
 use datafusion::common::Result;
 use pivotwell_protocol::{ColumnId, JoinKey, Side};
 
@@ -27,7 +27,7 @@ pub struct KeyColumns {
 }
 
 impl KeyColumns {
-    pub fn new(keys: &[JoinKey], side: Side, schema: &arrow::datatypes::Schema) -> Result<Self> {
+    pub fn new(keys: &[JoinKey], side: Side, schema: &Schema) -> Result<Self> {
         let column =
             |key: &JoinKey| -> ColumnId { if side == Side::Probe { key.probe } else { key.build } };
         Ok(Self {
@@ -69,12 +69,10 @@ fn canonical(array: &ArrayRef) -> Result<ArrayRef> {
             let floats = array.as_primitive::<Float16Type>();
             Arc::new(floats.unary::<_, Float16Type>(|it| Half::from_f64(one_of_each(it.into()))))
         }
-        flat if flat.is_primitive() || flat.is_string() => array.clone(),
+        flat if !flat.is_nested() && !matches!(flat, DataType::Dictionary(..)) => array.clone(),
         _ => {
             let data = array.to_data();
-            let child = |child: &arrow::array::ArrayData| {
-                Ok(canonical(&make_array(child.clone()))?.to_data())
-            };
+            let child = |child: &ArrayData| Ok(canonical(&make_array(child.clone()))?.to_data());
             let children = data.child_data().iter().map(child).collect::<Result<_>>()?;
             make_array(data.into_builder().child_data(children).build()?)
         }
@@ -112,11 +110,11 @@ fn retain_views<T: ByteViewType>(
     build: &GenericByteViewArray<T>,
     pairs: &mut Pairs,
 ) {
-    let (left, right) = (probe.views(), build.views());
+    let (left, right) = (&probe.views()[..], &build.views()[..]);
     // A view starts with its length and four bytes, and a short one holds the rest as well.
     retain_where(probe, build, pairs, |probe, build| {
-        let (left, right) = (left[probe], right[build]);
-        if left as u32 <= 12 { left == right } else { left as u64 == right as u64 }
+        let (is_long, difference) = (left[probe] as u32 > 12, left[probe] ^ right[build]);
+        (difference as u64 == 0) & (is_long | (difference >> 64 == 0))
     });
     if !probe.data_buffers().is_empty() {
         retain_where(probe, build, pairs, |probe_row, build_row| {

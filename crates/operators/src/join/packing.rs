@@ -82,6 +82,7 @@ impl Digit {
         let cells = codes.iter_mut().zip(values);
         match array.nulls().filter(|nulls| nulls.null_count() > 0) {
             None if space == 1 && !self.null_safe => cells.for_each(|(code, value)| {
+                // So far a code is 0, or 1 if it can match nothing.
                 *code = (value.above(least) | code.wrapping_neg()).min(span);
             }),
             None => cells.for_each(|(code, &value)| append(code, digit(value))),

@@ -4,6 +4,7 @@
 //! loops whose loads do not depend on each other, so that their cache misses overlap.
 
 use super::NO_ROW;
+use super::candidates::{Pairs, rows_where};
 
 pub enum Slots {
     /// A slot for every code, and a last one that stays empty.
@@ -34,7 +35,7 @@ impl Slots {
             word.before = count;
             count += word.bits.count_ones();
         }
-        Self::Ranked(ranks, vec![NO_ROW; count as usize + 1])
+        Self::Ranked(ranks, vec![NO_ROW; count as usize])
     }
 
     /// Adds rows from `first_row` on, all but those whose code is `skipped`, and appends to
@@ -49,23 +50,32 @@ impl Slots {
             Self::Direct(slots) => groups.extend(rows.map(|(code, row)| {
                 if code == skipped { NO_ROW } else { claim(&mut slots[code as usize], row) }
             })),
-            Self::Ranked(ranks, slots) => groups.extend(rows.map(|(code, row)| {
-                if code == skipped { NO_ROW } else { claim(&mut slots[ranks.slot(code)], row) }
-            })),
+            Self::Ranked(ranks, slots) => {
+                let words: Vec<RankWord> = codes.iter().map(|&code| ranks.word(code)).collect();
+                groups.extend(rows.zip(words).map(|((code, row), word)| match word.has(code) {
+                    true => claim(&mut slots[word.rank(code) as usize], row),
+                    false => NO_ROW,
+                }));
+            }
             Self::Hashed(buckets) => buckets.insert(codes, skipped, first_row, groups),
         }
     }
 
-    /// For each code, the first row that had it or [`NO_ROW`].
-    pub fn find(&self, codes: &[u64]) -> Vec<u32> {
+    /// The position of each code that is here, with the first row that had it.
+    pub fn find(&self, codes: &[u64]) -> Pairs {
         match self {
-            Self::Direct(slots) => codes.iter().map(|&code| slots[code as usize]).collect(),
-            Self::Ranked(ranks, slots) => {
-                let mut found: Vec<u32> = codes.iter().map(|&it| ranks.slot(it) as u32).collect();
-                found.iter_mut().for_each(|slot| *slot = slots[*slot as usize]);
-                found
+            Self::Direct(slots) => {
+                Pairs::of_found(codes.iter().map(|&code| slots[code as usize]).collect())
             }
-            Self::Hashed(buckets) => buckets.find(codes),
+            Self::Ranked(ranks, slots) => {
+                let words: Vec<RankWord> = codes.iter().map(|&code| ranks.word(code)).collect();
+                let probe = rows_where(words.iter().zip(codes).map(|(word, &it)| word.has(it)));
+                let rank = |&at: &u32| words[at as usize].rank(codes[at as usize]);
+                let mut build: Vec<u32> = probe.iter().map(rank).collect();
+                build.iter_mut().for_each(|slot| *slot = slots[*slot as usize]);
+                Pairs { probe, build }
+            }
+            Self::Hashed(buckets) => Pairs::of_found(buckets.find(codes)),
         }
     }
 
@@ -104,13 +114,21 @@ impl Ranks {
         }
     }
 
-    /// 0 for a code that is absent, and else its rank from 1.
     #[inline(always)]
-    fn slot(&self, code: u64) -> usize {
-        let word = self.0[(code / 32) as usize];
-        let up_to_code = word.bits << (31 - code % 32);
-        let present = (up_to_code >> 31).wrapping_neg();
-        ((word.before + up_to_code.count_ones()) & present) as usize
+    fn word(&self, code: u64) -> RankWord {
+        self.0[(code / 32) as usize]
+    }
+}
+
+impl RankWord {
+    #[inline(always)]
+    fn has(self, code: u64) -> bool {
+        self.bits >> (code % 32) & 1 == 1
+    }
+
+    #[inline(always)]
+    fn rank(self, code: u64) -> u32 {
+        self.before + (self.bits & ((1 << (code % 32)) - 1)).count_ones()
     }
 }
 

@@ -180,7 +180,7 @@ impl JoinTable {
     pub(super) fn lookup(&self, keys: &[ArrayRef], rows: usize) -> Result<Pairs> {
         let mut codes = Vec::new();
         self.encode(keys, rows, &mut codes)?;
-        let mut hits = Pairs::of_found(self.slots.find(&codes));
+        let mut hits = self.slots.find(&codes);
         if self.packing.is_none() && !self.mixed {
             self.retain_equal(keys, &mut hits)?;
         }

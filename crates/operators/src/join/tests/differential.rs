@@ -37,7 +37,7 @@ const BUILD: u32 = 10;
 type Values = Vec<Option<i64>>;
 
 /// Ways to write small numbers as keys, so that keys are equal just when the numbers are.
-const ENCODINGS: [fn(&Values) -> ArrayRef; 15] = [
+const ENCODINGS: [fn(&Values) -> ArrayRef; 17] = [
     |values| integers(values, |it| it - 3),
     |values| integers(values, |it| it * 20_000),
     |values| integers(values, |it| it << 40),
@@ -49,6 +49,11 @@ const ENCODINGS: [fn(&Values) -> ArrayRef; 15] = [
     |values| retyped(integers(values, |it| -it), DataType::Decimal128(15, 2)),
     texts,
     |values| retyped(texts(values), DataType::Utf8),
+    |values| retyped(texts(values), DataType::BinaryView),
+    |values| {
+        let dictionary = DataType::Dictionary(DataType::Int32.into(), DataType::Utf8.into());
+        retyped(retyped(texts(values), DataType::Utf8), dictionary)
+    },
     |values| Arc::new(Float64Array::from_iter(floats(values))),
     |values| retyped(Arc::new(Float64Array::from_iter(floats(values))), DataType::Float32),
     |values| {
