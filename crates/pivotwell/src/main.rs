@@ -2,6 +2,7 @@
 
 mod allocator;
 mod cluster;
+mod generate;
 mod node;
 mod shell;
 mod signals;
@@ -28,6 +29,8 @@ enum Command {
     Worker(node::WorkerFlags),
     /// Run SQL on a cluster. Exits with 0 only if every answer arrived whole.
     Sql(shell::Flags),
+    /// Write the freight data set, whose skew and correlations mislead planners.
+    Generate(generate::Flags),
 }
 
 fn main() -> ExitCode {
@@ -35,6 +38,7 @@ fn main() -> ExitCode {
         Command::Cluster(flags) => block_on(Some(1), cluster::run(flags)),
         Command::Coordinator(flags) => block_on(None, node::run_coordinator(flags)),
         Command::Worker(flags) => block_on(Some(1), node::run_worker(flags)),
+        Command::Generate(flags) => generate::run(flags),
         Command::Sql(flags) => block_on(Some(1), shell::run(flags)),
     };
     match outcome {
