@@ -158,7 +158,7 @@ impl Freight {
 
 fn holder_of(contract: u64) -> u64 {
     match contract {
-        ..=HUGE_CONTRACTS => HUGE_CUSTOMER,
+        _ if contract <= HUGE_CONTRACTS => HUGE_CUSTOMER,
         ..=MULTIPLE_CONTRACTS => 2 + (contract - HUGE_CONTRACTS - 1) / ENTERPRISE_CONTRACTS,
         _ => ENTERPRISES + contract - MULTIPLE_CONTRACTS,
     }
