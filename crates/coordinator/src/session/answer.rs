@@ -163,7 +163,12 @@ impl Source {
 
     pub fn stop(self) -> Totals {
         match self {
-            Self::Cluster(running) => running.totals(),
+            Self::Cluster(running) => {
+                let totals = running.totals();
+                // What the client never read may be large files, which are slow to delete.
+                tokio::task::spawn_blocking(move || drop(running));
+                totals
+            }
             Self::Coordinator(_) => Totals::default(),
         }
     }
