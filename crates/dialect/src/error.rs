@@ -23,6 +23,7 @@ const PHRASES: &[(&str, SqlState)] = &[
     ("too large to store", SqlState::NUMERIC_VALUE_OUT_OF_RANGE),
     ("too small to store", SqlState::NUMERIC_VALUE_OUT_OF_RANGE),
     ("can't cast value", SqlState::NUMERIC_VALUE_OUT_OF_RANGE),
+    ("must appear in the group by", SqlState::GROUPING_ERROR),
     ("coerce", SqlState::DATATYPE_MISMATCH),
     ("coercion", SqlState::DATATYPE_MISMATCH),
     ("cannot infer common", SqlState::DATATYPE_MISMATCH),
@@ -104,7 +105,7 @@ fn from_parser(error: &ParserError) -> Error {
         ParserError::TokenizerError(message) | ParserError::ParserError(message) => {
             Error::new(SqlState::SYNTAX_ERROR, format!("syntax error: {message}"))
         }
-        ParserError::RecursionLimitExceeded => too_complex(),
+        ParserError::RecursionLimitExceeded => crate::limits::too_deep(),
     }
 }
 
@@ -163,7 +164,11 @@ pub(crate) fn division_by_zero() -> Error {
     Error::new(SqlState::DIVISION_BY_ZERO, "division by zero")
 }
 
-pub(crate) fn too_complex() -> Error {
-    Error::new(SqlState::STATEMENT_TOO_COMPLEX, "statement is too deeply nested")
-        .with_hint("Use IN for a long list of alternatives, or split the statement.")
+pub(crate) fn out_of_range(type_name: &str) -> Error {
+    Error::new(SqlState::NUMERIC_VALUE_OUT_OF_RANGE, format!("{type_name} out of range"))
+}
+
+/// Carries an error through DataFusion, for [`to_error`] to find.
+pub(crate) fn raise(error: Error) -> DataFusionError {
+    DataFusionError::External(Box::new(error))
 }

@@ -1,30 +1,37 @@
 //! What SQL means in Pivotwell: DataFusion's dialect, with PostgreSQL's meaning where the two
-//! differ on a result.
+//! differ on a result. `docs/dialect.md` lists the differences from both.
 //!
-//! ```text
-//! text --parse--> statement --plan--> plan with placeholders --optimize--> plan to lower
-//! ```
+//! | Step         | Modules, in order                                         | Yields              |
+//! |--------------|-----------------------------------------------------------|---------------------|
+//! | [`parse`]    | `parse`, `limits`                                         | statements          |
+//! | [`plan`]     | `syntax`, then DataFusion's SQL planner                   | the plan as written |
+//! | [`optimize`] | `typing`, `subquery`, `simplify`, `pushdown`, `grouping`  | a plan to lower     |
 //!
-//! `docs/dialect.md` lists the differences from both.
+//! Plans call the `functions` and `aggregates` of [`session_state`], which workers find by name.
 
+mod aggregates;
+mod algebra;
 mod error;
+mod functions;
+mod grouping;
+mod limits;
 mod names;
 mod optimize;
 mod parse;
+mod plan;
+mod pushdown;
 mod session;
+mod simplify;
+mod subquery;
+mod syntax;
+#[cfg(test)]
+mod tests;
+mod typing;
 
-use datafusion::execution::SessionState;
-use datafusion::logical_expr::LogicalPlan;
-use datafusion::sql::parser::Statement;
-use pivotwell_protocol::Result;
-
+pub use aggregates::is_exact_aggregate;
 pub use error::to_error;
 pub use names::column_names;
 pub use optimize::optimize;
 pub use parse::parse;
+pub use plan::plan;
 pub use session::{CATALOG, SCHEMA, session_state};
-
-/// Resolves the names in a statement. The plan may hold placeholders.
-pub async fn plan(state: &SessionState, statement: Statement) -> Result<LogicalPlan> {
-    state.statement_to_plan(statement).await.map_err(to_error)
-}

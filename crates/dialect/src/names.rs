@@ -1,8 +1,106 @@
 //! The column names that a client sees.
+//!
+//! A plan's names must be unique, and a result's need not be. So a name that could clash carries
+//! its position in the select list, which is taken off again for the client.
 
 use datafusion::logical_expr::LogicalPlan;
+use datafusion::sql::sqlparser::ast::{Expr, Ident, SelectItem, SetExpr, TrimWhereField};
+
+const POSITION_MARK: char = '\u{2032}';
 
 /// PostgreSQL's names for the result of a plan from [`crate::plan`]. They may repeat.
 pub fn column_names(plan: &LogicalPlan) -> Vec<String> {
-    plan.schema().fields().iter().map(|field| field.name().clone()).collect()
+    let mut names: Vec<String> = vec![];
+    for field in plan.schema().fields() {
+        let without_number = |mark| {
+            let (name, number) = field.name().rsplit_once(mark)?;
+            number.parse::<usize>().is_ok().then_some(name)
+        };
+        // DataFusion numbers the repeated names of a derived table in its own way.
+        let repeated =
+            without_number(':').filter(|name| names.iter().any(|earlier| earlier == name));
+        names.push(without_number(POSITION_MARK).or(repeated).unwrap_or(field.name()).to_owned());
+    }
+    names
+}
+
+pub fn numbered(name: &str, position: usize) -> String {
+    format!("{name}{POSITION_MARK}{position}")
+}
+
+pub fn folded(ident: &Ident) -> String {
+    if ident.quote_style.is_some() { ident.value.clone() } else { ident.value.to_lowercase() }
+}
+
+/// What PostgreSQL calls an item of a select list. A wildcard has no one name.
+pub fn of_item(item: &SelectItem) -> Option<String> {
+    match item {
+        SelectItem::ExprWithAlias { alias, .. } => Some(folded(alias)),
+        SelectItem::UnnamedExpr(expr) => {
+            Some(strong_name(expr).or_else(|| weak_name(expr)).unwrap_or_else(|| "?column?".into()))
+        }
+        _ => None,
+    }
+}
+
+/// The name of a column or a function, which shows through casts.
+fn strong_name(expr: &Expr) -> Option<String> {
+    let keyword = match expr {
+        Expr::Identifier(name) => return Some(folded(name)),
+        Expr::CompoundIdentifier(parts) => return parts.last().map(folded),
+        Expr::Function(call) => return call.name.0.last()?.as_ident().map(folded),
+        Expr::Nested(inner)
+        | Expr::Cast { expr: inner, .. }
+        | Expr::Collate { expr: inner, .. } => {
+            return strong_name(inner);
+        }
+        Expr::CompoundFieldAccess { root, .. } => return strong_name(root),
+        Expr::Case { else_result, .. } => return strong_name(else_result.as_ref()?),
+        Expr::Subquery(query) => match query.body.as_ref() {
+            SetExpr::Select(select) => return of_item(select.projection.first()?),
+            _ => return None,
+        },
+        Expr::Exists { negated: false, .. } => "exists",
+        Expr::Extract { .. } => "extract",
+        Expr::Substring { shorthand: true, .. } => "substr",
+        Expr::Substring { .. } => "substring",
+        Expr::Position { .. } => "position",
+        Expr::Overlay { .. } => "overlay",
+        Expr::Trim { trim_where: Some(TrimWhereField::Leading), .. } => "ltrim",
+        Expr::Trim { trim_where: Some(TrimWhereField::Trailing), .. } => "rtrim",
+        Expr::Trim { .. } => "btrim",
+        Expr::Ceil { .. } => "ceil",
+        Expr::Floor { .. } => "floor",
+        Expr::AtTimeZone { .. } => "timezone",
+        Expr::Array(_) => "array",
+        Expr::Tuple(_) => "row",
+        _ => return None,
+    };
+    Some(keyword.into())
+}
+
+fn weak_name(expr: &Expr) -> Option<String> {
+    let data_type = match expr {
+        Expr::Nested(inner) => return weak_name(inner),
+        Expr::Case { .. } => return Some("case".into()),
+        Expr::Interval(_) => return Some("interval".into()),
+        Expr::Cast { data_type, .. } => data_type,
+        Expr::TypedString(constant) => &constant.data_type,
+        _ => return None,
+    };
+    let written = data_type.to_string().to_lowercase();
+    let name = match written.split(['(', '[']).next()? {
+        "smallint" => "int2",
+        "int" | "integer" => "int4",
+        "bigint" => "int8",
+        "real" => "float4",
+        "float" | "double" | "double precision" => "float8",
+        "decimal" => "numeric",
+        "boolean" => "bool",
+        "character varying" => "varchar",
+        "timestamp with time zone" => "timestamptz",
+        "timestamp without time zone" => "timestamp",
+        other => other,
+    };
+    Some(name.into())
 }

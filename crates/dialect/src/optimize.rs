@@ -1,14 +1,25 @@
-//! From a plan as written to one that can be lowered.
+//! From a plan as written to one that can be lowered. Each pass runs once.
 
 use datafusion::execution::SessionState;
 use datafusion::logical_expr::LogicalPlan;
 use pivotwell_protocol::Result;
 
-use crate::to_error;
+use crate::limits::with_deep_stack;
+use crate::simplify::Simplifier;
+use crate::{grouping, pushdown, subquery, to_error, typing};
 
 /// Rewrites a plan whose parameters are bound, and pins `now()` in it.
+///
+/// The result has no subquery, `DISTINCT` or null-aware join. Its joins are in the written order,
+/// with their keys extracted and every predicate pushed down. Unused columns are left in.
 pub fn optimize(state: &SessionState, plan: LogicalPlan) -> Result<LogicalPlan> {
-    let mut state = state.clone();
-    state.mark_start_execution();
-    state.optimize(&plan).map_err(to_error)
+    let simplifier = Simplifier::new(state.config_options().clone());
+    let plan = with_deep_stack(|| {
+        typing::resolve(plan, &simplifier)
+            .and_then(subquery::unnest)
+            .and_then(|plan| simplifier.plan(plan))
+            .and_then(|plan| pushdown::push_down(plan, &simplifier))
+            .and_then(grouping::improve)
+    });
+    plan.map_err(to_error)
 }

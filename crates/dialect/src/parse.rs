@@ -1,12 +1,151 @@
-//! Text to statements.
+//! Text to statements, with PostgreSQL's precedence of operators.
+//!
+//! The parser lets `IS DISTINCT FROM` swallow everything to its right, and binds `^` and `||`
+//! differently. Parentheses are nodes of their own, so the tree can be rotated into shape.
+
+use std::convert::Infallible;
+use std::mem;
+use std::ops::ControlFlow;
 
 use datafusion::sql::parser::{DFParserBuilder, Statement};
+use datafusion::sql::sqlparser::ast::{
+    self, BinaryOperator, Expr, UnaryOperator, Value, VisitMut, VisitorMut,
+};
 use pivotwell_protocol::Result;
 
+use crate::algebra::balanced;
+use crate::limits::{self, DEEPEST_NESTING};
 use crate::to_error;
 
 /// Parses any number of statements, separated by semicolons.
 pub fn parse(sql: &str) -> Result<Vec<Statement>> {
-    let parsed = DFParserBuilder::new(sql).build().and_then(|mut parser| parser.parse_statements());
-    Ok(parsed.map_err(to_error)?.into())
+    limits::with_stack_for(sql.len(), || {
+        let parser = DFParserBuilder::new(sql).with_recursion_limit(DEEPEST_NESTING).build();
+        let mut statements =
+            parser.and_then(|mut parser| parser.parse_statements()).map_err(to_error)?;
+        for statement in statements.iter_mut().filter_map(standard_part) {
+            let _ = statement.visit(&mut Precedence);
+            let _ = statement.visit(&mut Balance);
+            limits::check(statement)?;
+        }
+        Ok(statements.into())
+    })
+}
+
+/// The part of a statement that is not an extension of DataFusion's.
+pub fn standard_part(statement: &mut Statement) -> Option<&mut ast::Statement> {
+    match statement {
+        Statement::Statement(standard) => Some(standard),
+        Statement::Explain(explain) => standard_part(&mut explain.statement),
+        _ => None,
+    }
+}
+
+pub fn take(expr: &mut Expr) -> Expr {
+    mem::replace(expr, Expr::value(Value::Null))
+}
+
+struct Precedence;
+
+impl VisitorMut for Precedence {
+    type Break = Infallible;
+
+    fn post_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<Infallible> {
+        rotate(expr);
+        ControlFlow::Continue(())
+    }
+}
+
+/// Sinks an operator below the operands that should have bound more loosely than it.
+fn rotate(expr: &mut Expr) {
+    let Some(own) = precedence(expr) else { return };
+    let is_infix = |operand: &mut Expr| operands(operand).0.is_some();
+    let looser = |operand: &Expr, or_equal: bool| {
+        precedence(operand).is_some_and(|p| p < own || (or_equal && p == own))
+    };
+    if let (Some(left), _) = operands(expr)
+        && looser(left, false)
+        && is_infix(left)
+    {
+        let mut top = take(left);
+        if let (_, Some(inner)) = operands(&mut top) {
+            *left = take(inner);
+            *inner = take(expr);
+            rotate(inner);
+        }
+        *expr = top;
+        rotate(expr);
+    } else if let (_, Some(right)) = operands(expr)
+        && looser(right, true)
+        && is_infix(right)
+    {
+        let mut top = take(right);
+        if let (Some(inner), _) = operands(&mut top) {
+            *right = take(inner);
+            *inner = take(expr);
+            rotate(inner);
+        }
+        *expr = top;
+    }
+}
+
+fn operands(expr: &mut Expr) -> (Option<&mut Expr>, Option<&mut Expr>) {
+    match expr {
+        Expr::BinaryOp { left, right, .. }
+        | Expr::IsDistinctFrom(left, right)
+        | Expr::IsNotDistinctFrom(left, right) => (Some(left), Some(right)),
+        Expr::UnaryOp { expr, .. } => (None, Some(expr)),
+        _ => (None, None),
+    }
+}
+
+fn precedence(expr: &Expr) -> Option<u8> {
+    use BinaryOperator::*;
+    Some(match expr {
+        Expr::BinaryOp { op: Or, .. } => 1,
+        Expr::BinaryOp { op: And, .. } => 2,
+        Expr::UnaryOp { op: UnaryOperator::Not, .. } => 3,
+        Expr::IsDistinctFrom(..) | Expr::IsNotDistinctFrom(..) => 4,
+        Expr::BinaryOp { op: Eq | NotEq | Lt | LtEq | Gt | GtEq, .. } => 5,
+        Expr::BinaryOp { op: StringConcat, .. } => 6,
+        Expr::BinaryOp { op: Plus | Minus, .. } => 7,
+        Expr::BinaryOp { op: Multiply | Divide | Modulo, .. } => 8,
+        Expr::BinaryOp { op: BitwiseXor, .. } => 9,
+        _ => return None,
+    })
+}
+
+/// Tools write chains of thousands of `OR`s, which need not count as nesting.
+struct Balance;
+
+impl VisitorMut for Balance {
+    type Break = Infallible;
+
+    fn pre_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<Infallible> {
+        use BinaryOperator::{And, Or};
+        let Expr::BinaryOp { op: chained @ (And | Or), .. } = expr else {
+            return ControlFlow::Continue(());
+        };
+        let chained = chained.clone();
+        let (mut terms, mut rest) = (vec![], take(expr));
+        loop {
+            match rest {
+                Expr::BinaryOp { left, op, right } if op == chained => {
+                    terms.push(*right);
+                    rest = *left;
+                }
+                first => break terms.push(first),
+            }
+        }
+        terms.reverse();
+        let combine = |left, right| Expr::BinaryOp {
+            left: Box::new(left),
+            op: chained.clone(),
+            right: Box::new(right),
+        };
+        if let Some(tree) = balanced(terms, combine) {
+            *expr = tree;
+        }
+        ControlFlow::Continue(())
+    }
 }

@@ -1,35 +1,54 @@
 //! The functions and options that every node shares, so that a name means the same everywhere.
 
-use std::sync::LazyLock;
+use std::sync::{Arc, LazyLock};
 
-use datafusion::execution::{SessionState, SessionStateBuilder};
+use datafusion::catalog::{CatalogProviderList, MemoryCatalogProviderList};
+use datafusion::execution::{SessionState, SessionStateBuilder, SessionStateDefaults};
 use datafusion::prelude::SessionConfig;
+
+use crate::syntax::Hooks;
+use crate::{aggregates, functions};
 
 /// The catalog that unqualified table names are in.
 pub const CATALOG: &str = "pivotwell";
 /// The schema that unqualified table names are in.
 pub const SCHEMA: &str = "public";
+pub(crate) const UTC: &str = "+00:00";
 
 static TEMPLATE: LazyLock<SessionState> = LazyLock::new(|| {
-    SessionStateBuilder::new().with_config(config()).with_default_features().build()
+    let mut builder = SessionStateBuilder::new()
+        .with_config(config())
+        .with_default_features()
+        .with_type_planner(Arc::new(Hooks))
+        .with_relation_planners(vec![Arc::new(Hooks)]);
+    builder.expr_planners().get_or_insert_default().insert(0, Arc::new(Hooks));
+    // Of two functions with one name, the later counts.
+    builder.scalar_functions().get_or_insert_default().extend(functions::all());
+    builder.aggregate_functions().get_or_insert_default().extend(aggregates::all());
+    builder.build()
 });
 
 /// Our functions and options, with an empty default schema that no other call shares.
 pub fn session_state() -> SessionState {
     let mut state = TEMPLATE.clone();
-    let fresh = SessionStateBuilder::new()
-        .with_config(config())
-        .with_runtime_env(state.runtime_env().clone())
-        .build();
-    state.register_catalog_list(fresh.catalog_list().clone());
+    let catalog = SessionStateDefaults::default_catalog(
+        state.config(),
+        state.table_factories(),
+        state.runtime_env(),
+    );
+    let catalogs = MemoryCatalogProviderList::new();
+    catalogs.register_catalog(CATALOG.into(), Arc::new(catalog));
+    state.register_catalog_list(Arc::new(catalogs));
     state
 }
 
 fn config() -> SessionConfig {
     let mut config = SessionConfig::new().with_default_catalog_and_schema(CATALOG, SCHEMA);
     let options = config.options_mut();
-    options.execution.time_zone = Some("+00:00".into());
+    options.execution.time_zone = Some(UTC.into());
     options.sql_parser.parse_float_as_decimal = true;
-    options.optimizer.enable_physical_uncorrelated_scalar_subquery = false;
+    options.sql_parser.enable_subquery_sort_elimination = false;
+    // A column can be less nullable than the plan says, once an outer join has become inner.
+    options.execution.skip_physical_aggregate_schema_check = true;
     config
 }

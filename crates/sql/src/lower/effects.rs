@@ -11,10 +11,9 @@ use datafusion::logical_expr::{
     BinaryExpr, Expr, ExprSchemable, Operator, WindowFrameUnits, WindowFunctionDefinition,
 };
 
-/// Aggregates whose result is the same in whatever order the rows come.
+/// DataFusion's aggregates whose result is the same in whatever order the rows come.
 const ORDERLESS_AGGREGATES: &[&str] = &[
     "approx_distinct",
-    "avg",
     "bit_and",
     "bit_or",
     "bit_xor",
@@ -26,7 +25,6 @@ const ORDERLESS_AGGREGATES: &[&str] = &[
     "min",
     "percentile_cont",
     "regr_count",
-    "sum",
 ];
 
 /// Window functions that give all ties the same value.
@@ -95,10 +93,14 @@ const TOTAL_GIVEN_OPTIONS: &[(&str, usize)] = &[
 pub(super) fn is_volatile(expr: &Expr) -> bool {
     expr.is_volatile()
         || match expr {
-            Expr::AggregateFunction(call) => !ORDERLESS_AGGREGATES.contains(&call.func.name()),
+            Expr::AggregateFunction(call) => !is_orderless(call.func.name()),
             Expr::WindowFunction(call) => sees_order_of_ties(call),
             _ => false,
         }
+}
+
+fn is_orderless(aggregate: &str) -> bool {
+    ORDERLESS_AGGREGATES.contains(&aggregate) || pivotwell_dialect::is_exact_aggregate(aggregate)
 }
 
 fn sees_order_of_ties(call: &WindowFunction) -> bool {
@@ -107,8 +109,7 @@ fn sees_order_of_ties(call: &WindowFunction) -> bool {
     match &call.fun {
         WindowFunctionDefinition::WindowUDF(fun) => !TIE_BLIND_WINDOWS.contains(&fun.name()),
         WindowFunctionDefinition::AggregateUDF(fun) => {
-            !ORDERLESS_AGGREGATES.contains(&fun.name())
-                || (frame.units == WindowFrameUnits::Rows && !whole)
+            !is_orderless(fun.name()) || (frame.units == WindowFrameUnits::Rows && !whole)
         }
     }
 }
@@ -132,7 +133,7 @@ fn can_raise(node: &Expr, input: &DFSchema) -> Result<bool> {
             !TOTAL_FUNCTIONS.contains(&call.name())
                 && !TOTAL_GIVEN_OPTIONS.iter().any(options_are_fixed)
         }
-        Expr::AggregateFunction(call) => !ORDERLESS_AGGREGATES.contains(&call.func.name()),
+        Expr::AggregateFunction(call) => !is_orderless(call.func.name()),
         Expr::HigherOrderFunction(_) => true,
         _ => false,
     })
@@ -140,7 +141,8 @@ fn can_raise(node: &Expr, input: &DFSchema) -> Result<bool> {
 
 fn operator_can_raise(binary: &BinaryExpr, result: impl Fn() -> Result<DataType>) -> Result<bool> {
     use Operator as Op;
-    // Integers wrap, and a decimal result is given room for any operands until it runs out.
+    // Integer operators are left only where they cannot overflow, and a decimal result is given
+    // room for any operands until it runs out.
     let can_overflow = || {
         Ok::<_, datafusion::common::DataFusionError>(match result()? {
             DataType::Decimal128(precision, _) => precision == DECIMAL128_MAX_PRECISION,

@@ -1,0 +1,241 @@
+//! Aggregates whose results do not depend on the order of the rows, or on how they were split.
+//!
+//! Each keeps exact sums, and rounds once, when it is finished. So every plan gives the same bits,
+//! and a sliding window can take rows out again without drift.
+
+mod accumulate;
+mod distinct;
+mod exact;
+mod floats;
+mod integers;
+mod moments;
+
+use std::sync::{Arc, LazyLock};
+
+use datafusion::arrow::datatypes::{DataType, Field, FieldRef};
+use datafusion::common::{Result, plan_err};
+use datafusion::functions_aggregate::average::avg_udaf;
+use datafusion::functions_aggregate::sum::sum_udaf;
+use datafusion::logical_expr::function::{AccumulatorArgs, StateFieldsArgs};
+use datafusion::logical_expr::utils::{AggregateOrderSensitivity, format_state_name};
+use datafusion::logical_expr::{
+    Accumulator, AggregateUDF, AggregateUDFImpl, GroupsAccumulator, ReversedUDAF, Signature,
+    Volatility,
+};
+
+use self::accumulate::{Groups, Single, Total};
+use self::distinct::Distinct;
+use self::floats::FloatSum;
+use self::integers::IntegerSum;
+use self::moments::{Moments, Statistic};
+use crate::functions::QUOTIENT_SCALE;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+enum Kind {
+    Sum,
+    /// A sum of integers as a `numeric`.
+    SumBigint,
+    Average,
+    Of(Statistic),
+}
+
+/// Each function's names. The first is the one that plans carry.
+const DEFINITIONS: &[(&[&str], Kind)] = &[
+    (&["sum"], Kind::Sum),
+    (&["sum_bigint"], Kind::SumBigint),
+    (&["avg", "mean"], Kind::Average),
+    (&["var", "var_samp", "var_sample"], Kind::Of(Statistic::SampleVariance)),
+    (&["var_pop", "var_population"], Kind::Of(Statistic::Variance)),
+    (&["stddev", "stddev_samp"], Kind::Of(Statistic::SampleDeviation)),
+    (&["stddev_pop"], Kind::Of(Statistic::Deviation)),
+    (&["covar_samp", "covar"], Kind::Of(Statistic::SampleCovariance)),
+    (&["covar_pop"], Kind::Of(Statistic::Covariance)),
+    (&["corr"], Kind::Of(Statistic::Correlation)),
+    (&["regr_slope"], Kind::Of(Statistic::Slope)),
+    (&["regr_intercept"], Kind::Of(Statistic::Intercept)),
+    (&["regr_r2"], Kind::Of(Statistic::Determination)),
+    (&["regr_avgx"], Kind::Of(Statistic::MeanOfX)),
+    (&["regr_avgy"], Kind::Of(Statistic::MeanOfY)),
+    (&["regr_sxx"], Kind::Of(Statistic::SquaresOfX)),
+    (&["regr_syy"], Kind::Of(Statistic::SquaresOfY)),
+    (&["regr_sxy"], Kind::Of(Statistic::Products)),
+];
+
+pub static SUM: LazyLock<Arc<AggregateUDF>> = LazyLock::new(|| define(DEFINITIONS[0]));
+pub static SUM_BIGINT: LazyLock<Arc<AggregateUDF>> = LazyLock::new(|| define(DEFINITIONS[1]));
+
+pub fn all() -> impl Iterator<Item = Arc<AggregateUDF>> {
+    DEFINITIONS.iter().copied().map(define)
+}
+
+/// Whether this is one of the aggregates that give the same bits in whatever order the rows come.
+pub fn is_exact_aggregate(name: &str) -> bool {
+    DEFINITIONS.iter().any(|(names, _)| names[0] == name)
+}
+
+fn define((names, kind): (&'static [&'static str], Kind)) -> Arc<AggregateUDF> {
+    let aliases = names[1..].iter().map(ToString::to_string).collect();
+    let signature = Signature::user_defined(Volatility::Immutable);
+    Arc::new(AggregateUDF::new_from_impl(Exactly { name: names[0], aliases, kind, signature }))
+}
+
+#[derive(Debug, PartialEq, Eq, Hash)]
+struct Exactly {
+    name: &'static str,
+    aliases: Vec<String>,
+    kind: Kind,
+    signature: Signature,
+}
+
+/// Evaluates `$body` with `$total` as the [`Total`] for this aggregate of this type.
+macro_rules! with_total {
+    ($kind:expr, $input:expr, $total:ident => $body:expr) => {
+        match ($kind, $input) {
+            (Kind::Of(_), _) => {
+                type $total = Moments;
+                $body
+            }
+            (_, DataType::Float64) => {
+                type $total = FloatSum;
+                $body
+            }
+            _ => {
+                type $total = IntegerSum;
+                $body
+            }
+        }
+    };
+}
+
+impl Exactly {
+    /// DataFusion's sums of intervals and of the widest decimals are integers, and exact already.
+    fn stock(&self, input: &DataType) -> Option<Arc<AggregateUDF>> {
+        let is_stock = matches!(
+            input,
+            DataType::Duration(_) | DataType::Interval(_) | DataType::Decimal256(..)
+        );
+        is_stock.then(if self.kind == Kind::Average { avg_udaf } else { sum_udaf })
+    }
+
+    fn single(&self, args: &AccumulatorArgs) -> Box<dyn Accumulator> {
+        let (input, output) = (args.expr_fields[0].data_type(), args.return_type());
+        let plain: Box<dyn Accumulator> = with_total!(self.kind, input, T => Box::new(Single(Groups::<T>::new(self.kind, input, output))));
+        if args.is_distinct { Box::new(Distinct::new(plain, input.clone())) } else { plain }
+    }
+}
+
+impl AggregateUDFImpl for Exactly {
+    fn name(&self) -> &str {
+        self.name
+    }
+
+    fn aliases(&self) -> &[String] {
+        &self.aliases
+    }
+
+    fn signature(&self) -> &Signature {
+        &self.signature
+    }
+
+    fn coerce_types(&self, types: &[DataType]) -> Result<Vec<DataType>> {
+        use DataType::*;
+        let is_number = |data_type: &DataType| data_type.is_numeric() || data_type.is_null();
+        Ok(match (self.kind, types) {
+            (_, [Dictionary(_, values)]) => return self.coerce_types(std::slice::from_ref(values)),
+            (Kind::Of(statistic), _)
+                if types.len() == statistic.arguments() && types.iter().all(is_number) =>
+            {
+                vec![Float64; types.len()]
+            }
+            (Kind::Of(_), _) => {
+                return plan_err!("no function matches the arguments of {}", self.name);
+            }
+            (_, [UInt64]) => vec![Decimal128(20, 0)],
+            (
+                _,
+                [Decimal32(digits, scale) | Decimal64(digits, scale) | Decimal128(digits, scale)],
+            ) => {
+                vec![Decimal128(*digits, *scale)]
+            }
+            (_, [whole]) if whole.is_integer() || whole.is_null() => vec![Int64],
+            (_, [float]) if float.is_floating() => vec![Float64],
+            (_, [other]) if self.stock(other).is_some() => types.to_vec(),
+            _ => return plan_err!("no function matches the arguments of {}", self.name),
+        })
+    }
+
+    fn return_type(&self, types: &[DataType]) -> Result<DataType> {
+        if let Some(stock) = self.stock(&types[0]) {
+            return stock.return_type(types);
+        }
+        Ok(match (self.kind, &types[0]) {
+            (Kind::Average, DataType::Decimal128(_, scale)) => {
+                DataType::Decimal128(38, QUOTIENT_SCALE.max(*scale))
+            }
+            (_, DataType::Decimal128(_, scale)) => DataType::Decimal128(38, *scale),
+            (Kind::Sum, DataType::Int64) => DataType::Int64,
+            (Kind::SumBigint, DataType::Int64) => DataType::Decimal128(38, 0),
+            _ => DataType::Float64,
+        })
+    }
+
+    fn state_fields(&self, args: StateFieldsArgs) -> Result<Vec<FieldRef>> {
+        let input = args.input_fields[0].data_type();
+        if let Some(stock) = self.stock(input) {
+            return stock.state_fields(args);
+        }
+        let types = match args.is_distinct {
+            true if args.input_fields.len() > 1 => {
+                return plan_err!("{} cannot be DISTINCT", self.name);
+            }
+            true => vec![DataType::new_list(input.clone(), true)],
+            false => with_total!(self.kind, input, T => T::state_types(self.kind)),
+        };
+        let field = |(at, data_type): (usize, _)| {
+            Field::new(format_state_name(args.name, &at.to_string()), data_type, true)
+        };
+        Ok(types.into_iter().enumerate().map(field).map(Arc::new).collect())
+    }
+
+    fn accumulator(&self, args: AccumulatorArgs) -> Result<Box<dyn Accumulator>> {
+        match self.stock(args.expr_fields[0].data_type()) {
+            Some(stock) => stock.accumulator(args),
+            None => Ok(self.single(&args)),
+        }
+    }
+
+    fn create_sliding_accumulator(&self, args: AccumulatorArgs) -> Result<Box<dyn Accumulator>> {
+        match self.stock(args.expr_fields[0].data_type()) {
+            Some(stock) => stock.create_sliding_accumulator(args),
+            None => Ok(self.single(&args)),
+        }
+    }
+
+    fn groups_accumulator_supported(&self, args: AccumulatorArgs) -> bool {
+        match self.stock(args.expr_fields[0].data_type()) {
+            Some(stock) => stock.groups_accumulator_supported(args),
+            None => !args.is_distinct,
+        }
+    }
+
+    fn create_groups_accumulator(
+        &self,
+        args: AccumulatorArgs,
+    ) -> Result<Box<dyn GroupsAccumulator>> {
+        let (input, output) = (args.expr_fields[0].data_type(), args.return_type());
+        match self.stock(input) {
+            Some(stock) => stock.create_groups_accumulator(args),
+            None => Ok(
+                with_total!(self.kind, input, T => Box::new(Groups::<T>::new(self.kind, input, output))),
+            ),
+        }
+    }
+
+    fn order_sensitivity(&self) -> AggregateOrderSensitivity {
+        AggregateOrderSensitivity::Insensitive
+    }
+
+    fn reverse_expr(&self) -> ReversedUDAF {
+        ReversedUDAF::Identical
+    }
+}

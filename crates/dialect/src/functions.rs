@@ -1,0 +1,162 @@
+//! Scalar functions: those that typing puts in place of operators and casts, and those of
+//! PostgreSQL that DataFusion lacks or defines otherwise.
+
+mod conversion;
+mod numeric;
+mod template;
+mod time;
+
+use std::hash::{Hash, Hasher};
+use std::sync::{Arc, LazyLock};
+
+use datafusion::arrow::array::{ArrayRef, AsArray};
+use datafusion::arrow::compute::max;
+use datafusion::arrow::datatypes::{DataType, Int64Type};
+use datafusion::common::{Result, ScalarValue, plan_err};
+use datafusion::logical_expr::{
+    ColumnarValue, Expr, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature, TypeSignature,
+    Volatility,
+};
+use pivotwell_protocol::{Error, SqlState};
+
+pub use self::conversion::{
+    FLOAT_TO_DECIMAL, ROUND_TO_BIGINT, TO_NUMERIC, TO_TEXT, prints_differently,
+};
+pub use self::numeric::{
+    ADD, DIVIDE, MULTIPLY, QUOTIENT_SCALE, REMAINDER, SUBTRACT, scaled_quotient,
+};
+pub use self::time::{INTERVAL_SPAN, JUSTIFY_HOURS, SCALE_INTERVAL};
+use crate::error::raise;
+
+type Function = LazyLock<Arc<ScalarUDF>>;
+
+pub fn all() -> Vec<Arc<ScalarUDF>> {
+    let own = [&SINGLE_VALUE, &ROW].into_iter();
+    let all = own.chain(numeric::ALL).chain(conversion::ALL).chain(time::ALL).chain(template::ALL);
+    all.map(|function| Arc::clone(function)).collect()
+}
+
+pub fn is_division(expr: &Expr) -> bool {
+    matches!(expr, Expr::ScalarFunction(call) if call.func == *DIVIDE || call.func == *REMAINDER)
+}
+
+/// `single_value(value, rows, …)` is the value of a scalar subquery that found so many rows.
+pub static SINGLE_VALUE: Function = LazyLock::new(|| {
+    let definition = Definition::new(
+        "single_value",
+        as_given,
+        |types| Ok(types[0].clone()),
+        |args, _| {
+            if args.get(1).and_then(|rows| max(rows.as_primitive_opt::<Int64Type>()?)) > Some(1) {
+                let message = "more than one row returned by a subquery used as an expression";
+                return Err(raise(Error::new(SqlState::CARDINALITY_VIOLATION, message)));
+            }
+            Ok(args[0].clone())
+        },
+    );
+    Definition { is_strict: false, ..definition }.build()
+});
+
+/// Stands for several columns on either side of `IN`, until the subquery has become a join.
+pub static ROW: Function = LazyLock::new(|| {
+    let definition = Definition::new(
+        "__row",
+        as_given,
+        |_| Ok(DataType::Null),
+        |_, _| plan_err!("a row can only be compared with a subquery"),
+    );
+    let arguments = vec![TypeSignature::Nullary, TypeSignature::VariadicAny];
+    Definition { signature: Signature::one_of(arguments, Volatility::Immutable), ..definition }
+        .build()
+});
+
+/// The types that the arguments are cast to, or `None` if the function does not take such.
+type Accepts = fn(&[DataType]) -> Option<Vec<DataType>>;
+type Returns = fn(&[DataType]) -> Result<DataType>;
+/// Takes arrays of equal length, and the type that it must return.
+type Kernel = fn(&[ArrayRef], &DataType) -> Result<ArrayRef>;
+
+fn as_given(types: &[DataType]) -> Option<Vec<DataType>> {
+    Some(types.to_vec())
+}
+
+/// A function, which is identified by its name.
+#[derive(Debug)]
+struct Definition {
+    name: &'static str,
+    signature: Signature,
+    accepts: Accepts,
+    returns: Returns,
+    kernel: Kernel,
+    /// A NULL argument makes the result NULL.
+    is_strict: bool,
+}
+
+impl Definition {
+    fn new(name: &'static str, accepts: Accepts, returns: Returns, kernel: Kernel) -> Self {
+        let signature = Signature::user_defined(Volatility::Immutable);
+        Self { name, signature, accepts, returns, kernel, is_strict: true }
+    }
+
+    fn build(self) -> Arc<ScalarUDF> {
+        Arc::new(ScalarUDF::new_from_impl(self))
+    }
+}
+
+fn define(
+    name: &'static str,
+    accepts: Accepts,
+    returns: Returns,
+    kernel: Kernel,
+) -> Arc<ScalarUDF> {
+    Definition::new(name, accepts, returns, kernel).build()
+}
+
+impl PartialEq for Definition {
+    fn eq(&self, other: &Self) -> bool {
+        self.name == other.name
+    }
+}
+
+impl Eq for Definition {}
+
+impl Hash for Definition {
+    fn hash<H: Hasher>(&self, state: &mut H) {
+        self.name.hash(state);
+    }
+}
+
+impl ScalarUDFImpl for Definition {
+    fn name(&self) -> &str {
+        self.name
+    }
+
+    fn signature(&self) -> &Signature {
+        &self.signature
+    }
+
+    fn coerce_types(&self, types: &[DataType]) -> Result<Vec<DataType>> {
+        match (self.accepts)(types) {
+            Some(wanted) if !wanted.is_empty() && wanted.len() == types.len() => Ok(wanted),
+            _ => plan_err!("no function matches the arguments of {}", self.name),
+        }
+    }
+
+    fn return_type(&self, types: &[DataType]) -> Result<DataType> {
+        (self.returns)(types)
+    }
+
+    fn is_strict(&self) -> bool {
+        self.is_strict
+    }
+
+    fn invoke_with_args(&self, call: ScalarFunctionArgs) -> Result<ColumnarValue> {
+        let is_constant = call.args.iter().all(|arg| matches!(arg, ColumnarValue::Scalar(_)));
+        let result =
+            (self.kernel)(&ColumnarValue::values_to_arrays(&call.args)?, call.return_type())?;
+        Ok(match is_constant {
+            true => ColumnarValue::Scalar(ScalarValue::try_from_array(&result, 0)?),
+            false => ColumnarValue::Array(result),
+        })
+    }
+}

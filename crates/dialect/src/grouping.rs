@@ -1,0 +1,116 @@
+//! Rewrites of aggregates that make them cheaper on a cluster.
+
+use datafusion::common::{Column, Result};
+use datafusion::logical_expr::expr::AggregateFunction;
+use datafusion::logical_expr::{Aggregate, Expr, ExprSchemable, LogicalPlan};
+
+use crate::algebra::{
+    aggregate, columns, extend, map_exprs, map_inputs, named, project, refresh, replace, take,
+};
+
+#[recursive::recursive]
+pub fn improve(plan: LogicalPlan) -> Result<LogicalPlan> {
+    match map_inputs(plan, improve)? {
+        LogicalPlan::Aggregate(node)
+            if matches!(node.group_expr.as_slice(), [Expr::GroupingSet(_)]) =>
+        {
+            Ok(LogicalPlan::Aggregate(node))
+        }
+        LogicalPlan::Aggregate(node) => match in_two_steps(&node)? {
+            Some(plan) => Ok(plan),
+            None => share_arguments(node),
+        },
+        other => Ok(other),
+    }
+}
+
+fn calls(node: &Aggregate) -> Vec<AggregateFunction> {
+    let call = |expr: &Expr| match expr.clone().unalias() {
+        Expr::AggregateFunction(call) => Some(call),
+        _ => None,
+    };
+    node.aggr_expr.iter().filter_map(call).collect()
+}
+
+/// A `DISTINCT` aggregate holds a set for each group, on one worker, and cannot spill it. Grouping
+/// by the value first spreads that work over the cluster.
+fn in_two_steps(node: &Aggregate) -> Result<Option<LogicalPlan>> {
+    let calls = calls(node);
+    let Some([value]) =
+        calls.iter().find(|call| call.params.distinct).map(|call| call.params.args.as_slice())
+    else {
+        return Ok(None);
+    };
+    let name = |kind: &str, at: usize| Column::from_name(format!("__{kind}{at}"));
+    let (mut first_step, mut second_step, mut counts) = (vec![], vec![], vec![]);
+    for (at, call) in calls.iter().enumerate() {
+        let params = &call.params;
+        let plain = Expr::AggregateFunction(call.clone());
+        let (function, input) = match call.func.name() {
+            _ if !params.order_by.is_empty() => return Ok(None),
+            _ if params.distinct && params.filter.is_none() && params.args == [value.clone()] => {
+                (call.func.clone(), name("distinct", 0))
+            }
+            _ if params.distinct => return Ok(None),
+            "min" | "max" => (call.func.clone(), name("part", at)),
+            // Adding up rounded sums of floats would round twice.
+            "count" | "sum" | "sum_bigint"
+                if !plain.get_type(node.input.schema())?.is_floating() =>
+            {
+                (crate::aggregates::SUM.clone(), name("part", at))
+            }
+            _ => return Ok(None),
+        };
+        if !params.distinct {
+            counts.extend((call.func.name() == "count").then_some(node.group_expr.len() + at));
+            first_step.push(named(plain, &input));
+        }
+        second_step.push(named(function.call(vec![input.into()]), &name("total", at)));
+    }
+    let keys: Vec<Column> = (0..node.group_expr.len()).map(|at| name("group", at)).collect();
+    let groups = node.group_expr.iter().zip(&keys).map(|(group, key)| named(group.clone(), key));
+    let groups = groups.chain([named(value.clone(), &name("distinct", 0))]).collect();
+    let by_value = aggregate(node.input.as_ref().clone(), groups, first_step)?;
+    let totals = aggregate(by_value, keys.into_iter().map(Expr::Column).collect(), second_step)?;
+
+    let mut results = vec![];
+    for (at, (mut result, wanted)) in
+        columns(totals.schema()).into_iter().zip(node.schema.iter()).enumerate()
+    {
+        if counts.contains(&at) {
+            use datafusion::logical_expr::{lit, when};
+            result = when(result.clone().is_not_null(), result).otherwise(lit(0_i64))?;
+        }
+        results.push(named(result.cast_to(wanted.1.data_type(), totals.schema())?, &wanted.into()));
+    }
+    project(totals, results).map(Some)
+}
+
+/// Computes an argument once if several aggregates use it, whole or as an operand.
+fn share_arguments(mut node: Aggregate) -> Result<LogicalPlan> {
+    let unfiltered = calls(&node).into_iter().filter(|call| call.params.filter.is_none());
+    let arguments: Vec<Expr> = unfiltered.flat_map(|call| call.params.args).collect();
+    let mut shared: Vec<&Expr> = vec![];
+    for argument in
+        arguments.iter().filter(|arg| arg.try_as_col().is_none() && arg.any_column_refs())
+    {
+        let users = arguments
+            .iter()
+            .filter(|other| crate::algebra::contains(other, |part| part == argument));
+        if users.count() > 1 && !argument.is_volatile() && !shared.contains(&argument) {
+            shared.push(argument);
+        }
+    }
+    let name = |at: usize| Column::from_name(format!("__argument{at}"));
+    if shared.is_empty() || node.input.schema().has_column(&name(0)) {
+        return Ok(LogicalPlan::Aggregate(node));
+    }
+    let computed =
+        shared.iter().enumerate().map(|(at, &argument)| named(argument.clone(), &name(at)));
+    node.input = extend(take(node.input), computed.collect())?.into();
+    refresh(map_exprs(LogicalPlan::Aggregate(node), |expr| {
+        replace(expr, |part| {
+            shared.iter().position(|&argument| argument == part).map(|at| name(at).into())
+        })
+    })?)
+}

@@ -1,0 +1,118 @@
+//! Bounds on a statement's size, so that no text can exhaust a stack or plan for ever.
+
+use std::collections::HashMap;
+use std::ops::ControlFlow;
+
+use datafusion::sql::sqlparser::ast::{
+    Expr, Query, SetExpr, Statement, TableFactor, Visit, Visitor,
+};
+use pivotwell_protocol::{Error, Result, SqlState};
+
+/// Of expressions and queries within each other. Chains of `AND` and `OR` are balanced first.
+pub const DEEPEST_NESTING: usize = 128;
+/// Of tables and `SELECT`s, counting those of a `WITH` query once for each use.
+const MOST_RELATIONS: usize = 2_000;
+const STACK_BYTES: usize = 64 << 20;
+
+/// Runs `work` on a stack that holds any statement within the limits.
+pub fn with_deep_stack<T>(work: impl FnOnce() -> T) -> T {
+    with_stack_for(0, work)
+}
+
+/// A chain of operators nests as deeply as its text is long, until it has been checked.
+pub fn with_stack_for<T>(text_bytes: usize, work: impl FnOnce() -> T) -> T {
+    let bytes = STACK_BYTES + 256 * text_bytes;
+    stacker::maybe_grow(bytes / 2, bytes, work)
+}
+
+pub fn too_deep() -> Error {
+    Error::new(SqlState::STATEMENT_TOO_COMPLEX, "statement is too deeply nested")
+        .with_hint(format!("Expressions and subqueries can nest {DEEPEST_NESTING} deep."))
+}
+
+fn too_large() -> Error {
+    Error::new(SqlState::STATEMENT_TOO_COMPLEX, "statement is too complex").with_hint(format!(
+        "It can have {MOST_RELATIONS} tables and SELECTs, counting each use of a WITH query."
+    ))
+}
+
+pub fn check(statement: &Statement) -> Result<()> {
+    statement.visit(&mut Measure::default()).break_value().map_or(Ok(()), Err)
+}
+
+#[derive(Default)]
+struct Measure {
+    depth: usize,
+    relations: usize,
+    /// For each query being visited: the `relations` before it.
+    starts: Vec<usize>,
+    /// The name of each `WITH` query, by its address.
+    names: HashMap<*const Query, String>,
+    relations_by_name: HashMap<String, usize>,
+}
+
+impl Measure {
+    fn descend(&mut self) -> ControlFlow<Error> {
+        self.depth += 1;
+        if self.depth > DEEPEST_NESTING {
+            ControlFlow::Break(too_deep())
+        } else {
+            ControlFlow::Continue(())
+        }
+    }
+
+    fn count(&mut self, relations: usize) -> ControlFlow<Error> {
+        self.relations += relations;
+        if self.relations > MOST_RELATIONS {
+            ControlFlow::Break(too_large())
+        } else {
+            ControlFlow::Continue(())
+        }
+    }
+}
+
+impl Visitor for Measure {
+    type Break = Error;
+
+    fn pre_visit_query(&mut self, query: &Query) -> ControlFlow<Error> {
+        for cte in query.with.iter().flat_map(|with| &with.cte_tables) {
+            self.names.insert(cte.query.as_ref(), cte.alias.name.value.to_lowercase());
+        }
+        self.starts.push(self.relations);
+        self.count(query.pipe_operators.len())?;
+        let mut parts = vec![query.body.as_ref()];
+        while let Some(part) = parts.pop() {
+            match part {
+                SetExpr::SetOperation { left, right, .. } => parts.extend([left.as_ref(), right]),
+                _ => self.count(1)?,
+            }
+        }
+        self.descend()
+    }
+
+    fn post_visit_query(&mut self, query: &Query) -> ControlFlow<Error> {
+        self.depth -= 1;
+        let own = self.relations - self.starts.pop().unwrap_or(0);
+        if let Some(name) = self.names.remove(&std::ptr::from_ref(query)) {
+            let known = self.relations_by_name.entry(name).or_default();
+            *known = own.max(*known);
+        }
+        ControlFlow::Continue(())
+    }
+
+    fn pre_visit_table_factor(&mut self, table: &TableFactor) -> ControlFlow<Error> {
+        let TableFactor::Table { name, .. } = table else { return self.count(1) };
+        let name =
+            name.0.last().and_then(|part| part.as_ident()).map(|name| name.value.to_lowercase());
+        self.count(name.and_then(|name| self.relations_by_name.get(&name).copied()).unwrap_or(1))
+    }
+
+    fn pre_visit_expr(&mut self, _: &Expr) -> ControlFlow<Error> {
+        self.descend()
+    }
+
+    fn post_visit_expr(&mut self, _: &Expr) -> ControlFlow<Error> {
+        self.depth -= 1;
+        ControlFlow::Continue(())
+    }
+}

@@ -1,0 +1,192 @@
+//! Moves every predicate as far down as it keeps its meaning, in one pass from the root.
+//!
+//! Joins stay in their written order. Each node keeps its columns and its schema, which may go on
+//! calling a column nullable that no longer is. A volatile predicate stays where it was written.
+
+mod join;
+mod predicate;
+
+use datafusion::common::{DFSchema, Result, ScalarValue};
+use datafusion::logical_expr::{
+    EmptyRelation, Expr, FetchType, LogicalPlan, Projection, SkipType, Sort,
+    TableProviderFilterPushDown, TableScan,
+};
+
+pub use self::predicate::factored_conjuncts;
+use crate::algebra::{columns, contains, filter, inline, map_inputs, reads_only, take};
+use crate::simplify::Simplifier;
+
+pub fn push_down(plan: LogicalPlan, simplifier: &Simplifier) -> Result<LogicalPlan> {
+    Pushdown { simplifier }.push(plan, vec![])
+}
+
+struct Pushdown<'a> {
+    simplifier: &'a Simplifier,
+}
+
+impl Pushdown<'_> {
+    /// `plan`, filtered by the `conjuncts`.
+    #[recursive::recursive]
+    fn push(&self, plan: LogicalPlan, conjuncts: Vec<Expr>) -> Result<LogicalPlan> {
+        let Some(conjuncts) = satisfiable(conjuncts) else {
+            let schema = plan.schema().clone();
+            return Ok(LogicalPlan::EmptyRelation(EmptyRelation {
+                produce_one_row: false,
+                schema,
+            }));
+        };
+        match plan {
+            LogicalPlan::Filter(node) => {
+                let (volatile, own): (Vec<_>, Vec<_>) =
+                    factored_conjuncts(node.predicate).into_iter().partition(Expr::is_volatile);
+                Ok(filter(self.push(take(node.input), [own, conjuncts].concat())?, volatile))
+            }
+            LogicalPlan::Projection(node) => self.projection(node, conjuncts),
+            LogicalPlan::Join(node) => self.join(node, conjuncts),
+            LogicalPlan::TableScan(node) => scan(node, conjuncts),
+            LogicalPlan::Limit(mut node) => {
+                if let (SkipType::Literal(skip), FetchType::Literal(Some(fetch))) =
+                    (node.get_skip_type()?, node.get_fetch_type()?)
+                {
+                    node.input =
+                        keep_first(take(node.input), skip.saturating_add(fetch).max(1))?.into();
+                }
+                self.split(LogicalPlan::Limit(node), vec![], conjuncts)
+            }
+            LogicalPlan::SubqueryAlias(_) | LogicalPlan::Union(_) => {
+                let schema = plan.schema().clone();
+                map_inputs(plan, |input| {
+                    let renamed = inline_all(conjuncts.clone(), &schema, &columns(input.schema()))?;
+                    self.push(input, renamed)
+                })
+            }
+            LogicalPlan::Aggregate(ref node)
+                if !conjuncts.is_empty() && has_plain_groups(&node.group_expr) =>
+            {
+                let (schema, groups) = (node.schema.clone(), node.group_expr.clone());
+                let (below, above) =
+                    conjuncts.into_iter().partition(|c| reads_stable(c, &schema, &groups));
+                self.split(plan, inline_all(below, &schema, &groups)?, above)
+            }
+            _ => {
+                let (below, above) =
+                    conjuncts.into_iter().partition(|conjunct| passes(&plan, conjunct));
+                self.split(plan, below, above)
+            }
+        }
+    }
+
+    fn split(
+        &self,
+        plan: LogicalPlan,
+        mut below: Vec<Expr>,
+        above: Vec<Expr>,
+    ) -> Result<LogicalPlan> {
+        Ok(filter(map_inputs(plan, |input| self.push(input, std::mem::take(&mut below)))?, above))
+    }
+
+    fn projection(&self, node: Projection, conjuncts: Vec<Expr>) -> Result<LogicalPlan> {
+        let (mut below, mut above) = (vec![], vec![]);
+        for conjunct in conjuncts {
+            if !reads_stable(&conjunct, &node.schema, &node.expr) {
+                above.push(conjunct);
+                continue;
+            }
+            let inlined = inline(conjunct.clone(), &node.schema, &node.expr)?;
+            match predicate::size(&inlined) {
+                size if size > predicate::size(&conjunct) + LARGEST_GROWTH => above.push(conjunct),
+                _ if inlined == conjunct => below.push(inlined),
+                _ => below.extend(factored_conjuncts(
+                    self.simplifier.expr(inlined, node.input.schema())?,
+                )),
+            }
+        }
+        self.split(LogicalPlan::Projection(node), below, above)
+    }
+}
+
+/// Inlining a column that is read twice doubles a predicate, at each of any number of projections.
+const LARGEST_GROWTH: usize = 200;
+
+/// The conjuncts without repeats and without `true`, or `None` if one can never hold.
+fn satisfiable(conjuncts: Vec<Expr>) -> Option<Vec<Expr>> {
+    let mut kept = Vec::with_capacity(conjuncts.len());
+    for conjunct in conjuncts {
+        match conjunct {
+            Expr::Literal(ScalarValue::Boolean(Some(true)), _) => {}
+            Expr::Literal(..) => return None,
+            repeated if kept.contains(&repeated) => {}
+            new => kept.push(new),
+        }
+    }
+    Some(kept)
+}
+
+fn inline_all(exprs: Vec<Expr>, schema: &DFSchema, values: &[Expr]) -> Result<Vec<Expr>> {
+    exprs.into_iter().map(|expr| inline(expr, schema, values)).collect()
+}
+
+fn has_plain_groups(groups: &[Expr]) -> bool {
+    !matches!(groups, [] | [Expr::GroupingSet(_)])
+}
+
+/// Whether `expr` reads only columns that are among `values`, and that would come out the same twice.
+fn reads_stable(expr: &Expr, schema: &DFSchema, values: &[Expr]) -> bool {
+    !contains(expr, |part| {
+        let position = part.try_as_col().and_then(|column| schema.maybe_index_of_column(column));
+        position.is_some_and(|at| values.get(at).is_none_or(Expr::is_volatile))
+    })
+}
+
+/// Whether a conjunct on a node's output may as well be applied to its input.
+fn passes(plan: &LogicalPlan, conjunct: &Expr) -> bool {
+    let reads = |test: &dyn Fn(&Expr) -> bool| {
+        contains(conjunct, |part| part.try_as_col().is_some() && test(part))
+    };
+    match plan {
+        LogicalPlan::Sort(sort) => sort.fetch.is_none(),
+        LogicalPlan::Window(window) => {
+            window.window_expr.iter().all(|call| match call.clone().unalias() {
+                Expr::WindowFunction(call) => {
+                    !reads(&|column| !call.params.partition_by.contains(column))
+                }
+                _ => false,
+            })
+        }
+        LogicalPlan::Unnest(unnest) => {
+            let is_unnested =
+                |column: &Expr| unnest.exec_columns.iter().any(|c| column.try_as_col() == Some(c));
+            reads_only(conjunct, unnest.input.schema()) && !reads(&is_unnested)
+        }
+        _ => false,
+    }
+}
+
+/// Tells the sort below a limit how many rows are wanted.
+#[recursive::recursive]
+fn keep_first(plan: LogicalPlan, rows: usize) -> Result<LogicalPlan> {
+    match plan {
+        LogicalPlan::Sort(sort) => Ok(LogicalPlan::Sort(Sort {
+            fetch: Some(rows.min(sort.fetch.unwrap_or(rows))),
+            ..sort
+        })),
+        LogicalPlan::Projection(_) | LogicalPlan::SubqueryAlias(_) => {
+            map_inputs(plan, |input| keep_first(input, rows))
+        }
+        other => Ok(other),
+    }
+}
+
+fn scan(mut scan: TableScan, conjuncts: Vec<Expr>) -> Result<LogicalPlan> {
+    let support = scan.source.supports_filters_pushdown(&conjuncts.iter().collect::<Vec<_>>())?;
+    let mut above = vec![];
+    for (conjunct, support) in conjuncts.into_iter().zip(support) {
+        if support != TableProviderFilterPushDown::Unsupported {
+            scan.filters.push(conjunct.clone());
+        }
+        if support != TableProviderFilterPushDown::Exact {
+            above.push(conjunct);
+        }
+    }
+    Ok(filter(LogicalPlan::TableScan(scan), above))
+}

@@ -1,0 +1,88 @@
+//! Folds constants and simplifies expressions, with one value of `now()` for the whole query.
+
+use std::sync::Arc;
+
+use chrono::{DateTime, Utc};
+use datafusion::arrow::datatypes::{DataType, TimeUnit};
+use datafusion::common::config::ConfigOptions;
+use datafusion::common::tree_node::{Transformed, TreeNode};
+use datafusion::common::{DFSchemaRef, Result, ScalarValue};
+use datafusion::logical_expr::simplify::SimplifyContext;
+use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan, Operator, binary_expr, lit};
+use datafusion::optimizer::simplify_expressions::ExprSimplifier;
+
+use crate::algebra::{contains, map_exprs, map_inputs, mentions};
+use crate::typing::input_schema;
+
+pub struct Simplifier {
+    options: Arc<ConfigOptions>,
+    now: DateTime<Utc>,
+}
+
+impl Simplifier {
+    pub fn new(options: Arc<ConfigOptions>) -> Self {
+        Self { options, now: chrono::SubsecRound::trunc_subsecs(Utc::now(), 6) }
+    }
+
+    #[recursive::recursive]
+    pub fn plan(&self, plan: LogicalPlan) -> Result<LogicalPlan> {
+        let plan = map_inputs(plan, |input| self.plan(input))?;
+        if !mentions(&plan, may_simplify) {
+            return Ok(plan);
+        }
+        let schema = input_schema(&plan)?;
+        map_exprs(plan, |expr| self.expr(expr, &schema))
+    }
+
+    pub fn expr(&self, expr: Expr, schema: &DFSchemaRef) -> Result<Expr> {
+        if !contains(&expr, may_simplify) {
+            return Ok(expr);
+        }
+        let context = SimplifyContext::builder()
+            .with_schema(schema.clone())
+            .with_config_options(self.options.clone())
+            .with_query_execution_start_time(Some(self.now))
+            .build();
+        let simplified = ExprSimplifier::new(context).simplify(expr)?;
+        let compared = simplified.transform_up(|part| {
+            Ok(compare_as_dates(&part, schema).map_or(Transformed::no(part), Transformed::yes))
+        })?;
+        Ok(compared.data)
+    }
+}
+
+/// Most nodes have only columns, aggregates of columns and equalities of columns.
+fn may_simplify(expr: &Expr) -> bool {
+    match expr {
+        Expr::Column(_) | Expr::Alias(_) | Expr::Literal(..) => false,
+        Expr::AggregateFunction(call) => call.func.simplify().is_some(),
+        Expr::BinaryExpr(pair) => {
+            pair.left.try_as_col().is_none() || pair.right.try_as_col().is_none()
+        }
+        _ => true,
+    }
+}
+
+/// A date plus an interval is a timestamp. Comparing a date column with such a constant needs no
+/// cast of the column, which would keep its statistics from skipping data.
+fn compare_as_dates(expr: &Expr, schema: &DFSchemaRef) -> Option<Expr> {
+    const MICROSECONDS_A_DAY: i64 = 86_400_000_000;
+    let Expr::BinaryExpr(pair) = expr else { return None };
+    let (cast, op, constant) = match (pair.left.as_ref(), pair.right.as_ref()) {
+        (Expr::Cast(cast), Expr::Literal(constant, _)) => (cast, pair.op, constant),
+        (Expr::Literal(constant, _), Expr::Cast(cast)) => (cast, pair.op.swap()?, constant),
+        _ => return None,
+    };
+    let ScalarValue::TimestampMicrosecond(Some(instant), zone) = constant else { return None };
+    let in_utc = zone.as_deref().is_none_or(|zone| matches!(zone, "UTC" | "+00:00"));
+    let is_widened_date = cast.expr.get_type(schema).ok()? == DataType::Date32
+        && matches!(cast.field.data_type(), DataType::Timestamp(TimeUnit::Microsecond, _));
+    let op = match (op, instant.rem_euclid(MICROSECONDS_A_DAY)) {
+        (Operator::Lt | Operator::LtEq, 1..) => Operator::LtEq,
+        (Operator::Gt | Operator::GtEq, 1..) => Operator::Gt,
+        (op, 0) if op.negate().is_some() => op,
+        _ => return None,
+    };
+    let day = ScalarValue::Date32(Some(instant.div_euclid(MICROSECONDS_A_DAY).try_into().ok()?));
+    (in_utc && is_widened_date).then(|| binary_expr(cast.expr.as_ref().clone(), op, lit(day)))
+}

@@ -1,0 +1,346 @@
+//! Turns every subquery into joins, innermost first.
+//!
+//! [`lift`] rewrites a correlated subquery as an uncorrelated plan plus join conditions. [`scalar`]
+//! and [`quantified`] join that to the outer rows. Neither ever adds or repeats an outer row.
+
+mod lift;
+mod quantified;
+mod scalar;
+
+use std::mem;
+use std::sync::Arc;
+
+use datafusion::common::tree_node::{Transformed, TreeNode};
+use datafusion::common::{Column, DFSchema, JoinType, Result, not_impl_err};
+use datafusion::logical_expr::utils::split_conjunction_owned;
+use datafusion::logical_expr::{Expr, Filter, Join, LogicalPlan, Operator, Sort, Subquery};
+
+use crate::algebra::{
+    any_node, balanced, columns, contains, filter, join, map_exprs, map_inputs, mentions, narrow,
+    project, reads_only, refresh, replace, take,
+};
+
+/// Leaves a typed plan with no subquery and no outer reference.
+pub fn unnest(plan: LogicalPlan) -> Result<LogicalPlan> {
+    if !any_node(&plan, |node| mentions(node, |expr| is_subquery(expr) || is_outer(expr))) {
+        return Ok(plan);
+    }
+    let plan = Unnester::default().plan(plan)?;
+    if any_node(&plan, |node| mentions(node, is_outer)) {
+        return not_impl_err!(
+            "a subquery refers to a column that is not available where it is used"
+        );
+    }
+    Ok(plan)
+}
+
+#[derive(Default)]
+struct Unnester {
+    names_given: usize,
+    /// How many subqueries enclose the node at hand.
+    depth: usize,
+}
+
+/// The rows that subqueries are evaluated for.
+struct Outer {
+    /// Those rows, with the columns of the subqueries joined so far.
+    plan: LogicalPlan,
+    /// Those rows before any subquery was joined. Outer references name its columns.
+    source: LogicalPlan,
+}
+
+impl Outer {
+    fn new(plan: LogicalPlan) -> Self {
+        Self { source: plan.clone(), plan }
+    }
+
+    fn join(&mut self, kind: JoinType, inner: LogicalPlan, conditions: Vec<Expr>) -> Result<()> {
+        let conditions = conditions.into_iter().map(|condition| self.resolve(condition));
+        let conditions = conditions.collect::<Result<_>>()?;
+        self.plan = join(mem::take(&mut self.plan), kind, inner, conditions)?;
+        Ok(())
+    }
+
+    /// Makes the references to these rows plain columns.
+    fn resolve(&self, expr: Expr) -> Result<Expr> {
+        replace(expr, |part| reference_to(part, self.source.schema()).cloned().map(Expr::Column))
+    }
+}
+
+impl Unnester {
+    fn name(&mut self, kind: &str) -> Column {
+        self.names_given += 1;
+        Column::from_name(format!("__{kind}{}", self.names_given))
+    }
+
+    #[recursive::recursive]
+    fn plan(&mut self, plan: LogicalPlan) -> Result<LogicalPlan> {
+        let lateral = matches!(&plan, LogicalPlan::Join(join) if may_be_lateral(join, self.depth));
+        let plan = match plan {
+            LogicalPlan::Subquery(subquery) => return self.subquery(subquery),
+            _ => map_inputs(plan, |input| self.plan(input))?,
+        };
+        match plan {
+            LogicalPlan::Join(join) if lateral && refers_to(&join.right, join.left.schema()) => {
+                self.lateral(join)
+            }
+            _ if !mentions(&plan, is_subquery) => refresh(plan),
+            LogicalPlan::Filter(Filter { predicate, input, .. }) => {
+                self.filter(take(input), predicate)
+            }
+            LogicalPlan::Join(join) => self.join(join),
+            LogicalPlan::Sort(sort) => self.sort(sort),
+            LogicalPlan::Projection(_) | LogicalPlan::Aggregate(_) => self.values(plan),
+            LogicalPlan::Window(_) => {
+                let schema = plan.schema().clone();
+                narrow(self.values(plan)?, &schema)
+            }
+            _ => not_impl_err!("a subquery is not supported in LIMIT or OFFSET"),
+        }
+    }
+
+    fn subquery(&mut self, subquery: Subquery) -> Result<LogicalPlan> {
+        self.depth += 1;
+        let plan = self.plan(take(subquery.subquery));
+        self.depth -= 1;
+        plan
+    }
+
+    /// Joins the subqueries of a node's expressions to its only input.
+    fn values(&mut self, plan: LogicalPlan) -> Result<LogicalPlan> {
+        let mut outer = Outer::new(plan.inputs()[0].clone());
+        let plan = map_exprs(plan, |expr| self.value(&mut outer, expr))?;
+        refresh(map_inputs(plan, |_| Ok(mem::take(&mut outer.plan)))?)
+    }
+
+    /// `expr` without subqueries, over the columns that this joins to `outer`.
+    fn value(&mut self, outer: &mut Outer, expr: Expr) -> Result<Expr> {
+        let replaced = expr.transform_up(|part| match part {
+            Expr::ScalarSubquery(subquery) => {
+                let inner = self.subquery(subquery)?;
+                self.scalar(outer, inner).map(Transformed::yes)
+            }
+            _ if is_subquery(&part) => {
+                let test = self.test(outer, part)?;
+                self.truth_value(outer, test).map(Transformed::yes)
+            }
+            _ => Ok(Transformed::no(part)),
+        })?;
+        Ok(replaced.data)
+    }
+
+    /// Like [`Self::value`] where NULL is as good as false, which takes fewer joins.
+    #[recursive::recursive]
+    fn condition(&mut self, outer: &mut Outer, expr: Expr) -> Result<Expr> {
+        match expr {
+            Expr::BinaryExpr(mut both) if matches!(both.op, Operator::And | Operator::Or) => {
+                *both.left = self.condition(outer, *both.left)?;
+                *both.right = self.condition(outer, *both.right)?;
+                Ok(Expr::BinaryExpr(both))
+            }
+            _ if quantified::is_test(&expr) => {
+                let test = self.test(outer, expr)?;
+                self.is_true(outer, test)
+            }
+            _ => self.value(outer, expr),
+        }
+    }
+
+    fn filter(&mut self, input: LogicalPlan, predicate: Expr) -> Result<LogicalPlan> {
+        let schema = input.schema().clone();
+        let (nested, plain): (Vec<_>, Vec<_>) = (split_conjunction_owned(predicate).into_iter())
+            .partition(|conjunct| contains(conjunct, is_subquery));
+        let (volatile, stable) = plain.into_iter().partition(Expr::is_volatile);
+        let mut outer = Outer::new(filter(input, stable));
+        outer.plan = filter(outer.plan, volatile);
+        for conjunct in nested {
+            if quantified::is_test(&conjunct) {
+                let test = self.test(&mut outer, conjunct)?;
+                self.keep_where_true(&mut outer, test)?;
+            } else {
+                let condition = self.condition(&mut outer, conjunct)?;
+                outer.plan = filter(outer.plan, vec![condition]);
+            }
+        }
+        narrow(outer.plan, &schema)
+    }
+
+    /// A subquery in `ORDER BY` may use columns that the select list has dropped.
+    fn sort(&mut self, mut sort: Sort) -> Result<LogicalPlan> {
+        let schema = sort.input.schema().clone();
+        if let LogicalPlan::Projection(select) = sort.input.as_ref() {
+            let mut exprs = select.expr.clone();
+            for key in &sort.expr {
+                for column in references_within(&key.expr)? {
+                    let dropped =
+                        !schema.has_column(&column) && select.input.schema().has_column(&column);
+                    if dropped && !exprs.contains(&Expr::Column(column.clone())) {
+                        exprs.push(Expr::Column(column));
+                    }
+                }
+            }
+            sort.input = Arc::new(project(select.input.as_ref().clone(), exprs)?);
+        }
+        narrow(self.values(LogicalPlan::Sort(sort))?, &schema)
+    }
+
+    fn join(&mut self, mut written: Join) -> Result<LogicalPlan> {
+        let conjuncts = written.filter.take().map(split_conjunction_owned).unwrap_or_default();
+        let kind = written.join_type;
+        let (left, right) = (take(written.left), take(written.right));
+        if kind == JoinType::Inner {
+            let predicate = balanced(conjuncts, Expr::and).unwrap_or_default();
+            return self.filter(join(left, kind, right, vec![])?, predicate);
+        }
+        let joined = match kind {
+            JoinType::Right | JoinType::RightSemi | JoinType::RightAnti => {
+                self.preserving_join(right, kind.swap(), left, conjuncts)?
+            }
+            _ => self.preserving_join(left, kind, right, conjuncts)?,
+        };
+        narrow(joined, &written.schema)
+    }
+
+    /// A subquery that needs only one side is joined to that side. One that needs both becomes a
+    /// filter on the right side, which is then evaluated for each left row.
+    fn preserving_join(
+        &mut self,
+        left: LogicalPlan,
+        kind: JoinType,
+        right: LogicalPlan,
+        conjuncts: Vec<Expr>,
+    ) -> Result<LogicalPlan> {
+        let (mut left, mut right) = (Outer::new(left), Outer::new(right));
+        let mut conditions = vec![];
+        for conjunct in conjuncts {
+            let replaced = conjunct.transform_up(|part| {
+                let side = match is_subquery(&part) {
+                    true if stays_within(&part, &left, &right)? => &mut left,
+                    true if stays_within(&part, &right, &left)? => &mut right,
+                    _ => return Ok(Transformed::no(part)),
+                };
+                self.value(side, part).map(Transformed::yes)
+            })?;
+            conditions.push(replaced.data);
+        }
+        if !conditions.iter().any(|condition| contains(condition, is_subquery)) {
+            return join(left.plan, kind, right.plan, conditions);
+        }
+        if kind == JoinType::Full {
+            return not_impl_err!(
+                "a subquery in the condition of a FULL JOIN cannot use both sides"
+            );
+        }
+        let predicate = balanced(conditions, Expr::and).unwrap_or_default();
+        let predicate = as_references(predicate, left.plan.schema())?;
+        let matches = self.filter(right.plan, predicate)?;
+        self.join_for_each_row(left.plan, kind, matches, None)
+    }
+
+    fn lateral(&mut self, mut written: Join) -> Result<LogicalPlan> {
+        let (left, right) = (take(written.left), take(written.right));
+        let mut condition = written.filter.take();
+        let right = match condition.take_if(|condition| contains(condition, is_subquery)) {
+            Some(nested) => self.filter(right, as_references(nested, left.schema())?)?,
+            None => right,
+        };
+        narrow(self.join_for_each_row(left, written.join_type, right, condition)?, &written.schema)
+    }
+
+    fn join_for_each_row(
+        &mut self,
+        left: LogicalPlan,
+        kind: JoinType,
+        right: LogicalPlan,
+        condition: Option<Expr>,
+    ) -> Result<LogicalPlan> {
+        use JoinType::{Inner, Left, LeftAnti, LeftSemi};
+        if !matches!(kind, Inner | Left | LeftSemi | LeftAnti) {
+            return not_impl_err!("the join of a LATERAL reference must be INNER or LEFT");
+        }
+        let mut outer = Outer::new(left);
+        if condition.as_ref().is_none_or(|on| *on == datafusion::prelude::lit(true))
+            && matches!(kind, Inner | Left)
+            && let Some(values) = self.lateral_row(&mut outer, &right)?
+        {
+            let exprs = columns(outer.source.schema()).into_iter().chain(values).collect();
+            return project(outer.plan, exprs);
+        }
+        let mut lifted = self.lift(&outer.source, right)?;
+        lifted.conditions.extend(condition);
+        outer.join(kind, lifted.plan, lifted.conditions)?;
+        Ok(outer.plan)
+    }
+}
+
+/// Whether outer references on the right of a join can mean its left side. Inside a subquery they
+/// mean the enclosing query, unless the right side is marked `LATERAL`.
+pub fn may_be_lateral(join: &Join, enclosing_subqueries: usize) -> bool {
+    enclosing_subqueries == 0
+        || any_node(&join.right, |node| matches!(node, LogicalPlan::Subquery(_)))
+}
+
+fn subquery_of(expr: &Expr) -> Option<&Subquery> {
+    match expr {
+        Expr::ScalarSubquery(subquery) => Some(subquery),
+        Expr::Exists(exists) => Some(&exists.subquery),
+        Expr::InSubquery(test) => Some(&test.subquery),
+        Expr::SetComparison(test) => Some(&test.subquery),
+        _ => None,
+    }
+}
+
+pub fn is_subquery(expr: &Expr) -> bool {
+    subquery_of(expr).is_some()
+}
+
+pub fn is_outer(expr: &Expr) -> bool {
+    matches!(expr, Expr::OuterReferenceColumn(..))
+}
+
+/// The column of `schema` that `expr` is an outer reference to.
+fn reference_to<'a>(expr: &'a Expr, schema: &DFSchema) -> Option<&'a Column> {
+    match expr {
+        Expr::OuterReferenceColumn(_, column) if schema.has_column(column) => Some(column),
+        _ => None,
+    }
+}
+
+fn refers_to(plan: &LogicalPlan, schema: &DFSchema) -> bool {
+    any_node(plan, |node| mentions(node, |expr| reference_to(expr, schema).is_some()))
+}
+
+/// Every outer reference in the subqueries of `expr`, at any depth.
+fn references_within(expr: &Expr) -> Result<Vec<Column>> {
+    use datafusion::common::tree_node::TreeNodeRecursion::Continue;
+    let mut found = vec![];
+    expr.apply(|part| {
+        let Some(subquery) = subquery_of(part) else { return Ok(Continue) };
+        subquery.subquery.apply_with_subqueries(|node| {
+            node.apply_expressions(|expr| {
+                expr.apply(|part| {
+                    if let Expr::OuterReferenceColumn(_, column) = part {
+                        found.push(column.clone());
+                    }
+                    Ok(Continue)
+                })
+            })
+        })
+    })?;
+    Ok(found)
+}
+
+fn stays_within(subquery: &Expr, side: &Outer, other: &Outer) -> Result<bool> {
+    let needs_other = |column: &Column| other.source.schema().has_column(column);
+    Ok(reads_only(subquery, side.plan.schema())
+        && !references_within(subquery)?.iter().any(needs_other))
+}
+
+/// Makes the columns of `schema` outer references.
+fn as_references(expr: Expr, schema: &DFSchema) -> Result<Expr> {
+    replace(expr, |part| {
+        let column = part.try_as_col()?;
+        let field = schema.field(schema.maybe_index_of_column(column)?);
+        Some(Expr::OuterReferenceColumn(field.clone(), column.clone()))
+    })
+}

@@ -1,0 +1,402 @@
+//! Lifts the correlation out of a plan, from its leaves up.
+//!
+//! Correlated filters are pulled up, and become join conditions. An aggregate, window or limit
+//! lets equalities pass, by grouping or partitioning on their inner side. Whatever cannot pass is
+//! evaluated against the *domain*, the distinct values of the outer references, as in Neumann and
+//! Kemper's "Unnesting Arbitrary Queries". Above that, the only conditions are null-safe
+//! equalities with the domain, and those pass everything.
+
+use std::sync::Arc;
+
+use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
+use datafusion::common::{Column, JoinType, Result, not_impl_err};
+use datafusion::logical_expr::builder::unnest_with_options;
+use datafusion::logical_expr::utils::split_conjunction_owned;
+use datafusion::logical_expr::{
+    Aggregate, Expr, FetchType, Join, Limit, LogicalPlan, Operator, SkipType, SortExpr, Union,
+    Window, binary_expr, lit, when,
+};
+
+use super::{Unnester, reference_to, refers_to};
+use crate::algebra::{
+    aggregate, columns, contains, extend, filter, join, map_exprs, map_inputs, mentions, named,
+    number_rows, project, replace, take, union,
+};
+
+/// For each outer row, the subquery's rows are those of `plan` that meet the `conditions`.
+#[derive(Clone)]
+pub struct Lifted {
+    /// Has the subquery's columns under their old names, and those that the conditions read.
+    pub plan: LogicalPlan,
+    /// Over outer references, and columns with generated names.
+    pub conditions: Vec<Expr>,
+    /// Once the domain is joined: the column that holds each outer reference's value.
+    domain: Option<Vec<Expr>>,
+    /// After a sort: each row's position among those of its outer row.
+    position: Option<Expr>,
+}
+
+impl Lifted {
+    fn new(plan: LogicalPlan, conditions: Vec<Expr>) -> Self {
+        Self { plan, conditions, domain: None, position: None }
+    }
+
+    fn map(self, build: impl FnOnce(LogicalPlan) -> Result<LogicalPlan>) -> Result<Self> {
+        Ok(Self { plan: build(self.plan)?, ..self })
+    }
+
+    /// The columns that the conditions read.
+    pub fn keys(&self) -> Vec<Expr> {
+        let mut keys = vec![];
+        for condition in &self.conditions {
+            let mut read: Vec<_> = condition.column_refs().into_iter().cloned().collect();
+            read.sort();
+            keys.extend(read.into_iter().map(Expr::Column));
+        }
+        keys
+    }
+
+    /// Whether all the rows that one outer row sees have the same keys.
+    fn is_keyed(&self) -> bool {
+        self.conditions.iter().all(|condition| match condition {
+            Expr::BinaryExpr(pair)
+                if matches!(pair.op, Operator::Eq | Operator::IsNotDistinctFrom) =>
+            {
+                let is_key = |inner: &Expr, outer: &Expr| {
+                    !outer.any_column_refs()
+                        && (inner.try_as_col().is_some() || !inner.any_column_refs())
+                };
+                is_key(&pair.left, &pair.right) || is_key(&pair.right, &pair.left)
+            }
+            other => !other.any_column_refs(),
+        })
+    }
+}
+
+impl Unnester {
+    pub(super) fn lift(&mut self, outer: &LogicalPlan, inner: LogicalPlan) -> Result<Lifted> {
+        Lifter::new(self, outer, &inner)?.lift(inner)
+    }
+
+    /// Lifts an aggregate without groups, but for the row that it yields on an empty input.
+    pub(super) fn lift_groups(&mut self, outer: &LogicalPlan, inner: Aggregate) -> Result<Lifted> {
+        Lifter::new(self, outer, &LogicalPlan::Aggregate(inner.clone()))?.groups(inner)
+    }
+}
+
+struct Lifter<'a> {
+    unnester: &'a mut Unnester,
+    outer: &'a LogicalPlan,
+    /// One reference to each outer column that the subquery uses.
+    references: Vec<Expr>,
+}
+
+impl<'a> Lifter<'a> {
+    fn new(
+        unnester: &'a mut Unnester,
+        outer: &'a LogicalPlan,
+        inner: &LogicalPlan,
+    ) -> Result<Self> {
+        let mut references: Vec<Expr> = vec![];
+        let mut note = |part: &Expr| {
+            let column = reference_to(part, outer.schema());
+            if column.is_some()
+                && !references.iter().any(|r| reference_to(r, outer.schema()) == column)
+            {
+                references.push(part.clone());
+            }
+            Ok(TreeNodeRecursion::Continue)
+        };
+        inner.apply(|node| node.apply_expressions(|expr| expr.apply(&mut note)))?;
+        Ok(Self { unnester, outer, references })
+    }
+
+    fn is_reference(&self, expr: &Expr) -> bool {
+        reference_to(expr, self.outer.schema()).is_some()
+    }
+
+    fn is_correlated(&self, expr: &Expr) -> bool {
+        contains(expr, |part| self.is_reference(part))
+    }
+
+    #[recursive::recursive]
+    fn lift(&mut self, plan: LogicalPlan) -> Result<Lifted> {
+        if !refers_to(&plan, self.outer.schema()) {
+            return Ok(Lifted::new(plan, vec![]));
+        }
+        match plan {
+            LogicalPlan::Filter(node) => {
+                let input = self.lift(take(node.input))?;
+                self.filter(input, split_conjunction_owned(node.predicate))
+            }
+            LogicalPlan::Projection(_) => {
+                let (input, node) = self.input_of(plan, false)?;
+                select(input, node.expressions())
+            }
+            LogicalPlan::SubqueryAlias(alias) => {
+                let pairs = columns(alias.input.schema()).into_iter().zip(alias.schema.columns());
+                let exprs = pairs.map(|(column, name)| named(column, &name)).collect();
+                select(self.lift(take(alias.input))?, exprs)
+            }
+            LogicalPlan::Aggregate(node) if node.group_expr.is_empty() => self.total(node),
+            LogicalPlan::Aggregate(node) => self.groups(node),
+            LogicalPlan::Window(_) => self.window(plan),
+            LogicalPlan::Sort(_) => {
+                let (input, node) = self.input_of(plan, true)?;
+                let keys = if let LogicalPlan::Sort(sort) = node { sort.expr } else { vec![] };
+                self.number(input, keys)
+            }
+            LogicalPlan::Limit(node) => self.limit(node),
+            LogicalPlan::Join(node) => self.join(node),
+            LogicalPlan::Union(node) => self.union(node),
+            LogicalPlan::Unnest(node) => Lifted { position: None, ..self.lift(take(node.input))? }
+                .map(|input| unnest_with_options(input, node.exec_columns, node.options)),
+            _ => not_impl_err!("a recursive query cannot refer to an enclosing query"),
+        }
+    }
+
+    /// Lifts a node's only input, and returns the node with expressions that are valid over it.
+    fn input_of(&mut self, node: LogicalPlan, keyed: bool) -> Result<(Lifted, LogicalPlan)> {
+        let mut input = LogicalPlan::default();
+        let node = map_inputs(node, |taken| Ok(std::mem::replace(&mut input, taken)))?;
+        let input = self.lift(input)?;
+        if mentions(&node, |expr| self.is_reference(expr)) || (keyed && !input.is_keyed()) {
+            let (input, domain) = self.bind(input)?;
+            return Ok((input, map_exprs(node, |expr| self.substitute(expr, &domain))?));
+        }
+        Ok((input, node))
+    }
+
+    /// The distinct values of the outer references.
+    fn domain(&mut self) -> Result<(LogicalPlan, Vec<Expr>)> {
+        let used = self.references.iter().filter_map(|r| reference_to(r, self.outer.schema()));
+        let groups = used.map(|column| named(column.clone().into(), &self.unnester.name("outer")));
+        let plan = aggregate(self.outer.clone(), groups.collect(), vec![])?;
+        let values = columns(plan.schema());
+        Ok((plan, values))
+    }
+
+    fn bound(&self, plan: LogicalPlan, domain: Vec<Expr>) -> Lifted {
+        let conditions = same_values(&domain, &self.references);
+        Lifted { plan, conditions, domain: Some(domain), position: None }
+    }
+
+    /// Joins the domain, unless that is done already.
+    fn bind(&mut self, lifted: Lifted) -> Result<(Lifted, Vec<Expr>)> {
+        if let Some(domain) = lifted.domain.clone() {
+            return Ok((lifted, domain));
+        }
+        let (values, domain) = self.domain()?;
+        let conditions = self.substitute_all(lifted.conditions, &domain)?;
+        let plan = join(lifted.plan, JoinType::Inner, values, conditions)?;
+        Ok((Lifted { position: lifted.position, ..self.bound(plan, domain.clone()) }, domain))
+    }
+
+    fn substitute(&self, expr: Expr, domain: &[Expr]) -> Result<Expr> {
+        let schema = self.outer.schema();
+        replace(expr, |part| {
+            let column = reference_to(part, schema)?;
+            let at =
+                self.references.iter().position(|r| reference_to(r, schema) == Some(column))?;
+            domain.get(at).cloned()
+        })
+    }
+
+    fn substitute_all(&self, exprs: Vec<Expr>, domain: &[Expr]) -> Result<Vec<Expr>> {
+        exprs.into_iter().map(|expr| self.substitute(expr, domain)).collect()
+    }
+
+    fn filter(&mut self, input: Lifted, conjuncts: Vec<Expr>) -> Result<Lifted> {
+        let mut input = Lifted { position: None, ..input };
+        if let Some(domain) = &input.domain {
+            let conjuncts = self.substitute_all(conjuncts, domain)?;
+            return input.map(|plan| Ok(filter(plan, conjuncts)));
+        }
+        let conjuncts = conjuncts.into_iter().flat_map(crate::pushdown::factored_conjuncts);
+        let (correlated, local): (Vec<_>, Vec<_>) = conjuncts.partition(|c| self.is_correlated(c));
+        let mut exported = vec![];
+        for conjunct in correlated {
+            input.conditions.push(replace(conjunct, |part| {
+                if !is_worth_exporting(part) || self.is_correlated(part) {
+                    return None;
+                }
+                let name = self.unnester.name("key");
+                exported.push(named(part.clone(), &name));
+                Some(name.into())
+            })?);
+        }
+        input.map(|plan| extend(filter(plan, local), exported))
+    }
+
+    fn groups(&mut self, node: Aggregate) -> Result<Lifted> {
+        if matches!(node.group_expr.as_slice(), [Expr::GroupingSet(_)]) {
+            return not_impl_err!("grouping sets cannot refer to an enclosing query");
+        }
+        let group_count = node.group_expr.len();
+        let (input, node) = self.input_of(LogicalPlan::Aggregate(node), true)?;
+        let mut groups = node.expressions();
+        let calls = groups.split_off(group_count);
+        groups.extend(input.keys());
+        Lifted { position: None, ..input }.map(|plan| aggregate(plan, groups, calls))
+    }
+
+    /// An aggregate without groups has a row for every outer row, so it starts from the domain.
+    fn total(&mut self, node: Aggregate) -> Result<Lifted> {
+        let names = node.schema.columns();
+        let groups = self.groups(node.clone())?;
+        let (groups, results) = self.unnester.totals(&node, groups)?;
+        let (values, domain) = self.domain()?;
+        let on = self.substitute_all(groups.conditions, &domain)?;
+        let joined = join(values, JoinType::Left, groups.plan, on)?;
+        let exprs = results.into_iter().zip(&names).map(|(result, name)| named(result, name));
+        let plan = project(joined, exprs.chain(domain.clone()).collect())?;
+        Ok(self.bound(plan, domain))
+    }
+
+    fn window(&mut self, node: LogicalPlan) -> Result<Lifted> {
+        let (input, node) = self.input_of(node, true)?;
+        let keys = input.keys();
+        let calls = map_exprs(node, |mut call| {
+            if let Expr::WindowFunction(window) = &mut call {
+                window.params.partition_by.splice(0..0, keys.clone());
+            }
+            Ok(call)
+        })?;
+        Lifted { position: None, ..input }.map(|plan| {
+            Window::try_new(calls.expressions(), Arc::new(plan)).map(LogicalPlan::Window)
+        })
+    }
+
+    fn number(&mut self, input: Lifted, order: Vec<SortExpr>) -> Result<Lifted> {
+        let (name, keys) = (self.unnester.name("position"), input.keys());
+        let numbered = input.map(|plan| number_rows(plan, keys, order, &name.name))?;
+        Ok(Lifted { position: Some(name.into()), ..numbered })
+    }
+
+    fn limit(&mut self, node: Limit) -> Result<Lifted> {
+        let (SkipType::Literal(skip), FetchType::Literal(fetch)) =
+            (node.get_skip_type()?, node.get_fetch_type()?)
+        else {
+            return not_impl_err!("LIMIT and OFFSET must be constants");
+        };
+        let (mut input, _) = self.input_of(LogicalPlan::Limit(node), true)?;
+        if input.position.is_none() {
+            input = self.number(input, vec![])?;
+        }
+        let position = input.position.take().unwrap_or_default();
+        let after = (skip > 0).then(|| position.clone().gt(lit(skip as u64)));
+        let until = fetch.map(|fetch| position.lt_eq(lit(skip.saturating_add(fetch) as u64)));
+        input.map(|plan| Ok(filter(plan, after.into_iter().chain(until).collect())))
+    }
+
+    fn join(&mut self, node: Join) -> Result<Lifted> {
+        let on = node.filter.map(split_conjunction_owned).unwrap_or_default();
+        let (left, right) = (self.lift(take(node.left))?, self.lift(take(node.right))?);
+        match node.join_type {
+            JoinType::Inner => self.inner_join(left, right, on),
+            JoinType::Full => self.full_join(left, right, on),
+            kind @ (JoinType::Right | JoinType::RightSemi | JoinType::RightAnti) => {
+                self.preserving_join(right, kind.swap(), left, on)
+            }
+            kind => self.preserving_join(left, kind, right, on),
+        }
+    }
+
+    fn inner_join(&mut self, left: Lifted, right: Lifted, on: Vec<Expr>) -> Result<Lifted> {
+        let joined = match (left.domain, right.domain) {
+            (Some(domain), _) => {
+                let on = self.substitute_all(right.conditions, &domain)?;
+                self.bound(join(left.plan, JoinType::Inner, right.plan, on)?, domain)
+            }
+            (None, Some(domain)) => {
+                let on = self.substitute_all(left.conditions, &domain)?;
+                self.bound(join(left.plan, JoinType::Inner, right.plan, on)?, domain)
+            }
+            (None, None) => Lifted::new(
+                join(left.plan, JoinType::Inner, right.plan, vec![])?,
+                [left.conditions, right.conditions].concat(),
+            ),
+        };
+        self.filter(joined, on)
+    }
+
+    fn preserving_join(
+        &mut self,
+        mut left: Lifted,
+        kind: JoinType,
+        right: Lifted,
+        mut on: Vec<Expr>,
+    ) -> Result<Lifted> {
+        on.extend(right.conditions);
+        if on.iter().any(|conjunct| self.is_correlated(conjunct)) {
+            let domain;
+            (left, domain) = self.bind(left)?;
+            on = self.substitute_all(on, &domain)?;
+        }
+        Lifted { position: None, ..left }.map(|plan| join(plan, kind, right.plan, on))
+    }
+
+    fn full_join(&mut self, left: Lifted, right: Lifted, on: Vec<Expr>) -> Result<Lifted> {
+        let ((left, left_domain), (right, right_domain)) = (self.bind(left)?, self.bind(right)?);
+        let mut on = self.substitute_all(on, &left_domain)?;
+        on.extend(same_values(&left_domain, &right_domain));
+        let (mut either, mut domain) = (vec![], vec![]);
+        for (left, right) in left_domain.into_iter().zip(right_domain) {
+            let name = self.unnester.name("outer");
+            either.push(named(when(left.clone().is_null(), right).otherwise(left)?, &name));
+            domain.push(name.into());
+        }
+        Ok(self.bound(extend(join(left.plan, JoinType::Full, right.plan, on)?, either)?, domain))
+    }
+
+    fn union(&mut self, node: Union) -> Result<Lifted> {
+        let domain: Vec<Column> =
+            self.references.iter().map(|_| self.unnester.name("outer")).collect();
+        let names = [node.schema.columns(), domain.clone()].concat();
+        let mut inputs = vec![];
+        for input in node.inputs {
+            let own = columns(input.schema());
+            let lifted = self.lift(take(input))?;
+            let (bound, values) = self.bind(lifted)?;
+            let exprs =
+                own.into_iter().chain(values).zip(&names).map(|(value, name)| named(value, name));
+            inputs.push(Arc::new(project(bound.plan, exprs.collect())?));
+        }
+        let plan = union(inputs, &names)?;
+        Ok(self.bound(plan, domain.into_iter().map(Expr::Column).collect()))
+    }
+}
+
+/// Projects `exprs`, and passes on the columns that lifting has added.
+fn select(input: Lifted, mut exprs: Vec<Expr>) -> Result<Lifted> {
+    exprs.extend(input.keys());
+    exprs.extend(input.position.clone());
+    input.map(|plan| project(plan, exprs))
+}
+
+/// Computing an operand below the join makes `f(inner) = outer` a key. One that can fail stays
+/// above, where only the rows that match reach it.
+fn is_worth_exporting(expr: &Expr) -> bool {
+    let divides = |part: &Expr| match part {
+        Expr::BinaryExpr(pair) => matches!(pair.op, Operator::Divide | Operator::Modulo),
+        other => crate::functions::is_division(other),
+    };
+    expr.any_column_refs() && !contains(expr, divides)
+}
+
+fn same_values(left: &[Expr], right: &[Expr]) -> Vec<Expr> {
+    let pairs = left.iter().cloned().zip(right.iter().cloned());
+    pairs.map(|(left, right)| binary_expr(left, Operator::IsNotDistinctFrom, right)).collect()
+}
+
+/// Gives `values` generated names, and drops every other column but the keys.
+pub(super) fn export(
+    unnester: &mut Unnester,
+    lifted: Lifted,
+    values: Vec<Expr>,
+) -> Result<(Lifted, Vec<Expr>)> {
+    let names: Vec<Column> = values.iter().map(|_| unnester.name("value")).collect();
+    let exprs = values.into_iter().zip(&names).map(|(value, name)| named(value, name)).collect();
+    let lifted = select(Lifted { position: None, ..lifted }, exprs)?;
+    Ok((lifted, names.into_iter().map(Expr::Column).collect()))
+}

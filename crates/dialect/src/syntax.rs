@@ -1,0 +1,114 @@
+//! Respells what DataFusion's SQL planner would refuse or misread, and hooks into that planner.
+
+mod exprs;
+mod hooks;
+mod select_list;
+mod using;
+
+use std::ops::ControlFlow;
+
+use datafusion::sql::parser::Statement;
+use datafusion::sql::sqlparser::ast::{
+    Expr, Ident, LimitClause, Query, Select, SetExpr, TableAlias, TableFactor, Value, VisitMut,
+    VisitorMut,
+};
+use pivotwell_protocol::{Error, Result, SqlState};
+
+pub use self::hooks::Hooks;
+pub use self::using::is_using_marker;
+
+/// How the outermost select list is named in the plan.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Naming {
+    /// Only the names that are known to clash carry their position.
+    Plain,
+    Numbered,
+}
+
+pub fn rewrite(statement: &mut Statement, naming: Naming) -> Result<()> {
+    let Some(statement) = crate::parse::standard_part(statement) else { return Ok(()) };
+    let mut rewriter = Rewriter { naming, depth: 0, aliases_given: 0 };
+    statement.visit(&mut rewriter).break_value().map_or(Ok(()), Err)
+}
+
+struct Rewriter {
+    naming: Naming,
+    /// How many queries enclose the node at hand.
+    depth: usize,
+    aliases_given: usize,
+}
+
+impl VisitorMut for Rewriter {
+    type Break = Error;
+
+    fn pre_visit_query(&mut self, query: &mut Query) -> ControlFlow<Error> {
+        let naming = if self.depth == 0 { self.naming } else { Naming::Plain };
+        self.depth += 1;
+        match query.body.as_mut() {
+            SetExpr::Select(select) => select_list::name(select, query.order_by.as_mut(), naming),
+            operation => name_operands(operation),
+        }
+        flow(fetch_as_limit(query))
+    }
+
+    fn post_visit_query(&mut self, _: &mut Query) -> ControlFlow<Error> {
+        self.depth -= 1;
+        ControlFlow::Continue(())
+    }
+
+    fn post_visit_select(&mut self, select: &mut Select) -> ControlFlow<Error> {
+        using::mark_shared_names(select);
+        select.from.iter_mut().for_each(using::isolate);
+        ControlFlow::Continue(())
+    }
+
+    fn post_visit_table_factor(&mut self, table: &mut TableFactor) -> ControlFlow<Error> {
+        match table {
+            // Unqualified columns would clash with any other table's of the same name.
+            TableFactor::Derived { alias: missing @ None, .. } => {
+                self.aliases_given += 1;
+                let name = Ident::new(format!("unnamed_{}", self.aliases_given));
+                *missing = Some(TableAlias { explicit: true, name, columns: vec![], at: None });
+            }
+            TableFactor::NestedJoin { table_with_joins, .. } => using::isolate(table_with_joins),
+            _ => {}
+        }
+        ControlFlow::Continue(())
+    }
+
+    fn post_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<Error> {
+        flow(exprs::respell(expr))
+    }
+}
+
+fn flow(result: Result<()>) -> ControlFlow<Error> {
+    result.map_or_else(ControlFlow::Break, ControlFlow::Continue)
+}
+
+fn name_operands(operation: &mut SetExpr) {
+    match operation {
+        SetExpr::Select(select) => select_list::name(select, None, Naming::Plain),
+        SetExpr::SetOperation { left, right, .. } => {
+            name_operands(left);
+            name_operands(right);
+        }
+        _ => {}
+    }
+}
+
+fn fetch_as_limit(query: &mut Query) -> Result<()> {
+    let Some(fetch) = query.fetch.take() else { return Ok(()) };
+    let offset = match query.limit_clause.take() {
+        None => Some(None),
+        Some(LimitClause::LimitOffset { limit: None, offset, .. }) => Some(offset),
+        Some(_) => None,
+    };
+    let Some(offset) = offset.filter(|_| !fetch.with_ties && !fetch.percent) else {
+        let message = "FETCH cannot be combined with LIMIT, PERCENT or WITH TIES";
+        return Err(Error::new(SqlState::FEATURE_NOT_SUPPORTED, message));
+    };
+    let count = fetch.quantity.unwrap_or_else(|| Expr::value(Value::Number("1".into(), false)));
+    query.limit_clause =
+        Some(LimitClause::LimitOffset { limit: Some(count), offset, limit_by: vec![] });
+    Ok(())
+}

@@ -1,0 +1,273 @@
+//! Expressions that DataFusion lacks or reads otherwise, in terms of those it has.
+
+use datafusion::sql::sqlparser::ast::{
+    BinaryOperator, CastKind, CharacterLength, DataType, ExactNumberInfo, Expr, Function,
+    FunctionArg, FunctionArgExpr, FunctionArgumentList, FunctionArguments, Ident, ObjectName,
+    Query, SelectItem, SetExpr, TableFactor, UnaryOperator, Value,
+};
+use datafusion::sql::sqlparser::dialect::GenericDialect;
+use datafusion::sql::sqlparser::parser::Parser;
+use pivotwell_protocol::{Error, Result, SqlState};
+
+use crate::functions::{ROW, TO_NUMERIC};
+use crate::names::folded;
+use crate::parse::take;
+
+/// PostgreSQL's name, and DataFusion's for the same function.
+const SYNONYMS: &[(&str, &str)] = &[
+    ("any_value", "max"),
+    ("ceiling", "ceil"),
+    ("every", "bool_and"),
+    ("pow", "power"),
+    ("sign", "signum"),
+    ("statement_timestamp", "now"),
+    ("transaction_timestamp", "now"),
+    ("variance", "var_samp"),
+];
+
+/// Respells one node, whose operands are done.
+pub fn respell(expr: &mut Expr) -> Result<()> {
+    *expr = match take(expr) {
+        Expr::BinaryOp { left, op: BinaryOperator::BitwiseXor, right } => {
+            call("power", vec![*left, *right])
+        }
+        Expr::BinaryOp { left, op, right } => match (*left, *right) {
+            (Expr::Tuple(left), Expr::Tuple(right)) => compare_rows(left, &op, right)?,
+            (left, right) => binary(left, op, right),
+        },
+        Expr::InList { expr: row, list, negated } if matches!(*row, Expr::Tuple(_)) => {
+            row_in_list(&row, list, negated)?
+        }
+        Expr::InSubquery { expr: row, subquery, negated } => in_subquery(*row, subquery, negated)?,
+        Expr::AnyOp { left, compare_op: BinaryOperator::Eq, right, .. }
+            if is_written_out(&left, &right) =>
+        {
+            membership(left, *right, false)?
+        }
+        Expr::AllOp { left, compare_op: BinaryOperator::NotEq, right }
+            if is_written_out(&left, &right) =>
+        {
+            membership(left, *right, true)?
+        }
+        Expr::AtTimeZone { timestamp, time_zone } => call("timezone", vec![*time_zone, *timestamp]),
+        Expr::Cast {
+            kind: CastKind::Cast | CastKind::DoubleColon,
+            expr: value,
+            data_type,
+            format: None,
+            array: false,
+        } => convert(*value, data_type),
+        Expr::Function(function) => function_call(function),
+        Expr::Value(constant) if is_beyond_numeric(&constant.value) => {
+            let digits = Expr::value(Value::SingleQuotedString(constant.value.to_string()));
+            cast(digits, DataType::DoublePrecision)
+        }
+        other => other,
+    };
+    Ok(())
+}
+
+fn call(name: &str, args: Vec<Expr>) -> Expr {
+    let args =
+        args.into_iter().map(|arg| FunctionArg::Unnamed(FunctionArgExpr::Expr(arg))).collect();
+    Expr::Function(Function {
+        name: ObjectName::from(vec![Ident::new(name)]),
+        uses_odbc_syntax: false,
+        parameters: FunctionArguments::None,
+        args: FunctionArguments::List(FunctionArgumentList {
+            duplicate_treatment: None,
+            args,
+            clauses: vec![],
+        }),
+        filter: None,
+        null_treatment: None,
+        over: None,
+        within_group: vec![],
+    })
+}
+
+fn binary(left: Expr, op: BinaryOperator, right: Expr) -> Expr {
+    Expr::BinaryOp { left: Box::new(left), op, right: Box::new(right) }
+}
+
+fn not(expr: Expr, negated: bool) -> Expr {
+    if negated { Expr::UnaryOp { op: UnaryOperator::Not, expr: Box::new(expr) } } else { expr }
+}
+
+fn cast(value: Expr, data_type: DataType) -> Expr {
+    Expr::Cast {
+        kind: CastKind::Cast,
+        expr: Box::new(value),
+        data_type,
+        format: None,
+        array: false,
+    }
+}
+
+fn convert(value: Expr, data_type: DataType) -> Expr {
+    let is_placeholder =
+        matches!(&value, Expr::Value(constant) if matches!(constant.value, Value::Placeholder(_)));
+    match data_type {
+        DataType::Numeric(ExactNumberInfo::None) | DataType::Decimal(ExactNumberInfo::None)
+            if !is_placeholder =>
+        {
+            quoted_number(&value).unwrap_or_else(|| call(TO_NUMERIC.name(), vec![value]))
+        }
+        DataType::Varchar(Some(CharacterLength::IntegerLength { length, .. }))
+        | DataType::CharacterVarying(Some(CharacterLength::IntegerLength { length, .. }))
+        | DataType::Char(Some(CharacterLength::IntegerLength { length, .. })) => {
+            let length = Expr::value(Value::Number(length.to_string(), false));
+            call("left", vec![cast(value, DataType::Text), length])
+        }
+        other => cast(value, other),
+    }
+}
+
+/// A quoted constant as a `numeric` with as many decimals as are written.
+fn quoted_number(value: &Expr) -> Option<Expr> {
+    let Expr::Value(constant) = value else { return None };
+    let Value::SingleQuotedString(text) = &constant.value else { return None };
+    let (whole, decimals) = text.split_once('.').unwrap_or((text, ""));
+    let digits = (whole.len() + decimals.len()) as u64;
+    let is_plain =
+        (1..=38).contains(&digits) && text.bytes().all(|byte| b"-.0123456789".contains(&byte));
+    let size = ExactNumberInfo::PrecisionAndScale(digits, decimals.len() as i64);
+    is_plain.then(|| cast(value.clone(), DataType::Numeric(size)))
+}
+
+fn is_beyond_numeric(value: &Value) -> bool {
+    let Value::Number(digits, _) = value else { return false };
+    let exponent =
+        digits.split_once(['e', 'E']).and_then(|(_, exponent)| exponent.parse::<i32>().ok());
+    digits.len() as u32 + exponent.map_or(0, i32::unsigned_abs) > 40
+}
+
+fn function_call(mut function: Function) -> Expr {
+    let name = match function.name.0.as_slice() {
+        [name] => name.as_ident().map(folded).unwrap_or_default(),
+        _ => return Expr::Function(function),
+    };
+    if let Some((_, known)) = SYNONYMS.iter().find(|(written, _)| *written == name) {
+        function.name = ObjectName::from(vec![Ident::new(*known)]);
+    }
+    let mut args: Vec<&mut Expr> = match &mut function.args {
+        FunctionArguments::List(list) => list.args.iter_mut().filter_map(unnamed).collect(),
+        _ => vec![],
+    };
+    match (name.as_str(), args.as_mut_slice()) {
+        ("mod", [left, right]) => binary(take(left), BinaryOperator::Modulo, take(right)),
+        ("div", [left, right]) => {
+            let exact = |operand: &mut Expr| call(TO_NUMERIC.name(), vec![take(operand)]);
+            let quotient =
+                call("trunc", vec![binary(exact(left), BinaryOperator::Divide, exact(right))]);
+            cast(quotient, DataType::Numeric(ExactNumberInfo::PrecisionAndScale(38, 0)))
+        }
+        ("to_char", [value, template]) if is_template(template) => {
+            call("format_moment", vec![take(value), take(template)])
+        }
+        ("to_date", [text, template]) if is_template(template) => {
+            call("parse_date", vec![take(text), take(template)])
+        }
+        ("to_timestamp", [text, template]) if is_template(template) => {
+            call("parse_timestamp", vec![take(text), take(template)])
+        }
+        ("date", [value]) => cast(take(value), DataType::Date),
+        ("age", [since]) => call("age", vec![call("current_date", vec![]), take(since)]),
+        ("localtimestamp", []) => call(
+            "timezone",
+            vec![Expr::value(Value::SingleQuotedString("UTC".into())), call("now", vec![])],
+        ),
+        _ => Expr::Function(function),
+    }
+}
+
+/// Whether a format is one of PostgreSQL's templates, and not for `strftime`.
+fn is_template(format: &Expr) -> bool {
+    !format.to_string().contains('%')
+}
+
+fn unnamed(arg: &mut FunctionArg) -> Option<&mut Expr> {
+    match arg {
+        FunctionArg::Unnamed(FunctionArgExpr::Expr(expr)) => Some(expr),
+        _ => None,
+    }
+}
+
+fn unequal_rows() -> Error {
+    Error::new(SqlState::SYNTAX_ERROR, "unequal number of entries in row expressions")
+}
+
+/// Rows compare field by field, with three-valued logic.
+fn compare_rows(left: Vec<Expr>, op: &BinaryOperator, right: Vec<Expr>) -> Result<Expr> {
+    use BinaryOperator::{And, Eq, Gt, GtEq, Lt, LtEq, NotEq, Or};
+    if left.len() != right.len() {
+        return Err(unequal_rows());
+    }
+    let mut pairs = left.into_iter().zip(right).rev();
+    let last = pairs
+        .next()
+        .map(|(left, right)| binary(left, op.clone(), right))
+        .ok_or_else(unequal_rows)?;
+    pairs.try_fold(last, |rest, (left, right)| {
+        let strictly = match op {
+            Eq => return Ok(binary(binary(left, Eq, right), And, rest)),
+            NotEq => return Ok(binary(binary(left, NotEq, right), Or, rest)),
+            Lt | LtEq => Lt,
+            Gt | GtEq => Gt,
+            _ => {
+                return Err(Error::new(
+                    SqlState::UNDEFINED_FUNCTION,
+                    format!("rows have no operator {op}"),
+                ));
+            }
+        };
+        let tied = binary(binary(left.clone(), Eq, right.clone()), And, rest);
+        Ok(binary(binary(left, strictly, right), Or, tied))
+    })
+}
+
+fn row_in_list(row: &Expr, list: Vec<Expr>, negated: bool) -> Result<Expr> {
+    let equals = |item| match (row, item) {
+        (Expr::Tuple(row), Expr::Tuple(item)) => {
+            compare_rows(row.clone(), &BinaryOperator::Eq, item)
+        }
+        _ => Err(unequal_rows()),
+    };
+    let tests = list.into_iter().map(equals).collect::<Result<_>>()?;
+    let any =
+        crate::algebra::balanced(tests, |left, right| binary(left, BinaryOperator::Or, right));
+    Ok(not(any.ok_or_else(unequal_rows)?, negated))
+}
+
+fn is_written_out(operand: &Expr, set: &Expr) -> bool {
+    match set {
+        Expr::Array(array) => !array.elem.is_empty(),
+        Expr::Subquery(_) => matches!(operand, Expr::Tuple(_)),
+        _ => false,
+    }
+}
+
+/// `= ANY` and `<> ALL`, as `IN` and `NOT IN`.
+fn membership(operand: Box<Expr>, set: Expr, negated: bool) -> Result<Expr> {
+    match set {
+        Expr::Subquery(subquery) => in_subquery(*operand, subquery, negated),
+        Expr::Array(array) => Ok(Expr::InList { expr: operand, list: array.elem, negated }),
+        other => Err(Error::internal(format!("{other} is not a set"))),
+    }
+}
+
+/// The planner takes only one column on either side, so rows are packed into one.
+fn in_subquery(operand: Expr, subquery: Box<Query>, negated: bool) -> Result<Expr> {
+    let Expr::Tuple(fields) = operand else {
+        return Ok(Expr::InSubquery { expr: Box::new(operand), subquery, negated });
+    };
+    let parser = Parser::new(&GenericDialect).try_with_sql("SELECT 1 FROM (SELECT 1) AS __rows");
+    let mut packed = parser.and_then(|mut parser| parser.parse_query()).map_err(Error::internal)?;
+    if let SetExpr::Select(select) = packed.body.as_mut()
+        && let TableFactor::Derived { subquery: rows, .. } = &mut select.from[0].relation
+    {
+        *rows = subquery;
+        select.projection = vec![SelectItem::UnnamedExpr(call(ROW.name(), vec![]))];
+    }
+    Ok(Expr::InSubquery { expr: Box::new(call(ROW.name(), fields)), subquery: packed, negated })
+}

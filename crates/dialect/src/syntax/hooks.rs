@@ -1,0 +1,112 @@
+//! Where DataFusion's SQL planner asks us first.
+
+use std::hash::{DefaultHasher, Hash, Hasher};
+
+use datafusion::arrow::datatypes::{DataType, Field, FieldRef, TimeUnit};
+use datafusion::common::{DFSchema, Result};
+use datafusion::logical_expr::planner::{
+    ExprPlanner, PlannedRelation, PlannerResult, RawAggregateExpr, RawBinaryExpr, RawWindowExpr,
+    RelationPlanner, RelationPlannerContext, RelationPlanning, TypePlanner,
+};
+use datafusion::logical_expr::{Expr, ExprSchemable, lit};
+use datafusion::sql::sqlparser::ast::{
+    self, BinaryOperator, ExactNumberInfo, TableFactor, TimezoneInfo,
+};
+
+use super::using;
+use crate::algebra::contains;
+use crate::functions::SCALE_INTERVAL;
+use crate::subquery::is_subquery;
+
+#[derive(Debug)]
+pub struct Hooks;
+
+impl TypePlanner for Hooks {
+    fn plan_type_field(&self, written: &ast::DataType) -> Result<Option<FieldRef>> {
+        use ast::DataType as Sql;
+        let data_type = match written {
+            Sql::Float(ExactNumberInfo::Precision(..=24)) => DataType::Float32,
+            Sql::Float(_) => DataType::Float64,
+            Sql::CharacterVarying(_) | Sql::Character(_) => DataType::Utf8View,
+            Sql::Timestamp(None, zone) => {
+                let has_zone = matches!(zone, TimezoneInfo::Tz | TimezoneInfo::WithTimeZone);
+                DataType::Timestamp(
+                    TimeUnit::Microsecond,
+                    has_zone.then(|| crate::session::UTC.into()),
+                )
+            }
+            _ => return Ok(None),
+        };
+        Ok(Some(Field::new("", data_type, true).into()))
+    }
+}
+
+impl RelationPlanner for Hooks {
+    fn plan_relation(
+        &self,
+        relation: TableFactor,
+        context: &mut dyn RelationPlannerContext,
+    ) -> Result<RelationPlanning> {
+        if let TableFactor::NestedJoin { table_with_joins, alias } = &relation
+            && let Some(plan) = using::plan(table_with_joins, context)?
+        {
+            return Ok(RelationPlanning::Planned(Box::new(PlannedRelation::new(
+                plan,
+                alias.clone(),
+            ))));
+        }
+        Ok(RelationPlanning::Original(Box::new(relation)))
+    }
+}
+
+impl ExprPlanner for Hooks {
+    fn plan_binary_op(
+        &self,
+        pair: RawBinaryExpr,
+        schema: &DFSchema,
+    ) -> Result<PlannerResult<RawBinaryExpr>> {
+        use BinaryOperator::{Custom, Divide, Multiply};
+        let is_span = |operand: &Expr| {
+            matches!(operand.get_type(schema), Ok(DataType::Interval(_) | DataType::Duration(_)))
+        };
+        let scaled = |span, times, over| SCALE_INTERVAL.call(vec![span, times, over]);
+        Ok(PlannerResult::Planned(match &pair.op {
+            Custom(name) if name == using::SHARED => using::shared_column(pair.left, schema),
+            Multiply if is_span(&pair.left) => scaled(pair.left, pair.right, lit(1.0)),
+            Multiply if is_span(&pair.right) => scaled(pair.right, pair.left, lit(1.0)),
+            Divide if is_span(&pair.left) && !is_span(&pair.right) => {
+                scaled(pair.left, lit(1.0), pair.right)
+            }
+            _ => return Ok(PlannerResult::Original(pair)),
+        }))
+    }
+
+    fn plan_aggregate(
+        &self,
+        mut call: RawAggregateExpr,
+    ) -> Result<PlannerResult<RawAggregateExpr>> {
+        call.args.iter_mut().chain(call.filter.as_deref_mut()).for_each(tell_apart);
+        Ok(PlannerResult::Original(call))
+    }
+
+    fn plan_window(&self, mut call: RawWindowExpr) -> Result<PlannerResult<RawWindowExpr>> {
+        call.args.iter_mut().filter(|arg| arg.any_column_refs()).for_each(tell_apart);
+        Ok(PlannerResult::Original(call))
+    }
+}
+
+/// A call's column is named after its text, less casts and subqueries, so `sum(x)` and
+/// `sum(x::float)` would be the same column.
+fn tell_apart(argument: &mut Expr) {
+    if contains(argument, |part| {
+        is_subquery(part) || matches!(part, Expr::Cast(_) | Expr::TryCast(_))
+    }) {
+        let mut hasher = DefaultHasher::new();
+        argument.hash(&mut hasher);
+        let name = crate::names::numbered(
+            &argument.schema_name().to_string(),
+            hasher.finish() as u32 as usize,
+        );
+        *argument = std::mem::take(argument).alias(name);
+    }
+}

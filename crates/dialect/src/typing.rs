@@ -1,0 +1,180 @@
+//! Gives every expression its final type and PostgreSQL's meaning, subqueries included.
+//!
+//! Afterwards each column is spelled as its input's schema spells it, each conversion is an
+//! explicit cast, and joins hold their whole condition in `filter`. The one thing left open is the
+//! comparison in `IN`, `ANY` and `ALL`, for which there is [`compare`].
+
+mod arithmetic;
+mod expr;
+mod sets;
+mod unify;
+
+use std::sync::Arc;
+
+use datafusion::common::tree_node::{Transformed, TreeNode};
+use datafusion::common::{Column, DFSchema, DFSchemaRef, NullEquality, Result, ScalarValue};
+use datafusion::logical_expr::{
+    Distinct, Expr, ExprSchemable, Join, Limit, LogicalPlan, Operator, Subquery, binary_expr,
+};
+
+pub use self::expr::compare;
+use crate::algebra::{contains, map_exprs, map_inputs, refresh, take};
+use crate::simplify::Simplifier;
+use crate::subquery::{is_outer, is_subquery, may_be_lateral};
+
+pub fn resolve(plan: LogicalPlan, simplifier: &Simplifier) -> Result<LogicalPlan> {
+    Typing { scopes: vec![], subqueries: 0, simplifier }.plan(plan)
+}
+
+/// The columns that a node's expressions can read.
+pub fn input_schema(plan: &LogicalPlan) -> Result<DFSchemaRef> {
+    Ok(match plan {
+        LogicalPlan::Join(join) => Arc::new(join.left.schema().join(join.right.schema())?),
+        _ => plan.inputs().first().map_or(plan.schema(), |input| input.schema()).clone(),
+    })
+}
+
+struct Typing<'a> {
+    /// What outer references can mean, outermost first.
+    scopes: Vec<DFSchemaRef>,
+    /// How many subqueries enclose the node at hand.
+    subqueries: usize,
+    simplifier: &'a Simplifier,
+}
+
+impl Typing<'_> {
+    #[recursive::recursive]
+    fn plan(&mut self, plan: LogicalPlan) -> Result<LogicalPlan> {
+        let plan = match plan {
+            LogicalPlan::Join(join) if crate::syntax::is_using_marker(&join) => {
+                return self.plan(take(join.left));
+            }
+            LogicalPlan::Join(join) => self.join_inputs(join)?,
+            LogicalPlan::Subquery(lateral) => {
+                return Ok(LogicalPlan::Subquery(self.subquery(lateral, None)?));
+            }
+            LogicalPlan::Distinct(Distinct::On(node)) => {
+                return self.plan(sets::first_of_each(node)?);
+            }
+            LogicalPlan::Repartition(node) => return self.plan(take(node.input)),
+            LogicalPlan::Values(node) if node.values.iter().flatten().any(varies) => {
+                return self.plan(sets::select_each(node)?);
+            }
+            LogicalPlan::Aggregate(node) if sets::calls_grouping(&node) => {
+                return self.plan(sets::resolve_grouping(node)?);
+            }
+            other => map_inputs(other, |input| self.plan(input))?,
+        };
+        match plan {
+            LogicalPlan::Union(node) => sets::union_all(node),
+            LogicalPlan::Distinct(Distinct::All(input)) => sets::distinct(take(input)),
+            LogicalPlan::RecursiveQuery(node) => sets::recursive(node),
+            LogicalPlan::Limit(node) => self.limit(node),
+            LogicalPlan::Values(node) => {
+                sets::values(node, |value| self.expr(value, &Arc::new(DFSchema::empty())))
+            }
+            _ => self.exprs(plan),
+        }
+    }
+
+    fn exprs(&mut self, plan: LogicalPlan) -> Result<LogicalPlan> {
+        let is_predicate = matches!(plan, LogicalPlan::Filter(_) | LogicalPlan::Join(_));
+        if matches!(&plan, LogicalPlan::Join(join) if join.filter.is_none()) {
+            return refresh(plan);
+        }
+        let schema = input_schema(&plan)?;
+        refresh(map_exprs(plan, |expr| match self.expr(expr, &schema)? {
+            predicate if is_predicate => expr::boolean(predicate, &schema),
+            value => Ok(value),
+        })?)
+    }
+
+    fn join_inputs(&mut self, mut join: Join) -> Result<LogicalPlan> {
+        join.left = Arc::new(self.plan(take(join.left))?);
+        let enclosing = self.scopes.len();
+        if may_be_lateral(&join, self.subqueries) {
+            self.scopes.push(join.left.schema().clone());
+        }
+        join.right = Arc::new(self.plan(take(join.right))?);
+        self.scopes.truncate(enclosing);
+
+        // Only INTERSECT and EXCEPT arrive with null-safe keys.
+        if join.null_equality == NullEquality::NullEqualsNull {
+            return sets::intersect_or_except(join);
+        }
+        let keys = join.on.drain(..).map(|(left, right)| binary_expr(left, Operator::Eq, right));
+        join.filter = keys.chain(join.filter).reduce(Expr::and);
+        Ok(LogicalPlan::Join(join))
+    }
+
+    fn limit(&mut self, node: Limit) -> Result<LogicalPlan> {
+        let schema = Arc::new(DFSchema::empty());
+        map_exprs(LogicalPlan::Limit(node), |count| {
+            if varies(&count) {
+                return datafusion::common::not_impl_err!("LIMIT and OFFSET must be constants");
+            }
+            let count = self.expr(count, &schema)?;
+            self.simplifier.expr(
+                count.cast_to(&datafusion::arrow::datatypes::DataType::Int64, &schema)?,
+                &schema,
+            )
+        })
+    }
+
+    fn subquery(&mut self, subquery: Subquery, scope: Option<&DFSchemaRef>) -> Result<Subquery> {
+        let enclosing = self.scopes.len();
+        self.scopes.extend(scope.cloned());
+        self.subqueries += 1;
+        let plan = self.plan(take(subquery.subquery))?;
+        self.subqueries -= 1;
+        self.scopes.truncate(enclosing);
+        Ok(Subquery { subquery: Arc::new(plan), outer_ref_columns: vec![], ..subquery })
+    }
+
+    fn expr(&mut self, expr: Expr, schema: &DFSchemaRef) -> Result<Expr> {
+        Ok(expr.transform_up(|part| self.part(part, schema).map(Transformed::yes))?.data)
+    }
+
+    /// Types one node of an expression, whose operands are done.
+    fn part(&mut self, expr: Expr, schema: &DFSchemaRef) -> Result<Expr> {
+        let scope = Some(schema);
+        Ok(match expr {
+            Expr::Alias(alias) => *alias.expr,
+            Expr::Column(column) => schema.qualified_field_from_column(&column)?.into(),
+            Expr::OuterReferenceColumn(field, column) => {
+                let mut scopes = self.scopes.iter().rev().filter(|scope| scope.has_column(&column));
+                let (field, column) =
+                    match scopes.next().map(|scope| scope.qualified_field_from_column(&column)) {
+                        Some(found) => found.map(|found| (found.1.clone(), Column::from(found)))?,
+                        None => (field, column),
+                    };
+                Expr::OuterReferenceColumn(
+                    Arc::new(field.as_ref().clone().with_nullable(true)),
+                    column,
+                )
+            }
+            Expr::Literal(
+                value @ (ScalarValue::Decimal128(..) | ScalarValue::Decimal256(..)),
+                _,
+            ) => arithmetic::numeric_literal(value)?,
+            Expr::ScalarSubquery(subquery) => Expr::ScalarSubquery(self.subquery(subquery, scope)?),
+            Expr::Exists(mut test) => {
+                test.subquery = self.subquery(test.subquery, scope)?;
+                Expr::Exists(test)
+            }
+            Expr::InSubquery(mut test) => {
+                test.subquery = self.subquery(test.subquery, scope)?;
+                Expr::InSubquery(test)
+            }
+            Expr::SetComparison(mut test) => {
+                test.subquery = self.subquery(test.subquery, scope)?;
+                Expr::SetComparison(test)
+            }
+            other => expr::typed(other, schema)?,
+        })
+    }
+}
+
+fn varies(expr: &Expr) -> bool {
+    contains(expr, |part| is_subquery(part) || is_outer(part) || part.is_volatile_node())
+}

@@ -1,0 +1,221 @@
+//! The type and meaning of one node of an expression, whose operands have theirs.
+
+use datafusion::arrow::datatypes::DataType;
+use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRewriter};
+use datafusion::common::{DFSchema, Result, ScalarValue, plan_err};
+use datafusion::logical_expr::binary::BinaryTypeCoercer;
+use datafusion::logical_expr::expr::{Between, Case, ScalarFunction};
+use datafusion::logical_expr::{
+    BinaryExpr, Expr, ExprSchemable, Operator, WindowFunctionDefinition, binary_expr, cast, lit,
+};
+use datafusion::optimizer::analyzer::type_coercion::TypeCoercionRewriter;
+
+use super::arithmetic::{arithmetic, fits_integer, negation};
+use super::unify::{unify, unify_typed};
+use crate::aggregates::SUM_BIGINT;
+use crate::functions::{FLOAT_TO_DECIMAL, INTERVAL_SPAN, JUSTIFY_HOURS, ROUND_TO_BIGINT, TO_TEXT};
+
+pub fn typed(expr: Expr, schema: &DFSchema) -> Result<Expr> {
+    let mut expr = match expr {
+        Expr::Literal(..) | Expr::Placeholder(_) => return Ok(expr),
+        Expr::BinaryExpr(pair) => return binary(*pair.left, pair.op, *pair.right, schema),
+        Expr::Between(range) if !range.expr.is_volatile() => return between(range, schema),
+        Expr::Negative(operand) => return negation(*operand, schema),
+        Expr::Cast(node) => {
+            let from = node.expr.get_type(schema)?;
+            return Ok(convert(*node.expr, &from, node.field.data_type()));
+        }
+        Expr::ScalarFunction(call) => return function(call, schema),
+        other => other,
+    };
+    match &mut expr {
+        Expr::Between(range) => {
+            unify(vec![&mut range.expr, &mut range.low, &mut range.high], schema)?
+        }
+        Expr::InList(test) => {
+            unify([&mut *test.expr].into_iter().chain(&mut test.list).collect(), schema)?
+        }
+        Expr::Case(case) => unify_case(case, schema)?,
+        Expr::AggregateFunction(call)
+            if sums_bigints(call.func.name(), &call.params.args, schema)? =>
+        {
+            call.func = SUM_BIGINT.clone();
+        }
+        Expr::WindowFunction(call) if sums_bigints(call.fun.name(), &call.params.args, schema)? => {
+            call.fun = WindowFunctionDefinition::AggregateUDF(SUM_BIGINT.clone());
+        }
+        _ => {}
+    }
+    coerce(expr, schema)
+}
+
+/// DataFusion's own coercion of one node.
+pub fn coerce(expr: Expr, schema: &DFSchema) -> Result<Expr> {
+    let coerced = TypeCoercionRewriter::new(schema).f_up(expr)?.data;
+    Ok(coerced.map_children(|operand| Ok(Transformed::yes(folded(operand))))?.data)
+}
+
+/// Casts a constant at once, since the type of a call such as `round(x, 2)` can depend on it.
+fn folded(expr: Expr) -> Expr {
+    let Expr::Cast(node) = &expr else { return expr };
+    let Expr::Literal(constant, _) = node.expr.as_ref() else { return expr };
+    let to = node.field.data_type();
+    // Arrow reads no time of day without its seconds.
+    let with_seconds = || {
+        let text = constant.try_as_str()?.filter(|_| to.is_temporal())?;
+        let (until_minutes, zone) = text.split_at_checked(text.find(':')? + 3)?;
+        ScalarValue::from(format!("{until_minutes}:00{zone}")).cast_to(to).ok()
+    };
+    constant.cast_to(to).ok().or_else(with_seconds).map_or(expr, lit)
+}
+
+/// A cast that rounds and prints as PostgreSQL's does.
+pub fn convert(value: Expr, from: &DataType, to: &DataType) -> Expr {
+    let (value, reached) = match (from, to) {
+        _ if from == to => return value,
+        _ if to.is_integer() && (from.is_floating() || from.is_decimal()) => {
+            (ROUND_TO_BIGINT.call(vec![value]), DataType::Int64)
+        }
+        (_, DataType::Decimal128(precision, scale)) if from.is_floating() => {
+            let like = lit(ScalarValue::Decimal128(Some(0), *precision, *scale));
+            return FLOAT_TO_DECIMAL.call(vec![value, like]);
+        }
+        _ if to.is_string() && crate::functions::prints_differently(from) => {
+            (TO_TEXT.call(vec![value]), DataType::Utf8View)
+        }
+        _ => (value, from.clone()),
+    };
+    if reached == *to { value } else { folded(cast(value, to.clone())) }
+}
+
+pub fn boolean(expr: Expr, schema: &DFSchema) -> Result<Expr> {
+    if matches!(&expr, Expr::BinaryExpr(pair) if pair.op.is_logic_operator() || is_comparison(pair.op))
+    {
+        return Ok(expr);
+    }
+    match expr.get_type(schema)? {
+        DataType::Boolean => Ok(expr),
+        DataType::Null => Ok(cast(expr, DataType::Boolean)),
+        other => plan_err!("cannot coerce a condition of type {other} to boolean"),
+    }
+}
+
+/// Brings two operands, each with its own columns, to the type that they are compared in.
+pub fn compare(
+    mut left: Expr,
+    left_schema: &DFSchema,
+    mut right: Expr,
+    right_schema: &DFSchema,
+) -> Result<(Expr, Expr)> {
+    let mut types = [left.get_type(left_schema)?, right.get_type(right_schema)?];
+    if types[0] != types[1] {
+        unify_typed(vec![&mut left, &mut right], &types);
+        types = [left.get_type(left_schema)?, right.get_type(right_schema)?];
+    }
+    if types.iter().all(|t| matches!(t, DataType::Interval(_) | DataType::Duration(_))) {
+        return Ok((INTERVAL_SPAN.call(vec![left]), INTERVAL_SPAN.call(vec![right])));
+    }
+    if types[0] == types[1] && !types[0].is_null() {
+        return Ok((left, right));
+    }
+    let wanted = match types.iter().all(DataType::is_null) {
+        true => (DataType::Boolean, DataType::Boolean),
+        false => BinaryTypeCoercer::new(&types[0], &Operator::Eq, &types[1]).get_input_types()?,
+    };
+    Ok((convert(left, &types[0], &wanted.0), convert(right, &types[1], &wanted.1)))
+}
+
+fn is_comparison(op: Operator) -> bool {
+    use Operator::*;
+    matches!(op, Eq | NotEq | Lt | LtEq | Gt | GtEq | IsDistinctFrom | IsNotDistinctFrom)
+}
+
+fn binary(left: Expr, op: Operator, right: Expr, schema: &DFSchema) -> Result<Expr> {
+    let (left, right) = match op {
+        _ if op.is_logic_operator() => (boolean(left, schema)?, boolean(right, schema)?),
+        _ if op.is_numerical_operators() => return arithmetic(left, op, right, schema),
+        _ if is_comparison(op) => compare(left, schema, right, schema)?,
+        Operator::StringConcat => {
+            let pair =
+                BinaryExpr::new(printed(left, schema)?.into(), op, printed(right, schema)?.into());
+            return coerce(Expr::BinaryExpr(pair), schema);
+        }
+        _ => return coerce(binary_expr(left, op, right), schema),
+    };
+    Ok(binary_expr(left, op, right))
+}
+
+fn printed(value: Expr, schema: &DFSchema) -> Result<Expr> {
+    let differs = crate::functions::prints_differently(&value.get_type(schema)?);
+    Ok(if differs { TO_TEXT.call(vec![value]) } else { value })
+}
+
+fn between(range: Between, schema: &DFSchema) -> Result<Expr> {
+    let (from, until) =
+        if range.negated { (Operator::Lt, Operator::Gt) } else { (Operator::GtEq, Operator::LtEq) };
+    let low = binary(range.expr.as_ref().clone(), from, *range.low, schema)?;
+    let high = binary(*range.expr, until, *range.high, schema)?;
+    Ok(if range.negated { low.or(high) } else { low.and(high) })
+}
+
+fn unify_case(case: &mut Case, schema: &DFSchema) -> Result<()> {
+    let (mut tests, mut results): (Vec<&mut Expr>, Vec<&mut Expr>) =
+        case.when_then_expr.iter_mut().map(|(test, result)| (&mut **test, &mut **result)).unzip();
+    if let Some(operand) = case.expr.as_deref_mut() {
+        tests.insert(0, operand);
+        unify(tests, schema)?;
+    }
+    results.extend(case.else_expr.as_deref_mut());
+    unify(results, schema)
+}
+
+/// The sum of integers is a `bigint`, and the sum of `bigint`s is a `numeric`.
+fn sums_bigints(name: &str, args: &[Expr], schema: &DFSchema) -> Result<bool> {
+    Ok(match (name, args) {
+        ("sum", [value]) => value.get_type(schema)?.is_integer() && !fits_integer(value, schema),
+        _ => false,
+    })
+}
+
+fn function(mut call: ScalarFunction, schema: &DFSchema) -> Result<Expr> {
+    let map_args = |args: &mut Vec<Expr>, adapt: &dyn Fn(Expr, DataType) -> Expr| {
+        args.iter_mut().try_for_each(|arg| {
+            let data_type = arg.get_type(schema)?;
+            *arg = adapt(std::mem::take(arg), data_type);
+            Result::<()>::Ok(())
+        })
+    };
+    match call.func.name() {
+        "coalesce" | "nullif" | "nvl" | "greatest" | "least" | "make_array" => {
+            unify(call.args.iter_mut().collect(), schema)?;
+        }
+        "power" | "log" => {
+            map_args(&mut call.args, &|arg, from| convert(arg, &from, &DataType::Float64))?
+        }
+        "concat" | "concat_ws" => map_args(&mut call.args, &|arg, from| {
+            if crate::functions::prints_differently(&from) { TO_TEXT.call(vec![arg]) } else { arg }
+        })?,
+        "date_part" => return date_part(call, schema),
+        _ => {}
+    }
+    coerce(Expr::ScalarFunction(call), schema)
+}
+
+/// Seconds keep their fraction, and the difference of two timestamps has days and hours.
+fn date_part(mut call: ScalarFunction, schema: &DFSchema) -> Result<Expr> {
+    let [Expr::Literal(part, _), value] = call.args.as_mut_slice() else {
+        return coerce(Expr::ScalarFunction(call), schema);
+    };
+    if matches!(value.get_type(schema)?, DataType::Duration(_)) {
+        *value = JUSTIFY_HOURS.call(vec![std::mem::take(value)]);
+    }
+    let microseconds_in_part =
+        match part.to_string().to_lowercase().trim_matches('\'').trim_end_matches('s') {
+            "second" => 1e6,
+            "millisecond" => 1e3,
+            _ => return coerce(Expr::ScalarFunction(call), schema),
+        };
+    *part = ScalarValue::from("microsecond");
+    Ok(cast(coerce(Expr::ScalarFunction(call), schema)?, DataType::Float64)
+        / lit(microseconds_in_part))
+}
