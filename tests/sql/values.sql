@@ -1,0 +1,64 @@
+-- Integers never wrap, and nothing divides by zero.
+-- error: 22003
+SELECT big * big FROM types;
+-- error: 22003
+SELECT 9223372036854775807 + id FROM types;
+-- error: 22003
+SELECT big::integer FROM types;
+-- error: 22012
+SELECT id / small FROM types;
+-- error: 22012
+SELECT 1 / dbl FROM types;
+-- error: 22012
+SELECT 1 / price FROM types;
+SELECT id, CASE WHEN dbl <> 0 THEN 1 / dbl END, 1 / nullif(price, 0) FROM types;
+SELECT sum(9223372036854775807 - id) FROM a;
+-- duckdb: SELECT small::bigint * small * small, -small::bigint, id // 2 FROM types
+SELECT small * small * small, -small, id / 2 FROM types;
+-- duckdb: SELECT sum(v) // 7, sum(k) / 7, count(*) // 2 FROM c
+SELECT sum(v) / 7, sum(k) / 7, sum(CASE WHEN k > 0 THEN 1 ELSE 0 END) / 2 FROM c;
+
+-- Decimals are exact, and meet floats as floats.
+SELECT 0.1 + 0.2 = 0.3, 1e3, 1e300, 2.50 * 4;
+SELECT price / 3, price / 7 * (price / 3), price % 3, price * 1.075, round(price / 3, 2) FROM types;
+SELECT avg(price), avg(small), sum(price), avg(price) * avg(price) FROM types;
+SELECT id FROM types WHERE dbl > 0.05 AND dbl NOT IN (0.2, 0.3) AND dbl BETWEEN -1.5 AND 1e101;
+SELECT coalesce(dbl, 0.5), CASE WHEN flag THEN price ELSE dbl END, greatest(dbl, 1.5), dbl * 0.5 FROM types;
+SELECT power(1.5, 2), sqrt(2.0), ln(2.5), log(2.0), exp(1.0), abs(-1.5), floor(-1.5), ceiling(1.2), sign(-2.5), mod(7, 3);
+SELECT percentile_cont(0.5) WITHIN GROUP (ORDER BY v) FROM a;
+-- duckdb: SELECT 3, -3, 2, 4, 2.68, 2.5, '12'
+SELECT 2.5::int, (-2.5)::int, 2.5::float::int, 3.5::float::int, round(2.675::float::numeric, 2), 5::numeric / 2, 1234::varchar(2);
+SELECT 0.0::float = -(0.0::float), 'NaN'::float = 'NaN'::float, 'NaN'::float > 1e300;
+SELECT count(*) FROM (SELECT DISTINCT dbl * 0 FROM types WHERE dbl IS NOT NULL) zeros;
+
+-- Precedence.
+SELECT 2 + 3 ^ 2 * 2, 'n' || 1 + 2, 1 + 2 || 'n';
+SELECT id FROM a WHERE k IS DISTINCT FROM 1 AND v > 0 OR NOT s IS NOT DISTINCT FROM 'ant' AND id < 5;
+
+-- Rows.
+-- duckdb: SELECT id, k = 1 AND v = 10, k > 1 OR (k = 1 AND v >= 20), (k = 1 AND v = 10) OR (k = 2 AND v = 30) FROM a
+SELECT id, (k, v) = (1, 10), (k, v) >= (1, 20), (k, v) IN ((1, 10), (2, 30)) FROM a;
+-- duckdb: SELECT id, k IN (1, NULL), k NOT IN (1, 2) FROM a
+SELECT id, k = ANY (ARRAY[1, NULL]), k <> ALL (ARRAY[1, 2]) FROM a;
+
+-- Dates and times.
+SELECT day + 1, day - id, day - date '2024-01-01', day + interval '36 hours', interval '1 month' + day FROM types;
+SELECT id FROM types WHERE day < date '2024-02-28' + interval '25 hours' AND day >= timestamp '1969-12-31 00:00:01';
+SELECT id FROM types WHERE moment < '9999-12-31' AND moment >= day AND instant < now() AND day <= '2024-02-29';
+SELECT id, moment - day > interval '12 hours', moment - timestamp '2024-02-27' > interval '2 days' FROM types;
+SELECT interval '1 day' = interval '24 hours', interval '1 month' > interval '31 days';
+SELECT moment + id * interval '90 minutes', moment - interval '3 days' / 2 FROM types;
+SELECT extract(day FROM moment - timestamp '2000-01-01'), extract(hour FROM moment - timestamp '2000-01-01') FROM types;
+-- duckdb: SELECT epoch(moment - day::timestamp), microsecond(moment) / 1e6, year(day), date_trunc('month', moment) FROM types
+SELECT extract(epoch FROM moment - day), extract(second FROM moment), extract(year FROM day), date_trunc('month', moment) FROM types;
+SELECT age(moment, timestamp '2001-04-10 13:00')::text LIKE '22 years 10 mon% 18 days 23:30:45.123456' FROM types WHERE id = 1;
+-- duckdb: SELECT timestamp '2024-02-29 13:30:45', timestamp '2024-07-01 16:00'
+SELECT instant AT TIME ZONE 'Europe/Berlin', timestamp '2024-07-01 12:00' AT TIME ZONE 'America/New_York' AT TIME ZONE 'UTC' FROM types WHERE id = 1;
+-- duckdb: SELECT strftime(moment, '%Y-%m-%d %H:%M'), strftime(day, '%a, %-d %B'), strftime(day, '%Y') FROM types
+SELECT to_char(moment, 'YYYY-MM-DD HH24:MI'), to_char(day, 'Dy, FMDD FMMonth'), to_char(day, '%Y') FROM types;
+-- duckdb: SELECT date '2024-03-05', date '2024-03-01', timestamp '2024-03-05 13:04:00.5'
+SELECT to_date('05 Mar 2024', 'DD Mon YYYY'), to_date('202403', 'YYYYMM'), make_timestamp(2024, 3, 5, 13, 4, 0.5);
+
+-- Text.
+-- duckdb: SELECT '2024-02-29 12:30:45.123456', 'at 2024-02-29 12:30:45+00', '1', '1e+100', '1 day 02:00:00'
+SELECT moment::text, 'at ' || instant, 1::float::text, 1e100::text, interval '1 day 2 hours'::text FROM types WHERE id = 1;
