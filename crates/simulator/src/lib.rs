@@ -1,0 +1,26 @@
+//! Runs the real scheduler and planner against make-believe workers, on a clock of its own.
+//!
+//! The workers really execute their fragments, on small tables of integers, so every released row
+//! is checked against a direct evaluation of the query. A seed fixes the queries, the lies in the
+//! catalog, the cluster and every fault, and replays exactly.
+
+mod checker;
+mod execute;
+mod faults;
+mod queries;
+mod rows;
+#[cfg(test)]
+mod tests;
+mod world;
+
+pub use checker::Coverage;
+use rand::SeedableRng;
+
+type Random = rand_chacha::ChaCha8Rng;
+
+/// Plays one seed. Returns what it reached, or the promise that it saw broken.
+pub fn simulate(seed: u64) -> Result<Coverage, String> {
+    let mut random = Random::seed_from_u64(seed);
+    let scenario = world::Scenario::random(&mut random);
+    world::World::new(scenario, random).run().map_err(|broken| format!("seed {seed}: {broken}"))
+}

@@ -1,0 +1,172 @@
+//! Rows of integers, and the relational operators on them in their plainest form.
+
+use std::collections::BTreeMap;
+
+use pivotwell_planner::query::Query;
+use pivotwell_protocol::{Aggregate, ColumnId, ExprId, JoinKey, JoinKind, Side, SortKey, Value};
+use rand::RngExt;
+
+use crate::Random;
+
+pub type Row = BTreeMap<ColumnId, Option<i64>>;
+
+pub fn pick(row: &Row, columns: &[ColumnId]) -> Vec<Option<i64>> {
+    columns
+        .iter()
+        .map(|column| *row.get(column).unwrap_or_else(|| panic!("{column} is not in {row:?}")))
+        .collect()
+}
+
+pub fn keep(row: &Row, columns: &[ColumnId]) -> Row {
+    columns.iter().copied().zip(pick(row, columns)).collect()
+}
+
+pub fn hash(values: &[Option<i64>]) -> u64 {
+    values.iter().fold(0, |hash: u64, value| {
+        let mixed = (hash ^ value.map_or(u64::MAX, |value| value as u64 + 1))
+            .wrapping_mul(0x9e37_79b9_7f4a_7c15);
+        (mixed ^ mixed >> 31).wrapping_mul(0xbf58_476d_1ce4_e5b9)
+    })
+}
+
+/// An expression is the sum of its columns, or a random number if it is volatile.
+fn evaluate(query: &Query, expr: ExprId, row: &Row) -> Option<i64> {
+    pick(row, &query.exprs[expr.index()].columns).into_iter().sum()
+}
+
+pub fn passes(query: &Query, predicates: &[ExprId], row: &Row) -> bool {
+    predicates.iter().all(|&expr| evaluate(query, expr, row).is_some_and(|value| value % 4 != 0))
+}
+
+pub fn project(
+    query: &Query,
+    columns: &[(ColumnId, Value)],
+    row: &Row,
+    random: &mut Random,
+) -> Row {
+    let value = |&(column, value): &(ColumnId, Value)| match value {
+        Value::Column(source) => (column, row[&source]),
+        Value::Expr(expr) if query.exprs[expr.index()].volatile => {
+            (column, Some(random.random_range(0..8)))
+        }
+        Value::Expr(expr) => (column, evaluate(query, expr, row)),
+        Value::Null => (column, None),
+    };
+    columns.iter().map(value).collect()
+}
+
+/// Each call counts the rows, and adds their values of its expression.
+pub fn aggregate_partially(query: &Query, aggregate: &Aggregate, rows: &[Row]) -> Vec<Row> {
+    group(aggregate, rows, |row, call| {
+        let call = &aggregate.calls[call];
+        let counted = query.exprs[call.call.index()].columns.is_empty();
+        (call.states[0], if counted { 1 } else { evaluate(query, call.call, row).unwrap_or(0) })
+    })
+}
+
+pub fn aggregate_finally(aggregate: &Aggregate, rows: &[Row]) -> Vec<Row> {
+    group(aggregate, rows, |row, call| {
+        (aggregate.calls[call].output, row[&aggregate.calls[call].states[0]].unwrap_or(0))
+    })
+}
+
+fn group(
+    aggregate: &Aggregate,
+    rows: &[Row],
+    term: impl Fn(&Row, usize) -> (ColumnId, i64),
+) -> Vec<Row> {
+    let mut groups: BTreeMap<Row, Row> = BTreeMap::new();
+    if aggregate.keys.is_empty() {
+        let zeros = aggregate
+            .calls
+            .iter()
+            .flat_map(|call| [(call.states[0], Some(0)), (call.output, Some(0))]);
+        groups.insert(Row::new(), zeros.collect());
+    }
+    for row in rows {
+        let key = keep(row, &aggregate.keys);
+        let sums = groups.entry(key.clone()).or_insert(key);
+        for (column, value) in (0..aggregate.calls.len()).map(|call| term(row, call)) {
+            let sum = sums.entry(column).or_insert(Some(0));
+            *sum = sum.map(|sum| sum + value);
+        }
+    }
+    groups.into_values().collect()
+}
+
+pub fn sort_key(row: &Row, keys: &[SortKey]) -> Vec<u8> {
+    keys.iter()
+        .flat_map(|key| row[&key.column].map_or(0, |value| value as u64 + 1).to_be_bytes())
+        .collect()
+}
+
+pub struct Joined {
+    pub rows: Vec<Row>,
+    pub matched_build: Vec<Row>,
+}
+
+pub struct Condition<'a> {
+    pub query: &'a Query,
+    pub kind: JoinKind,
+    pub keys: &'a [JoinKey],
+    pub residual: &'a [ExprId],
+}
+
+impl Condition<'_> {
+    /// Joins by trying every pair. Absent columns of `output` are NULL.
+    pub fn join(
+        &self,
+        probe: &[Row],
+        build: &[Row],
+        output: &[ColumnId],
+        decide_build: bool,
+    ) -> Joined {
+        let mut rows = Vec::new();
+        let mut matched = vec![false; build.len()];
+        for left in probe {
+            let mut found = false;
+            for (right, matched) in build.iter().zip(&mut matched) {
+                let equal = |key: &JoinKey| {
+                    left[&key.probe] == right[&key.build]
+                        && (key.null_safe || left[&key.probe].is_some())
+                };
+                let pair = || {
+                    left.iter()
+                        .chain(right)
+                        .map(|(&column, &value)| (column, value))
+                        .collect::<Row>()
+                };
+                if self.keys.iter().all(equal)
+                    && (self.residual.is_empty() || passes(self.query, self.residual, &pair()))
+                {
+                    (found, *matched) = (true, true);
+                    rows.extend(self.kind.yields_pairs().then(|| keep(&pair(), output)));
+                }
+            }
+            rows.extend(self.verdict(Side::Probe, left, found, output));
+        }
+        let verdicts = build.iter().zip(&matched).filter(|_| decide_build);
+        rows.extend(
+            verdicts.filter_map(|(row, &matched)| self.verdict(Side::Build, row, matched, output)),
+        );
+        let matched_build = build
+            .iter()
+            .zip(matched)
+            .filter(|entry| entry.1)
+            .map(|entry| entry.0.clone())
+            .collect();
+        Joined { rows, matched_build }
+    }
+
+    fn verdict(&self, side: Side, row: &Row, matched: bool, output: &[ColumnId]) -> Option<Row> {
+        let mut row = self.kind.preserves(side).then(|| row.clone())?;
+        match self.kind {
+            JoinKind::Mark(_, mark) => drop(row.insert(mark, Some(i64::from(matched)))),
+            JoinKind::Semi(_) if matched => {}
+            JoinKind::Semi(_) => return None,
+            _ if matched => return None,
+            _ => {}
+        }
+        Some(output.iter().map(|column| (*column, row.get(column).copied().flatten())).collect())
+    }
+}

@@ -1,0 +1,115 @@
+use pivotwell_planner::query::{Equality, JoinType};
+use pivotwell_protocol::{Bytes, JoinOrder, JoinStrategy, PivotKind, Settings};
+use proptest::prelude::*;
+use rand::SeedableRng;
+use rayon::prelude::*;
+
+use crate::queries::Builder;
+use crate::world::{Scenario, World};
+use crate::{Coverage, Random, simulate};
+
+#[test]
+fn the_promises_hold_and_the_rare_branches_are_reached() {
+    let reached = (0..4000)
+        .into_par_iter()
+        .map(simulate)
+        .try_reduce(Coverage::default, |a, b| Ok(a.merge(b)))
+        .unwrap();
+    for rare in [
+        "broadcast_to_shuffle after rows had streamed",
+        "shuffle_to_broadcast after rows had streamed",
+        "swap_sides after rows had streamed",
+        "reorder_joins after rows had streamed",
+        "split_skew after rows had streamed",
+        "resize after rows had streamed",
+        "runtime_filter",
+        "prune",
+        "a broadcast was refused",
+        "a report came twice",
+        "a result slice was fetched, and then lost its right to commit",
+        "an attempt finished although it had been dismissed",
+        "an output could not be read",
+        "an unrepeatable output was copied",
+    ] {
+        assert!(reached.0.contains_key(rare), "no seed reached: {rare}");
+    }
+}
+
+#[test]
+fn a_seed_replays_exactly() {
+    (0..50).for_each(|seed| assert_eq!(simulate(seed), simulate(seed)));
+}
+
+const WORKERS: usize = 240;
+
+/// Joins two tables of about one slice for each worker. The build side is `excess` rows above the
+/// broadcast limit, and the workers take from 1 ms to `spread` ms, so that their counts arrive in
+/// any order, while some of them refuse, stall or die.
+fn pivots_at_the_threshold(
+    seed: u64,
+    excess: i64,
+    lie: f64,
+    kind: JoinType,
+    spread: u64,
+    faults: u32,
+) -> Vec<PivotKind> {
+    const WEIGHT: u64 = 100_000;
+    let mut random = Random::seed_from_u64(seed);
+    let mut builder = Builder::new(WEIGHT, &mut random);
+    let table = |rows: i64| (0..rows).map(|row| vec![Some(row), Some(row % 7)]).collect();
+    let probe = builder.scan(table(WORKERS as i64 + seed as i64 % 5 - 2), 1.0 / lie, 1);
+    let build = builder.scan(table(WORKERS as i64 + excess), lie, 1);
+    let keys = vec![Equality { left: probe.columns[0], right: build.columns[0], null_safe: false }];
+    let joined = builder.join(kind, probe, build, keys, Vec::new());
+    let settings = Settings {
+        file_statistics: false,
+        broadcast_limit: Some(Bytes(
+            WORKERS as u64 * WEIGHT * if kind == JoinType::Semi { 8 } else { 16 },
+        )),
+        join_order: JoinOrder::Written,
+        join_strategy: if seed.is_multiple_of(2) {
+            JoinStrategy::Broadcast
+        } else {
+            JoinStrategy::Shuffle
+        },
+        divergence_threshold: if seed.is_multiple_of(3) { 1.001 } else { 4.0 },
+        ..Settings::default()
+    };
+    let cases = vec![builder.finish(joined, settings)];
+    let scenario = Scenario { workers: WORKERS, slots: 1, cases, faults, longest_task: spread };
+    World::new(scenario, random).play().unwrap().into_iter().next().unwrap_or_default()
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig { cases: 150, failure_persistence: None, ..ProptestConfig::default() })]
+
+    #[test]
+    fn a_join_at_the_threshold_does_not_thrash(
+        seed in 0u64..1 << 40,
+        excess in -2i64..=2,
+        lie in prop::sample::select(vec![1e-3, 0.25, 1.0, 4.0, 1e3]),
+        kind in prop::sample::select(vec![JoinType::Inner, JoinType::Left, JoinType::Full, JoinType::Semi]),
+        spread in prop::sample::select(vec![1, 50, 3000]),
+        faults in 0u32..4,
+    ) {
+        let pivots = pivots_at_the_threshold(seed, excess, lie, kind, spread, faults);
+        let changes_sides = |kind: &PivotKind| matches!(kind, PivotKind::SwapSides | PivotKind::ReorderJoins);
+        prop_assert!(pivots.iter().filter(|kind| changes_sides(kind)).count() <= 1, "{pivots:?}");
+        for one_build_side in pivots.split(changes_sides) {
+            let strategies = one_build_side.iter().filter(|kind| matches!(kind, PivotKind::BroadcastToShuffle | PivotKind::ShuffleToBroadcast));
+            let strategies: Vec<_> = strategies.copied().collect();
+            let never_back = [PivotKind::ShuffleToBroadcast, PivotKind::BroadcastToShuffle];
+            prop_assert!(strategies.len() <= 1 || strategies == never_back, "{pivots:?}");
+        }
+    }
+}
+
+#[test]
+fn one_row_above_the_limit_is_refused_once() {
+    for seed in [2, 4, 8, 10] {
+        assert_eq!(
+            pivots_at_the_threshold(seed, 1, 1.0, JoinType::Inner, 3000, 0),
+            [PivotKind::BroadcastToShuffle]
+        );
+    }
+}
