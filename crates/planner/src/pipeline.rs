@@ -184,19 +184,7 @@ impl Pipeline {
     }
 
     pub fn join(&mut self, join: protocol::Join, fanout: f64, facts: &Facts) {
-        let pads_probe = matches!(join.kind, JoinKind::Full | JoinKind::Outer(Side::Build));
-        let decides_build = join.kind.preserves(Side::Build) && join.marks.is_none();
-        // An equal key may stand in for one that is dropped, unless one of the two was padded.
-        self.rename(|old| {
-            let twin = join.keys.iter().find(|key| key.probe == old).map(|key| key.build);
-            let twin_holds =
-                join.kind == JoinKind::Inner || decides_build && join.kind != JoinKind::Full;
-            let candidates = [(!pads_probe).then_some(old), twin.filter(|_| twin_holds)];
-            candidates.into_iter().flatten().find(|column| join.output.contains(column))
-        });
-        if self.cut == Cut::HotBuckets {
-            self.layout = None;
-        }
+        self.follow_layout(&join);
         let tried = if join.keys.is_empty() { join.build.size.rows.0 as f64 } else { fanout };
         self.work += self.flow * (5.0 + tried + cost::gather(fanout, facts.width(&join.output)));
         self.flow *= fanout;
@@ -205,6 +193,23 @@ impl Pipeline {
         self.columns = join.output.iter().copied().collect();
         self.fanouts.push(fanout);
         self.steps.push(Step::Join(join));
+    }
+
+    fn follow_layout(&mut self, join: &protocol::Join) {
+        if self.cut == Cut::HotBuckets || join.kind == JoinKind::Full {
+            self.layout = None;
+        } else if join.kind.preserves(Side::Build) {
+            // Build rows come out with no probe row, from the buckets of their own keys.
+            let keys = join.keys.iter().map(|key| key.build).collect();
+            self.layout = join.marks.is_none().then_some(Layout::Hashed(keys));
+        }
+        // In an inner join, an equal key may stand in for one that is dropped.
+        self.rename(|old| {
+            let twins =
+                join.keys.iter().filter(|key| key.probe == old && join.kind == JoinKind::Inner);
+            let mut candidates = [old].into_iter().chain(twins.map(|key| key.build));
+            candidates.find(|column| join.output.contains(column))
+        });
     }
 
     fn rename(&mut self, new_name: impl Fn(ColumnId) -> Option<ColumnId>) {
