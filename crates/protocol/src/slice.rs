@@ -58,6 +58,20 @@ pub struct Blocks {
     pub selection: Selection,
 }
 
+impl Blocks {
+    /// The part of these blocks that lies in `buckets`, if there is any.
+    pub fn within(&self, buckets: &Range<u16>) -> Option<Self> {
+        let mut part = self.clone();
+        match &mut part.selection {
+            Selection::Buckets(own) | Selection::Shares { buckets: own, .. } => {
+                *own = own.start.max(buckets.start)..own.end.min(buckets.end);
+                (own.start < own.end).then_some(part)
+            }
+            Selection::Keys { .. } => Some(part),
+        }
+    }
+}
+
 /// Which rows of each output to read.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Selection {

@@ -10,7 +10,8 @@ use std::time::Duration;
 
 use pivotwell_planner::Stage;
 use pivotwell_protocol::{
-    AttemptId, ExchangeId, Layout, Manifest, Output, OutputLocation, Piece, Rows, StageId, WorkerId,
+    AttemptId, ExchangeId, JoinId, Layout, Manifest, Output, OutputLocation, Piece, Rows, StageId,
+    WorkerId,
 };
 
 use crate::copies::Spare;
@@ -36,6 +37,8 @@ pub struct StageEntry {
     pub timing: (Duration, u32),
     /// After a failure, nothing of it is tried again before this time.
     pub not_before: Duration,
+    /// Joins whose broadcast was refused when a committed slice had to be computed again.
+    pub refused: BTreeSet<JoinId>,
     /// Of a stage that makes second copies: the position of the output that each slice copies.
     pub copying: Option<Vec<usize>>,
 }
@@ -115,6 +118,7 @@ impl Ledger {
             waiting: (0..stage.slices.len()).collect(),
             timing: (Duration::ZERO, 0),
             not_before: Duration::ZERO,
+            refused: BTreeSet::new(),
             copying: None,
             stage,
         };

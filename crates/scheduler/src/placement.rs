@@ -5,7 +5,9 @@ use std::time::Duration;
 use pivotwell_protocol::{Order, StageId, Task, WorkerId};
 
 use crate::ledger::{Attempt, Slice};
+use crate::recovery::without_broadcasts;
 use crate::run::{Context, Run};
+use crate::workers::Worker;
 
 /// How far down a stage's waiting slices to look for one whose input a free worker holds.
 const LOOKAHEAD: usize = 64;
@@ -66,6 +68,14 @@ impl Run {
         Some((first, near(first).filter(usable).unwrap_or(free)))
     }
 
+    /// The active workers that this query does not shun, the least loaded first.
+    pub fn trusted<'a>(
+        &'a self,
+        cx: &'a Context<'_>,
+    ) -> impl Iterator<Item = (WorkerId, &'a Worker)> {
+        cx.workers.by_load().filter(|(id, _)| !self.suspicions.shunned.contains(id))
+    }
+
     /// The least loaded worker, if it has room. Shunned ones are used only when there is no other.
     fn free_worker(
         &self,
@@ -73,9 +83,9 @@ impl Run {
         extra: usize,
         except: Option<WorkerId>,
     ) -> Option<WorkerId> {
-        let candidates = || cx.workers.by_load().filter(|(id, _)| Some(*id) != except);
-        let trusted = candidates().find(|(id, _)| !self.suspicions.shunned.contains(id));
-        let (id, worker) = trusted.or_else(|| candidates().next())?;
+        let trusted = self.trusted(cx).find(|(id, _)| Some(*id) != except);
+        let (id, worker) =
+            trusted.or_else(|| cx.workers.by_load().next().filter(|_| except.is_none()))?;
         worker.has_room(extra).then_some(id)
     }
 
@@ -117,6 +127,6 @@ impl Run {
             slice: planned.slices[slice].slice.clone(),
         };
         cx.workers.update(worker, |worker| worker.running.insert((query, attempt)));
-        cx.send(worker, Order::Run(task));
+        cx.send(worker, Order::Run(without_broadcasts(task, &self.ledger.stages[&stage].refused)));
     }
 }

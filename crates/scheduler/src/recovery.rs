@@ -5,10 +5,12 @@
 //! fragment that they were committed under.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::time::Duration;
 
 use pivotwell_protocol::{
-    AttemptId, Error, ExchangeId, Failure, Order, SqlState, StageId, WorkerId,
+    ALL_BUCKETS, AttemptId, Error, ExchangeId, Failure, Join, JoinId, Order, SqlState, StageId,
+    Step, Task, WorkerId,
 };
 
 use crate::ledger::{Attempt, OutputEntry, Slice};
@@ -57,6 +59,8 @@ impl Run {
             Failure::Refused { join, needed, available } => {
                 if self.ledger.slice(attempt.stage, attempt.slice).places.is_none() {
                     self.consult(cx, |planner| planner.refused(join, needed, available));
+                } else if let Some(stage) = self.ledger.stages.get_mut(&attempt.stage) {
+                    stage.refused.insert(join);
                 }
                 Error::new(SqlState::OUT_OF_MEMORY, failure.to_string())
                     .with_hint("Run fewer queries at once, or raise --worker-memory.")
@@ -178,8 +182,7 @@ impl Run {
                 self.recompute(cx, output);
             }
         }
-        lost.is_empty()
-            && (cx.workers.by_load().nth(1).is_none() || self.ledger.ensure_copies(stage))
+        lost.is_empty() && (self.trusted(cx).nth(1).is_none() || self.ledger.ensure_copies(stage))
     }
 
     fn recompute(&mut self, cx: &mut Context<'_>, output: &OutputEntry) {
@@ -224,6 +227,22 @@ impl Run {
         self.dismiss(cx, vec![(output.attempt, output.holder)]);
         self.totals.attempts_retried += 1;
     }
+}
+
+/// Has each task build the `refused` sides for itself, where it can spill. The output is the same.
+pub fn without_broadcasts(mut task: Task, refused: &BTreeSet<JoinId>) -> Task {
+    if task.fragment.joins().all(|join| !refused.contains(&join.id)) {
+        return task;
+    }
+    let buckets = std::mem::replace(&mut task.slice.buckets, ALL_BUCKETS);
+    for step in &mut Arc::make_mut(&mut task.fragment).steps {
+        let Step::Join(Join { id, build, .. }) = step else { continue };
+        if build.broadcast.is_none() {
+            build.side = build.side.iter().filter_map(|blocks| blocks.within(&buckets)).collect();
+        }
+        build.broadcast.take_if(|_| refused.contains(id));
+    }
+    task
 }
 
 fn unrepeatable(output: &OutputEntry) -> Error {

@@ -131,19 +131,5 @@ pub fn in_buckets(parts: &[Blocks], buckets: Range<u16>) -> Vec<Blocks> {
 
 /// Those of the hashed `parts` that lie in `ranges`, which must not overlap.
 pub fn restricted(parts: &[Blocks], ranges: &[Range<u16>]) -> Vec<Blocks> {
-    let mut kept = Vec::new();
-    for part in parts {
-        for range in ranges {
-            let mut part = part.clone();
-            if let Selection::Buckets(buckets) | Selection::Shares { buckets, .. } =
-                &mut part.selection
-            {
-                *buckets = buckets.start.max(range.start)..buckets.end.min(range.end);
-                if buckets.start < buckets.end {
-                    kept.push(part);
-                }
-            }
-        }
-    }
-    kept
+    parts.iter().flat_map(|part| ranges.iter().filter_map(|range| part.within(range))).collect()
 }
