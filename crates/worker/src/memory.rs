@@ -9,9 +9,9 @@ use datafusion::common::{Result, resources_datafusion_err};
 use datafusion::execution::memory_pool::{MemoryLimit, MemoryPool, MemoryReservation};
 use pivotwell_protocol::Bytes;
 
-/// What an idle worker holds: its code, stacks and connections.
-const IDLE: Bytes = Bytes::mib(64);
-pub const SMALLEST_BUDGET: Bytes = Bytes::mib(128);
+/// What a worker holds whatever it does: its code, stacks, connections and allocator caches.
+const OVERHEAD: Bytes = Bytes::mib(112);
+pub const SMALLEST_BUDGET: Bytes = Bytes::mib(160);
 
 /// The pool's part of the rest. What is left is for batches in flight and the allocator's slack.
 const POOL_PERCENT: u64 = 65;
@@ -23,7 +23,7 @@ const OUTPUT_PERCENT: usize = 35;
 const MERGE_HEADROOM_BYTES: usize = 10 << 20;
 
 pub fn footer_cache_bytes(budget: Bytes) -> usize {
-    (budget.0.saturating_sub(IDLE.0) / 100 * FOOTER_PERCENT) as usize
+    (budget.0.saturating_sub(OVERHEAD.0) / 100 * FOOTER_PERCENT) as usize
 }
 
 /// The most resident memory that this process has had, or zero where the system does not say.
@@ -45,7 +45,7 @@ pub struct Pool {
 
 impl Pool {
     pub fn new(budget: Bytes, slots: usize) -> Self {
-        let limit = (budget.0.saturating_sub(IDLE.0) / 100 * POOL_PERCENT) as usize;
+        let limit = (budget.0.saturating_sub(OVERHEAD.0) / 100 * POOL_PERCENT) as usize;
         let kept = limit / 100 * (100 - OPEN_PERCENT);
         Self { limit, small: kept / (2 * slots), reserved: AtomicUsize::new(0) }
     }
