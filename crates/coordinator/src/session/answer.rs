@@ -33,7 +33,7 @@ pub(super) enum Verb {
 }
 
 pub(super) enum Source {
-    Cluster(RunningQuery),
+    Cluster(Box<RunningQuery>),
     Coordinator(BoxStream<'static, Result<RecordBatch>>),
 }
 

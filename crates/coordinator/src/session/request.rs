@@ -62,7 +62,7 @@ impl Request {
         let source = match id {
             Some(id) => {
                 let lowered = lower(&planned.plan, &planned.state).await?;
-                Source::Cluster(self.engine.driver.submit(id, lowered, self.settings))
+                Source::Cluster(Box::new(self.engine.driver.submit(id, lowered, self.settings)))
             }
             None => Source::Coordinator(run_here(planned, &self.engine).boxed()),
         };
