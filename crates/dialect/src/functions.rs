@@ -14,8 +14,8 @@ use datafusion::arrow::compute::max;
 use datafusion::arrow::datatypes::{DataType, Int64Type};
 use datafusion::common::{Result, ScalarValue, plan_err};
 use datafusion::logical_expr::{
-    ColumnarValue, Expr, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature, TypeSignature,
-    Volatility,
+    ColumnarValue, Expr, Operator, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature,
+    TypeSignature, Volatility,
 };
 use pivotwell_protocol::{Error, SqlState};
 
@@ -34,6 +34,18 @@ pub fn all() -> Vec<Arc<ScalarUDF>> {
     let own = [&SINGLE_VALUE, &ROW].into_iter();
     let all = own.chain(numeric::ALL).chain(conversion::ALL).chain(time::ALL).chain(template::ALL);
     all.map(|function| Arc::clone(function)).collect()
+}
+
+/// The operator that a function of two arguments stands for, if it is checked arithmetic.
+pub fn operator_of(function: &ScalarUDF) -> Option<Operator> {
+    let operators = [
+        (&ADD, Operator::Plus),
+        (&SUBTRACT, Operator::Minus),
+        (&MULTIPLY, Operator::Multiply),
+        (&DIVIDE, Operator::Divide),
+        (&REMAINDER, Operator::Modulo),
+    ];
+    operators.into_iter().find(|(own, _)| own.name() == function.name()).map(|(_, op)| op)
 }
 
 pub fn is_division(expr: &Expr) -> bool {

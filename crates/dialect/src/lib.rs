@@ -4,7 +4,7 @@
 //! | Step         | Modules, in order                                         | Yields              |
 //! |--------------|-----------------------------------------------------------|---------------------|
 //! | [`parse`]    | `parse`, `limits`                                         | statements          |
-//! | [`plan`]     | `syntax`, then DataFusion's SQL planner                   | the plan as written |
+//! | [`plan`]     | `syntax`, DataFusion's SQL planner, `with`                | the plan as written |
 //! | [`optimize`] | `typing`, `subquery`, `simplify`, `pushdown`, `grouping`  | a plan to lower     |
 //!
 //! Plans call the `functions` and `aggregates` of [`session_state`], which workers find by name.
@@ -27,11 +27,14 @@ mod syntax;
 #[cfg(test)]
 mod tests;
 mod typing;
+mod with;
 
 pub use aggregates::is_exact_aggregate;
 pub use error::to_error;
+pub use functions::operator_of;
 pub use names::column_names;
 pub use optimize::optimize;
 pub use parse::parse;
 pub use plan::plan;
 pub use session::{CATALOG, SCHEMA, session_state};
+pub use with::computed_once;

@@ -11,6 +11,7 @@ use pivotwell_protocol::{Result, SqlState};
 use crate::limits::with_deep_stack;
 use crate::syntax::{Naming, rewrite};
 use crate::to_error;
+use crate::with::WithNames;
 
 /// Resolves the names in a statement. The plan may hold placeholders.
 ///
@@ -38,5 +39,6 @@ async fn attempt(
     naming: Naming,
 ) -> Result<LogicalPlan> {
     rewrite(&mut statement, naming)?;
-    state.statement_to_plan(statement).await.map_err(to_error)
+    let with = WithNames::of(&statement);
+    state.statement_to_plan(statement).await.and_then(|plan| with.mark(plan)).map_err(to_error)
 }

@@ -15,6 +15,7 @@ use datafusion::logical_expr::{
 pub use self::predicate::factored_conjuncts;
 use crate::algebra::{columns, contains, filter, inline, map_inputs, reads_only, take};
 use crate::simplify::Simplifier;
+use crate::with::computed_once;
 
 pub fn push_down(plan: LogicalPlan, simplifier: &Simplifier) -> Result<LogicalPlan> {
     Pushdown { simplifier }.push(plan, vec![])
@@ -53,6 +54,7 @@ impl Pushdown<'_> {
                 }
                 self.split(LogicalPlan::Limit(node), vec![], conjuncts)
             }
+            _ if computed_once(&plan).is_some() => self.split(plan, vec![], conjuncts),
             LogicalPlan::SubqueryAlias(_) | LogicalPlan::Union(_) => {
                 let schema = plan.schema().clone();
                 map_inputs(plan, |input| {
@@ -170,6 +172,7 @@ fn keep_first(plan: LogicalPlan, rows: usize) -> Result<LogicalPlan> {
             fetch: Some(rows.min(sort.fetch.unwrap_or(rows))),
             ..sort
         })),
+        _ if computed_once(&plan).is_some() => Ok(plan),
         LogicalPlan::Projection(_) | LogicalPlan::SubqueryAlias(_) => {
             map_inputs(plan, |input| keep_first(input, rows))
         }

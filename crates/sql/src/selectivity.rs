@@ -18,7 +18,7 @@ use datafusion::logical_expr::Expr;
 use itertools::Itertools;
 use pivotwell_protocol::ColumnId;
 
-pub(crate) use self::profile::Profile;
+pub(crate) use self::profile::{Profile, checked_operation};
 use crate::program;
 
 /// With fewer passing rows than this, a sample only bounds the share.

@@ -6,7 +6,7 @@ use arrow::datatypes::{DataType, Field, SchemaRef};
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
 use datafusion::common::{Column as Reference, DFSchema, Result};
 use datafusion::execution::TaskContext;
-use datafusion::logical_expr::{Expr, cast};
+use datafusion::logical_expr::{Expr, binary_expr, cast};
 use datafusion::sql::unparser::Unparser;
 use datafusion::sql::unparser::dialect::CustomDialect;
 use itertools::Itertools;
@@ -15,7 +15,7 @@ use pivotwell_protocol::{ColumnId, ExprId, TableId, Value};
 
 use super::effects;
 use crate::program::{self, Program};
-use crate::selectivity::{Estimator, Profile};
+use crate::selectivity::{Estimator, Profile, checked_operation};
 
 /// Names and texts are for people, and a name may be quoted in many texts.
 const NAME_CHARS: usize = 60;
@@ -187,10 +187,13 @@ impl Definitions {
     /// The expression as SQL, with the names that the user knows.
     fn describe(&self, expr: &Expr) -> Result<String> {
         let named = expr.clone().transform_up(|node| {
-            Ok(match as_column(&node).and_then(|id| self.columns.get(id.index())) {
-                Some(column) => Transformed::yes(Reference::new_unqualified(&column.name).into()),
-                None => Transformed::no(node),
-            })
+            let column = as_column(&node).and_then(|id| self.columns.get(id.index()));
+            let named = column.map(|column| Reference::new_unqualified(&column.name).into());
+            let written = named.or_else(|| {
+                let (left, op, right) = checked_operation(&node)?;
+                Some(binary_expr(left.clone(), op, right.clone()))
+            });
+            Ok(written.map_or(Transformed::no(node), Transformed::yes))
         });
         let named = named.data()?;
         let sql = Unparser::new(&CustomDialect::default()).with_pretty(true).expr_to_sql(&named);

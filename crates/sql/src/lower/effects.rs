@@ -72,6 +72,7 @@ const TOTAL_FUNCTIONS: &[&str] = &[
     "starts_with",
     "strpos",
     "struct",
+    "to_text",
     "translate",
     "upper",
     "uuid",
@@ -125,6 +126,7 @@ fn can_raise(node: &Expr, input: &DFSchema) -> Result<bool> {
         Expr::BinaryExpr(binary) => operator_can_raise(binary, || node.get_type(input))?,
         Expr::Cast(cast) => !always_casts(&cast.expr.get_type(input)?, cast.field.data_type()),
         Expr::SimilarTo(similar) => !is_literal(&similar.pattern),
+        Expr::ScalarFunction(call) if call.name() == "abs" => node.get_type(input)?.is_integer(),
         Expr::ScalarFunction(call) => {
             let options_are_fixed = |&(name, subject): &(&str, usize)| {
                 let mut args = call.args.iter().enumerate();

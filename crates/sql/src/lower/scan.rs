@@ -177,7 +177,7 @@ pub(super) fn projected(scan: &TableScan) -> Vec<usize> {
     scan.projection.clone().unwrap_or_else(|| (0..scan.projected_schema.fields().len()).collect())
 }
 
-/// The value of a cell of `VALUES`. Taking it here pins one that is volatile.
+/// The value of a cell of `VALUES`.
 fn constant(cell: &Expr) -> Result<ScalarValue> {
     if let Expr::Literal(value, _) = cell {
         return Ok(value.clone());

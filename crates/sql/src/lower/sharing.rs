@@ -5,7 +5,7 @@
 //! columns, are given a number that is equal only where the values are. A copy reads another's
 //! result if that has the same rows and all of its columns.
 //!
-//! Only aggregates are shared. Their results are small, whereas a shared join would have to be
+//! Apart from what the dialect has marked as computed once, only aggregates are shared. Their results are small, whereas a shared join would have to be
 //! stored whole, and could no longer be reordered or filtered for each of its readers.
 
 use std::collections::HashMap;
@@ -17,6 +17,7 @@ use datafusion::datasource::source_as_provider;
 use datafusion::logical_expr::utils::{grouping_set_to_exprlist, split_conjunction};
 use datafusion::logical_expr::{Aggregate, Expr, Join, LogicalPlan, TableScan, Union};
 use itertools::Itertools;
+use pivotwell_dialect::computed_once;
 use pivotwell_planner::query::Relation;
 use pivotwell_protocol::ColumnId;
 
@@ -29,6 +30,8 @@ pub(super) struct Sharing {
     /// By the address of a copy: the subplan that it reads, and which of its fields.
     readers: HashMap<usize, (usize, Vec<usize>)>,
     subplans: Vec<Subplan>,
+    /// The subplans that the dialect has marked, by their names.
+    marked: HashMap<String, usize>,
     relations: Vec<Relation>,
 }
 
@@ -83,6 +86,18 @@ impl Sharing {
         }
     }
 
+    /// The subplan that stands for `plan`, and which of its fields `plan` has.
+    fn source_of(&mut self, plan: &LogicalPlan) -> Option<(usize, Vec<usize>)> {
+        let Some(name) = computed_once(plan) else {
+            return self.readers.get(&address(plan)).cloned();
+        };
+        let subplan = self.marked.entry(name.to_owned()).or_insert_with(|| {
+            self.subplans.push(Subplan { plan: Arc::new(plan.clone()), lowered: None });
+            self.subplans.len() - 1
+        });
+        Some((*subplan, (0..plan.schema().fields().len()).collect()))
+    }
+
     pub fn into_relations(self) -> Vec<Relation> {
         self.relations
     }
@@ -91,7 +106,7 @@ impl Sharing {
 impl Lowering {
     /// A reader of the shared subplan that stands for `plan`, if there is one.
     pub(super) fn read_shared(&mut self, plan: &LogicalPlan) -> Result<Option<Node>> {
-        let Some((subplan, fields)) = self.sharing.readers.get(&address(plan)).cloned() else {
+        let Some((subplan, fields)) = self.sharing.source_of(plan) else {
             return Ok(None);
         };
         let (index, all) = match self.sharing.subplans[subplan].lowered.clone() {
@@ -159,6 +174,8 @@ enum Term {
 #[derive(Default)]
 struct Numbering<'a> {
     numbers: HashMap<Term, Number>,
+    /// Only the first copy of a marked subplan is numbered, since only that one is lowered.
+    marked: HashMap<&'a str, Meaning>,
     /// Inner ones first.
     aggregates: Vec<Occurrence<'a>>,
 }
@@ -175,10 +192,16 @@ impl<'a> Numbering<'a> {
 
     #[recursive::recursive]
     fn number(&mut self, plan: &'a LogicalPlan) -> Result<Meaning> {
+        if let Some(meaning) = computed_once(plan).and_then(|name| self.marked.get(name)) {
+            return Ok(meaning.clone());
+        }
         let first_inner = self.aggregates.len();
         let inputs: Vec<_> = plan.inputs().into_iter().map(|i| self.number(i)).try_collect()?;
         Ok(match (plan, &inputs[..]) {
-            (LogicalPlan::SubqueryAlias(_), [input]) => input.clone(),
+            (LogicalPlan::SubqueryAlias(_), [input]) => {
+                self.marked.extend(computed_once(plan).map(|name| (name, input.clone())));
+                input.clone()
+            }
             (LogicalPlan::TableScan(scan), _) if is_stored(scan) => self.scan(scan)?,
             (LogicalPlan::Projection(own), [input]) => {
                 let columns = self.exprs(&own.expr, own.input.schema(), &input.columns)?;

@@ -16,7 +16,7 @@ async fn renaming_and_selecting_take_no_operator() {
     let query = lowered(sql).await;
     assert_eq!(
         outline(&query),
-        "Inner(Inner(orders | customers) on o.id = c.id | customers) on city = name"
+        "Inner(Inner(orders | customers) on o.id = c.id | customers) on city = d.name"
     );
     assert_eq!(query.query.output[0], query.query.output[1]);
     assert_eq!(query.query.tables.len(), 2);
@@ -37,8 +37,8 @@ async fn a_computed_key_does_not_split_the_join_graph() {
                JOIN customers d ON customer = d.id";
     assert_eq!(
         plan(sql).await,
-        "Inner(Inner(orders > project | customers) on city = name | customers) \
-         on CAST(customer AS BIGINT) = id > project"
+        "Inner(Inner(orders > project | customers) on city = c.name | customers) \
+         on CAST(customer AS BIGINT) = d.id > project"
     );
 }
 
@@ -50,7 +50,7 @@ async fn a_key_stays_above_an_outer_join_that_pads_it_and_a_join_that_guards_it(
              FULL JOIN customers d ON {key} = d.id"
         );
         let plan = plan(&sql).await;
-        assert!(plan.contains("(orders | customers) on city = name > project | "), "{plan}");
+        assert!(plan.contains("(orders | customers) on city = c.name > project | "), "{plan}");
     }
 }
 
@@ -60,7 +60,7 @@ async fn every_equality_between_the_sides_is_a_key() {
                ON (name IS NOT DISTINCT FROM city) AND c.id = o.id AND country < name";
     assert_eq!(
         plan(sql).await,
-        "Full(orders | customers) on o.id = c.id on city <=> name if country < name"
+        "Full(orders | customers) on city <=> name on o.id = c.id if country < name"
     );
 }
 
@@ -79,7 +79,7 @@ async fn subqueries_become_semi_and_mark_joins() {
 async fn group_keys_are_columns_and_none_is_there_twice() {
     let sql = "SELECT a, b, upper(country), avg(total) FROM
                (SELECT city AS a, city AS b, country, total FROM orders) GROUP BY 1, 2, 3";
-    assert_eq!(plan(sql).await, "orders > project > group(city, upper(country))");
+    assert_eq!(plan(sql).await, "orders > project > group(city, upper)");
 }
 
 #[tokio::test]
@@ -156,7 +156,7 @@ async fn small_tables_travel_in_the_program() {
     let days = "generate_series(DATE '2024-01-01', DATE '2024-01-31', INTERVAL '1 day')";
     for (sql, rows) in [
         ("SELECT 1", 1),
-        ("VALUES (1, random()), (NULL, 2)", 2),
+        ("VALUES (1, 'a' || 'b'), (NULL, 'c')", 2),
         (&format!("SELECT * FROM {days}"), 31),
         (&format!("SELECT 1 FROM {days}"), 31),
     ] {
@@ -212,4 +212,23 @@ async fn expressions_say_whether_they_can_fail_or_vary() {
         assert_eq!(exprs.iter().any(|expr| expr.fallible), fallible, "{expr}");
         assert_eq!(exprs.iter().any(|expr| expr.volatile), volatile, "{expr}");
     }
+}
+
+#[tokio::test]
+async fn a_with_query_that_can_vary_is_computed_once() {
+    for varying in [
+        "SELECT id, random() AS x FROM orders",
+        "SELECT id, total AS x FROM orders LIMIT 5",
+        "SELECT id, row_number() OVER (ORDER BY city) AS x FROM orders",
+    ] {
+        let sql = format!(
+            "WITH t AS ({varying}), u AS (SELECT * FROM t) SELECT 1 FROM t JOIN u USING (id)
+             WHERE t.id < 5 AND EXISTS (SELECT 1 FROM t v WHERE v.x > u.x)"
+        );
+        let plan = plan(&sql).await;
+        assert!(plan.starts_with("orders > "), "{plan}");
+        assert_eq!((plan.matches("orders >").count(), plan.matches("shared 0").count()), (1, 3));
+    }
+    let twice = "SELECT * FROM (SELECT random()) t UNION ALL SELECT * FROM (SELECT random()) t";
+    assert!(lowered(twice).await.query.shared.is_empty());
 }

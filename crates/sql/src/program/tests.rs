@@ -24,7 +24,7 @@ async fn nothing_is_lost_on_the_way() {
         "percentile_cont(0.25) WITHIN GROUP (ORDER BY n DESC)",
         "CAST(s AS DECIMAL(20, 3)) AS x, TRY_CAST(s AS TIMESTAMPTZ), CAST(n AS DOUBLE) / n",
         r"s NOT ILIKE 'a\%_' ESCAPE '\', s SIMILAR TO '(a|b)%', s ~* 'x.y', s || s",
-        "n NOT IN (1, 5, 7, NULL), n IS DISTINCT FROM 2, n << 2, n # 3, -n",
+        "n NOT IN (1, 5, 7, NULL), n IS DISTINCT FROM 2, n << 2, n & 3, -n",
         "CASE n WHEN 1 THEN [1.5] ELSE [] END, named_struct('a', n, 'b', MAP {'k': 1})",
     ] {
         let statement = pivotwell_dialect::parse(&format!("SELECT {select} FROM {rows}"));

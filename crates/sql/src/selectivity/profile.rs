@@ -134,12 +134,17 @@ impl Estimator {
                 }
                 cast
             }
-            Expr::BinaryExpr(binary) => self.arithmetic(binary, result),
+            Expr::BinaryExpr(BinaryExpr { left, op, right }) => {
+                self.arithmetic(left, *op, right, result)
+            }
             Expr::Case(Case { when_then_expr, else_expr, .. }) => {
                 let outcomes = when_then_expr.iter().map(|(_, then)| then).chain(else_expr);
                 merge(result, &outcomes.map(|own| self.derive(own, result)).collect::<Vec<_>>())
             }
-            Expr::ScalarFunction(call) if !expr.is_volatile() => self.function(call, result),
+            Expr::ScalarFunction(call) if !expr.is_volatile() => match checked_operation(expr) {
+                Some((left, op, right)) => self.arithmetic(left, op, right, result),
+                None => self.function(call, result),
+            },
             Expr::AggregateFunction(call) if matches!(call.func.name(), "min" | "max") => {
                 let input = call.params.args.first().map(|arg| self.derive(arg, result));
                 Profile { origin: None, distinct: None, ..input.unwrap_or_default() }
@@ -148,12 +153,8 @@ impl Estimator {
         }
     }
 
-    fn arithmetic(
-        &self,
-        BinaryExpr { left, op, right }: &BinaryExpr,
-        result: &DataType,
-    ) -> Profile {
-        let (input, constant) = match (left.as_ref(), right.as_ref()) {
+    fn arithmetic(&self, left: &Expr, op: Operator, right: &Expr, result: &DataType) -> Profile {
+        let (input, constant) = match (left, right) {
             (input, Expr::Literal(constant, _)) => (self.derive(input, result), constant),
             (Expr::Literal(..), input) => return self.derive(input, result).mapped(result),
             _ => return Profile::of_type(result),
@@ -198,6 +199,13 @@ impl Estimator {
             _ => mapped,
         }
     }
+}
+
+/// The operands and the operator of a call that stands for arithmetic.
+pub(crate) fn checked_operation(expr: &Expr) -> Option<(&Expr, Operator, &Expr)> {
+    let Expr::ScalarFunction(call) = expr else { return None };
+    let [left, right] = &call.args[..] else { return None };
+    Some((left, pivotwell_dialect::operator_of(&call.func)?, right))
 }
 
 fn literal(value: &ScalarValue) -> Profile {
