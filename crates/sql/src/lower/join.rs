@@ -22,7 +22,7 @@ impl Lowering {
             return not_impl_err!("this form of NOT IN is not supported");
         }
         let (mut left, mut right) = (self.lower(&join.left)?, self.lower(&join.right)?);
-        let conjuncts = condition(join, &left, &right)?;
+        let conjuncts = strengthen(condition(join, &left, &right)?);
         let (kind, columns) = self.output(join.join_type, &left.columns, &right.columns)?;
         if matches!(
             join.join_type,
@@ -144,6 +144,27 @@ fn condition(join: &Join, left: &Node, right: &Node) -> Result<Vec<Expr>> {
         conjuncts.extend(split_conjunction_owned(resolve(filter, id_of)?));
     }
     Ok(conjuncts)
+}
+
+/// A null-safe equality of a value that must not be NULL is a plain one, which lets NULL keys be
+/// dropped early. A logical join with keys of both kinds can say it only the long way.
+fn strengthen(mut conjuncts: Vec<Expr>) -> Vec<Expr> {
+    let tests = conjuncts.iter().filter(|it| matches!(it, Expr::IsNotNull(_)) && !it.is_volatile());
+    let tests = tests.cloned().collect_vec();
+    let mut implied = Vec::new();
+    for conjunct in &mut conjuncts {
+        if let Expr::BinaryExpr(BinaryExpr { left, op: op @ Operator::IsNotDistinctFrom, right }) =
+            conjunct
+        {
+            let own = [left, right].map(|side| Expr::IsNotNull(side.clone()));
+            if own.iter().any(|test| tests.contains(test)) {
+                *op = Operator::Eq;
+                implied.extend(own);
+            }
+        }
+    }
+    conjuncts.retain(|conjunct| !implied.contains(conjunct));
+    conjuncts
 }
 
 fn extend(input: Relation, computed: Vec<(ColumnId, Value)>) -> Relation {
