@@ -5,8 +5,10 @@
 //! columns, are given a number that is equal only where the values are. A copy reads another's
 //! result if that has the same rows and all of its columns.
 //!
-//! Apart from what the dialect has marked as computed once, only aggregates are shared. Their results are small, whereas a shared join would have to be
-//! stored whole, and could no longer be reordered or filtered for each of its readers.
+//! Apart from what the dialect has marked as computed once, only aggregates and limits are shared.
+//! Their results are small, whereas a shared join would have to be stored whole, and could no
+//! longer be reordered or filtered for each of its readers. Two copies of a limit must be shared,
+//! since each could otherwise pick different rows.
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -46,7 +48,8 @@ impl Sharing {
         let mut sharing = Self::default();
         let mut aggregates = 0;
         plan.exists(|node| {
-            aggregates += usize::from(matches!(node, LogicalPlan::Aggregate(_)));
+            aggregates +=
+                usize::from(matches!(node, LogicalPlan::Aggregate(_) | LogicalPlan::Limit(_)));
             Ok(aggregates > 1)
         })?;
         if aggregates > 1 {
@@ -167,6 +170,9 @@ enum Term {
     Join(JoinType, NullEquality, [Number; 2], Vec<Number>, Vec<Number>),
     Aggregate(Number, Vec<Number>),
     Union(Vec<Number>),
+    /// With each key: whether it ascends, and whether NULLs come first.
+    Sort(Number, Vec<(Number, bool, bool)>, Option<usize>),
+    Limit(Number, Option<Box<Expr>>, Option<Box<Expr>>),
     /// Equal to nothing else: it is volatile, or of a kind that is not compared.
     Unique(usize),
 }
@@ -213,6 +219,29 @@ impl<'a> Numbering<'a> {
             }
             (LogicalPlan::Join(join), [left, right]) => self.join(join, left, right)?,
             (LogicalPlan::Union(union), _) => self.union(union, &inputs),
+            (LogicalPlan::Sort(sort), [input]) => {
+                let values = self.exprs(
+                    sort.expr.iter().map(|key| &key.expr),
+                    sort.input.schema(),
+                    &input.columns,
+                )?;
+                let keys = values
+                    .into_iter()
+                    .zip(&sort.expr)
+                    .map(|(value, key)| (value, key.asc, key.nulls_first));
+                Meaning {
+                    rows: self.term(Term::Sort(input.rows, keys.collect(), sort.fetch)),
+                    ..input.clone()
+                }
+            }
+            (LogicalPlan::Limit(limit), [input]) => {
+                let rows =
+                    self.term(Term::Limit(input.rows, limit.skip.clone(), limit.fetch.clone()));
+                let (meaning, inner) =
+                    (Meaning { rows, ..input.clone() }, first_inner..self.aggregates.len());
+                self.aggregates.push(Occurrence { plan, meaning: meaning.clone(), inner });
+                meaning
+            }
             (LogicalPlan::Aggregate(aggregate), [input]) => {
                 let meaning = self.aggregate(aggregate, input)?;
                 let inner = first_inner..self.aggregates.len();
