@@ -56,3 +56,10 @@ SELECT count(DISTINCT k), sum(DISTINCT v), avg(DISTINCT v), stddev(DISTINCT v) F
 SELECT id, sum(v) OVER w, avg(v * 0.5) OVER w, var_pop(v) OVER w FROM a WINDOW w AS (ORDER BY id ROWS 1 PRECEDING);
 SELECT corr(v, id), covar_samp(v, id), regr_slope(v, id), regr_intercept(v, id), regr_r2(v, id), variance(v) FROM a;
 WITH RECURSIVE n(i) AS (SELECT id FROM c WHERE id = 1 UNION ALL SELECT i + 1 FROM n WHERE i < 5) SELECT sum(i) FROM n;
+SELECT DISTINCT upper(s) FROM a ORDER BY upper(s);
+-- duckdb: SELECT -v FROM a ORDER BY a.v + 1 NULLS LAST, id LIMIT 3
+SELECT -v AS v FROM a ORDER BY v + 1, id LIMIT 3;
+SELECT * FROM (VALUES (1.0 / 3, 1.555::numeric(3, 1)), (0.1::double precision, 2.25)) t;
+SELECT * FROM generate_series(timestamp '2024-01-01', timestamp '2024-01-03', interval '1 day') g(d);
+-- Whichever rows the limit picks, the subquery is evaluated for those.
+SELECT count((SELECT max(b.id) FROM b WHERE b.id + 9 > few.id)) FROM (SELECT id FROM a LIMIT 3) few;

@@ -15,7 +15,7 @@ SELECT id, CASE WHEN dbl <> 0 THEN 1 / dbl END, 1 / nullif(price, 0) FROM types;
 SELECT sum(9223372036854775807 - id) FROM a;
 -- duckdb: SELECT small::bigint * small * small, -small::bigint, id // 2 FROM types
 SELECT small * small * small, -small, id / 2 FROM types;
--- duckdb: SELECT sum(v) // 7, sum(k) / 7, count(*) // 2 FROM c
+-- duckdb: SELECT sum(v) // 7, sum(k)::double / 7, count(*) // 2 FROM c
 SELECT sum(v) / 7, sum(k) / 7, sum(CASE WHEN k > 0 THEN 1 ELSE 0 END) / 2 FROM c;
 
 -- Decimals are exact, and meet floats as floats.
@@ -47,6 +47,7 @@ SELECT id FROM types WHERE day < date '2024-02-28' + interval '25 hours' AND day
 SELECT id FROM types WHERE moment < '9999-12-31' AND moment >= day AND instant < now() AND day <= '2024-02-29';
 SELECT id, moment - day > interval '12 hours', moment - timestamp '2024-02-27' > interval '2 days' FROM types;
 SELECT interval '1 day' = interval '24 hours', interval '1 month' > interval '31 days';
+-- duckdb: SELECT moment + id * interval '90 minutes', moment - interval '36 hours' FROM types
 SELECT moment + id * interval '90 minutes', moment - interval '3 days' / 2 FROM types;
 SELECT extract(day FROM moment - timestamp '2000-01-01'), extract(hour FROM moment - timestamp '2000-01-01') FROM types;
 -- duckdb: SELECT epoch(moment - day::timestamp), microsecond(moment) / 1e6, year(day), date_trunc('month', moment) FROM types
@@ -62,3 +63,11 @@ SELECT to_date('05 Mar 2024', 'DD Mon YYYY'), to_date('202403', 'YYYYMM'), make_
 -- Text.
 -- duckdb: SELECT '2024-02-29 12:30:45.123456', 'at 2024-02-29 12:30:45+00', '1', '1e+100', '1 day 02:00:00'
 SELECT moment::text, 'at ' || instant, 1::float::text, 1e100::text, interval '1 day 2 hours'::text FROM types WHERE id = 1;
+-- duckdb: SELECT s LIKE 'a%' OR s LIKE '_ee', s = 'a%', s <> 'ant' FROM a
+SELECT s SIMILAR TO 'a%|_ee', s LIKE 'a!%' ESCAPE '!', s NOT SIMILAR TO 'b.e|[^b-z](n|m)t' FROM a;
+
+-- Simplifying keeps NULLs and guards.
+SELECT id, NOT (k IN (1, 2, 3, 4, 5) AND k IN (6, 7, 8, 9)), k IN (1, 2, 3, 4) AND k NOT IN (2, 5, 6, NULL) FROM a;
+SELECT id, CASE WHEN v = 0 THEN false WHEN 100 / v > 4 THEN true ELSE false END FROM a WHERE v <> 20;
+SELECT id FROM a WHERE CASE WHEN v <> 0 THEN 100 / v > 6 ELSE false END;
+SELECT g, min(x)::text = 'NaN', max(x) > 1e300, max(x) < -1.7976931348623157e308 FROM (VALUES (1, 1::double precision), (1, 'NaN'), (1, 2), (2, '-inf')) t(g, x) GROUP BY g;

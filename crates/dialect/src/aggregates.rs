@@ -6,6 +6,7 @@
 mod accumulate;
 mod distinct;
 mod exact;
+mod extremes;
 mod floats;
 mod integers;
 mod moments;
@@ -25,6 +26,7 @@ use datafusion::logical_expr::{
 
 use self::accumulate::{Groups, Single, Total};
 use self::distinct::Distinct;
+use self::extremes::Extreme;
 use self::floats::FloatSum;
 use self::integers::IntegerSum;
 use self::moments::{Moments, Statistic};
@@ -36,6 +38,8 @@ enum Kind {
     /// A sum of integers as a `numeric`.
     SumBigint,
     Average,
+    Least,
+    Greatest,
     Of(Statistic),
 }
 
@@ -43,6 +47,8 @@ enum Kind {
 const DEFINITIONS: &[(&[&str], Kind)] = &[
     (&["sum"], Kind::Sum),
     (&["sum_bigint"], Kind::SumBigint),
+    (&["min_float"], Kind::Least),
+    (&["max_float"], Kind::Greatest),
     (&["avg", "mean"], Kind::Average),
     (&["var", "var_samp", "var_sample"], Kind::Of(Statistic::SampleVariance)),
     (&["var_pop", "var_population"], Kind::Of(Statistic::Variance)),
@@ -63,6 +69,8 @@ const DEFINITIONS: &[(&[&str], Kind)] = &[
 
 pub static SUM: LazyLock<Arc<AggregateUDF>> = LazyLock::new(|| define(DEFINITIONS[0]));
 pub static SUM_BIGINT: LazyLock<Arc<AggregateUDF>> = LazyLock::new(|| define(DEFINITIONS[1]));
+pub static MIN_FLOAT: LazyLock<Arc<AggregateUDF>> = LazyLock::new(|| define(DEFINITIONS[2]));
+pub static MAX_FLOAT: LazyLock<Arc<AggregateUDF>> = LazyLock::new(|| define(DEFINITIONS[3]));
 
 pub fn all() -> impl Iterator<Item = Arc<AggregateUDF>> {
     DEFINITIONS.iter().copied().map(define)
@@ -93,6 +101,14 @@ macro_rules! with_total {
         match ($kind, $input) {
             (Kind::Of(_), _) => {
                 type $total = Moments;
+                $body
+            }
+            (Kind::Least, _) => {
+                type $total = Extreme<false>;
+                $body
+            }
+            (Kind::Greatest, _) => {
+                type $total = Extreme<true>;
                 $body
             }
             (_, DataType::Float64) => {
@@ -147,7 +163,8 @@ impl AggregateUDFImpl for Exactly {
             {
                 vec![Float64; types.len()]
             }
-            (Kind::Of(_), _) => {
+            (Kind::Least | Kind::Greatest, [float]) if float.is_floating() => types.to_vec(),
+            (Kind::Of(_) | Kind::Least | Kind::Greatest, _) | (Kind::Average, [Interval(_)]) => {
                 return plan_err!("no function matches the arguments of {}", self.name);
             }
             (_, [UInt64]) => vec![Decimal128(20, 0)],
@@ -173,6 +190,7 @@ impl AggregateUDFImpl for Exactly {
                 DataType::Decimal128(38, QUOTIENT_SCALE.max(*scale))
             }
             (_, DataType::Decimal128(_, scale)) => DataType::Decimal128(38, *scale),
+            (Kind::Least | Kind::Greatest, float) => float.clone(),
             (Kind::Sum, DataType::Int64) => DataType::Int64,
             (Kind::SumBigint, DataType::Int64) => DataType::Decimal128(38, 0),
             _ => DataType::Float64,

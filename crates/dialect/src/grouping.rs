@@ -1,12 +1,36 @@
-//! Rewrites of aggregates that make them cheaper on a cluster.
+//! Rewrites of aggregates, once no other pass can add any.
 
 use datafusion::common::{Column, Result};
 use datafusion::logical_expr::expr::AggregateFunction;
-use datafusion::logical_expr::{Aggregate, Expr, ExprSchemable, LogicalPlan};
+use datafusion::logical_expr::{Aggregate, Expr, ExprSchemable, LogicalPlan, lit, when};
 
+use crate::aggregates::{MAX_FLOAT, MIN_FLOAT, SUM};
 use crate::algebra::{
-    aggregate, columns, extend, map_exprs, map_inputs, named, project, refresh, replace, take,
+    aggregate, columns, contains, extend, map_exprs, map_inputs, named, project, refresh, replace,
+    take,
 };
+
+/// DataFusion's grouped `min` and `max` of floats lose infinities, and depend on where a NaN comes.
+#[recursive::recursive]
+pub fn correct_extremes(plan: LogicalPlan) -> Result<LogicalPlan> {
+    let plan = map_inputs(plan, correct_extremes)?;
+    let LogicalPlan::Aggregate(node) = &plan else { return Ok(plan) };
+    if !node.schema.fields().iter().any(|field| field.data_type().is_floating()) {
+        return Ok(plan);
+    }
+    let schema = node.input.schema().clone();
+    map_exprs(plan, |mut expr| {
+        if let Expr::AggregateFunction(call) = &mut expr
+            && matches!(call.func.name(), "min" | "max")
+            && call.params.args[0].get_type(&schema)?.is_floating()
+        {
+            call.func =
+                if call.func.name() == "min" { MIN_FLOAT.clone() } else { MAX_FLOAT.clone() };
+            call.params.distinct = false;
+        }
+        Ok(expr)
+    })
+}
 
 #[recursive::recursive]
 pub fn improve(plan: LogicalPlan) -> Result<LogicalPlan> {
@@ -57,7 +81,7 @@ fn in_two_steps(node: &Aggregate) -> Result<Option<LogicalPlan>> {
             "count" | "sum" | "sum_bigint"
                 if !plain.get_type(node.input.schema())?.is_floating() =>
             {
-                (crate::aggregates::SUM.clone(), name("part", at))
+                (SUM.clone(), name("part", at))
             }
             _ => return Ok(None),
         };
@@ -78,7 +102,6 @@ fn in_two_steps(node: &Aggregate) -> Result<Option<LogicalPlan>> {
         columns(totals.schema()).into_iter().zip(node.schema.iter()).enumerate()
     {
         if counts.contains(&at) {
-            use datafusion::logical_expr::{lit, when};
             result = when(result.clone().is_not_null(), result).otherwise(lit(0_i64))?;
         }
         results.push(named(result.cast_to(wanted.1.data_type(), totals.schema())?, &wanted.into()));
@@ -94,9 +117,7 @@ fn share_arguments(mut node: Aggregate) -> Result<LogicalPlan> {
     for argument in
         arguments.iter().filter(|arg| arg.try_as_col().is_none() && arg.any_column_refs())
     {
-        let users = arguments
-            .iter()
-            .filter(|other| crate::algebra::contains(other, |part| part == argument));
+        let users = arguments.iter().filter(|other| contains(other, |part| part == argument));
         if users.count() > 1 && !argument.is_volatile() && !shared.contains(&argument) {
             shared.push(argument);
         }

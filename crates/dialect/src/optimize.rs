@@ -20,6 +20,7 @@ pub fn optimize(state: &SessionState, plan: LogicalPlan) -> Result<LogicalPlan> 
             .and_then(|plan| simplifier.plan(plan))
             .and_then(|plan| pushdown::push_down(plan, &simplifier))
             .and_then(grouping::improve)
+            .and_then(grouping::correct_extremes)
     });
     plan.map_err(to_error)
 }

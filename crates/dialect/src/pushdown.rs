@@ -12,7 +12,7 @@ use datafusion::logical_expr::{
     TableProviderFilterPushDown, TableScan,
 };
 
-pub use self::predicate::factored_conjuncts;
+pub use self::predicate::{cannot_fail, factored_conjuncts};
 use crate::algebra::{columns, contains, filter, inline, map_inputs, reads_only, take};
 use crate::simplify::Simplifier;
 use crate::with::computed_once;

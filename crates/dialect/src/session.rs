@@ -4,6 +4,7 @@ use std::sync::{Arc, LazyLock};
 
 use datafusion::catalog::{CatalogProviderList, MemoryCatalogProviderList};
 use datafusion::execution::{SessionState, SessionStateBuilder, SessionStateDefaults};
+use datafusion::physical_optimizer::optimizer::PhysicalOptimizer;
 use datafusion::prelude::SessionConfig;
 
 use crate::syntax::Hooks;
@@ -25,7 +26,12 @@ static TEMPLATE: LazyLock<SessionState> = LazyLock::new(|| {
     // Of two functions with one name, the later counts.
     builder.scalar_functions().get_or_insert_default().extend(functions::all());
     builder.aggregate_functions().get_or_insert_default().extend(aggregates::all());
-    builder.build()
+    // Predicates are where they belong already, and this rule confuses columns of the same name.
+    let rules = PhysicalOptimizer::new()
+        .rules
+        .into_iter()
+        .filter(|rule| !rule.name().starts_with("FilterPushdown"));
+    builder.with_physical_optimizer_rules(rules.collect()).build()
 });
 
 /// Our functions and options, with an empty default schema that no other call shares.

@@ -12,6 +12,7 @@ use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan, Operator, binar
 use datafusion::optimizer::simplify_expressions::ExprSimplifier;
 
 use crate::algebra::{contains, map_exprs, map_inputs, mentions};
+use crate::pushdown::cannot_fail;
 use crate::typing::input_schema;
 
 pub struct Simplifier {
@@ -34,7 +35,31 @@ impl Simplifier {
         map_exprs(plan, |expr| self.expr(expr, &schema))
     }
 
+    /// DataFusion merges `IN` lists across `AND` and `OR` without regard to NULLs, so it is shown
+    /// only one operand at a time.
+    #[recursive::recursive]
     pub fn expr(&self, expr: Expr, schema: &DFSchemaRef) -> Result<Expr> {
+        match expr {
+            Expr::BinaryExpr(pair) if pair.op.is_logic_operator() => Ok(connect(
+                self.expr(*pair.left, schema)?,
+                pair.op,
+                self.expr(*pair.right, schema)?,
+            )),
+            Expr::Not(operand) => match *operand {
+                Expr::BinaryExpr(pair) if pair.op.is_logic_operator() => {
+                    let dual = if pair.op == Operator::And { Operator::Or } else { Operator::And };
+                    self.expr(
+                        binary_expr(Expr::Not(pair.left), dual, Expr::Not(pair.right)),
+                        schema,
+                    )
+                }
+                other => self.operand(Expr::Not(other.into()), schema),
+            },
+            other => self.operand(other, schema),
+        }
+    }
+
+    fn operand(&self, expr: Expr, schema: &DFSchemaRef) -> Result<Expr> {
         if !contains(&expr, may_simplify) {
             return Ok(expr);
         }
@@ -43,11 +68,34 @@ impl Simplifier {
             .with_config_options(self.options.clone())
             .with_query_execution_start_time(Some(self.now))
             .build();
-        let simplified = ExprSimplifier::new(context).simplify(expr)?;
+        let guarded = expr.transform_up(|part| Ok(keep_guards(part, schema)))?.data;
+        let simplified = ExprSimplifier::new(context).simplify(guarded)?;
         let compared = simplified.transform_up(|part| {
             Ok(compare_as_dates(&part, schema).map_or(Transformed::no(part), Transformed::yes))
         })?;
         Ok(compared.data)
+    }
+}
+
+/// DataFusion turns a boolean `CASE` into `AND` and `OR`, which evaluate what it guards. It leaves
+/// `CASE true WHEN …` alone.
+fn keep_guards(mut expr: Expr, schema: &DFSchemaRef) -> Transformed<Expr> {
+    let is_at_risk = matches!(&expr, Expr::Case(case) if case.expr.is_none())
+        && !cannot_fail(&expr)
+        && expr.get_type(schema).is_ok_and(|data_type| data_type == DataType::Boolean);
+    if is_at_risk && let Expr::Case(case) = &mut expr {
+        case.expr = Some(Box::new(lit(true)));
+    }
+    Transformed::new_transformed(expr, is_at_risk)
+}
+
+/// `AND` or `OR`, unless a constant operand makes that needless.
+fn connect(left: Expr, op: Operator, right: Expr) -> Expr {
+    let (decisive, neutral) = (lit(op == Operator::Or), lit(op == Operator::And));
+    match (left, right) {
+        (left, right) if left == decisive || right == decisive => decisive,
+        (constant, other) | (other, constant) if constant == neutral => other,
+        (left, right) => binary_expr(left, op, right),
     }
 }
 

@@ -2,6 +2,7 @@
 
 mod exprs;
 mod hooks;
+mod pattern;
 mod select_list;
 mod using;
 
@@ -42,7 +43,7 @@ impl VisitorMut for Rewriter {
     type Break = Error;
 
     fn pre_visit_query(&mut self, query: &mut Query) -> ControlFlow<Error> {
-        let naming = if self.depth == 0 { self.naming } else { Naming::Plain };
+        let naming = (self.depth == 0).then_some(self.naming);
         self.depth += 1;
         match query.body.as_mut() {
             SetExpr::Select(select) => select_list::name(select, query.order_by.as_mut(), naming),
@@ -70,6 +71,9 @@ impl VisitorMut for Rewriter {
                 let name = Ident::new(format!("unnamed_{}", self.aliases_given));
                 *missing = Some(TableAlias { explicit: true, name, columns: vec![], at: None });
             }
+            TableFactor::Table { args: Some(args), .. } => {
+                args.args.iter_mut().for_each(exprs::in_nanoseconds)
+            }
             TableFactor::NestedJoin { table_with_joins, .. } => using::isolate(table_with_joins),
             _ => {}
         }
@@ -87,7 +91,10 @@ fn flow(result: Result<()>) -> ControlFlow<Error> {
 
 fn name_operands(operation: &mut SetExpr) {
     match operation {
-        SetExpr::Select(select) => select_list::name(select, None, Naming::Plain),
+        SetExpr::Select(select) => select_list::name(select, None, None),
+        SetExpr::Values(values) => {
+            values.rows.iter_mut().flat_map(|row| row.iter_mut()).for_each(exprs::keep_cast)
+        }
         SetExpr::SetOperation { left, right, .. } => {
             name_operands(left);
             name_operands(right);

@@ -140,7 +140,7 @@ async fn a_filter_on_a_key_reaches_both_tables() {
 async fn float_sums_are_exact_in_groups_totals_and_windows() {
     assert_eq!(run("SELECT sum(x), avg(x) FROM a").await.unwrap(), ["0.75,0.1875"]);
     assert_eq!(run("SELECT sum(x) FROM a GROUP BY k ORDER BY k").await.unwrap(), ["0.25", "0.5"]);
-    let sliding = "SELECT sum(CASE v WHEN 1 THEN 'inf' WHEN 2 THEN '-inf' ELSE x / x END) \
+    let sliding = "SELECT sum(CASE v WHEN 1 THEN 'inf'::float WHEN 2 THEN '-inf' ELSE x / x END) \
                    OVER (ORDER BY v ROWS 1 PRECEDING) FROM a ORDER BY v";
     assert_eq!(run(sliding).await.unwrap(), ["inf", "NaN", "-inf", "2.0"]);
     assert_eq!(run("SELECT var_pop(1e15 + v), corr(-v, v) FROM a").await.unwrap(), ["1.25,-1.0"]);

@@ -65,7 +65,7 @@ pub fn implied(predicate: &Expr, schema: &DFSchema) -> Option<Expr> {
 }
 
 /// A derived predicate meets rows that the written one would not have, so it must not raise errors.
-fn cannot_fail(predicate: &Expr) -> bool {
+pub fn cannot_fail(predicate: &Expr) -> bool {
     !contains(predicate, |part| match part {
         Expr::BinaryExpr(pair) => pair.op.is_numerical_operators(),
         Expr::Cast(_) | Expr::ScalarFunction(_) | Expr::HigherOrderFunction(_) => true,

@@ -19,8 +19,8 @@ use datafusion::logical_expr::{
 
 use super::{Unnester, reference_to, refers_to};
 use crate::algebra::{
-    aggregate, columns, contains, extend, filter, join, map_exprs, map_inputs, mentions, named,
-    number_rows, project, replace, take, union,
+    aggregate, any_node, columns, contains, extend, filter, join, map_exprs, map_inputs, mentions,
+    named, number_rows, project, replace, take, union,
 };
 
 /// For each outer row, the subquery's rows are those of `plan` that meet the `conditions`.
@@ -169,6 +169,11 @@ impl<'a> Lifter<'a> {
 
     /// The distinct values of the outer references.
     fn domain(&mut self) -> Result<(LogicalPlan, Vec<Expr>)> {
+        if any_node(self.outer, |node| mentions(node, Expr::is_volatile_node)) {
+            return not_impl_err!(
+                "this subquery cannot refer to rows that depend on a volatile function"
+            );
+        }
         let used = self.references.iter().filter_map(|r| reference_to(r, self.outer.schema()));
         let groups = used.map(|column| named(column.clone().into(), &self.unnester.name("outer")));
         let plan = aggregate(self.outer.clone(), groups.collect(), vec![])?;

@@ -1,9 +1,11 @@
 //! Expressions that DataFusion lacks or reads otherwise, in terms of those it has.
 
+use std::ops::ControlFlow;
+
 use datafusion::sql::sqlparser::ast::{
     BinaryOperator, CastKind, CharacterLength, DataType, ExactNumberInfo, Expr, Function,
     FunctionArg, FunctionArgExpr, FunctionArgumentList, FunctionArguments, Ident, ObjectName,
-    Query, SelectItem, SetExpr, TableFactor, UnaryOperator, Value,
+    Query, SelectItem, SetExpr, TableFactor, UnaryOperator, Value, visit_expressions_mut,
 };
 use datafusion::sql::sqlparser::dialect::GenericDialect;
 use datafusion::sql::sqlparser::parser::Parser;
@@ -58,6 +60,9 @@ pub fn respell(expr: &mut Expr) -> Result<()> {
             array: false,
         } => convert(*value, data_type),
         Expr::Function(function) => function_call(function),
+        pattern @ (Expr::Like { .. } | Expr::ILike { .. } | Expr::SimilarTo { .. }) => {
+            super::pattern::respell(pattern)?
+        }
         Expr::Value(constant) if is_beyond_numeric(&constant.value) => {
             let digits = Expr::value(Value::SingleQuotedString(constant.value.to_string()));
             cast(digits, DataType::DoublePrecision)
@@ -65,6 +70,34 @@ pub fn respell(expr: &mut Expr) -> Result<()> {
         other => other,
     };
     Ok(())
+}
+
+/// Hides a written cast to a decimal from the pass that undoes the planner's in `VALUES`.
+pub fn keep_cast(cell: &mut Expr) {
+    if let Expr::Nested(inner) = cell {
+        keep_cast(inner);
+    } else if matches!(
+        cell,
+        Expr::Cast { data_type: DataType::Numeric(_) | DataType::Decimal(_), .. }
+    ) {
+        *cell = call(TO_NUMERIC.name(), vec![take(cell)]);
+    }
+}
+
+/// `generate_series` takes timestamps in no other unit.
+pub fn in_nanoseconds(arg: &mut FunctionArg) {
+    let Some(arg) = unnamed(arg) else { return };
+    let _ = visit_expressions_mut(arg, |part| {
+        let data_type = match part {
+            Expr::Cast { data_type, .. } => Some(data_type),
+            Expr::TypedString(constant) => Some(&mut constant.data_type),
+            _ => None,
+        };
+        if let Some(DataType::Timestamp(digits, _)) = data_type {
+            *digits = Some(9);
+        }
+        ControlFlow::<()>::Continue(())
+    });
 }
 
 fn call(name: &str, args: Vec<Expr>) -> Expr {

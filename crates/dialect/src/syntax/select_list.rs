@@ -1,21 +1,31 @@
 //! Gives each item of a select list PostgreSQL's name for it, made unique where it must be.
 
+use std::ops::ControlFlow;
+
 use datafusion::sql::sqlparser::ast::{
-    Distinct, Expr, GroupByExpr, Ident, OrderBy, OrderByKind, Select, SelectItem,
-    SelectItemQualifiedWildcardKind, Value,
+    Distinct, Expr, GroupByExpr, Ident, OrderBy, OrderByExpr, OrderByKind, Select, SelectItem,
+    SelectItemQualifiedWildcardKind, Value, visit_expressions,
 };
 
 use super::Naming;
 use crate::names::{folded, numbered, of_item};
 use crate::parse::take;
 
-pub fn name(select: &mut Select, order_by: Option<&mut OrderBy>, naming: Naming) {
+/// Only the outermost select list has a `naming`. The others' names can be referred to.
+pub fn name(select: &mut Select, order_by: Option<&mut OrderBy>, naming: Option<Naming>) {
+    let sort_keys = match order_by {
+        Some(OrderBy { kind: OrderByKind::Expressions(keys), .. }) => keys.as_mut_slice(),
+        _ => &mut [],
+    };
     let names: Vec<Option<String>> = select.projection.iter().map(of_item).collect();
     let mut renamed = vec![];
     for (at, name) in names.iter().enumerate() {
         let Some(name) = name else { continue };
         let repeats = names[..at].iter().flatten().any(|earlier| earlier == name);
-        let clashes = repeats || naming == Naming::Numbered || is_in_wildcard(select, at, name);
+        let clashes = repeats
+            || naming == Some(Naming::Numbered)
+            || naming.is_some() && hides_input(&select.projection[at], name, sort_keys)
+            || is_in_wildcard(select, at, name);
         let item = &mut select.projection[at];
         if !clashes && matches!(item, SelectItem::UnnamedExpr(expr) if is_column(expr)) {
             continue;
@@ -25,7 +35,7 @@ pub fn name(select: &mut Select, order_by: Option<&mut OrderBy>, naming: Naming)
         };
         let alias =
             Ident::with_quote('"', if clashes { numbered(name, at + 1) } else { name.clone() });
-        if clashes {
+        if !sort_keys.is_empty() {
             renamed.push(Renamed {
                 name: (!repeats).then_some(name),
                 expr: expr.clone(),
@@ -35,11 +45,9 @@ pub fn name(select: &mut Select, order_by: Option<&mut OrderBy>, naming: Naming)
         *item = SelectItem::ExprWithAlias { expr: take(expr), alias };
     }
 
-    if let Some(OrderBy { kind: OrderByKind::Expressions(keys), .. }) = order_by {
-        for key in keys {
-            if let Some(item) = renamed.iter().find(|item| item.is_meant_by(&key.expr)) {
-                key.expr = Expr::Identifier(item.alias.clone());
-            }
+    for key in sort_keys {
+        if let Some(item) = renamed.iter().find(|item| item.is_meant_by(&key.expr)) {
+            key.expr = Expr::Identifier(item.alias.clone());
         }
     }
     if let Some(Distinct::On(keys)) = &mut select.distinct {
@@ -61,10 +69,27 @@ impl Renamed<'_> {
     fn is_meant_by(&self, key: &Expr) -> bool {
         match key {
             Expr::Identifier(name) => self.name == Some(&folded(name)),
-            Expr::CompoundIdentifier(_) => *key == self.expr,
-            _ => false,
+            Expr::Value(_) => false,
+            _ => *key == self.expr,
         }
     }
+}
+
+/// Within an expression of `ORDER BY`, a name means the input's column before the output's.
+fn hides_input(item: &SelectItem, name: &str, sort_keys: &[OrderByExpr]) -> bool {
+    let mentions = |expr: &Expr| {
+        let search = visit_expressions(expr, |part| match part {
+            Expr::Identifier(column) if folded(column) == name => ControlFlow::Break(()),
+            _ => ControlFlow::Continue(()),
+        });
+        search.is_break()
+    };
+    let input_has_name = match item {
+        SelectItem::UnnamedExpr(expr) => !is_column(expr),
+        SelectItem::ExprWithAlias { expr, .. } => mentions(expr),
+        _ => false,
+    };
+    input_has_name && sort_keys.iter().any(|key| !is_column(&key.expr) && mentions(&key.expr))
 }
 
 fn is_column(expr: &Expr) -> bool {

@@ -112,20 +112,39 @@ pub fn select_each(node: Values) -> Result<LogicalPlan> {
     if rows.len() == 1 { Ok(take(rows.remove(0))) } else { union(rows, &names) }
 }
 
+/// The planner has cast the cells to types of its own choice. Casts to decimals are undone, since
+/// they would round quotients and floats. A written one is inside a call by now.
 pub fn values(node: Values, mut typed: impl FnMut(Expr) -> Result<Expr>) -> Result<LogicalPlan> {
-    let mut typed_row =
-        |row: Vec<Expr>| row.into_iter().map(&mut typed).collect::<Result<Vec<_>>>();
-    LogicalPlanBuilder::values(node.values.into_iter().map(&mut typed_row).collect::<Result<_>>()?)?
-        .build()
+    let mut rows = node.values;
+    let no_columns = DFSchema::empty();
+    for at in 0..node.schema.fields().len() {
+        let mut common = DataType::Null;
+        for row in &mut rows {
+            row[at] = typed(match std::mem::take(&mut row[at]) {
+                Expr::Cast(node) if node.field.data_type().is_decimal() => *node.expr,
+                other => other,
+            })?;
+            common = widen(common, &row[at].get_type(&no_columns)?, "VALUES")?;
+        }
+        for row in &mut rows {
+            let from = row[at].get_type(&no_columns)?;
+            row[at] = convert(std::mem::take(&mut row[at]), &from, &common);
+        }
+    }
+    LogicalPlanBuilder::values(rows)?.build()
+}
+
+fn widen(common: DataType, next: &DataType, operation: &str) -> Result<DataType> {
+    match common_type(&common, next) {
+        Some(common) => Ok(common),
+        None => plan_err!("{operation} cannot coerce {common} and {next} to one type"),
+    }
 }
 
 fn common_types(inputs: &[Arc<LogicalPlan>], operation: &str) -> Result<Vec<DataType>> {
     let of_column = |at: usize| {
         let mut types = inputs.iter().map(|input| input.schema().field(at).data_type());
-        types.try_fold(DataType::Null, |common, next| match common_type(&common, next) {
-            Some(common) => Ok(common),
-            None => plan_err!("{operation} cannot coerce {common} and {next} to one type"),
-        })
+        types.try_fold(DataType::Null, |common, next| widen(common, next, operation))
     };
     (0..inputs[0].schema().fields().len()).map(of_column).collect()
 }
