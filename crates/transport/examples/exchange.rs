@@ -23,6 +23,10 @@ use rand_chacha::ChaCha8Rng;
 #[global_allocator]
 static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 
+/// As in the program, large buffers are kept for reuse.
+#[unsafe(export_name = "_rjem_malloc_conf")]
+static ALLOCATOR_OPTIONS: &[u8; 21] = b"oversize_threshold:0\0";
+
 type Result<T> = std::result::Result<T, Box<dyn std::error::Error>>;
 
 const BYTES: usize = 100_000_000;
