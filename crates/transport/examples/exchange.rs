@@ -1,10 +1,10 @@
 //! Measures the exchange alone: `cargo run --release --example exchange`.
 //!
-//! It prints milliseconds of CPU time, of the whole process, for each 100 MB of rows: the best of
-//! several runs. A remote read crosses loopback, so it counts both the holder and the reader.
+//! It prints milliseconds of CPU time, of the whole process, for each 100 MB of rows: the best run
+//! in two seconds. A remote read crosses loopback, so it counts both the holder and the reader.
 
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use arrow::array::{ArrayRef, Int64Array, RecordBatch, StringViewArray};
 use datafusion::execution::memory_pool::UnboundedMemoryPool;
@@ -30,7 +30,7 @@ static ALLOCATOR_OPTIONS: &[u8; 21] = b"oversize_threshold:0\0";
 type Result<T> = std::result::Result<T, Box<dyn std::error::Error>>;
 
 const BYTES: usize = 100_000_000;
-const REPEATS: usize = 5;
+const TIME_FOR_EACH_FIGURE: Duration = Duration::from_secs(2);
 const QUERY: QueryId = QueryId(1);
 const EXCHANGE: ExchangeId = ExchangeId(1);
 const KEY: ColumnId = ColumnId(0);
@@ -73,8 +73,8 @@ async fn cpu_ms(mut work: impl AsyncFnMut() -> Result<()>) -> Result<f64> {
         let usage = getrusage(UsageWho::RUSAGE_SELF)?;
         Ok((usage.user_time() + usage.system_time()).num_microseconds() as f64 / 1000.0)
     };
-    let mut best = f64::MAX;
-    for _ in 0..REPEATS {
+    let (mut best, began) = (f64::MAX, Instant::now());
+    while began.elapsed() < TIME_FOR_EACH_FIGURE {
         let start = now()?;
         work().await?;
         best = best.min(now()? - start);
@@ -140,34 +140,48 @@ impl Bench {
     }
 }
 
+fn hashed() -> Layout {
+    Layout::Hashed(vec![KEY])
+}
+
 #[tokio::main(flavor = "current_thread")]
 async fn main() -> Result<()> {
-    let (mut random, hashed) = (ChaCha8Rng::seed_from_u64(1), || Layout::Hashed(vec![KEY]));
-    let sorted =
-        || Layout::Sorted(vec![SortKey { column: KEY, descending: false, nulls_first: false }]);
-    println!(
-        "| Rows | Stored | Write | Sketched | Sorted | Local read, 16 tasks | Remote, 16 | 256 | 4,096 |"
-    );
-    println!("|---|---|---|---|---|---|---|---|---|");
-    for data in [Data::Ints, Data::Skewed, Data::Strings] {
-        let count = BYTES / compact_bytes(&batch(data, &mut random)?);
-        let batches: Vec<_> =
-            (0..count).map(|_| batch(data, &mut random)).collect::<Result<_>>()?;
-        for (place, memory) in [("memory", Bytes::mib(1024)), ("disk", Bytes(0))] {
-            let mut bench = Bench::new(memory).await?;
-            let sorted = cpu_ms(async || bench.write(&batches, sorted(), &[])).await?;
-            let sketched = cpu_ms(async || bench.write(&batches, hashed(), &[KEY])).await?;
-            let written = cpu_ms(async || bench.write(&batches, hashed(), &[])).await?;
-            print!("| {data:?} | {place} | {written:.0} | {sketched:.0} | {sorted:.0} |");
-            let Bench { local, remote, .. } = &bench;
-            for (reader, tasks) in [(local, 16), (remote, 16), (remote, 256), (remote, 4096)] {
-                print!(
-                    " {:.0} |",
-                    cpu_ms(async || bench.read(reader, &batches[0], tasks).await).await?
-                );
-            }
-            println!();
+    let mut random = ChaCha8Rng::seed_from_u64(1);
+    let mut cases = Vec::new();
+    for (place, memory) in [("memory", Bytes::mib(1024)), ("disk", Bytes(0))] {
+        for data in [Data::Ints, Data::Skewed, Data::Strings] {
+            let count = BYTES / compact_bytes(&batch(data, &mut random)?);
+            let batches =
+                (0..count).map(|_| batch(data, &mut random)).collect::<Result<Vec<_>>>()?;
+            cases.push((format!("{data:?}, {place}"), batches, Bench::new(memory).await?));
         }
+    }
+
+    println!("| Write | Sorted | Hashed | Hashed and sketched |\n|---|---|---|---|");
+    let sorted =
+        Layout::Sorted(vec![SortKey { column: KEY, descending: false, nulls_first: false }]);
+    for (name, batches, bench) in &mut cases {
+        print!("| {name} |");
+        for (layout, sketch) in [(sorted.clone(), &[][..]), (hashed(), &[]), (hashed(), &[KEY])] {
+            print!(
+                " {:.0} |",
+                cpu_ms(async || bench.write(batches, layout.clone(), sketch)).await?
+            );
+        }
+        println!();
+    }
+
+    println!("\n| Read | Local, 16 tasks | Remote, 16 | 256 | 4,096 |\n|---|---|---|---|---|");
+    for (name, batches, bench) in &cases {
+        print!("| {name} |");
+        let Bench { local, remote, .. } = bench;
+        for (reader, tasks) in [(local, 16), (remote, 16), (remote, 256), (remote, 4096)] {
+            print!(
+                " {:.0} |",
+                cpu_ms(async || bench.read(reader, &batches[0], tasks).await).await?
+            );
+        }
+        println!();
     }
 
     let (mut bench, tiny) = (Bench::new(Bytes::mib(1)).await?, batch(Data::Strings, &mut random)?);
