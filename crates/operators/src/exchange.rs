@@ -22,6 +22,7 @@ mod keys;
 mod merge;
 mod reader;
 mod run;
+mod scatter;
 mod size;
 mod store;
 mod wire;
