@@ -22,7 +22,6 @@ mod keys;
 mod merge;
 mod reader;
 mod run;
-mod scatter;
 mod size;
 mod store;
 mod wire;

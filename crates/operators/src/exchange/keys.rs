@@ -9,8 +9,6 @@ use arrow::error::ArrowError;
 use arrow::row::{RowConverter, Rows, SortField};
 use pivotwell_protocol::SortBoundary;
 
-use super::scatter::{Places, invert};
-
 type Result<T> = std::result::Result<T, ArrowError>;
 
 const MAX_SAMPLES: usize = 64;
@@ -40,8 +38,8 @@ impl KeyOrder {
         Ok(SortBoundary(self.encode(batch, row..row + 1)?.row(0).data().to_vec()))
     }
 
-    /// The place in key order of each row of `batches`.
-    pub fn sort(&self, batches: &[RecordBatch], samples: &mut Samples) -> Result<Places> {
+    /// The positions of the rows of `batches`, counted through all of them, in key order.
+    pub fn sort(&self, batches: &[RecordBatch], samples: &mut Samples) -> Result<Vec<u32>> {
         let mut keys = self.converter.empty_rows(batches.iter().map(|b| b.num_rows()).sum(), 0);
         for batch in batches {
             let columns: Vec<_> = self.columns.iter().map(|&i| batch.column(i).clone()).collect();
@@ -53,11 +51,11 @@ impl KeyOrder {
         for ties in order.chunk_by_mut(|a, b| a.0 == b.0) {
             ties.sort_unstable_by_key(|&(_, row)| key(row));
         }
+        let order: Vec<u32> = order.into_iter().map(|(_, row)| row).collect();
         for rows in order.chunks(order.len().div_ceil(MAX_SAMPLES).max(1)) {
-            samples.0.push((SortBoundary(key(rows[rows.len() / 2].1).to_vec()), rows.len()));
+            samples.0.push((SortBoundary(key(rows[rows.len() / 2]).to_vec()), rows.len()));
         }
-        // SAFETY: `order` began with each row once, and was only sorted.
-        Ok(unsafe { Places::new(invert(order.iter().map(|&(_, row)| row))) })
+        Ok(order)
     }
 
     /// How many rows of the sorted `batch` have a key below `boundary`.

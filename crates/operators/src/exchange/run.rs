@@ -2,8 +2,8 @@
 
 use std::ops::Range;
 
-use arrow::array::{BooleanArray, RecordBatch};
-use arrow::compute::filter_record_batch;
+use arrow::array::{BooleanArray, RecordBatch, UInt32Array};
+use arrow::compute::{filter_record_batch, take};
 use arrow::datatypes::SchemaRef;
 use datafusion::common::{Result, internal_datafusion_err};
 use pivotwell_protocol::{BUCKETS, Selection, SortBoundary};
@@ -11,7 +11,6 @@ use serde::{Deserialize, Serialize};
 
 use super::flat;
 use super::keys::KeyOrder;
-use super::scatter::Places;
 use crate::hash::hash_rows;
 
 pub(super) struct Run {
@@ -29,8 +28,8 @@ impl BucketIndex {
         Self(vec![(0, rows as u32)])
     }
 
-    /// A stable counting sort. Returns the index, and each row's place in bucket order.
-    pub fn sort(buckets: &[u16]) -> (Self, Places) {
+    /// A stable counting sort. Returns the index, and the rows' positions in bucket order.
+    pub fn sort(buckets: &[u16]) -> (Self, Vec<u32>) {
         let mut next = [0u32; BUCKETS as usize];
         buckets.iter().for_each(|&bucket| next[usize::from(bucket % BUCKETS)] += 1);
         let (mut index, mut end) = (Vec::new(), 0);
@@ -39,12 +38,13 @@ impl BucketIndex {
             index.push((bucket, end));
         }
         index.shrink_to_fit();
-        let places = buckets.iter().map(|&bucket| {
+        let mut order = vec![0; buckets.len()];
+        for (row, &bucket) in (0..).zip(buckets) {
             let slot = &mut next[usize::from(bucket % BUCKETS)];
-            std::mem::replace(slot, *slot + 1)
-        });
-        // SAFETY: each bucket hands out the places of its own stretch, one for each of its rows.
-        (Self(index), unsafe { Places::new(places.collect()) })
+            order[*slot as usize] = row;
+            *slot += 1;
+        }
+        (Self(index), order)
     }
 
     pub fn iter(&self) -> impl Iterator<Item = (u16, Range<usize>)> {
@@ -75,24 +75,26 @@ impl BucketIndex {
 }
 
 impl Run {
-    /// Joins `batches`, with their rows moved to `places` if there are any.
-    pub fn join(
+    /// Joins `batches`, with their rows in `order` if there is one.
+    pub fn gather(
         schema: &SchemaRef,
         batches: Vec<RecordBatch>,
-        places: Option<Places>,
+        order: Option<Vec<u32>>,
         index: BucketIndex,
     ) -> Result<Self> {
         let count = batches.iter().map(RecordBatch::num_rows).sum();
+        let order = order.map(UInt32Array::from);
         let mut batches: Vec<_> =
             batches.into_iter().map(|b| b.into_parts().1.into_iter()).collect();
         let mut columns = Vec::new();
         // Each column's pieces are freed as soon as it is done.
         for _ in schema.fields() {
             let pieces: Vec<_> = batches.iter_mut().filter_map(Iterator::next).collect();
-            let pieces: Vec<_> = pieces.iter().map(AsRef::as_ref).collect();
-            columns.push(match &places {
-                Some(places) => places.scatter(&pieces)?,
-                None => flat::copy(&pieces)?,
+            let column = flat::copy(&pieces.iter().map(AsRef::as_ref).collect::<Vec<_>>())?;
+            drop(pieces);
+            columns.push(match &order {
+                Some(order) => take(&column, order, None)?,
+                None => column,
             });
         }
         Ok(Self { rows: flat::batch(schema, columns, count)?, index })

@@ -190,18 +190,18 @@ impl OutputWriter {
         if rows == 0 {
             return Ok(());
         }
-        let (index, places) = match (&mut self.arrangement, &self.output.order) {
+        let (index, order) = match (&mut self.arrangement, &self.output.order) {
             (Arrangement::Hashed { buckets, .. }, _) if !buckets.is_empty() => {
-                let (index, places) = BucketIndex::sort(buckets);
+                let (index, order) = BucketIndex::sort(buckets);
                 buckets.clear();
-                (index, Some(places))
+                (index, Some(order))
             }
             (Arrangement::Sorted(samples), Some(keys)) => {
                 (BucketIndex::single(rows), Some(keys.sort(&batches, samples)?))
             }
             _ => (BucketIndex::single(rows), None),
         };
-        let run = Run::join(&self.output.stored, batches, places, index)?;
+        let run = Run::gather(&self.output.stored, batches, order, index)?;
         if let Arrangement::Hashed { sizes, .. } = &mut self.arrangement {
             for (bucket, rows) in run.index.iter() {
                 let bytes = Bytes(bytes_of(&run.rows, rows.clone()) as u64);
