@@ -152,20 +152,17 @@ impl OutputStore {
         Some((output, rows))
     }
 
-    /// Adds `run` to `output`, in memory if both the store's limit and the pool allow.
-    pub(super) fn keep(&self, run: Run, output: &StoredOutput) -> Result<()> {
+    /// Keeps a run of `output`, in memory if both the store's limit and the pool allow.
+    pub(super) fn keep(&self, run: Run, output: &StoredOutput) -> Result<Place> {
         let (bytes, reservation) = (run.memory_bytes(), Arc::clone(&self.0.reservation));
         // No lock is held while the pool is asked, because its answer may be to evict.
-        let place = if reservation.try_grow(bytes).is_err() {
-            self.write(&run, output)?
-        } else if reservation.size() <= self.0.memory_limit {
-            Place::Memory(Arc::new(HeldRun { run, bytes, reservation }))
-        } else {
+        if reservation.try_grow(bytes).is_ok() {
+            if reservation.size() <= self.0.memory_limit {
+                return Ok(Place::Memory(Arc::new(HeldRun { run, bytes, reservation })));
+            }
             reservation.shrink(bytes);
-            self.write(&run, output)?
-        };
-        output.runs.lock().push(place);
-        Ok(())
+        }
+        self.write(&run, output)
     }
 
     fn write(&self, run: &Run, output: &StoredOutput) -> Result<Place> {

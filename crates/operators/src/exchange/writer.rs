@@ -20,12 +20,16 @@ use super::flat;
 use super::keys::{KeyOrder, Samples};
 use super::run::{BucketIndex, Run};
 use super::size::{Limit, array_bytes, bytes_of};
-use super::store::{OutputKey, OutputStore, StoredOutput};
+use super::store::{OutputKey, OutputStore, Place, StoredOutput};
 use crate::failure::raise;
 use crate::hash::hash_rows;
 use crate::sketch::Sketcher;
 
-const RUN_BYTES: usize = 8 << 20;
+/// A run this small is put in order within the processor's cache.
+const MEMORY_RUN_BYTES: usize = 2 << 20;
+
+/// On disk every reader reads at least one block of each run, so runs are few and long.
+const DISK_RUN_BYTES: usize = 16 << 20;
 
 /// A writer takes this much even if the pool refuses, since it cannot work with less.
 const MIN_RUN_BYTES: usize = 512 << 10;
@@ -49,6 +53,8 @@ pub struct OutputWriter {
     /// The flat rows of the next run, and what they cost.
     pending: Vec<RecordBatch>,
     pending_bytes: usize,
+    /// Chosen on the guess that the next run goes where the last one went.
+    run_bytes: usize,
     /// Twice the pending bytes, since putting them in order copies them.
     reservation: MemoryReservation,
     hashes: Vec<u64>,
@@ -130,6 +136,7 @@ impl OutputStore {
             size: Size::default(),
             pending: Vec::new(),
             pending_bytes: 0,
+            run_bytes: MEMORY_RUN_BYTES,
             reservation: MemoryConsumer::new("output writer").register(self.pool()),
             hashes: Vec::new(),
         })
@@ -178,7 +185,7 @@ impl OutputWriter {
         self.pending.push(flat);
 
         let refused = self.reservation.try_resize(2 * self.pending_bytes).is_err();
-        if self.pending_bytes >= if refused { MIN_RUN_BYTES } else { RUN_BYTES } {
+        if self.pending_bytes >= if refused { MIN_RUN_BYTES } else { self.run_bytes } {
             self.close_run()?;
         }
         Ok(())
@@ -209,7 +216,12 @@ impl OutputWriter {
             }
         }
         self.reservation.resize(run.memory_bytes().min(self.reservation.size()));
-        self.store.keep(run, &self.output)?;
+        let place = self.store.keep(run, &self.output)?;
+        self.run_bytes = match place {
+            Place::Memory(_) => MEMORY_RUN_BYTES,
+            Place::Disk(_) => DISK_RUN_BYTES,
+        };
+        self.output.runs.lock().push(place);
         self.reservation.free();
         self.pending_bytes = 0;
         Ok(())
