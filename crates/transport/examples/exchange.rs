@@ -11,7 +11,7 @@ use datafusion::execution::memory_pool::UnboundedMemoryPool;
 use futures::TryStreamExt;
 use nix::sys::resource::{UsageWho, getrusage};
 use nix::sys::time::TimeValLike;
-use pivotwell_operators::exchange::{ExchangeReader, OutputStore, compact_bytes};
+use pivotwell_operators::exchange::{ExchangeReader, OutputStore, Request, compact_bytes};
 use pivotwell_protocol::{
     AttemptId, BUCKETS, Blocks, Bytes, ColumnId, ExchangeId, Layout, Manifest, OutputLocation,
     QueryId, Selection, Sink, SortKey,
@@ -171,7 +171,9 @@ async fn main() -> Result<()> {
         println!();
     }
 
-    println!("\n| Read | Local, 16 tasks | Remote, 16 | 256 | 4,096 |\n|---|---|---|---|---|");
+    println!(
+        "\n| Read | Local, 16 tasks | Remote, 16 | 256 | 4,096 | MB sent |\n|---|---|---|---|---|---|"
+    );
     for (name, batches, bench) in &cases {
         print!("| {name} |");
         let Bench { local, remote, .. } = bench;
@@ -181,7 +183,9 @@ async fn main() -> Result<()> {
                 cpu_ms(async || bench.read(reader, &batches[0], tasks).await).await?
             );
         }
-        println!();
+        let OutputLocation { attempt, rows, .. } = bench.manifest.outputs[0];
+        let frames = bench.store.reply(Request::whole("", QUERY, attempt, EXCHANGE, rows));
+        println!(" {} |", frames.map(|frame| frame.stored_bytes()).sum::<usize>() / 1_000_000);
     }
 
     let (mut bench, tiny) = (Bench::new(Bytes::mib(1)).await?, batch(Data::Strings, &mut random)?);
