@@ -53,8 +53,7 @@ impl Frame {
         note: &impl Serialize,
         rows: &RecordBatch,
     ) -> Result<Self> {
-        let options = IpcWriteOptions::try_new(ALIGNMENT, false, MetadataVersion::V5)?
-            .try_with_compression(Some(arrow::ipc::CompressionType::LZ4_FRAME))?;
+        let options = IpcWriteOptions::try_new(ALIGNMENT, false, MetadataVersion::V5)?;
         let (_, message) = IpcDataGenerator::default().encode(
             rows,
             &mut DictionaryTracker::new(false),
