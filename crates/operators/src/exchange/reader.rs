@@ -202,19 +202,17 @@ enum Arrival {
 impl Reading {
     /// One holder is always asked. More are only if there is memory for what they may send.
     fn ask_more_holders(&mut self) {
-        let width = |field: &arrow::datatypes::FieldRef| {
-            field.data_type().primitive_width().unwrap_or(VARIABLE_WIDTH_BYTES)
-        };
-        while let Some(request) = self.waiting.front() {
-            let row_bytes: usize = self.flat.fields().iter().map(width).sum();
+        let widths = self.flat.fields().iter().map(|field| field.data_type().primitive_width());
+        let row_bytes: usize = widths.map(|width| width.unwrap_or(VARIABLE_WIDTH_BYTES)).sum();
+        while self.fetching.len() < MAX_HOLDERS_AT_ONCE
+            && let Some(request) = self.waiting.front()
+        {
             let buffer_bytes = (request.most_rows().0 as usize)
                 .saturating_mul(row_bytes)
                 .min(STREAM_WINDOW_BYTES + 2 * PAGE.bytes);
             let total = self.buffered_bytes + buffer_bytes;
-            let granted = total <= MAX_BUFFERED_BYTES
-                && self.fetching.len() < MAX_HOLDERS_AT_ONCE
-                && self.buffers.try_resize(total).is_ok();
-            if !granted && self.buffered_bytes > 0 || self.fetching.len() >= MAX_HOLDERS_AT_ONCE {
+            let granted = total <= MAX_BUFFERED_BYTES && self.buffers.try_resize(total).is_ok();
+            if !granted && self.buffered_bytes > 0 {
                 return;
             }
             self.buffered_bytes = total;

@@ -2,7 +2,7 @@
 //!
 //! An output is entered when its writer is made, and can be read once that has finished. A discard
 //! takes the entry away, so a writer that finishes afterwards has nowhere to leave anything. Every
-//! run in memory is covered by a reservation for as long as anyone holds it.
+//! run that the store keeps in memory is covered by its reservation.
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
@@ -107,8 +107,8 @@ impl OutputStore {
     }
 
     /// Moves runs to disk, those of the oldest queries first, until `wanted` is freed or none is
-    /// left, and returns how much. It blocks while it writes. A run that is being read is freed
-    /// only when its reader moves on.
+    /// left, and returns how much. It blocks while it writes. A reader may hold on to
+    /// the one run that it is in the middle of.
     pub fn evict(&self, wanted: Bytes) -> Result<Bytes> {
         let outputs: Vec<_> = self.0.outputs.lock().values().cloned().collect();
         let mut freed = Bytes(0);

@@ -13,7 +13,7 @@ use datafusion::common::{Result, internal_err};
 use datafusion::execution::memory_pool::{MemoryConsumer, MemoryReservation};
 use pivotwell_protocol::{
     AttemptId, BUCKETS, Bytes, ColumnId, Failure, HOT_BUCKET_DIVISOR, HotBucket, Layout, Output,
-    QueryId, Rows, Sink, Size, bucket_of,
+    QueryId, Rows, Sink, Size, SortKey, bucket_of,
 };
 
 use super::flat;
@@ -92,27 +92,16 @@ impl OutputStore {
         let mut columns = positions(&sink.columns)?;
         let schema = Arc::new(schema_of(&columns));
 
-        let mut sort_keys = Vec::new();
-        let arrangement = match &sink.layout {
-            Layout::Hashed(keys) => Arrangement::Hashed {
-                keys: positions(keys)?,
-                buckets: Vec::new(),
-                sizes: vec![Size::default(); BUCKETS.into()],
-            },
-            Layout::Sorted(keys) => {
-                for key in keys {
-                    let column = position(&key.column)?;
-                    let stored =
-                        columns.iter().position(|&own| own == column).unwrap_or_else(|| {
-                            columns.push(column);
-                            columns.len() - 1
-                        });
-                    sort_keys.push((stored, SortOptions::new(key.descending, key.nulls_first)));
-                }
-                Arrangement::Sorted(Samples::default())
+        let (arrangement, sort_keys) = match &sink.layout {
+            Layout::Hashed(keys) => {
+                let (keys, sizes) = (positions(keys)?, vec![Size::default(); BUCKETS.into()]);
+                (Arrangement::Hashed { keys, buckets: Vec::new(), sizes }, Vec::new())
             }
-            Layout::Result => Arrangement::AsWritten,
-            Layout::Discarded => Arrangement::Discarded,
+            Layout::Sorted(keys) => {
+                (Arrangement::Sorted(Samples::default()), store_keys(keys, input, &mut columns)?)
+            }
+            Layout::Result => (Arrangement::AsWritten, Vec::new()),
+            Layout::Discarded => (Arrangement::Discarded, Vec::new()),
         };
         let stored = flat::schema(&schema_of(&columns));
         let order =
@@ -141,6 +130,23 @@ impl OutputStore {
             hashes: Vec::new(),
         })
     }
+}
+
+/// Finds each key among the stored `columns` of `input`, and appends those that are missing.
+fn store_keys(
+    keys: &[SortKey],
+    input: &Schema,
+    columns: &mut Vec<usize>,
+) -> Result<Vec<(usize, SortOptions)>> {
+    let stored = keys.iter().map(|key| {
+        let column = input.index_of(&key.column.to_string())?;
+        let position = columns.iter().position(|&own| own == column).unwrap_or_else(|| {
+            columns.push(column);
+            columns.len() - 1
+        });
+        Ok((position, SortOptions::new(key.descending, key.nulls_first)))
+    });
+    stored.collect()
 }
 
 impl OutputWriter {
