@@ -41,10 +41,10 @@ impl Database {
         let ownership = claim(path)?;
         let writer = connect_writer(path).map_err(|error| failed(path, error))?;
         let (unsynced, wakeups) = sync_channel(1);
-        let log = with_suffix(path, "-wal");
+        let own_path = path.to_owned();
         std::thread::Builder::new()
             .name("catalog-sync".into())
-            .spawn(move || sync_behind(&log, &wakeups))
+            .spawn(move || sync_behind(&own_path, &wakeups))
             .map_err(|error| unusable(path, &error))?;
         let database = Self {
             path: path.to_owned(),
@@ -67,20 +67,17 @@ impl Database {
         durability: Durability,
         change: impl FnOnce(&Transaction) -> rusqlite::Result<T>,
     ) -> Result<T> {
-        let mut writer = self.writer.lock();
-        let outcome = match durability {
-            Durability::Soon => transact(&mut writer, change),
-            Durability::Now => writer.pragma_update(None, "synchronous", "FULL").and_then(|()| {
-                let outcome = transact(&mut writer, change);
-                writer.pragma_update(None, "synchronous", "NORMAL").and(outcome)
-            }),
-        };
-        drop(writer);
-        if durability == Durability::Soon {
+        let outcome = transact(&mut self.writer.lock(), change);
+        let value = outcome.map_err(|error| failed(&self.path, error))?;
+        match durability {
+            // With the writer released, so that the history does not wait for the disk too.
+            Durability::Now => {
+                sync_log(&self.path).map_err(|error| unusable(&self.path, &error))?
+            }
             // A full channel means that a sync is already due.
-            let _ = self.unsynced.try_send(());
+            Durability::Soon => self.unsynced.try_send(()).unwrap_or(()),
         }
-        outcome.map_err(|error| failed(&self.path, error))
+        Ok(value)
     }
 
     pub fn read<T>(&self, query: impl FnOnce(&Connection) -> rusqlite::Result<T>) -> Result<T> {
@@ -150,16 +147,21 @@ fn transact<T>(
     Ok(value)
 }
 
+/// Makes every commit so far durable: each is in the log, or was synced when it was checkpointed.
+fn sync_log(path: &Path) -> std::io::Result<()> {
+    // SQLite keeps no locks on this file, so opening and closing it disturbs none.
+    File::open(with_suffix(path, "-wal"))?.sync_data()
+}
+
 /// Syncs the log shortly after each write, which bounds what a power cut can take.
-fn sync_behind(log: &Path, wakeups: &Receiver<()>) {
+fn sync_behind(path: &Path, wakeups: &Receiver<()>) {
     while wakeups.recv().is_ok() {
         std::thread::sleep(SYNC_DELAY);
-        // SQLite keeps no locks on this file, so opening and closing it disturbs none.
-        match File::open(log).and_then(|log| log.sync_data()) {
-            Err(error) if error.kind() != std::io::ErrorKind::NotFound => {
-                tracing::warn!(%error, "the query history could not be synced");
-            }
-            _ => {}
+        // The log is gone once the database has been closed.
+        if let Err(error) = sync_log(path)
+            && error.kind() != std::io::ErrorKind::NotFound
+        {
+            tracing::warn!(%error, "the query history could not be synced");
         }
     }
 }

@@ -17,7 +17,7 @@ use crate::Catalog;
 use crate::database::{Database, Durability};
 
 /// How many query ids one synced write reserves. A restart skips the unused ones.
-const IDS_RESERVED_AT_ONCE: u64 = 1000;
+const IDS_RESERVED_AT_ONCE: u64 = 10_000;
 
 #[derive(Clone, Copy, Debug, Display, FromStr, PartialEq, Eq)]
 #[display(rename_all = "snake_case")]
