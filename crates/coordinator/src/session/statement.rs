@@ -15,6 +15,9 @@ use pivotwell_sql::system::SYSTEM;
 use super::script::{self, Piece};
 use super::{parameters, pg_catalog, utility};
 
+const SHOW_TABLES: &str = "SELECT table_schema, table_name FROM information_schema.tables
+    WHERE table_schema IN ('public', 'system') ORDER BY table_schema, table_name";
+
 /// Holds no syntax tree of a query: see [`super::threads`].
 #[derive(Clone, Debug)]
 pub struct Statement {
@@ -79,6 +82,11 @@ impl Statement {
     }
 
     fn parse(piece: Piece) -> Result<Self> {
+        let is = |token: &Token, word: &str| token.to_string().eq_ignore_ascii_case(word);
+        if matches!(&piece.tokens[..], [verb, what] if is(verb, "SHOW") && is(what, "TABLES")) {
+            let command = Command::Query(Place::Coordinator);
+            return Ok(Self { text: SHOW_TABLES.into(), command, parameter_count: 0 });
+        }
         let indexes = piece.tokens.iter().filter_map(|token| match token {
             Token::Placeholder(name) => parameters::index(name),
             _ => None,

@@ -66,11 +66,23 @@ fn interpret(entry: &str) -> Request {
     match words[..] {
         ["\\q" | "quit" | "exit"] => Request::Quit,
         ["\\d" | "\\dt"] => Request::Run("SELECT * FROM system.tables ORDER BY name".into()),
-        ["\\d", table] => Request::Run(format!("DESCRIBE {table}")),
+        ["\\d", table] => Request::Run(columns_of(table)),
         ["\\format", name] => Format::from_str(name, true).map_or(Request::Help, Request::Use),
         _ if is_command(entry) => Request::Help,
         _ => Request::Run(entry.to_owned()),
     }
+}
+
+fn columns_of(table: &str) -> String {
+    let (schema, table) = table.split_once('.').unwrap_or(("public", table));
+    let [schema, table] = [schema, table].map(|name| match name.strip_prefix('"') {
+        Some(quoted) => quoted.trim_end_matches('"').replace('\'', "''"),
+        None => name.to_lowercase().replace('\'', "''"),
+    });
+    format!(
+        "SELECT column_name, data_type FROM information_schema.columns
+         WHERE table_schema = '{schema}' AND table_name = '{table}' ORDER BY ordinal_position"
+    )
 }
 
 fn is_command(entry: &str) -> bool {
