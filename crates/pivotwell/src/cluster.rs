@@ -22,6 +22,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail};
 use clap::Args;
 use futures::future::join_all;
+use nix::sys::signal::Signal;
 use pivotwell_protocol::Bytes;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
@@ -32,11 +33,12 @@ use layout::Role;
 use ports::Ports;
 use process::Process;
 
-use crate::node::{LogFlags, allow_many_open_files};
+use crate::node::{LogFlags, LogFormat, allow_many_open_files};
 use crate::signals::stop_requested;
 
 pub const DEFAULT_PORT: u16 = 5433;
 
+const DEFAULT_WORKERS: NonZeroUsize = NonZeroUsize::new(4).unwrap();
 const TIME_TO_START: Duration = Duration::from_secs(120);
 const TIME_BETWEEN_LOOKS: Duration = Duration::from_millis(10);
 
@@ -45,7 +47,7 @@ pub struct Flags {
     /// The folder for the catalog, the logs and each node's files.
     #[arg(long, env = "PIVOTWELL_DIR", default_value = "pivotwell-data")]
     dir: PathBuf,
-    #[arg(long, env = "PIVOTWELL_WORKERS", value_name = "COUNT", default_value = "4")]
+    #[arg(long, env = "PIVOTWELL_WORKERS", value_name = "COUNT", default_value_t = DEFAULT_WORKERS)]
     workers: NonZeroUsize,
     /// How many cores a worker may keep busy. [default: its share of the machine's]
     #[arg(long, env = "PIVOTWELL_WORKER_SLOTS", value_name = "COUNT")]
@@ -65,6 +67,22 @@ pub struct Flags {
     allow_path: Vec<PathBuf>,
     #[command(flatten)]
     log: LogFlags,
+}
+
+impl Flags {
+    /// A cluster of the usual size on free ports, whatever the environment says.
+    pub fn temporary(dir: PathBuf, data: PathBuf) -> Self {
+        Self {
+            dir,
+            workers: DEFAULT_WORKERS,
+            worker_slots: None,
+            worker_memory: None,
+            coordinators: NonZeroUsize::MIN,
+            port: 0,
+            allow_path: vec![data],
+            log: LogFlags { log: "info".into(), log_format: LogFormat::Text },
+        }
+    }
 }
 
 pub async fn run(flags: Flags) -> Result<()> {
@@ -125,6 +143,18 @@ impl Cluster {
         Description::withdraw(&self.dir);
         let mut revived = process::find_others(&self.description.nodes, &self.processes);
         join_all(self.processes.iter_mut().chain(&mut revived).map(Process::stop)).await;
+    }
+
+    pub fn sql_address(&self) -> &str {
+        &self.description.sql
+    }
+
+    /// Ends a node as a crash would.
+    pub fn kill(&mut self, name: &str) {
+        let nodes = self.description.nodes.iter().zip(&mut self.processes);
+        for (_, process) in nodes.filter(|(node, _)| node.name == name) {
+            process.signal(Signal::SIGKILL);
+        }
     }
 
     fn spawn(&mut self, role: Role) -> Result<usize> {

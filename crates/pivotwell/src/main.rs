@@ -2,6 +2,7 @@
 
 mod allocator;
 mod cluster;
+mod demo;
 mod generate;
 mod node;
 mod shell;
@@ -21,6 +22,8 @@ struct Program {
 
 #[derive(Subcommand)]
 enum Command {
+    /// Watch a join pivot and survive a killed worker, on a temporary cluster.
+    Demo(demo::Flags),
     /// Start a whole cluster on this machine, one process a node, and stay in the foreground.
     Cluster(cluster::Flags),
     /// Run a coordinator.
@@ -35,6 +38,7 @@ enum Command {
 
 fn main() -> ExitCode {
     let outcome = match Program::parse().command {
+        Command::Demo(flags) => block_on(Some(1), demo::run(flags)),
         Command::Cluster(flags) => block_on(Some(1), cluster::run(flags)),
         Command::Coordinator(flags) => block_on(None, node::run_coordinator(flags)),
         Command::Worker(flags) => block_on(Some(1), node::run_worker(flags)),

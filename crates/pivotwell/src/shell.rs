@@ -16,6 +16,7 @@ use clap::Args;
 
 pub use connection::Connection;
 use format::Format;
+pub use format::table;
 
 use crate::cluster::{DEFAULT_PORT, Description};
 

@@ -1,0 +1,88 @@
+//! How the demo speaks, and how it shows its SQL and the answers.
+
+use std::io::{IsTerminal, Write};
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use comfy_table::ContentArrangement;
+use tokio_postgres::SimpleQueryMessage;
+
+use crate::shell::{Connection, table};
+
+const PAGE_WIDTH: u16 = 100;
+const BOLD: &str = "1";
+const CYAN: &str = "36";
+
+pub struct Analyst(Connection);
+
+pub struct Answer {
+    names: Vec<String>,
+    pub rows: Vec<Vec<Option<String>>>,
+    pub took: Duration,
+}
+
+impl Analyst {
+    pub async fn connect(server: &str) -> Result<Self> {
+        Connection::open(&[server.to_owned()], "demo").await.map(Self)
+    }
+
+    pub async fn ask(&self, sql: &str) -> Result<Answer> {
+        let started = Instant::now();
+        let messages = self.0.client.simple_query(sql).await?;
+        let mut answer = Answer { names: Vec::new(), rows: Vec::new(), took: started.elapsed() };
+        for message in messages {
+            match message {
+                SimpleQueryMessage::RowDescription(columns) => {
+                    answer.names = columns.iter().map(|it| it.name().to_owned()).collect();
+                }
+                SimpleQueryMessage::Row(row) => {
+                    answer
+                        .rows
+                        .push((0..row.len()).map(|at| row.get(at).map(Into::into)).collect());
+                }
+                _ => {}
+            }
+        }
+        Ok(answer)
+    }
+
+    /// Asks aloud.
+    pub async fn show(&self, sql: &str) -> Result<Answer> {
+        print(&format!("{sql};"), "    ", Some(CYAN));
+        let answer = self.ask(sql).await?;
+        answer.print();
+        Ok(answer)
+    }
+}
+
+impl Answer {
+    pub fn print(&self) {
+        if self.names == ["QUERY PLAN"] {
+            let lines: Vec<_> = self.rows.iter().flatten().flatten().map(String::as_str).collect();
+            print(&lines.join("\n"), "    ", None);
+        } else if !self.names.is_empty() {
+            let mut table = table(&self.names, &self.rows);
+            table.set_content_arrangement(ContentArrangement::Dynamic).set_width(PAGE_WIDTH - 4);
+            print(&table.to_string(), "    ", None);
+        }
+    }
+}
+
+pub fn chapter(title: &str) {
+    print(&format!("\n{title}"), "", Some(BOLD));
+}
+
+pub fn say(sentence: &str) {
+    print(sentence, "", None);
+}
+
+/// One paragraph. If nobody reads it, the demo still goes on to clean up.
+fn print(text: &str, indent: &str, style: Option<&str>) {
+    let mut out = std::io::stdout().lock();
+    let style = style.filter(|_| out.is_terminal() && std::env::var_os("NO_COLOR").is_none());
+    let text = format!("{indent}{}", text.replace('\n', &format!("\n{indent}")));
+    let _ = match style {
+        Some(style) => writeln!(out, "\x1b[{style}m{text}\x1b[0m\n"),
+        None => writeln!(out, "{text}\n"),
+    };
+}
