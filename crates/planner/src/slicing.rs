@@ -22,6 +22,8 @@ const SHUFFLE_WAVES: usize = 3;
 /// The most of its inputs that one task should have to hold.
 const LARGEST_BUCKET_SLICE: Bytes = Bytes::mib(24);
 const LARGEST_SCAN_SLICE: Bytes = Bytes::mib(192);
+/// A series is one row group of any length, and its slices must not fill the coordinator's memory.
+const MOST_PARTS_OF_ROW_GROUPS: usize = 65_536;
 /// A row group is decoded from its start, so smaller parts of one mostly repeat each other's work.
 const SMALLEST_PART_OF_ROW_GROUP: f64 = 65_536.0;
 /// A result slice is held back until it is complete, so these are cut finer.
@@ -120,7 +122,8 @@ impl Slicer<'_> {
             let parts = ((rows / SMALLEST_PART_OF_ROW_GROUP) as usize).min(2 * self.costs.slots());
             count = count.min(extents.len().max(parts).max(self.at_least));
         }
-        count = count.max(extents.len().min((bytes.0 / LARGEST_SCAN_SLICE.0) as usize));
+        let most = extents.len().max(MOST_PARTS_OF_ROW_GROUPS);
+        count = count.max(most.min((bytes.0 / LARGEST_SCAN_SLICE.0) as usize));
         let target = (rows / count.max(1) as f64).max(1.0);
         let units = extents.iter().flat_map(|extent| {
             let parts = (extent.len() as f64 / target).round().max(1.0) as u64;
