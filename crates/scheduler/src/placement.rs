@@ -43,7 +43,11 @@ impl Run {
     fn choose(&self, cx: &Context<'_>, stage: StageId) -> Option<(usize, WorkerId)> {
         let entry = &self.ledger.stages[&stage];
         let first = *entry.waiting.first()?;
-        if entry.is_result() && entry.slices[first].places.is_none() && !self.releases.admits(first)
+        if entry.is_result()
+            && entry.slices[first].places.is_none()
+            && !self
+                .releases
+                .admits(first, self.collecting.values().map(|it| it.outputs[0].size.bytes).sum())
         {
             return None;
         }

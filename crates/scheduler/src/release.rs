@@ -47,10 +47,12 @@ impl Releases {
     }
 
     /// Whether a slice of the result may begin. The one that is due never waits for later ones.
-    pub fn admits(&self, slice: usize) -> bool {
+    /// `collecting` is what has finished and is still on its way to the coordinator.
+    pub fn admits(&self, slice: usize, collecting: Bytes) -> bool {
         fn bytes<K>(pages: &BTreeMap<K, Page>) -> Bytes {
             pages.values().map(|page| page.size.bytes).sum()
         }
-        bytes(&self.unconsumed) < WINDOW && (slice <= self.due || bytes(&self.early) < WINDOW)
+        collecting + bytes(&self.unconsumed) < WINDOW
+            && (slice <= self.due || bytes(&self.early) < WINDOW)
     }
 }
