@@ -1,0 +1,29 @@
+-- Two names for one column.
+SELECT x, y, count(*) FROM (SELECT k AS x, k AS y FROM a) t GROUP BY x, y;
+SELECT x, y, count(*), grouping(x, y) FROM (SELECT k AS x, k AS y FROM a) t GROUP BY CUBE (x, y);
+SELECT k, k FROM a UNION ALL SELECT k, v FROM b;
+SELECT tags, unnest(tags), unnest(tags) FROM types;
+SELECT t.x, t.y, b.id FROM (SELECT k AS x, k AS y FROM a) t FULL JOIN b ON t.x = b.k AND t.y = b.id;
+
+-- Keys that are computed, on either side of an outer join.
+SELECT a.id, b.id, c.id FROM a LEFT JOIN b ON a.k = b.k JOIN c ON coalesce(b.v, 20) = c.v;
+SELECT a.id, b.id, c.id FROM a LEFT JOIN b ON a.k = b.k RIGHT JOIN c ON a.k + 1 = c.k;
+SELECT a.id, b.id, c.id FROM a JOIN b ON a.k = b.k JOIN c ON a.v + b.v = c.v;
+SELECT a.id, b.id FROM a FULL JOIN b ON a.k = b.k AND a.s IS NOT DISTINCT FROM b.s;
+SELECT a.id, one FROM a LEFT JOIN (SELECT k, 1 AS one FROM b) t ON a.k = t.k AND a.id = t.one;
+SELECT id, sum(v) OVER (PARTITION BY k % 2 ORDER BY -id), count(*) OVER (PARTITION BY 1) FROM a;
+SELECT id FROM (SELECT id FROM a ORDER BY -id LIMIT 6 OFFSET 1) t ORDER BY id DESC LIMIT 3 OFFSET 4;
+
+-- Tables that travel with the query.
+SELECT count(*), sum(n) FROM generate_series(1, 3000000, 7) t (n) WHERE n % 3 = 0;
+SELECT a.id, n FROM a JOIN range(10, 0, -3) t (n) ON n = a.id;
+SELECT count(*) FROM range(0);
+SELECT a.id, t.name FROM a LEFT JOIN (VALUES (1, 'one'), (NULL, 'none'), (2, NULL)) t (k, name) USING (k);
+
+-- Subplans that are computed once.
+WITH t AS (SELECT k, sum(v) AS total, count(*) AS n FROM a GROUP BY k) SELECT x.k, y.n FROM t x JOIN t y ON x.total < y.total;
+WITH t AS (SELECT id, random() AS r FROM a) SELECT count(*) FROM t x JOIN t y ON x.r = y.r WHERE x.id > 2;
+WITH t AS (SELECT id FROM a LIMIT 4) SELECT count(*) FROM t x JOIN t y USING (id);
+WITH t AS (SELECT id, row_number() OVER (ORDER BY k) AS n FROM a) SELECT count(*) FROM t x JOIN t y USING (id, n);
+SELECT count(DISTINCT r) FROM (SELECT random() AS r UNION ALL SELECT random()) t;
+WITH RECURSIVE most AS (SELECT max(id) AS id FROM a), t (n) AS (SELECT id - 5 FROM most UNION ALL SELECT n + 1 FROM t, most WHERE n < id) SELECT x.n, y.n FROM t x JOIN t y ON x.n = y.n + 1;
