@@ -28,6 +28,7 @@ const MOST_PARTS_OF_ROW_GROUPS: usize = 65_536;
 const SMALLEST_PART_OF_ROW_GROUP: f64 = 65_536.0;
 /// A result slice is held back until it is complete, so these are cut finer.
 const RESULT_WORK_FACTOR: f64 = 4.0;
+const MOST_SLICES_FOR_FAN_OUT: usize = 50_000;
 const SHARES: u32 = 4096;
 
 /// A slice, in the planner's terms.
@@ -106,10 +107,12 @@ impl Slicer<'_> {
         let factor = if sink.layout == Layout::Result { RESULT_WORK_FACTOR } else { 1.0 };
         let work = extra
             + input_rows * (work + factor * cost::write(*flow, self.facts.width(&sink.columns)));
-        // The estimated part of the work may be far off, so it can only add so many.
-        let certain = extra + cost::scan(*input_rows, 100.0);
+        // An estimate of fan-out may be far off, so it can only add so many until it was counted.
         let slots = self.costs.slots();
-        let long = (work / LARGEST_TASK).min((certain / LARGEST_TASK).max(slots as f64 * 32.0));
+        let guessed =
+            if self.pipeline.source.recuts > 0 { MOST_SLICES_FOR_FAN_OUT } else { slots * 32 };
+        let certain = extra + cost::scan(*input_rows, 100.0);
+        let long = (work / LARGEST_TASK).min((certain / LARGEST_TASK).max(guessed as f64));
         let count = ((work / SMALLEST_TASK) as usize).min((slots * waves).max(long as usize));
         count.max(self.at_least).max(1)
     }
@@ -270,7 +273,9 @@ impl Slicer<'_> {
             let built = self.facts.parts_size(&in_buckets(&builds, buckets.clone())).rows.0 as f64;
             let work = rows * self.pipeline.work.max(built.min(1e6));
             let ways = (work / SMALLEST_TASK.max(built * 30.0)) as usize;
-            let ways = ways.min(self.costs.slots() * SHUFFLE_WAVES).max(self.at_least).max(2);
+            let ways =
+                ways.min(self.count(0.0, SHUFFLE_WAVES).max(self.costs.slots() * SHUFFLE_WAVES));
+            let ways = ways.max(self.at_least).max(2);
             portions.extend(self.where_they_lie(&probe, buckets, ways));
         }
         // A hot bucket is too much for the one worker that wrote most of it.

@@ -1,9 +1,10 @@
 //! Cuts the rest of a stage finer, when a few of its slices turn out to hold most of its work.
 //!
 //! Stages are cut from true sizes when they are launched. What no size shows is fan-out, so this
-//! is the one case left: a join that makes far more rows than it was given, while slots stand idle.
+//! is the one case left: a join that makes far more rows than it was given, while slots stand idle or
+//! while the client waits for a first slice to end.
 
-use pivotwell_protocol::{JoinId, PivotKind, StageId};
+use pivotwell_protocol::{JoinId, Layout, PivotKind, StageId};
 
 use super::MAX_RESIZES;
 use crate::checkpoint::Trigger;
@@ -17,7 +18,9 @@ const MANY_ROWS: u64 = 3_000_000;
 impl Planner {
     pub(crate) fn resize(&mut self, id: StageId) -> bool {
         let stage = &self.stages[id.index()];
-        if !stage.running || stage.slices_left * 2 > self.costs.slots() || stage.cut == Cut::Whole {
+        let slots_idle = stage.slices_left * 2 <= self.costs.slots();
+        let streams = stage.fragment.sink.layout == Layout::Result;
+        if !stage.running || stage.cut == Cut::Whole || !slots_idle && !streams {
             return false;
         }
         let pass = if stage.committed_input_rows > 0.0 {
@@ -30,13 +33,15 @@ impl Planner {
                 counts.joins.iter().enumerate().max_by_key(|(_, join)| join.yielded)?;
             // To start again pays only if most of the slice still lies ahead.
             let early = counts.joins[0].probed.0 as f64 * 2.0 < stage.portions[slice].rows * pass;
-            (early && join.yielded.0 > MANY_ROWS.max(4 * join.probed.0)).then_some((index, *join))
+            let held_up = slots_idle || counts.written.0 > MANY_ROWS;
+            (early && held_up && join.yielded.0 > MANY_ROWS.max(4 * join.probed.0))
+                .then_some((index, *join))
         });
         let Some((index, counts)) = straggler else { return false };
         let columns = stage.joins().nth(index).map(|join| join.output.clone()).unwrap_or_default();
         let trigger = Trigger {
             reason: format!(
-                "one slice has made {} rows of {}, and only {} are left to run",
+                "one slice has made {} rows of {}, and {} are left to run",
                 counts.yielded, counts.probed, stage.slices_left
             ),
             estimated: Some(
