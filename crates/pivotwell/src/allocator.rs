@@ -12,8 +12,8 @@ static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 /// - `background_thread`, `dirty_decay_ms`: what stays unused goes back to the system, also when
 ///   the process is idle, and not on a query's time.
 #[unsafe(export_name = "_rjem_malloc_conf")]
-static OPTIONS: &[u8; 74] =
-    b"oversize_threshold:0,narenas:4,background_thread:true,dirty_decay_ms:5000\0";
+static OPTIONS: &[u8; 75] =
+    b"oversize_threshold:0,narenas:4,background_thread:true,dirty_decay_ms:60000\0";
 
 #[cfg(test)]
 mod tests {

@@ -1,0 +1,26 @@
+# The allocator's options
+
+Operators free and allocate buffers of megabytes all the time. jemalloc by default returns the
+largest to the system at once, and gives each thread an arena whose free pages no other can use, so
+the next buffer faults in page by page.
+
+`scripts/python -m benchmarks.allocator` runs TPC-H at scale 10 once on four workers of three slots
+for each option, in turns. The machine was busy with other work, so these are the workers' own
+counts and CPU seconds, from one run.
+
+| Options | Page faults | User | System | Peak of one worker |
+|---|---|---|---|---|
+| jemalloc's defaults | 1,980,260 | 67.5 s | 16.9 s | 360 MiB |
+| Large buffers kept, 4 arenas, returned after 5 s | 1,642,940 | 67.9 s | 15.5 s | 413 MiB |
+| The same, with huge pages | 327,728 | 63.5 s | 54.5 s | 426 MiB |
+| **4 arenas, 60 s** | 937,789 | 67.9 s | 13.4 s | 413 MiB |
+| 1 arena, 60 s | 1,609,522 | 73.1 s | 16.1 s | 320 MiB |
+
+We took half the faults and 4% less CPU for 15% more memory. That 4% is close to the noise.
+
+- **Five seconds was the first guess**, and gives back most of the gain: pages go in the pauses
+  between queries, and taking turns makes those pauses long here.
+- **Huge pages looked like the cure**, and do remove most faults. But their system time was 19.3 s
+  in one run and 54.5 s in the next, against 13.9 and 15.5 s without. We did not find out why.
+- **One arena** has the lowest peak, and is the thing to try if a worker comes near its budget:
+  `_RJEM_MALLOC_CONF=narenas:1`. Nothing here was measured near a budget.
