@@ -9,8 +9,9 @@ import os
 import shutil
 import signal
 import subprocess
+import threading
 import time
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -19,6 +20,7 @@ import psycopg
 from harness import paths
 
 _PATIENCE_SECONDS = 60
+_SLOWED_TURN_SECONDS = 0.01
 
 
 def wait_until(condition: Callable[[], object], what: str, seconds: float = _PATIENCE_SECONDS):
@@ -41,6 +43,8 @@ class Node:
     address: str
     dir: Path
     command: list[str]
+    #: The group id that it is restarted under, by which a firewall can know its connections.
+    group: int | None = None
 
     def kill(self) -> None:
         os.kill(self.pid, signal.SIGKILL)
@@ -51,6 +55,25 @@ class Node:
 
     def resume(self) -> None:
         os.kill(self.pid, signal.SIGCONT)
+
+    @contextlib.contextmanager
+    def slowed(self, factor: float) -> Iterator[None]:
+        """Lets it run for one part in `factor` of the time, in turns too short to be missed."""
+        done = threading.Event()
+
+        def take_turns() -> None:
+            while not done.wait(_SLOWED_TURN_SECONDS):
+                self.pause()
+                done.wait(_SLOWED_TURN_SECONDS * (factor - 1))
+                self.resume()
+
+        thread = threading.Thread(target=take_turns)
+        thread.start()
+        try:
+            yield
+        finally:
+            done.set()
+            thread.join()
 
     @property
     def alive(self) -> bool:
@@ -138,7 +161,7 @@ class Cluster:
         if empty_disk:
             shutil.rmtree(node.dir)
             node.dir.mkdir()
-        node.pid = self._spawn(node.command).pid
+        node.pid = self._spawn(node.command, node.group).pid
 
     def log_of(self, node: Node) -> str:
         return (self.folder / "logs" / f"{node.name}.log").read_text()
@@ -159,10 +182,15 @@ class Cluster:
     def connect(self, **options) -> psycopg.Connection:
         return psycopg.connect(self.url, **{"autocommit": True, **options})
 
-    def _spawn(self, command: list) -> subprocess.Popen:
+    def _spawn(self, command: list, group: int | None = None) -> subprocess.Popen:
         with self.log.open("a") as log:
             process = subprocess.Popen(
-                command, stdin=subprocess.DEVNULL, stdout=log, stderr=log, start_new_session=True
+                command,
+                stdin=subprocess.DEVNULL,
+                stdout=log,
+                stderr=log,
+                start_new_session=True,
+                group=group,
             )
         self._processes.append(process)
         return process
