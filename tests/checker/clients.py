@@ -1,0 +1,69 @@
+"""Clients that stream each answer and write down every row, also of a query that fails."""
+
+import contextlib
+import itertools
+import threading
+import time
+from pathlib import Path
+
+import psycopg
+
+from harness.cluster import Cluster, wait_until
+from tests.checker import history, workload
+from tests.checker.record import Error, Query, Record
+
+_ROWS_PER_CHUNK = 100
+_QUERIES_PER_NEW_TABLE = 10
+
+
+class Clients:
+    """Each thread that calls `work` is one client."""
+
+    def __init__(self, cluster: Cluster, record: Record, seed: int, some_table: Path):
+        #: Set whenever a client receives the first rows of an answer.
+        self.streaming = threading.Event()
+        self.stop = threading.Event()
+        self._cluster, self._record, self._seed = cluster, record, seed
+        self._some_table = some_table
+        self._numbers = itertools.count()
+        # Equal rows share one object, so that a long run's record fits in memory.
+        self._known = {row: row for answer in record.answers.values() for row in answer.rows}
+
+    def work(self) -> None:
+        while not self.stop.is_set():
+            wait_until(self._reachable, "a coordinator", history.PATIENCE_SECONDS)
+            number = next(self._numbers)
+            if number % _QUERIES_PER_NEW_TABLE == 0:
+                self._create_table(f"saved_{number}")
+            query = workload.draw(self._seed, number)
+            self._ask(query)
+            with contextlib.suppress(psycopg.OperationalError):
+                query.entries_at_end = history.entries(self._cluster, query.tag)[query.tag]
+            self._record.queries.append(query)
+
+    def _reachable(self) -> bool:
+        with contextlib.suppress(psycopg.OperationalError), history.connect(self._cluster):
+            return True
+        return False
+
+    def _create_table(self, name: str) -> None:
+        sql = f"CREATE EXTERNAL TABLE {name} STORED AS PARQUET LOCATION '{self._some_table}/'"
+        with contextlib.suppress(psycopg.OperationalError), history.connect(self._cluster) as line:
+            line.execute(sql)
+            self._record.tables_confirmed.add(name)
+
+    def _ask(self, query: Query) -> None:
+        settings = [f"SET pivotwell.{name} = '{value}'" for name, value in query.settings.items()]
+        query.sent_at = time.time()
+        try:
+            with history.connect(self._cluster, application_name=query.tag) as connection:
+                connection.execute("; ".join(settings))
+                for row in connection.cursor().stream(query.sql, size=_ROWS_PER_CHUNK):
+                    if not query.rows:
+                        query.first_row_at = time.time()
+                        self.streaming.set()
+                    query.rows.append(self._known.get(row, row))
+        except psycopg.Error as error:
+            query.error = Error(error.sqlstate, " ".join(str(error).split()))
+            query.hung = isinstance(error, history.Hung | psycopg.errors.ConnectionTimeout)
+        query.ended_at = time.time()

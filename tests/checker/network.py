@@ -1,0 +1,90 @@
+"""Real partitions: nftables drops the packets from one node to another, and says nothing.
+
+The cluster runs in a network namespace of its own, so the machine's firewall is never touched.
+All nodes share its loopback address. Each runs under its own group id, and a connection is marked
+with the group that opened it, so the mark names one end and the port the other.
+"""
+
+import contextlib
+import ctypes
+import os
+import shutil
+import subprocess
+from collections.abc import Iterable, Iterator
+
+from harness.cluster import Cluster, Node
+
+_CLONE_NEWNET = 0x40000000
+_FIRST_GROUP = 61000
+
+
+def obstacle() -> str | None:
+    """Why this user cannot make partitions on this machine, if so."""
+    if missing := [tool for tool in ("nft", "ip", "unshare") if not shutil.which(tool)]:
+        return f"{' and '.join(missing)} must be installed"
+    try:
+        _run(["unshare", "--net", "nft", "add", "table", "ip", "trial"], group=_FIRST_GROUP)
+    except (PermissionError, subprocess.CalledProcessError):
+        return "this user may not make a network namespace and set its firewall"
+    return None
+
+
+@contextlib.contextmanager
+def private() -> Iterator[None]:
+    """Moves this thread, and the threads and processes that it starts, to an empty network."""
+    libc = ctypes.CDLL(None, use_errno=True)
+    with open("/proc/thread-self/ns/net") as home:
+        if libc.unshare(_CLONE_NEWNET) != 0:
+            raise OSError(ctypes.get_errno(), "cannot make a network namespace")
+        try:
+            _run(["ip", "link", "set", "lo", "up"])
+            yield
+        finally:
+            libc.setns(home.fileno(), _CLONE_NEWNET)
+
+
+def tell_apart(cluster: Cluster) -> None:
+    """Restarts each node under a group of its own. Call it only inside `private`."""
+    for number, node in enumerate(cluster.nodes):
+        node.group = _FIRST_GROUP + number
+    marks = [
+        f"ct mark 0 meta skgid {node.group} ct direction original ct mark set {node.group}"
+        for node in cluster.nodes
+    ]
+    _add_table("marks", "output", marks)
+    for node in cluster.nodes:
+        cluster.restart(node)
+
+
+@contextlib.contextmanager
+def cut(links: Iterable[tuple[Node, Node]]) -> Iterator[None]:
+    """Drops all that the first node of each pair sends to the second, on anyone's connection."""
+    rules = [
+        f"ct mark {opener.group} meta l4proto tcp ct original proto-dst {_port(listener)} "
+        f"ct direction {direction} drop"
+        for sender, receiver in links
+        for opener, listener, direction in [
+            (sender, receiver, "original"),
+            (receiver, sender, "reply"),
+        ]
+    ]
+    table = f"cut_{os.urandom(4).hex()}"
+    # They are dropped on arrival, as a sender would be told of a drop on its own side.
+    _add_table(table, "input", rules)
+    try:
+        yield
+    finally:
+        _run(["nft", "delete", "table", "ip", table])
+
+
+def _add_table(name: str, hook: str, rules: list[str]) -> None:
+    chain = "\n".join([f"type filter hook {hook} priority 0", *rules])
+    _run(["nft", "-f", "-"], f"table ip {name} {{\nchain rules {{\n{chain}\n}}\n}}\n")
+
+
+def _port(node: Node) -> str:
+    return node.address.rpartition(":")[2]
+
+
+def _run(command: list[str], text: str = "", **options) -> None:
+    subprocess.run(command, input=text, text=True, check=True, capture_output=True, **options)

@@ -1,0 +1,113 @@
+"""All that was seen in one run. It holds facts and no verdicts. Times are seconds since 1970."""
+
+from dataclasses import dataclass, field
+from typing import NamedTuple
+
+
+@dataclass
+class Answer:
+    """A right answer is `count` of these rows, and if `ordered` the first ones, in order."""
+
+    rows: list[tuple]
+    count: int
+    ordered: bool = False
+
+
+class Pivot(NamedTuple):
+    """A row of `system.adaptations`."""
+
+    plan_version: int
+    kind: str
+    occurred_at: float
+    reason: str
+    observed_rows: int
+    observed_bytes: int
+    slices_kept: int
+    slices_remaining: int
+    rows_streamed: int
+
+
+@dataclass
+class Entry:
+    """A row of `system.queries`, with its pivots."""
+
+    query_id: int
+    state: str
+    submitted_at: float
+    finished_at: float | None
+    plan_version: int = 1
+    rows_streamed: int = 0
+    attempts_retried: int = 0
+    error: str | None = None
+    pivots: list[Pivot] = field(default_factory=list)
+
+
+class Error(NamedTuple):
+    #: `None` if the connection broke without a word from the server.
+    sqlstate: str | None
+    message: str
+
+
+@dataclass
+class Query:
+    """What a client sent, and what it received."""
+
+    #: Its `application_name`, which no other query shares.
+    tag: str
+    case: str
+    sql: str
+    settings: dict[str, object] = field(default_factory=dict)
+    #: Whether a part of it can answer differently twice.
+    unrepeatable: bool = False
+    sent_at: float = 0
+    first_row_at: float | None = None
+    ended_at: float = 0
+    rows: list[tuple] = field(default_factory=list)
+    error: Error | None = None
+    #: Whether the client gave up waiting.
+    hung: bool = False
+    #: Its history as soon as it had ended, unless the coordinator could not be asked.
+    entries_at_end: list[Entry] | None = None
+    #: Its history when the run was over.
+    entries: list[Entry] = field(default_factory=list)
+
+    def __str__(self) -> str:
+        return f"{self.tag} ({self.case}, {self.settings})"
+
+
+@dataclass
+class Fault:
+    kind: str
+    nodes: list[str]
+    #: The moment that it was meant to hit.
+    aim: str = "random"
+    began_at: float = 0
+    #: When the nemesis let go, or started the node again.
+    ended_at: float = 0
+    detail: str = ""
+
+    def overlaps(self, query: Query) -> bool:
+        return self.began_at <= query.ended_at and query.sent_at <= self.ended_at
+
+    def __str__(self) -> str:
+        what = " ".join(filter(None, [self.kind, *self.nodes, self.detail]))
+        return f"{what} for {self.ended_at - self.began_at:.1f} s"
+
+
+@dataclass
+class Record:
+    answers: dict[str, Answer]
+    memory_budget_bytes: int
+    queries: list[Query] = field(default_factory=list)
+    faults: list[Fault] = field(default_factory=list)
+    #: The highest `VmHWM` of each worker, over all its processes.
+    memory_peak_bytes: dict[str, int] = field(default_factory=dict)
+    #: Each query id and pivot that anyone read from the log while the run went on.
+    pivots_seen: set[tuple[int, Pivot]] = field(default_factory=set)
+    pivots_kept: set[tuple[int, Pivot]] = field(default_factory=set)
+    tables_confirmed: set[str] = field(default_factory=set)
+    tables_kept: set[str] = field(default_factory=set)
+    #: Nodes that died unprovoked, would not stop, or did not come back.
+    incidents: list[str] = field(default_factory=list)
+    #: The files and tasks that remained once the cluster had been idle for a while.
+    leftovers: list[str] = field(default_factory=list)

@@ -1,0 +1,114 @@
+"""One run: a cluster, its clients and a nemesis, and then a last look at what remains."""
+
+import contextlib
+import time
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass, field
+from pathlib import Path
+
+from harness import datasets, paths
+from harness.client import Client
+from harness.cluster import Cluster, wait_until
+from tests.checker import history, network, workload
+from tests.checker.clients import Clients
+from tests.checker.faults import KINDS
+from tests.checker.nemesis import Nemesis, note_memory
+from tests.checker.record import Record
+
+TABLES = paths.ROOT / "tests" / "tables" / "faults.sql"
+
+_MEMORY_READING_SECONDS = 0.1
+_CLEANING_SECONDS = 60
+
+
+@dataclass
+class Plan:
+    """A run lasts until it has had at least this many queries, and this many faults."""
+
+    queries: int = 2000
+    faults: int = 300
+    seed: int = 1
+    kinds: list[str] = field(default_factory=lambda: list(KINDS))
+    longest_fault_seconds: float = 30
+    clients: int = 4
+    workers: int = 5
+    slots: int = 1
+    #: So little that exchanges go to disk, joins spill and broadcasts are refused.
+    memory_mib: int = 192
+
+
+def run(plan: Plan, folder: Path) -> Record:
+    data = datasets.from_script(TABLES)
+    record = Record(workload.answers(data), plan.memory_mib << 20)
+    partitions = any(KINDS[name].partition for name in plan.kinds)
+    with (
+        network.private() if partitions else contextlib.nullcontext(),
+        Cluster(
+            folder, [data.folder], plan.workers, plan.slots, f"{plan.memory_mib}MiB"
+        ) as cluster,
+    ):
+        if partitions:
+            network.tell_apart(cluster)
+        wait_until(lambda: len(history.workers(cluster)) == plan.workers, "the workers")
+        with contextlib.closing(Client(cluster)) as client:
+            workload.create_tables(client, data)
+        own_files = _files(cluster)
+        clients = Clients(cluster, record, plan.seed, data.tables["depots"])
+        _play(plan, cluster, record, clients)
+        _look_for_leftovers(cluster, record, own_files)
+        _read_history(cluster, record)
+        note_memory(record, cluster)
+    return record
+
+
+def _play(plan: Plan, cluster: Cluster, record: Record, clients: Clients) -> None:
+    nemesis = Nemesis(cluster, record, clients, plan.longest_fault_seconds)
+
+    def due(fault: int) -> bool:
+        return len(record.queries) * plan.faults >= fault * plan.queries
+
+    def watch_memory() -> None:
+        while not clients.stop.wait(_MEMORY_READING_SECONDS):
+            note_memory(record, cluster)
+
+    with ThreadPoolExecutor(plan.clients + 1) as threads:
+        jobs = [threads.submit(job) for job in [watch_memory] + [clients.work] * plan.clients]
+        for job in jobs:
+            job.add_done_callback(lambda _: clients.stop.set())
+        try:
+            nemesis.rage(plan.seed, plan.kinds, plan.faults, due)
+            while len(record.queries) < plan.queries and not clients.stop.wait(0.05):
+                nemesis.revive_the_dead()
+        finally:
+            clients.stop.set()
+    for job in jobs:
+        job.result()
+    nemesis.revive_the_dead()
+
+
+def _files(cluster: Cluster) -> set[Path]:
+    return {path for node in cluster.nodes for path in node.dir.rglob("*") if path.is_file()}
+
+
+def _look_for_leftovers(cluster: Cluster, record: Record, own_files: set[Path]) -> None:
+    def leftovers() -> list[str]:
+        tasks = history.workers(cluster)
+        return [f"{file} is still there" for file in _files(cluster) - own_files] + [
+            f"{worker.name} has {tasks.get(worker.name, 'no place for')} tasks"
+            for worker in cluster.workers
+            if tasks.get(worker.name) != 0
+        ]
+
+    deadline = time.monotonic() + _CLEANING_SECONDS
+    while (found := leftovers()) and time.monotonic() < deadline:
+        time.sleep(0.1)
+    record.leftovers = found
+
+
+def _read_history(cluster: Cluster, record: Record) -> None:
+    entries = history.entries(cluster)
+    for query in record.queries:
+        query.entries = entries[query.tag]
+    record.pivots_kept = set(history.pivots(cluster))
+    tables = history.select(cluster, "SELECT name FROM system.tables")
+    record.tables_kept = {row["name"] for row in tables}

@@ -1,0 +1,45 @@
+"""Short runs of the checker. They count queries and faults, so a slow machine only takes longer."""
+
+import pytest
+
+from harness import paths
+from harness.cluster import Cluster, wait_until
+from tests.checker import history, network, report
+from tests.checker.faults import KINDS
+from tests.checker.judge import judge
+from tests.checker.run import Plan, run
+
+PARTITIONS = [name for name, kind in KINDS.items() if kind.partition]
+
+
+@pytest.fixture
+def may_partition():
+    if obstacle := network.obstacle():
+        pytest.skip(f"partitions cannot be made: {obstacle}")
+
+
+def check(plan: Plan, folder) -> None:
+    record = run(plan, folder)
+    (folder / "timeline.txt").write_text(report.timeline(record))
+    violations = judge(record)
+    assert not violations, f"{report.verdict(violations)}\n{report.summary(record)}\nin {folder}"
+
+
+def test_the_promises_hold_while_nodes_fail(tmp_path):
+    kinds = [name for name in KINDS if name not in PARTITIONS]
+    check(Plan(80, 20, kinds=kinds, longest_fault_seconds=4), tmp_path)
+
+
+def test_the_promises_hold_while_nodes_are_cut_off(tmp_path, may_partition):
+    check(Plan(50, 10, kinds=PARTITIONS, longest_fault_seconds=8), tmp_path)
+
+
+@pytest.mark.parametrize("way", [1, -1], ids=["outward", "inward"])
+def test_a_cut_is_real_and_heals(tmp_path, may_partition, way):
+    with network.private(), Cluster(tmp_path, [paths.DATA], workers=2) as cluster:
+        network.tell_apart(cluster)
+        victim, other = cluster.workers
+        wait_until(lambda: len(history.workers(cluster)) == 2, "the workers")
+        with network.cut([(victim, cluster.coordinator)[::way]]):
+            wait_until(lambda: list(history.workers(cluster)) == [other.name], "one to be missed")
+        wait_until(lambda: len(history.workers(cluster)) == 2, "it to be heard again")
