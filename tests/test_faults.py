@@ -41,6 +41,11 @@ def test_a_join_outlives_a_worker(tpch, fault, strategy):
         assert tpch.client.records(running), "the fault came too late"
         rows += stream
     tpch.expect(JOIN).check(rows)
+    (record,) = tpch.client.records(
+        "SELECT * FROM system.queries WHERE application_name = 'victim' AND sql LIKE '%lineitem%'"
+    )
+    assert (record.state, record.rows_streamed) == ("finished", len(rows))
+    assert record.attempts_retried > 0, "the worker had nothing to lose"
 
 
 def test_workers_that_come_back_take_work_again(tpch):
