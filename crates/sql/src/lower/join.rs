@@ -6,7 +6,7 @@ use datafusion::common::{Column, NullEquality, Result, not_impl_err};
 use datafusion::logical_expr::type_coercion::binary::comparison_coercion;
 use datafusion::logical_expr::utils::{can_hash, split_conjunction_owned};
 use datafusion::logical_expr::{
-    BinaryExpr, Expr, Join, JoinType as Logical, Operator, binary_expr,
+    BinaryExpr, Expr, Join, JoinType as Logical, Operator, binary_expr, ident,
 };
 use itertools::Itertools;
 use pivotwell_planner::query::{Equality, JoinType, Relation};
@@ -38,8 +38,43 @@ impl Lowering {
                 None => residual.push(self.definitions.predicate(conjunct)?),
             }
         }
+        for key in keys.iter().filter(|key| !key.null_safe) {
+            if matches!(kind, JoinType::Inner | JoinType::Semi) {
+                self.drop_nulls(&mut left.relation, key.left)?;
+            }
+            if kind != JoinType::Full {
+                self.drop_nulls(&mut right.relation, key.right)?;
+            }
+        }
         let (left, right) = (Box::new(left.relation), Box::new(right.relation));
         Ok(Node { relation: Relation::Join { kind, left, right, keys, residual }, columns })
+    }
+
+    /// Has the scan of a key that is often NULL drop those rows, which the join would drop anyway.
+    fn drop_nulls(&mut self, relation: &mut Relation, key: ColumnId) -> Result<()> {
+        const OFTEN: f64 = 0.1;
+        let null_share = self.definitions.columns[key.index()].null_share;
+        match relation {
+            _ if null_share < OFTEN => {}
+            Relation::Scan { fields, filters, selectivity, .. }
+                if fields.iter().any(|field| field.1 == key) =>
+            {
+                filters.push(self.definitions.predicate(ident(key.to_string()).is_not_null())?);
+                *selectivity *= (1.0 - null_share).max(1e-3);
+                self.definitions.columns[key.index()].null_share = 0.0;
+            }
+            Relation::Filter { input, .. } | Relation::Project { input, .. } => {
+                self.drop_nulls(input, key)?
+            }
+            Relation::Join { kind, left, right, .. } if *kind != JoinType::Full => {
+                self.drop_nulls(left, key)?;
+                if *kind == JoinType::Inner {
+                    self.drop_nulls(right, key)?;
+                }
+            }
+            _ => {}
+        }
+        Ok(())
     }
 
     /// The kind of the join once mirrored, and its columns in the order of the plan's fields.
