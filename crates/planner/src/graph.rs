@@ -59,6 +59,8 @@ pub struct Member {
     pub column: ColumnId,
     domain: Domain,
     present: f64,
+    /// Its rows have been grouped since its heavy hitters were counted.
+    grouped: bool,
 }
 
 pub struct Predicate {
@@ -230,7 +232,14 @@ impl<'a> Graph<'a> {
         let owner = members(among).find(|&index| self.inputs[index].columns.contains(&column));
         let input = owner.unwrap_or(among.trailing_zeros() as usize);
         let domain = self.facts.domain(column, self.inputs[input].rows);
-        Member { input, column, domain, present: (1.0 - self.facts.null_share(column)).max(1e-3) }
+        let grouped = is_aggregated(self.inputs[input].plan);
+        Member {
+            input,
+            column,
+            domain,
+            present: (1.0 - self.facts.null_share(column)).max(1e-3),
+            grouped,
+        }
     }
 
     fn equate(&mut self, pair: [Member; 2], null_safe: bool) {
@@ -301,7 +310,9 @@ impl<'a> Graph<'a> {
                 .heavy(a.column)
                 .iter()
                 .filter_map(|hot| Some(hot.1 * share_in_b(hot.0)?.1));
-            factor = (both.sum::<f64>() * values(pair)).max(1.0);
+            if !a.grouped && !b.grouped {
+                factor = (both.sum::<f64>() * values(pair)).max(1.0);
+            }
         } else if !pairs.is_empty() {
             // The columns of a composite key are not independent: it has no more values than rows.
             let rows = |side: usize| {
@@ -345,6 +356,11 @@ impl<'a> Graph<'a> {
         }
         log_rows.exp().clamp(1.0, 1e30)
     }
+}
+
+fn is_aggregated(plan: &Plan) -> bool {
+    let Plan::Apply(apply) = plan else { return false };
+    matches!(apply.operator, Operator::FinalAggregate(_)) || is_aggregated(&apply.input)
 }
 
 /// The side that is attached to the other, unless the join is inner.

@@ -71,6 +71,12 @@ impl<'a> Search<'a> {
         self.evaluate(tree, set).cost
     }
 
+    /// The cost of the output, which is the same for every tree.
+    pub fn unavoidable(&self) -> f64 {
+        let all = self.describe(self.graph.all());
+        cost::gather(all.rows, all.width)
+    }
+
     fn evaluate(&self, tree: &Tree, set: Set) -> Joined {
         let mut joined = self.describe(set);
         if let Some(&(probe, build)) = tree.get(&set) {

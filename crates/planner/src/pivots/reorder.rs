@@ -17,6 +17,8 @@ use crate::planner::{Command, Planner};
 
 /// A new order must cost less than this share of what is left of the old one.
 const WORTHWHILE: f64 = 0.85;
+/// Before any join has begun, the old one has nothing to be said for it.
+const WORTHWHILE_AT_FIRST: f64 = 0.99;
 
 /// A better tree for one join graph.
 pub struct Proposal {
@@ -158,7 +160,8 @@ impl Planner {
         let done = |stages: &[StageId]| {
             stages.iter().map(|id| self.stages[id.index()].share_done()).fold(0.0, f64::max)
         };
-        let mut left = search.cost(&current, graph.all());
+        let cost = |tree| search.cost(tree, graph.all()) - search.unavoidable();
+        let mut left = cost(&current);
         for (set, filling) in &graph.underway {
             let drivers = filling.input.iter().flat_map(Plan::drivers);
             left -= search.cost(&current, *set)
@@ -166,7 +169,10 @@ impl Planner {
         }
         let interrupts = !driving.is_empty() || !graph.underway.is_empty();
         let wasted = if interrupts { 4.0 * SMALLEST_TASK * self.costs.slots() as f64 } else { 0.0 };
-        (left * WORTHWHILE - search.cost(tree, graph.all())) * (1.0 - done(driving)) > wasted
+        let begun = self.stages.len() > self.scouts.len();
+        (left * if begun { WORTHWHILE } else { WORTHWHILE_AT_FIRST } - cost(tree))
+            * (1.0 - done(driving))
+            > wasted
     }
 
     /// Stops writing these exchanges, and forgets their progress. The new tree does without them.
