@@ -88,9 +88,8 @@ impl Planner {
     fn observe_source(&mut self, id: StageId) -> bool {
         let stage = &self.stages[id.index()];
         let limited = self.facts.exchange(stage.fragment.sink.exchange).enough.is_some();
-        let Some(scan) =
-            stage.scan.filter(|_| stage.fragment.runtime_filters().is_empty() && !limited)
-        else {
+        let narrowed = !stage.fragment.runtime_filters().is_empty();
+        let Some(scan) = stage.scan.filter(|_| !limited) else {
             return false;
         };
         let (passed, read) = (stage.counts.source, stage.committed_input_rows);
@@ -106,7 +105,13 @@ impl Planner {
         });
         if diverged {
             self.facts.table_rows[table.index()] = rows;
-            self.facts.scans[scan.0].selectivity = selectivity;
+            let facts = &mut self.facts.scans[scan.0];
+            if narrowed {
+                facts.selectivity = facts.selectivity.max(selectivity);
+                facts.runtime_selectivity = selectivity / facts.selectivity;
+            } else {
+                facts.selectivity = selectivity;
+            }
         }
         diverged
     }

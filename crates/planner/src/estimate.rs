@@ -25,9 +25,7 @@ impl Facts {
     pub fn rows(&self, plan: &Plan) -> f64 {
         match plan {
             Plan::Source(source) => match &source.origin {
-                Origin::Table(scan) => {
-                    self.scan_rows(scan.id) * scan.share * scan.runtime_selectivity
-                }
+                Origin::Table(scan) => self.scan_rows(scan.id) * scan.share,
                 Origin::Sealed { parts, .. } => self.parts_size(parts).rows.0 as f64,
             },
             Plan::Apply(apply) => self.applied_rows(apply),

@@ -59,7 +59,8 @@ impl Pipeline {
         let (all, input_rows, source_rows, layout, skewed) = match &source.origin {
             Origin::Table(scan) => {
                 let input = scan.extents.iter().map(|extent| extent.len() as f64).sum::<f64>();
-                let passing = input * facts.scans[scan.id.0].selectivity * scan.runtime_selectivity;
+                let known = &facts.scans[scan.id.0];
+                let passing = input * known.selectivity * known.runtime_selectivity;
                 (scan.fields.iter().map(|field| field.1).collect(), input, passing, None, false)
             }
             Origin::Sealed { parts, columns } => {

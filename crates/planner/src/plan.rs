@@ -58,8 +58,6 @@ pub struct Scan {
     pub fields: Vec<(usize, ColumnId)>,
     pub filters: Vec<ExprId>,
     pub runtime_filters: Vec<RuntimeFilter>,
-    /// The estimated share of rows that pass the runtime filters.
-    pub runtime_selectivity: f64,
     pub extents: Arc<[Extent]>,
     /// The share of the table that the extents cover.
     pub share: f64,

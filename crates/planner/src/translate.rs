@@ -112,7 +112,6 @@ impl Translator<'_> {
             fields,
             filters,
             runtime_filters: Vec::new(),
-            runtime_selectivity: 1.0,
             extents: extents.into(),
             share: 1.0,
         }))

@@ -47,6 +47,8 @@ pub struct ScanFacts {
     pub columns: Vec<ColumnId>,
     pub filtered: bool,
     pub selectivity: f64,
+    /// Of the rows that pass the filters, the share that pass the runtime filters too.
+    pub runtime_selectivity: f64,
     /// Rows that are known to pass the filters.
     pub counted: Rows,
     /// There are no others.
@@ -100,6 +102,7 @@ impl Facts {
             columns,
             filtered,
             selectivity,
+            runtime_selectivity: 1.0,
             counted: Rows(0),
             exact: false,
         });
@@ -139,7 +142,7 @@ impl Facts {
 
     pub fn scan_rows(&self, id: ScanId) -> f64 {
         let scan = &self.scans[id.0];
-        self.table_rows[scan.table.index()] * scan.selectivity
+        self.table_rows[scan.table.index()] * scan.selectivity * scan.runtime_selectivity
     }
 
     /// The rows that the files' footers add up to.

@@ -148,7 +148,7 @@ impl Planner {
         column: ColumnId,
         stored: bool,
     ) -> bool {
-        let rows = self.facts.scan_rows(scan.id) * scan.share * scan.runtime_selectivity;
+        let rows = self.facts.scan_rows(scan.id) * scan.share;
         let saved = rows
             * (1.0 - offer.selectivity)
             * if stored { SAVED_IF_STORED } else { SAVED_IF_PROBED };
@@ -165,7 +165,7 @@ impl Planner {
             key: offer.key,
             rows: offer.rows,
         });
-        scan.runtime_selectivity *= offer.selectivity.min(1.0);
+        self.facts.scans[scan.id.0].runtime_selectivity *= offer.selectivity.min(1.0);
         offer.tables.push(self.facts.tables[scan.table.index()].name.clone());
         true
     }
