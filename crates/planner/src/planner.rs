@@ -152,7 +152,9 @@ impl Planner {
             if self.settings.file_statistics {
                 self.observe_listing();
             }
-            self.launch_scouts();
+            if self.settings.scouts {
+                self.launch_scouts();
+            }
         }
         self.advance()
     }
