@@ -137,6 +137,17 @@ impl Catalog {
         })
     }
 
+    /// Records how many rows a running query's client may have, in case it never gets to end.
+    pub fn record_streamed(&self, query: QueryId, rows: Rows) -> Result<()> {
+        self.0.database.write(Durability::Soon, |db| {
+            db.prepare_cached(
+                "UPDATE queries SET rows_streamed = ? WHERE query_id = ? AND finished_at IS NULL",
+            )?
+            .execute(params![stored(rows.0), stored(query.0)])
+            .map(drop)
+        })
+    }
+
     /// Records a query as finished, or with an error as failed, or as cancelled if the error is
     /// [`SqlState::QUERY_CANCELED`].
     pub fn end_query(&self, query: QueryId, totals: &Totals, error: Option<&Error>) -> Result<()> {

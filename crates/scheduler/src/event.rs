@@ -69,10 +69,12 @@ pub enum Action {
         rows: Rows,
         inline: Option<bytes::Bytes>,
     },
-    /// Give a collected slice to the client, after those released before it.
+    /// Give a collected slice to the client, after those released before it. With it, the client
+    /// has `rows_streamed` rows.
     Release {
         query: QueryId,
         attempt: AttemptId,
+        rows_streamed: Rows,
     },
     /// Throw away a collected slice that will never be released.
     Discard {

@@ -217,7 +217,12 @@ impl Run {
             let page = Page { attempt: id, holder: attempt.worker, size: finished.outputs[0].size };
             for page in self.releases.add(stage.stage.ordered.then_some(attempt.slice), page) {
                 self.totals.rows_streamed += page.size.rows;
-                cx.actions.push(Action::Release { query: self.id, attempt: page.attempt });
+                let Totals { rows_streamed, .. } = self.totals;
+                cx.actions.push(Action::Release {
+                    query: self.id,
+                    attempt: page.attempt,
+                    rows_streamed,
+                });
             }
         }
         self.consult(cx, |planner| {

@@ -7,7 +7,7 @@ use std::time::Instant;
 use futures::stream::AbortHandle;
 use pivotwell_catalog::Catalog;
 use pivotwell_planner::Planner;
-use pivotwell_protocol::{Adaptation, AttemptId, Failure, Order, QueryId, WorkerId};
+use pivotwell_protocol::{Adaptation, AttemptId, Failure, Order, QueryId, Result, WorkerId};
 use pivotwell_scheduler::{Action, Event};
 use tokio::sync::mpsc::UnboundedSender;
 
@@ -117,7 +117,8 @@ impl Actor {
                     driver.post(Message::Fetched { query, attempt, outcome });
                 });
             }
-            Action::Release { query, attempt } => {
+            Action::Release { query, attempt, rows_streamed } => {
+                self.log(query, |catalog| catalog.record_streamed(query, rows_streamed));
                 if let Some(client) = self.clients.get_mut(&query) {
                     let slice = client.collected.remove(&attempt);
                     client.deliver(Delivery::Slice { attempt, slice });
@@ -151,10 +152,14 @@ impl Actor {
         }
     }
 
-    /// A pivot that cannot be logged fails its query, before any work is dispatched under it.
     fn record(&mut self, query: QueryId, adaptation: Adaptation) {
         tracing::debug!(%query, version = %adaptation.version, kind = %adaptation.kind, adaptation.reason, "pivot");
-        if let Err(error) = self.catalog.record_adaptations(query, &[adaptation]) {
+        self.log(query, |catalog| catalog.record_adaptations(query, &[adaptation]));
+    }
+
+    /// What cannot be logged fails its query, before any work or any row follows from it.
+    fn log(&mut self, query: QueryId, write: impl FnOnce(&Catalog) -> Result<()>) {
+        if let Err(error) = write(&self.catalog) {
             self.clients.remove(&query).inspect(|client| client.deliver(Delivery::Broken(error)));
             self.driver.tell(Event::Cancelled { query });
         }

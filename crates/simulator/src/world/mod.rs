@@ -199,7 +199,7 @@ impl World {
                 self.at(time, Happening::Collect { query, attempt, exchange, holder });
                 self.perhaps_strike(0.05);
             }
-            Action::Release { query, attempt } => {
+            Action::Release { query, attempt, .. } => {
                 let rows = self
                     .collected
                     .remove(&(query, attempt))
