@@ -57,6 +57,11 @@ impl Facts {
     fn applied_rows(&self, apply: &Apply) -> f64 {
         let rows = self.rows(&apply.input);
         match &apply.operator {
+            // Nothing short of running it tells what a filter on groups leaves. Hoping for little has
+            // it run first, which costs little if the hope is vain.
+            Operator::Filter(predicate) if apply.input.is_aggregated() => {
+                rows * self.expr(*predicate).selectivity.powi(3)
+            }
             Operator::Filter(predicate) => rows * self.expr(*predicate).selectivity,
             Operator::Project(_) | Operator::Window(_) => rows,
             Operator::PartialAggregate(aggregate) => {

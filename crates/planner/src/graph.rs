@@ -63,6 +63,13 @@ pub struct Member {
     grouped: bool,
 }
 
+impl Member {
+    /// Whether its table has about one row for each of its values.
+    pub fn is_key(&self) -> bool {
+        self.grouped || self.domain.distinct > 0.9 * self.domain.table_rows * self.domain.narrowed
+    }
+}
+
 pub struct Predicate {
     pub expr: ExprId,
     pub needs: Set,
@@ -232,7 +239,7 @@ impl<'a> Graph<'a> {
         let owner = members(among).find(|&index| self.inputs[index].columns.contains(&column));
         let input = owner.unwrap_or(among.trailing_zeros() as usize);
         let domain = self.facts.domain(column, self.inputs[input].rows);
-        let grouped = is_aggregated(self.inputs[input].plan);
+        let grouped = self.inputs[input].plan.is_aggregated();
         Member {
             input,
             column,
@@ -356,11 +363,6 @@ impl<'a> Graph<'a> {
         }
         log_rows.exp().clamp(1.0, 1e30)
     }
-}
-
-fn is_aggregated(plan: &Plan) -> bool {
-    let Plan::Apply(apply) = plan else { return false };
-    matches!(apply.operator, Operator::FinalAggregate(_)) || is_aggregated(&apply.input)
 }
 
 /// The side that is attached to the other, unless the join is inner.

@@ -15,6 +15,8 @@ use crate::translate::new_join;
 const EXHAUSTIVE_INPUTS: usize = 9;
 /// A join without keys is ruinous if an estimate is wrong, so it is chosen only when it must be.
 const KEYLESS_PENALTY: f64 = 100.0;
+/// So is one in which neither side's column is unique, however few rows the catalog expects.
+const FAN_OUT_RISK: f64 = 2.0 * cost::SMALLEST_TASK;
 
 /// A tree, as the probe and build side of each set that it joins.
 pub type Tree = BTreeMap<Set, (Set, Set)>;
@@ -26,6 +28,8 @@ pub struct Search<'a> {
     payloads: Vec<f64>,
     /// For each input, the inputs that it shares a key with.
     neighbours: Vec<Set>,
+    /// For each input, the inputs that refer to a unique column of it.
+    references: Vec<Set>,
     /// For each input that has been written, the inputs that it is hashed to meet.
     written: Vec<Option<Set>>,
     attached: Set,
@@ -38,19 +42,25 @@ struct Joined {
     rows: f64,
     width: f64,
     neighbours: Set,
+    references: Set,
     cost: f64,
 }
 
 impl<'a> Search<'a> {
     pub fn new(graph: &'a Graph<'a>, costs: &'a Costs, needed: &Columns) -> Self {
         let mut neighbours = vec![0; graph.inputs.len()];
+        let mut references = neighbours.clone();
         let mut attached = 0;
         for class in &graph.classes {
             members(class.inputs).for_each(|index| neighbours[index] |= class.inputs);
+            for key in class.members.iter().filter(|member| member.is_key()) {
+                references[key.input] |= class.inputs;
+            }
         }
         for (index, input) in graph.inputs.iter().enumerate() {
             if let Some(attachment) = &input.attachment {
                 attached |= 1 << index;
+                references[index] = attachment.needs;
                 neighbours[index] =
                     if attachment.join.keys.is_empty() { 0 } else { attachment.needs };
             }
@@ -58,7 +68,15 @@ impl<'a> Search<'a> {
         let payloads =
             graph.inputs.iter().map(|input| graph.facts.width(input.columns.intersection(needed)));
         let written = (0..graph.inputs.len()).map(|index| hashed_to_meet(graph, index)).collect();
-        Self { graph, costs, payloads: payloads.collect(), neighbours, written, attached }
+        Self {
+            graph,
+            costs,
+            payloads: payloads.collect(),
+            neighbours,
+            references,
+            written,
+            attached,
+        }
     }
 
     pub fn current(&self) -> Tree {
@@ -177,6 +195,7 @@ impl<'a> Search<'a> {
             width: members(set).map(|index| self.payloads[index]).sum::<f64>()
                 + KEY_WIDTH * open as f64,
             neighbours: members(set).fold(0, |all, index| all | self.neighbours[index]),
+            references: members(set).fold(0, |all, index| all | self.references[index]),
             cost: 0.0,
         }
     }
@@ -198,9 +217,16 @@ impl<'a> Search<'a> {
             (false, true) => probe.rows * build.rows,
             (false, false) => probe.rows * build.rows * KEYLESS_PENALTY,
         };
+        let bounded = probe.references & build.set != 0 || build.references & probe.set != 0;
+        let risk = if bounded { 0.0 } else { FAN_OUT_RISK };
         (
             strategy,
-            probe.cost + build.cost + matching + pairs + cost::gather(whole.rows, whole.width),
+            probe.cost
+                + build.cost
+                + matching
+                + risk
+                + pairs
+                + cost::gather(whole.rows, whole.width),
         )
     }
 

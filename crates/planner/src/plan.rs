@@ -225,6 +225,12 @@ impl Plan {
         }
     }
 
+    /// Whether its rows are groups, perhaps filtered or projected since.
+    pub fn is_aggregated(&self) -> bool {
+        matches!(self, Self::Apply(apply)
+            if matches!(apply.operator, Operator::FinalAggregate(_)) || apply.input.is_aggregated())
+    }
+
     pub fn children(&self) -> Vec<&Plan> {
         match self {
             Self::Source(_) | Self::Awaited(..) => Vec::new(),
