@@ -8,11 +8,10 @@ from harness.statistics import LIES
 # Below scale 1, many TPC-DS queries return no rows, and would prove little.
 SCALES = {"tpch": 0.1, "tpcds": 1, "freight": 0.1}
 
-# A lie, and the settings to run under it. A plan that trusts inverted sizes and may not adapt can
-# fill a disk, so that case is left to the benchmark, which gives up on it.
+# A lie, and the settings to run under it. A plan that trusts a lie may be very slow, but not wrong.
 CONDITIONS = {
     "true": (None, [{}, {"adaptive": "off"}]),
-    "inverted": (LIES["inverted"], [{}, {"file_statistics": "off"}]),
+    "inverted": (LIES["inverted"], [{}, {"file_statistics": "off"}, {"adaptive": "off"}]),
     "too_large": (LIES["too_large"], [{"adaptive": "off"}, {"file_statistics": "off"}]),
     "chaos": (LIES["mix_1"], [{"file_statistics": "off", "pivot_chaos": 7}]),
 }
