@@ -152,9 +152,7 @@ impl Planner {
             if self.settings.file_statistics {
                 self.observe_listing();
             }
-            if self.settings.scouts {
-                self.launch_scouts();
-            }
+            self.launch_scouts();
         }
         self.advance()
     }

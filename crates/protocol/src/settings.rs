@@ -19,10 +19,6 @@ pub struct Settings {
     pub join_order: JoinOrder,
     /// Any number but 0 seeds legal pivots at random moments.
     pub pivot_chaos: u64,
-    /// Whether doubtful scans are tried in a few places before any join begins.
-    pub scouts: bool,
-    /// Whether a probe side waits for its build side to seal.
-    pub hold_back: bool,
 }
 
 impl Default for Settings {
@@ -35,8 +31,6 @@ impl Default for Settings {
             join_strategy: JoinStrategy::Auto,
             join_order: JoinOrder::Auto,
             pivot_chaos: 0,
-            scouts: true,
-            hold_back: true,
         }
     }
 }

@@ -346,6 +346,5 @@ fn random_settings(random: &mut Random) -> Settings {
             [random.random_range(0..3)],
         join_order: if random.random_bool(0.3) { JoinOrder::Written } else { JoinOrder::Auto },
         pivot_chaos: if random.random_bool(0.6) { random.random() } else { 0 },
-        ..Settings::default()
     }
 }

@@ -70,18 +70,6 @@ const VARIABLES: &[Variable] = &[
         |all| show_switch(all.settings.adaptive),
     ),
     typed(
-        "pivotwell.scouts",
-        "on or off",
-        |all, text| switch(text).map(|on| all.settings.scouts = on),
-        |all| show_switch(all.settings.scouts),
-    ),
-    typed(
-        "pivotwell.hold_back",
-        "on or off",
-        |all, text| switch(text).map(|on| all.settings.hold_back = on),
-        |all| show_switch(all.settings.hold_back),
-    ),
-    typed(
         "pivotwell.file_statistics",
         "on or off",
         |all, text| switch(text).map(|on| all.settings.file_statistics = on),

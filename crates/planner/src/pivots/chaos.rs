@@ -60,7 +60,7 @@ impl Planner {
     /// Whether the probe side waits for the build side. The reference run has nothing to wait for.
     pub(crate) fn holds_back(&self, join: JoinId) -> bool {
         let races = |chaos: &Chaos| draw(chaos.seed, u128::from(join.0)) < 0.5;
-        self.settings.adaptive && self.settings.hold_back && !self.chaos.as_ref().is_some_and(races)
+        self.settings.adaptive && !self.chaos.as_ref().is_some_and(races)
     }
 
     /// Perhaps makes a pivot, and says whether the plan may have changed. Most are aimed at joins that are running.
