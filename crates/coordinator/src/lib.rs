@@ -19,9 +19,9 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use pivotwell_catalog::Catalog;
-use pivotwell_protocol::{Error, Result, SqlState};
+use pivotwell_protocol::Result;
 use pivotwell_sql::tables::Tables;
-use tokio::net::TcpListener;
+use pivotwell_transport::socket;
 use tokio_util::sync::CancellationToken;
 
 use driver::Driver;
@@ -44,9 +44,9 @@ pub struct Config {
 
 /// Serves until `shutdown` completes.
 pub async fn run(config: Config, shutdown: impl Future<Output = ()>) -> Result<()> {
-    let sql = listen("SQL clients", config.sql).await?;
-    let workers = listen("workers", config.workers).await?;
-    let http = listen("HTTP", config.http).await?;
+    let sql = socket::listen(&config.sql.to_string()).await?;
+    let workers = socket::listen(&config.workers.to_string()).await?;
+    let http = socket::listen(&config.http.to_string()).await?;
 
     let catalog = Catalog::open(&config.catalog)?;
     let base = pivotwell_dialect::session_state();
@@ -67,12 +67,4 @@ pub async fn run(config: Config, shutdown: impl Future<Output = ()>) -> Result<(
         }
     );
     Ok(())
-}
-
-async fn listen(purpose: &str, address: SocketAddr) -> Result<TcpListener> {
-    TcpListener::bind(address).await.map_err(|error| {
-        let message = format!("could not listen for {purpose} on {address}: {error}");
-        Error::new(SqlState::SYSTEM_ERROR, message)
-            .with_hint("Stop the program that has the port, or choose another port.")
-    })
 }

@@ -6,6 +6,7 @@
 //! ```text
 //!   DIR/cluster.json    there from when every worker is active until the cluster stops
 //!   DIR/catalog.db      tables and history
+//!   DIR/certificates/   by which the nodes know each other
 //!   DIR/logs/NAME.log
 //!   DIR/NAME/           a node's own folder
 //! ```
@@ -24,6 +25,7 @@ use clap::Args;
 use futures::future::join_all;
 use nix::sys::signal::Signal;
 use pivotwell_protocol::Bytes;
+use pivotwell_transport::certificates;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::signal::unix::{SignalKind, signal};
@@ -38,6 +40,7 @@ use crate::signals::stop_requested;
 
 pub const DEFAULT_PORT: u16 = 5433;
 
+const CERTIFICATES: &str = "certificates";
 const DEFAULT_WORKERS: NonZeroUsize = NonZeroUsize::new(4).unwrap();
 const TIME_TO_START: Duration = Duration::from_secs(120);
 const TIME_BETWEEN_LOOKS: Duration = Duration::from_millis(10);
@@ -124,6 +127,7 @@ impl Cluster {
         let dir = std::path::absolute(&flags.dir).context("--dir is not a path")?;
         let ownership = claim(&dir)?;
         Description::withdraw(&dir);
+        ensure_certificates(&dir.join(CERTIFICATES))?;
         let mut ports = Ports::default();
         let description = layout::lay_out(flags, &dir, &mut ports)?;
         Ok(Self { dir, description, processes: Vec::new(), _ports: ports, _ownership: ownership })
@@ -226,6 +230,15 @@ fn claim(dir: &Path) -> Result<File> {
         }
         Err(TryLockError::Error(error)) => bail!("could not lock {}: {error}", dir.display()),
     }
+}
+
+/// A start that was cut short may have left some of the files, which are of no use alone.
+fn ensure_certificates(dir: &Path) -> Result<()> {
+    if !certificates::exist(dir) {
+        let _ = std::fs::remove_dir_all(dir);
+        certificates::create(dir)?;
+    }
+    Ok(())
 }
 
 /// Asks `/health`, which unlike a query leaves no trace in the history.

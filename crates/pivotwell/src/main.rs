@@ -1,6 +1,7 @@
 //! The one program: a node, a local cluster, the shell and the demo.
 
 mod allocator;
+mod certificates;
 mod cluster;
 mod demo;
 mod generate;
@@ -30,6 +31,8 @@ enum Command {
     Coordinator(node::CoordinatorFlags),
     /// Run a worker.
     Worker(node::WorkerFlags),
+    /// Make the certificates that a cluster of many machines needs.
+    Certificates(certificates::Flags),
     /// Run SQL on a cluster. Exits with 0 only if every answer arrived whole.
     Sql(shell::Flags),
     /// Write the freight data set, whose skew and correlations mislead planners.
@@ -42,6 +45,7 @@ fn main() -> ExitCode {
         Command::Cluster(flags) => block_on(Some(1), cluster::run(flags)),
         Command::Coordinator(flags) => block_on(None, node::run_coordinator(flags)),
         Command::Worker(flags) => block_on(Some(1), node::run_worker(flags)),
+        Command::Certificates(flags) => certificates::run(flags),
         Command::Generate(flags) => generate::run(flags),
         Command::Sql(flags) => block_on(Some(1), shell::run(flags)),
     };

@@ -9,6 +9,8 @@ use anyhow::{Context, Result, anyhow};
 use clap::{Args, ValueEnum};
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use pivotwell_protocol::Bytes;
+use pivotwell_transport::certificates::Membership;
+use pivotwell_transport::socket;
 use tracing_subscriber::EnvFilter;
 
 use crate::signals::stop_requested;
@@ -36,7 +38,7 @@ pub struct CoordinatorFlags {
     #[arg(long, env = "PIVOTWELL_ALLOW_PATH", value_name = "PATH", value_delimiter = ',')]
     allow_path: Vec<PathBuf>,
     #[command(flatten)]
-    log: LogFlags,
+    node: NodeFlags,
 }
 
 #[derive(Args)]
@@ -69,6 +71,15 @@ pub struct WorkerFlags {
     #[arg(long, env = "PIVOTWELL_ALLOW_PATH", value_name = "PATH", value_delimiter = ',')]
     allow_path: Vec<PathBuf>,
     #[command(flatten)]
+    node: NodeFlags,
+}
+
+#[derive(Args)]
+struct NodeFlags {
+    /// A folder made by `pivotwell certificates`. Without it, the node listens on loopback only.
+    #[arg(long, env = "PIVOTWELL_CERTIFICATES", value_name = "DIR")]
+    certificates: Option<PathBuf>,
+    #[command(flatten)]
     log: LogFlags,
 }
 
@@ -89,7 +100,7 @@ pub enum LogFormat {
 }
 
 pub async fn run_coordinator(flags: CoordinatorFlags) -> Result<()> {
-    let stop = prepare(&flags.log)?;
+    let stop = prepare(&flags.node)?;
     let config = pivotwell_coordinator::Config {
         sql: flags.sql,
         workers: flags.flight,
@@ -102,7 +113,7 @@ pub async fn run_coordinator(flags: CoordinatorFlags) -> Result<()> {
 }
 
 pub async fn run_worker(flags: WorkerFlags) -> Result<()> {
-    let stop = prepare(&flags.log)?;
+    let stop = prepare(&flags.node)?;
     let name = flags.name.unwrap_or_else(|| default_name(&flags.listen));
     let config = pivotwell_worker::Config {
         dir: flags.dir.unwrap_or_else(|| PathBuf::from("pivotwell-data").join(&name)),
@@ -118,16 +129,19 @@ pub async fn run_worker(flags: WorkerFlags) -> Result<()> {
 }
 
 /// Readies the process to be a node, and returns the request to stop.
-fn prepare(flags: &LogFlags) -> Result<impl Future<Output = ()> + use<>> {
-    let filter = EnvFilter::try_new(&flags.log).context("--log is not a filter")?;
+fn prepare(flags: &NodeFlags) -> Result<impl Future<Output = ()> + use<>> {
+    let filter = EnvFilter::try_new(&flags.log.log).context("--log is not a filter")?;
     let logger = tracing_subscriber::fmt().with_env_filter(filter).with_writer(std::io::stderr);
     // A node whose log has no reader or no room goes on working.
     let logger = logger.log_internal_errors(false);
-    match flags.log_format {
+    match flags.log.log_format {
         LogFormat::Text => logger.with_ansi(std::io::stderr().is_terminal()).init(),
         LogFormat::Json => logger.json().init(),
     }
     allow_many_open_files();
+    if let Some(dir) = &flags.certificates {
+        socket::secure(Membership::load(dir)?)?;
+    }
     Ok(stop_requested()?)
 }
 

@@ -22,6 +22,7 @@ use tonic::codec::{Codec, DecodeBuf, Decoder, EncodeBuf, Encoder};
 use tonic::codegen::{Service, http};
 use tonic::metadata::MetadataValue;
 use tonic::server::{NamedService, StreamingService};
+use tonic::service::Routes;
 use tonic::{Request, Response, Status, Streaming};
 
 use crate::socket;
@@ -47,14 +48,12 @@ pub struct WorkerLink {
 /// says hello.
 pub fn accept(listener: TcpListener) -> BoxStream<'static, WorkerLink> {
     let (links, accepted) = mpsc::unbounded_channel();
-    let serving = socket::server()
-        .add_service(Control { links })
-        .serve_with_incoming(socket::incoming(listener))
-        .into_stream()
-        .filter_map(|ended| async move {
+    let serving = socket::serve(listener, Routes::new(Control { links })).into_stream().filter_map(
+        |ended| async move {
             tracing::error!(?ended, "no longer accepting workers");
             None
-        });
+        },
+    );
     stream::select(UnboundedReceiverStream::new(accepted), serving).boxed()
 }
 
@@ -82,7 +81,11 @@ fn broken(status: Status) -> Error {
         tonic::Code::FailedPrecondition => SqlState::PROTOCOL_VIOLATION,
         _ => SqlState::CONNECTION_FAILURE,
     };
-    Error::new(state, status.message())
+    let first = std::error::Error::source(&status);
+    match std::iter::successors(first, |cause| cause.source()).last() {
+        Some(cause) => Error::new(state, cause.to_string()),
+        None => Error::new(state, status.message()),
+    }
 }
 
 #[derive(Clone)]

@@ -1,11 +1,24 @@
 //! The one place that listens and connects.
+//!
+//! A process is one node, so it has one membership, and no caller can forget to use it. With it,
+//! every connection between nodes is mutual TLS. Without it, nothing listens beyond loopback.
 
+use std::io;
+use std::net::SocketAddr;
+use std::sync::OnceLock;
 use std::time::Duration;
 
+use futures::{Stream, StreamExt, stream};
+use hyper_util::rt::TokioIo;
 use pivotwell_protocol::{Error, Result, SqlState};
-use tokio::net::TcpListener;
-use tonic::transport::server::TcpIncoming;
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::net::{TcpListener, TcpStream};
+use tokio_util::either::Either;
+use tonic::service::Routes;
 use tonic::transport::{Channel, Endpoint, Server};
+
+use crate::certificates::Membership;
+use crate::handshake;
 
 /// How much a peer may send ahead of its reader, on one stream and on one connection. The second
 /// is far larger, so that a few streams whose readers are busy cannot stall the others.
@@ -16,28 +29,56 @@ const CONNECTION_WINDOW_BYTES: u32 = 1 << 30;
 const FRAME_BYTES: u32 = 64 << 10;
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
+/// Accepting fails again at once for as long as the process is out of descriptors.
+const PAUSE_AFTER_FAILED_ACCEPT: Duration = Duration::from_millis(20);
 
 /// Pings only clear away connections to peers that are gone for good. Whoever waits for a peer
 /// has a much shorter deadline of its own.
 const PING_INTERVAL: Duration = Duration::from_secs(10);
 const PING_TIMEOUT: Duration = Duration::from_secs(60);
 
+static MEMBERSHIP: OnceLock<Membership> = OnceLock::new();
+
+/// Makes this process a member of a cluster. Call it once, before any other function here.
+pub fn secure(membership: Membership) -> Result<()> {
+    MEMBERSHIP.set(membership).map_err(|_| Error::internal("a node has only one membership"))
+}
+
 /// Binds `address`, a `host:port`.
 pub async fn listen(address: &str) -> Result<TcpListener> {
-    TcpListener::bind(address).await.map_err(|cause| {
+    let listener = TcpListener::bind(address).await.map_err(|cause| {
         let error =
             Error::new(SqlState::SYSTEM_ERROR, format!("cannot listen on {address}: {cause}"));
         match cause.kind() {
-            std::io::ErrorKind::AddrInUse => {
+            io::ErrorKind::AddrInUse => {
                 error.with_hint("Stop the program that holds the port, or choose another port.")
             }
             _ => error,
         }
-    })
+    })?;
+    let bound = listener.local_addr().map_err(Error::internal)?;
+    if MEMBERSHIP.get().is_none() && !bound.ip().to_canonical().is_loopback() {
+        let message =
+            format!("will not listen on {address}, beyond loopback, without certificates");
+        return Err(Error::new(SqlState::INVALID_PARAMETER_VALUE, message)
+            .with_hint("Make them with `pivotwell certificates`, and give --certificates."));
+    }
+    Ok(listener)
 }
 
-/// A server to add a service to, and to run with `serve_with_incoming(incoming(listener))`.
-pub fn server() -> Server {
+/// Serves `routes` to the members that reach `listener`, until the future is dropped.
+pub async fn serve(listener: TcpListener, routes: Routes) -> Result<(), tonic::transport::Error> {
+    let (router, callers) = (server().add_routes(routes), callers(listener));
+    match MEMBERSHIP.get().cloned() {
+        Some(membership) => {
+            let members = handshake::accept(callers, membership);
+            router.serve_with_incoming(members.map(io::Result::Ok)).await
+        }
+        None => router.serve_with_incoming(callers.map(|(tcp, _)| io::Result::Ok(tcp))).await,
+    }
+}
+
+fn server() -> Server {
     Server::builder()
         .initial_stream_window_size(STREAM_WINDOW_BYTES)
         .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
@@ -50,9 +91,21 @@ pub fn server() -> Server {
         .http2_keepalive_timeout(Some(PING_TIMEOUT))
 }
 
-/// The connections that reach `listener`.
-pub fn incoming(listener: TcpListener) -> TcpIncoming {
-    TcpIncoming::from(listener).with_nodelay(Some(true))
+fn callers(listener: TcpListener) -> impl Stream<Item = (TcpStream, SocketAddr)> {
+    stream::unfold(listener, |listener| async move {
+        loop {
+            match listener.accept().await {
+                Ok((caller, peer)) if caller.set_nodelay(true).is_ok() => {
+                    return Some(((caller, peer), listener));
+                }
+                Ok(_) => {}
+                Err(cause) => {
+                    tracing::debug!(%cause, "could not accept a connection");
+                    tokio::time::sleep(PAUSE_AFTER_FAILED_ACCEPT).await;
+                }
+            }
+        }
+    })
 }
 
 /// A channel to `address`, a `host:port`. It connects at its first request, and again after a
@@ -62,16 +115,24 @@ pub fn connect(address: &str) -> Result<Channel> {
         Error::new(SqlState::CONNECTION_FAILURE, format!("{address} is no address: {cause}"))
             .with_hint("Write it as host:port.")
     })?;
+    let address = address.to_owned();
     Ok(endpoint
-        .tcp_nodelay(true)
-        .connect_timeout(CONNECT_TIMEOUT)
         .initial_stream_window_size(STREAM_WINDOW_BYTES)
         .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
         .max_frame_size(FRAME_BYTES)
         .http2_max_local_error_reset_streams(None)
         .http2_keep_alive_interval(PING_INTERVAL)
         .keep_alive_timeout(PING_TIMEOUT)
-        .connect_lazy())
+        .connect_with_connector_lazy(tower::service_fn(move |_| dial(address.clone()))))
+}
+
+async fn dial(address: String) -> io::Result<TokioIo<impl AsyncRead + AsyncWrite + Unpin>> {
+    let socket = tokio::time::timeout(CONNECT_TIMEOUT, TcpStream::connect(address)).await??;
+    socket.set_nodelay(true)?;
+    Ok(TokioIo::new(match MEMBERSHIP.get() {
+        Some(membership) => Either::Left(handshake::connect(socket, membership).await?),
+        None => Either::Right(socket),
+    }))
 }
 
 #[cfg(test)]
@@ -85,5 +146,11 @@ mod tests {
         let error = listen(&address).await.unwrap_err();
         assert!(error.message.contains(&address), "{error}");
         assert!(error.hint.is_some());
+    }
+
+    #[tokio::test]
+    async fn without_certificates_only_loopback_is_listened_on() {
+        assert!(listen("localhost:0").await.is_ok());
+        assert!(listen("0.0.0.0:0").await.unwrap_err().message.contains("without certificates"));
     }
 }

@@ -118,6 +118,7 @@ fn node(
     for path in &flags.allow_path {
         all_flags.push(("--allow-path", text(&std::path::absolute(path)?)?));
     }
+    all_flags.push(("--certificates", text(&cluster_dir.join(super::CERTIFICATES))?));
     all_flags.push(("--log", flags.log.log.clone()));
     all_flags.push(("--log-format", flags.log.log_format.to_string()));
     let mut command = vec![text(&std::env::current_exe()?)?, role.to_string()];

@@ -15,6 +15,7 @@ use futures::{Stream, StreamExt, TryStreamExt};
 use pivotwell_operators::exchange::{Frame, OutputStore, Reply};
 use pivotwell_protocol::{Error, SqlState};
 use tokio::net::TcpListener;
+use tonic::service::Routes;
 use tonic::{Request, Response, Status, Streaming};
 
 use super::threads::Threads;
@@ -39,9 +40,7 @@ pub(super) async fn serve_on(
     threads: Threads,
 ) -> Result<(), Error> {
     let service = FlightServiceServer::new(Outputs { store, threads });
-    socket::server()
-        .add_service(service.max_decoding_message_size(MAX_MESSAGE_BYTES))
-        .serve_with_incoming(socket::incoming(listener))
+    socket::serve(listener, Routes::new(service.max_decoding_message_size(MAX_MESSAGE_BYTES)))
         .await
         .map_err(cannot_serve)
 }

@@ -1,0 +1,160 @@
+//! The files by which nodes know each other, and the TLS settings that follow from them.
+//!
+//! ```text
+//!   ca.crt     the authorities that vouch for members: one, or two while they are being changed
+//!   tls.crt    this node's certificate, for both ends of a connection
+//!   tls.key    its key
+//! ```
+//!
+//! A certificate proves membership of the cluster and nothing else. Each bears the same name, so
+//! it holds at whatever address, or through whatever proxy, its node is reached.
+
+use std::fmt::Display;
+use std::fs::{DirBuilder, OpenOptions};
+use std::io::Write;
+use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
+use std::path::Path;
+use std::sync::Arc;
+
+use pivotwell_protocol::{Error, Result, SqlState};
+use rcgen::{
+    BasicConstraints, CertificateParams, CertifiedIssuer, DnType, ExtendedKeyUsagePurpose, IsCa,
+    KeyPair, KeyUsagePurpose,
+};
+use tokio_rustls::rustls::client::danger::ServerCertVerifier;
+use tokio_rustls::rustls::client::{Resumption, WebPkiServerVerifier};
+use tokio_rustls::rustls::crypto::{CryptoProvider, ring};
+use tokio_rustls::rustls::pki_types::pem::PemObject;
+use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
+use tokio_rustls::rustls::server::WebPkiClientVerifier;
+use tokio_rustls::rustls::{ClientConfig, RootCertStore, ServerConfig, version};
+use tokio_rustls::{TlsAcceptor, TlsConnector};
+
+const MEMBER: &str = "node.pivotwell.internal";
+
+const AUTHORITIES: &str = "ca.crt";
+const CERTIFICATE: &str = "tls.crt";
+const KEY: &str = "tls.key";
+
+type Cause = Box<dyn std::error::Error>;
+
+/// What a node needs to prove that it is a member, and to ask the same of others.
+#[derive(Clone)]
+pub struct Membership {
+    pub(crate) acceptor: TlsAcceptor,
+    pub(crate) connector: TlsConnector,
+    pub(crate) name: ServerName<'static>,
+}
+
+impl Membership {
+    /// Fails now for files that every peer would refuse later.
+    pub fn load(dir: &Path) -> Result<Self> {
+        Self::read(dir).map_err(|cause| {
+            let message = format!("cannot use the certificates in {}: {cause}", dir.display());
+            Error::new(SqlState::INVALID_PARAMETER_VALUE, message)
+                .with_hint("Give every node a copy of one folder from `pivotwell certificates`.")
+        })
+    }
+
+    fn read(dir: &Path) -> Result<Self, Cause> {
+        let mut roots = RootCertStore::empty();
+        for authority in read_certificates(dir, AUTHORITIES)? {
+            roots.add(authority).map_err(about(AUTHORITIES))?;
+        }
+        let chain = read_certificates(dir, CERTIFICATE)?;
+        let key = PrivateKeyDer::from_pem_file(dir.join(KEY)).map_err(about(KEY))?;
+
+        let (roots, crypto, name) = (Arc::new(roots), crypto(), ServerName::try_from(MEMBER)?);
+        let servers = WebPkiServerVerifier::builder_with_provider(roots.clone(), crypto.clone());
+        let clients = WebPkiClientVerifier::builder_with_provider(roots, crypto.clone());
+        let (servers, clients) = (servers.build()?, clients.build()?);
+        let (own, issuers, now) = (&chain[0], &chain[1..], UnixTime::now());
+        servers.verify_server_cert(own, issuers, &name, &[], now).map_err(about(CERTIFICATE))?;
+        clients.verify_client_cert(own, issuers, now).map_err(about(CERTIFICATE))?;
+
+        let mut server = ServerConfig::builder_with_provider(crypto.clone())
+            .with_protocol_versions(&[&version::TLS13])?
+            .with_client_cert_verifier(clients)
+            .with_single_cert(chain.clone(), key.clone_key())
+            .map_err(about(KEY))?;
+        let mut client = ClientConfig::builder_with_provider(crypto)
+            .with_protocol_versions(&[&version::TLS13])?
+            .with_webpki_verifier(servers)
+            .with_client_auth_cert(chain, key)?;
+        server.alpn_protocols = vec![b"h2".into()];
+        client.alpn_protocols = vec![b"h2".into()];
+        // Tickets are filed by name, so one node's would be offered to another.
+        (server.send_tls13_tickets, client.resumption) = (0, Resumption::disabled());
+        Ok(Self { acceptor: Arc::new(server).into(), connector: Arc::new(client).into(), name })
+    }
+}
+
+/// Every shuffled byte is encrypted, so the cheapest cipher comes first.
+#[allow(deprecated, reason = "ring lacks only a post-quantum key exchange")]
+fn crypto() -> Arc<CryptoProvider> {
+    use ring::cipher_suite::{TLS13_AES_128_GCM_SHA256, TLS13_AES_256_GCM_SHA384};
+    let cipher_suites = vec![TLS13_AES_128_GCM_SHA256, TLS13_AES_256_GCM_SHA384];
+    Arc::new(CryptoProvider { cipher_suites, ..ring::default_provider() })
+}
+
+/// At least one.
+fn read_certificates(dir: &Path, file: &str) -> Result<Vec<CertificateDer<'static>>, String> {
+    let all = CertificateDer::pem_file_iter(dir.join(file)).and_then(Iterator::collect);
+    let all: Vec<_> = all.map_err(about(file))?;
+    if all.is_empty() { Err(format!("{file} holds no certificate")) } else { Ok(all) }
+}
+
+fn about<E: Display>(file: &str) -> impl Fn(E) -> String {
+    move |cause| format!("{file}: {cause}")
+}
+
+/// Whether `dir` has all the files of a membership.
+pub fn exist(dir: &Path) -> bool {
+    [AUTHORITIES, CERTIFICATE, KEY].iter().all(|file| dir.join(file).exists())
+}
+
+/// Founds a cluster: makes an authority, and one certificate for all the nodes. The authority's
+/// key is never stored, so nobody can issue another. No file is overwritten.
+pub fn create(dir: &Path) -> Result<()> {
+    let failed = |cause: Cause| {
+        let message = format!("cannot make certificates in {}: {cause}", dir.display());
+        Error::new(SqlState::IO_ERROR, message).with_hint("Give a new folder that you may write.")
+    };
+    if let Some(file) = [AUTHORITIES, CERTIFICATE, KEY].iter().find(|it| dir.join(it).exists()) {
+        return Err(failed(format!("it already has a {file}").into()));
+    }
+    issue().and_then(|files| write(dir, &files)).map_err(failed)
+}
+
+fn issue() -> Result<[(&'static str, String); 3], Cause> {
+    let authority_key = KeyPair::generate()?;
+    let mut authority = CertificateParams::default();
+    // Named after its key, so that two authorities can be told apart.
+    let mark = authority_key.public_key_raw().iter().rev().take(8);
+    let mark: String = mark.map(|byte| format!("{byte:02x}")).collect();
+    authority.distinguished_name.push(DnType::CommonName, format!("Pivotwell cluster {mark}"));
+    authority.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
+    authority.key_usages = vec![KeyUsagePurpose::KeyCertSign];
+    let authority = CertifiedIssuer::self_signed(authority, authority_key)?;
+
+    let key = KeyPair::generate()?;
+    let mut node = CertificateParams::new([MEMBER.to_owned()])?;
+    node.distinguished_name.push(DnType::CommonName, MEMBER);
+    node.use_authority_key_identifier_extension = true;
+    node.key_usages = vec![KeyUsagePurpose::DigitalSignature];
+    node.extended_key_usages =
+        vec![ExtendedKeyUsagePurpose::ServerAuth, ExtendedKeyUsagePurpose::ClientAuth];
+    let node = node.signed_by(&key, &authority)?;
+    Ok([(AUTHORITIES, authority.pem()), (CERTIFICATE, node.pem()), (KEY, key.serialize_pem())])
+}
+
+fn write(dir: &Path, files: &[(&str, String)]) -> Result<(), Cause> {
+    DirBuilder::new().recursive(true).mode(0o700).create(dir)?;
+    for (name, text) in files {
+        let mut options = OpenOptions::new();
+        let mut file = options.write(true).create_new(true).mode(0o600).open(dir.join(name))?;
+        file.write_all(text.as_bytes())?;
+        file.sync_all()?;
+    }
+    Ok(())
+}
