@@ -23,7 +23,8 @@ END_STREAM, END_HEADERS = 1, 4
 TLS_ALERT = b"\x15\x03"
 
 SHUFFLE = """
-    SELECT count(*) FROM generate_series(1, 300000) a JOIN generate_series(1, 300000) b USING (value)
+    SELECT count(*)
+    FROM generate_series(1, 300000) a JOIN generate_series(1, 300000) b USING (value)
 """
 
 
