@@ -154,14 +154,16 @@ class Cluster:
             process.wait()
         self._processes = []
 
-    def restart(self, node: Node, empty_disk: bool = False) -> None:
+    def restart(self, node: Node, empty_disk: bool = False) -> subprocess.Popen:
         """Starts a node again, first killing it if it lives. It may not be ready on return."""
         if node.alive:
             node.kill()
         if empty_disk:
             shutil.rmtree(node.dir)
             node.dir.mkdir()
-        node.pid = self._spawn(node.command, node.group).pid
+        process = self._spawn(node.command, node.group)
+        node.pid = process.pid
+        return process
 
     def log_of(self, node: Node) -> str:
         return (self.folder / "logs" / f"{node.name}.log").read_text()

@@ -84,6 +84,7 @@ impl Driver {
             name: worker.hello.name.clone(),
             address: worker.hello.address.clone(),
             state: match worker.liveness {
+                Liveness::Active if worker.draining => "draining".into(),
                 Liveness::Active => "active".into(),
                 Liveness::Silent => "silent".into(),
             },

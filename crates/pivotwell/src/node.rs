@@ -4,6 +4,7 @@ use std::io::IsTerminal;
 use std::net::SocketAddr;
 use std::num::NonZeroUsize;
 use std::path::PathBuf;
+use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow};
 use clap::{Args, ValueEnum};
@@ -11,9 +12,10 @@ use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use pivotwell_protocol::Bytes;
 use pivotwell_transport::certificates::Membership;
 use pivotwell_transport::socket;
+use tokio_util::sync::CancellationToken;
 use tracing_subscriber::EnvFilter;
 
-use crate::signals::stop_requested;
+use crate::signals::{Request, Requests, stop_requested};
 
 #[derive(Args)]
 pub struct CoordinatorFlags {
@@ -70,6 +72,9 @@ pub struct WorkerFlags {
     /// A folder that SQL may read. May repeat. With none, SQL reads no file.
     #[arg(long, env = "PIVOTWELL_ALLOW_PATH", value_name = "PATH", value_delimiter = ',')]
     allow_path: Vec<PathBuf>,
+    /// How long it may go on after SIGTERM, for the queries that need it.
+    #[arg(long, env = "PIVOTWELL_DRAIN_SECONDS", value_name = "SECONDS", default_value_t = 25)]
+    drain_seconds: u32,
     #[command(flatten)]
     node: NodeFlags,
 }
@@ -100,7 +105,8 @@ pub enum LogFormat {
 }
 
 pub async fn run_coordinator(flags: CoordinatorFlags) -> Result<()> {
-    let stop = prepare(&flags.node)?;
+    let stop = stop_requested()?;
+    prepare(&flags.node)?;
     let config = pivotwell_coordinator::Config {
         sql: flags.sql,
         workers: flags.flight,
@@ -113,7 +119,8 @@ pub async fn run_coordinator(flags: CoordinatorFlags) -> Result<()> {
 }
 
 pub async fn run_worker(flags: WorkerFlags) -> Result<()> {
-    let stop = prepare(&flags.node)?;
+    let mut requests = Requests::new()?;
+    prepare(&flags.node)?;
     let name = flags.name.unwrap_or_else(|| default_name(&flags.listen));
     let config = pivotwell_worker::Config {
         dir: flags.dir.unwrap_or_else(|| PathBuf::from("pivotwell-data").join(&name)),
@@ -125,11 +132,24 @@ pub async fn run_worker(flags: WorkerFlags) -> Result<()> {
         memory: flags.memory.map_or_else(memory_for_workers, Ok)?,
         allow_paths: flags.allow_path,
     };
-    Ok(pivotwell_worker::run(config, stop).await?)
+    let drain = CancellationToken::new();
+    let stop = async {
+        if requests.next().await == Request::Terminate {
+            drain.cancel();
+            let patience = Duration::from_secs(flags.drain_seconds.into());
+            if tokio::time::timeout(patience, requests.next()).await.is_err() {
+                tracing::warn!("leaving after {patience:?}, though a query may still need it");
+            }
+        }
+    };
+    tokio::select! {
+        () = stop => Ok(()),
+        outcome = pivotwell_worker::run(config, drain.cancelled()) => Ok(outcome?),
+    }
 }
 
-/// Readies the process to be a node, and returns the request to stop.
-fn prepare(flags: &NodeFlags) -> Result<impl Future<Output = ()> + use<>> {
+/// Readies the process to be a node.
+fn prepare(flags: &NodeFlags) -> Result<()> {
     let filter = EnvFilter::try_new(&flags.log.log).context("--log is not a filter")?;
     let logger = tracing_subscriber::fmt().with_env_filter(filter).with_writer(std::io::stderr);
     // A node whose log has no reader or no room goes on working.
@@ -142,7 +162,7 @@ fn prepare(flags: &NodeFlags) -> Result<impl Future<Output = ()> + use<>> {
     if let Some(dir) = &flags.certificates {
         socket::secure(Membership::load(dir)?)?;
     }
-    Ok(stop_requested()?)
+    Ok(())
 }
 
 /// A node holds a socket for every other, and the usual limit is 1,024.

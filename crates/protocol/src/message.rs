@@ -14,6 +14,7 @@
 //!                   <- Heartbeat         several times a second, busy or idle
 //!                   <- Ended             exactly once for each Run, also after Cancel or Close
 //!     Close ->
+//!                   <- Draining          at most once; the coordinator answers by ending the stream
 //! ```
 
 use std::sync::Arc;
@@ -77,7 +78,13 @@ pub struct OutputLocation {
 pub enum Report {
     Hello(Hello),
     Heartbeat(Heartbeat),
-    Ended { query: QueryId, attempt: AttemptId, outcome: Result<Finished, Failure> },
+    Ended {
+        query: QueryId,
+        attempt: AttemptId,
+        outcome: Result<Finished, Failure>,
+    },
+    /// The worker wants to leave. It obeys as before, until its stream is ended or its time is up.
+    Draining,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -18,7 +18,7 @@ use crate::ledger::{Dismissed, Ledger, Slice, StageEntry};
 #[derive(Clone, Debug)]
 pub struct Spare {
     attempt: AttemptId,
-    holder: WorkerId,
+    pub holder: WorkerId,
     address: String,
 }
 

@@ -130,6 +130,20 @@ impl Ledger {
         &self.stages[&stage].slices[slice]
     }
 
+    /// Whether `worker` has an attempt that may still commit, or rows that may still be read. The
+    /// committed slices of a result are with the coordinator.
+    pub fn relies_on(&self, worker: WorkerId) -> bool {
+        let holds = |exchange: ExchangeId, output: &OutputEntry| {
+            let spare = output.spare.as_ref().map(|spare| spare.holder);
+            (output.holder == worker || spare == Some(worker)) && output.rows.0 > 0 && {
+                let writer = &self.stages[&output.stage];
+                !writer.is_result() || writer.stage.fragment.sink.exchange != exchange
+            }
+        };
+        self.attempts.values().any(|attempt| attempt.worker == worker)
+            || self.exchanges.iter().any(|(&id, it)| it.outputs.iter().any(|out| holds(id, out)))
+    }
+
     /// Moves a slice on, and dismisses the attempts that were running it.
     pub fn set(&mut self, stage: StageId, slice: usize, state: Slice) -> Dismissed {
         let Some(entry) = self.stages.get_mut(&stage) else { return Vec::new() };

@@ -137,6 +137,9 @@ impl Scheduler {
                     self.with_run(query, actions, |run, cx| run.ended(cx, attempt, outcome));
                 }
             }
+            Report::Draining => {
+                self.workers.update(worker, |worker| worker.draining = true);
+            }
         }
     }
 
@@ -157,12 +160,23 @@ impl Scheduler {
         }
     }
 
+    /// Ends the stream of each draining worker that no query would miss, which lets it exit.
+    fn dismiss_drained(&mut self, actions: &mut Vec<Action>) {
+        let needed = |id| {
+            self.running.values().any(|run| run.opened.contains(&id) && run.ledger.relies_on(id))
+        };
+        let idle = self.workers.iter().filter(|(_, it)| it.draining && it.running.is_empty());
+        let drained: Vec<_> = idle.map(|(id, _)| id).filter(|&id| !needed(id)).collect();
+        drained.into_iter().for_each(|worker| self.remove_worker(worker, actions));
+    }
+
     fn tick(&mut self, actions: &mut Vec<Action>) {
         let (silent, dead) = self.workers.overdue(self.now);
         for worker in silent {
             self.with_each_run(actions, |run, cx| run.do_without(cx, worker));
         }
         dead.into_iter().for_each(|worker| self.remove_worker(worker, actions));
+        self.dismiss_drained(actions);
         if self.workers.slots() > 0 || self.running.is_empty() {
             self.served_at = self.now;
         } else if self.now - self.served_at > self.limits.without_workers {

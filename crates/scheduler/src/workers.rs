@@ -15,6 +15,8 @@ const DEAD_AFTER: Duration = Duration::from_secs(60);
 pub struct Worker {
     pub hello: Hello,
     pub liveness: Liveness,
+    /// It wants to leave. It gets no tasks, but what it runs and holds is as good as before.
+    pub draining: bool,
     pub memory_peak: Bytes,
     /// Attempts that it has been sent and has not reported ended, cancelled ones too.
     pub running: BTreeSet<(QueryId, AttemptId)>,
@@ -30,7 +32,7 @@ pub enum Liveness {
 #[derive(Debug, Default)]
 pub struct Workers {
     all: BTreeMap<WorkerId, Worker>,
-    /// The active workers, the least loaded first.
+    /// The workers that take work, the least loaded first.
     by_load: BTreeSet<(u64, WorkerId)>,
     slots: u32,
 }
@@ -40,10 +42,13 @@ impl Worker {
         ((self.running.len() as u64) << 16) / u64::from(self.hello.slots.max(1))
     }
 
+    fn takes_work(&self) -> bool {
+        self.liveness == Liveness::Active && !self.draining
+    }
+
     /// Whether it can take a task, if `extra` tasks may wait for a slot.
     pub fn has_room(&self, extra: usize) -> bool {
-        self.liveness == Liveness::Active
-            && self.running.len() < self.hello.slots.max(1) as usize + extra
+        self.takes_work() && self.running.len() < self.hello.slots.max(1) as usize + extra
     }
 }
 
@@ -56,12 +61,12 @@ impl Workers {
         self.all.iter().map(|(&id, worker)| (id, worker))
     }
 
-    /// The active workers, the least loaded first.
+    /// The workers that take work, the least loaded first.
     pub fn by_load(&self) -> impl Iterator<Item = (WorkerId, &Worker)> {
         self.by_load.iter().map(|&(_, id)| (id, &self.all[&id]))
     }
 
-    /// The slots of the active workers.
+    /// The slots of the workers that take work.
     pub fn slots(&self) -> u32 {
         self.slots
     }
@@ -79,7 +84,14 @@ impl Workers {
         let (memory_peak, running) = (Bytes(0), BTreeSet::new());
         self.all.insert(
             id,
-            Worker { hello, liveness: Liveness::Silent, memory_peak, running, heard_at: now },
+            Worker {
+                hello,
+                liveness: Liveness::Silent,
+                draining: false,
+                memory_peak,
+                running,
+                heard_at: now,
+            },
         );
         self.hear(id, now);
     }
@@ -95,7 +107,7 @@ impl Workers {
             self.slots -= worker.hello.slots;
         }
         let changed = change(worker);
-        if worker.liveness == Liveness::Active {
+        if worker.takes_work() {
             self.by_load.insert((worker.load(), id));
             self.slots += worker.hello.slots;
         }

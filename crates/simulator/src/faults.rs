@@ -27,6 +27,8 @@ pub enum Fault {
     Slow,
     /// It refuses every broadcast.
     Full,
+    /// It asks to leave, exits once it may or its time is up, and is started again with nothing.
+    Drain,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -49,6 +51,7 @@ impl Strike {
             Fault::Corrupt,
             Fault::Slow,
             Fault::Full,
+            Fault::Drain,
         ];
         let lasting = [100, 800, 1_000, 2_000, 30_000, 90_000].choose(random).unwrap_or(&0);
         Self {

@@ -1,9 +1,12 @@
+use std::time::Duration;
+
 use pivotwell_planner::query::{Equality, JoinType};
 use pivotwell_protocol::{Bytes, JoinOrder, JoinStrategy, PivotKind, Settings};
 use proptest::prelude::*;
 use rand::SeedableRng;
 use rayon::prelude::*;
 
+use crate::faults::{Fault, Strike};
 use crate::queries::Builder;
 use crate::world::{Scenario, World};
 use crate::{Coverage, Random, simulate};
@@ -30,6 +33,8 @@ fn the_promises_hold_and_the_rare_branches_are_reached() {
         "an attempt finished although it had been dismissed",
         "an output could not be read",
         "an unrepeatable output was copied",
+        "a draining worker was let go",
+        "a drain ran out of time",
     ] {
         assert!(reached.0.contains_key(rare), "no seed reached: {rare}");
     }
@@ -38,6 +43,19 @@ fn the_promises_hold_and_the_rare_branches_are_reached() {
 #[test]
 fn a_seed_replays_exactly() {
     (0..50).for_each(|seed| assert_eq!(simulate(seed), simulate(seed)));
+}
+
+#[test]
+fn a_drain_that_has_time_costs_no_work() {
+    let drained = |seed| {
+        let mut random = Random::seed_from_u64(seed);
+        let strike = |_: &mut Random| Strike { fault: Fault::Drain, lasting: Duration::MAX / 2 };
+        World::new(Scenario { strike, ..Scenario::random(&mut random) }, random).run()
+    };
+    let runs = (0..1000).into_par_iter().map(drained);
+    let reached = runs.try_reduce(Coverage::default, |a, b| Ok(a.merge(b))).unwrap().0;
+    assert!(reached.contains_key("a draining worker was let go"));
+    assert_eq!(reached.get("queries that retried"), None);
 }
 
 const WORKERS: usize = 240;
@@ -76,7 +94,14 @@ fn pivots_at_the_threshold(
         ..Settings::default()
     };
     let cases = vec![builder.finish(joined, settings)];
-    let scenario = Scenario { workers: WORKERS, slots: 1, cases, faults, longest_task: spread };
+    let scenario = Scenario {
+        workers: WORKERS,
+        slots: 1,
+        cases,
+        faults,
+        strike: Strike::random,
+        longest_task: spread,
+    };
     World::new(scenario, random).play().unwrap().into_iter().next().unwrap_or_default()
 }
 

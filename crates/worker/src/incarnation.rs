@@ -6,12 +6,13 @@
 //! - Every `Run` gets exactly one `Ended`, and only after the attempt's work has stopped.
 //! - An attempt that is cancelled before it is reported is reported as cancelled.
 //! - When the stream breaks, nothing of it is left by the time that the worker connects again.
+//! - A worker that drains says so once, goes on as before, and does not connect again.
 
 use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::{Stream, StreamExt};
+use futures::{FutureExt, Stream, StreamExt};
 use pivotwell_operators::exchange::OutputStore;
 use pivotwell_protocol::{
     AttemptId, Error, ExchangeId, Failure, Finished, HEARTBEAT_INTERVAL, Heartbeat, Manifest,
@@ -40,20 +41,24 @@ const HEARTBEAT_BACKLOG: usize = 64;
 
 type Outcome = Result<Finished, Failure>;
 
-/// Works for `coordinator` in one incarnation after another, for ever.
-pub async fn serve(node: Arc<Node>, coordinator: String) {
+/// Works for `coordinator` in one incarnation after another, until one ends while `draining`.
+pub async fn serve(node: Arc<Node>, coordinator: String, draining: CancellationToken) {
     let mut delay = FIRST_RETRY;
     let mut last_refusal = None;
-    loop {
+    while !draining.is_cancelled() {
         let (reports, unsent) = mpsc::channel(MAX_UNSENT_REPORTS);
         let joining = control::join(&coordinator, node.hello.clone(), ReceiverStream::new(unsent));
         let silent = |_| Err(Error::new(SqlState::CONNECTION_FAILURE, "it does not answer"));
-        match tokio::time::timeout(JOIN_TIMEOUT, joining).await.unwrap_or_else(silent) {
+        let joining = tokio::time::timeout(JOIN_TIMEOUT, joining);
+        let Some(joined) = draining.run_until_cancelled(joining).await else { return };
+        match joined.unwrap_or_else(silent) {
             Ok(orders) => {
                 tracing::info!(coordinator, "joined");
                 let mut incarnation = Incarnation::new(node.clone(), reports);
-                let reason = incarnation.obey(orders).await;
-                tracing::warn!(coordinator, %reason, "lost the coordinator");
+                let reason = incarnation.obey(orders, &draining).await;
+                if !draining.is_cancelled() {
+                    tracing::warn!(coordinator, %reason, "lost the coordinator");
+                }
                 incarnation.end().await;
                 (delay, last_refusal) = (FIRST_RETRY, None);
             }
@@ -96,7 +101,12 @@ impl Incarnation {
     }
 
     /// Returns why the stream broke.
-    async fn obey(&mut self, mut orders: impl Stream<Item = Result<Order>> + Unpin) -> Error {
+    async fn obey(
+        &mut self,
+        mut orders: impl Stream<Item = Result<Order>> + Unpin,
+        draining: &CancellationToken,
+    ) -> Error {
+        let mut drain = std::pin::pin!(draining.cancelled().fuse());
         let mut heartbeats = tokio::time::interval(HEARTBEAT_INTERVAL);
         heartbeats.set_missed_tick_behavior(MissedTickBehavior::Delay);
         loop {
@@ -107,6 +117,7 @@ impl Incarnation {
                 },
                 Some(ended) = self.attempts.join_next_with_id() => self.report_end(ended),
                 _ = heartbeats.tick() => self.beat(),
+                () = &mut drain => self.send(Report::Draining),
             };
             if let Err(reason) = handled {
                 return reason;

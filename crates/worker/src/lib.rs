@@ -25,6 +25,7 @@ use std::sync::Arc;
 use pivotwell_protocol::{Bytes, Error, Result, SqlState};
 use pivotwell_transport::{flight, socket};
 use tokio::task::JoinSet;
+use tokio_util::sync::CancellationToken;
 
 use crate::node::{Node, Threads};
 
@@ -47,10 +48,11 @@ pub struct Config {
     pub allow_paths: Vec<PathBuf>,
 }
 
-/// Works for the coordinators until `shutdown` completes. A coordinator that is away is no
-/// error: the worker goes on calling it. One thread is enough for the caller's runtime, since
-/// computing and moving outputs get threads of their own.
-pub async fn run(config: Config, shutdown: impl Future<Output = ()>) -> Result<()> {
+/// Works for the coordinators until `drain` completes, and then for as long as they need it.
+/// Dropping the future stops it at once. A coordinator that is away is no error: the worker goes
+/// on calling it. One thread is enough for the caller's runtime, since computing and moving
+/// outputs get threads of their own.
+pub async fn run(config: Config, drain: impl Future<Output = ()>) -> Result<()> {
     config.check()?;
     let (compute, network) = (Threads::compute(config.slots)?, Threads::network(config.slots)?);
     // A socket is served by the runtime that opened it.
@@ -62,13 +64,22 @@ pub async fn run(config: Config, shutdown: impl Future<Output = ()>) -> Result<(
     let node = Arc::new(Node::new(&config, address, &compute, &network)?);
     let serving = network.handle.spawn(flight::serve(listener, node.store.clone(), config.slots));
     tracing::info!(name = config.name, address = node.hello.address, "the worker is ready");
-    let mut incarnations = JoinSet::new();
+    let (mut incarnations, draining) = (JoinSet::new(), CancellationToken::new());
     for coordinator in &config.coordinators {
-        incarnations.spawn(incarnation::serve(node.clone(), coordinator.clone()));
+        incarnations.spawn(incarnation::serve(node.clone(), coordinator.clone(), draining.clone()));
     }
+    let working = async {
+        tokio::select! {
+            () = drain => tracing::info!("draining"),
+            ended = incarnations.join_next() => Err(Error::internal(format!("no orders: {ended:?}")))?,
+        }
+        draining.cancel();
+        incarnations.join_all().await;
+        tracing::info!("drained");
+        Ok(())
+    };
     tokio::select! {
-        () = shutdown => Ok(()),
-        ended = incarnations.join_next() => Err(Error::internal(format!("no orders: {ended:?}"))),
+        outcome = working => outcome,
         ended = serving => Err(Error::internal(format!("outputs are no longer served: {ended:?}"))),
     }
 }

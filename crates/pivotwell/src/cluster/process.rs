@@ -55,9 +55,9 @@ impl Process {
         Some(status)
     }
 
-    /// Asks, and then insists.
+    /// Asks, and then insists. SIGTERM would have a worker wait for queries that cannot finish.
     pub async fn stop(&mut self) {
-        for signal in [Signal::SIGTERM, Signal::SIGKILL] {
+        for signal in [Signal::SIGINT, Signal::SIGKILL] {
             self.signal(signal);
             self.signal(Signal::SIGCONT);
             let deadline = Instant::now() + TIME_TO_STOP;

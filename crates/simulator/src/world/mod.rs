@@ -2,13 +2,13 @@
 
 mod node;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use node::Node;
 use pivotwell_planner::{Capacity, Planner};
 use pivotwell_protocol::{
-    AttemptId, Bytes, ExchangeId, Failure, Order, PivotKind, QueryId, WorkerId,
+    AttemptId, Bytes, ExchangeId, Failure, Order, PivotKind, QueryId, Report, WorkerId,
 };
 use pivotwell_scheduler::{Action, Event, Limits, Scheduler};
 use rand::RngExt;
@@ -31,6 +31,7 @@ pub struct Scenario {
     pub cases: Vec<Case>,
     /// The most faults that strike. One worker is always spared.
     pub faults: u32,
+    pub strike: fn(&mut Random) -> Strike,
     /// The longest that a task takes on a healthy worker, in milliseconds.
     pub longest_task: u64,
 }
@@ -47,6 +48,7 @@ impl Scenario {
             slots: random.random_range(1..=3),
             cases: (0..random.random_range(1..=3)).map(|_| Builder::random_case(random)).collect(),
             faults: random.random_range(0..=5),
+            strike: Strike::random,
             longest_task: *[5, 50, 400].choose(random).unwrap_or(&5),
         }
     }
@@ -59,6 +61,7 @@ enum Happening {
     Finish { worker: WorkerId, query: QueryId, attempt: AttemptId },
     Heartbeat { worker: WorkerId },
     Connect { node: usize },
+    DrainDeadline { worker: WorkerId },
     Collect { query: QueryId, attempt: AttemptId, exchange: ExchangeId, holder: String },
 }
 
@@ -73,14 +76,17 @@ pub struct World {
     incarnations: Vec<usize>,
     witnesses: Vec<Witness>,
     collected: BTreeMap<(QueryId, AttemptId), Vec<Row>>,
+    /// The workers of which the scheduler has heard that they drain.
+    draining: BTreeSet<WorkerId>,
     faults_left: u32,
+    strike: fn(&mut Random) -> Strike,
     longest_task: u64,
     coverage: Coverage,
 }
 
 impl World {
     pub fn new(scenario: Scenario, random: Random) -> Self {
-        let Scenario { workers, slots, cases, faults, longest_task } = scenario;
+        let Scenario { workers, slots, cases, faults, strike, longest_task } = scenario;
         let mut world = Self {
             random,
             now: Duration::ZERO,
@@ -91,6 +97,8 @@ impl World {
             incarnations: Vec::new(),
             witnesses: Vec::new(),
             collected: BTreeMap::new(),
+            draining: BTreeSet::new(),
+            strike,
             faults_left: if workers > 1 { faults } else { 0 },
             longest_task,
             coverage: Coverage::default(),
@@ -157,6 +165,7 @@ impl World {
             Happening::Finish { worker, query, attempt } => self.finish(worker, query, attempt),
             Happening::Heartbeat { worker } => self.heartbeat(worker),
             Happening::Connect { node } => self.connect(node),
+            Happening::DrainDeadline { worker } => self.stop_draining(worker),
             Happening::Collect { query, attempt, exchange, holder } => {
                 let stored = self.fetch(None, &holder, (query, attempt, exchange));
                 let delay =
@@ -173,6 +182,9 @@ impl World {
     }
 
     fn step(&mut self, event: Event) -> Verdict {
+        if let Event::Reported { worker, report: Report::Draining } = event {
+            self.draining.insert(worker);
+        }
         self.scheduler
             .step(self.now, event)
             .into_iter()
@@ -183,6 +195,9 @@ impl World {
         match action {
             Action::Send { worker, order } => {
                 if let Order::Run(task) = &order {
+                    if self.draining.contains(&worker) {
+                        return Err(format!("{worker} was given a task while it drained"));
+                    }
                     self.witnesses[task.query.index()].dispatch(task)?;
                     self.perhaps_strike(0.03);
                 }
@@ -227,7 +242,7 @@ impl World {
         self.faults_left -= 1;
         let spared = self.nodes.len() - 1;
         let node = self.random.random_range(0..spared.min(8));
-        let strike = Strike::random(&mut self.random);
+        let strike = (self.strike)(&mut self.random);
         self.coverage.note(format!("fault: {:?}", strike.fault));
         self.strike(node, strike);
     }

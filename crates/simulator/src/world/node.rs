@@ -34,6 +34,7 @@ pub struct Node {
     /// When the last order and the last report arrive. A stream keeps its order.
     orders_at: Duration,
     reports_at: Duration,
+    draining: bool,
     paused_until: Duration,
     unreachable_until: Duration,
     deaf_until: Duration,
@@ -75,8 +76,20 @@ impl World {
     pub(super) fn hang_up(&mut self, worker: WorkerId) {
         if let Some(node) = self.alive(worker) {
             self.nodes[node].id = None;
-            self.coverage.note("a silent worker was given up");
+            self.coverage.note(if self.nodes[node].draining {
+                "a draining worker was let go"
+            } else {
+                "a silent worker was given up"
+            });
             self.at(self.nodes[node].reports_at.max(self.now), Happening::Connect { node });
+        }
+    }
+
+    pub(super) fn stop_draining(&mut self, worker: WorkerId) {
+        if let Some(node) = self.alive(worker) {
+            self.coverage.note("a drain ran out of time");
+            let fault = Fault::Crash { noticed: true };
+            self.strike(node, Strike { fault, lasting: Duration::ZERO });
         }
     }
 
@@ -265,6 +278,12 @@ impl World {
             Fault::Corrupt => state.outputs.retain(|_, _| self.random.random()),
             Fault::Slow => state.slow_until = until,
             Fault::Full => state.full_until = until,
+            Fault::Drain if state.draining => {}
+            Fault::Drain => {
+                state.draining = true;
+                self.report(node, Report::Draining);
+                self.at(until, Happening::DrainDeadline { worker });
+            }
         }
     }
 }
