@@ -12,6 +12,7 @@
 
 mod columns;
 mod files;
+mod pages;
 mod prune;
 mod row_group;
 mod sieve;
@@ -46,6 +47,9 @@ use self::row_group::{Progress, RowGroupScan};
 use self::sieve::Sieve;
 use crate::pace::Pace;
 use crate::runtime_filter::KeyFilter;
+
+/// Wide rows are decoded fewer at a time, to make batches of about this size.
+const BATCH_BYTES: usize = 2 << 20;
 
 /// What to scan. Columns are named by their position in `fields`.
 pub struct Scan {
@@ -132,6 +136,8 @@ impl DisplayAs for ScanExec {
 struct Shape {
     scan: Arc<Scan>,
     output: SchemaRef,
+    most_batch_rows: usize,
+    /// For the row group that is being read.
     batch_rows: usize,
 }
 
@@ -162,13 +168,14 @@ impl Cursor {
         }
         let hopeless = scan.runtime_filters.iter().any(|(_, filter)| filter.is_empty());
         let pieces = scan.pieces.iter().filter(|piece| !hopeless && !piece.rows.is_empty());
+        let batch_rows = context.session_config().batch_size();
         Ok(Self {
             pruner: Pruner::new(&scan.fields, conditions),
             sieve: Sieve::new(&scan.fields, &filters)?,
             reservation: MemoryConsumer::new("scan").register(context.memory_pool()),
             pieces: pieces.cloned().collect(),
             file: None,
-            shape: Shape { scan, output, batch_rows: context.session_config().batch_size() },
+            shape: Shape { scan, output, most_batch_rows: batch_rows, batch_rows },
         })
     }
 
@@ -188,7 +195,7 @@ impl Cursor {
     /// Does about one batch's worth of work.
     fn step(&mut self) -> Result<Progress> {
         if let Some(scan) = &mut self.file {
-            let progress = scan.step(&self.shape, &self.sieve, &self.reservation)?;
+            let progress = scan.step(&mut self.shape, &self.sieve, &self.reservation)?;
             if !matches!(progress, Progress::Done) {
                 return Ok(progress);
             }
@@ -227,7 +234,7 @@ impl Cursor {
 impl FileScan {
     fn step(
         &mut self,
-        shape: &Shape,
+        shape: &mut Shape,
         sieve: &Sieve,
         reservation: &MemoryReservation,
     ) -> Result<Progress> {
@@ -241,8 +248,10 @@ impl FileScan {
             reservation.free();
             return Ok(Progress::Done);
         };
-        // A scan has no cheaper way to go on, so it is counted and the operators above give way.
-        reservation.resize(columns::footprint(&self.file, wanted.row_group));
+        let footprint = pages::footprint(&self.file, wanted.row_group);
+        reservation.try_resize(footprint.bytes)?;
+        shape.batch_rows =
+            (BATCH_BYTES / footprint.row_bytes.max(1)).clamp(1, shape.most_batch_rows);
         self.reading = Some(RowGroupScan::new(&self.file, wanted, shape, sieve)?);
         Ok(Progress::Working)
     }

@@ -13,19 +13,6 @@ use pivotwell_protocol::{Error, SqlState};
 use super::Shape;
 use super::files::{OpenFile, fail};
 
-/// What a column's decoder is taken to hold at most: a dictionary, a page and its compressed form.
-const DECODER_BYTES: i64 = 4 << 20;
-
-/// About how much memory reading a row group takes.
-pub(super) fn footprint(file: &OpenFile, row_group: usize) -> usize {
-    let leaves = file.footer.parquet_schema();
-    let chunks = file.footer.metadata().row_group(row_group).columns().iter().enumerate();
-    chunks
-        .filter(|(leaf, _)| file.roots.contains(&Some(leaves.get_column_root_idx(*leaf))))
-        .map(|(_, chunk)| chunk.uncompressed_size().saturating_mul(2).clamp(0, DECODER_BYTES))
-        .sum::<i64>() as usize
-}
-
 /// Decodes some of the scan's fields for some rows of a row group. All batches but the last are
 /// full, so two of these over the same rows stay in step.
 pub(super) struct Columns {

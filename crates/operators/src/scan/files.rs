@@ -38,6 +38,12 @@ impl Files {
         Self { allowed, footers: Mutex::new(footers) }
     }
 
+    pub fn forget_footers(&self) {
+        let mut footers = self.footers.lock();
+        footers.recent.clear();
+        footers.bytes = 0;
+    }
+
     /// Opens `file` to read the columns with these `names`.
     pub(super) fn open(&self, file: &Arc<File>, names: &[String]) -> Result<OpenFile> {
         // Links are resolved first, so that none leads out of an allowed folder.
