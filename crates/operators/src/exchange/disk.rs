@@ -19,6 +19,7 @@ use super::frame::Frame;
 use super::keys::KeyOrder;
 use super::run::Run;
 use super::size::Limit;
+use crate::disk::Claim;
 
 /// The least that a reader of one bucket must read and verify.
 const BLOCK: Limit = Limit { rows: 1 << 20, bytes: 64 << 10 };
@@ -32,7 +33,7 @@ const WRITE_BUFFER_BYTES: usize = 256 << 10;
 pub(super) struct Folder {
     path: PathBuf,
     /// Files are deleted by a thread of their own, so that a discard never waits for the disk.
-    unwanted: mpsc::Sender<TempPath>,
+    unwanted: mpsc::Sender<(TempPath, Claim)>,
 }
 
 impl Folder {
@@ -48,7 +49,7 @@ impl Folder {
         Ok(Self { path: path.to_owned(), unwanted })
     }
 
-    pub fn write(&self, run: &Run, order: Option<&KeyOrder>) -> Result<DiskRun> {
+    pub fn write(&self, run: &Run, order: Option<&KeyOrder>, claim: Claim) -> Result<DiskRun> {
         let (file, path) =
             tempfile::Builder::new().prefix("run-").tempfile_in(&self.path)?.into_parts();
         let mut file = BufWriter::with_capacity(WRITE_BUFFER_BYTES, file);
@@ -56,6 +57,7 @@ impl Folder {
         for rows in BLOCK.cut(&run.rows) {
             let block = run.slice(rows);
             let frame = Frame::of_rows(end, &block.index, &block.rows)?;
+            claim.grow(frame.stored_bytes())?;
             frame.write_to(&mut file)?;
             let first_key = order.map(|order| order.key_at(&block.rows, 0)).transpose()?;
             let fence = first_key.as_ref().map(fence).unwrap_or_default().into();
@@ -64,15 +66,19 @@ impl Folder {
             blocks.push(Block { bytes, buckets: block.index.buckets(), fence });
         }
         file.flush()?;
-        Ok(DiskRun { path: Some(path), blocks: blocks.into(), unwanted: self.unwanted.clone() })
+        Ok(DiskRun {
+            file: Some((path, claim)),
+            blocks: blocks.into(),
+            unwanted: self.unwanted.clone(),
+        })
     }
 }
 
 pub(super) struct DiskRun {
     /// `None` only while it is dropped.
-    path: Option<TempPath>,
+    file: Option<(TempPath, Claim)>,
     blocks: Box<[Block]>,
-    unwanted: mpsc::Sender<TempPath>,
+    unwanted: mpsc::Sender<(TempPath, Claim)>,
 }
 
 struct Block {
@@ -105,7 +111,7 @@ impl DiskRun {
     }
 
     pub fn open(&self) -> std::io::Result<File> {
-        File::open(self.path.as_deref().ok_or(std::io::ErrorKind::NotFound)?)
+        File::open(&self.file.as_ref().ok_or(std::io::ErrorKind::NotFound)?.0)
     }
 
     /// Reads and verifies one block of the opened `file`, and decodes `columns`, or all.
@@ -127,9 +133,9 @@ impl DiskRun {
 
 impl Drop for DiskRun {
     fn drop(&mut self) {
-        if let Some(path) = self.path.take() {
+        if let Some(file) = self.file.take() {
             // A path that cannot be sent is dropped here, which deletes its file too.
-            let _ = self.unwanted.send(path);
+            let _ = self.unwanted.send(file);
         }
     }
 }

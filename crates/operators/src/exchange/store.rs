@@ -14,12 +14,12 @@ use arrow::datatypes::SchemaRef;
 use datafusion::common::{DataFusionError, Result};
 use datafusion::execution::memory_pool::{MemoryConsumer, MemoryPool, MemoryReservation};
 use parking_lot::Mutex;
-use pivotwell_protocol::{AttemptId, Bytes, Error, ExchangeId, Failure, QueryId, Rows, SqlState};
+use pivotwell_protocol::{AttemptId, Bytes, Error, ExchangeId, QueryId, Rows, SqlState};
 
 use super::disk::{DiskRun, Folder};
 use super::keys::KeyOrder;
 use super::run::Run;
-use crate::failure::raise;
+use crate::disk::{Disk, unwritable};
 
 pub(super) type OutputKey = (QueryId, AttemptId, ExchangeId);
 
@@ -29,6 +29,7 @@ pub struct OutputStore(Arc<Shared>);
 
 struct Shared {
     folder: Folder,
+    disk: Arc<Disk>,
     pool: Arc<dyn MemoryPool>,
     /// One for all runs, so that the pool sees the store as the one large consumer that it is.
     reservation: Arc<MemoryReservation>,
@@ -37,6 +38,7 @@ struct Shared {
 }
 
 pub(super) struct StoredOutput {
+    pub query: QueryId,
     /// The columns as they were written, and as they are read.
     pub schema: SchemaRef,
     /// Their flat types, and after them any sort key that is not among them.
@@ -73,11 +75,22 @@ impl OutputStore {
         pool: Arc<dyn MemoryPool>,
         memory_limit: Bytes,
     ) -> pivotwell_protocol::Result<Self> {
+        Self::on_disk(folder, pool, memory_limit, Disk::new(Bytes(u64::MAX)))
+    }
+
+    /// The same, with its files counted against the budget of `disk`.
+    pub fn on_disk(
+        folder: &Path,
+        pool: Arc<dyn MemoryPool>,
+        memory_limit: Bytes,
+        disk: Arc<Disk>,
+    ) -> pivotwell_protocol::Result<Self> {
         let folder = Folder::open(folder).map_err(|cause| {
             Error::new(SqlState::IO_ERROR, format!("cannot prepare {}: {cause}", folder.display()))
         })?;
         Ok(Self(Arc::new(Shared {
             folder,
+            disk,
             reservation: Arc::new(MemoryConsumer::new("stored outputs").register(&pool)),
             pool,
             memory_limit: memory_limit.0 as usize,
@@ -129,6 +142,13 @@ impl OutputStore {
         Ok(freed)
     }
 
+    /// Counts memory that serving the store takes, whether or not the pool has it to spare.
+    pub fn charge(&self, purpose: &str, bytes: usize) -> MemoryReservation {
+        let reservation = MemoryConsumer::new(purpose).register(&self.0.pool);
+        reservation.grow(bytes);
+        reservation
+    }
+
     pub(super) fn pool(&self) -> &Arc<dyn MemoryPool> {
         &self.0.pool
     }
@@ -166,16 +186,9 @@ impl OutputStore {
     }
 
     fn write(&self, run: &Run, output: &StoredOutput) -> Result<Place> {
-        match self.0.folder.write(run, output.order.as_ref()) {
+        match self.0.folder.write(run, output.order.as_ref(), self.0.disk.claim(output.query)) {
             Ok(run) => Ok(Place::Disk(Arc::new(run))),
-            Err(DataFusionError::IoError(cause)) => {
-                let state = match cause.kind() {
-                    std::io::ErrorKind::StorageFull => SqlState::DISK_FULL,
-                    _ => SqlState::IO_ERROR,
-                };
-                let message = format!("a worker cannot write to its disk: {cause}");
-                Err(raise(Failure::Worker(Error::new(state, message))))
-            }
+            Err(DataFusionError::IoError(cause)) => Err(unwritable(&cause)),
             Err(other) => Err(other),
         }
     }

@@ -111,7 +111,7 @@ impl OutputStore {
 
         let key = (query, attempt, sink.exchange);
         let (runs, rows, discarded) = Default::default();
-        let output = Arc::new(StoredOutput { schema, stored, order, runs, rows, discarded });
+        let output = Arc::new(StoredOutput { query, schema, stored, order, runs, rows, discarded });
         if !self.enter(key, &output) {
             return internal_err!("{attempt} of {query} writes to {} twice", sink.exchange);
         }

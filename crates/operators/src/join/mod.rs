@@ -29,6 +29,7 @@ mod slots;
 mod spill;
 mod table;
 
+pub use batches::compact;
 pub use exec::{BuildSide, JoinCounters, JoinExec, MarkSink};
 pub use table::JoinTable;
 

@@ -29,6 +29,9 @@ const STUCK: Duration = Duration::from_secs(20);
 /// A thread makes frames until it has this much, so that a small reply takes one turn.
 const TURN_BYTES: usize = 128 << 10;
 
+/// What a reply holds while its reader is slow: a turn, its encoding, and the send buffer.
+const REPLY_BYTES: usize = 1 << 20;
+
 /// Serves `store` until the future is dropped, making frames on `threads` threads.
 pub async fn serve(listener: TcpListener, store: OutputStore, threads: usize) -> Result<(), Error> {
     serve_on(listener, store, Threads::start(threads).map_err(cannot_serve)?).await
@@ -119,7 +122,9 @@ impl FlightService for Outputs {
         let request = postcard::from_bytes(&ticket.get_ref().ticket)
             .map_err(|cause| Status::invalid_argument(format!("a malformed ticket: {cause}")))?;
         let frames = frames(self.store.reply(request), self.threads.clone());
-        Ok(Response::new(kept_alive(frames)))
+        // A reply that waited for memory could be the one that its holders are waiting for.
+        let buffers = self.store.charge("a reply", REPLY_BYTES);
+        Ok(Response::new(kept_alive(frames.inspect(move |_| _ = buffers.size()))))
     }
 
     async fn handshake(

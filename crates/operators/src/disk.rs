@@ -1,0 +1,241 @@
+//! A worker's budget for its disk, which exchange files and spill files share.
+//!
+//! Bytes are claimed before they are written. The last part of the budget is kept from the query
+//! that has most: that one fails, and the others go on in the room that it could not take.
+
+use std::collections::HashMap;
+use std::fs::File;
+use std::io::{self, Read, Write};
+use std::path::{Path, PathBuf};
+use std::pin::Pin;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+use datafusion::common::Result;
+use datafusion::execution::spill_file::{SpillFile, SpillWriter, TempFileFactory};
+use futures::{Stream, stream};
+use parking_lot::Mutex;
+use pivotwell_protocol::{Bytes, Error, Failure, QueryId, SqlState};
+use tempfile::TempPath;
+
+use crate::failure::raise;
+
+const KEPT_FROM_LARGEST_PERCENT: u64 = 10;
+const READ_BYTES: usize = 128 << 10;
+
+#[derive(Debug)]
+pub struct Disk {
+    limit: Bytes,
+    usage: Mutex<Usage>,
+}
+
+#[derive(Debug, Default)]
+struct Usage {
+    total: u64,
+    /// Only those that have bytes on disk.
+    queries: HashMap<QueryId, Holding>,
+}
+
+#[derive(Debug, Default)]
+struct Holding {
+    bytes: u64,
+    /// It had most when another query found the disk nearly full.
+    must_go: bool,
+}
+
+/// The bytes of one file. They are given back when this is dropped.
+#[derive(Debug)]
+pub struct Claim {
+    disk: Arc<Disk>,
+    query: QueryId,
+    bytes: AtomicU64,
+}
+
+impl Disk {
+    pub fn new(limit: Bytes) -> Arc<Self> {
+        Arc::new(Self { limit, usage: Mutex::default() })
+    }
+
+    pub fn claim(self: &Arc<Self>, query: QueryId) -> Claim {
+        Claim { disk: self.clone(), query, bytes: AtomicU64::new(0) }
+    }
+
+    /// Makes the query's spill files, in `folder`.
+    pub fn spills(self: &Arc<Self>, query: QueryId, folder: &Path) -> Arc<dyn TempFileFactory> {
+        Arc::new(Spills { disk: self.clone(), query, folder: folder.to_owned() })
+    }
+
+    /// Fails if the query has to make room for others.
+    pub fn check(&self, query: QueryId) -> Result<(), Failure> {
+        match self.usage.lock().queries.get(&query) {
+            Some(holding) if holding.must_go => Err(Failure::Query(self.full(holding.bytes))),
+            _ => Ok(()),
+        }
+    }
+
+    fn take(&self, query: QueryId, bytes: u64) -> Result<(), Failure> {
+        self.check(query)?;
+        let mut usage = self.usage.lock();
+        let total = usage.total + bytes;
+        if total > self.limit.0 - self.limit.0 / 100 * KEPT_FROM_LARGEST_PERCENT {
+            let own = usage.queries.get(&query).map_or(0, |holding| holding.bytes) + bytes;
+            match usage.queries.values_mut().max_by_key(|holding| holding.bytes) {
+                Some(largest) if largest.bytes > own => largest.must_go = true,
+                _ => return Err(Failure::Query(self.full(own))),
+            }
+            if total > self.limit.0 {
+                return Err(Failure::Worker(self.full(own)));
+            }
+        }
+        usage.total = total;
+        usage.queries.entry(query).or_default().bytes += bytes;
+        Ok(())
+    }
+
+    fn full(&self, own: u64) -> Error {
+        let message = format!("a worker has used up its {} of disk", self.limit);
+        Error::new(SqlState::DISK_FULL, message)
+            .with_detail(format!("This query needed {} of it.", Bytes(own)))
+            .with_hint(
+                "Look for a join that multiplies rows. Else add workers or raise --worker-disk.",
+            )
+    }
+}
+
+impl Claim {
+    pub fn grow(&self, bytes: usize) -> Result<()> {
+        if bytes > 0 {
+            self.disk.take(self.query, bytes as u64).map_err(raise)?;
+            self.bytes.fetch_add(bytes as u64, Relaxed);
+        }
+        Ok(())
+    }
+}
+
+impl Drop for Claim {
+    fn drop(&mut self) {
+        let (bytes, mut usage) = (*self.bytes.get_mut(), self.disk.usage.lock());
+        usage.total -= bytes;
+        if let Some(holding) = usage.queries.get_mut(&self.query) {
+            holding.bytes -= bytes;
+            if holding.bytes == 0 {
+                usage.queries.remove(&self.query);
+            }
+        }
+    }
+}
+
+/// The failure of a write that the budget allowed. Another worker may do better.
+pub(crate) fn unwritable(cause: &io::Error) -> datafusion::error::DataFusionError {
+    let state = match cause.kind() {
+        io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded => SqlState::DISK_FULL,
+        _ => SqlState::IO_ERROR,
+    };
+    let error = Error::new(state, format!("a worker cannot write to its disk: {cause}"));
+    raise(Failure::Worker(error.with_hint("Check the disk that holds the worker's --dir.")))
+}
+
+struct Spills {
+    disk: Arc<Disk>,
+    query: QueryId,
+    folder: PathBuf,
+}
+
+/// It is open only while it is read or written, and deleted when it is dropped.
+struct Spill {
+    path: TempPath,
+    claim: Arc<Claim>,
+}
+
+struct Appender {
+    file: File,
+    claim: Arc<Claim>,
+}
+
+impl TempFileFactory for Spills {
+    fn create_temp_file(&self, _: &str) -> Result<Arc<dyn SpillFile>> {
+        let file = tempfile::Builder::new().prefix("spill-").tempfile_in(&self.folder);
+        let path = file.map_err(|cause| unwritable(&cause))?.into_temp_path();
+        Ok(Arc::new(Spill { path, claim: Arc::new(self.disk.claim(self.query)) }))
+    }
+}
+
+impl SpillFile for Spill {
+    fn path(&self) -> Option<&Path> {
+        Some(&self.path)
+    }
+
+    fn size(&self) -> Option<u64> {
+        Some(self.claim.bytes.load(Relaxed))
+    }
+
+    /// Reads on the thread that polls, as scans do.
+    fn read_stream(&self) -> Result<Pin<Box<dyn Stream<Item = Result<bytes::Bytes>> + Send>>> {
+        let file = File::open(&self.path)?;
+        let chunks = std::iter::from_fn(move || {
+            let mut chunk = Vec::with_capacity(READ_BYTES);
+            match (&file).take(READ_BYTES as u64).read_to_end(&mut chunk) {
+                Ok(0) => None,
+                Ok(_) => Some(Ok(chunk.into())),
+                Err(cause) => Some(Err(cause.into())),
+            }
+        });
+        Ok(Box::pin(stream::iter(chunks)))
+    }
+
+    fn open_writer(&self) -> Result<Box<dyn SpillWriter>> {
+        let file = File::options().append(true).open(&self.path)?;
+        Ok(Box::new(Appender { file, claim: self.claim.clone() }))
+    }
+}
+
+impl Write for Appender {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.claim.grow(bytes.len()).map_err(io::Error::other)?;
+        self.file.write_all(bytes).map_err(|cause| io::Error::other(unwritable(&cause)))?;
+        Ok(bytes.len())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+impl SpillWriter for Appender {
+    fn finish(&mut self) -> Result<()> {
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::failure::find;
+
+    #[test]
+    fn the_query_that_has_most_fails_whoever_fills_the_disk() {
+        let disk = Disk::new(Bytes(1000));
+        let (large, small) = (disk.claim(QueryId(1)), disk.claim(QueryId(2)));
+        large.grow(850).unwrap();
+        assert!(matches!(find(&large.grow(100).unwrap_err()), Some(Failure::Query(_))));
+        assert!(disk.check(QueryId(1)).is_ok());
+
+        small.grow(100).unwrap();
+        assert!(matches!(disk.check(QueryId(1)), Err(Failure::Query(_))));
+        assert!(matches!(find(&small.grow(100).unwrap_err()), Some(Failure::Worker(_))));
+        drop(large);
+        small.grow(700).unwrap();
+    }
+
+    #[test]
+    fn a_spill_file_is_claimed_as_it_grows_and_goes_when_dropped() {
+        let (disk, dir) = (Disk::new(Bytes(1000)), tempfile::tempdir().unwrap());
+        let file = disk.spills(QueryId(1), dir.path()).create_temp_file("a test").unwrap();
+        let mut writer = file.open_writer().unwrap();
+        writer.write_all(&[0; 800]).unwrap();
+        let refused = find(&writer.write_all(&[0; 800]).unwrap_err().into());
+        assert!(matches!(refused, Some(Failure::Query(e)) if e.state == SqlState::DISK_FULL));
+        drop((writer, file));
+        assert_eq!((disk.usage.lock().total, dir.path().read_dir().unwrap().count()), (0, 0));
+    }
+}
