@@ -2,7 +2,9 @@
 
 use datafusion::common::{Column, Result};
 use datafusion::logical_expr::expr::AggregateFunction;
-use datafusion::logical_expr::{Aggregate, Expr, ExprSchemable, LogicalPlan, lit, when};
+use datafusion::logical_expr::{
+    Aggregate, Expr, ExprFunctionExt, ExprSchemable, LogicalPlan, grouping_set, lit, when,
+};
 
 use crate::aggregates::{MAX_FLOAT, MIN_FLOAT, SUM};
 use crate::algebra::{
@@ -60,11 +62,7 @@ fn calls(node: &Aggregate) -> Vec<AggregateFunction> {
 /// by the value first spreads that work over the cluster.
 fn in_two_steps(node: &Aggregate) -> Result<Option<LogicalPlan>> {
     let calls = calls(node);
-    let Some([value]) =
-        calls.iter().find(|call| call.params.distinct).map(|call| call.params.args.as_slice())
-    else {
-        return Ok(None);
-    };
+    let Some(values) = distinct_values(&calls) else { return Ok(None) };
     let name = |kind: &str, at: usize| Column::from_name(format!("__{kind}{at}"));
     let (mut first_step, mut second_step, mut counts) = (vec![], vec![], vec![]);
     for (at, call) in calls.iter().enumerate() {
@@ -72,10 +70,10 @@ fn in_two_steps(node: &Aggregate) -> Result<Option<LogicalPlan>> {
         let plain = Expr::AggregateFunction(call.clone());
         let (function, input) = match call.func.name() {
             _ if !params.order_by.is_empty() => return Ok(None),
-            _ if params.distinct && params.filter.is_none() && params.args == [value.clone()] => {
-                (call.func.clone(), name("distinct", 0))
+            _ if params.distinct => {
+                let own = values.iter().position(|value| Some(value) == value_of(call).as_ref());
+                (call.func.clone(), name("distinct", own.unwrap_or_default()))
             }
-            _ if params.distinct => return Ok(None),
             "min" | "max" => (call.func.clone(), name("part", at)),
             // Adding up rounded sums of floats would round twice.
             "count" | "sum" | "sum_bigint"
@@ -89,12 +87,17 @@ fn in_two_steps(node: &Aggregate) -> Result<Option<LogicalPlan>> {
             counts.extend((call.func.name() == "count").then_some(node.group_expr.len() + at));
             first_step.push(named(plain, &input));
         }
-        second_step.push(named(function.call(vec![input.into()]), &name("total", at)));
+        let mut total = function.call(vec![input.into()]);
+        if !params.distinct && values.len() > 1 {
+            total = total.filter(Expr::from(name("first", 0))).build()?;
+        }
+        second_step.push(named(total, &name("total", at)));
     }
     let keys: Vec<Column> = (0..node.group_expr.len()).map(|at| name("group", at)).collect();
     let groups = node.group_expr.iter().zip(&keys).map(|(group, key)| named(group.clone(), key));
-    let groups = groups.chain([named(value.clone(), &name("distinct", 0))]).collect();
-    let by_value = aggregate(node.input.as_ref().clone(), groups, first_step)?;
+    let values = values.into_iter().enumerate().map(|(at, it)| named(it, &name("distinct", at)));
+    let (input, marker) = (node.input.as_ref().clone(), named(lit(true), &name("first", 0)));
+    let by_value = by_each_value(input, groups.collect(), values.collect(), marker, first_step)?;
     let totals = aggregate(by_value, keys.into_iter().map(Expr::Column).collect(), second_step)?;
 
     let mut results = vec![];
@@ -107,6 +110,53 @@ fn in_two_steps(node: &Aggregate) -> Result<Option<LogicalPlan>> {
         results.push(named(result.cast_to(wanted.1.data_type(), totals.schema())?, &wanted.into()));
     }
     project(totals, results).map(Some)
+}
+
+/// What a `DISTINCT` call of one argument aggregates: NULL for the rows that its filter rejects.
+fn value_of(call: &AggregateFunction) -> Option<Expr> {
+    let [value] = call.params.args.as_slice() else { return None };
+    match &call.params.filter {
+        Some(filter) => when(filter.as_ref().clone(), value.clone()).end().ok(),
+        None => Some(value.clone()),
+    }
+}
+
+/// The different values that `DISTINCT` calls aggregate, if rows can be grouped by them. Several
+/// values, or a filter, bring NULLs that the calls must ignore.
+fn distinct_values(calls: &[AggregateFunction]) -> Option<Vec<Expr>> {
+    const MOST_VALUES: usize = 16;
+    let distinct = || calls.iter().filter(|call| call.params.distinct);
+    let mut values = vec![];
+    for call in distinct() {
+        let value = value_of(call)?;
+        if !values.contains(&value) {
+            values.push(value);
+        }
+    }
+    let adds_nulls = values.len() > 1 || distinct().any(|call| call.params.filter.is_some());
+    let ignore_nulls = ["count", "sum", "sum_bigint", "avg", "min", "max"];
+    let safe = !adds_nulls || distinct().all(|call| ignore_nulls.contains(&call.func.name()));
+    Some(values).filter(|values| safe && (1..=MOST_VALUES).contains(&values.len()))
+}
+
+/// Groups by `keys` and each of `values` in turn. With several, every row is counted once for
+/// each, and `marker` is NULL in all but the groups of the first.
+fn by_each_value(
+    input: LogicalPlan,
+    keys: Vec<Expr>,
+    values: Vec<Expr>,
+    marker: Expr,
+    calls: Vec<Expr>,
+) -> Result<LogicalPlan> {
+    if values.len() == 1 {
+        return aggregate(input, [keys, values].concat(), calls);
+    }
+    let column = |named: &Expr| Expr::from(Column::from_name(named.qualified_name().1));
+    let sets = values.iter().enumerate().map(|(at, value)| {
+        keys.iter().chain([value]).chain((at == 0).then_some(&marker)).map(column).collect()
+    });
+    let sets = grouping_set(sets.collect());
+    aggregate(extend(input, [keys, values, vec![marker]].concat())?, vec![sets], calls)
 }
 
 /// Computes an argument once if several aggregates use it, whole or as an operand.
