@@ -22,6 +22,7 @@ mod plan;
 mod pushdown;
 mod session;
 mod simplify;
+pub mod size;
 mod subquery;
 mod syntax;
 #[cfg(test)]

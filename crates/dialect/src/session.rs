@@ -8,7 +8,7 @@ use datafusion::physical_optimizer::optimizer::PhysicalOptimizer;
 use datafusion::prelude::SessionConfig;
 
 use crate::syntax::Hooks;
-use crate::{aggregates, functions};
+use crate::{aggregates, functions, size};
 
 /// The catalog that unqualified table names are in.
 pub const CATALOG: &str = "pivotwell";
@@ -26,6 +26,9 @@ static TEMPLATE: LazyLock<SessionState> = LazyLock::new(|| {
     // Of two functions with one name, the later counts.
     builder.scalar_functions().get_or_insert_default().extend(functions::all());
     builder.aggregate_functions().get_or_insert_default().extend(aggregates::all());
+    for function in builder.scalar_functions().get_or_insert_default() {
+        *function = size::guard(function);
+    }
     // Predicates are where they belong already, and this rule confuses columns of the same name.
     let rules = PhysicalOptimizer::new()
         .rules

@@ -1,0 +1,204 @@
+//! Bounds on the bytes of a batch and of a row, and the functions that could pass them by far.
+//!
+//! Such a function works out the size of its result first, and fails before it allocates. The
+//! bounds are the process's, as its memory is. Until a worker sets them they are small, so that a
+//! coordinator leaves large constants for the workers to compute.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
+use datafusion::arrow::array::{Array, ArrayRef, AsArray};
+use datafusion::arrow::compute::cast;
+use datafusion::arrow::compute::kernels::length::length;
+use datafusion::arrow::datatypes::{DataType, FieldRef, Float64Type};
+use datafusion::common::{DataFusionError, Result};
+use datafusion::logical_expr::{
+    ColumnarValue, ReturnFieldArgs, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature,
+};
+use pivotwell_protocol::{Bytes, Error, SqlState};
+
+static BATCH_BYTES: AtomicUsize = AtomicUsize::new(4 << 20);
+static ROW_BYTES: AtomicUsize = AtomicUsize::new(4 << 20);
+
+pub fn set_limits(batch_bytes: usize, row_bytes: usize) {
+    BATCH_BYTES.store(batch_bytes, Relaxed);
+    ROW_BYTES.store(row_bytes, Relaxed);
+}
+
+pub fn batch_limit() -> usize {
+    BATCH_BYTES.load(Relaxed)
+}
+
+/// Fails if so many rows may not have so many bytes.
+pub fn check(rows: usize, bytes: usize) -> Result<()> {
+    let row_limit = ROW_BYTES.load(Relaxed);
+    if bytes <= if rows > 1 { batch_limit() } else { row_limit } {
+        return Ok(());
+    }
+    let row_bytes = bytes / rows.max(1);
+    let message = format!("a row of {} is too large", Bytes(row_bytes as u64));
+    let error = Error::new(SqlState::OUT_OF_MEMORY, message)
+        .with_detail(format!("A row may have up to {}.", Bytes(row_limit as u64)))
+        .with_hint("Make smaller values, or raise --worker-memory.");
+    let fitting_rows = if row_bytes > row_limit { 0 } else { rows_that_fit(row_bytes) };
+    Err(DataFusionError::External(Box::new(TooLarge { fitting_rows, error })))
+}
+
+/// How many rows of this size a batch should have, with room to spare.
+pub fn rows_that_fit(row_bytes: usize) -> usize {
+    (batch_limit() / 2 / row_bytes.max(1)).max(1)
+}
+
+/// The size of batch that would avoid `error`, if smaller batches can.
+pub fn fitting_rows(error: &DataFusionError) -> Option<usize> {
+    let outermost: &(dyn std::error::Error + 'static) = error;
+    let mut causes = std::iter::successors(Some(outermost), |cause| cause.source());
+    Some(causes.find_map(|cause| cause.downcast_ref::<TooLarge>())?.fitting_rows).filter(|&n| n > 0)
+}
+
+#[derive(Debug, thiserror::Error)]
+#[error("{error}")]
+struct TooLarge {
+    fitting_rows: usize,
+    #[source]
+    error: Error,
+}
+
+/// An upper estimate of one row's result, from the [`magnitudes`] of its arguments.
+type Growth = fn(&[f64]) -> f64;
+
+/// What an element of a list is taken to weigh, besides the bytes of a string.
+const ELEMENT_BYTES: f64 = 16.0;
+
+fn growth(function: &str) -> Option<Growth> {
+    Some(match function {
+        "repeat" => |args| args[0] * args[1],
+        "lpad" | "rpad" => |args| args[1],
+        "replace" => |args| args[0] * (args[2] / args[1].max(1.0)).max(1.0),
+        "array_repeat" => |args| (ELEMENT_BYTES + args[0].max(0.0)) * args[1],
+        "array_resize" => |args| ELEMENT_BYTES * args[1],
+        "range" | "generate_series" => |args| match *args {
+            [stop] => ELEMENT_BYTES * stop,
+            [start, stop] => ELEMENT_BYTES * (stop - start),
+            [start, stop, step] if step != 0.0 => ELEMENT_BYTES * (stop - start) / step,
+            _ => 0.0,
+        },
+        _ => return None,
+    })
+}
+
+/// `function`, made to check the size of its result first if it can outgrow its arguments.
+pub(crate) fn guard(function: &Arc<ScalarUDF>) -> Arc<ScalarUDF> {
+    match growth(function.name()) {
+        Some(_) => Arc::new(ScalarUDF::new_from_impl(Guarded(function.clone()))),
+        None => function.clone(),
+    }
+}
+
+#[derive(Debug, PartialEq, Eq, Hash)]
+struct Guarded(Arc<ScalarUDF>);
+
+impl ScalarUDFImpl for Guarded {
+    fn name(&self) -> &str {
+        self.0.name()
+    }
+
+    fn aliases(&self) -> &[String] {
+        self.0.aliases()
+    }
+
+    fn signature(&self) -> &Signature {
+        self.0.signature()
+    }
+
+    fn coerce_types(&self, types: &[DataType]) -> Result<Vec<DataType>> {
+        self.0.coerce_types(types)
+    }
+
+    fn return_type(&self, types: &[DataType]) -> Result<DataType> {
+        self.0.return_type(types)
+    }
+
+    fn return_field_from_args(&self, args: ReturnFieldArgs) -> Result<FieldRef> {
+        self.0.return_field_from_args(args)
+    }
+
+    fn is_strict(&self) -> bool {
+        self.0.inner().is_strict()
+    }
+
+    fn invoke_with_args(&self, call: ScalarFunctionArgs) -> Result<ColumnarValue> {
+        if let Some(growth) = growth(self.name()) {
+            let arguments = call.args.iter().enumerate().map(|(position, argument)| {
+                let values = match argument {
+                    ColumnarValue::Array(values) => values.clone(),
+                    ColumnarValue::Scalar(value) => value.to_array()?,
+                };
+                magnitudes(&values, self.name() == "array_repeat" && position == 0)
+            });
+            let arguments = arguments.collect::<Result<Vec<_>>>()?;
+            let (mut row, mut total) = (vec![0.0; arguments.len()], 0.0);
+            for at in 0..call.number_rows {
+                for (value, all) in row.iter_mut().zip(&arguments) {
+                    *value = all.get(at).or(all.first()).copied().unwrap_or(f64::NAN);
+                }
+                // A NULL argument makes it NaN, which counts as nothing.
+                total += growth(&row).max(0.0);
+            }
+            check(call.number_rows, total as usize)?;
+        }
+        self.0.invoke_with_args(call)
+    }
+}
+
+/// The bytes of each string or nested value, and the value of each number unless it is only
+/// `copied`. A single magnitude stands for all rows.
+fn magnitudes(values: &ArrayRef, copied: bool) -> Result<Vec<f64>> {
+    use DataType::*;
+    let numbers = match values.data_type() {
+        Utf8View => return Ok(values.as_string_view().lengths().map(f64::from).collect()),
+        Utf8 | LargeUtf8 | Binary | LargeBinary | BinaryView => length(values)?,
+        number if number.is_numeric() && !copied => values.clone(),
+        _ => {
+            let bytes = values.get_buffer_memory_size() / values.len().max(1);
+            return Ok(vec![if values.data_type().is_nested() { bytes as f64 } else { 0.0 }]);
+        }
+    };
+    let numbers = cast(&numbers, &Float64)?;
+    Ok(numbers.as_primitive::<Float64Type>().iter().map(|n| n.unwrap_or(f64::NAN)).collect())
+}
+
+#[cfg(test)]
+mod tests {
+    use datafusion::physical_plan::collect;
+
+    use super::*;
+
+    async fn run(expression: &str, rows: usize) -> Result<()> {
+        let state = crate::session_state();
+        let sql = format!("SELECT {expression} FROM range({rows}) AS t(i)");
+        let plan = state.create_physical_plan(&state.create_logical_plan(&sql).await?).await?;
+        collect(plan, state.task_ctx()).await.map(drop)
+    }
+
+    #[tokio::test]
+    async fn a_huge_value_fails_before_it_is_made() {
+        for expression in [
+            "repeat('ab', 1000000000 + i)",
+            "lpad('a', 2000000000 + i)",
+            "replace(repeat('a', 1000000 + i), 'a', repeat('b', 1000000))",
+            "array_repeat(i, 1000000000000)",
+            "range(i, 1000000000000)",
+        ] {
+            let error = run(expression, 2).await.unwrap_err();
+            assert_eq!(fitting_rows(&error), None, "{expression}");
+            assert_eq!(crate::to_error(error).state, SqlState::OUT_OF_MEMORY, "{expression}");
+        }
+    }
+
+    #[tokio::test]
+    async fn many_large_values_ask_for_smaller_batches() {
+        let error = run("repeat('a', 65536 + i)", 1000).await.unwrap_err();
+        run("repeat('a', 65536 + i)", fitting_rows(&error).unwrap()).await.unwrap();
+    }
+}
