@@ -58,6 +58,9 @@ pub struct Flags {
     /// The bound on each worker's resident memory. [default: its share of 3/4 of the machine's]
     #[arg(long, env = "PIVOTWELL_WORKER_MEMORY", value_name = "SIZE")]
     worker_memory: Option<Bytes>,
+    /// The bound on each worker's files. [default: its share of 3/4 of what is free]
+    #[arg(long, env = "PIVOTWELL_WORKER_DISK", value_name = "SIZE")]
+    worker_disk: Option<Bytes>,
     /// Only 1 is supported.
     #[arg(long, env = "PIVOTWELL_COORDINATORS", value_name = "COUNT", default_value = "1")]
     coordinators: NonZeroUsize,
@@ -80,6 +83,7 @@ impl Flags {
             workers: DEFAULT_WORKERS,
             worker_slots: None,
             worker_memory: None,
+            worker_disk: None,
             coordinators: NonZeroUsize::MIN,
             port: 0,
             allow_path: vec![data],

@@ -3,7 +3,7 @@
 use std::io::IsTerminal;
 use std::net::SocketAddr;
 use std::num::NonZeroUsize;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow};
@@ -69,6 +69,9 @@ pub struct WorkerFlags {
     /// The bound on the whole process's resident memory. [default: 3/4 of the machine's]
     #[arg(long, env = "PIVOTWELL_MEMORY", visible_alias = "worker-memory", value_name = "SIZE")]
     memory: Option<Bytes>,
+    /// The bound on its exchange and spill files. [default: 3/4 of what is free at its start]
+    #[arg(long, env = "PIVOTWELL_DISK", visible_alias = "worker-disk", value_name = "SIZE")]
+    disk: Option<Bytes>,
     /// A folder that SQL may read. May repeat. With none, SQL reads no file.
     #[arg(long, env = "PIVOTWELL_ALLOW_PATH", value_name = "PATH", value_delimiter = ',')]
     allow_path: Vec<PathBuf>,
@@ -122,8 +125,10 @@ pub async fn run_worker(flags: WorkerFlags) -> Result<()> {
     let mut requests = Requests::new()?;
     prepare(&flags.node)?;
     let name = flags.name.unwrap_or_else(|| default_name(&flags.listen));
+    let dir = flags.dir.unwrap_or_else(|| PathBuf::from("pivotwell-data").join(&name));
     let config = pivotwell_worker::Config {
-        dir: flags.dir.unwrap_or_else(|| PathBuf::from("pivotwell-data").join(&name)),
+        disk: flags.disk.map_or_else(|| disk_for_workers(&dir), Ok)?,
+        dir,
         name,
         listen: flags.listen,
         advertise: flags.advertise,
@@ -193,4 +198,11 @@ pub fn memory_for_workers() -> Result<Bytes> {
     let least = container.chain(machine).min();
     let least = least.ok_or_else(|| anyhow!("this machine's memory is unknown: give a budget"))?;
     Ok(Bytes(least.0 / 4 * 3))
+}
+
+/// Three quarters of what is free on the disk that holds `dir`.
+pub fn disk_for_workers(dir: &Path) -> Result<Bytes> {
+    let disk = std::fs::create_dir_all(dir).and_then(|()| Ok(nix::sys::statvfs::statvfs(dir)?));
+    let disk = disk.with_context(|| format!("could not use {}", dir.display()))?;
+    Ok(Bytes(disk.blocks_available() as u64 * disk.fragment_size() as u64 / 4 * 3))
 }

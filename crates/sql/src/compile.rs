@@ -9,11 +9,14 @@
 //! program's type. A batch with no columns still has its row count.
 
 mod aggregate;
+mod guard;
 mod operator;
 mod project;
 mod sink;
+mod stream;
 #[cfg(test)]
 mod tests;
+mod window;
 
 use std::collections::HashMap;
 use std::ops::Range;
@@ -50,6 +53,8 @@ pub struct Surroundings {
     pub files: Arc<Files>,
     pub store: OutputStore,
     pub reader: ExchangeReader,
+    /// The batch size of the context in which the plan will run.
+    pub batch_rows: usize,
 }
 
 /// What the worker has built for a task. Every broadcast table is here. A filter may not be.
@@ -88,6 +93,7 @@ pub fn compile(
     let program = &surroundings.program;
     let mut steps = task.fragment.steps.iter().peekable();
     while let Some(step) = steps.next() {
+        plan = guard::before(Some(step), plan);
         plan = match step {
             Step::Join(join) => compiler.join(join, plan)?,
             Step::Apply(Operator::PartialAggregate(partial))
@@ -95,10 +101,17 @@ pub fn compile(
             {
                 aggregate::whole(program, partial, plan)?
             }
-            Step::Apply(operator) => operator::apply(program, operator, plan)?,
+            Step::Apply(operator) => {
+                operator::apply(program, operator, plan, surroundings.batch_rows)?
+            }
         };
     }
-    SinkExec::try_new(plan, &task.fragment.sink, compiler.outputs, progress.clone())
+    SinkExec::try_new(
+        guard::before(None, plan),
+        &task.fragment.sink,
+        compiler.outputs,
+        progress.clone(),
+    )
 }
 
 fn merges(step: &Step, partial: &Aggregate) -> bool {

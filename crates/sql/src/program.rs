@@ -17,6 +17,7 @@ use std::sync::Arc;
 
 use arrow::array::{Int64Array, RecordBatch};
 use arrow::datatypes::{DataType, Field, FieldRef, Schema, SchemaRef};
+use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
 use datafusion::common::{DFSchema, Result, internal_datafusion_err, internal_err};
 use datafusion::execution::{SessionState, TaskContext};
 use datafusion::logical_expr::Expr;
@@ -121,9 +122,19 @@ impl Program {
         output: ColumnId,
         input: &SchemaRef,
     ) -> Result<Arc<dyn WindowExpr>> {
-        let logical = DFSchema::try_from(input.clone())?;
-        let (props, context) = (ExecutionProps::new(), PhysicalPlanningContext::default());
-        create_window_expr_with_name(self.expr(id)?, output.to_string(), &logical, &props, &context)
+        bind_window(self.expr(id)?, output, input)
+    }
+
+    /// The bytes of its largest constant, which an expression may copy into every row.
+    pub fn widest_constant(&self) -> usize {
+        let mut widest = 0;
+        for expr in &self.exprs {
+            let _ = expr.apply(|part| {
+                widest = widest.max(part.as_literal().map_or(0, |value| value.size()));
+                Ok(TreeNodeRecursion::Continue)
+            });
+        }
+        widest
     }
 
     pub fn add_column(&mut self, data_type: DataType) -> Result<ColumnId> {
@@ -181,6 +192,16 @@ pub(crate) fn bind(expr: &Expr, input: &SchemaRef) -> Result<Arc<dyn PhysicalExp
     let logical = DFSchema::try_from(input.clone())?;
     let (props, context) = (ExecutionProps::new(), PhysicalPlanningContext::default());
     create_physical_expr(expr, &logical, &props, &context)
+}
+
+pub(crate) fn bind_window(
+    call: &Expr,
+    output: ColumnId,
+    input: &SchemaRef,
+) -> Result<Arc<dyn WindowExpr>> {
+    let logical = DFSchema::try_from(input.clone())?;
+    let (props, context) = (ExecutionProps::new(), PhysicalPlanningContext::default());
+    create_window_expr_with_name(call, output.to_string(), &logical, &props, &context)
 }
 
 fn field(id: ColumnId, data_type: DataType) -> FieldRef {

@@ -6,24 +6,20 @@
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 
-use datafusion::execution::memory_pool::{MemoryConsumer, MemoryPool, MemoryReservation};
 use futures::future::{try_join, try_join_all};
-use pivotwell_operators::exchange::OutputStore;
 use pivotwell_operators::join::JoinTable;
 use pivotwell_operators::runtime_filter::KeyFilter;
-use pivotwell_protocol::{
-    BroadcastId, Bytes, Failure, Fragment, Join, RuntimeFilter, Source, Step,
-};
+use pivotwell_protocol::{BroadcastId, Failure, Fragment, Join, RuntimeFilter, Source, Step};
 use pivotwell_sql::compile::{Broadcasts, Surroundings};
 
 use crate::engine::to_failure;
-use crate::memory::Pool;
+use crate::memory::{Governor, Grant};
 use crate::once::Once;
 
-type Held<T> = (Arc<T>, Arc<MemoryReservation>);
+type Held<T> = (Arc<T>, Arc<Grant>);
 
 pub struct Shelf {
-    pool: Arc<Pool>,
+    governor: Arc<Governor>,
     tables: Once<Held<JoinTable>>,
     filters: Once<Option<Held<KeyFilter>>>,
 }
@@ -32,7 +28,7 @@ pub struct Shelf {
 #[derive(Default)]
 pub struct Loan {
     pub broadcasts: Broadcasts,
-    reservations: Vec<Arc<MemoryReservation>>,
+    grants: Vec<Arc<Grant>>,
 }
 
 /// How a task would read a side, should it be the one to build from it.
@@ -43,8 +39,8 @@ pub struct Supply {
 }
 
 impl Shelf {
-    pub fn new(pool: Arc<Pool>) -> Self {
-        Self { pool, tables: Once::default(), filters: Once::default() }
+    pub fn new(governor: Arc<Governor>) -> Self {
+        Self { governor, tables: Once::default(), filters: Once::default() }
     }
 
     /// All that `fragment` needs. Tasks that arrive together each take up a different build.
@@ -62,13 +58,13 @@ impl Shelf {
         let (tables, filters) = try_join(tables, filters).await?;
 
         let mut loan = Loan::default();
-        for (id, (table, reservation)) in tables {
+        for (id, (table, grant)) in tables {
             loan.broadcasts.tables.insert(id, table);
-            loan.reservations.push(reservation);
+            loan.grants.push(grant);
         }
-        for (id, (filter, reservation)) in filters.into_iter().flatten() {
+        for (id, (filter, grant)) in filters.into_iter().flatten() {
             loan.broadcasts.filters.insert(id, filter);
-            loan.reservations.push(reservation);
+            loan.grants.push(grant);
         }
         Ok(loan)
     }
@@ -78,13 +74,19 @@ impl Shelf {
         (self.tables.release(id), self.filters.release(id))
     }
 
+    /// Each is built again by the next task that needs it.
+    pub fn clear(&self) {
+        self.tables.release_all();
+        self.filters.release_all();
+    }
+
     async fn table(
         &self,
         id: BroadcastId,
         join: &Join,
         supply: &Supply,
     ) -> Result<(BroadcastId, Held<JoinTable>), Failure> {
-        let build = || build_table(join.clone(), self.pool.clone(), supply.clone());
+        let build = || build_table(join.clone(), self.governor.clone(), supply.clone());
         Ok((id, self.tables.get(id, build).await?))
     }
 
@@ -93,7 +95,7 @@ impl Shelf {
         filter: &RuntimeFilter,
         supply: &Supply,
     ) -> Result<Option<(BroadcastId, Held<KeyFilter>)>, Failure> {
-        let build = || build_filter(filter.clone(), self.pool.clone(), supply.clone());
+        let build = || build_filter(filter.clone(), self.governor.clone(), supply.clone());
         let built = self.filters.get(filter.id, build).await?;
         if built.is_none() {
             // A later task may find more room.
@@ -105,46 +107,31 @@ impl Shelf {
 
 async fn build_table(
     join: Join,
-    pool: Arc<Pool>,
+    governor: Arc<Governor>,
     Supply { surroundings, bytes_read }: Supply,
 ) -> Result<Held<JoinTable>, Failure> {
     let needed = JoinTable::memory_needed(join.build.size);
-    make_room(&pool, &surroundings.store, needed)?;
-    let refusal = || Failure::Refused { join: join.id, needed, available: pool.available() };
-    let reservation = reserve(&pool, "a broadcast", needed).ok_or_else(refusal)?;
+    let refusal = |available| Failure::Refused { join: join.id, needed, available };
+    let mut grant = governor.grant(needed).map_err(refusal)?;
 
     let side = surroundings.read(&join.build.side, &join.build.columns, &bytes_read);
     let table = JoinTable::build(&join.keys, side.map_err(to_failure)?.stream()).await;
     let table = table.map_err(to_failure)?;
-    reservation.resize(table.memory().0 as usize);
-    Ok((Arc::new(table), reservation))
+    grant.settle(table.memory());
+    Ok((Arc::new(table), Arc::new(grant)))
 }
 
 async fn build_filter(
     filter: RuntimeFilter,
-    pool: Arc<Pool>,
+    governor: Arc<Governor>,
     Supply { surroundings, bytes_read }: Supply,
 ) -> Result<Option<Held<KeyFilter>>, Failure> {
     let needed = KeyFilter::memory_needed(filter.rows);
-    let Some(reservation) = reserve(&pool, "a runtime filter", needed) else {
+    let Ok(mut grant) = governor.grant(needed) else {
         return Ok(None);
     };
     let keys = surroundings.read(&filter.side, &[filter.key], &bytes_read).map_err(to_failure)?;
     let built = KeyFilter::build(keys.stream(), filter.rows).await.map_err(to_failure)?;
-    reservation.resize(built.memory().0 as usize);
-    Ok(Some((Arc::new(built), reservation)))
-}
-
-/// Moves stored outputs to disk, if that is all that stands in the way.
-fn make_room(pool: &Pool, store: &OutputStore, needed: Bytes) -> Result<(), Failure> {
-    let available = pool.available();
-    if available < needed && needed <= available + store.memory_bytes() {
-        store.evict(needed - available).map_err(to_failure)?;
-    }
-    Ok(())
-}
-
-fn reserve(pool: &Arc<Pool>, name: &str, bytes: Bytes) -> Option<Arc<MemoryReservation>> {
-    let reservation = MemoryConsumer::new(name).register(&(pool.clone() as Arc<dyn MemoryPool>));
-    reservation.try_grow(bytes.0 as usize).is_ok().then(|| Arc::new(reservation))
+    grant.settle(built.memory());
+    Ok(Some((Arc::new(built), Arc::new(grant))))
 }

@@ -14,14 +14,14 @@ use ballista_core::serde::scheduler::TaskKey;
 use ballista_executor::execution_engine::{ExecutionEngine, QueryStageExecutor};
 use ballista_executor::executor::Executor;
 use ballista_executor::metrics::ExecutorMetricsCollector;
-use datafusion::common::{DataFusionError, Result};
+use datafusion::common::{DataFusionError, Result, internal_datafusion_err};
 use datafusion::execution::{SessionState, TaskContext};
 use datafusion::physical_plan::display::DisplayableExecutionPlan;
 use datafusion::physical_plan::metrics::MetricsSet;
 use datafusion::physical_plan::{ExecutionPlan, collect};
 use datafusion::prelude::SessionConfig;
 use pivotwell_operators::failure;
-use pivotwell_protocol::{Error, Failure, Finished, SqlState, Task};
+use pivotwell_protocol::{Failure, Finished, SqlState, Task};
 use pivotwell_sql::compile::SinkExec;
 use tokio_util::sync::CancellationToken;
 
@@ -29,7 +29,6 @@ use crate::Config;
 
 pub struct Engine {
     executor: Executor,
-    context: Arc<TaskContext>,
 }
 
 impl Engine {
@@ -45,7 +44,7 @@ impl Engine {
             config.slots,
             Arc::new(Stages),
         );
-        Self { executor, context: state.task_ctx() }
+        Self { executor }
     }
 
     /// Runs `plan` on the calling thread. When this returns, none of its work is left running.
@@ -53,26 +52,25 @@ impl Engine {
         &self,
         task: &Task,
         plan: SinkExec,
+        context: Arc<TaskContext>,
         cancelled: &CancellationToken,
-    ) -> Result<Finished, Failure> {
+    ) -> Result<Finished> {
         let (job, stage, attempt) =
             (JobId::new(task.query.to_string()), task.stage.index(), task.attempt.index());
         let plan = Arc::new(plan);
-        let (dir, options) = (self.executor.work_dir(), self.context.session_config());
-        let exec = Stages
-            .create_query_stage_exec(
-                job.clone(),
-                stage,
-                attempt,
-                vec![0],
-                plan.clone(),
-                dir,
-                options,
-            )
-            .map_err(to_failure)?;
+        let (dir, options) = (self.executor.work_dir(), context.session_config());
+        let exec = Stages.create_query_stage_exec(
+            job.clone(),
+            stage,
+            attempt,
+            vec![0],
+            plan.clone(),
+            dir,
+            options,
+        )?;
 
         let key = TaskKey { job_id: job.clone(), stage_id: stage, task_id: attempt };
-        let running = self.executor.execute_query_stage(key, exec, self.context.clone());
+        let running = self.executor.execute_query_stage(key, exec, context);
         tokio::pin!(running);
         // The executor knows an attempt only from its first poll, so that must come first.
         let ended = tokio::select! {
@@ -84,7 +82,7 @@ impl Engine {
             }
         };
         ended.map_err(from_ballista)?;
-        plan.finished().ok_or_else(|| Failure::Query(Error::internal("a sink did not finish")))
+        plan.finished().ok_or_else(|| internal_datafusion_err!("a sink did not finish"))
     }
 }
 
@@ -103,14 +101,14 @@ pub fn to_failure(error: DataFusionError) -> Failure {
     })
 }
 
-fn from_ballista(error: BallistaError) -> Failure {
+fn from_ballista(error: BallistaError) -> DataFusionError {
     match error {
-        BallistaError::Cancelled => Failure::Cancelled,
-        BallistaError::DataFusionError(error) => to_failure(*error),
-        BallistaError::ArrowError(error) => to_failure(DataFusionError::ArrowError(error, None)),
-        BallistaError::IoError(error) => to_failure(error.into()),
-        BallistaError::Internal(panic) => Failure::Query(Error::internal(panic)),
-        other => Failure::Query(Error::internal(other)),
+        BallistaError::Cancelled => failure::raise(Failure::Cancelled),
+        BallistaError::DataFusionError(error) => *error,
+        BallistaError::ArrowError(error) => DataFusionError::ArrowError(error, None),
+        BallistaError::IoError(error) => error.into(),
+        BallistaError::Internal(panic) => DataFusionError::Internal(panic),
+        other => DataFusionError::Internal(other.to_string()),
     }
 }
 

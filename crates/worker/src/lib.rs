@@ -27,6 +27,7 @@ use pivotwell_transport::{flight, socket};
 use tokio::task::JoinSet;
 use tokio_util::sync::CancellationToken;
 
+pub use crate::memory::Allocator;
 use crate::node::{Node, Threads};
 
 #[derive(Clone, Debug)]
@@ -44,6 +45,8 @@ pub struct Config {
     pub slots: usize,
     /// The bound on the whole process's resident memory.
     pub memory: Bytes,
+    /// The bound on the files in `dir`.
+    pub disk: Bytes,
     /// No file outside these is read.
     pub allow_paths: Vec<PathBuf>,
 }
@@ -52,8 +55,13 @@ pub struct Config {
 /// Dropping the future stops it at once. A coordinator that is away is no error: the worker goes
 /// on calling it. One thread is enough for the caller's runtime, since computing and moving
 /// outputs get threads of their own.
-pub async fn run(config: Config, drain: impl Future<Output = ()>) -> Result<()> {
+pub async fn run(mut config: Config, drain: impl Future<Output = ()>) -> Result<()> {
     config.check()?;
+    let slots = memory::Budget::new(config.memory, config.slots).slots;
+    if slots < config.slots {
+        tracing::warn!("{} is enough for only {slots} of {} slots", config.memory, config.slots);
+        config.slots = slots;
+    }
     let (compute, network) = (Threads::compute(config.slots)?, Threads::network(config.slots)?);
     // A socket is served by the runtime that opened it.
     let listen = config.listen.clone();

@@ -3,33 +3,36 @@
 //! Three sets of threads keep three kinds of work from starving each other. The caller's runtime
 //! talks to coordinators, `network` moves outputs, and `compute` has one thread for each slot.
 
-use std::path::Path;
-use std::sync::Arc;
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, Weak};
 
-use datafusion::execution::runtime_env::RuntimeEnvBuilder;
-use datafusion::execution::{SessionState, SessionStateBuilder};
+use datafusion::execution::runtime_env::RuntimeEnv;
+use datafusion::execution::{DiskManager, SessionState, TaskContext};
+use parking_lot::Mutex;
+use pivotwell_operators::disk::Disk;
 use pivotwell_operators::exchange::{ExchangeReader, OutputStore};
 use pivotwell_operators::scan::Files;
-use pivotwell_protocol::{Error, Hello, Result, SqlState};
+use pivotwell_protocol::{Error, Hello, QueryId, Result, SqlState};
 use pivotwell_transport::{control, flight};
 use tokio::runtime::{Builder, Handle, Runtime};
 
 use crate::Config;
+use crate::broadcast::Shelf;
 use crate::engine::Engine;
-use crate::memory::{self, Pool};
+use crate::memory::{Budget, Governor, Pool, Seat};
 
 /// Plans and expressions are walked by recursion, and a query can make them deep.
 const COMPUTE_STACK_BYTES: usize = 64 << 20;
 const SLOTS_PER_NETWORK_THREAD: usize = 2;
 
-/// Each spill file that is being merged holds a batch in memory.
-const SPILL_MERGE_FAN_IN: usize = 32;
-
 pub struct Node {
     pub hello: Hello,
     pub state: SessionState,
     pub engine: Engine,
-    pub pool: Arc<Pool>,
+    pub governor: Arc<Governor>,
+    pub disk: Arc<Disk>,
+    spills: PathBuf,
+    shelves: Mutex<Vec<Weak<Shelf>>>,
     pub files: Arc<Files>,
     pub store: OutputStore,
     pub reader: ExchangeReader,
@@ -44,15 +47,18 @@ impl Node {
         compute: &Threads,
         network: &Threads,
     ) -> Result<Self> {
-        let pool = Arc::new(Pool::new(config.memory, config.slots));
-        let store =
-            OutputStore::new(&config.dir.join("outputs"), pool.clone(), pool.output_share())?;
-        let state = session_state(&config.dir.join("spills"), &pool)?;
-        let footer_bytes = memory::footer_cache_bytes(config.memory);
+        let budget = Budget::new(config.memory, config.slots);
+        pivotwell_dialect::size::set_limits(budget.batch(), budget.row());
+        let (pool, disk) = (Arc::new(Pool::new(budget)), Disk::new(config.disk));
+        let (outputs, spills) = (config.dir.join("outputs"), config.dir.join("spills"));
+        let store = OutputStore::on_disk(&outputs, pool.clone(), budget.outputs(), disk.clone())?;
+        empty(&spills)?;
+        let mut state = pivotwell_dialect::session_state();
+        state.config_mut().options_mut().execution.sort_spill_reservation_bytes = budget.batch();
         let remote = flight::Client::new(network.handle.clone());
         Ok(Self {
             engine: Engine::new(config, &state),
-            files: Arc::new(Files::new(config.allow_paths.clone(), footer_bytes)),
+            files: Arc::new(Files::new(config.allow_paths.clone(), budget.footers())),
             reader: ExchangeReader::new(store.clone(), &address, Arc::new(remote)),
             compute: compute.handle.clone(),
             hello: Hello {
@@ -63,9 +69,51 @@ impl Node {
                 memory_budget: config.memory,
             },
             state,
-            pool,
+            governor: Arc::new(Governor::new(pool, store.clone())),
+            disk,
+            spills,
+            shelves: Mutex::default(),
             store,
         })
+    }
+
+    /// What an attempt of `query` runs in: its share of the memory and of the disk.
+    pub fn context(
+        &self,
+        query: QueryId,
+        seat: &Seat,
+        batch_rows: usize,
+    ) -> datafusion::common::Result<Arc<TaskContext>> {
+        let files = DiskManager::builder()
+            .with_temp_file_factory(self.disk.spills(query, &self.spills))
+            .with_max_spill_merge_fan_in(self.governor.budget.merge_fan_in());
+        let mut runtime = RuntimeEnv::clone(self.state.runtime_env());
+        (runtime.memory_pool, runtime.disk_manager) = (seat.pool.clone(), Arc::new(files.build()?));
+        let mut options = self.state.config().clone();
+        if batch_rows != options.batch_size() {
+            options = options.with_batch_size(batch_rows);
+        }
+        // A compiled plan looks up no function.
+        let (scalar, higher, aggregate, window) = Default::default();
+        let (name, runtime) = (query.to_string(), Arc::new(runtime));
+        Ok(Arc::new(TaskContext::new(
+            None, name, options, scalar, higher, aggregate, window, runtime,
+        )))
+    }
+
+    pub fn new_shelf(&self) -> Arc<Shelf> {
+        let shelf = Arc::new(Shelf::new(self.governor.clone()));
+        let mut shelves = self.shelves.lock();
+        shelves.retain(|shelf| shelf.strong_count() > 0);
+        shelves.push(Arc::downgrade(&shelf));
+        shelf
+    }
+
+    /// Drops what is kept only to save work: footers, and broadcasts that no task is using.
+    pub fn drop_caches(&self) {
+        self.files.forget_footers();
+        let shelves: Vec<_> = self.shelves.lock().iter().filter_map(Weak::upgrade).collect();
+        shelves.iter().for_each(|shelf| shelf.clear());
     }
 
     /// Frees memory or deletes files, which can take too long for the caller's thread.
@@ -75,25 +123,14 @@ impl Node {
     }
 }
 
-/// The dialect's functions, with this worker's memory and an empty folder to spill into.
-fn session_state(spills: &Path, pool: &Arc<Pool>) -> Result<SessionState> {
-    let emptied = match std::fs::remove_dir_all(spills) {
+fn empty(folder: &Path) -> Result<()> {
+    let emptied = match std::fs::remove_dir_all(folder) {
         Err(cause) if cause.kind() != std::io::ErrorKind::NotFound => Err(cause),
-        _ => std::fs::create_dir_all(spills),
+        _ => std::fs::create_dir_all(folder),
     };
     emptied.map_err(|cause| {
-        Error::new(SqlState::IO_ERROR, format!("cannot prepare {}: {cause}", spills.display()))
-    })?;
-    let runtime = RuntimeEnvBuilder::new()
-        .with_memory_pool(pool.clone())
-        .with_temp_file_path(spills)
-        .with_max_temp_directory_size(u64::MAX)
-        .with_max_spill_merge_fan_in(SPILL_MERGE_FAN_IN)
-        .build_arc()
-        .map_err(pivotwell_dialect::to_error)?;
-    let mut state = pivotwell_dialect::session_state();
-    state.config_mut().options_mut().execution.sort_spill_reservation_bytes = pool.merge_headroom();
-    Ok(SessionStateBuilder::new_from_existing(state).with_runtime_env(runtime).build())
+        Error::new(SqlState::IO_ERROR, format!("cannot prepare {}: {cause}", folder.display()))
+    })
 }
 
 /// A runtime that can be dropped inside another.

@@ -58,6 +58,11 @@ impl<T: Clone + Send + Sync + 'static> Once<T> {
         building.await
     }
 
+    /// Forgets all, as [`Self::release`] does one.
+    pub fn release_all(&self) {
+        drop(std::mem::take(&mut *self.slots.lock()));
+    }
+
     /// Forgets it, also if it is still being built. It lives on for as long as tasks use it.
     pub fn release(&self, id: BroadcastId) -> impl Send + use<T> {
         self.slots.lock().remove(&id)

@@ -39,6 +39,7 @@ impl Coordinator {
             dir: dir.path().into(),
             slots: 1,
             memory: Bytes::mib(256),
+            disk: Bytes::mib(256),
             allow_paths: Vec::new(),
         };
         let (sender, mut links) = mpsc::unbounded_channel();

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Flags;
 use super::ports::Ports;
-use crate::node::{cores, memory_for_workers};
+use crate::node::{cores, disk_for_workers, memory_for_workers};
 
 const FILE_NAME: &str = "cluster.json";
 
@@ -87,6 +87,8 @@ pub fn lay_out(flags: &Flags, dir: &Path, ports: &mut Ports) -> Result<Descripti
     let slots = flags.worker_slots.map_or((cores().get() / workers).max(1), usize::from);
     let share_of_memory = || memory_for_workers().map(|all| Bytes(all.0 / workers as u64));
     let memory = flags.worker_memory.map_or_else(share_of_memory, Ok)?;
+    let share_of_disk = || disk_for_workers(dir).map(|all| Bytes(all.0 / workers as u64));
+    let disk = flags.worker_disk.map_or_else(share_of_disk, Ok)?;
     for number in 0..workers {
         let address = ports.reserve(0).context("no port is free")?;
         let own = [
@@ -95,6 +97,7 @@ pub fn lay_out(flags: &Flags, dir: &Path, ports: &mut Ports) -> Result<Descripti
             ("--coordinator", flight.to_string()),
             ("--slots", slots.to_string()),
             ("--memory", memory.0.to_string()),
+            ("--disk", disk.0.to_string()),
         ];
         nodes.push(node(flags, dir, Role::Worker, number, address, &own)?);
     }

@@ -6,32 +6,36 @@ use arrow::compute::SortOptions;
 use datafusion::common::{Result, ScalarValue, UnnestOptions};
 use datafusion::physical_expr::expressions::lit;
 use datafusion::physical_expr::{LexOrdering, PhysicalSortExpr};
-use datafusion::physical_plan::InputOrderMode;
 use datafusion::physical_plan::filter::FilterExec;
 use datafusion::physical_plan::limit::GlobalLimitExec;
 use datafusion::physical_plan::sorts::sort::SortExec;
 use datafusion::physical_plan::unnest::{ListUnnest, UnnestExec};
-use datafusion::physical_plan::windows::{BoundedWindowAggExec, WindowAggExec};
 use itertools::Itertools;
-use pivotwell_protocol::{ColumnId, Operator, SortKey, UnnestList, Value, Window};
+use pivotwell_protocol::{ColumnId, Operator, SortKey, UnnestList, Value};
 
 use super::project::ProjectExec;
-use super::{Plan, aggregate, column, columns_of, position, rename};
+use super::{Plan, aggregate, column, columns_of, position, window};
 use crate::program::Program;
 
-/// Above this many rows, sorting everything and spilling beats a heap, which cannot spill.
-const LARGEST_TOP_K: u64 = 100_000;
+/// Above this many batches, sorting everything and spilling beats a heap, which cannot spill.
+const LARGEST_TOP_K: usize = 8;
 
-pub(super) fn apply(program: &Program, operator: &Operator, input: Plan) -> Result<Plan> {
+pub(super) fn apply(
+    program: &Program,
+    operator: &Operator,
+    input: Plan,
+    batch_rows: usize,
+) -> Result<Plan> {
     match operator {
         Operator::Filter(predicate) => {
-            Ok(Arc::new(FilterExec::try_new(program.scalar(*predicate, &input.schema())?, input)?))
+            let filter = FilterExec::try_new(program.scalar(*predicate, &input.schema())?, input)?;
+            Ok(Arc::new(filter.with_batch_size(batch_rows)?))
         }
         Operator::Project(columns) => project(program, columns, input),
         Operator::PartialAggregate(spec) => aggregate::partial(program, spec, input),
         Operator::FinalAggregate(spec) => aggregate::merge(program, spec, input),
-        Operator::Window(spec) => window(program, spec, input),
-        Operator::Sort { keys, fetch } => sort(keys, *fetch, input),
+        Operator::Window(spec) => window::window(program, spec, input),
+        Operator::Sort { keys, fetch } => sort(keys, *fetch, input, batch_rows),
         Operator::Limit { skip, fetch } => Ok(limit(*skip, *fetch, input)),
         Operator::Unnest { lists, preserve_nulls } => {
             unnest(program, lists, *preserve_nulls, input)
@@ -50,7 +54,7 @@ fn project(program: &Program, columns: &[(ColumnId, Value)], input: Plan) -> Res
     Ok(Arc::new(ProjectExec::try_new(input, values.collect::<Result<_>>()?, output)?))
 }
 
-fn sort(keys: &[SortKey], fetch: Option<u64>, input: Plan) -> Result<Plan> {
+fn sort(keys: &[SortKey], fetch: Option<u64>, input: Plan, batch_rows: usize) -> Result<Plan> {
     let schema = input.schema();
     let keys = keys.iter().map(|key| {
         let options = SortOptions::new(key.descending, key.nulls_first);
@@ -61,7 +65,9 @@ fn sort(keys: &[SortKey], fetch: Option<u64>, input: Plan) -> Result<Plan> {
     };
     let sorted = SortExec::new(order, input);
     Ok(match fetch {
-        Some(rows @ 1..=LARGEST_TOP_K) => Arc::new(sorted.with_fetch(Some(rows as usize))),
+        Some(rows @ 1..) if rows <= (LARGEST_TOP_K * batch_rows) as u64 => {
+            Arc::new(sorted.with_fetch(Some(rows as usize)))
+        }
         _ => limit(0, fetch, Arc::new(sorted)),
     })
 }
@@ -71,33 +77,6 @@ fn limit(skip: u64, fetch: Option<u64>, input: Plan) -> Plan {
         return input;
     }
     Arc::new(GlobalLimitExec::new(input, skip as usize, fetch.map(|rows| rows as usize)))
-}
-
-fn window(program: &Program, window: &Window, input: Plan) -> Result<Plan> {
-    let schema = input.schema();
-    let mut columns = columns_of(&schema)?;
-    // What DataFusion knows of constants below would let it drop keys that the calls look for.
-    let input = rename(program, input, &columns)?;
-    let calls: Vec<_> = (window.calls.iter())
-        .map(|&(output, call)| program.window(call, output, &schema))
-        .collect::<Result<_>>()?;
-    let Some(longest) = calls.iter().max_by_key(|call| call.order_by().len()) else {
-        return Ok(input);
-    };
-
-    // A key that both partitions and orders is constant in a partition, so its direction is moot.
-    let partition = longest.partition_by().iter().cloned().map(PhysicalSortExpr::new_default);
-    let input = match LexOrdering::new(partition.chain(longest.order_by().iter().cloned())) {
-        Some(order) => Arc::new(SortExec::new(order, input)),
-        None => input,
-    };
-    let plan: Plan = if calls.iter().all(|call| call.uses_bounded_memory()) {
-        Arc::new(BoundedWindowAggExec::try_new(calls, input, InputOrderMode::Sorted, false)?)
-    } else {
-        Arc::new(WindowAggExec::try_new(calls, input, false)?)
-    };
-    columns.extend(window.calls.iter().map(|call| call.0));
-    rename(program, plan, &columns)
 }
 
 fn unnest(

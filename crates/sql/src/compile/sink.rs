@@ -44,6 +44,14 @@ impl Progress {
         self.joins.lock().push(join);
     }
 
+    /// For an attempt that starts again from its beginning.
+    pub fn restart(&self) {
+        for count in [&*self.source, &*self.shuffled, &self.written] {
+            count.store(0, Relaxed);
+        }
+        self.joins.lock().clear();
+    }
+
     pub fn counts(&self) -> Counts {
         let joins: Vec<_> = self.joins.lock().iter().map(|join| join.counts()).collect();
         let spilled_by_joins = joins.iter().map(|join| join.spilled).sum();

@@ -1,0 +1,304 @@
+//! Window functions, over rows that are sorted by partition and order.
+//!
+//! Calls that look only a few rows ahead stream through DataFusion's bounded operator. Any others
+//! are evaluated a partition at a time: in memory if it fits, and else from a tape on disk.
+
+mod giant;
+mod peers;
+mod tape;
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, RecordBatch};
+use arrow::compute::{concat, concat_batches, partition};
+use arrow::datatypes::{DataType, Schema, SchemaRef};
+use datafusion::common::tree_node::{Transformed, TreeNode};
+use datafusion::common::{Result, internal_err};
+use datafusion::execution::memory_pool::{MemoryConsumer, MemoryReservation};
+use datafusion::execution::{SendableRecordBatchStream, TaskContext};
+use datafusion::logical_expr::{Expr, WindowFrameUnits, cast};
+use datafusion::physical_expr::{LexOrdering, PhysicalExpr, PhysicalSortExpr};
+use datafusion::physical_plan::metrics::{ExecutionPlanMetricsSet, SpillMetrics};
+use datafusion::physical_plan::sorts::sort::SortExec;
+use datafusion::physical_plan::windows::BoundedWindowAggExec;
+use datafusion::physical_plan::{InputOrderMode, WindowExpr};
+use futures::{StreamExt, TryStreamExt, stream};
+use itertools::Itertools;
+use pivotwell_operators::exchange::compact_bytes;
+use pivotwell_protocol::{ColumnId, Window};
+
+use self::tape::Tape;
+use super::project::ProjectExec;
+use super::stream::{Batches, StreamExec};
+use super::{Plan, columns_of, rename};
+use crate::program::{Program, bind, bind_window};
+
+/// DataFusion makes a partition's results one by one, as scalars.
+const RESULT_BYTES_A_ROW: usize = 128;
+
+pub(super) fn window(program: &Program, window: &Window, input: Plan) -> Result<Plan> {
+    let (written, mut columns) = (input.schema(), columns_of(&input.schema())?);
+    // This also hides what DataFusion knows of constants below, for which it would drop keys.
+    let schema = without_views(&written);
+    let input: Plan = Arc::new(ProjectExec::rename(input, schema.clone())?);
+    let calls: Vec<_> = (window.calls.iter())
+        .map(|&(output, call)| Call::bind(program.expr(call)?, output, &written))
+        .collect::<Result<_>>()?;
+    let exprs = calls.iter().map(|call| call.expr.clone()).collect_vec();
+    let Some(longest) = exprs.iter().max_by_key(|call| call.order_by().len()) else {
+        return Ok(input);
+    };
+
+    // A key that both partitions and orders is constant in a partition, so its direction is moot.
+    let partition = longest.partition_by().iter().cloned().map(PhysicalSortExpr::new_default);
+    let input = match LexOrdering::new(partition.chain(longest.order_by().iter().cloned())) {
+        Some(order) => Arc::new(SortExec::new(order, input)),
+        None => input,
+    };
+    let plan = match calls.iter().all(Call::streams) {
+        true => streaming(exprs, input)?,
+        false => by_partition(calls.into(), input)?,
+    };
+    columns.extend(window.calls.iter().map(|call| call.0));
+    rename(program, plan, &columns)
+}
+
+/// DataFusion's bounded operator appends each batch to the rows that it has kept. With views, that
+/// would keep the strings of every earlier batch alive.
+fn without_views(schema: &Schema) -> SchemaRef {
+    let fields = schema.fields().iter().map(|field| {
+        field.as_ref().clone().with_data_type(match field.data_type() {
+            DataType::Utf8View => DataType::LargeUtf8,
+            DataType::BinaryView => DataType::LargeBinary,
+            other => other.clone(),
+        })
+    });
+    Arc::new(Schema::new(fields.collect_vec()))
+}
+
+fn streaming(calls: Vec<Arc<dyn WindowExpr>>, input: Plan) -> Result<Plan> {
+    // That operator reserves nothing, so this is where the worker can stop it.
+    let input = super::guard::watch(input);
+    Ok(Arc::new(BoundedWindowAggExec::try_new(calls, input, InputOrderMode::Sorted, false)?))
+}
+
+fn by_partition(calls: Arc<[Call]>, input: Plan) -> Result<Plan> {
+    let mut fields = input.schema().fields().to_vec();
+    fields.extend(calls.iter().map(|call| call.expr.field()).collect::<Result<Vec<_>>>()?);
+    let (schema, metrics) = (Arc::new(Schema::new(fields)), ExecutionPlanMetricsSet::new());
+    let (output, spills) = (schema.clone(), SpillMetrics::new(&metrics, 0));
+    let exec = StreamExec::new("WindowExec", input, move |input, context| {
+        let consumer = MemoryConsumer::new("a window's partition").with_can_spill(true);
+        let partitions = Partitions {
+            boundaries: Boundaries::new(calls[0].expr.partition_by().to_vec()),
+            calls: calls.clone(),
+            output: output.clone(),
+            input: Some(input),
+            rest: None,
+            open: Open::Memory(Vec::new()),
+            reservation: consumer.register(context.memory_pool()),
+            spills: spills.clone(),
+            context,
+        };
+        let next =
+            |mut own: Partitions| async { Result::<_>::Ok(own.next().await?.map(|it| (it, own))) };
+        stream::try_unfold(partitions, next).try_flatten().boxed()
+    });
+    Ok(Arc::new(exec.with_schema(schema).with_metrics(metrics)))
+}
+
+#[derive(Clone)]
+struct Call {
+    function: String,
+    expr: Arc<dyn WindowExpr>,
+    filter: Option<Arc<dyn PhysicalExpr>>,
+}
+
+impl Call {
+    /// Binds a call that was `written` for columns with views to the same columns without.
+    fn bind(call: &Expr, output: ColumnId, written: &Schema) -> Result<Self> {
+        let Expr::WindowFunction(mut call) = call.clone().unalias() else {
+            return internal_err!("{call} is not a window function");
+        };
+        let input = without_views(written);
+        let restore = |part: Expr| {
+            let field = part.try_as_col().and_then(|it| written.field_with_name(&it.name).ok());
+            Ok(match field.map(|field| field.data_type()) {
+                Some(view @ (DataType::Utf8View | DataType::BinaryView)) => {
+                    Transformed::yes(cast(part, view.clone()))
+                }
+                _ => Transformed::no(part),
+            })
+        };
+        for read in call.params.args.iter_mut().chain(call.params.filter.as_deref_mut()) {
+            *read = std::mem::take(read).transform_up(restore)?.data;
+        }
+        Ok(Self {
+            function: call.fun.name().to_owned(),
+            filter: call.params.filter.as_ref().map(|filter| bind(filter, &input)).transpose()?,
+            expr: bind_window(&Expr::WindowFunction(call), output, &input)?,
+        })
+    }
+
+    /// A frame that is not counted in rows waits for all of a row's peers, however many they are.
+    fn streams(&self) -> bool {
+        let frameless = ["row_number", "rank", "dense_rank", "lag", "lead"];
+        let in_rows = self.expr.get_window_frame().units == WindowFrameUnits::Rows;
+        let near = in_rows || frameless.contains(&self.function.as_str());
+        near && self.expr.uses_bounded_memory() && !self.is_quadratic()
+    }
+
+    /// Whether each row's result may hold the values of all rows.
+    fn is_quadratic(&self) -> bool {
+        let frame = self.expr.get_window_frame();
+        ["array_agg", "string_agg"].contains(&self.function.as_str())
+            && (frame.start_bound.is_unbounded() || frame.end_bound.is_unbounded())
+    }
+}
+
+/// Finds where keys change in a sequence of batches.
+struct Boundaries {
+    keys: Vec<Arc<dyn PhysicalExpr>>,
+    last: Option<Vec<ArrayRef>>,
+}
+
+impl Boundaries {
+    fn new(keys: Vec<Arc<dyn PhysicalExpr>>) -> Self {
+        Self { keys, last: None }
+    }
+
+    fn keys(&self, batch: &RecordBatch) -> Result<Vec<ArrayRef>> {
+        self.keys.iter().map(|key| key.evaluate(batch)?.into_array(batch.num_rows())).collect()
+    }
+
+    /// The stretches of equal keys in `batch` alone.
+    fn within(&self, batch: &RecordBatch) -> Result<Vec<Range<usize>>> {
+        match self.keys.is_empty() {
+            true => Ok(std::iter::once(0..batch.num_rows()).collect()),
+            false => Ok(partition(&self.keys(batch)?)?.ranges()),
+        }
+    }
+
+    /// The rows of the next batch whose keys differ from those of the row before them.
+    fn next(&mut self, batch: &RecordBatch) -> Result<Vec<usize>> {
+        if self.keys.is_empty() || batch.num_rows() == 0 {
+            return Ok(Vec::new());
+        }
+        let mut changes = self.within(batch)?.iter().map(|stretch| stretch.start).collect_vec();
+        let (first, last) = (batch.slice(0, 1), batch.slice(batch.num_rows() - 1, 1));
+        let differs = match self.last.replace(self.keys(&last)?) {
+            Some(before) => {
+                let pairs = before.iter().zip(self.keys(&first)?).map(|(a, b)| concat(&[a, &b]));
+                partition(&pairs.collect::<Result<Vec<_>, _>>()?)?.len() > 1
+            }
+            None => false,
+        };
+        if !differs {
+            changes.remove(0);
+        }
+        Ok(changes)
+    }
+}
+
+struct Partitions {
+    calls: Arc<[Call]>,
+    output: SchemaRef,
+    /// `None` once it has ended.
+    input: Option<SendableRecordBatchStream>,
+    boundaries: Boundaries,
+    /// What is left of a batch, and where partitions begin in it.
+    rest: Option<(RecordBatch, Vec<usize>)>,
+    open: Open,
+    reservation: MemoryReservation,
+    spills: SpillMetrics,
+    context: Arc<TaskContext>,
+}
+
+/// The rows so far of the partition that has not ended.
+enum Open {
+    Memory(Vec<RecordBatch>),
+    Disk(Tape),
+}
+
+impl Partitions {
+    /// The output for the next one or more partitions.
+    async fn next(&mut self) -> Result<Option<Batches>> {
+        self.reservation.free();
+        loop {
+            let (batch, starts) = match (self.rest.take(), &mut self.input) {
+                (Some(rest), _) => rest,
+                (None, None) => return Ok(None),
+                (None, Some(input)) => match input.try_next().await? {
+                    Some(batch) => (batch.clone(), self.boundaries.next(&batch)?),
+                    None => {
+                        self.input = None;
+                        return self.close(None).map(Some);
+                    }
+                },
+            };
+            let (Some(&first), Some(&last)) = (starts.first(), starts.last()) else {
+                self.add(batch)?;
+                continue;
+            };
+            self.add(batch.slice(0, first))?;
+            self.rest = Some((batch.slice(last, batch.num_rows() - last), Vec::new()));
+            return self.close(Some(batch.slice(first, last - first))).map(Some);
+        }
+    }
+
+    fn add(&mut self, batch: RecordBatch) -> Result<()> {
+        let cost = 2 * compact_bytes(&batch) + batch.num_rows() * RESULT_BYTES_A_ROW;
+        match &mut self.open {
+            _ if batch.num_rows() == 0 => {}
+            Open::Disk(tape) => tape.push(batch)?,
+            Open::Memory(held) if self.reservation.try_grow(cost).is_ok() => held.push(batch),
+            Open::Memory(held) => {
+                let mut tape = Tape::new(batch.schema(), &self.context, self.spills.clone());
+                held.drain(..).chain([batch]).try_for_each(|batch| tape.push(batch))?;
+                self.reservation.free();
+                self.open = Open::Disk(tape);
+            }
+        }
+        Ok(())
+    }
+
+    /// Evaluates the open partition, and any `whole` ones that follow it.
+    fn close(&mut self, whole: Option<RecordBatch>) -> Result<Batches> {
+        let (large, mut small) = match std::mem::replace(&mut self.open, Open::Memory(Vec::new())) {
+            Open::Memory(held) => (stream::empty().boxed(), held),
+            Open::Disk(tape) => {
+                (giant::evaluate(&self.calls, tape.finish()?, self.output.clone())?, Vec::new())
+            }
+        };
+        small.extend(whole.filter(|whole| whole.num_rows() > 0));
+        let Some(schema) = small.first().map(RecordBatch::schema) else { return Ok(large) };
+        let rows = concat_batches(&schema, &std::mem::take(&mut small))?;
+        Ok(large.chain(stream::iter([self.evaluate(rows)])).boxed())
+    }
+
+    fn evaluate(&self, rows: RecordBatch) -> Result<RecordBatch> {
+        let stretches = self.boundaries.within(&rows)?;
+        let partitions = stretches.iter().map(|at| rows.slice(at.start, at.len())).collect_vec();
+        let mut columns = rows.columns().to_vec();
+        for call in self.calls.iter() {
+            if call.is_quadratic() {
+                self.reserve_square(call, &partitions)?;
+            }
+            let results = partitions.iter().map(|partition| call.expr.evaluate(partition));
+            let results = results.collect::<Result<Vec<_>>>()?;
+            columns.push(concat(&results.iter().map(AsRef::as_ref).collect_vec())?);
+        }
+        Ok(RecordBatch::try_new(self.output.clone(), columns)?)
+    }
+
+    fn reserve_square(&self, call: &Call, partitions: &[RecordBatch]) -> Result<()> {
+        let mut bytes = 0usize;
+        for partition in partitions {
+            let values = call.expr.evaluate_args(partition)?.into_iter().map(|array| ("", array));
+            let values = compact_bytes(&RecordBatch::try_from_iter(values)?);
+            bytes = bytes.saturating_add(values.saturating_mul(2 * partition.num_rows()));
+        }
+        self.reservation.try_grow(bytes)
+    }
+}

@@ -1,0 +1,101 @@
+//! Rows on disk that can be read any number of times, forwards or backwards.
+
+use std::sync::Arc;
+
+use arrow::array::{RecordBatch, UInt32Array};
+use arrow::compute::take_record_batch;
+use arrow::datatypes::SchemaRef;
+use datafusion::common::Result;
+use datafusion::execution::TaskContext;
+use datafusion::execution::spill_file::SpillFile;
+use datafusion::physical_plan::SpillManager;
+use datafusion::physical_plan::metrics::SpillMetrics;
+use futures::{StreamExt, TryStreamExt, stream};
+use pivotwell_operators::exchange::compact_bytes;
+use pivotwell_operators::pace::Pace;
+
+use crate::compile::stream::Batches;
+
+/// A file is read whole to be reversed, so it is small.
+const SEGMENT_BYTES: usize = 2 << 20;
+
+/// Clones share the files, which go with the last of them.
+#[derive(Clone)]
+pub(super) struct Tape {
+    pub rows: usize,
+    pub context: Arc<TaskContext>,
+    manager: SpillManager,
+    spills: SpillMetrics,
+    segments: Vec<Arc<dyn SpillFile>>,
+    unwritten: Vec<RecordBatch>,
+    unwritten_bytes: usize,
+    backwards: bool,
+}
+
+impl Tape {
+    pub fn new(schema: SchemaRef, context: &Arc<TaskContext>, spills: SpillMetrics) -> Self {
+        let manager = SpillManager::new(context.runtime_env(), spills.clone(), schema);
+        let (rows, segments, unwritten, unwritten_bytes, backwards) = Default::default();
+        let context = context.clone();
+        Self { rows, context, manager, spills, segments, unwritten, unwritten_bytes, backwards }
+    }
+
+    /// An empty tape for other columns.
+    pub fn sibling(&self, schema: SchemaRef) -> Self {
+        Self::new(schema, &self.context, self.spills.clone())
+    }
+
+    pub fn schema(&self) -> &SchemaRef {
+        self.manager.schema()
+    }
+
+    pub fn push(&mut self, batch: RecordBatch) -> Result<()> {
+        self.rows += batch.num_rows();
+        self.unwritten_bytes += compact_bytes(&batch) + batch.num_rows();
+        self.unwritten.push(batch);
+        if self.unwritten_bytes >= SEGMENT_BYTES { self.write() } else { Ok(()) }
+    }
+
+    /// Makes it readable.
+    pub fn finish(mut self) -> Result<Self> {
+        self.write().map(|()| self)
+    }
+
+    fn write(&mut self) -> Result<()> {
+        let batches = std::mem::take(&mut self.unwritten);
+        self.unwritten_bytes = 0;
+        self.segments.extend(self.manager.spill_record_batch_and_finish(&batches, "a window")?);
+        Ok(())
+    }
+
+    pub fn reversed(&self) -> Self {
+        let segments = self.segments.iter().rev().cloned().collect();
+        Self { segments, backwards: !self.backwards, ..self.clone() }
+    }
+
+    pub fn read(&self) -> Batches {
+        let (manager, backwards) = (self.manager.clone(), self.backwards);
+        let next = move |(mut files, mut pace): (std::vec::IntoIter<_>, Pace)| {
+            let reading = files.next().map(|it| manager.read_spill_as_stream_unbuffered(it, None));
+            async move {
+                pace.tick().await;
+                let Some(reading) = reading else { return Result::<_>::Ok(None) };
+                let mut batches: Vec<_> = reading?.try_collect().await?;
+                if backwards {
+                    batches = batches.iter().rev().map(reverse).collect::<Result<_>>()?;
+                }
+                Ok(Some((stream::iter(batches).map(Ok), (files, pace))))
+            }
+        };
+        let files = self.segments.clone().into_iter();
+        stream::try_unfold((files, Pace::new()), next).try_flatten().boxed()
+    }
+}
+
+fn reverse(batch: &RecordBatch) -> Result<RecordBatch> {
+    if batch.num_columns() == 0 {
+        return Ok(batch.clone());
+    }
+    let rows = UInt32Array::from_iter_values((0..batch.num_rows() as u32).rev());
+    Ok(take_record_batch(batch, &rows)?)
+}

@@ -1,0 +1,88 @@
+//! How a worker's budget is divided.
+//!
+//! ```text
+//!   |-- overhead --|------------- pool -------------|- slack -|- margin -|- margin -|
+//!                                                         purge line  stop line  budget
+//! ```
+//!
+//! The slack is for what operators use without reserving it. The margins are for what threads
+//! allocate between two looks at the process.
+
+use pivotwell_protocol::Bytes;
+
+const MIB: usize = 1 << 20;
+
+/// What a busy worker holds besides data: the pages of its code, its stacks and its connections.
+const OVERHEAD_BYTES: usize = 96 * MIB;
+pub const SMALLEST_BUDGET: Bytes = Bytes::mib(192);
+
+const SMALLEST_MARGIN_BYTES: usize = 20 * MIB;
+const MARGINS_IN_BUDGET: usize = 14;
+const POOL_PERCENT: usize = 85;
+
+/// The least of the pool with which an attempt can work.
+const SEAT_BYTES: usize = 20 * MIB;
+
+#[derive(Clone, Copy, Debug)]
+pub struct Budget {
+    /// What can be reserved.
+    pub pool: usize,
+    /// Past this much resident memory, free pages go back to the system and nothing large grows.
+    pub purge_line: usize,
+    /// Past this, attempts stop and start again one at a time.
+    pub stop_line: usize,
+    /// How many attempts may run at once.
+    pub seats: usize,
+    /// How many of the worker's slots its memory can keep busy.
+    pub slots: usize,
+}
+
+impl Budget {
+    pub fn new(total: Bytes, slots: usize) -> Self {
+        let total = total.0 as usize;
+        let margin = (total / MARGINS_IN_BUDGET).max(SMALLEST_MARGIN_BYTES);
+        let purge_line = total.saturating_sub(2 * margin);
+        let pool = purge_line.saturating_sub(OVERHEAD_BYTES) / 100 * POOL_PERCENT;
+        let seats = (pool / SEAT_BYTES).max(1);
+        Self { pool, purge_line, stop_line: purge_line + margin, seats, slots: slots.min(seats) }
+    }
+
+    /// Consumers that could spill stop here, so that there is room for those that cannot.
+    pub fn open(&self) -> usize {
+        self.pool / 5 * 4
+    }
+
+    /// All broadcasts together. They can give nothing back while a task uses them.
+    pub fn broadcasts(&self) -> usize {
+        self.pool / 2
+    }
+
+    /// Stored outputs beyond this go to disk, even if nobody else wants the memory.
+    pub fn outputs(&self) -> Bytes {
+        Bytes((self.pool / 5 * 2) as u64)
+    }
+
+    pub fn footers(&self) -> usize {
+        self.pool / 25
+    }
+
+    /// The most that a batch of several rows may weigh.
+    pub fn batch(&self) -> usize {
+        (self.pool / self.slots / 20).clamp(2 * MIB, 32 * MIB)
+    }
+
+    /// The most that one row may weigh. It is copied several times on its way through an exchange.
+    pub fn row(&self) -> usize {
+        (self.pool / 10).min(1024 * MIB)
+    }
+
+    /// An operator cannot work with less than a batch and its copy, so it is never refused them.
+    pub fn floor(&self) -> usize {
+        3 * self.batch()
+    }
+
+    /// How many spill files are merged at once. Each holds a few batches in memory.
+    pub fn merge_fan_in(&self) -> usize {
+        (self.pool / self.slots / (2 * self.batch())).clamp(4, 32)
+    }
+}

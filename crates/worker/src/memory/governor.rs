@@ -1,0 +1,243 @@
+//! Decides who gets memory, and who gives way.
+//!
+//! When memory is short, in this order:
+//!
+//! 1. Stored outputs go to disk.
+//! 2. The one who asked is refused, and spills. If it has less than its fair share, the attempt
+//!    that has most is made to spill too, by refusing its next request.
+//! 3. One who cannot spill, or anyone while the process is past the stop line, fails. Its attempt
+//!    starts again with the worker to itself.
+
+use std::fmt;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use datafusion::common::Result;
+use datafusion::execution::memory_pool::{MemoryLimit, MemoryPool, MemoryReservation};
+use parking_lot::Mutex;
+use pivotwell_operators::exchange::OutputStore;
+use pivotwell_protocol::Bytes;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+
+use super::pool::refusal;
+use super::{Budget, Pool, process};
+
+/// Later attempts queue behind one that waits to be alone, so it gives up after this long.
+const PATIENCE: Duration = Duration::from_secs(15);
+
+pub struct Governor {
+    pub budget: Budget,
+    pool: Arc<Pool>,
+    store: OutputStore,
+    /// Held while outputs are moved, so that two threads do not write the same ones.
+    evicting: Mutex<()>,
+    broadcast_bytes: AtomicUsize,
+    seats: Arc<Semaphore>,
+    shares: Mutex<Vec<Weak<Share>>>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Company {
+    Others,
+    Alone,
+}
+
+/// The right to run one attempt.
+pub struct Seat {
+    pub company: Company,
+    /// What the attempt's operators reserve from.
+    pub pool: Arc<dyn MemoryPool>,
+    _permit: Option<OwnedSemaphorePermit>,
+}
+
+/// The memory of one broadcast table or filter.
+pub struct Grant {
+    governor: Arc<Governor>,
+    bytes: usize,
+}
+
+impl Governor {
+    pub fn new(pool: Arc<Pool>, store: OutputStore) -> Self {
+        Self {
+            budget: pool.budget,
+            seats: Arc::new(Semaphore::new(pool.budget.seats)),
+            pool,
+            store,
+            evicting: Mutex::default(),
+            broadcast_bytes: AtomicUsize::new(0),
+            shares: Mutex::default(),
+        }
+    }
+
+    /// Waits for a seat, in the order of arrival. The caller must hold no other.
+    pub async fn admit(self: &Arc<Self>, wanted: Company) -> Seat {
+        let all = self.seats.clone().acquire_many_owned(self.budget.seats as u32);
+        let alone = match wanted {
+            Company::Alone => tokio::time::timeout(PATIENCE, all).await.ok(),
+            Company::Others => None,
+        };
+        let (company, permit) = match alone {
+            Some(permit) => (Company::Alone, permit),
+            None => (Company::Others, self.seats.clone().acquire_owned().await),
+        };
+        let (held, must_spill) = Default::default();
+        let share = Arc::new(Share { governor: self.clone(), company, held, must_spill });
+        let mut shares = self.shares.lock();
+        shares.retain(|share| share.strong_count() > 0);
+        shares.push(Arc::downgrade(&share));
+        Seat { company, pool: share, _permit: permit.ok() }
+    }
+
+    /// Memory for a broadcast, or else how much it could have had.
+    pub fn grant(self: &Arc<Self>, wanted: Bytes) -> Result<Grant, Bytes> {
+        let (bytes, limit) = (wanted.0 as usize, self.budget.broadcasts());
+        let before = self.broadcast_bytes.fetch_update(Relaxed, Relaxed, |held| {
+            held.checked_add(bytes).filter(|&sum| sum <= limit)
+        });
+        before.map_err(|held| Bytes(limit.saturating_sub(held) as u64))?;
+        self.take(bytes, self.budget.pool).map_err(|missing| {
+            self.broadcast_bytes.fetch_sub(bytes, Relaxed);
+            Bytes(bytes.saturating_sub(missing) as u64)
+        })?;
+        Ok(Grant { governor: self.clone(), bytes })
+    }
+
+    /// As [`Pool::take`], but moves stored outputs to disk if that makes the room.
+    fn take(&self, bytes: usize, ceiling: usize) -> Result<(), usize> {
+        let Err(missing) = self.pool.take(bytes, ceiling) else { return Ok(()) };
+        if missing as u64 > self.store.memory_bytes().0 {
+            return Err(missing);
+        }
+        self.evict(missing + self.budget.floor());
+        self.pool.take(bytes, ceiling)
+    }
+
+    /// Whether attempts may go on at all.
+    fn is_safe(&self) -> bool {
+        let safe = || process::excess(0, self.budget.stop_line) == 0;
+        safe() || {
+            self.evict(self.budget.pool);
+            safe()
+        }
+    }
+
+    fn evict(&self, bytes: usize) {
+        let _turn = self.evicting.lock();
+        if let Err(cause) = self.store.evict(Bytes(bytes as u64)) {
+            tracing::debug!(%cause, "stored outputs stay in memory");
+        }
+    }
+
+    /// Has the largest attempt spill, if it is above its fair share and `needy` is below.
+    fn even_out(&self, needy: &Share) {
+        let shares: Vec<_> = self.shares.lock().iter().filter_map(Weak::upgrade).collect();
+        let fair = self.budget.open() / shares.len().max(1);
+        let largest = shares.iter().max_by_key(|share| share.held.load(Relaxed));
+        if let Some(largest) = largest.filter(|largest| largest.held.load(Relaxed) > fair)
+            && needy.held.load(Relaxed) < fair / 2
+        {
+            largest.must_spill.store(true, Relaxed);
+        }
+    }
+}
+
+impl Grant {
+    /// Makes it what the broadcast turned out to need.
+    pub fn settle(&mut self, size: Bytes) {
+        let Governor { pool, broadcast_bytes, .. } = &*self.governor;
+        let before = std::mem::replace(&mut self.bytes, size.0 as usize);
+        pool.force(self.bytes);
+        pool.give_back(before);
+        broadcast_bytes.fetch_add(self.bytes, Relaxed);
+        broadcast_bytes.fetch_sub(before, Relaxed);
+    }
+}
+
+impl Drop for Grant {
+    fn drop(&mut self) {
+        self.settle(Bytes(0));
+    }
+}
+
+/// One attempt's view of the pool.
+struct Share {
+    governor: Arc<Governor>,
+    company: Company,
+    held: AtomicUsize,
+    must_spill: AtomicBool,
+}
+
+/// DataFusion's aggregates double their tables before they ask, and copy them to spill. Its sorts
+/// need as much again to merge what they hold. Both pay for that in advance.
+fn cost(reservation: &MemoryReservation, bytes: usize) -> usize {
+    bytes.saturating_mul(match reservation.consumer().name() {
+        name if name.contains("Aggregate") => 3,
+        name if name.starts_with("ExternalSorter[") => 2,
+        _ => 1,
+    })
+}
+
+impl MemoryPool for Share {
+    fn name(&self) -> &str {
+        "attempt"
+    }
+
+    fn grow(&self, reservation: &MemoryReservation, bytes: usize) {
+        let cost = cost(reservation, bytes);
+        self.held.fetch_add(cost, Relaxed);
+        self.governor.pool.force(cost);
+    }
+
+    fn shrink(&self, reservation: &MemoryReservation, bytes: usize) {
+        let cost = cost(reservation, bytes);
+        self.held.fetch_sub(cost, Relaxed);
+        self.governor.pool.give_back(cost);
+    }
+
+    fn try_grow(&self, reservation: &MemoryReservation, bytes: usize) -> Result<()> {
+        let (governor, budget) = (&self.governor, &self.governor.budget);
+        if reservation.size().saturating_add(bytes) <= budget.floor() {
+            let granted = governor.is_safe().then(|| self.grow(reservation, bytes));
+            return granted.ok_or_else(|| refusal(reservation, bytes));
+        }
+        let can_spill = reservation.consumer().can_spill();
+        // One that holds nothing has just spilled, and could not go on with less.
+        let can_spill = can_spill && reservation.size() > 0;
+        if can_spill && self.must_spill.swap(false, Relaxed) {
+            return Err(refusal(reservation, bytes));
+        }
+        let cost = cost(reservation, bytes);
+        let ceiling = match self.company {
+            _ if can_spill => budget.open(),
+            Company::Others => budget.pool,
+            Company::Alone => budget.purge_line,
+        };
+        if governor.take(cost, ceiling).is_err() {
+            governor.even_out(self);
+            return Err(refusal(reservation, bytes));
+        }
+        self.held.fetch_add(cost, Relaxed);
+        Ok(())
+    }
+
+    fn reserved(&self) -> usize {
+        self.held.load(Relaxed)
+    }
+
+    fn memory_limit(&self) -> MemoryLimit {
+        self.governor.pool.memory_limit()
+    }
+}
+
+impl fmt::Debug for Share {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        fmt::Display::fmt(self, f)
+    }
+}
+
+impl fmt::Display for Share {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{} by this attempt, {}", Bytes(self.reserved() as u64), self.governor.pool)
+    }
+}

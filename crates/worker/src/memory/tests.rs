@@ -1,0 +1,107 @@
+use std::sync::Arc;
+
+use datafusion::arrow::array::{Int64Array, RecordBatch};
+use datafusion::execution::memory_pool::{MemoryConsumer, MemoryPool, MemoryReservation};
+use futures::{FutureExt, poll};
+use pivotwell_operators::exchange::OutputStore;
+use pivotwell_protocol::{AttemptId, Bytes, ColumnId, ExchangeId, Layout, QueryId, Sink};
+use tempfile::TempDir;
+
+use super::*;
+
+fn governor() -> (Arc<Governor>, OutputStore, TempDir) {
+    let dir = TempDir::new().unwrap();
+    let pool = Arc::new(Pool::new(Budget::new(Bytes::mib(384), 2)));
+    let store = OutputStore::new(dir.path(), pool.clone(), pool.budget.outputs()).unwrap();
+    (Arc::new(Governor::new(pool, store.clone())), store, dir)
+}
+
+fn consumer(pool: &Arc<dyn MemoryPool>, can_spill: bool) -> MemoryReservation {
+    MemoryConsumer::new("test").with_can_spill(can_spill).register(pool)
+}
+
+/// Grows until it is refused.
+fn fill(reservation: &MemoryReservation) {
+    while reservation.try_grow(1 << 20).is_ok() {}
+}
+
+#[test]
+fn the_smallest_budget_can_work_and_uses_fewer_slots() {
+    let budget = Budget::new(SMALLEST_BUDGET, 32);
+    assert!(budget.slots < 32 && budget.slots * budget.floor() < budget.pool, "{budget:?}");
+}
+
+#[tokio::test]
+async fn one_who_can_spill_leaves_room_for_one_who_cannot() {
+    let (governor, ..) = governor();
+    let seat = governor.admit(Company::Others).await;
+    let (sort, scan) = (consumer(&seat.pool, true), consumer(&seat.pool, false));
+    fill(&sort);
+    fill(&scan);
+    assert!(scan.size() > governor.budget.floor());
+    assert!(sort.size() + scan.size() <= governor.budget.pool);
+    assert!(consumer(&seat.pool, true).try_grow(governor.budget.floor()).is_ok());
+}
+
+#[tokio::test]
+async fn a_starved_newcomer_makes_the_largest_holder_spill() {
+    let (governor, ..) = governor();
+    let seats = [governor.admit(Company::Others).await, governor.admit(Company::Others).await];
+    let (holder, newcomer) = (consumer(&seats[0].pool, true), consumer(&seats[1].pool, true));
+    fill(&holder);
+    holder.shrink(4 << 20);
+    fill(&newcomer);
+    newcomer.free();
+    assert!(holder.try_grow(1).is_err(), "though there is room");
+    assert!(holder.try_grow(1).is_ok());
+}
+
+#[tokio::test]
+async fn stored_outputs_give_way() {
+    let (governor, store, _dir) = governor();
+    let column = ColumnId(0);
+    let values = Arc::new(Int64Array::from_iter_values(0..4 << 20));
+    let batch = RecordBatch::try_from_iter([(column.to_string(), values as _)]).unwrap();
+    let (columns, layout) = (vec![column], Layout::Result);
+    let sink = Sink { exchange: ExchangeId(0), columns, layout, sketch: Vec::new() };
+    let mut writer = store.writer(QueryId(1), AttemptId(0), &sink, &batch.schema()).unwrap();
+    writer.push(&batch).unwrap();
+    writer.finish().unwrap();
+    assert!(store.memory_bytes() >= Bytes::mib(32));
+
+    let seat = governor.admit(Company::Others).await;
+    consumer(&seat.pool, false).try_grow(governor.budget.pool).unwrap();
+    assert_eq!(store.memory_bytes(), Bytes(0));
+}
+
+#[test]
+fn broadcasts_share_a_limit_and_give_it_back() {
+    let (governor, ..) = governor();
+    let limit = Bytes(governor.budget.broadcasts() as u64);
+    let mut first = governor.grant(limit).ok().unwrap();
+    assert_eq!(governor.grant(Bytes(1)).err(), Some(Bytes(0)));
+    first.settle(limit - Bytes(5));
+    assert_eq!(governor.grant(Bytes(6)).err(), Some(Bytes(5)));
+    drop(first);
+    assert!(governor.grant(limit).is_ok());
+}
+
+#[tokio::test]
+async fn one_who_must_be_alone_waits_for_all_and_is_not_overtaken() {
+    let (governor, ..) = governor();
+    let running = governor.admit(Company::Others).await;
+    let mut alone = governor.admit(Company::Alone).boxed();
+    let mut later = governor.admit(Company::Others).boxed();
+    assert!(poll!(&mut alone).is_pending() && poll!(&mut later).is_pending());
+    drop(running);
+    let alone = alone.await;
+    assert!(alone.company == Company::Alone && poll!(&mut later).is_pending());
+    drop(alone);
+    later.await;
+}
+
+#[cfg(target_os = "linux")]
+#[test]
+fn the_peak_is_read_from_the_system() {
+    assert!(peak_resident() > Bytes::mib(1));
+}
