@@ -6,6 +6,7 @@ import os
 import signal
 import subprocess
 
+import psycopg
 import pytest
 
 from harness import datasets
@@ -76,7 +77,7 @@ def test_a_drained_worker_serves_the_query_to_its_end(tpch):
     assert state_of(tpch, worker) is None
 
 
-def test_a_draining_worker_gets_no_tasks(tpch):
+def test_a_worker_that_joins_gets_the_work_that_draining_ones_do_not(tpch):
     """With every worker draining, the query can go on only on one that joins."""
     newcomer, *others = tpch.cluster.workers
     newcomer.kill()
@@ -85,7 +86,7 @@ def test_a_draining_worker_gets_no_tasks(tpch):
     with held_join(tpch):
         for worker in others:
             drain(tpch, worker)
-        with tpch.cluster.connect() as connection, pytest.raises(Exception, match="timeout"):
+        with tpch.cluster.connect() as connection, pytest.raises(psycopg.errors.QueryCanceled):
             connection.execute("SET statement_timeout = 1000")
             connection.execute("SELECT sum(l_quantity) FROM lineitem")
         streamed = record(tpch).rows_streamed

@@ -1,8 +1,10 @@
 """Only members reach a node, and nothing that anyone sends to any port harms it."""
 
 import contextlib
+import itertools
 import random
 import resource
+import shutil
 import socket
 import ssl
 import struct
@@ -64,6 +66,12 @@ def assert_unharmed(cluster: Cluster) -> None:
 def dial(address: str) -> socket.socket:
     host, port = address.rsplit(":", 1)
     return socket.create_connection((host, int(port)), timeout=30)
+
+
+def is_listening(address: str) -> bool:
+    with contextlib.suppress(ConnectionError), dial(address):
+        return True
+    return False
 
 
 def dial_with_tls(cluster: Cluster, address: str, certificates: Path | None) -> ssl.SSLSocket:
@@ -283,3 +291,18 @@ def test_a_worker_reads_only_what_it_allows_itself(tmp_path):
         for name in ("closed", "linked"):
             with pytest.raises(psycopg.errors.InsufficientPrivilege, match="workers may read"):
                 sql.execute(f"SELECT sum(range) FROM {name}_t")
+
+
+def test_certificates_can_be_changed_one_node_at_a_time(strangers, tmp_path):
+    with Cluster(tmp_path / "cluster", workers=2) as cluster:
+        old = cluster.folder / "certificates"
+        both = (old / "ca.crt").read_text() + (strangers / "ca.crt").read_text()
+        steps = [tmp_path / "trusting", tmp_path / "changed", strangers]
+        for step, keys in zip(steps, [old, strangers], strict=False):
+            shutil.copytree(keys, step)
+            (step / "ca.crt").write_text(both)
+        for step, node in itertools.product(steps, cluster.nodes):
+            node.command[node.command.index("--certificates") + 1] = str(step)
+            cluster.restart(node)
+            wait_until(lambda: all(is_listening(it.address) for it in cluster.nodes), "its return")
+            assert_unharmed(cluster)
