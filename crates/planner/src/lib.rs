@@ -25,6 +25,8 @@ mod remainder;
 mod scout;
 mod slicing;
 mod stage;
+#[cfg(test)]
+mod tests;
 mod translate;
 
 pub use cost::Capacity;

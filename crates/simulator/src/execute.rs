@@ -1,6 +1,7 @@
 //! What a make-believe worker does with a task.
 
 use std::collections::BTreeMap;
+use std::rc::Rc;
 
 use pivotwell_protocol::{
     Blocks, Bytes, ColumnId, Counts, Distinct, Failure, Finished, HOT_BUCKET_DIVISOR, HotBucket,
@@ -20,7 +21,7 @@ pub struct Stored {
 }
 
 /// Finds the outputs that some blocks lie in, as a reader would.
-pub type Fetch<'a> = dyn FnMut(&Blocks) -> Result<Vec<Stored>, Failure> + 'a;
+pub type Fetch<'a> = dyn FnMut(&Blocks) -> Result<Vec<Rc<Stored>>, Failure> + 'a;
 
 pub struct Execution<'a> {
     pub case: &'a Case,

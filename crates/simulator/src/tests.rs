@@ -1,3 +1,5 @@
+mod stories;
+
 use std::time::Duration;
 
 use pivotwell_planner::query::{Equality, JoinType};

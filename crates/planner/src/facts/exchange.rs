@@ -77,32 +77,39 @@ impl Exchange {
     }
 
     pub fn size_of(&self, blocks: &Blocks) -> Size {
+        if blocks.outputs.len() == self.outputs.len() {
+            let hot = self.hot_buckets.iter().map(|(&bucket, &size)| HotBucket { bucket, size });
+            return selected_size(self.size, hot, &blocks.selection);
+        }
         let held = &self.outputs[blocks.outputs.start as usize..blocks.outputs.end as usize];
-        held.iter().map(|output| output.size_of(&blocks.selection)).sum()
+        let sizes = held.iter().map(|output| {
+            selected_size(output.size, output.hot_buckets.iter().copied(), &blocks.selection)
+        });
+        sizes.sum()
     }
 }
 
-impl Held {
-    /// Takes the buckets that did not stand out to be all alike.
-    fn size_of(&self, selection: &Selection) -> Size {
-        let buckets = selected_buckets(selection);
-        let portion = match selection {
-            Selection::Shares { shares, of, .. } => shares.len() as f64 / f64::from(*of),
-            _ if buckets == ALL_BUCKETS => return self.size,
-            _ => 1.0,
-        };
-        let selected = |of: fn(&Size) -> u64| {
-            let hot = || self.hot_buckets.iter();
-            let inside = hot().filter(|hot| buckets.contains(&hot.bucket)).map(|hot| of(&hot.size));
-            let ordinary = of(&self.size).saturating_sub(hot().map(|hot| of(&hot.size)).sum());
-            let even = ordinary as f64 * buckets.len() as f64 / f64::from(BUCKETS);
-            ((inside.sum::<u64>() as f64 + even) * portion).ceil() as u64
-        };
-        Size {
-            rows: Rows(selected(|size| size.rows.0)),
-            bytes: Bytes(selected(|size| size.bytes.0)),
+/// Takes the buckets that did not stand out to be all alike.
+fn selected_size(all: Size, hot: impl Iterator<Item = HotBucket>, selection: &Selection) -> Size {
+    let buckets = selected_buckets(selection);
+    let portion = match selection {
+        Selection::Shares { shares, of, .. } => shares.len() as f64 / f64::from(*of),
+        _ if buckets == ALL_BUCKETS => return all,
+        _ => 1.0,
+    };
+    let (mut inside, mut anywhere) = (Size::default(), Size::default());
+    for hot in hot {
+        anywhere += hot.size;
+        if buckets.contains(&hot.bucket) {
+            inside += hot.size;
         }
     }
+    let selected = |of: fn(&Size) -> u64| {
+        let ordinary = of(&all).saturating_sub(of(&anywhere)) as f64;
+        let even = ordinary * buckets.len() as f64 / f64::from(BUCKETS);
+        ((of(&inside) as f64 + even) * portion).ceil() as u64
+    };
+    Size { rows: Rows(selected(|size| size.rows.0)), bytes: Bytes(selected(|size| size.bytes.0)) }
 }
 
 fn merge(merged: &mut Sketch, sketch: &Sketch) {

@@ -170,8 +170,9 @@ impl World {
                 let stored = self.fetch(None, &holder, (query, attempt, exchange));
                 let delay =
                     if stored.is_ok() { self.soon() } else { self.now + node::READ_DEADLINE };
-                let outcome: Result<(), Failure> =
-                    stored.map(|stored| drop(self.collected.insert((query, attempt), stored.rows)));
+                let outcome: Result<(), Failure> = stored.map(|stored| {
+                    drop(self.collected.insert((query, attempt), stored.rows.clone()))
+                });
                 self.at(
                     delay,
                     Happening::ToScheduler(Event::Collected { query, attempt, outcome }),

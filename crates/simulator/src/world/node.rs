@@ -1,6 +1,7 @@
 //! A make-believe worker, its stream to the coordinator, and what faults do to them.
 
 use std::collections::BTreeMap;
+use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -29,7 +30,7 @@ pub struct Node {
     /// `None` while it is down.
     id: Option<WorkerId>,
     manifests: BTreeMap<(QueryId, ExchangeId), Arc<Manifest>>,
-    outputs: BTreeMap<OutputKey, Stored>,
+    outputs: BTreeMap<OutputKey, Rc<Stored>>,
     running: BTreeMap<(QueryId, AttemptId), Outcome>,
     /// When the last order and the last report arrive. A stream keeps its order.
     orders_at: Duration,
@@ -206,7 +207,9 @@ impl World {
         let Some(outcome) = state.running.remove(&(query, attempt)) else { return };
         let outcome = outcome.map(|(finished, stored)| {
             state.outputs.extend(
-                stored.into_iter().map(|stored| ((query, attempt, stored.sink.exchange), stored)),
+                stored
+                    .into_iter()
+                    .map(|stored| ((query, attempt, stored.sink.exchange), Rc::new(stored))),
             );
             finished
         });
@@ -218,7 +221,7 @@ impl World {
         reader: usize,
         query: QueryId,
         blocks: &Blocks,
-    ) -> Result<Vec<Stored>, Failure> {
+    ) -> Result<Vec<Rc<Stored>>, Failure> {
         let manifest = &self.nodes[reader].manifests[&(query, blocks.exchange)];
         let outputs = &manifest.outputs[blocks.outputs.start as usize..blocks.outputs.end as usize];
         let held = outputs.iter().filter(|output| output.rows.0 > 0);
@@ -238,7 +241,7 @@ impl World {
         reader: Option<usize>,
         holder: &str,
         key: OutputKey,
-    ) -> Result<Stored, Failure> {
+    ) -> Result<Rc<Stored>, Failure> {
         let index: usize = holder.parse().unwrap_or_default();
         let node = &self.nodes[index];
         let deaf = reader.is_some_and(|reader| self.now < self.nodes[reader].deaf_until);

@@ -1,0 +1,270 @@
+//! Each test states what the catalog says and what is true, and names the pivot that must follow.
+
+use std::sync::Arc;
+
+use pivotwell_protocol::{
+    Adaptation, Bytes, ColumnId, Counts, Finished, JoinCounts, JoinOrder, JoinStrategy, Layout,
+    Output, PivotKind, Rows, Settings, Size, Source, Strategy, TableId, WorkerId,
+};
+
+use crate::query::{Column, Equality, JoinType, ListedFile, Query, Relation, Table};
+use crate::{Capacity, Command, Planner, Stage};
+
+const CLUSTER: Capacity = Capacity { workers: 4, slots: 12, worker_memory: Bytes::mib(4096) };
+const ROW_GROUP: u64 = 100_000;
+const ROW_BYTES: u64 = 16;
+
+/// A table's name, its rows in the catalog, and its true rows.
+type Declared = (&'static str, u64, u64);
+
+/// Joins the first table to each of the others, in the order given, on their unique keys.
+fn star(tables: &[Declared]) -> Query {
+    let (mut columns, mut listed) = (Vec::new(), Vec::new());
+    let mut column = |distinct: u64| {
+        columns.push(Column { width: 8.0, distinct: Some(distinct as f64), ..Column::default() });
+        ColumnId(columns.len() as u32 - 1)
+    };
+    let mut scan = |(name, catalog, truth): Declared, fields: &[ColumnId]| {
+        let groups =
+            (0..truth).step_by(ROW_GROUP as usize).map(|start| (truth - start).min(ROW_GROUP));
+        let row_groups = groups.map(|rows| (Rows(rows), Bytes(rows * ROW_BYTES))).collect();
+        let files = vec![ListedFile { file: Arc::default(), row_groups }];
+        listed.push(Table { name: name.into(), catalog_rows: Rows(catalog), files });
+        let (table, fields) =
+            (TableId(listed.len() as u32 - 1), fields.iter().copied().enumerate().collect());
+        Relation::Scan { table, fields, filters: Vec::new(), selectivity: 1.0 }
+    };
+    let references: Vec<_> =
+        tables[1..].iter().map(|table| column(table.1.min(tables[0].1))).collect();
+    let mut root = scan(tables[0], &references);
+    for (&table, &left) in tables[1..].iter().zip(&references) {
+        let right = column(table.1);
+        let keys = vec![Equality { left, right, null_safe: false }];
+        let (left, right) = (Box::new(root), Box::new(scan(table, &[right])));
+        root = Relation::Join { kind: JoinType::Inner, left, right, keys, residual: Vec::new() };
+    }
+    Query {
+        root,
+        output: references,
+        columns,
+        exprs: Vec::new(),
+        tables: listed,
+        shared: Vec::new(),
+    }
+}
+
+/// Plays the scheduler for a planner, with workers whose every probe row matches once.
+struct Story {
+    planner: Planner,
+    names: Vec<&'static str>,
+    stages: Vec<Stage>,
+    /// The stages and slices that may still commit, oldest first.
+    pending: Vec<(usize, usize)>,
+    pivots: Vec<Adaptation>,
+}
+
+impl Story {
+    fn new(tables: &[Declared], settings: Settings) -> Self {
+        let planner = Planner::new(star(tables), settings, CLUSTER);
+        let names = tables.iter().map(|table| table.0).collect();
+        let mut story =
+            Self { planner, names, stages: Vec::new(), pending: Vec::new(), pivots: Vec::new() };
+        let commands = story.planner.start();
+        story.obey(commands);
+        story
+    }
+
+    fn obey(&mut self, commands: Vec<Command>) {
+        for command in commands {
+            match command {
+                Command::Record(pivot) => self.pivots.push(pivot),
+                Command::Launch(stage) => {
+                    assert_eq!(
+                        stage.version.index(),
+                        self.pivots.len() + 1,
+                        "launched under an unrecorded version"
+                    );
+                    self.pending
+                        .extend((0..stage.slices.len()).map(|slice| (self.stages.len(), slice)));
+                    self.stages.push(stage);
+                }
+                Command::Stop(stage) => self.pending.retain(|pending| pending.0 != stage.index()),
+                Command::Fail(error) => panic!("{error}"),
+                Command::Discard(_) | Command::Release(_) | Command::Finish => {}
+            }
+        }
+    }
+
+    /// Commits slices, oldest first, until `done` holds or none is left.
+    fn run_until(&mut self, done: impl Fn(&Self) -> bool) {
+        while !done(self) && !self.pending.is_empty() {
+            let (stage, slice) = self.pending.remove(0);
+            let (id, fragment) = (self.stages[stage].id, self.stages[stage].fragment.clone());
+            let rows = Rows(self.planner.stages[stage].portions[slice].rows as u64);
+            let joins = fragment.joins().map(|join| JoinCounts {
+                join: join.id,
+                probed: rows,
+                yielded: rows,
+                spilled: Bytes(0),
+            });
+            let counts =
+                Counts { source: rows, joins: joins.collect(), written: rows, ..Counts::default() };
+            let size = Size { rows, bytes: Bytes(rows.0 * ROW_BYTES) };
+            let outputs =
+                vec![Output { exchange: fragment.sink.exchange, size, ..Output::default() }];
+            let commands = self.planner.commit(
+                id,
+                slice,
+                WorkerId(0),
+                &Finished { counts, outputs, inline_result: None },
+            );
+            self.obey(commands);
+        }
+    }
+
+    fn finish(mut self) -> Self {
+        self.run_until(|_| false);
+        self
+    }
+
+    fn kinds(&self) -> Vec<PivotKind> {
+        self.pivots
+            .iter()
+            .map(|pivot| pivot.kind)
+            .filter(|&kind| kind != PivotKind::RuntimeFilter)
+            .collect()
+    }
+
+    /// The tables that some stage began to write to an exchange.
+    fn written(&self) -> Vec<&'static str> {
+        let hashed = self
+            .stages
+            .iter()
+            .filter(|stage| matches!(stage.fragment.sink.layout, Layout::Hashed(_)));
+        let scans = hashed.filter_map(|stage| match &stage.fragment.source {
+            Source::Scan(scan) => Some(self.names[scan.table.index()]),
+            Source::Exchange { .. } => None,
+        });
+        scans.collect()
+    }
+
+    fn probing(&self) -> Option<&Stage> {
+        self.stages.iter().rfind(|stage| stage.fragment.sink.layout == Layout::Result)
+    }
+}
+
+fn blind() -> Settings {
+    Settings { file_statistics: false, ..Settings::default() }
+}
+
+#[test]
+fn true_statistics_need_no_pivot() {
+    let story =
+        Story::new(&[("scans", 50_000_000, 50_000_000), ("depots", 1000, 1000)], blind()).finish();
+    assert_eq!((story.kinds(), story.written()), (vec![], vec!["depots"]));
+}
+
+#[test]
+fn a_billion_rows_expected_and_fifty_found_shuffle_nothing() {
+    let tables = [("scans", 2_000_000_000, 20_000_000), ("depots", 1_000_000_000, 50)];
+    let story = Story::new(&tables, blind()).finish();
+    assert_eq!(
+        (story.kinds(), story.written()),
+        (vec![PivotKind::ShuffleToBroadcast], vec!["depots"])
+    );
+    assert_eq!(story.pivots[0].observed.rows, Rows(50));
+}
+
+#[test]
+fn inverted_sizes_are_swapped_before_the_large_side_is_written() {
+    for settings in [Settings::default(), blind()] {
+        let story =
+            Story::new(&[("scans", 1000, 50_000_000), ("depots", 50_000_000, 1000)], settings)
+                .finish();
+        assert_eq!((story.kinds(), story.written()), (vec![PivotKind::SwapSides], vec!["depots"]));
+    }
+}
+
+#[test]
+fn a_partial_count_proves_a_broadcast_too_large() {
+    let mut story =
+        Story::new(&[("scans", 900_000, 900_000_000), ("invoices", 100, 100_000_000)], blind());
+    story.run_until(|story| !story.kinds().is_empty());
+    assert_eq!(story.kinds(), [PivotKind::BroadcastToShuffle]);
+    assert!(story.pivots[0].observed.rows < Rows(100_000_000));
+    let story = story.finish();
+    assert!(
+        story
+            .stages
+            .iter()
+            .all(|stage| stage.fragment.joins().all(|join| join.strategy() == Strategy::Shuffle))
+    );
+    assert_eq!(story.written(), ["invoices", "scans"]);
+}
+
+#[test]
+fn a_refusal_in_mid_probe_moves_only_the_uncommitted_rows() {
+    let mut story = Story::new(
+        &[("scans", 50_000_000, 50_000_000), ("depots", 1000, 1000)],
+        Settings::default(),
+    );
+    story.run_until(|story| {
+        story.probing().is_some_and(|stage| story.pending.len() + 7 == stage.slices.len())
+    });
+    let probe = story.planner.stages.last().unwrap().clone();
+    let commands = story.planner.refused(probe.joins().next().unwrap().id, Bytes(1), Bytes(0));
+    story.obey(commands);
+    assert_eq!(
+        (story.kinds(), story.pivots[0].slices_kept),
+        (vec![PivotKind::BroadcastToShuffle], 7)
+    );
+    assert_eq!(
+        story.planner.stages.last().unwrap().input_rows,
+        50_000_000.0 - probe.committed_input_rows
+    );
+}
+
+#[test]
+fn a_slice_that_fans_out_is_cut_finer_although_it_never_commits() {
+    let settings = Settings {
+        join_order: JoinOrder::Written,
+        divergence_threshold: 1e9,
+        ..Settings::default()
+    };
+    let mut story = Story::new(&[("scans", 50_000, 50_000), ("depots", 1000, 1000)], settings);
+    story.run_until(|story| story.probing().is_some());
+    let probe = story.probing().unwrap().clone();
+    let join = JoinCounts {
+        join: probe.fragment.joins().next().unwrap().id,
+        probed: Rows(100),
+        yielded: Rows(9_000_000),
+        spilled: Bytes(0),
+    };
+    let commands =
+        story.planner.progress(probe.id, 0, &Counts { joins: vec![join], ..Counts::default() });
+    story.obey(commands);
+    assert_eq!(story.kinds(), [PivotKind::Resize]);
+    assert!(story.probing().unwrap().slices.len() >= 40 * probe.slices.len());
+}
+
+#[test]
+fn the_reference_run_refuses_an_oversized_broadcast_without_a_version() {
+    let settings =
+        Settings { adaptive: false, join_strategy: JoinStrategy::Broadcast, ..Settings::default() };
+    let story =
+        Story::new(&[("scans", 900_000, 90_000_000), ("invoices", 100, 40_000_000)], settings)
+            .finish();
+    assert!(story.pivots.is_empty());
+    assert_eq!(
+        story.probing().unwrap().fragment.joins().next().unwrap().strategy(),
+        Strategy::Shuffle
+    );
+}
+
+#[test]
+fn a_join_of_sixty_tables_is_planned_around_its_largest() {
+    let mut tables = vec![("scans", 50_000_000, 50_000_000)];
+    tables.extend((1..60).map(|number| ("depots", 10 * number, 10 * number)));
+    let story = Story::new(&tables, Settings::default()).finish();
+    assert!(!story.written().contains(&"scans"));
+}

@@ -1,0 +1,159 @@
+//! Single races, told one step at a time to the real scheduler.
+
+use std::time::Duration;
+
+use pivotwell_planner::query::{Equality, JoinType};
+use pivotwell_planner::{Capacity, Planner};
+use pivotwell_protocol::{
+    AttemptId, Bytes, Failure, Finished, Heartbeat, Hello, Layout, Order, Output, PivotKind,
+    QueryId, Report, Rows, Settings, Size, Task, WorkerId,
+};
+use pivotwell_scheduler::{Action, Event, Limits, Scheduler};
+use rand::SeedableRng;
+
+use crate::Random;
+use crate::queries::Builder;
+
+const QUERY: QueryId = QueryId(1);
+const WORKERS: [WorkerId; 3] = [WorkerId(0), WorkerId(1), WorkerId(2)];
+
+struct Story {
+    scheduler: Scheduler,
+    now: Duration,
+    running: Vec<(WorkerId, Task)>,
+    released: Vec<AttemptId>,
+    pivots: Vec<PivotKind>,
+}
+
+impl Story {
+    /// A large table probes a small one on three workers of one slot. The small one has sealed.
+    fn in_mid_probe() -> Self {
+        let mut random = Random::seed_from_u64(0);
+        let mut builder = Builder::new(100_000, &mut random);
+        let probe = builder.scan(vec![vec![Some(1); 2]; 100], 1.0, 1);
+        let build = builder.scan(vec![vec![Some(1); 2]], 1.0, 1);
+        let keys =
+            vec![Equality { left: probe.columns[0], right: build.columns[0], null_safe: false }];
+        let joined = builder.join(JoinType::Left, probe, build, keys, Vec::new());
+        let case =
+            builder.finish(joined, Settings { divergence_threshold: 1e12, ..Settings::default() });
+
+        let (running, released, pivots) = Default::default();
+        let mut story = Self {
+            scheduler: Scheduler::new(Limits::default()),
+            now: Duration::ZERO,
+            running,
+            released,
+            pivots,
+        };
+        WORKERS.into_iter().for_each(|worker| story.hello(worker, worker));
+        let capacity = Capacity { workers: 3, slots: 3, worker_memory: Bytes::mib(4096) };
+        let planner = Box::new(Planner::new(case.query, case.settings, capacity));
+        story.step(Event::Submitted { query: QUERY, planner, program: Default::default() });
+        while story.running[0].1.fragment.sink.layout != Layout::Result {
+            let (worker, task) = story.running.remove(0);
+            story.finish(worker, &task);
+        }
+        story
+    }
+
+    fn step(&mut self, event: Event) {
+        for action in self.scheduler.step(self.now, event) {
+            match action {
+                Action::Send { worker, order: Order::Run(task) } => {
+                    self.running.push((worker, task))
+                }
+                Action::Collect { query, attempt, .. } => {
+                    self.step(Event::Collected { query, attempt, outcome: Ok(()) })
+                }
+                Action::Release { attempt, .. } => self.released.push(attempt),
+                Action::Record { adaptation, .. } => self.pivots.push(adaptation.kind),
+                _ => {}
+            }
+        }
+    }
+
+    fn hello(&mut self, worker: WorkerId, at: WorkerId) {
+        let (name, address, memory_budget) = (at.to_string(), at.to_string(), Bytes::mib(4096));
+        let report =
+            Report::Hello(Hello { name, address, version: String::new(), slots: 1, memory_budget });
+        self.step(Event::Reported { worker, report });
+    }
+
+    fn take(&mut self, worker: WorkerId) -> Task {
+        let position = self.running.iter().position(|running| running.0 == worker).unwrap();
+        self.running.remove(position).1
+    }
+
+    fn end(&mut self, worker: WorkerId, task: &Task, outcome: Result<Finished, Failure>) {
+        let report = Report::Ended { query: QUERY, attempt: task.attempt, outcome };
+        self.step(Event::Reported { worker, report });
+    }
+
+    fn finish(&mut self, worker: WorkerId, task: &Task) {
+        let size = Size { rows: Rows(10), bytes: Bytes(80) };
+        let outputs =
+            vec![Output { exchange: task.fragment.sink.exchange, size, ..Output::default() }];
+        self.end(worker, task, Ok(Finished { outputs, ..Finished::default() }));
+    }
+
+    /// A second passes in which only these workers are heard.
+    fn hear_only(&mut self, workers: &[WorkerId]) {
+        for _ in 0..10 {
+            self.now += Duration::from_millis(100);
+            for &worker in workers {
+                self.step(Event::Reported {
+                    worker,
+                    report: Report::Heartbeat(Heartbeat::default()),
+                });
+            }
+            self.step(Event::Tick);
+        }
+    }
+}
+
+#[test]
+fn a_worker_that_wakes_after_a_pivot_cannot_add_rows() {
+    let [first, second, sleeper] = WORKERS;
+    let mut story = Story::in_mid_probe();
+    let (kept, refused, late) = (story.take(first), story.take(second), story.take(sleeper));
+    story.finish(first, &kept);
+    let join = refused.fragment.joins().next().unwrap().id;
+    story.end(
+        second,
+        &refused,
+        Err(Failure::Refused { join, needed: Bytes(1), available: Bytes(0) }),
+    );
+    assert_eq!(story.pivots, [PivotKind::BroadcastToShuffle]);
+
+    story.finish(sleeper, &late);
+    assert_eq!(story.released, [kept.attempt]);
+}
+
+#[test]
+fn a_silent_workers_slice_commits_once() {
+    let [first, second, sleeper] = WORKERS;
+    let mut story = Story::in_mid_probe();
+    let late = story.take(sleeper);
+    story.hear_only(&[first, second]);
+    let again = loop {
+        let task = story.take(first);
+        story.finish(first, &task);
+        if task.slice == late.slice {
+            break task;
+        }
+    };
+    story.finish(sleeper, &late);
+    assert!(story.released.contains(&again.attempt) && !story.released.contains(&late.attempt));
+}
+
+#[test]
+fn an_earlier_incarnation_cannot_commit() {
+    let restarted = WORKERS[2];
+    let mut story = Story::in_mid_probe();
+    let stale = story.take(restarted);
+    story.hello(WorkerId(3), restarted);
+    story.finish(restarted, &stale);
+    assert_eq!(story.released, []);
+    assert!(story.running.iter().any(|running| running.0 == WorkerId(3)));
+}
