@@ -266,17 +266,22 @@ impl Slicer<'_> {
         let builds = self.partitioned_builds();
         let hot: std::collections::BTreeSet<u16> =
             parts.iter().flat_map(|part| selected_buckets(&part.selection)).collect();
+        let sizes = hot.into_iter().map(|bucket| {
+            let rows =
+                |parts| self.facts.parts_size(&in_buckets(parts, bucket..bucket + 1)).rows.0 as f64;
+            let built = rows(&builds);
+            (bucket, built, rows(parts) * self.pipeline.work.max(built.min(1e6)))
+        });
+        let sizes: Vec<_> = sizes.collect();
+        let all_work = sizes.iter().map(|size| size.2).sum::<f64>().max(1.0);
+        let most = self.count(0.0, SHUFFLE_WAVES).max(self.costs.slots() * SHUFFLE_WAVES);
         let mut portions = Vec::new();
-        for buckets in hot.into_iter().map(|bucket| bucket..bucket + 1) {
-            let probe = in_buckets(parts, buckets.clone());
-            let rows = self.facts.parts_size(&probe).rows.0 as f64;
-            let built = self.facts.parts_size(&in_buckets(&builds, buckets.clone())).rows.0 as f64;
-            let work = rows * self.pipeline.work.max(built.min(1e6));
-            let ways = (work / SMALLEST_TASK.max(built * 30.0)) as usize;
-            let ways =
-                ways.min(self.count(0.0, SHUFFLE_WAVES).max(self.costs.slots() * SHUFFLE_WAVES));
-            let ways = ways.max(self.at_least).max(2);
-            portions.extend(self.where_they_lie(&probe, buckets, ways));
+        for (bucket, built, work) in sizes {
+            let share_of = |count: usize| (count as f64 * work / all_work) as usize;
+            let worthwhile = (work / SMALLEST_TASK.max(built * 30.0)) as usize;
+            let ways = worthwhile.min(share_of(most)).max(share_of(self.at_least)).max(2);
+            let probe = in_buckets(parts, bucket..bucket + 1);
+            portions.extend(self.where_they_lie(&probe, bucket..bucket + 1, ways));
         }
         // A hot bucket is too much for the one worker that wrote most of it.
         portions.iter_mut().for_each(|portion| portion.near = None);
