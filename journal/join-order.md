@@ -1,0 +1,29 @@
+# Choosing a join order that survives being wrong
+
+## The problem
+
+DataFusion has no search for join orders, and we need one twice: for plan version 1, which is the
+yardstick for adaptation, and again at each divergence, on the scheduler's thread.
+
+## What was chosen
+
+An exhaustive search over bushy trees and both sides of each join, for up to nine inputs. A larger
+graph is first shrunk greedily. Outer, semi, anti and mark joins are inputs *attached* to the inputs that
+their condition reads, so they move too. No other search was built; a test plans 60 tables.
+
+Estimates use each key's *domain* before filters, not its distinct count after them. A sealed
+intermediate result with 3 million of 15 million order keys still meets `orders` at one in 15 million.
+
+## Wrong guesses
+
+- **The cheapest plan by estimate is the best reference.** With sizes inverted, TPC-DS 85's two
+  demographics tables have 12 rows each, and joining them first on marital status and education costs
+  nothing. They have 1.9 million, and with adaptation off that plan filled a disk. A join in which
+  neither side's column is unique now carries a small fixed cost. It decides only among plans that the
+  catalog thinks are all cheap, which is when the catalog is most likely wrong.
+- **A runtime filter changes only the scan's estimate.** The join above then applied the same
+  selectivity again. A filter now narrows its columns' domains as well, also inside a composite key.
+  Before that, TPC-H 9 expected 6,183 rows where 113,686 came, and reordered a good plan into a worse one.
+- **Distinct counts can be scaled back once the true row count is known.** In a table shrunk 1,000
+  times every foreign key looks unique. A column from a catalog that has been caught lying is taken to
+  refer to the smallest key that it is joined to.
