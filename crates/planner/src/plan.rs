@@ -33,8 +33,8 @@ pub struct Source {
     pub origin: Origin,
     /// The stage that is reading it. The origin still includes the slices that it has committed.
     pub stage: Option<StageId>,
-    /// How often its slices have been cut finer in mid-flight.
-    pub recuts: u8,
+    /// Its rows have been seen to fan out, so it is cut finer than their number suggests.
+    pub fans_out: bool,
 }
 
 #[derive(Clone, Debug)]
@@ -156,7 +156,7 @@ impl Default for Plan {
 
 impl Plan {
     pub fn source(origin: Origin) -> Self {
-        Self::Source(Source { origin, stage: None, recuts: 0 })
+        Self::Source(Source { origin, stage: None, fans_out: false })
     }
 
     pub fn sealed(parts: Vec<Blocks>, columns: Vec<ColumnId>) -> Self {

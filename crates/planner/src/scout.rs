@@ -48,7 +48,7 @@ impl Planner {
             .filter(|column| self.join_keys.contains(column))
             .collect();
         let portions = places(&scan.extents).into_iter().map(Portion::of_extents).collect();
-        let source = Source { origin: Origin::Table(scan), stage: None, recuts: 0 };
+        let source = Source { origin: Origin::Table(scan), stage: None, fans_out: false };
         let pipeline = Pipeline::new(&source, &keys.iter().copied().collect(), &self.facts);
         let exchange = self.facts.add_exchange(Layout::Discarded, Size::default());
         let fragment = pipeline.fragment(Sink {

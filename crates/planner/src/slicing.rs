@@ -110,7 +110,7 @@ impl Slicer<'_> {
         // An estimate of fan-out may be far off, so it can only add so many until it was counted.
         let slots = self.costs.slots();
         let guessed =
-            if self.pipeline.source.recuts > 0 { MOST_SLICES_FOR_FAN_OUT } else { slots * 32 };
+            if self.pipeline.source.fans_out { MOST_SLICES_FOR_FAN_OUT } else { slots * 32 };
         let certain = extra + cost::scan(*input_rows, 100.0);
         let long = (work / LARGEST_TASK).min((certain / LARGEST_TASK).max(guessed as f64));
         let count = ((work / SMALLEST_TASK) as usize).min((slots * waves).max(long as usize));

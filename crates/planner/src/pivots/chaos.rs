@@ -95,7 +95,7 @@ impl Planner {
             }
             Choice::Resize => {
                 if let Some(&stage) = self.stages_through(id).first() {
-                    self.cut_finer(stage, id, trigger);
+                    self.cut_again(stage, id, false, trigger);
                 }
             }
         }

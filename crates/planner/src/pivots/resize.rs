@@ -49,10 +49,17 @@ impl Planner {
             ),
             observed: self.facts.size(counts.yielded.0 as f64, &columns),
         };
-        self.cut_finer(id, counts.join, trigger)
+        self.cut_again(id, counts.join, true, trigger)
     }
 
-    pub(super) fn cut_finer(&mut self, stage: StageId, id: JoinId, trigger: Trigger) -> bool {
+    /// `counted` says that a fan-out has really been seen.
+    pub(super) fn cut_again(
+        &mut self,
+        stage: StageId,
+        id: JoinId,
+        counted: bool,
+        trigger: Trigger,
+    ) -> bool {
         let joins: Vec<_> =
             self.plans.iter().flat_map(Plan::joins).filter(|join| join.id == id).collect();
         let Some(join) =
@@ -63,7 +70,7 @@ impl Planner {
         let (moment, strategy) = (self.moment(join), join.strategy);
         for plan in &mut self.plans {
             plan.rewrite(&mut |node| match node {
-                Plan::Source(source) if source.stage == Some(stage) => source.recuts += 1,
+                Plan::Source(source) if source.stage == Some(stage) => source.fans_out |= counted,
                 Plan::Join(join) if join.id == id => join.history.resizes += 1,
                 _ => {}
             });
@@ -76,7 +83,7 @@ impl Planner {
     pub(crate) fn fewest_slices(&mut self, source: &Source) -> usize {
         match &mut self.chaos {
             Some(chaos) => chaos.slices(),
-            None if source.recuts > 0 => 4 * self.costs.slots(),
+            None if source.fans_out => 4 * self.costs.slots(),
             None => 1,
         }
     }
