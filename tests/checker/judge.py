@@ -118,7 +118,9 @@ def judge(record: Record) -> dict[str, list[str]]:
 def _surplus(query: Query, answer: Answer) -> str | None:
     if answer.ordered and query.rows != answer.rows[: len(query.rows)]:
         return "has rows that are not the first of the answer, in order"
-    if surplus := Counter(query.rows) - Counter(answer.rows):
+    received = Counter(query.rows)
+    # Most answers are right, and comparing is much faster than subtracting.
+    if received.items() != answer.multiset.items() and (surplus := received - answer.multiset):
         return f"has {surplus.total()} rows too many, such as {list(surplus)[:_ROWS_SHOWN]}"
     if len(query.rows) > answer.count:
         return f"has {len(query.rows)} rows, past its limit of {answer.count}"
@@ -128,7 +130,7 @@ def _surplus(query: Query, answer: Answer) -> str | None:
 def _shortfall(query: Query, answer: Answer) -> str | None:
     if len(query.rows) == answer.count:
         return None
-    missing = list(Counter(answer.rows) - Counter(query.rows))[:_ROWS_SHOWN]
+    missing = list(answer.multiset - Counter(query.rows))[:_ROWS_SHOWN]
     return f"has {len(query.rows)} rows of {answer.count}, and lacks {missing}"
 
 
@@ -145,7 +147,9 @@ def _lost_coordinator(query: Query, record: Record) -> bool:
 
 def _excused(query: Query, record: Record) -> bool:
     if query.error.sqlstate == _UNREPEATABLE_ROWS_LOST:
-        return query.unrepeatable and bool(_faults_during(query, record))
+        # Such rows have two copies, so trouble with one worker cannot lose them.
+        struck = {node for fault in record.faults if fault.overlaps(query) for node in fault.nodes}
+        return query.unrepeatable and sum(node.startswith("worker") for node in struck) >= 2
     return _lost_coordinator(query, record)
 
 

@@ -1,6 +1,8 @@
 """All that was seen in one run. It holds facts and no verdicts. Times are seconds since 1970."""
 
+from collections import Counter
 from dataclasses import dataclass, field
+from functools import cached_property
 from typing import NamedTuple
 
 
@@ -11,6 +13,10 @@ class Answer:
     rows: list[tuple]
     count: int
     ordered: bool = False
+
+    @cached_property
+    def multiset(self) -> Counter:
+        return Counter(self.rows)
 
 
 class Pivot(NamedTuple):
@@ -102,6 +108,7 @@ class Record:
     faults: list[Fault] = field(default_factory=list)
     #: The highest `VmHWM` of each worker, over all its processes.
     memory_peak_bytes: dict[str, int] = field(default_factory=dict)
+    memory_peak_at: dict[str, float] = field(default_factory=dict)
     #: Each query id and pivot that anyone read from the log while the run went on.
     pivots_seen: set[tuple[int, Pivot]] = field(default_factory=set)
     pivots_kept: set[tuple[int, Pivot]] = field(default_factory=set)

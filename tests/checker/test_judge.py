@@ -92,11 +92,16 @@ def test_a_coordinator_that_dies_excuses_no_other_error(record):
     assert list(judge(record)) == ["no_needless_failure"]
 
 
-def test_only_an_unrepeatable_query_may_lose_its_rows(record):
-    query = add_query(record, ROWS[:1], UNREPEATABLE)
-    assert list(judge(record)) == ["no_needless_failure"]
-    query.unrepeatable = True
-    assert judge(record) == {}
+@pytest.mark.parametrize(
+    ("unrepeatable", "second_victim", "excused"),
+    [(True, "worker-1", True), (False, "worker-1", False), (True, "worker-0", False)],
+)
+def test_only_unrepeatable_rows_may_be_lost_and_only_with_both_copies(
+    record, unrepeatable, second_victim, excused
+):
+    add_query(record, ROWS[:1], UNREPEATABLE).unrepeatable = unrepeatable
+    record.faults.append(Fault("kill", [second_victim], began_at=17, ended_at=18))
+    assert list(judge(record)) == ([] if excused else ["no_needless_failure"])
 
 
 def test_a_hang(record):
