@@ -116,8 +116,9 @@ def note_memory(record: Record, cluster: Cluster) -> None:
     for worker in cluster.workers:
         # A process that has ended has no `VmHWM`.
         with contextlib.suppress(KeyError):
-            peak = max(worker.peak_memory_bytes, record.memory_peak_bytes.get(worker.name, 0))
-            record.memory_peak_bytes[worker.name] = peak
+            if (peak := worker.peak_memory_bytes) > record.memory_peak_bytes.get(worker.name, 0):
+                record.memory_peak_bytes[worker.name] = peak
+                record.memory_peak_at[worker.name] = time.time()
 
 
 def _deal(seed: int, kinds: list[str]) -> Iterator[str]:

@@ -16,13 +16,16 @@ def summary(record: Record) -> str:
     queries = record.queries
     entries = [entry for query in queries for entry in query.entries]
     failed = [query for query in queries if query.error]
-    errors = Counter(query.error.sqlstate or "connection lost" for query in failed)
+    errors = Counter(
+        f"{query.error.sqlstate or 'connection lost'} {'after' if query.rows else 'before'} a row"
+        for query in failed
+    )
     pivots = Counter(pivot.kind for entry in entries for pivot in entry.pivots)
     seconds = sorted(query.ended_at - query.sent_at for query in queries) or [0]
     peak = max(record.memory_peak_bytes.values(), default=0)
     lines = [
         f"{len(queries)} queries, {sum(len(query.rows) for query in queries)} rows",
-        f"{len(failed)} failed, {sum(bool(q.rows) for q in failed)} in mid-stream: {dict(errors)}",
+        f"{len(failed)} failed: {dict(sorted(errors.items()))}",
         f"{sum(bool(entry.attempts_retried) for entry in entries)} queries had attempts retried",
         f"{pivots.total()} pivots: {dict(pivots.most_common())}",
         f"seconds a query: median {seconds[len(seconds) // 2]:.2f}, worst {seconds[-1]:.2f}",
@@ -48,6 +51,8 @@ def verdict(violations: dict[str, list[str]]) -> str:
 def timeline(record: Record) -> str:
     """Every query and fault, by the clock of the nodes' logs."""
     events = [(fault.began_at, f"FAULT {fault}, aimed at {fault.aim}") for fault in record.faults]
+    for worker, at in record.memory_peak_at.items():
+        events.append((at, f"PEAK of {worker}: {record.memory_peak_bytes[worker] >> 20} MiB"))
     for query in record.queries:
         ids = [entry.query_id for entry in query.entries]
         retried = sum(entry.attempts_retried for entry in query.entries)
