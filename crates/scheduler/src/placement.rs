@@ -15,7 +15,7 @@ const LOOKAHEAD: usize = 64;
 const SHORT_QUERY: Duration = Duration::from_millis(100);
 /// An attempt is a straggler once it has taken this many times its stage's average, and this long.
 const STRAGGLER_FACTOR: u32 = 3;
-const SHORTEST_STRAGGLER: Duration = Duration::from_millis(200);
+const SHORTEST_STRAGGLER: Duration = Duration::from_millis(100);
 
 impl Run {
     /// Starts one attempt if it can.
@@ -66,7 +66,7 @@ impl Run {
             return Some((slice, free));
         }
         let usable = |&id: &WorkerId| {
-            !self.suspicions.shunned.contains(&id)
+            self.suspicions.favours(id, cx.now)
                 && cx.workers.get(id).is_some_and(|worker| worker.has_room(extra))
         };
         Some((first, near(first).filter(usable).unwrap_or(free)))
@@ -80,14 +80,17 @@ impl Run {
         cx.workers.by_load().filter(|(id, _)| !self.suspicions.shunned.contains(id))
     }
 
-    /// The least loaded worker, if it has room. Shunned ones are used only when there is no other.
+    /// The least loaded worker, if it has room. Slow or shunned ones are the last resort.
     fn free_worker(
         &self,
         cx: &Context<'_>,
         extra: usize,
         except: Option<WorkerId>,
     ) -> Option<WorkerId> {
-        let trusted = self.trusted(cx).find(|(id, _)| Some(*id) != except);
+        let others = || self.trusted(cx).filter(|(id, _)| Some(*id) != except);
+        let trusted = others()
+            .find(|(id, _)| self.suspicions.favours(*id, cx.now))
+            .or_else(|| others().next());
         let (id, worker) =
             trusted.or_else(|| cx.workers.by_load().next().filter(|_| except.is_none()))?;
         worker.has_room(extra).then_some(id)

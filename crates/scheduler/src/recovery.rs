@@ -18,6 +18,7 @@ use crate::run::{Context, Run};
 
 /// A slice that has failed this often fails its query.
 const MAX_FAILURES: u32 = 12;
+const SLOW_FACTOR: u32 = 4;
 const FIRST_BACKOFF: Duration = Duration::from_millis(20);
 const LONGEST_BACKOFF: Duration = Duration::from_secs(5);
 
@@ -28,9 +29,23 @@ pub struct Suspicions {
     broken: BTreeSet<(WorkerId, WorkerId)>,
     /// Few workers that between them touch every broken link. The query does without them.
     pub shunned: BTreeSet<WorkerId>,
+    /// Workers that were overtaken by far, and until when they are given no more of the query.
+    slow: BTreeMap<WorkerId, Duration>,
 }
 
 impl Suspicions {
+    pub fn favours(&self, worker: WorkerId, now: Duration) -> bool {
+        !self.shunned.contains(&worker) && self.slow.get(&worker).is_none_or(|&until| until <= now)
+    }
+
+    /// Two attempts had the same slice, so their times compare the workers and nothing else.
+    pub fn compare(&mut self, winner: &Attempt, loser: &Attempt, now: Duration) {
+        let (won_in, lost_in) = (now - winner.started_at, now - loser.started_at);
+        if lost_in > won_in * SLOW_FACTOR {
+            self.slow.insert(loser.worker, now + lost_in * SLOW_FACTOR.pow(2));
+        }
+    }
+
     fn add(&mut self, reader: WorkerId, holder: WorkerId) {
         self.broken.insert((reader, holder));
         self.shunned =

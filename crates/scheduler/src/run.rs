@@ -12,7 +12,7 @@ use pivotwell_protocol::{
 };
 
 use crate::event::Action;
-use crate::ledger::{Dismissed, Ledger};
+use crate::ledger::{Dismissed, Ledger, Slice};
 use crate::recovery::Suspicions;
 use crate::release::{Page, Releases};
 use crate::workers::Workers;
@@ -198,6 +198,12 @@ impl Run {
             .get(attempt.worker)
             .map(|worker| worker.hello.address.as_str())
             .unwrap_or_default();
+        if let Slice::Running { attempts } = &self.ledger.slice(attempt.stage, attempt.slice).state
+        {
+            attempts.iter().for_each(|rival| {
+                self.suspicions.compare(&attempt, &self.ledger.attempts[rival], cx.now)
+            });
+        }
         if let Some(rivals) = self.ledger.commit_copy(id, address) {
             return self.dismiss(cx, rivals);
         }
