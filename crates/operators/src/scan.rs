@@ -11,11 +11,14 @@
 //! - Reads and decoding happen on the thread that polls, which is given up between batches.
 
 mod columns;
+mod dictionary;
 mod files;
 mod pages;
 mod prune;
 mod row_group;
 mod sieve;
+mod snappy;
+mod splitter;
 #[cfg(test)]
 mod tests;
 
@@ -28,8 +31,8 @@ use arrow::array::RecordBatch;
 use arrow::datatypes::SchemaRef;
 use datafusion::common::tree_node::TreeNodeRecursion;
 use datafusion::common::{Result, internal_err};
-use datafusion::execution::memory_pool::{MemoryConsumer, MemoryReservation};
-use datafusion::execution::{SendableRecordBatchStream, TaskContext};
+use datafusion::execution::memory_pool::{MemoryConsumer, MemoryLimit, MemoryReservation};
+use datafusion::execution::{DiskManager, SendableRecordBatchStream, TaskContext};
 use datafusion::physical_expr::expressions::Column;
 use datafusion::physical_expr::{EquivalenceProperties, PhysicalExpr};
 use datafusion::physical_plan::execution_plan::{Boundedness, EmissionType};
@@ -50,6 +53,10 @@ use crate::runtime_filter::KeyFilter;
 
 /// Wide rows are decoded fewer at a time, to make batches of about this size.
 const BATCH_BYTES: usize = 2 << 20;
+
+/// Pages that take more than such a share of the pool are split, even if there is room for them.
+const WHOLE_PAGES_IN_POOL: usize = 5;
+const LARGEST_VALUES_IN_POOL: usize = 10;
 
 /// What to scan. Columns are named by their position in `fields`.
 pub struct Scan {
@@ -137,8 +144,11 @@ struct Shape {
     scan: Arc<Scan>,
     output: SchemaRef,
     most_batch_rows: usize,
-    /// For the row group that is being read.
+    pool_bytes: usize,
+    disk: Arc<DiskManager>,
+    /// These two are for the row group that is being read.
     batch_rows: usize,
+    splits_pages: bool,
 }
 
 /// A running scan.
@@ -169,13 +179,25 @@ impl Cursor {
         let hopeless = scan.runtime_filters.iter().any(|(_, filter)| filter.is_empty());
         let pieces = scan.pieces.iter().filter(|piece| !hopeless && !piece.rows.is_empty());
         let batch_rows = context.session_config().batch_size();
+        let pool_bytes = match context.memory_pool().memory_limit() {
+            MemoryLimit::Finite(bytes) => bytes,
+            _ => usize::MAX,
+        };
         Ok(Self {
             pruner: Pruner::new(&scan.fields, conditions),
             sieve: Sieve::new(&scan.fields, &filters)?,
             reservation: MemoryConsumer::new("scan").register(context.memory_pool()),
             pieces: pieces.cloned().collect(),
             file: None,
-            shape: Shape { scan, output, most_batch_rows: batch_rows, batch_rows },
+            shape: Shape {
+                scan,
+                output,
+                most_batch_rows: batch_rows,
+                pool_bytes,
+                disk: context.runtime_env().disk_manager.clone(),
+                batch_rows,
+                splits_pages: false,
+            },
         })
     }
 
@@ -203,6 +225,7 @@ impl Cursor {
             self.file = None;
         }
         let Some(piece) = self.pieces.pop_front() else {
+            self.reservation.free();
             return Ok(Progress::Done);
         };
         match &self.shape.scan.source {
@@ -245,11 +268,17 @@ impl FileScan {
             }
         }
         let Some(wanted) = self.waiting.next() else {
-            reservation.free();
             return Ok(Progress::Done);
         };
-        let footprint = pages::footprint(&self.file, wanted.row_group);
-        reservation.try_resize(footprint.bytes)?;
+        let used = |field: &usize| sieve.reads(*field) || shape.scan.output.contains(field);
+        let roots = (0..self.file.roots.len()).filter(used).filter_map(|at| self.file.roots[at]);
+        let footprint = pages::footprint(&self.file, wanted.row_group, &roots.collect::<Vec<_>>());
+        let whole = footprint.bytes <= shape.pool_bytes / WHOLE_PAGES_IN_POOL
+            && reservation.try_resize(footprint.bytes).is_ok();
+        if !whole {
+            reservation.try_resize(footprint.bytes_if_split)?;
+        }
+        shape.splits_pages = !whole && footprint.bytes_if_split != footprint.bytes;
         shape.batch_rows =
             (BATCH_BYTES / footprint.row_bytes.max(1)).clamp(1, shape.most_batch_rows);
         self.reading = Some(RowGroupScan::new(&self.file, wanted, shape, sieve)?);

@@ -4,14 +4,15 @@ use arrow::array::{ArrayRef, new_null_array};
 use arrow::compute::CastOptions;
 use datafusion::common::Result;
 use datafusion::common::nested_struct::cast_column;
-use parquet::arrow::ProjectionMask;
 use parquet::arrow::arrow_reader::{
     ParquetRecordBatchReader, ParquetRecordBatchReaderBuilder, RowSelection,
 };
+use parquet::arrow::{ProjectionMask, parquet_to_arrow_field_levels};
 use pivotwell_protocol::{Error, SqlState};
 
-use super::Shape;
 use super::files::{OpenFile, fail};
+use super::splitter::SplitRowGroup;
+use super::{LARGEST_VALUES_IN_POOL, Shape};
 
 /// Decodes some of the scan's fields for some rows of a row group. All batches but the last are
 /// full, so two of these over the same rows stay in step.
@@ -39,9 +40,14 @@ impl Columns {
         if roots.is_empty() {
             return Ok(Self { fields, reader: None, remaining });
         }
+        let mask = ProjectionMask::roots(file.footer.parquet_schema(), roots);
+        if shape.splits_pages {
+            let reader = file.handle.decode(|| split_reader(file, row_group, mask, rows, shape))?;
+            return Ok(Self { fields, reader: Some(reader), remaining });
+        }
         let (handle, footer) = (file.handle.clone(), file.footer.clone());
         let mut builder = ParquetRecordBatchReaderBuilder::new_with_metadata(handle, footer)
-            .with_projection(ProjectionMask::roots(file.footer.parquet_schema(), roots))
+            .with_projection(mask)
             .with_row_groups(vec![row_group])
             .with_batch_size(shape.batch_rows);
         if rows.skipped_row_count() > 0 {
@@ -80,6 +86,28 @@ impl Columns {
         }
         Ok((columns, rows))
     }
+}
+
+fn split_reader(
+    file: &OpenFile,
+    row_group: usize,
+    mask: ProjectionMask,
+    rows: RowSelection,
+    shape: &Shape,
+) -> parquet::errors::Result<ParquetRecordBatchReader> {
+    let OpenFile { handle, footer, .. } = file;
+    let types = Some(footer.schema().fields());
+    let levels = parquet_to_arrow_field_levels(footer.parquet_schema(), mask, types)?;
+    let largest_value = shape.pool_bytes / LARGEST_VALUES_IN_POOL;
+    let pages = SplitRowGroup {
+        handle,
+        metadata: footer.metadata(),
+        row_group,
+        disk: &shape.disk,
+        largest_value,
+    };
+    let rows = Some(rows).filter(|rows| rows.skipped_row_count() > 0);
+    ParquetRecordBatchReader::try_new_with_row_groups(&levels, &pages, shape.batch_rows, rows)
 }
 
 fn mismatch(file: &OpenFile, field: usize, cause: &str) -> Error {

@@ -21,7 +21,7 @@ use pivotwell_protocol::{Error, Failure, File, SqlState};
 use rustix::buffer::spare_capacity;
 use rustix::io::{Errno, pread};
 
-use crate::failure::raise;
+use crate::failure::{find, raise};
 
 /// Enough for a page header, which is all that is read without knowing its length.
 const HEADER_BUFFER_BYTES: usize = 1024;
@@ -177,7 +177,7 @@ impl Handle {
         Err(fail(Error::new(SqlState::IO_ERROR, message).with_hint("Run the query again.")))
     }
 
-    fn remember(&self, cause: io::Error) -> io::Error {
+    pub fn remember(&self, cause: io::Error) -> io::Error {
         let kind = cause.kind();
         if kind != io::ErrorKind::Interrupted {
             let _ = self.0.failure.set(cause);
@@ -234,11 +234,19 @@ impl Read for ReadFrom {
 }
 
 fn unreadable(file: &File, cause: &io::Error) -> DataFusionError {
+    // The scan's own spill file may be what failed.
+    if let Some(failure) = cause.get_ref().and_then(|inner| find(inner.downcast_ref()?)) {
+        return raise(failure);
+    }
     fail(match cause.kind() {
         io::ErrorKind::NotFound => {
             Error::new(SqlState::UNDEFINED_FILE, format!("{} does not exist", file.location))
                 .with_detail("It was there when the query started.")
                 .with_hint("Run the query again, and check that every worker sees this folder.")
+        }
+        io::ErrorKind::OutOfMemory => {
+            Error::new(SqlState::OUT_OF_MEMORY, format!("cannot read {}: {cause}", file.location))
+                .with_hint("Leave that column out, or raise --worker-memory.")
         }
         _ => Error::new(SqlState::IO_ERROR, format!("cannot read {}: {cause}", file.location)),
     })

@@ -10,145 +10,183 @@ use parquet::file::metadata::ColumnChunkMetaData;
 use parquet::file::reader::ChunkReader;
 
 use super::files::{Handle, OpenFile};
+use super::splitter::{PIECE_BYTES, can_cut};
 
 /// A column chunk up to this size is taken to be one page, unless it holds strings.
 const SMALL_CHUNK_BYTES: usize = 256 << 10;
-const DICTIONARY_PAGE: i64 = 2;
 const DEEPEST_NESTING: usize = 8;
 
-#[derive(Debug, Default)]
+#[derive(Debug)]
 pub(super) struct Footprint {
-    /// What the decoders hold at most.
+    /// What the decoders hold at most, and what they hold if large pages are split.
     pub bytes: usize,
+    pub bytes_if_split: usize,
     /// The mean size of a decoded row, where the rows are widest.
     pub row_bytes: usize,
 }
 
-/// Of the columns that the scan reads.
-pub(super) fn footprint(file: &OpenFile, row_group: usize) -> Footprint {
+/// Of these top-level columns of the file.
+pub(super) fn footprint(file: &OpenFile, row_group: usize, roots: &[usize]) -> Footprint {
     let (leaves, group) =
         (file.footer.parquet_schema(), file.footer.metadata().row_group(row_group));
-    let read = |leaf: &usize| file.roots.contains(&Some(leaves.get_column_root_idx(*leaf)));
-    let (mut total, mut compressed) = (Footprint::default(), 0);
+    let read = |leaf: &usize| roots.contains(&leaves.get_column_root_idx(*leaf));
+    let (mut whole, mut split, mut row_bytes) = (Need::default(), Need::default(), 0usize);
     for chunk in (0..group.num_columns()).filter(read).map(|leaf| group.column(leaf)) {
-        let whole = chunk.uncompressed_size().max(0) as usize;
-        let one_page = || Pages { largest: whole, all: whole, ..Pages::default() };
-        let worth_a_look = whole > SMALL_CHUNK_BYTES || chunk.column_type() == Type::BYTE_ARRAY;
+        let size = chunk.uncompressed_size().max(0) as usize;
+        let worth_a_look = size > SMALL_CHUNK_BYTES || chunk.column_type() == Type::BYTE_ARRAY;
         // Bytes that make no sense are for the decoder to report.
-        let pages = worth_a_look.then(|| walk(&file.handle, chunk, whole).ok()).flatten();
-        let pages = pages.unwrap_or_else(one_page);
-        // A page is still in use while the next is decompressed.
-        let held = pages.dictionary.saturating_add(pages.all.min(pages.largest.saturating_mul(2)));
-        total.bytes = total.bytes.saturating_add(held);
-        compressed = compressed.max(pages.largest_compressed);
+        let pages = worth_a_look.then(|| walk(&file.handle, chunk, size).ok()).flatten();
+        let pages = pages.unwrap_or_else(|| {
+            vec![Header {
+                bytes: size.min(SMALL_CHUNK_BYTES),
+                values: usize::MAX,
+                ..Header::default()
+            }]
+        });
+        whole.add(&pages, size, |_| None);
+        split.add(&pages, size, |page| can_cut(chunk, page));
+
         let rows = group.num_rows().max(1) as usize;
         let values_a_row = (chunk.num_values().max(0) as usize / rows).max(1);
-        let row_bytes = pages.value_bytes.saturating_mul(values_a_row).max(whole / rows);
-        total.row_bytes = total.row_bytes.saturating_add(row_bytes);
+        let value_bytes = pages.iter().map(|page| page.bytes / page.values.max(1)).max();
+        let widest = value_bytes.unwrap_or(0).saturating_mul(values_a_row);
+        row_bytes = row_bytes.saturating_add(widest.max(size / rows));
     }
-    Footprint { bytes: total.bytes.saturating_add(compressed), ..total }
+    let (bytes, bytes_if_split) = (whole.held + whole.compressed, split.held + split.compressed);
+    Footprint { bytes, bytes_if_split, row_bytes }
 }
 
 #[derive(Default)]
-struct Pages {
-    dictionary: usize,
-    /// Of the data pages: the largest, and all together.
-    largest: usize,
-    all: usize,
-    largest_compressed: usize,
-    value_bytes: usize,
-}
-
-fn walk(handle: &Handle, chunk: &ColumnChunkMetaData, whole: usize) -> io::Result<Pages> {
-    let start = chunk.dictionary_page_offset().unwrap_or(chunk.data_page_offset());
-    let (mut at, end) = (start, start.saturating_add(chunk.compressed_size()));
-    let (mut pages, mut unseen) = (Pages::default(), whole);
-    while at < end && unseen > pages.largest {
-        let mut reader = Thrift(handle.get_read(at as u64)?.take(u64::MAX));
-        let Header { kind, bytes, compressed, values } = reader.header()?;
-        at = at.saturating_add((u64::MAX - reader.0.limit()) as i64 + compressed as i64);
-        unseen = unseen.saturating_sub(bytes);
-        let largest =
-            if kind == DICTIONARY_PAGE { &mut pages.dictionary } else { &mut pages.largest };
-        *largest = bytes.max(*largest);
-        pages.largest_compressed = pages.largest_compressed.max(compressed);
-        pages.value_bytes = pages.value_bytes.max(bytes / values.max(1));
-    }
-    Ok(Pages { all: whole.saturating_sub(pages.dictionary), ..pages })
-}
-
-#[derive(Default)]
-struct Header {
-    kind: i64,
-    bytes: usize,
+struct Need {
+    held: usize,
+    /// Of one page at a time.
     compressed: usize,
-    values: usize,
 }
 
-/// As much of Thrift's compact protocol as page headers use.
-struct Thrift<R>(io::Take<R>);
+impl Need {
+    /// Adds a column chunk of `size` bytes. `cut` answers as [`can_cut`] does.
+    fn add(&mut self, pages: &[Header], size: usize, cut: impl Fn(&Header) -> Option<bool>) {
+        let (mut dictionary, mut data) = (0, 0);
+        for page in pages {
+            let held = match (page.kind, cut(page)) {
+                (_, Some(true)) => 4 * PIECE_BYTES + page.values * size_of::<u64>(),
+                (Kind::Dictionary, _) => {
+                    dictionary = page.bytes;
+                    0
+                }
+                (_, Some(false)) => page.bytes + 2 * PIECE_BYTES,
+                // A page is still in use while the next is decompressed.
+                (_, None) => (2 * page.bytes).min(size.saturating_sub(dictionary)).max(page.bytes),
+            };
+            data = data.max(held);
+            if cut(page) != Some(true) {
+                self.compressed = self.compressed.max(page.compressed);
+            }
+        }
+        self.held += dictionary + data;
+    }
+}
 
-impl<R: Read> Thrift<R> {
-    fn header(&mut self) -> io::Result<Header> {
-        let mut header = Header::default();
-        self.fields(&mut Vec::new(), &mut |path, value| {
+/// The headers of a chunk of `size` bytes, up to where no larger page can follow.
+fn walk(handle: &Handle, chunk: &ColumnChunkMetaData, size: usize) -> io::Result<Vec<Header>> {
+    let mut at = chunk.dictionary_page_offset().unwrap_or(chunk.data_page_offset()) as u64;
+    let end = at.saturating_add(chunk.compressed_size() as u64);
+    let (mut pages, mut unseen, mut largest) = (Vec::new(), size, 0);
+    while at < end && unseen > largest {
+        let (header, body) = Header::read(handle, at)?;
+        at = body + header.compressed as u64;
+        unseen = unseen.saturating_sub(header.bytes);
+        if header.kind != Kind::Dictionary {
+            largest = header.bytes.max(largest);
+        }
+        pages.push(header);
+    }
+    Ok(pages)
+}
+
+#[derive(Clone, Copy, Default, PartialEq)]
+pub(super) enum Kind {
+    /// Of the first version.
+    Data,
+    Dictionary,
+    #[default]
+    Other,
+}
+
+#[derive(Default)]
+pub(super) struct Header {
+    pub kind: Kind,
+    pub bytes: usize,
+    pub compressed: usize,
+    pub values: usize,
+    pub is_plain: bool,
+    pub has_hybrid_levels: bool,
+}
+
+impl Header {
+    /// The header that begins at `position`, and where it ends.
+    pub fn read(handle: &Handle, position: u64) -> io::Result<(Self, u64)> {
+        let (mut input, mut header) = (handle.get_read(position)?.take(u64::MAX), Self::default());
+        // The field ids and the codes are those of parquet.thrift.
+        read_struct(&mut input, &mut Vec::new(), &mut |path, value| {
             let size = value.clamp(0, i32::MAX.into()) as usize;
-            match path {
-                [1] => header.kind = value,
-                [2] => header.bytes = size,
-                [3] => header.compressed = size,
-                // Each kind of page has a header of its own, which begins with its count.
-                [_, 1] => header.values = size,
+            match (path, value) {
+                ([1], 0) => header.kind = Kind::Data,
+                ([1], 2) => header.kind = Kind::Dictionary,
+                ([2], _) => header.bytes = size,
+                ([3], _) => header.compressed = size,
+                ([5 | 7 | 8, 1], _) => header.values = size,
+                ([5, 2], 0) => header.is_plain = true,
+                ([5, 3], 3) => header.has_hybrid_levels = true,
                 _ => {}
             }
         })?;
-        Ok(header)
+        Ok((header, position + (u64::MAX - input.limit())))
     }
+}
 
-    /// Reads a struct, and shows `visit` each integer with the field ids that lead to it.
-    fn fields(
-        &mut self,
-        path: &mut Vec<i64>,
-        visit: &mut impl FnMut(&[i64], i64),
-    ) -> io::Result<()> {
-        let mut id = 0i64;
-        while let tag @ 1.. = self.byte()? {
-            id = if tag >> 4 == 0 { self.integer()? } else { id.wrapping_add((tag >> 4).into()) };
-            path.push(id);
-            match tag & 0xf {
-                // A boolean is all in its tag.
-                1 | 2 => {}
-                4..=6 => visit(path, self.integer()?),
-                8 => {
-                    let length = self.varint()?;
-                    io::copy(&mut self.0.by_ref().take(length), &mut io::sink())?;
-                }
-                12 if path.len() < DEEPEST_NESTING => self.fields(path, visit)?,
-                _ => return Err(io::ErrorKind::InvalidData.into()),
+/// Reads as much of Thrift's compact protocol as page headers use, and shows `visit` each integer
+/// with the field ids that lead to it.
+fn read_struct(
+    input: &mut impl Read,
+    path: &mut Vec<i64>,
+    visit: &mut impl FnMut(&[i64], i64),
+) -> io::Result<()> {
+    let signed = |zigzag: u64| (zigzag >> 1) as i64 ^ -((zigzag & 1) as i64);
+    let mut id = 0i64;
+    while let tag @ 1.. = byte(input)? {
+        id =
+            if tag >> 4 == 0 { signed(varint(input)?) } else { id.wrapping_add((tag >> 4).into()) };
+        path.push(id);
+        match tag & 0xf {
+            // A boolean is all in its tag.
+            1 | 2 => {}
+            4..=6 => visit(path, signed(varint(input)?)),
+            8 => {
+                let length = varint(input)?;
+                io::copy(&mut input.take(length), &mut io::sink())?;
             }
-            path.pop();
+            12 if path.len() < DEEPEST_NESTING => read_struct(input, path, visit)?,
+            _ => return Err(io::ErrorKind::InvalidData.into()),
         }
-        Ok(())
+        path.pop();
     }
+    Ok(())
+}
 
-    fn integer(&mut self) -> io::Result<i64> {
-        self.varint().map(|zigzag| (zigzag >> 1) as i64 ^ -((zigzag & 1) as i64))
-    }
-
-    fn varint(&mut self) -> io::Result<u64> {
-        let mut value = 0;
-        for shift in (0..64).step_by(7) {
-            let byte = self.byte()?;
-            value |= u64::from(byte & 0x7f) << shift;
-            if byte < 0x80 {
-                return Ok(value);
-            }
+pub(super) fn varint(input: &mut impl Read) -> io::Result<u64> {
+    let mut value = 0;
+    for shift in (0..64).step_by(7) {
+        let byte = byte(input)?;
+        value |= u64::from(byte & 0x7f) << shift;
+        if byte < 0x80 {
+            return Ok(value);
         }
-        Err(io::ErrorKind::InvalidData.into())
     }
+    Err(io::ErrorKind::InvalidData.into())
+}
 
-    fn byte(&mut self) -> io::Result<u8> {
-        let mut byte = [0];
-        self.0.read_exact(&mut byte).map(|()| byte[0])
-    }
+fn byte(input: &mut impl Read) -> io::Result<u8> {
+    let mut byte = [0];
+    input.read_exact(&mut byte).map(|()| byte[0])
 }

@@ -209,3 +209,50 @@ async fn a_bad_file_is_named_with_its_own_state() {
     std::os::unix::fs::symlink(&outside.file.location, &table.file.location).unwrap();
     assert_eq!(failure(table.scan(0..10, &[], &[])).await, SqlState::INSUFFICIENT_PRIVILEGE);
 }
+
+#[tokio::test]
+async fn pages_larger_than_the_memory_are_split() {
+    use datafusion::execution::runtime_env::RuntimeEnvBuilder;
+    use parquet::basic::Compression;
+
+    let text = |id: i64| {
+        (id % 7 != 0 && id / 100 != 3).then(|| label(id % 900 * id.min(1500)).repeat(700))
+    };
+    let batch = RecordBatch::try_from_iter([
+        ("id", Arc::new(Int64Array::from_iter_values(0..2048)) as _),
+        ("label", Arc::new((0..2048).map(text).collect::<StringArray>()) as _),
+    ])
+    .unwrap();
+    let zstd = Compression::ZSTD(Default::default());
+    for (codec, dictionary, memory_mib) in [
+        (Compression::SNAPPY, false, 8),
+        (Compression::UNCOMPRESSED, false, 8),
+        (Compression::SNAPPY, true, 8),
+        (zstd, false, 24),
+    ] {
+        let mut table = Table::of(batch.slice(0, 1), 1);
+        let properties = WriterProperties::builder()
+            .set_compression(codec)
+            .set_dictionary_enabled(dictionary)
+            .set_dictionary_page_size_limit(12 << 20)
+            .set_data_page_size_limit(16 << 20)
+            .set_write_batch_size(16);
+        let file = std::fs::File::create(&table.file.location).unwrap();
+        let mut writer =
+            ArrowWriter::try_new(file, batch.schema(), Some(properties.build())).unwrap();
+        writer.write(&batch).unwrap();
+        writer.close().unwrap();
+        table.file = listed(table.file.location.as_ref());
+
+        let runtime = RuntimeEnvBuilder::new().with_memory_limit(memory_mib << 20, 1.0);
+        let context = Arc::new(TaskContext::default().with_runtime(runtime.build_arc().unwrap()));
+        for (rows, every) in [(0..2048, 1), (1500..2000, 1), (0..2048, 501)] {
+            let filter = (col("id") % lit(every)).eq(lit(0i64));
+            let plan = ScanExec::try_new(table.scan(rows.clone(), &[filter], &[2])).unwrap();
+            let batches = collect(Arc::new(plan), context.clone()).await.unwrap();
+            let read = batches.iter().flat_map(|batch| batch.column(0).as_string_view());
+            let wanted = rows.map(|id| id as i64).filter(|id| id % every == 0).map(text);
+            assert!(read.map(|text| text.map(String::from)).eq(wanted), "{codec} {dictionary}");
+        }
+    }
+}
