@@ -52,6 +52,11 @@ impl Budget {
         self.pool / 5 * 4
     }
 
+    /// Consumers that cannot spill may go this far, if the process has the room.
+    pub fn with_slack(&self) -> usize {
+        self.pool / POOL_PERCENT * 100
+    }
+
     /// All broadcasts together. They can give nothing back while a task uses them.
     pub fn broadcasts(&self) -> usize {
         self.pool / 2

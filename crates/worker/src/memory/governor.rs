@@ -210,7 +210,7 @@ impl MemoryPool for Share {
         let cost = cost(reservation, bytes);
         let ceiling = match self.company {
             _ if can_spill => budget.open(),
-            Company::Others => budget.pool,
+            Company::Others => budget.with_slack(),
             Company::Alone => budget.purge_line,
         };
         if governor.take(cost, ceiling).is_err() {

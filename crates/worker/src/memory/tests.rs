@@ -39,7 +39,7 @@ async fn one_who_can_spill_leaves_room_for_one_who_cannot() {
     fill(&sort);
     fill(&scan);
     assert!(scan.size() > governor.budget.floor());
-    assert!(sort.size() + scan.size() <= governor.budget.pool);
+    assert!(sort.size() + scan.size() <= governor.budget.with_slack());
     assert!(consumer(&seat.pool, true).try_grow(governor.budget.floor()).is_ok());
 }
 
@@ -70,7 +70,7 @@ async fn stored_outputs_give_way() {
     assert!(store.memory_bytes() >= Bytes::mib(32));
 
     let seat = governor.admit(Company::Others).await;
-    consumer(&seat.pool, false).try_grow(governor.budget.pool).unwrap();
+    consumer(&seat.pool, false).try_grow(governor.budget.with_slack()).unwrap();
     assert_eq!(store.memory_bytes(), Bytes(0));
 }
 
