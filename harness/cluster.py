@@ -103,6 +103,7 @@ class Cluster:
         workers: int = 4,
         slots: int = 2,
         memory: str = "4GiB",
+        disk: str | None = None,
     ):
         self.folder = folder
         self.log = folder / "cluster.log"
@@ -110,7 +111,7 @@ class Cluster:
         self.addresses: dict[str, str] = {}
         self._command = [paths.PROGRAM, "cluster", "--dir", folder, "--port", "0"]
         self._command += ["--workers", str(workers), "--worker-slots", str(slots)]
-        self._command += ["--worker-memory", memory]
+        self._command += ["--worker-memory", memory] + (["--worker-disk", disk] if disk else [])
         for path in allow:
             self._command += ["--allow-path", path]
         self._processes: list[subprocess.Popen] = []
