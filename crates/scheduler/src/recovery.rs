@@ -136,7 +136,8 @@ impl Run {
         // The coordinator's own failure to fetch a result names no committed output.
         let holder = holders.map(|output| output.holder).max().unwrap_or(reader);
         self.suspicions.add(reader, holder);
-        if self.suspicions.shunned.contains(&holder) {
+        // If the reader is to blame, another can read instead, provided that there is one.
+        if self.suspicions.shunned.contains(&holder) || self.trusted(cx).next().is_none() {
             self.lose_outputs(cx, holder);
         }
     }
