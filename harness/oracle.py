@@ -66,6 +66,14 @@ class Oracle:
                 break
         return Expected(groups, frozenset(i for i, type in enumerate(types) if type == "FLOAT"))
 
+    def expect_unoptimized(self, sql: str) -> Expected:
+        """A slower second opinion. DuckDB's optimizer changes the answers of a few queries."""
+        self.db.execute("PRAGMA disable_optimizer")
+        try:
+            return self.expect(sql)
+        finally:
+            self.db.execute("PRAGMA enable_optimizer")
+
     def _ties(self, sort_columns: list[int]) -> Iterator[list[tuple]]:
         """The pending result, in runs of rows that sort alike."""
         ties, first_key = [], ()

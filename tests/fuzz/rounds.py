@@ -30,6 +30,8 @@ _TABLES_PER_ROUND = 6
 class Tally:
     queries: int = 0
     with_rows: int = 0
+    #: Queries on which DuckDB contradicts itself, and agrees with us only without its optimizer.
+    disputed: list[str] = field(default_factory=list)
     failures: list[str] = field(default_factory=list)
     pivots: Counter = field(default_factory=Counter)
     pivots_after_rows: Counter = field(default_factory=Counter)
@@ -40,6 +42,8 @@ class Tally:
 
     def __str__(self) -> str:
         lines = [f"{self.queries} queries, {self.with_rows} with rows, {len(self.failures)} failed"]
+        if self.disputed:
+            lines.append(f"equal to DuckDB only with its optimizer off: {' '.join(self.disputed)}")
         for kind, count in self.pivots.most_common():
             lines.append(
                 f"{count:9} {kind}, {self.pivots_after_rows[kind]} after rows had streamed"
@@ -73,7 +77,8 @@ def _play_round(cluster: Cluster, folder: Path, seed: int, queries, tally: Tally
             tally.queries += 1
             try:
                 result = database.client.run(sql, timeout_seconds=60, **settings)
-                database.expect(sql).check(result.rows)
+                if _disputed(database, sql, result.rows):
+                    tally.disputed.append(f"{seed}.{number}")
                 tally.with_rows += bool(result.rows)
             except (WrongAnswer, psycopg.Error) as error:
                 replay = f"python -m tests.fuzz --replay {seed}.{number}"
@@ -82,6 +87,16 @@ def _play_round(cluster: Cluster, folder: Path, seed: int, queries, tally: Tally
                     break
     if len(tally.failures) == failures_before:
         shutil.rmtree(folder)
+
+
+def _disputed(database: Database, sql: str, rows: list[tuple]) -> bool:
+    """Whether DuckDB agrees only without its optimizer. Raises `WrongAnswer` if not even then."""
+    try:
+        database.expect(sql).check(rows)
+    except WrongAnswer:
+        database.oracle.expect_unoptimized(sql).check(rows)
+        return True
+    return False
 
 
 def _likely_with_rows(rng: Random, database: Database, tables: list[Relation]) -> str:
