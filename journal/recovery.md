@@ -1,0 +1,50 @@
+# Recovering without waiting, and how we know that it works
+
+## The problem
+
+A worker that is paused looks like one that is dead, and a link can fail between two workers that both
+look healthy. Waiting to find out costs the 30 s of the pause.
+
+## What was chosen
+
+Since the ledger commits one attempt a slice, a second attempt is harmless, so nothing waits for a
+verdict. After 0.75 s of silence a worker's attempts are made again and its outputs count as lost. They
+are recomputed only when a waiting slice needs them, and count as found again if the worker speaks first.
+
+The control stream *is* the incarnation. When it breaks, the worker drops everything and joins as a
+stranger. That took the place of acknowledging, resending and reconciling reports, and its price is
+that a broken connection costs as much as a restart.
+
+A failed read blames a pair of workers, not one. The query does without a small set of workers that
+between them touch every broken link, so a worker that can reach nobody is dropped, and not each of the
+workers that it failed to reach.
+
+## What the simulator found
+
+It runs the real planner and scheduler against workers that execute fragments on small tables.
+`cargo run --release --example simulate FIRST COUNT` plays seeds.
+
+| Found | Cause | Now |
+|---|---|---|
+| A wrong answer, in 1 of the first 5,000 seeds | See [the plan is the work that remains](remaining-work.md) | |
+| Needless failures, in 6 of them | A committed slice is recomputed under its old fragment, and so asked again for a broadcast that was being refused | Each task builds that side for itself, where it can spill |
+| A needless failure, in 1 of them | The only place for a second copy was a worker that could read from nobody | Copies are made among trusted workers only |
+| A needless failure, in 1 of 505,000 | The blame for a broken link fell on the reader, and then the holder drained | The only worker left recomputes what it cannot read |
+
+## Can the checks fail?
+
+Each of these was broken on purpose, one at a time, and not committed.
+
+| Broken | Caught by | Not caught by |
+|---|---|---|
+| The ledger: a pivot leaves running slices free to commit | The simulator, in 207 of 600 seeds, and the story of the worker that wakes | |
+| The fencing: a restarted worker does not displace its old incarnation | The story of the earlier incarnation | The simulator, in 600 seeds. The old incarnation falls silent, and its outputs are recomputed anyway, so fencing saves time but is not what keeps answers right. |
+| The checksum: always the same number | The outside checker, with 66 wrong answers under 60 flipped bits (`--queries 150 --faults 60 --kinds corrupt`) | |
+
+## Wrong guesses
+
+- We thought a query's history could be written at its end. The outside checker killed the coordinator
+  under a client that had 69,200 rows, and the history said 0. The count is now written before each release.
+- We took the oracle to be right. Two of the fuzzer's first mismatches were DuckDB's: with its optimizer
+  off it gives our answer, and so does arithmetic by hand. The fuzzer now asks it both ways, and lists
+  such queries apart.
