@@ -106,7 +106,6 @@ fn walk(handle: &Handle, chunk: &ColumnChunkMetaData, size: usize) -> io::Result
 
 #[derive(Clone, Copy, Default, PartialEq)]
 pub(super) enum Kind {
-    /// Of the first version.
     Data,
     Dictionary,
     #[default]
@@ -121,6 +120,9 @@ pub(super) struct Header {
     pub values: usize,
     pub is_plain: bool,
     pub has_hybrid_levels: bool,
+    /// Of a page of the second version, whose levels are never compressed: their bytes.
+    pub level_bytes: Option<u32>,
+    pub is_uncompressed: bool,
 }
 
 impl Header {
@@ -131,13 +133,16 @@ impl Header {
         read_struct(&mut input, &mut Vec::new(), &mut |path, value| {
             let size = value.clamp(0, i32::MAX.into()) as usize;
             match (path, value) {
-                ([1], 0) => header.kind = Kind::Data,
+                ([1], 0 | 3) => header.kind = Kind::Data,
                 ([1], 2) => header.kind = Kind::Dictionary,
                 ([2], _) => header.bytes = size,
                 ([3], _) => header.compressed = size,
                 ([5 | 7 | 8, 1], _) => header.values = size,
-                ([5, 2], 0) => header.is_plain = true,
-                ([5, 3], 3) => header.has_hybrid_levels = true,
+                ([5, 2] | [8, 4], 0) => header.is_plain = true,
+                ([5, 3], 3) | ([8, 6], 0) => header.has_hybrid_levels = true,
+                ([8, 5], _) => header.level_bytes = Some(size as u32),
+                ([8, 6], _) => header.kind = Kind::Other,
+                ([8, 7], 0) => header.is_uncompressed = true,
                 _ => {}
             }
         })?;
@@ -145,7 +150,7 @@ impl Header {
     }
 }
 
-/// Reads as much of Thrift's compact protocol as page headers use, and shows `visit` each integer
+/// Reads as much of Thrift's compact protocol as page headers use, and shows `visit` each number
 /// with the field ids that lead to it.
 fn read_struct(
     input: &mut impl Read,
@@ -160,7 +165,7 @@ fn read_struct(
         path.push(id);
         match tag & 0xf {
             // A boolean is all in its tag.
-            1 | 2 => {}
+            truth @ (1 | 2) => visit(path, (truth == 1).into()),
             4..=6 => visit(path, signed(varint(input)?)),
             8 => {
                 let length = varint(input)?;

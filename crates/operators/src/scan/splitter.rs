@@ -130,11 +130,12 @@ impl Splitter {
     fn stream(&mut self, header: &Header, body: u64) -> Result<Box<dyn Read + Send>> {
         self.whole.skip_next_page()?;
         let stored = self.handle.get_read(body)?.take(header.compressed as u64);
-        let stored = BufReader::with_capacity(READ_BYTES, stored);
-        Ok(match self.chunk.compression() {
-            Compression::SNAPPY => Box::new(Snappy::new(stored)?),
-            _ => Box::new(stored),
-        })
+        let (mut stored, mut levels) = (BufReader::with_capacity(READ_BYTES, stored), Vec::new());
+        if self.chunk.compression() != Compression::SNAPPY || header.is_uncompressed {
+            return Ok(Box::new(stored));
+        }
+        stored.by_ref().take(header.level_bytes.unwrap_or(0).into()).read_to_end(&mut levels)?;
+        Ok(Box::new(io::Cursor::new(levels).chain(Snappy::new(stored)?)))
     }
 
     /// Which of a page's rows have a value. Its levels are after their length, if none is given.
@@ -148,6 +149,7 @@ impl Splitter {
             return Err(ParquetError::General("a page has more rows than its row group".into()));
         }
         if self.chunk.column_descr().max_def_level() == 0 {
+            io::copy(&mut page.take(length.unwrap_or(0).into()), &mut io::sink())?;
             return Ok(BooleanBuffer::new_set(rows));
         }
         let length = length.map_or_else(|| read_u32(page), Ok)?;
@@ -170,9 +172,10 @@ impl Splitter {
         let points =
             matches!(page.encoding(), Encoding::RLE_DICTIONARY | Encoding::PLAIN_DICTIONARY);
         let (dictionary, length) = match (self.dictionary.clone().filter(|_| points), &page) {
-            (Some(own), Page::DataPageV2 { def_levels_byte_len: length, .. }) => {
-                (own, Some(*length))
-            }
+            (
+                Some(own),
+                Page::DataPageV2 { def_levels_byte_len: length, rep_levels_byte_len: 0, .. },
+            ) => (own, Some(*length)),
             (Some(own), Page::DataPage { def_level_encoding, .. })
                 if *def_level_encoding == Encoding::RLE
                     || self.chunk.column_descr().max_def_level() == 0 =>
@@ -241,7 +244,7 @@ impl PageReader for Splitter {
             },
             _ => return self.whole.get_next_page()?.map(|page| self.resolve(page)).transpose(),
         };
-        let present = self.levels(&mut values, None, header.values)?;
+        let present = self.levels(&mut values, header.level_bytes, header.values)?;
         self.cut(LargePage { values, present }).map(Some)
     }
 

@@ -213,7 +213,8 @@ async fn a_bad_file_is_named_with_its_own_state() {
 #[tokio::test]
 async fn pages_larger_than_the_memory_are_split() {
     use datafusion::execution::runtime_env::RuntimeEnvBuilder;
-    use parquet::basic::Compression;
+    use parquet::basic::{Compression, Encoding};
+    use parquet::file::properties::WriterVersion;
 
     let text = |id: i64| {
         (id % 7 != 0 && id / 100 != 3).then(|| label(id % 900 * id.min(1500)).repeat(700))
@@ -224,14 +225,20 @@ async fn pages_larger_than_the_memory_are_split() {
     ])
     .unwrap();
     let zstd = Compression::ZSTD(Default::default());
-    for (codec, dictionary, memory_mib) in [
+    let cases = [
         (Compression::SNAPPY, false, 8),
         (Compression::UNCOMPRESSED, false, 8),
         (Compression::SNAPPY, true, 8),
         (zstd, false, 24),
-    ] {
+    ];
+    let versions = [WriterVersion::PARQUET_1_0, WriterVersion::PARQUET_2_0];
+    for ((codec, dictionary, memory_mib), version) in
+        versions.into_iter().flat_map(|version| cases.map(|case| (case, version)))
+    {
         let mut table = Table::of(batch.slice(0, 1), 1);
         let properties = WriterProperties::builder()
+            .set_writer_version(version)
+            .set_encoding(Encoding::PLAIN)
             .set_compression(codec)
             .set_dictionary_enabled(dictionary)
             .set_dictionary_page_size_limit(12 << 20)
