@@ -2,7 +2,6 @@
 //! to the workers.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::time::Duration;
 
 use pivotwell_planner::{Command, Planner};
@@ -78,11 +77,8 @@ impl Run {
         cx: &mut Context<'_>,
         tell: impl FnOnce(&mut Planner) -> Vec<Command>,
     ) {
-        let Ok(commands) = catch_unwind(AssertUnwindSafe(|| tell(&mut self.planner))) else {
-            return self.fail(Error::internal("the planner broke an invariant"));
-        };
         let query = self.id;
-        for command in commands {
+        for command in tell(&mut self.planner) {
             match command {
                 Command::Record(adaptation) => {
                     self.totals.plan_version = adaptation.version;

@@ -1,6 +1,7 @@
 //! The state machine over all queries: it routes events, admits queries and shares out the slots.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::time::Duration;
 
 use pivotwell_planner::{Capacity, Planner};
@@ -214,7 +215,7 @@ impl Scheduler {
         }
     }
 
-    /// Acts on a query if it is running, and closes it if that ended it.
+    /// Acts on a query if it is running, and closes it if that ended it. A panic ends only it.
     fn with_run(
         &mut self,
         query: QueryId,
@@ -223,7 +224,9 @@ impl Scheduler {
     ) {
         let mut cx = Context { now: self.now, workers: &mut self.workers, actions };
         let Some(run) = self.running.get_mut(&query) else { return };
-        act(run, &mut cx);
+        if catch_unwind(AssertUnwindSafe(|| act(run, &mut cx))).is_err() {
+            run.outcome = Some(Err(Error::internal("the query's scheduling broke an invariant")));
+        }
         if run.outcome.is_some()
             && let Some(run) = self.running.remove(&query)
         {
