@@ -87,3 +87,19 @@ pub enum Selection {
 /// A sort key in Arrow's row format, in which byte order is sort order.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct SortBoundary(pub Vec<u8>);
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn blocks_narrow_to_the_buckets_that_they_share() {
+        let blocks = |buckets| Blocks {
+            exchange: ExchangeId(0),
+            outputs: 0..1,
+            selection: Selection::Buckets(buckets),
+        };
+        let parts = [ALL_BUCKETS, 0..8, 10..99].map(|own| blocks(own).within(&(8..16)));
+        assert_eq!(parts, [Some(blocks(8..16)), None, Some(blocks(10..16))]);
+    }
+}

@@ -19,7 +19,6 @@ mod tests;
 mod window;
 
 use std::collections::HashMap;
-use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 
@@ -34,7 +33,7 @@ use pivotwell_operators::runtime_filter::KeyFilter;
 use pivotwell_operators::scan::{self, Files, ScanExec};
 use pivotwell_protocol::{
     Aggregate, Blocks, BroadcastId, ColumnId, ExchangeId, FileRows, Join, Manifest, Operator,
-    Piece, QueryId, Scan, Selection, Source, Step, Task,
+    Piece, QueryId, Scan, Source, Step, Task,
 };
 
 use self::project::ProjectExec;
@@ -184,7 +183,9 @@ impl Compiler<'_> {
                 None => return internal_err!("{id} has not been built"),
             },
             None => {
-                let blocks = within(&join.build.side, &self.task.slice.buckets);
+                let buckets = &self.task.slice.buckets;
+                let blocks: Vec<_> =
+                    join.build.side.iter().filter_map(|it| it.within(buckets)).collect();
                 let shuffled = &self.progress.shuffled;
                 let side = self.surroundings.read(&blocks, &join.build.columns, shuffled)?;
                 BuildSide::Own(Arc::new(side))
@@ -201,22 +202,6 @@ impl Compiler<'_> {
         self.progress.watch(exec.counters());
         Ok(Arc::new(exec))
     }
-}
-
-/// The part of a build side that lies in `buckets`.
-fn within(side: &[Blocks], buckets: &Range<u16>) -> Vec<Blocks> {
-    let narrow = |mut blocks: Blocks| {
-        if let Selection::Buckets(own) | Selection::Shares { buckets: own, .. } =
-            &mut blocks.selection
-        {
-            *own = own.start.max(buckets.start)..own.end.min(buckets.end);
-            if own.start >= own.end {
-                return None;
-            }
-        }
-        Some(blocks)
-    };
-    side.iter().cloned().filter_map(narrow).collect()
 }
 
 fn position(schema: &Schema, id: ColumnId) -> Result<usize> {

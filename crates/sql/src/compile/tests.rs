@@ -10,9 +10,7 @@ use datafusion::logical_expr::expr::WindowFunction;
 use datafusion::physical_plan::collect;
 use datafusion::prelude::{Expr, ExprFunctionExt, lit};
 use itertools::Itertools;
-use pivotwell_protocol::{
-    ALL_BUCKETS, AggregateCall, ExprId, GroupingSets, SortKey, UnnestList, Value, Window,
-};
+use pivotwell_protocol::{AggregateCall, ExprId, GroupingSets, SortKey, UnnestList, Value, Window};
 
 use super::*;
 use crate::program;
@@ -204,15 +202,4 @@ async fn unnest_puts_elements_in_their_lists_place() {
         vec![UnnestList { list: LIST, depth: 1, element: fixture.column(&DataType::Int64) }];
     let unnest = Operator::Unnest { lists, preserve_nulls: false };
     assert_eq!(fixture.run(&[keep(&[LIST, VALUE]), unnest]).await, ["7|3", "8|3", "9|3"]);
-}
-
-#[test]
-fn a_partitioned_build_reads_only_the_slices_buckets() {
-    let blocks = |buckets| Blocks {
-        exchange: ExchangeId(0),
-        outputs: 0..1,
-        selection: Selection::Buckets(buckets),
-    };
-    let side = [blocks(ALL_BUCKETS), blocks(0..8), blocks(10..99)];
-    assert_eq!(within(&side, &(8..16)), [blocks(8..16), blocks(10..16)]);
 }
