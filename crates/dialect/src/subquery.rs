@@ -25,13 +25,14 @@ pub fn unnest(plan: LogicalPlan) -> Result<LogicalPlan> {
     if !any_node(&plan, |node| mentions(node, |expr| is_subquery(expr) || is_outer(expr))) {
         return Ok(plan);
     }
-    let plan = Unnester::default().plan(plan)?;
+    let mut unnester = Unnester::default();
+    let plan = unnester.plan(plan)?;
     if any_node(&plan, |node| mentions(node, is_outer)) {
         return not_impl_err!(
             "a subquery refers to a column that is not available where it is used"
         );
     }
-    Ok(plan)
+    crate::with::mark_copies(plan, &unnester.repeated)
 }
 
 #[derive(Default)]
@@ -39,6 +40,8 @@ struct Unnester {
     names_given: usize,
     /// How many subqueries enclose the node at hand.
     depth: usize,
+    /// Outer rows that are read twice, and could come out differently. Inner ones come first.
+    repeated: Vec<LogicalPlan>,
 }
 
 /// The rows that subqueries are evaluated for.

@@ -1,23 +1,24 @@
-//! `WITH` queries that must be computed once.
+//! Queries that must be computed once.
 //!
 //! The planner copies a `WITH` query to each place that reads it, and each copy is optimized for
 //! its reader. That is wrong if two copies can disagree: on `random()`, on the rows that a `LIMIT`
 //! keeps, or on the order of ties in a window. Such copies are put under an alias that marks them.
 //! Nothing is moved below that alias, so they stay equal, and one result can serve them all.
+//! The same goes for the outer rows of a subquery, where unnesting has to read them twice.
 
 use std::collections::HashMap;
 use std::ops::ControlFlow;
 
 use datafusion::catalog::cte_worktable::CteWorkTable;
-use datafusion::common::Result;
-use datafusion::common::tree_node::{Transformed, TreeNodeRecursion};
+use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
+use datafusion::common::{Column, Result, TableReference};
 use datafusion::datasource::source_as_provider;
 use datafusion::logical_expr::{Distinct, Expr, LogicalPlan, SubqueryAlias};
 use datafusion::sql::parser::Statement;
 use datafusion::sql::planner::IdentNormalizer;
 use datafusion::sql::sqlparser::ast::{Query, Visit, Visitor};
 
-use crate::algebra::{any_node, mentions};
+use crate::algebra::{any_node, columns, mentions, named, project};
 
 const MARK: &str = "__once_";
 
@@ -75,7 +76,7 @@ impl WithNames {
         let marked = plan.transform_down_with_subqueries(|node| match node {
             LogicalPlan::SubqueryAlias(alias) if is_among(&alias, &repeated) => {
                 let mark = format!("{MARK}{}", alias.alias.table());
-                let mark = datafusion::common::TableReference::bare(mark);
+                let mark = TableReference::bare(mark);
                 let input = LogicalPlan::SubqueryAlias(SubqueryAlias::try_new(alias.input, mark)?);
                 let alias = SubqueryAlias::try_new(input.into(), alias.alias)?;
                 Ok(Transformed::yes(LogicalPlan::SubqueryAlias(alias)))
@@ -88,8 +89,33 @@ impl WithNames {
     fn unrepeatable<'a>(&self, node: &'a LogicalPlan) -> Option<&'a SubqueryAlias> {
         let LogicalPlan::SubqueryAlias(alias) = node else { return None };
         let is_with = self.0.get(alias.alias.table()) == Some(&1);
-        (is_with && can_vary(node) && !changes_each_round(node)).then_some(alias)
+        (is_with && needs_mark(node)).then_some(alias)
     }
+}
+
+/// Whether copies of `plan` can disagree, and one result can stand for them.
+pub fn needs_mark(plan: &LogicalPlan) -> bool {
+    can_vary(plan) && !changes_each_round(plan)
+}
+
+/// Marks the copies of each of the `repeated` plans. None may contain one that follows it.
+pub fn mark_copies(mut plan: LogicalPlan, repeated: &[LogicalPlan]) -> Result<LogicalPlan> {
+    for (number, original) in repeated.iter().enumerate().rev() {
+        // An alias gives all columns one qualifier, under which their own names could clash.
+        let values = columns(original.schema()).into_iter().enumerate();
+        let values = values.map(|(at, value)| named(value, &Column::from_name(format!("c{at}"))));
+        let input = project(original.clone(), values.collect())?;
+        let mark = TableReference::bare(format!("{MARK}__outer{number}"));
+        let marked = LogicalPlan::SubqueryAlias(SubqueryAlias::try_new(input.into(), mark)?);
+        let values = columns(marked.schema()).into_iter().zip(original.schema().columns());
+        let marked = project(marked, values.map(|(value, name)| named(value, &name)).collect())?;
+        let replace = |node| match node == *original {
+            true => Ok(Transformed::yes(marked.clone())),
+            false => Ok(Transformed::no(node)),
+        };
+        plan = plan.transform_up(replace)?.data;
+    }
+    Ok(plan)
 }
 
 fn is_among(alias: &SubqueryAlias, plans: &[LogicalPlan]) -> bool {
@@ -102,12 +128,17 @@ fn can_vary(plan: &LogicalPlan) -> bool {
             node,
             LogicalPlan::Limit(_) | LogicalPlan::Window(_) | LogicalPlan::Distinct(Distinct::On(_))
         );
-        Ok(match picks || mentions(node, Expr::is_volatile_node) {
+        Ok(match picks || mentions(node, |expr| expr.is_volatile_node() || sees_order(expr)) {
             true => TreeNodeRecursion::Stop,
             false => TreeNodeRecursion::Continue,
         })
     });
     matches!(search, Ok(TreeNodeRecursion::Stop))
+}
+
+fn sees_order(expr: &Expr) -> bool {
+    const ORDERED: &[&str] = &["array_agg", "first_value", "last_value", "nth_value", "string_agg"];
+    matches!(expr, Expr::AggregateFunction(call) if ORDERED.contains(&call.func.name()))
 }
 
 /// Whether it is part of the step of a recursive query, and reads the round before.

@@ -17,7 +17,7 @@ use datafusion::logical_expr::{
     Window, binary_expr, lit, when,
 };
 
-use super::{Unnester, reference_to, refers_to};
+use super::{Unnester, is_outer, reference_to, refers_to};
 use crate::algebra::{
     aggregate, any_node, columns, contains, extend, filter, join, map_exprs, map_inputs, mentions,
     named, number_rows, project, replace, take, union,
@@ -169,7 +169,13 @@ impl<'a> Lifter<'a> {
 
     /// The distinct values of the outer references.
     fn domain(&mut self) -> Result<(LogicalPlan, Vec<Expr>)> {
-        if any_node(self.outer, |node| mentions(node, Expr::is_volatile_node)) {
+        let outer_has = |test: fn(&Expr) -> bool| any_node(self.outer, |node| mentions(node, test));
+        // Rows that are correlated themselves will be rewritten, each copy in its own way.
+        if !outer_has(is_outer) && crate::with::needs_mark(self.outer) {
+            if !self.unnester.repeated.contains(self.outer) {
+                self.unnester.repeated.push(self.outer.clone());
+            }
+        } else if outer_has(Expr::is_volatile_node) {
             return not_impl_err!(
                 "this subquery cannot refer to rows that depend on a volatile function"
             );
