@@ -11,6 +11,10 @@ use datafusion::sql::parser::{DFParserBuilder, Statement};
 use datafusion::sql::sqlparser::ast::{
     self, BinaryOperator, Expr, UnaryOperator, Value, VisitMut, VisitorMut,
 };
+use datafusion::sql::sqlparser::dialect::GenericDialect;
+use datafusion::sql::sqlparser::keywords::Keyword;
+use datafusion::sql::sqlparser::parser::ParserError;
+use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan, Tokenizer};
 use pivotwell_protocol::Result;
 
 use crate::algebra::balanced;
@@ -20,7 +24,8 @@ use crate::to_error;
 /// Parses any number of statements, separated by semicolons.
 pub fn parse(sql: &str) -> Result<Vec<Statement>> {
     limits::with_stack_for(sql.len(), || {
-        let parser = DFParserBuilder::new(sql).with_recursion_limit(DEEPEST_NESTING).build();
+        let parser =
+            DFParserBuilder::new(tokens(sql)?).with_recursion_limit(DEEPEST_NESTING).build();
         let mut statements =
             parser.and_then(|mut parser| parser.parse_statements()).map_err(to_error)?;
         for statement in statements.iter_mut().filter_map(standard_part) {
@@ -30,6 +35,31 @@ pub fn parse(sql: &str) -> Result<Vec<Statement>> {
         }
         Ok(statements.into())
     })
+}
+
+/// Within a query, the words that only other systems reserve are names.
+fn tokens(sql: &str) -> Result<Vec<TokenWithSpan>> {
+    use Keyword::*;
+    let tokens = Tokenizer::new(&GenericDialect, sql).tokenize_with_location();
+    let mut tokens = tokens.map_err(|error| to_error(ParserError::from(error).into()))?;
+    let mut in_query = false;
+    for token in &mut tokens {
+        match &mut token.token {
+            Token::SemiColon => in_query = false,
+            Token::Word(word) => match word.keyword {
+                SELECT => in_query = true,
+                CLUSTER | CONNECT | DISTRIBUTE | GLOBAL | OPEN | OUTPUT | PREWHERE | SAMPLE
+                | SETTINGS | SORT | START | TOP | VIEW
+                    if in_query =>
+                {
+                    word.keyword = NoKeyword;
+                }
+                _ => {}
+            },
+            _ => {}
+        }
+    }
+    Ok(tokens)
 }
 
 /// The part of a statement that is not an extension of DataFusion's.
