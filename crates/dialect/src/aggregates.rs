@@ -10,6 +10,7 @@ mod extremes;
 mod floats;
 mod integers;
 mod moments;
+mod percentile;
 
 use std::sync::{Arc, LazyLock};
 
@@ -73,7 +74,7 @@ pub static MIN_FLOAT: LazyLock<Arc<AggregateUDF>> = LazyLock::new(|| define(DEFI
 pub static MAX_FLOAT: LazyLock<Arc<AggregateUDF>> = LazyLock::new(|| define(DEFINITIONS[3]));
 
 pub fn all() -> impl Iterator<Item = Arc<AggregateUDF>> {
-    DEFINITIONS.iter().copied().map(define)
+    DEFINITIONS.iter().copied().map(define).chain([percentile::PERCENTILE.clone()])
 }
 
 /// Whether this is one of the aggregates that give the same bits in whatever order the rows come.
