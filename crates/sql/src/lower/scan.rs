@@ -8,7 +8,9 @@ use arrow::array::{RecordBatch, RecordBatchOptions, new_null_array};
 use arrow::datatypes::{Schema, SchemaRef};
 use datafusion::catalog::cte_worktable::CteWorkTable;
 use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
-use datafusion::common::{DFSchema, Result, ScalarValue, internal_datafusion_err, internal_err};
+use datafusion::common::{
+    DFSchema, Result, ScalarValue, internal_datafusion_err, internal_err, not_impl_err,
+};
 use datafusion::datasource::source_as_provider;
 use datafusion::logical_expr::utils::split_conjunction;
 use datafusion::logical_expr::{EmptyRelation, Expr, LogicalPlan, TableScan, Values};
@@ -111,7 +113,9 @@ impl Lowering {
 
     fn last_round(&mut self, scan: &TableScan, name: &str) -> Result<Node> {
         let Some((_, all)) = self.recursions.iter().rfind(|(own, _)| own == name) else {
-            return internal_err!("{name} is read outside of its recursive query");
+            return not_impl_err!(
+                "recursive reference to query \"{name}\" must not appear within a subquery"
+            );
         };
         let read = projected(scan).into_iter().map(|position| all[position]).collect_vec();
         let columns: Vec<_> = read.iter().map(|&id| self.definitions.copy_of(id)).try_collect()?;
