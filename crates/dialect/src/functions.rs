@@ -23,7 +23,7 @@ pub use self::conversion::{
     FLOAT_TO_DECIMAL, ROUND_TO_BIGINT, TO_NUMERIC, TO_TEXT, prints_differently,
 };
 pub use self::numeric::{
-    ADD, DIVIDE, MULTIPLY, QUOTIENT_SCALE, REMAINDER, SUBTRACT, scaled_quotient,
+    ADD, DIVIDE, MULTIPLY, ONE_NAN, QUOTIENT_SCALE, REMAINDER, SUBTRACT, scaled_quotient,
 };
 pub use self::time::{INTERVAL_SPAN, JUSTIFY_HOURS, SCALE_INTERVAL};
 use crate::error::raise;
@@ -31,7 +31,7 @@ use crate::error::raise;
 type Function = LazyLock<Arc<ScalarUDF>>;
 
 pub fn all() -> Vec<Arc<ScalarUDF>> {
-    let own = [&SINGLE_VALUE, &ROW].into_iter();
+    let own = [&SINGLE_VALUE, &ROW, &NAMED_CAST].into_iter();
     let all = own.chain(numeric::ALL).chain(conversion::ALL).chain(time::ALL).chain(template::ALL);
     all.map(|function| Arc::clone(function)).collect()
 }
@@ -80,6 +80,11 @@ pub static ROW: Function = LazyLock::new(|| {
     let arguments = vec![TypeSignature::Nullary, TypeSignature::VariadicAny];
     Definition { signature: Signature::one_of(arguments, Volatility::Immutable), ..definition }
         .build()
+});
+
+/// `__cast(value, type)` is `value`. It shows a cast in the name of a column, until typing.
+pub static NAMED_CAST: Function = LazyLock::new(|| {
+    define("__cast", as_given, |types| Ok(types[0].clone()), |args, _| Ok(args[0].clone()))
 });
 
 /// The types that the arguments are cast to, or `None` if the function does not take such.

@@ -69,7 +69,9 @@ impl Simplifier {
             .with_query_execution_start_time(Some(self.now))
             .build();
         let guarded = expr.transform_up(|part| Ok(keep_guards(part, schema)))?.data;
-        let simplified = ExprSimplifier::new(context).simplify(guarded)?;
+        let simplifier = ExprSimplifier::new(context);
+        let guarded = guarded.transform_up(|part| keep_fraction(part, schema, &simplifier))?.data;
+        let simplified = simplifier.simplify(guarded)?;
         let compared = simplified.transform_up(|part| {
             Ok(compare_as_dates(&part, schema).map_or(Transformed::no(part), Transformed::yes))
         })?;
@@ -87,6 +89,47 @@ fn keep_guards(mut expr: Expr, schema: &DFSchemaRef) -> Transformed<Expr> {
         case.expr = Some(Box::new(lit(true)));
     }
     Transformed::new_transformed(expr, is_at_risk)
+}
+
+/// DataFusion compares a timestamp in seconds or milliseconds with a finer constant by cutting the
+/// constant short. So a constant that lies between two ticks is first rounded the right way.
+fn keep_fraction(
+    expr: Expr,
+    schema: &DFSchemaRef,
+    simplifier: &ExprSimplifier,
+) -> Result<Transformed<Expr>> {
+    use Operator::{Eq, Gt, GtEq, Lt, LtEq, NotEq};
+    let Expr::BinaryExpr(pair) = &expr else { return Ok(Transformed::no(expr)) };
+    let tick_of = |operand: &Expr| match operand {
+        Expr::Cast(cast) if cast.expr.any_column_refs() => match cast.expr.get_type(schema) {
+            Ok(DataType::Timestamp(TimeUnit::Second, _)) => Some(1_000_000),
+            Ok(DataType::Timestamp(TimeUnit::Millisecond, _)) => Some(1_000),
+            _ => None,
+        },
+        _ => None,
+    };
+    let (value, op, other, tick) = match (tick_of(&pair.left), tick_of(&pair.right), pair.op.swap())
+    {
+        (Some(tick), None, _) => (&pair.left, pair.op, &pair.right, tick),
+        (None, Some(tick), Some(swapped)) => (&pair.right, swapped, &pair.left, tick),
+        _ => return Ok(Transformed::no(expr)),
+    };
+    let (floor, zone) = match simplifier.simplify(other.as_ref().clone())? {
+        Expr::Literal(ScalarValue::TimestampMicrosecond(Some(at), zone), _) if at % tick != 0 => {
+            (at - at.rem_euclid(tick), zone)
+        }
+        _ => return Ok(Transformed::no(expr)),
+    };
+    let floor = lit(ScalarValue::TimestampMicrosecond(Some(floor), zone));
+    let (before, after) =
+        (value.as_ref().clone().lt_eq(floor.clone()), value.as_ref().clone().gt(floor));
+    Ok(match op {
+        Lt | LtEq => Transformed::yes(before),
+        Gt | GtEq => Transformed::yes(after),
+        Eq => Transformed::yes(before.and(after)),
+        NotEq => Transformed::yes(before.or(after)),
+        _ => Transformed::no(expr),
+    })
 }
 
 /// `AND` or `OR`, unless a constant operand makes that needless.

@@ -6,6 +6,7 @@
 
 mod arithmetic;
 mod expr;
+mod floats;
 mod sets;
 mod unify;
 
@@ -19,6 +20,7 @@ use datafusion::logical_expr::{
 
 pub use self::expr::compare;
 use crate::algebra::{contains, map_exprs, map_inputs, refresh, take};
+use crate::functions::NAMED_CAST;
 use crate::simplify::Simplifier;
 use crate::subquery::{is_outer, is_subquery, may_be_lateral};
 
@@ -82,9 +84,11 @@ impl Typing<'_> {
         if matches!(&plan, LogicalPlan::Join(join) if join.filter.is_none()) {
             return refresh(plan);
         }
+        let breaks_ties = matches!(&plan, LogicalPlan::Sort(sort) if sort.expr.len() > 1);
         let schema = input_schema(&plan)?;
         refresh(map_exprs(plan, |expr| match self.expr(expr, &schema)? {
             predicate if is_predicate => expr::boolean(predicate, &schema),
+            mut key if breaks_ties => floats::unsign_zero(&mut key, &schema).map(|()| key),
             value => Ok(value),
         })?)
     }
@@ -170,7 +174,8 @@ impl Typing<'_> {
                 test.subquery = self.subquery(test.subquery, scope)?;
                 Expr::SetComparison(test)
             }
-            other => expr::typed(other, schema)?,
+            Expr::ScalarFunction(mut call) if call.func == *NAMED_CAST => call.args.swap_remove(0),
+            other => floats::with_one_nan(expr::typed(other, schema)?, schema)?,
         })
     }
 }

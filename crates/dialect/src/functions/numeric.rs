@@ -12,14 +12,15 @@ use datafusion::arrow::datatypes::{
 use datafusion::common::{Result, internal_err};
 use pivotwell_protocol::{Error, SqlState};
 
-use super::{Function, define};
+use super::{Function, as_given, define};
 use crate::error::{division_by_zero, out_of_range, raise};
 
 /// The decimals of a quotient or an average, which leave room for any `bigint` before the point.
 pub const QUOTIENT_SCALE: i8 = 18;
 const LARGEST_DECIMAL: u128 = 10_u128.pow(38) - 1;
 
-pub const ALL: [&Function; 6] = [&ADD, &SUBTRACT, &MULTIPLY, &DIVIDE, &REMAINDER, &WIDTH_BUCKET];
+pub const ALL: [&Function; 7] =
+    [&ONE_NAN, &ADD, &SUBTRACT, &MULTIPLY, &DIVIDE, &REMAINDER, &WIDTH_BUCKET];
 
 pub static ADD: Function = LazyLock::new(|| {
     define("checked_add", bigints, result_type, |args, _| checked(args, i64::overflowing_add))
@@ -60,6 +61,33 @@ pub static REMAINDER: Function = LazyLock::new(|| {
         _ => by_nonzero::<Float64Type>(args, |l, r| l % r),
     })
 });
+
+pub static ONE_NAN: Function = LazyLock::new(|| {
+    define(
+        "one_nan",
+        as_given,
+        |types| Ok(types[0].clone()),
+        |args, _| {
+            Ok(match args[0].data_type() {
+                DataType::Float32 => replace_nans::<Float32Type>(&args[0], f32::is_nan, f32::NAN),
+                DataType::Float64 => replace_nans::<Float64Type>(&args[0], f64::is_nan, f64::NAN),
+                _ => args[0].clone(),
+            })
+        },
+    )
+});
+
+fn replace_nans<T: ArrowPrimitiveType>(
+    column: &ArrayRef,
+    is_nan: impl Fn(T::Native) -> bool,
+    nan: T::Native,
+) -> ArrayRef {
+    let floats = column.as_primitive::<T>();
+    match floats.values().iter().fold(false, |found, &value| found | is_nan(value)) {
+        true => Arc::new(floats.unary::<_, T>(|value| if is_nan(value) { nan } else { value })),
+        false => column.clone(),
+    }
+}
 
 static WIDTH_BUCKET: Function = LazyLock::new(|| {
     let accepts = |_: &[DataType]| Some(vec![DataType::Float64; 4]);

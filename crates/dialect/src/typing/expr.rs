@@ -4,14 +4,16 @@ use datafusion::arrow::datatypes::DataType;
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRewriter};
 use datafusion::common::{DFSchema, Result, ScalarValue, plan_err};
 use datafusion::logical_expr::binary::BinaryTypeCoercer;
-use datafusion::logical_expr::expr::{Between, Case, ScalarFunction};
+use datafusion::logical_expr::expr::{Between, Case, InList, ScalarFunction, WindowFunctionParams};
 use datafusion::logical_expr::{
-    BinaryExpr, Expr, ExprSchemable, Operator, WindowFunctionDefinition, binary_expr, cast, lit,
+    BinaryExpr, Expr, ExprSchemable, Operator, WindowFrameBound, WindowFrameUnits,
+    WindowFunctionDefinition, binary_expr, cast, lit,
 };
 use datafusion::optimizer::analyzer::type_coercion::TypeCoercionRewriter;
 
 use super::arithmetic::{arithmetic, fits_integer, negation};
-use super::unify::{unify, unify_typed};
+use super::floats::{allow_any_nan, unsign_zero};
+use super::unify::{is_coarse, unify, unify_typed};
 use crate::aggregates::SUM_BIGINT;
 use crate::functions::{FLOAT_TO_DECIMAL, INTERVAL_SPAN, JUSTIFY_HOURS, ROUND_TO_BIGINT, TO_TEXT};
 
@@ -20,6 +22,11 @@ pub fn typed(expr: Expr, schema: &DFSchema) -> Result<Expr> {
         Expr::Literal(..) | Expr::Placeholder(_) => return Ok(expr),
         Expr::BinaryExpr(pair) => return binary(*pair.left, pair.op, *pair.right, schema),
         Expr::Between(range) if !range.expr.is_volatile() => return between(range, schema),
+        Expr::InList(test)
+            if is_coarse(&test.expr.get_type(schema)?) && !test.expr.is_volatile() =>
+        {
+            return one_by_one(test, schema);
+        }
         Expr::Negative(operand) => return negation(*operand, schema),
         Expr::Cast(node) => {
             let from = node.expr.get_type(schema)?;
@@ -46,7 +53,43 @@ pub fn typed(expr: Expr, schema: &DFSchema) -> Result<Expr> {
         }
         _ => {}
     }
+    match &mut expr {
+        Expr::AggregateFunction(call) => match call.func.name() {
+            "count" if call.params.distinct => {
+                call.params.args.iter_mut().try_for_each(|arg| unsign_zero(arg, schema))?
+            }
+            "sum" | "avg" if !call.params.distinct => {
+                call.params.args.iter_mut().for_each(allow_any_nan)
+            }
+            _ => {}
+        },
+        Expr::WindowFunction(call) => window_keys(&mut call.params, schema)?,
+        _ => {}
+    }
     coerce(expr, schema)
+}
+
+/// DataFusion finds the edges of a `RANGE` by arithmetic in the key's own type.
+fn window_keys(window: &mut WindowFunctionParams, schema: &DFSchema) -> Result<()> {
+    let frame = &mut window.window_frame;
+    let has_no_offset = [&frame.start_bound, &frame.end_bound]
+        .iter()
+        .all(|bound| bound.is_unbounded() || **bound == WindowFrameBound::CurrentRow);
+    for key in window.order_by.iter_mut().map(|key| &mut key.expr) {
+        let from = key.get_type(schema)?;
+        let is_narrow = from.is_integer() && from.primitive_width() < Some(8);
+        let is_time = matches!(from, DataType::Time32(_) | DataType::Time64(_));
+        match (frame.units, has_no_offset) {
+            (WindowFrameUnits::Range, false) if is_narrow => {
+                *key = cast(std::mem::take(key), DataType::Int64);
+            }
+            (WindowFrameUnits::Range, true) if is_time || from.is_binary() || from.is_nested() => {
+                frame.units = WindowFrameUnits::Groups;
+            }
+            _ => unsign_zero(key, schema)?,
+        }
+    }
+    window.partition_by.iter_mut().try_for_each(|key| unsign_zero(key, schema))
 }
 
 /// DataFusion's own coercion of one node.
@@ -73,6 +116,9 @@ fn folded(expr: Expr) -> Expr {
 pub fn convert(value: Expr, from: &DataType, to: &DataType) -> Expr {
     let (value, reached) = match (from, to) {
         _ if from == to => return value,
+        (DataType::Float32 | DataType::Decimal256(..), _) if to.is_integer() => {
+            return convert(cast(value, DataType::Float64), &DataType::Float64, to);
+        }
         _ if to.is_integer() && (from.is_floating() || from.is_decimal()) => {
             (ROUND_TO_BIGINT.call(vec![value]), DataType::Int64)
         }
@@ -158,6 +204,13 @@ fn between(range: Between, schema: &DFSchema) -> Result<Expr> {
     Ok(if range.negated { low.or(high) } else { low.and(high) })
 }
 
+fn one_by_one(test: InList, schema: &DFSchema) -> Result<Expr> {
+    let equals = |item| binary(test.expr.as_ref().clone(), Operator::Eq, item, schema);
+    let tests = test.list.into_iter().map(equals).collect::<Result<_>>()?;
+    let any = crate::algebra::balanced(tests, Expr::or).unwrap_or(lit(false));
+    Ok(if test.negated { !any } else { any })
+}
+
 fn unify_case(case: &mut Case, schema: &DFSchema) -> Result<()> {
     let (mut tests, mut results): (Vec<&mut Expr>, Vec<&mut Expr>) =
         case.when_then_expr.iter_mut().map(|(test, result)| (&mut **test, &mut **result)).unzip();
@@ -194,6 +247,10 @@ fn function(mut call: ScalarFunction, schema: &DFSchema) -> Result<Expr> {
         }
         "concat" | "concat_ws" => map_args(&mut call.args, &|arg, from| {
             if crate::functions::prints_differently(&from) { TO_TEXT.call(vec![arg]) } else { arg }
+        })?,
+        "abs" => map_args(&mut call.args, &|arg, from| match from {
+            DataType::Int8 => cast(arg, DataType::Int16),
+            _ => arg,
         })?,
         "date_part" => return date_part(call, schema),
         _ => {}

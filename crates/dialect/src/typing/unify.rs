@@ -39,6 +39,7 @@ pub fn unify_typed(operands: Vec<&mut Expr>, types: &[DataType]) {
         || first.is_temporal()
         || *first == DataType::Boolean;
     let target = if uniform && takes_quoted { Some(first.clone()) } else { preferred(&known) };
+    let target = target.map(|target| holding_constants(target, &operands, types));
     let decimal = known.into_iter().find(|data_type| data_type.is_decimal());
     for (operand, from) in operands.into_iter().zip(types) {
         if let Some(target) = &target {
@@ -46,6 +47,26 @@ pub fn unify_typed(operands: Vec<&mut Expr>, types: &[DataType]) {
         } else if let Some(literal) = decimal.and_then(|decimal| as_decimal(operand, decimal)) {
             *operand = literal;
         }
+    }
+}
+
+pub fn is_coarse(data_type: &DataType) -> bool {
+    matches!(data_type, DataType::Timestamp(TimeUnit::Second | TimeUnit::Millisecond, _))
+}
+
+/// A constant can be too fine for milliseconds, or too far away for nanoseconds.
+fn holding_constants(target: DataType, operands: &[&mut Expr], types: &[DataType]) -> DataType {
+    let DataType::Timestamp(unit, zone) = &target else { return target };
+    let may_not_fit = |operand: &Expr, from| match unit {
+        TimeUnit::Nanosecond => {
+            let is_literal = |expr: &Expr| matches!(expr, Expr::Literal(..));
+            is_literal(operand) && !is_literal(&convert(operand.clone(), from, &target))
+        }
+        _ => is_coarse(&target) && is_quoted(operand),
+    };
+    match operands.iter().zip(types).any(|(operand, from)| may_not_fit(operand, from)) {
+        true => DataType::Timestamp(TimeUnit::Microsecond, zone.clone()),
+        false => target,
     }
 }
 

@@ -1,7 +1,10 @@
 //! Decodes a file's columns into the types of the table's fields.
 
-use arrow::array::{ArrayRef, new_null_array};
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, AsArray, new_null_array};
 use arrow::compute::CastOptions;
+use arrow::datatypes::{ArrowPrimitiveType, DataType, Float32Type, Float64Type};
 use datafusion::common::Result;
 use datafusion::common::nested_struct::cast_column;
 use parquet::arrow::arrow_reader::{
@@ -74,7 +77,7 @@ impl Columns {
         let mut columns = vec![None; shape.scan.fields.fields().len()];
         for &(field, position) in &self.fields {
             let data_type = shape.scan.fields.field(field).data_type();
-            columns[field] = Some(match position.map(|position| &stored[position]) {
+            let column = match position.map(|position| &stored[position]) {
                 None => new_null_array(data_type, rows),
                 Some(column) if column.data_type() == data_type => column.clone(),
                 Some(column) => {
@@ -82,6 +85,11 @@ impl Columns {
                     cast_column(column, data_type, &strict)
                         .map_err(|cause| fail(mismatch(file, field, &cause.strip_backtrace())))?
                 }
+            };
+            columns[field] = Some(match data_type {
+                DataType::Float32 => with_one_nan::<Float32Type>(column, f32::is_nan, f32::NAN),
+                DataType::Float64 => with_one_nan::<Float64Type>(column, f64::is_nan, f64::NAN),
+                _ => column,
             });
         }
         Ok((columns, rows))
@@ -108,6 +116,19 @@ fn split_reader(
     };
     let rows = Some(rows).filter(|rows| rows.skipped_row_count() > 0);
     ParquetRecordBatchReader::try_new_with_row_groups(&levels, &pages, shape.batch_rows, rows)
+}
+
+/// Arrow orders floats by their bits, and SQL has one NaN, which is above every number.
+fn with_one_nan<T: ArrowPrimitiveType>(
+    column: ArrayRef,
+    is_nan: impl Fn(T::Native) -> bool,
+    nan: T::Native,
+) -> ArrayRef {
+    let floats = column.as_primitive::<T>();
+    match floats.values().iter().fold(false, |found, &value| found | is_nan(value)) {
+        true => Arc::new(floats.unary::<_, T>(|value| if is_nan(value) { nan } else { value })),
+        false => column,
+    }
 }
 
 fn mismatch(file: &OpenFile, field: usize, cause: &str) -> Error {

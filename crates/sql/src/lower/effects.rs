@@ -63,6 +63,7 @@ const TOTAL_FUNCTIONS: &[&str] = &[
     "nullif",
     "nvl",
     "octet_length",
+    "one_nan",
     "random",
     "replace",
     "reverse",
