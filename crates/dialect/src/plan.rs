@@ -6,10 +6,10 @@ use std::pin::pin;
 use datafusion::execution::SessionState;
 use datafusion::logical_expr::LogicalPlan;
 use datafusion::sql::parser::Statement;
-use pivotwell_protocol::{Result, SqlState};
+use pivotwell_protocol::Result;
 
 use crate::limits::with_deep_stack;
-use crate::syntax::{Naming, rewrite};
+use crate::syntax::{Naming, reads_table_as_struct, rename_tables, rewrite};
 use crate::to_error;
 use crate::with::WithNames;
 
@@ -19,16 +19,21 @@ use crate::with::WithNames;
 /// [`crate::column_names`] says.
 pub async fn plan(state: &SessionState, statement: Statement) -> Result<LogicalPlan> {
     let mut planning = pin!(async {
-        match attempt(state, statement.clone(), Naming::Plain).await {
-            // A name in the select list may clash with a column that only the planner knows of.
-            Err(error)
-                if [SqlState::AMBIGUOUS_COLUMN, SqlState::SYNTAX_OR_ACCESS_RULE]
-                    .contains(&error.state) =>
-            {
-                attempt(state, statement, Naming::Numbered).await.or(Err(error))
-            }
-            settled => settled,
+        let plain = attempt(state, statement.clone(), Naming::Plain).await;
+        let mut renamed = statement.clone();
+        let is_misread = match &plain {
+            Ok(plan) => reads_table_as_struct(plan, &mut renamed),
+            // A name may clash with a column that only the planner knows of.
+            Err(_) => match attempt(state, statement, Naming::Numbered).await {
+                Ok(plan) if !reads_table_as_struct(&plan, &mut renamed) => return Ok(plan),
+                _ => true,
+            },
+        };
+        if !is_misread {
+            return plain;
         }
+        rename_tables(&mut renamed);
+        attempt(state, renamed, Naming::Numbered).await.or(plain)
     });
     poll_fn(|context| with_deep_stack(|| planning.as_mut().poll(context))).await
 }

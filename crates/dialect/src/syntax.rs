@@ -1,28 +1,34 @@
 //! Respells what DataFusion's SQL planner would refuse or misread, and hooks into that planner.
 
 mod exprs;
+mod grouping_sets;
 mod hooks;
 mod pattern;
 mod select_list;
+mod tables;
 mod using;
+mod windows;
 
 use std::ops::ControlFlow;
 
 use datafusion::sql::parser::Statement;
 use datafusion::sql::sqlparser::ast::{
-    Expr, Ident, LimitClause, Query, Select, SetExpr, TableAlias, TableFactor, Value, VisitMut,
-    VisitorMut,
+    Expr, Ident, LimitClause, Query, Select, SelectItem, SetExpr, TableAlias, TableFactor, Value,
+    VisitMut, VisitorMut,
 };
 use pivotwell_protocol::{Error, Result, SqlState};
 
 pub use self::hooks::Hooks;
+pub use self::tables::{reads_table_as_struct, rename_tables};
 pub use self::using::is_using_marker;
 
-/// How the outermost select list is named in the plan.
+/// How columns are named in the plan.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Naming {
     /// Only the names that are known to clash carry their position.
     Plain,
+    /// The outermost select list is numbered, casts show in names, and a function's one column is
+    /// named by its alias.
     Numbered,
 }
 
@@ -45,6 +51,9 @@ impl VisitorMut for Rewriter {
     fn pre_visit_query(&mut self, query: &mut Query) -> ControlFlow<Error> {
         let naming = (self.depth == 0).then_some(self.naming);
         self.depth += 1;
+        for with in query.with.iter_mut().filter(|with| with.recursive) {
+            with.cte_tables.iter_mut().for_each(|table| widen_seed(&mut table.query.body));
+        }
         match query.body.as_mut() {
             SetExpr::Select(select) => select_list::name(select, query.order_by.as_mut(), naming),
             operation => name_operands(operation),
@@ -52,18 +61,23 @@ impl VisitorMut for Rewriter {
         flow(fetch_as_limit(query))
     }
 
-    fn post_visit_query(&mut self, _: &mut Query) -> ControlFlow<Error> {
+    fn post_visit_query(&mut self, query: &mut Query) -> ControlFlow<Error> {
         self.depth -= 1;
-        ControlFlow::Continue(())
+        let SetExpr::Select(select) = query.body.as_ref() else { return ControlFlow::Continue(()) };
+        flow(windows::inherit_in(&mut query.order_by, &select.named_window))
     }
 
     fn post_visit_select(&mut self, select: &mut Select) -> ControlFlow<Error> {
         using::mark_shared_names(select);
         select.from.iter_mut().for_each(using::isolate);
-        ControlFlow::Continue(())
+        flow(windows::inherit_in_select(select))
     }
 
     fn post_visit_table_factor(&mut self, table: &mut TableFactor) -> ControlFlow<Error> {
+        tables::as_unnest(table);
+        if self.naming == Naming::Numbered {
+            tables::name_only_column(table);
+        }
         match table {
             // Unqualified columns would clash with any other table's of the same name.
             TableFactor::Derived { alias: missing @ None, .. } => {
@@ -81,7 +95,11 @@ impl VisitorMut for Rewriter {
     }
 
     fn post_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<Error> {
-        flow(exprs::respell(expr))
+        flow(exprs::respell(expr))?;
+        if self.naming == Naming::Numbered {
+            exprs::show_cast(expr);
+        }
+        ControlFlow::Continue(())
     }
 }
 
@@ -100,6 +118,25 @@ fn name_operands(operation: &mut SetExpr) {
             name_operands(right);
         }
         _ => {}
+    }
+}
+
+/// The seed of a recursion fixes its types, and a constant such as `1.0` has room for two digits.
+fn widen_seed(body: &mut SetExpr) {
+    let SetExpr::SetOperation { left, .. } = body else { return };
+    match left.as_mut() {
+        SetExpr::Select(select) => {
+            for item in &mut select.projection {
+                if let SelectItem::UnnamedExpr(expr) | SelectItem::ExprWithAlias { expr, .. } = item
+                {
+                    exprs::widen_constant(expr);
+                }
+            }
+        }
+        SetExpr::Values(values) => {
+            values.rows.iter_mut().flat_map(|row| row.iter_mut()).for_each(exprs::widen_constant)
+        }
+        nested => widen_seed(nested),
     }
 }
 

@@ -3,15 +3,16 @@
 use std::ops::ControlFlow;
 
 use datafusion::sql::sqlparser::ast::{
-    BinaryOperator, CastKind, CharacterLength, DataType, ExactNumberInfo, Expr, Function,
-    FunctionArg, FunctionArgExpr, FunctionArgumentList, FunctionArguments, Ident, ObjectName,
-    Query, SelectItem, SetExpr, TableFactor, UnaryOperator, Value, visit_expressions_mut,
+    AccessExpr, BinaryOperator, CastKind, CharacterLength, DataType, ExactNumberInfo, Expr,
+    Function, FunctionArg, FunctionArgExpr, FunctionArgumentList, FunctionArguments, Ident,
+    ObjectName, Query, SelectItem, SetExpr, TableFactor, UnaryOperator, Value, visit_expressions,
+    visit_expressions_mut,
 };
 use datafusion::sql::sqlparser::dialect::GenericDialect;
 use datafusion::sql::sqlparser::parser::Parser;
 use pivotwell_protocol::{Error, Result, SqlState};
 
-use crate::functions::{ROW, TO_NUMERIC};
+use crate::functions::{NAMED_CAST, QUOTIENT_SCALE, ROW, TO_NUMERIC};
 use crate::names::folded;
 use crate::parse::take;
 
@@ -21,10 +22,25 @@ const SYNONYMS: &[(&str, &str)] = &[
     ("ceiling", "ceil"),
     ("every", "bool_and"),
     ("pow", "power"),
+    ("quantile_cont", "percentile_cont"),
     ("sign", "signum"),
     ("statement_timestamp", "now"),
     ("transaction_timestamp", "now"),
     ("variance", "var_samp"),
+];
+
+/// Functions that are unsigned in DataFusion, and so would be `numeric` to arithmetic and clients.
+const COUNTS: &[&str] = &[
+    "approx_distinct",
+    "array_length",
+    "array_ndims",
+    "array_position",
+    "cardinality",
+    "dense_rank",
+    "ntile",
+    "rank",
+    "regr_count",
+    "row_number",
 ];
 
 /// Respells one node, whose operands are done.
@@ -59,7 +75,18 @@ pub fn respell(expr: &mut Expr) -> Result<()> {
             format: None,
             array: false,
         } => convert(*value, data_type),
-        Expr::Function(function) => function_call(function),
+        Expr::Function(function) => function_call(function)?,
+        Expr::CompoundFieldAccess { root, mut access_chain }
+            if matches!(*root, Expr::Nested(_)) =>
+        {
+            for access in &mut access_chain {
+                if let AccessExpr::Dot(Expr::Identifier(field)) = access {
+                    *access =
+                        AccessExpr::Dot(Expr::value(Value::SingleQuotedString(folded(field))));
+                }
+            }
+            Expr::CompoundFieldAccess { root, access_chain }
+        }
         pattern @ (Expr::Like { .. } | Expr::ILike { .. } | Expr::SimilarTo { .. }) => {
             super::pattern::respell(pattern)?
         }
@@ -84,6 +111,42 @@ pub fn keep_cast(cell: &mut Expr) {
     }
 }
 
+/// Gives a `numeric` of no stated size as many decimals as a quotient has.
+pub fn widen_constant(expr: &mut Expr) {
+    let widest = DataType::Numeric(ExactNumberInfo::PrecisionAndScale(38, QUOTIENT_SCALE.into()));
+    match expr {
+        Expr::Value(constant) if matches!(&constant.value, Value::Number(digits, _) if digits.contains('.')) =>
+        {
+            *expr = cast(take(expr), widest);
+        }
+        Expr::Cast {
+            data_type:
+                unsized_type @ (DataType::Numeric(ExactNumberInfo::None)
+                | DataType::Decimal(ExactNumberInfo::None)),
+            ..
+        } => *unsized_type = widest,
+        _ => {}
+    }
+}
+
+/// The planner names a cast after its operand, so two casts of one column would be one key.
+pub fn show_cast(expr: &mut Expr) {
+    if let Expr::Cast { expr: operand, data_type, .. } = expr
+        && reads_column(operand)
+    {
+        let name = Expr::value(Value::SingleQuotedString(data_type.to_string().to_lowercase()));
+        *expr = call(NAMED_CAST.name(), vec![take(expr), name]);
+    }
+}
+
+pub fn reads_column(expr: &Expr) -> bool {
+    let search = visit_expressions(expr, |part| match part {
+        Expr::Identifier(_) | Expr::CompoundIdentifier(_) => ControlFlow::Break(()),
+        _ => ControlFlow::Continue(()),
+    });
+    search.is_break()
+}
+
 /// `generate_series` takes timestamps in no other unit.
 pub fn in_nanoseconds(arg: &mut FunctionArg) {
     let Some(arg) = unnamed(arg) else { return };
@@ -100,7 +163,7 @@ pub fn in_nanoseconds(arg: &mut FunctionArg) {
     });
 }
 
-fn call(name: &str, args: Vec<Expr>) -> Expr {
+pub fn call(name: &str, args: Vec<Expr>) -> Expr {
     let args =
         args.into_iter().map(|arg| FunctionArg::Unnamed(FunctionArgExpr::Expr(arg))).collect();
     Expr::Function(Function {
@@ -175,19 +238,37 @@ fn is_beyond_numeric(value: &Value) -> bool {
     digits.len() as u32 + exponent.map_or(0, i32::unsigned_abs) > 40
 }
 
-fn function_call(mut function: Function) -> Expr {
+fn function_call(mut function: Function) -> Result<Expr> {
     let name = match function.name.0.as_slice() {
         [name] => name.as_ident().map(folded).unwrap_or_default(),
-        _ => return Expr::Function(function),
+        _ => return Ok(Expr::Function(function)),
     };
     if let Some((_, known)) = SYNONYMS.iter().find(|(written, _)| *written == name) {
         function.name = ObjectName::from(vec![Ident::new(*known)]);
+    }
+    if let FunctionArguments::List(list) = &function.args
+        && let [FunctionArg::Unnamed(FunctionArgExpr::QualifiedWildcard(table))] = &list.args[..]
+    {
+        let message = format!("{name}({table}.*) is not supported");
+        return Err(Error::new(SqlState::FEATURE_NOT_SUPPORTED, message)
+            .with_hint("Name one of the table's columns, or write a bare *."));
+    }
+    if COUNTS.contains(&name.as_str()) {
+        return Ok(cast(Expr::Function(function), DataType::BigInt(None)));
+    }
+    // Only these two can leave rows behind as a frame slides.
+    match (name.as_str(), &function.over) {
+        ("bool_or", Some(_)) => function.name = ObjectName::from(vec![Ident::new("max")]),
+        ("bool_and" | "every", Some(_)) => {
+            function.name = ObjectName::from(vec![Ident::new("min")])
+        }
+        _ => {}
     }
     let mut args: Vec<&mut Expr> = match &mut function.args {
         FunctionArguments::List(list) => list.args.iter_mut().filter_map(unnamed).collect(),
         _ => vec![],
     };
-    match (name.as_str(), args.as_mut_slice()) {
+    Ok(match (name.as_str(), args.as_mut_slice()) {
         ("mod", [left, right]) => binary(take(left), BinaryOperator::Modulo, take(right)),
         ("div", [left, right]) => {
             let exact = |operand: &mut Expr| call(TO_NUMERIC.name(), vec![take(operand)]);
@@ -210,8 +291,35 @@ fn function_call(mut function: Function) -> Expr {
             "timezone",
             vec![Expr::value(Value::SingleQuotedString("UTC".into())), call("now", vec![])],
         ),
+        ("percentile_disc", [fraction]) if function.within_group.len() == 1 => {
+            discrete_percentile(take(fraction), &function)
+        }
         _ => Expr::Function(function),
-    }
+    })
+}
+
+/// Picks from the sorted values of the group.
+fn discrete_percentile(fraction: Expr, written: &Function) -> Expr {
+    let order = &written.within_group[0];
+    let known = Expr::IsNotNull(Box::new(order.expr.clone()));
+    let filter = written
+        .filter
+        .iter()
+        .fold(known, |known, filter| binary(known, BinaryOperator::And, filter.as_ref().clone()));
+    let over_known = |aggregate| {
+        let mut values = call(aggregate, vec![order.expr.clone()]);
+        if let Expr::Function(call) = &mut values {
+            (call.filter, call.over) = (Some(Box::new(filter.clone())), written.over.clone());
+        }
+        values
+    };
+    let direction = if order.options.asc == Some(false) { "DESC" } else { "ASC" };
+    let direction = Expr::value(Value::SingleQuotedString(direction.into()));
+    let sorted = call("array_sort", vec![over_known("array_agg"), direction]);
+    let rank = call("ceil", vec![binary(fraction, BinaryOperator::Multiply, over_known("count"))]);
+    let first = Expr::value(Value::Number("1".into(), false));
+    let rank = call("greatest", vec![first, cast(rank, DataType::BigInt(None))]);
+    call("array_element", vec![sorted, rank])
 }
 
 /// Whether a format is one of PostgreSQL's templates, and not for `strftime`.
@@ -219,7 +327,7 @@ fn is_template(format: &Expr) -> bool {
     !format.to_string().contains('%')
 }
 
-fn unnamed(arg: &mut FunctionArg) -> Option<&mut Expr> {
+pub fn unnamed(arg: &mut FunctionArg) -> Option<&mut Expr> {
     match arg {
         FunctionArg::Unnamed(FunctionArgExpr::Expr(expr)) => Some(expr),
         _ => None,

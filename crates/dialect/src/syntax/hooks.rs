@@ -85,7 +85,10 @@ impl ExprPlanner for Hooks {
         &self,
         mut call: RawAggregateExpr,
     ) -> Result<PlannerResult<RawAggregateExpr>> {
-        call.args.iter_mut().chain(call.filter.as_deref_mut()).for_each(tell_apart);
+        // The arguments of `grouping` must stay equal to the keys that they name.
+        if call.func.name() != "grouping" {
+            call.args.iter_mut().chain(call.filter.as_deref_mut()).for_each(tell_apart);
+        }
         Ok(PlannerResult::Original(call))
     }
 

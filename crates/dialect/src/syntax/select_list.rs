@@ -54,7 +54,16 @@ pub fn name(select: &mut Select, order_by: Option<&mut OrderBy>, naming: Option<
         keys.iter_mut().for_each(|key| resolve_position(key, &select.projection));
     }
     if let GroupByExpr::Expressions(keys, _) = &mut select.group_by {
+        keys.iter_mut().for_each(|key| super::grouping_sets::spell_out(key, &select.projection));
         drop_repeats(keys);
+    }
+    for item in &mut select.projection {
+        // DataFusion's yields a list, and PostgreSQL's yields rows.
+        if let SelectItem::ExprWithAlias { expr, .. } = item
+            && matches!(expr, Expr::Function(call) if call.name.to_string().eq_ignore_ascii_case("generate_series"))
+        {
+            *expr = super::exprs::call("unnest", vec![take(expr)]);
+        }
     }
 }
 
@@ -128,7 +137,7 @@ fn is_in_wildcard(select: &Select, at: usize, name: &str) -> bool {
     folded(column) == name && select.projection.iter().any(covers)
 }
 
-fn resolve_position(key: &mut Expr, items: &[SelectItem]) {
+pub fn resolve_position(key: &mut Expr, items: &[SelectItem]) {
     let Expr::Value(constant) = key else { return };
     let Value::Number(position, _) = &constant.value else { return };
     let item =

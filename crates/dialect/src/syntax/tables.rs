@@ -1,0 +1,171 @@
+//! Items of `FROM`: functions that yield rows, and names that the planner would misread.
+
+use std::collections::HashSet;
+use std::convert::Infallible;
+use std::ops::ControlFlow;
+
+use datafusion::common::tree_node::TreeNodeRecursion;
+use datafusion::logical_expr::{self, LogicalPlan};
+use datafusion::sql::parser::Statement;
+use datafusion::sql::sqlparser::ast::{
+    Expr, FunctionArg, Ident, ObjectName, Select, SelectItem, SelectItemQualifiedWildcardKind,
+    TableAlias, TableAliasColumnDef, TableFactor, Value, VisitMut, VisitorMut,
+};
+
+use super::exprs::{call, reads_column, unnamed};
+use crate::algebra::mentions;
+use crate::names::{folded, numbered};
+use crate::parse::standard_part;
+
+/// Only `UNNEST` can read the tables to its left, and it cannot number its rows.
+pub fn as_unnest(table: &mut TableFactor) {
+    let list = |name: &ObjectName, args: &mut [FunctionArg]| {
+        let args: Vec<Expr> = args.iter_mut().filter_map(unnamed).map(|arg| arg.clone()).collect();
+        match last_part(name)?.as_str() {
+            "unnest" => Some(args),
+            name @ ("generate_series" | "range") if args.iter().any(reads_column) => {
+                Some(vec![call(name, args)])
+            }
+            _ => None,
+        }
+    };
+    let found = match table {
+        TableFactor::Function { name, args, alias, with_ordinality, .. } => {
+            list(name, args).map(|lists| (lists, alias.take(), *with_ordinality))
+        }
+        TableFactor::Table { name, args: Some(args), alias, with_ordinality, .. } => {
+            list(name, &mut args.args).map(|lists| (lists, alias.take(), *with_ordinality))
+        }
+        _ => None,
+    };
+    if let Some((array_exprs, alias, with_ordinality)) = found {
+        let (with_offset, with_offset_alias) = (false, None);
+        *table = TableFactor::UNNEST {
+            alias,
+            array_exprs,
+            with_offset,
+            with_offset_alias,
+            with_ordinality,
+        };
+    }
+    if let TableFactor::UNNEST { array_exprs, with_ordinality: numbers @ true, .. } = table
+        && let [list] = array_exprs.as_slice()
+    {
+        let one = Expr::value(Value::Number("1".into(), false));
+        let length = call("array_length", vec![list.clone()]);
+        array_exprs.push(call("generate_series", vec![one, length]));
+        *numbers = false;
+    }
+}
+
+/// In PostgreSQL the alias of a function names its one column too.
+pub fn name_only_column(table: &mut TableFactor) {
+    if let TableFactor::UNNEST { alias: Some(alias), .. }
+    | TableFactor::Table { args: Some(_), alias: Some(alias), .. } = table
+        && alias.columns.is_empty()
+    {
+        alias.columns.push(TableAliasColumnDef { name: alias.name.clone(), data_type: None });
+    }
+}
+
+/// Whether the planner took `t.x` for a field of a column `t`, though a table has that name.
+pub fn reads_table_as_struct(plan: &LogicalPlan, statement: &mut Statement) -> bool {
+    let tables = table_names(statement);
+    let is_misread = |expr: &logical_expr::Expr| match expr {
+        logical_expr::Expr::ScalarFunction(call) if call.name() == "get_field" => {
+            let column = call.args.first().and_then(|arg| arg.try_as_col());
+            column.is_some_and(|column| tables.contains(&column.name))
+        }
+        _ => false,
+    };
+    let search = plan.apply_with_subqueries(|node| match mentions(node, is_misread) {
+        true => Ok(TreeNodeRecursion::Stop),
+        false => Ok(TreeNodeRecursion::Continue),
+    });
+    matches!(search, Ok(TreeNodeRecursion::Stop))
+}
+
+/// Gives each table an alias that is no column's name.
+pub fn rename_tables(statement: &mut Statement) {
+    let mut renamer = Renamer(table_names(statement));
+    if let Some(statement) = standard_part(statement) {
+        let _ = statement.visit(&mut renamer);
+    }
+}
+
+fn table_names(statement: &mut Statement) -> HashSet<String> {
+    struct Names(HashSet<String>);
+
+    impl VisitorMut for Names {
+        type Break = Infallible;
+
+        fn pre_visit_table_factor(&mut self, table: &mut TableFactor) -> ControlFlow<Infallible> {
+            self.0.extend(name_of(table).map(|(name, _)| name));
+            ControlFlow::Continue(())
+        }
+    }
+
+    let mut names = Names(HashSet::new());
+    if let Some(statement) = standard_part(statement) {
+        let _ = statement.visit(&mut names);
+    }
+    names.0
+}
+
+/// What qualifies a table's columns, and where its alias goes.
+fn name_of(table: &mut TableFactor) -> Option<(String, &mut Option<TableAlias>)> {
+    let (own, alias) = match table {
+        TableFactor::Table { name, alias, args: None, .. } => (last_part(name), alias),
+        TableFactor::Derived { alias, .. } => (None, alias),
+        _ => return None,
+    };
+    Some((alias.as_ref().map(|alias| folded(&alias.name)).or(own)?, alias))
+}
+
+fn last_part(name: &ObjectName) -> Option<String> {
+    name.0.last()?.as_ident().map(folded)
+}
+
+struct Renamer(HashSet<String>);
+
+impl Renamer {
+    fn renamed(&self, name: String) -> Option<Ident> {
+        self.0.contains(&name).then(|| Ident::with_quote('"', numbered(&name, 0)))
+    }
+}
+
+impl VisitorMut for Renamer {
+    type Break = Infallible;
+
+    fn pre_visit_table_factor(&mut self, table: &mut TableFactor) -> ControlFlow<Infallible> {
+        if let Some((name, alias)) = name_of(table)
+            && let Some(name) = self.renamed(name)
+        {
+            let columns = alias.take().map(|alias| alias.columns).unwrap_or_default();
+            *alias = Some(TableAlias { explicit: true, name, columns, at: None });
+        }
+        ControlFlow::Continue(())
+    }
+
+    fn pre_visit_select(&mut self, select: &mut Select) -> ControlFlow<Infallible> {
+        for item in &mut select.projection {
+            if let SelectItem::QualifiedWildcard(SelectItemQualifiedWildcardKind::ObjectName(of), _) =
+                item
+                && let Some(name) = last_part(of).and_then(|name| self.renamed(name))
+            {
+                *of = ObjectName::from(vec![name]);
+            }
+        }
+        ControlFlow::Continue(())
+    }
+
+    fn pre_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<Infallible> {
+        if let Expr::CompoundIdentifier(parts) = expr
+            && let Some(first) = parts.first_mut()
+            && let Some(name) = self.renamed(folded(first))
+        {
+            *first = name;
+        }
+        ControlFlow::Continue(())
+    }
+}

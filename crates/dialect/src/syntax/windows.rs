@@ -1,0 +1,56 @@
+//! Windows that build on a named one, whose clauses the planner would silently leave out.
+
+use std::ops::ControlFlow;
+
+use datafusion::sql::sqlparser::ast::{
+    Expr, NamedWindowDefinition, NamedWindowExpr, Select, VisitMut, WindowSpec, WindowType,
+    visit_expressions_mut,
+};
+use pivotwell_protocol::{Error, Result, SqlState};
+
+use crate::names::folded;
+
+pub fn inherit_in_select(select: &mut Select) -> Result<()> {
+    let mut windows = std::mem::take(&mut select.named_window);
+    for at in 0..windows.len() {
+        if let (earlier, [NamedWindowDefinition(_, NamedWindowExpr::WindowSpec(own)), ..]) =
+            windows.split_at_mut(at)
+        {
+            inherit(own, earlier)?;
+        }
+    }
+    inherit_in(&mut select.projection, &windows)?;
+    inherit_in(&mut select.qualify, &windows)?;
+    select.named_window = windows;
+    Ok(())
+}
+
+pub fn inherit_in(clause: &mut impl VisitMut, windows: &[NamedWindowDefinition]) -> Result<()> {
+    let outcome = visit_expressions_mut(clause, |expr| match expr {
+        Expr::Function(call) => match &mut call.over {
+            Some(WindowType::WindowSpec(own)) => super::flow(inherit(own, windows)),
+            _ => ControlFlow::Continue(()),
+        },
+        _ => ControlFlow::Continue(()),
+    });
+    outcome.break_value().map_or(Ok(()), Err)
+}
+
+fn inherit(own: &mut WindowSpec, windows: &[NamedWindowDefinition]) -> Result<()> {
+    let Some(name) = own.window_name.take().as_ref().map(folded) else { return Ok(()) };
+    let base = windows.iter().find(|window| folded(&window.0) == name);
+    let Some(NamedWindowDefinition(_, NamedWindowExpr::WindowSpec(base))) = base else {
+        return Err(Error::new(
+            SqlState::SYNTAX_ERROR,
+            format!("window \"{name}\" does not exist"),
+        ));
+    };
+    if !own.partition_by.is_empty() || !(own.order_by.is_empty() || base.order_by.is_empty()) {
+        let message = format!("cannot override a clause of window \"{name}\"");
+        return Err(Error::new(SqlState::SYNTAX_ERROR, message));
+    }
+    own.partition_by = base.partition_by.clone();
+    own.order_by.extend(base.order_by.clone());
+    own.window_frame = own.window_frame.take().or_else(|| base.window_frame.clone());
+    Ok(())
+}
