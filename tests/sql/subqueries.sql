@@ -100,3 +100,18 @@ SELECT a.id, y FROM a, LATERAL (SELECT a.k + 1 AS x) p, LATERAL (SELECT x * 2 AS
 SELECT a.id, x FROM a, LATERAL (VALUES (a.k), (a.v)) t(x);
 SELECT a.id, c.id, m.id FROM a, c JOIN LATERAL (SELECT id FROM b WHERE b.k = a.k AND b.v = c.v) m ON true;
 SELECT id, tag FROM types, unnest(tags) t(tag);
+
+-- Outer rows that could come out differently twice are computed once.
+SELECT count(*), min(n) FROM (
+    SELECT (SELECT count(*) FROM b WHERE b.id > x.r - 1) AS n FROM (SELECT random() AS r FROM a) x
+) y;
+SELECT count(*), min(n) FROM (
+    SELECT (SELECT count(*) FROM b WHERE b.id > -x.id - x.place) AS n
+    FROM (SELECT a.id, row_number() OVER (ORDER BY c.k > 9) AS place FROM a, c) x
+) y;
+SELECT count(*) FROM (SELECT id FROM a LIMIT 3) x, c
+WHERE (SELECT max(id) FROM b WHERE b.id > -x.id - c.id) = 9;
+
+-- A qualifier means a table before it means a column.
+SELECT id, (SELECT count(*) FROM b WHERE b.k = s.k) FROM a s;
+SELECT v.* FROM a v WHERE EXISTS (SELECT 1 FROM b WHERE b.id = v.k AND v > 10);

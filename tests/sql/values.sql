@@ -71,3 +71,30 @@ SELECT id, NOT (k IN (1, 2, 3, 4, 5) AND k IN (6, 7, 8, 9)), k IN (1, 2, 3, 4) A
 SELECT id, CASE WHEN v = 0 THEN false WHEN 100 / v > 4 THEN true ELSE false END FROM a WHERE v <> 20;
 SELECT id FROM a WHERE CASE WHEN v <> 0 THEN 100 / v > 6 ELSE false END;
 SELECT g, min(x)::text = 'NaN', max(x) > 1e300, max(x) < -1.7976931348623157e308 FROM (VALUES (1, 1::double precision), (1, 'NaN'), (1, 2), (2, '-inf')) t(g, x) GROUP BY g;
+
+-- There is one NaN, above every number, whether it is stored or computed. And one zero.
+SELECT id FROM edges WHERE x > 100;
+SELECT x, count(*) FROM edges GROUP BY x ORDER BY x;
+SELECT id, -x > 5, x * 0 > 5, x - x < 0, x / 2 * (x - x) = 'NaN', greatest(x * 0, 1) FROM edges;
+SELECT id FROM edges ORDER BY x * 0, id;
+SELECT id FROM edges ORDER BY x, id;
+SELECT count(DISTINCT x), count(DISTINCT -x), min(x - x), max(-x) FROM edges;
+SELECT id, rank() OVER (ORDER BY x), count(*) OVER (PARTITION BY x) FROM edges;
+
+-- A constant between two ticks of a coarse timestamp is neither of them.
+SELECT id, millis < timestamp '2024-01-01 00:00:00.0005', millis = timestamp '2024-01-01 00:00:00.0005',
+    timestamp '2024-01-01 00:00:00.0005' <= millis, millis > timestamp '1969-12-31 23:59:59.9995'
+FROM edges;
+-- duckdb: SELECT abs(tiny::integer) FROM edges
+SELECT abs(tiny) FROM edges;
+
+-- Ranks and lengths are signed integers.
+-- duckdb: SELECT id, (row_number() OVER (ORDER BY id) - 4) // 3, -rank() OVER (ORDER BY k) FROM a
+SELECT id, (row_number() OVER (ORDER BY id) - 4) / 3, -rank() OVER (ORDER BY k) FROM a;
+-- duckdb: SELECT id, len(tags) // 2 FROM types WHERE id <> 2
+SELECT id, cardinality(tags) / 2 FROM types WHERE id <> 2;
+
+SELECT id, millis < '2024-01-01 00:00:00.0005', millis IN (timestamp '2024-01-01 00:00:00.0005', timestamp '2024-01-02') FROM edges;
+-- duckdb: SELECT id FROM types WHERE moment IS NOT NULL
+SELECT id FROM types WHERE moment::timestamp(9) < '9999-12-31';
+SELECT id, single::integer, single::numeric(6, 2) FROM types;

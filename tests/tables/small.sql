@@ -34,3 +34,14 @@ INSERT INTO types VALUES
     (4, false, 0, 0, 0, 0, 0, '', '2000-01-01', '2000-01-01 00:00:00',
         '2000-01-01 00:00:00+00', 'abc', [7]),
     (5, NULL, NULL, NULL, NULL, NULL, NULL, NULL, NULL, NULL, NULL, NULL, NULL);
+
+-- NaN and zero with either sign, and the edges of narrow types.
+CREATE TABLE edges (id integer, x double, tiny tinyint, millis timestamp_ms, clock time);
+INSERT INTO edges VALUES
+    (1, 'nan', 127, '2024-01-01 00:00:00', '08:00'),
+    (2, -('nan'::double), 125, '2024-01-01 00:00:00.001', '08:00'),
+    (3, 0, -128, '2023-12-31 23:59:59.999', '23:00'),
+    (4, -(0::double), -127, '2024-01-01 00:00:00', '00:00'),
+    (5, 'inf', 0, '2024-01-02 00:00:00', '12:00'),
+    (6, -2, 1, '1969-12-31 23:59:59.999', '12:00'),
+    (7, NULL, NULL, NULL, NULL);
