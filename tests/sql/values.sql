@@ -98,3 +98,4 @@ SELECT id, millis < '2024-01-01 00:00:00.0005', millis IN (timestamp '2024-01-01
 -- duckdb: SELECT id FROM types WHERE moment IS NOT NULL
 SELECT id FROM types WHERE moment::timestamp(9) < '9999-12-31';
 SELECT id, single::integer, single::numeric(6, 2) FROM types;
+SELECT id FROM types WHERE price::numeric(10, 1) = 20.0;

@@ -15,7 +15,9 @@ use super::arithmetic::{arithmetic, fits_integer, negation};
 use super::floats::{allow_any_nan, unsign_zero};
 use super::unify::{is_coarse, unify, unify_typed};
 use crate::aggregates::SUM_BIGINT;
-use crate::functions::{FLOAT_TO_DECIMAL, INTERVAL_SPAN, JUSTIFY_HOURS, ROUND_TO_BIGINT, TO_TEXT};
+use crate::functions::{
+    FLOAT_TO_DECIMAL, INTERVAL_SPAN, JUSTIFY_HOURS, ROUND_TO_BIGINT, TO_NUMERIC, TO_TEXT,
+};
 
 pub fn typed(expr: Expr, schema: &DFSchema) -> Result<Expr> {
     let mut expr = match expr {
@@ -125,6 +127,12 @@ pub fn convert(value: Expr, from: &DataType, to: &DataType) -> Expr {
         (_, DataType::Decimal128(precision, scale)) if from.is_floating() => {
             let like = lit(ScalarValue::Decimal128(Some(0), *precision, *scale));
             return FLOAT_TO_DECIMAL.call(vec![value, like]);
+        }
+        // Inside a call, since DataFusion drops a cast that is compared with a constant.
+        (DataType::Decimal128(_, had), DataType::Decimal128(_, kept))
+            if kept < had && value.any_column_refs() =>
+        {
+            return TO_NUMERIC.call(vec![cast(value, to.clone())]);
         }
         _ if to.is_string() && crate::functions::prints_differently(from) => {
             (TO_TEXT.call(vec![value]), DataType::Utf8View)
