@@ -15,6 +15,7 @@ It exits with 1 if an answer was wrong or missing, or a worker passed its budget
 
 import argparse
 import contextlib
+import os
 import statistics
 import sys
 import tempfile
@@ -30,7 +31,7 @@ from matplotlib.figure import Figure
 from harness import datasets
 from harness.answers import WrongAnswer
 from harness.client import Client, Result
-from harness.cluster import Cluster
+from harness.cluster import Cluster, Node
 from harness.database import Database
 from harness.statistics import LIES, only
 
@@ -121,14 +122,20 @@ class Benchmark:
             with Database(cluster, data, options.workers * options.slots) as database:
                 yield database
             peaks = [worker.peak_memory_bytes / MIB for worker in cluster.workers]
+            cpu = sum(map(_cpu_seconds, cluster.workers))
             again = sum(cluster.log_of(node).count("starts again") for node in cluster.workers)
             print(
                 f"  peaks of {', '.join(f'{peak:.0f}' for peak in peaks)} in {budget} MiB, "
                 f"{cluster.coordinator.peak_memory_bytes // MIB} MiB on the coordinator, "
-                f"{again} attempts run again alone"
+                f"{again} attempts run again alone, {cpu:.0f} s of the workers' CPU in all"
             )
             if max(peaks) > budget:
                 self.faults.append(f"a worker of {budget} MiB reached {max(peaks):.0f}")
+
+
+def _cpu_seconds(node: Node) -> float:
+    user, system = Path(f"/proc/{node.pid}/stat").read_text().rpartition(")")[2].split()[11:13]
+    return (int(user) + int(system)) / os.sysconf("SC_CLK_TCK")
 
 
 def _draw(times: dict[int, list[float]], path: Path) -> None:

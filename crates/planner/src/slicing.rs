@@ -212,7 +212,7 @@ impl Slicer<'_> {
         let all = [parts, &builds].concat();
         let memory = self.costs.capacity.worker_memory.0 * u64::from(self.costs.capacity.workers)
             / self.costs.slots() as u64;
-        let largest = LARGEST_BUCKET_SLICE.0.min(memory / 16).max(1);
+        let largest = LARGEST_BUCKET_SLICE.0.min(memory / 8).max(1);
         let held = if builds.is_empty() { self.facts.parts_size(parts).bytes } else { built.bytes };
         let count = self
             .count(built.rows.0 as f64 * 15.0 + built.bytes.0 as f64, SHUFFLE_WAVES)

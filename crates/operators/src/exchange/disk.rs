@@ -22,7 +22,7 @@ use super::size::Limit;
 use crate::disk::Claim;
 
 /// The least that a reader of one bucket must read and verify.
-const BLOCK: Limit = Limit { rows: 1 << 20, bytes: 64 << 10 };
+const BLOCK: Limit = Limit { rows: 1 << 20, bytes: 32 << 10 };
 
 /// How much of each block's first key is kept in memory.
 const FENCE_BYTES: usize = 256;

@@ -2,7 +2,7 @@
 //!
 //! ```text
 //!   |-- overhead --|------------- pool -------------|- slack -|- margin -|- margin -|
-//!                                                         purge line  stop line  budget
+//!                                                         full line   stop line  budget
 //! ```
 //!
 //! The slack is for what operators use without reserving it. The margins are for what threads
@@ -23,12 +23,15 @@ const POOL_PERCENT: usize = 85;
 /// The least of the pool with which an attempt can work.
 const SEAT_BYTES: usize = 20 * MIB;
 
+/// What an attempt needs to scan and write at full speed.
+const WORKING_BYTES: usize = 32 * MIB;
+
 #[derive(Clone, Copy, Debug)]
 pub struct Budget {
     /// What can be reserved.
     pub pool: usize,
-    /// Past this much resident memory, free pages go back to the system and nothing large grows.
-    pub purge_line: usize,
+    /// Past this much resident memory, nothing large grows. Soon after it, free pages go back.
+    pub full_line: usize,
     /// Past this, attempts stop and start again one at a time.
     pub stop_line: usize,
     /// How many attempts may run at once.
@@ -41,10 +44,10 @@ impl Budget {
     pub fn new(total: Bytes, slots: usize) -> Self {
         let total = total.0 as usize;
         let margin = (total / MARGINS_IN_BUDGET).max(SMALLEST_MARGIN_BYTES);
-        let purge_line = total.saturating_sub(2 * margin);
-        let pool = purge_line.saturating_sub(OVERHEAD_BYTES) / 100 * POOL_PERCENT;
+        let full_line = total.saturating_sub(2 * margin);
+        let pool = full_line.saturating_sub(OVERHEAD_BYTES) / 100 * POOL_PERCENT;
         let seats = (pool / SEAT_BYTES).max(1);
-        Self { pool, purge_line, stop_line: purge_line + margin, seats, slots: slots.min(seats) }
+        Self { pool, full_line, stop_line: full_line + margin, seats, slots: slots.min(seats) }
     }
 
     /// Consumers that could spill stop here, so that there is room for those that cannot.
@@ -63,8 +66,10 @@ impl Budget {
     }
 
     /// Stored outputs beyond this go to disk, even if nobody else wants the memory.
+    /// A writer that is short of memory makes short runs, and those are costly to read from disk.
     pub fn outputs(&self) -> Bytes {
-        Bytes((self.pool / 5 * 2) as u64)
+        let spare = self.open().saturating_sub(self.slots * WORKING_BYTES);
+        Bytes(spare.clamp(self.pool / 16, self.pool / 5 * 2) as u64)
     }
 
     pub fn footers(&self) -> usize {

@@ -115,7 +115,7 @@ impl Governor {
 
     /// Whether attempts may go on at all.
     fn is_safe(&self) -> bool {
-        let safe = || process::excess(0, self.budget.stop_line) == 0;
+        let safe = || !process::is_past(self.budget.stop_line);
         safe() || {
             self.evict(self.budget.pool);
             safe()
@@ -211,7 +211,7 @@ impl MemoryPool for Share {
         let ceiling = match self.company {
             _ if can_spill => budget.open(),
             Company::Others => budget.with_slack(),
-            Company::Alone => budget.purge_line,
+            Company::Alone => budget.full_line,
         };
         if governor.take(cost, ceiling).is_err() {
             governor.even_out(self);

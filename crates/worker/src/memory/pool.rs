@@ -31,7 +31,7 @@ impl Pool {
             reserved.checked_add(bytes).filter(|&sum| sum <= ceiling)
         });
         before.map_err(|reserved| reserved.saturating_add(bytes) - ceiling)?;
-        match process::excess(bytes, self.budget.purge_line) {
+        match process::excess(bytes, self.budget.full_line) {
             0 => Ok(()),
             missing => {
                 self.give_back(bytes);

@@ -102,13 +102,15 @@ fn look(bytes: usize, still_to_come: usize) {
     };
     let expected = |resident: usize| {
         let after = match bytes {
-            LARGE_BYTES.. => resident.max(watch.file_bytes.load(Relaxed) + heap_bytes()),
+            LARGE_BYTES.. => resident.max(watch.file_bytes.load(Relaxed) + Heap::now().bytes),
             _ => resident + bytes,
         };
         after.saturating_add(still_to_come)
     };
-    let Budget { purge_line, stop_line, .. } = watch.budget;
-    if expected(watch.measure()) > purge_line && expected(watch.purge()) > stop_line {
+    let Budget { full_line, stop_line, .. } = watch.budget;
+    // Reservations stop at the line, so what is in use may stay just below it for long.
+    let trigger = full_line + (stop_line - full_line) / 2;
+    if expected(watch.measure()) > trigger && expected(watch.purge()) > stop_line {
         watch.drop_code();
     }
 }
@@ -135,13 +137,21 @@ fn code_addresses() -> Option<Range<usize>> {
     code.find(|addresses| addresses.contains(&(code_addresses as *const () as usize)))
 }
 
-/// By how much `bytes` more would carry the process past `line`, once free pages are given back.
+/// By how much `bytes` more would carry the process past `line`, were free pages given back.
+/// They are not, since each would soon be needed again, at the price of a fault.
 pub(super) fn excess(bytes: usize, line: usize) -> usize {
     let over = |resident: usize| resident.saturating_add(bytes).saturating_sub(line);
     match WATCH.get() {
-        Some(watch) if over(RESIDENT.load(Relaxed)) > 0 => over(watch.purge()),
+        Some(watch) if over(RESIDENT.load(Relaxed)) > 0 => {
+            over(watch.measure().saturating_sub(Heap::now().free))
+        }
         _ => 0,
     }
+}
+
+/// Whether the process is past `line` even after it has given back its free pages.
+pub(super) fn is_past(line: usize) -> bool {
+    RESIDENT.load(Relaxed) > line && WATCH.get().is_some_and(|watch| watch.purge() > line)
 }
 
 impl Watch {
@@ -155,7 +165,7 @@ impl Watch {
         let resident =
             resident + self.file_bytes.fetch_max(of_files, Relaxed).saturating_sub(of_files);
         // Each slot has a thread that computes, one that serves, and at most one for sockets.
-        let stride = self.budget.purge_line.saturating_sub(resident) / (2 * 3 * self.budget.slots);
+        let stride = self.budget.full_line.saturating_sub(resident) / (2 * 3 * self.budget.slots);
         STRIDE.store(stride.clamp(SHORTEST_STRIDE_BYTES, LONGEST_STRIDE_BYTES), Relaxed);
         RESIDENT.store(resident, Relaxed);
         resident
@@ -178,10 +188,20 @@ impl Watch {
     }
 }
 
-/// What the heap would keep resident if every page that it has handed out were touched.
-fn heap_bytes() -> usize {
-    use tikv_jemalloc_ctl::{epoch, stats};
-    epoch::advance().and_then(|_| stats::resident::read()).unwrap_or(0)
+struct Heap {
+    /// What would be resident if every page that it has handed out were touched.
+    bytes: usize,
+    /// Of that, what is kept for reuse.
+    free: usize,
+}
+
+impl Heap {
+    fn now() -> Self {
+        use tikv_jemalloc_ctl::{epoch, stats};
+        let bytes = epoch::advance().and_then(|_| stats::resident::read()).unwrap_or(0);
+        let used = stats::active::read().and_then(|active| Ok(active + stats::metadata::read()?));
+        Self { bytes, free: bytes.saturating_sub(used.unwrap_or(bytes)) }
+    }
 }
 
 /// The most resident memory that this process has had, or zero where the system does not say.
