@@ -6,13 +6,14 @@
 use std::fs::File;
 use std::io::{BufWriter, Write};
 use std::ops::Range;
-use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::mpsc;
 
 use arrow::datatypes::SchemaRef;
 use datafusion::common::Result;
 use pivotwell_protocol::{Selection, SortBoundary};
+use rustix::buffer::spare_capacity;
+use rustix::io::{Errno, pread};
 use tempfile::TempPath;
 
 use super::frame::Frame;
@@ -123,12 +124,26 @@ impl DiskRun {
         columns: Option<&[usize]>,
     ) -> Result<Run> {
         let Range { start, end } = self.blocks[block].bytes;
-        let mut bytes = vec![0; (end - start) as usize];
-        file.read_exact_at(&mut bytes, start)?;
+        let bytes = read_range(file, start, (end - start) as usize)?;
         let frame = Frame::split_from(&mut bytes.into())?;
         let index = frame.open(start)?;
         Ok(Run { index, rows: frame.rows(schema, columns)? })
     }
+}
+
+/// Not into zeroed memory: the allocator makes that by giving pages back to the system.
+fn read_range(file: &File, start: u64, length: usize) -> std::io::Result<Vec<u8>> {
+    let mut bytes = Vec::with_capacity(length);
+    while bytes.len() < length {
+        let position = start + bytes.len() as u64;
+        match pread(file, spare_capacity(&mut bytes), position) {
+            Ok(0) => return Err(std::io::ErrorKind::UnexpectedEof.into()),
+            Ok(_) | Err(Errno::INTR) => {}
+            Err(cause) => return Err(cause.into()),
+        }
+    }
+    bytes.truncate(length);
+    Ok(bytes)
 }
 
 impl Drop for DiskRun {

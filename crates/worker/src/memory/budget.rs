@@ -24,7 +24,7 @@ const POOL_PERCENT: usize = 85;
 const SEAT_BYTES: usize = 20 * MIB;
 
 /// What an attempt needs to scan and write at full speed.
-const WORKING_BYTES: usize = 32 * MIB;
+const WORKING_BYTES: usize = 48 * MIB;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Budget {
