@@ -48,3 +48,6 @@ Each of these was broken on purpose, one at a time, and not committed.
 - We took the oracle to be right. Two of the fuzzer's first mismatches were DuckDB's: with its optimizer
   off it gives our answer, and so does arithmetic by hand. The fuzzer now asks it both ways, and lists
   such queries apart.
+- We failed a query whenever both copies of an unrepeatable output were gone, even before its first row.
+  Redoing only the dependents is not enough: the planner may have pruned a join because one of them was
+  empty. Such a query now starts over from its first plan, with the counts that it has learned.

@@ -5,8 +5,8 @@ use std::mem::take;
 
 use pivotwell_protocol::{
     self as protocol, Adaptation, BroadcastId, Bytes, ColumnId, Counts, Error, ExchangeId,
-    Finished, JoinId, JoinOrder, JoinStrategy, Layout, PlanVersion, Settings, StageId, Strategy,
-    WorkerId,
+    Finished, JoinId, JoinOrder, JoinStrategy, Layout, PlanVersion, Settings, Size, StageId,
+    Strategy, WorkerId,
 };
 
 use crate::checkpoint::Trigger;
@@ -41,6 +41,8 @@ pub struct Planner {
     pub(crate) facts: Facts,
     /// The shared subplans, and last the result's.
     pub(crate) plans: Vec<Plan>,
+    /// The plans of version 1, in case the query has to start over.
+    first_plans: Vec<Plan>,
     pub(crate) output: Vec<ColumnId>,
     pub(crate) result: ExchangeId,
     pub(crate) version: PlanVersion,
@@ -79,6 +81,7 @@ impl Planner {
             settings,
             facts,
             plans,
+            first_plans: Vec::new(),
             output: query.output,
             result: ExchangeId::default(),
             version: PlanVersion(1),
@@ -106,6 +109,11 @@ impl Planner {
         for (plan, needed) in plans.iter_mut().zip(needed) {
             self.choose_strategies(plan, &needed);
         }
+        self.first_plans = plans.clone();
+        self.begin(plans);
+    }
+
+    fn begin(&mut self, mut plans: Vec<Plan>) {
         let result =
             self.new_filling(plans.pop().unwrap_or_default(), Layout::Result, self.output.clone());
         self.result = result.exchange;
@@ -205,6 +213,26 @@ impl Planner {
         let reason =
             format!("a worker refused the {needed} that the table needs, with {available} free");
         self.change_strategy(join, Strategy::Shuffle, reason);
+        self.advance()
+    }
+
+    /// All that has been committed is void, and none of it has reached the client. What was learned
+    /// from it is kept, and the joins count as new ones.
+    pub fn start_over(&mut self) -> Vec<Command> {
+        self.stages.iter_mut().for_each(|stage| stage.running = false);
+        self.facts.forget_runtime_filters();
+        let mut plans = self.first_plans.clone();
+        for plan in &mut plans {
+            plan.rewrite(&mut |node| {
+                if let Plan::Join(join) = node {
+                    join.id = self.next_join.advance();
+                }
+            });
+        }
+        self.begin(plans);
+        let reason = "the query started over, with what it had counted".to_owned();
+        let trigger = Trigger { reason, estimated: None, observed: Size::default() };
+        self.surprise = self.settings.adaptive.then_some(trigger);
         self.advance()
     }
 

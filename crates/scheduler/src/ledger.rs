@@ -10,8 +10,8 @@ use std::time::Duration;
 
 use pivotwell_planner::Stage;
 use pivotwell_protocol::{
-    AttemptId, ExchangeId, JoinId, Layout, Manifest, Output, OutputLocation, Piece, Rows, StageId,
-    WorkerId,
+    AttemptId, ExchangeId, JoinId, Layout, Manifest, Operator, Output, OutputLocation, Piece, Rows,
+    StageId, Step, WorkerId,
 };
 
 use crate::copies::Spare;
@@ -235,6 +235,26 @@ impl Ledger {
             }
         }
         Some((rivals, first))
+    }
+
+    /// If a recomputed `LIMIT` has fewer rows than the output that it replaces, where that one was.
+    /// Its exchange may have been sealed early on the strength of them.
+    pub fn falls_short(&self, attempt: &Attempt, rows: Rows) -> Option<String> {
+        let entry = &self.stages[&attempt.stage];
+        let &(exchange, position) = entry.slices[attempt.slice].places.as_ref()?.first()?;
+        let earlier = &self.exchanges.get(&exchange)?.outputs[position];
+        let limits =
+            matches!(entry.stage.fragment.steps.last(), Some(Step::Apply(Operator::Limit { .. })));
+        (limits && rows < earlier.rows).then(|| earlier.address.clone())
+    }
+
+    /// Voids everything, committed or not.
+    pub fn clear(&mut self) -> Dismissed {
+        let old =
+            std::mem::replace(self, Self { next_attempt: self.next_attempt, ..Self::default() });
+        let outputs = old.exchanges.values().flat_map(|exchange| &exchange.outputs);
+        let running = old.attempts.iter().map(|(&id, attempt)| (id, attempt.worker));
+        running.chain(outputs.map(|output| (output.attempt, output.holder))).collect()
     }
 
     /// Retires the slices of a stage that have never committed.

@@ -8,16 +8,20 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use pivotwell_planner::Planner;
 use pivotwell_protocol::{
     ALL_BUCKETS, AttemptId, Error, ExchangeId, Failure, Join, JoinId, Order, SqlState, StageId,
     Step, Task, WorkerId,
 };
 
 use crate::ledger::{Attempt, OutputEntry, Slice};
+use crate::release::Releases;
 use crate::run::{Context, Run};
+use crate::workers::Liveness;
 
 /// A slice that has failed this often fails its query.
 const MAX_FAILURES: u32 = 12;
+const MAX_STARTS: u32 = 8;
 const SLOW_FACTOR: u32 = 4;
 const FIRST_BACKOFF: Duration = Duration::from_millis(20);
 const LONGEST_BACKOFF: Duration = Duration::from_secs(5);
@@ -190,15 +194,32 @@ impl Run {
         let lost: Vec<_> = exchanges
             .flat_map(|entry| entry.lost.iter().map(|&position| entry.outputs[position].clone()))
             .collect();
+        let starts = self.starts;
         for output in &lost {
-            if matches!(
-                self.ledger.slice(output.stage, output.slice).state,
-                Slice::Committed { .. }
-            ) {
+            if self.starts == starts
+                && matches!(
+                    self.ledger.slice(output.stage, output.slice).state,
+                    Slice::Committed { .. }
+                )
+            {
                 self.recompute(cx, output);
             }
         }
         lost.is_empty() && (self.trusted(cx).nth(1).is_none() || self.ledger.ensure_copies(stage))
+    }
+
+    /// Rows that later work depends on are gone for good, so all of it is done again if the client
+    /// has none of it yet.
+    pub fn start_over(&mut self, cx: &mut Context<'_>, lost_with: &str) {
+        if self.totals.rows_streamed.0 > 0 || self.starts == MAX_STARTS {
+            return self.fail(unrepeatable(lost_with));
+        }
+        self.starts += 1;
+        self.totals.attempts_retried += 1;
+        self.releases = Releases::default();
+        let dismissed = self.ledger.clear();
+        self.dismiss(cx, dismissed);
+        self.consult(cx, Planner::start_over);
     }
 
     fn recompute(&mut self, cx: &mut Context<'_>, output: &OutputEntry) {
@@ -217,13 +238,14 @@ impl Run {
                 .flat_map(|reader| &reader.slices)
                 .any(|slice| matches!(slice.state, Slice::Committed { .. }));
             if relied_on || entry.is_result() {
-                // Only the very same rows will do now. While their holder may yet answer, it is waited for.
+                // Rows that the client has can be continued only from the very same output. While its
+                // holder may yet answer, it is waited for.
                 let silent = cx
                     .workers
                     .get(output.holder)
-                    .is_some_and(|worker| worker.liveness == crate::Liveness::Silent);
-                if !silent {
-                    self.fail(unrepeatable(output));
+                    .is_some_and(|worker| worker.liveness == Liveness::Silent);
+                if !silent || self.totals.rows_streamed.0 == 0 {
+                    self.start_over(cx, &output.address);
                 }
                 return;
             }
@@ -261,8 +283,8 @@ pub fn without_broadcasts(mut task: Task, refused: &BTreeSet<JoinId>) -> Task {
     task
 }
 
-fn unrepeatable(output: &OutputEntry) -> Error {
-    Error::new(SqlState::SERIALIZATION_FAILURE, format!("rows that cannot be computed again were lost with {}", output.address))
+fn unrepeatable(holder: &str) -> Error {
+    Error::new(SqlState::SERIALIZATION_FAILURE, format!("rows that cannot be computed again were lost with {holder}"))
         .with_detail("They came from a LIMIT, a window with ties or a volatile function, and later work depends on them.")
         .with_hint("Run the query again.")
 }

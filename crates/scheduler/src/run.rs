@@ -46,6 +46,8 @@ pub struct Run {
     pub collecting: BTreeMap<AttemptId, Finished>,
     /// The slot time that it has had.
     pub service: Duration,
+    /// How often it has been begun.
+    pub starts: u32,
     /// Set once it is over.
     pub outcome: Option<Result<()>>,
 }
@@ -63,6 +65,7 @@ impl Run {
             opened: BTreeSet::new(),
             collecting: BTreeMap::new(),
             service: Duration::ZERO,
+            starts: 1,
             outcome: None,
         }
     }
@@ -202,6 +205,9 @@ impl Run {
         }
         if let Some(rivals) = self.ledger.commit_copy(id, address) {
             return self.dismiss(cx, rivals);
+        }
+        if let Some(lost_with) = self.ledger.falls_short(&attempt, finished.outputs[0].size.rows) {
+            return self.start_over(cx, &lost_with);
         }
         let Some((rivals, first)) = self.ledger.commit(id, address, &finished.outputs, cx.now)
         else {

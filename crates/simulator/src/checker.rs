@@ -76,6 +76,9 @@ impl Witness {
         require(pivot.rows_streamed.0 == streamed, || {
             format!("{pivot:?} came after {streamed} rows")
         })?;
+        if pivot.reason.contains("started over") {
+            coverage.note("a query started over");
+        }
         coverage.note(format!(
             "{}{}",
             pivot.kind,
@@ -123,7 +126,11 @@ impl Witness {
             Ok(()) => require(self.received == self.case.answer.len(), || {
                 format!("rows are missing from {:?}", self.case.query.root)
             }),
-            Err(error) if error.state == SqlState::SERIALIZATION_FAILURE && unrepeatable => {
+            Err(error)
+                if error.state == SqlState::SERIALIZATION_FAILURE
+                    && unrepeatable
+                    && self.received > 0 =>
+            {
                 coverage.note("queries that lost every copy of an unrepeatable output");
                 Ok(())
             }

@@ -248,6 +248,11 @@ impl Facts {
         *narrowed = narrowed.min(distinct).max(1.0);
     }
 
+    pub fn forget_runtime_filters(&mut self) {
+        self.narrowed.clear();
+        self.scans.iter_mut().for_each(|scan| scan.runtime_selectivity = 1.0);
+    }
+
     pub fn seen_distinct(&self, column: ColumnId) -> Option<f64> {
         self.seen.get(&column).map(|seen| seen.distinct)
     }
