@@ -76,7 +76,9 @@ class Benchmark:
             database.set_statistics(only(lineitem=1e-6))
             settings = {"join_strategy": "broadcast", "file_statistics": "off"}
             for limit in ({}, {"broadcast_limit": "1TiB"}):
-                run = self._check(database, database.client, "join", _LARGE_JOIN, **settings | limit)
+                run = self._check(
+                    database, database.client, "join", _LARGE_JOIN, **settings | limit
+                )
                 if run:
                     print(f"{limit or 'default limit'}: {run.record.bytes_broadcast} B broadcast")
                     for pivot in run.pivots("broadcast_to_shuffle"):
@@ -167,7 +169,9 @@ def main() -> int:
     add("--workers", type=int, default=4)
     add("--slots", type=int, default=3, help="cores of each worker")
     add("--memory", type=int, default=384, metavar="MIB", help="of each worker")
-    add("--budgets", type=int, nargs="+", default=[256, 512, 1024, 2048, 4096, 12288], metavar="MIB")
+    add(
+        "--budgets", type=int, nargs="+", default=[256, 512, 1024, 2048, 4096, 12288], metavar="MIB"
+    )
     add("--repeats", type=int, default=3)
     add("--plot", metavar="SVG", help="where to draw time against budget")
     benchmark = Benchmark(parser.parse_args())
