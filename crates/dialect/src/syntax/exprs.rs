@@ -254,7 +254,15 @@ fn function_call(mut function: Function) -> Result<Expr> {
             .with_hint("Name one of the table's columns, or write a bare *."));
     }
     if COUNTS.contains(&name.as_str()) {
-        return Ok(cast(Expr::Function(function), DataType::BigInt(None)));
+        // A count always fits, and a plain cast would be planned around as one that can fail.
+        let (expr, data_type) = (Box::new(Expr::Function(function)), DataType::BigInt(None));
+        return Ok(Expr::Cast {
+            kind: CastKind::TryCast,
+            expr,
+            data_type,
+            format: None,
+            array: false,
+        });
     }
     // Only these two can leave rows behind as a frame slides.
     match (name.as_str(), &function.over) {
