@@ -10,7 +10,9 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use datafusion::arrow::array::{Array, ArrayRef, AsArray};
 use datafusion::arrow::compute::cast;
 use datafusion::arrow::compute::kernels::length::length;
-use datafusion::arrow::datatypes::{DataType, FieldRef, Float64Type};
+use datafusion::arrow::datatypes::{
+    DataType, FieldRef, Float64Type, IntervalMonthDayNanoType, IntervalUnit, TimeUnit,
+};
 use datafusion::common::{DataFusionError, Result};
 use datafusion::logical_expr::{
     ColumnarValue, ReturnFieldArgs, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature,
@@ -75,6 +77,10 @@ fn growth(function: &str) -> Option<Growth> {
         "repeat" => |args| args[0] * args[1],
         "lpad" | "rpad" => |args| args[1],
         "replace" => |args| args[0] * (args[2] / args[1].max(1.0)).max(1.0),
+        "regexp_replace" => |args| match *args {
+            [text, _, replacement, _flags] => (text + 1.0) * replacement.max(1.0),
+            _ => 0.0,
+        },
         "array_repeat" => |args| (ELEMENT_BYTES + args[0].max(0.0)) * args[1],
         "array_resize" => |args| ELEMENT_BYTES * args[1],
         "range" | "generate_series" => |args| match *args {
@@ -152,12 +158,22 @@ impl ScalarUDFImpl for Guarded {
 }
 
 /// The bytes of each string or nested value, and the value of each number unless it is only
-/// `copied`. A single magnitude stands for all rows.
+/// `copied`. Times are in microseconds. A single magnitude stands for all rows.
 fn magnitudes(values: &ArrayRef, copied: bool) -> Result<Vec<f64>> {
     use DataType::*;
     let numbers = match values.data_type() {
         Utf8View => return Ok(values.as_string_view().lengths().map(f64::from).collect()),
         Utf8 | LargeUtf8 | Binary | LargeBinary | BinaryView => length(values)?,
+        Date32 | Timestamp(..) if !copied => {
+            cast(&cast(values, &Timestamp(TimeUnit::Microsecond, None))?, &Int64)?
+        }
+        Interval(IntervalUnit::MonthDayNano) if !copied => {
+            let spans = values.as_primitive::<IntervalMonthDayNanoType>().values().iter();
+            let days = |months: i32, days: i32| 30.0 * f64::from(months) + f64::from(days);
+            let spans =
+                spans.map(|it| days(it.months, it.days) * 864e8 + it.nanoseconds as f64 / 1e3);
+            return Ok(spans.collect());
+        }
         number if number.is_numeric() && !copied => values.clone(),
         _ => {
             let bytes = values.get_buffer_memory_size() / values.len().max(1);
@@ -189,6 +205,8 @@ mod tests {
             "replace(repeat('a', 1000000 + i), 'a', repeat('b', 1000000))",
             "array_repeat(i, 1000000000000)",
             "range(i, 1000000000000)",
+            "regexp_replace(repeat('a', 1000000 + i), '.', repeat('b', 1000000), 'g')",
+            "range(TIMESTAMP '2000-01-01', TIMESTAMP '2100-01-01', INTERVAL '1 second')",
         ] {
             let error = run(expression, 2).await.unwrap_err();
             assert_eq!(fitting_rows(&error), None, "{expression}");
