@@ -26,16 +26,16 @@ TABLES = Path(__file__).parent / "tables"
 
 
 @contextlib.contextmanager
-def small_workers(folder: Path, data: DataSet, **options) -> Iterator[Database]:
+def small_workers(folder: Path, data: DataSet, budget=BUDGET, **options) -> Iterator[Database]:
     """Two new workers, which must live to the end, within the budget, and leave no files."""
-    size = {"workers": 2, "slots": 2, "memory": str(BUDGET)} | options
+    size = {"workers": 2, "slots": 2, "memory": str(budget)} | options
     with Cluster(folder / "cluster", [data.folder, folder], **size) as cluster:
         with Database(cluster, data) as database:
             yield database
         assert all(node.alive for node in cluster.nodes)
         peaks = [worker.peak_memory_bytes for worker in cluster.workers]
         print("peak MiB:", [peak // MIB for peak in peaks])
-        assert max(peaks) <= BUDGET
+        assert max(peaks) <= budget
         wait_until(lambda: not files_of(cluster), "the workers' files to go")
 
 
@@ -97,6 +97,7 @@ SPILLING = {
     "giant_among_small": over_one_partition("max(amount) OVER (PARTITION BY skewed)"),
 }
 FITTING = {
+    "wide_filter": "SELECT count(*) FROM facts WHERE id < 500000 AND repeat(text, 40) LIKE '%00%'",
     "groups": "SELECT count(*), max(n) FROM (SELECT text, count(*) AS n FROM facts GROUP BY 1) t",
     "distinct": """SELECT third, count(DISTINCT text), count(*), min(sparse), sum(DISTINCT sparse),
         count(DISTINCT id) FILTER (WHERE amount > 9) FROM facts GROUP BY 1""",
@@ -126,6 +127,20 @@ def test_many_queries_at_once(large):
     expected = {sql: large.expect(sql) for sql in queries}
     with ThreadPoolExecutor(len(queries)) as threads:
         list(threads.map(check, queries))
+
+
+def test_the_smallest_budget_works_whatever_the_slots(tmp_path):
+    data = datasets.from_script(TABLES / "memory.sql")
+    with small_workers(tmp_path, data, budget=192 * MIB, slots=16) as database:
+        for sql in (SPILLING["giant_key"], SPILLING["sort"], FITTING["distinct"]):
+            database.check(sql)
+
+
+def test_a_plan_that_may_not_adapt_has_its_broadcast_refused(large):
+    large.set_statistics(only(facts=1e-6))
+    sql = "SELECT count(*), max(a.text || b.text) FROM facts a JOIN facts b ON a.id = b.id"
+    record = large.check(sql, adaptive="off", join_strategy="broadcast").record
+    assert (record.plan_version, record.bytes_broadcast) == (1, 0)
 
 
 @pytest.mark.parametrize("limit", [None, "100GiB"])
