@@ -285,6 +285,8 @@ impl<'a> Graph<'a> {
             JoinKind::Outer(_) => matches.max(1.0),
             JoinKind::Full => matches.max(1.0).max(rows / self.inputs[0].rows),
             JoinKind::Semi(_) => matched,
+            // Without a key it is a guard, such as that of `NOT IN` against a NULL, and seldom bites.
+            JoinKind::Anti(_) if join.keys.is_empty() => 1.0,
             JoinKind::Anti(_) => (1.0 - matched).max(0.2),
             JoinKind::Mark(..) => 1.0,
         };

@@ -300,9 +300,11 @@ impl<'a> Search<'a> {
             join.keys =
                 self.graph.classes.iter().flat_map(|class| keys(class, probe, build)).collect();
         }
-        if same.is_none() {
+        if same.is_none() && attachment.is_none() {
             let sides = (self.describe(probe), self.describe(build));
             join.strategy = self.join(&self.describe(probe | build), &sides.0, &sides.1).0;
+        }
+        if same.is_none() {
             join.history = old.history.moved();
         } else if flip {
             join.history.swapped = true;
