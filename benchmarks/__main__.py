@@ -8,7 +8,7 @@ import tempfile
 from pathlib import Path
 
 import benchmarks
-from benchmarks import measure, plot, report, variants
+from benchmarks import measure, medians, plot, report, variants
 from benchmarks.results import Results
 from harness import datasets, paths
 from harness.cluster import Cluster
@@ -34,6 +34,7 @@ def parse_options() -> argparse.Namespace:
     add("--slots", type=int, default=3, help="cores of each worker")
     add("--memory", default="4GiB", help="of each worker")
     add("--json", help="where to write every run; default: under target/benchmarks")
+    add("--csv", help="where to write the medians, as SUITE-SCALE-PART.csv")
     add("--plot", metavar="SVG", help="where to draw the regret")
     add("--show", nargs="+", metavar="JSON", help="report earlier results, and run nothing")
     return parser.parse_args()
@@ -71,6 +72,8 @@ def main() -> int:
     suites = [Results.load(Path(path)) for path in options.show] if options.show else [run(options)]
     for results in suites:
         print(report.table(results), report.summary(results), sep="\n\n")
+    if options.csv:
+        medians.save(suites[0], Path(options.csv))
     if options.plot:
         plot.draw(suites, Path(options.plot))
     return int(any(results.faults for results in suites))

@@ -67,7 +67,7 @@ def _speed(results: Results) -> str:
 def _regret(results: Results, adaptive: str) -> str:
     ratios = [ratio for query in results.queries for ratio in results.regrets(query, adaptive)]
     lines = []
-    for files in ("on", "off"):
+    for files in dict.fromkeys(ratio.variant.file_statistics for ratio in ratios):
         some = [ratio for ratio in ratios if ratio.variant.file_statistics == files]
         worst = max(some)
         lines.append(

@@ -80,6 +80,9 @@ class Results:
     def seconds(self, query: str, variant: Variant = ADAPTIVE) -> float:
         return median(run.seconds for run in self.runs_of(query, variant))
 
+    def all_right(self, query: str, variant: Variant) -> bool:
+        return all(run.outcome == "right" for run in self.runs_of(query, variant))
+
     def duckdb(self, query: str) -> float:
         return median(self.duckdb_seconds[query])
 
@@ -101,5 +104,4 @@ class Results:
     def _over_best(self, query: str, variant: Variant, yardsticks: list[Variant]) -> Ratio:
         best = min(self.seconds(query, yardstick) for yardstick in yardsticks)
         value = max(self.seconds(query, variant), FLOOR_SECONDS) / max(best, FLOOR_SECONDS)
-        exact = all(run.outcome == "right" for run in self.runs_of(query, variant))
-        return Ratio(value, exact, query, variant)
+        return Ratio(value, self.all_right(query, variant), query, variant)

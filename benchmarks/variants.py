@@ -23,6 +23,11 @@ class Variant(NamedTuple):
         changed = [f"{k}={v}" for k, v in self.settings.items() if v != self._field_defaults[k]]
         return " ".join([self.statistics, *changed])
 
+    @staticmethod
+    def parse(text: str) -> "Variant":
+        statistics, *changed = text.split()
+        return Variant(statistics, **dict(setting.split("=") for setting in changed))
+
 
 ADAPTIVE = Variant()
 STATIC = Variant(adaptive="off")
@@ -33,7 +38,9 @@ FORCED = [
 
 
 def misled(lies: list[str], adaptive: str) -> list[Variant]:
-    return [Variant(lie, adaptive, files) for lie, files in product(lies, ("on", "off"))]
+    """A plan that does not adapt never looks at the files' statistics."""
+    choices = ("on", "off") if adaptive == "on" else ("on",)
+    return [Variant(lie, adaptive, files) for lie, files in product(lies, choices)]
 
 
 def needed(parts: list[str], lies: list[str]) -> list[Variant]:

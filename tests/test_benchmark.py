@@ -5,6 +5,7 @@ import sys
 
 import pytest
 
+from benchmarks import medians
 from benchmarks.results import Results, Run
 from benchmarks.variants import ADAPTIVE, PARTS, STATIC, Variant
 from harness import paths
@@ -37,3 +38,14 @@ def test_every_part_runs(tmp_path):
     assert "answers: 11 right" in printed
     assert bench("--show", json, "--plot", svg) == printed
     assert "<svg" in svg.read_text()
+
+
+def test_medians_keep_the_regret_and_its_lower_bounds(tmp_path):
+    runs = [
+        *(Run("q", Variant(), "right", seconds) for seconds in (0.4, 0.5, 9)),
+        Run("q", Variant(adaptive="off"), "right", 1),
+        Run("q", Variant("lie", adaptive="off"), "timed out", 5),
+    ]
+    path = tmp_path / "tpch-0.1-static.csv"
+    medians.save(Results({}, runs), path)
+    assert [str(ratio) for ratio in medians.load(path).regrets("q", "off")] == [">=10.00"]
