@@ -6,13 +6,9 @@
 use pivotwell_protocol::{JoinId, PivotKind, Side, Size, Strategy};
 
 use super::Moment;
-use crate::cost::SMALLEST_TASK;
 use crate::legality;
 use crate::plan::{Columns, Join, Plan, Role};
 use crate::planner::Planner;
-
-/// A broadcast that fits is given up only for a shuffle that is cheaper by this factor.
-const MARGIN: f64 = 1.25;
 
 impl Planner {
     pub(crate) fn cheaper_strategy(&self, join: &Join, needed: &Columns) -> Strategy {
@@ -26,6 +22,7 @@ impl Planner {
     }
 
     /// Weighs the strategy of a join that has not started against what its build side has committed.
+    /// The strategy that it had counts for nothing, or a lie would live on in it.
     pub(crate) fn check_strategy(&mut self, join: &mut Join, needed: &Columns) {
         if join.history.weighed || !legality::may_change_strategy(join) {
             return;
@@ -52,7 +49,9 @@ impl Planner {
             || self.chaos_defers()
         {
             return;
-        } else if self.worth_broadcasting(join, needed) {
+        } else if !join.history.build_ruled_out
+            && self.cheaper_strategy(join, needed) == Strategy::Broadcast
+        {
             (Strategy::Broadcast, format!("{found}, small enough to broadcast"))
         } else {
             (Strategy::Shuffle, format!("{found}, so its copies would cost more than a shuffle"))
@@ -65,16 +64,6 @@ impl Planner {
         } else {
             self.switch(join, self.moment(join), to, reason);
         }
-    }
-
-    fn worth_broadcasting(&self, join: &Join, needed: &Columns) -> bool {
-        let [probe, build] =
-            [Side::Probe, Side::Build].map(|side| self.facts.input(join, side, needed));
-        let cost =
-            |strategy| self.costs.join(strategy, probe, build, join.kind.preserves(Side::Build));
-        let margin = if join.strategy == Strategy::Broadcast { MARGIN } else { 1.0 };
-        let cheaper = cost(Strategy::Broadcast) <= cost(Strategy::Shuffle) * margin + SMALLEST_TASK;
-        !join.history.build_ruled_out && (cheaper || join.keys.is_empty())
     }
 
     /// Whether rules 3 and 4 allow the join to become a broadcast now.
