@@ -7,9 +7,8 @@ use crate::facts::factor_between;
 use crate::plan::Plan;
 use crate::planner::Planner;
 
-/// A stage is extrapolated once this share of it, or this many of its slices, have committed.
-const SHARE_TO_EXTRAPOLATE: f64 = 0.25;
-const SLICES_TO_EXTRAPOLATE: usize = 4;
+/// A stage is extrapolated once its sample has this many slices, or half of all.
+const SLICES_TO_EXTRAPOLATE: usize = 8;
 /// A join's fan-out is believed once it has taken in or yielded this many rows.
 const ROWS_TO_JUDGE_A_JOIN: f64 = 100_000.0;
 
@@ -79,8 +78,8 @@ impl Planner {
             return false;
         }
         let stage = &self.stages[id.index()];
-        let telling = stage.share_done() >= SHARE_TO_EXTRAPOLATE
-            || stage.slices_committed() >= SLICES_TO_EXTRAPOLATE;
+        let telling =
+            stage.sample.slices >= SLICES_TO_EXTRAPOLATE.min(stage.portions.len().div_ceil(2));
         let diverged = telling && self.observe_source(id) | self.extrapolate(id);
         diverged | self.watch_joins(id)
     }
@@ -92,9 +91,9 @@ impl Planner {
         let Some(scan) = stage.scan.filter(|_| !limited) else {
             return false;
         };
-        let (passed, read) = (stage.counts.source, stage.committed_input_rows);
+        let (passed, read) = (stage.sample.source, stage.sample.input_rows);
         let facts = &mut self.facts.scans[scan.0];
-        facts.counted = facts.counted.max(passed);
+        facts.counted = facts.counted.max(stage.counts.source);
         let table = facts.table;
         let selectivity = (passed.0 as f64).max(0.5) / read.max(1.0);
         let (believed, rows) = (self.facts.scan_rows(scan), self.facts.listed_rows(table).0 as f64);
@@ -127,9 +126,8 @@ impl Planner {
         let (expected, committed) = (exchange.expected, exchange.size);
         let writers: Vec<_> =
             self.running().filter(|(_, stage)| stage.fragment.sink.exchange == target).collect();
-        let to_come = writers.iter().map(|(_, stage)| {
-            stage.counts.written.0 as f64 * (1.0 / stage.share_done().max(1e-9) - 1.0)
-        });
+        let to_come =
+            writers.iter().map(|(_, stage)| stage.projected_rows() - stage.counts.written.0 as f64);
         let rows = committed.rows.0 as f64 + to_come.sum::<f64>();
         // One of several writers can show that an estimate is too low, but not that it is too high.
         if rows < expected.rows.0 as f64 && (writers.len() > 1 || !exchange.intact) {

@@ -298,6 +298,7 @@ impl Planner {
             portions,
             committed_input_rows: 0.0,
             counts: Counts::default(),
+            sample: Default::default(),
             underway: Default::default(),
             scan: scan.map(|scan| scan.id),
             estimated_source_rows: pipeline.source_rows,

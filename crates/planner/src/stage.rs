@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use pivotwell_protocol::{
-    Counts, Fragment, Join, JoinCounts, JoinId, PlanVersion, Slice, StageId, WorkerId,
+    Counts, Fragment, Join, JoinCounts, JoinId, PlanVersion, Rows, Slice, StageId, WorkerId,
 };
 
 use crate::pipeline::Cut;
@@ -44,6 +44,7 @@ pub struct Launched {
     pub committed_input_rows: f64,
     /// Summed over the committed slices.
     pub counts: Counts,
+    pub sample: Sample,
     /// The latest counts of slices that have not committed.
     pub underway: BTreeMap<usize, Counts>,
     pub scan: Option<ScanId>,
@@ -54,12 +55,32 @@ pub struct Launched {
     pub running: bool,
 }
 
+/// The longest run of committed slices from the first. Slices are launched in an order that makes it
+/// a fair sample. All that have committed are not one: those with few rows end first.
+#[derive(Clone, Debug, Default)]
+pub struct Sample {
+    pub slices: usize,
+    pub input_rows: f64,
+    pub source: Rows,
+    pub written: Rows,
+    /// The source and written rows of the slices that have committed out of turn.
+    ahead: BTreeMap<usize, (Rows, Rows)>,
+}
+
 impl Launched {
     pub fn commit(&mut self, slice: usize, counts: &Counts) {
         self.committed[slice] = true;
         self.slices_left -= 1;
         self.committed_input_rows += self.portions[slice].rows;
         self.underway.remove(&slice);
+        let sample = &mut self.sample;
+        sample.ahead.insert(slice, (counts.source, counts.written));
+        while let Some((source, written)) = sample.ahead.remove(&sample.slices) {
+            sample.input_rows += self.portions[sample.slices].rows;
+            sample.source += source;
+            sample.written += written;
+            sample.slices += 1;
+        }
         self.counts.source += counts.source;
         self.counts.written += counts.written;
         self.counts.joins.resize(counts.joins.len(), JoinCounts::default());
@@ -67,6 +88,13 @@ impl Launched {
             sum.probed += join.probed;
             sum.yielded += join.yielded;
         }
+    }
+
+    /// The rows that it is on course to write in all.
+    pub fn projected_rows(&self) -> f64 {
+        let projected =
+            self.sample.written.0 as f64 * self.input_rows / self.sample.input_rows.max(1.0);
+        projected.max(self.counts.written.0 as f64)
     }
 
     pub fn slices_committed(&self) -> usize {
