@@ -52,6 +52,7 @@ impl Costs {
     pub fn join(&self, strategy: Strategy, probe: Input, build: Input, marked: bool) -> f64 {
         let written = if build.sealed { 0.0 } else { write(build.rows, build.width) };
         let table = read(build.rows, build.width) + build.rows * (8.0 + 0.1 * build.width);
+        let fetched = if probe.sealed { read(probe.rows, probe.width) } else { 0.0 };
         match strategy {
             Strategy::Broadcast => {
                 let tasks = (scan(probe.rows, probe.width) / SMALLEST_TASK).max(1.0);
@@ -61,7 +62,7 @@ impl Costs {
                 let misses = (build.rows * (16.0 + build.width) / CACHED).max(1.0).log2();
                 let settling =
                     if marked { moved(build.rows.min(probe.rows), 8.0) + table } else { 0.0 };
-                written + table * copies + probe.rows * (3.0 + 1.5 * misses) + settling
+                written + fetched + table * copies + probe.rows * (3.0 + 1.5 * misses) + settling
             }
             Strategy::Shuffle => {
                 let again = if build.sealed && !build.in_place {
@@ -70,7 +71,7 @@ impl Costs {
                     0.0
                 };
                 let shuffled = if probe.in_place { 0.0 } else { moved(probe.rows, probe.width) };
-                written + again + table + shuffled + probe.rows * 5.0
+                written + fetched + again + table + shuffled + probe.rows * 5.0
             }
         }
     }
