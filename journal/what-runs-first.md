@@ -47,3 +47,9 @@ are all small, and for unfiltered tables whose footers agree with the catalog.
   to be selective. That has it run first, and if the hope is vain its commits say so.
 - A runtime filter was taken to pass the build side's share of the keys. On Zipf keys one passed
   459,745 rows where 28 were expected. Its true rate is now learned from the first commits.
+- We extrapolated from whichever slices had committed. Those that prune to nothing end first, so a date
+  filter that keeps 2.5 million rows was "on course for 0", twice, and the join was reordered for nothing:
+  freight 29 had a regret of 2.14. The sample is now the first slices *launched* (d1c38eb).
+- We gave a planned broadcast a 25% benefit of the doubt when its side sealed. That let the catalog's lie
+  outlive the counts: freight 26 broadcast 1.9 million rows that it shuffles under true statistics, for a
+  regret of 2.05. Nothing has been spent at that point, so there is now no margin (45cde11).
