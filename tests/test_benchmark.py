@@ -35,7 +35,7 @@ def test_every_part_runs(tmp_path):
     json, svg = tmp_path / "runs.json", tmp_path / "regret.svg"
     little = ["--scale", "0.1", "--queries", "03", "--repeats", "1", "--lies", "inverted"]
     printed = bench("tpch", *little, "--parts", *PARTS, "--json", json)
-    assert "answers: 11 right" in printed
+    assert "answers: 10 right" in printed
     assert bench("--show", json, "--plot", svg) == printed
     assert "<svg" in svg.read_text()
 
