@@ -76,3 +76,10 @@ the CPU, which is the better guide.
 is larger than the difference. In `perf record -F 499` of four workers of 4 GiB over the 22 TPC-H
 queries at scale 10, 322 of 45,107 samples (0.7%) were in the governor, the guards, the reading of
 page headers, the allocator's wrapper and the measuring of batches, which exchanges use too.
+
+## Found later
+
+The outside checker saw one `ORDER BY … LIMIT 500` in 4,045 queries fail with 53200, on a worker of
+192 MiB that carried three failed ones' load. DataFusion's top-k heap cannot spill, and was refused even
+alone. An attempt that starts again alone now uses the spilling sort. The cause was inferred from the
+log: the failure could not be reproduced at will.

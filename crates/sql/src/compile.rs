@@ -54,6 +54,8 @@ pub struct Surroundings {
     pub reader: ExchangeReader,
     /// The batch size of the context in which the plan will run.
     pub batch_rows: usize,
+    /// The attempt has run out of memory before, so nothing is used that cannot spill.
+    pub frugal: bool,
 }
 
 /// What the worker has built for a task. Every broadcast table is here. A filter may not be.
@@ -100,9 +102,13 @@ pub fn compile(
             {
                 aggregate::whole(program, partial, plan)?
             }
-            Step::Apply(operator) => {
-                operator::apply(program, operator, plan, surroundings.batch_rows)?
-            }
+            Step::Apply(operator) => operator::apply(
+                program,
+                operator,
+                plan,
+                surroundings.batch_rows,
+                surroundings.frugal,
+            )?,
         };
     }
     SinkExec::try_new(

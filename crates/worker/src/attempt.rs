@@ -96,7 +96,8 @@ impl Attempt {
                 node.drop_caches();
             }
             let (program, batch_rows) = self.query.program(node, stage)?;
-            let error = match self.execute(node, &seat, program, batch_rows).await {
+            let frugal = wanted == Company::Alone;
+            let error = match self.execute(node, &seat, program, batch_rows, frugal).await {
                 Ok(finished) => return Ok(finished),
                 Err(error) => error,
             };
@@ -124,6 +125,7 @@ impl Attempt {
         seat: &Seat,
         program: Arc<Program>,
         batch_rows: usize,
+        frugal: bool,
     ) -> datafusion::common::Result<Finished> {
         let surroundings = Surroundings {
             query: self.task.query,
@@ -133,6 +135,7 @@ impl Attempt {
             store: node.store.clone(),
             reader: node.reader.clone(),
             batch_rows,
+            frugal,
         };
         let supply = Supply { surroundings, bytes_read: self.progress.broadcast.clone() };
         let lending = self.query.shelf.lend(&self.task.fragment, &supply);

@@ -25,6 +25,7 @@ pub(super) fn apply(
     operator: &Operator,
     input: Plan,
     batch_rows: usize,
+    frugal: bool,
 ) -> Result<Plan> {
     match operator {
         Operator::Filter(predicate) => {
@@ -35,7 +36,9 @@ pub(super) fn apply(
         Operator::PartialAggregate(spec) => aggregate::partial(program, spec, input),
         Operator::FinalAggregate(spec) => aggregate::merge(program, spec, input),
         Operator::Window(spec) => window::window(program, spec, input),
-        Operator::Sort { keys, fetch } => sort(keys, *fetch, input, batch_rows),
+        Operator::Sort { keys, fetch } => {
+            sort(keys, *fetch, input, if frugal { 0 } else { LARGEST_TOP_K * batch_rows })
+        }
         Operator::Limit { skip, fetch } => Ok(limit(*skip, *fetch, input)),
         Operator::Unnest { lists, preserve_nulls } => {
             unnest(program, lists, *preserve_nulls, input)
@@ -54,7 +57,7 @@ fn project(program: &Program, columns: &[(ColumnId, Value)], input: Plan) -> Res
     Ok(Arc::new(ProjectExec::try_new(input, values.collect::<Result<_>>()?, output)?))
 }
 
-fn sort(keys: &[SortKey], fetch: Option<u64>, input: Plan, batch_rows: usize) -> Result<Plan> {
+fn sort(keys: &[SortKey], fetch: Option<u64>, input: Plan, largest_heap: usize) -> Result<Plan> {
     let schema = input.schema();
     let keys = keys.iter().map(|key| {
         let options = SortOptions::new(key.descending, key.nulls_first);
@@ -65,7 +68,7 @@ fn sort(keys: &[SortKey], fetch: Option<u64>, input: Plan, batch_rows: usize) ->
     };
     let sorted = SortExec::new(order, input);
     Ok(match fetch {
-        Some(rows @ 1..) if rows <= (LARGEST_TOP_K * batch_rows) as u64 => {
+        Some(rows @ 1..) if rows <= largest_heap as u64 => {
             Arc::new(sorted.with_fetch(Some(rows as usize)))
         }
         _ => limit(0, fetch, Arc::new(sorted)),

@@ -65,7 +65,7 @@ impl Fixture {
         let schema = batches[0].schema();
         let mut plan: Plan = MemorySourceConfig::try_new_exec(&[batches], schema, None).unwrap();
         for operator in operators {
-            plan = operator::apply(&self.program, operator, plan, 8192).unwrap();
+            plan = operator::apply(&self.program, operator, plan, 8192, false).unwrap();
             let columns = columns_of(&plan.schema()).unwrap();
             assert_eq!(plan.schema(), self.program.schema(&columns).unwrap());
         }
