@@ -190,7 +190,7 @@ impl Execution<'_> {
             Layout::Hashed(_) => {
                 let counts = tally(stored.rows.iter().map(|row| stored.bucket(row))).into_iter();
                 let hot = counts.filter(|&(_, rows)| {
-                    rows > 1 && rows as u64 * HOT_BUCKET_DIVISOR > stored.rows.len() as u64
+                    self.case.skewed && rows as u64 * HOT_BUCKET_DIVISOR > stored.rows.len() as u64
                 });
                 output.hot_buckets =
                     hot.map(|(bucket, rows)| HotBucket { bucket, size: size(rows) }).collect();

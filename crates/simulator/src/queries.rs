@@ -25,6 +25,8 @@ pub struct Case {
     pub data: Vec<Vec<Vec<Option<i64>>>>,
     /// How many rows each row is reported as, so that small tables meet large tables' thresholds.
     pub weight: u64,
+    /// Those rows share their key, so that a bucket can stand out.
+    pub skewed: bool,
     pub answer: Vec<Vec<Option<i64>>>,
     pub ordered: bool,
 }
@@ -58,6 +60,7 @@ impl<'a> Builder<'a> {
             settings: Settings::default(),
             data: Vec::new(),
             weight,
+            skewed: true,
             answer: Vec::new(),
             ordered: false,
         };

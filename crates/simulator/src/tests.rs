@@ -9,7 +9,7 @@ use rand::SeedableRng;
 use rayon::prelude::*;
 
 use crate::faults::{Fault, Strike};
-use crate::queries::Builder;
+use crate::queries::{Builder, Case};
 use crate::world::{Scenario, World};
 use crate::{Coverage, Random, simulate};
 
@@ -95,7 +95,7 @@ fn pivots_at_the_threshold(
         divergence_threshold: if seed.is_multiple_of(3) { 1.001 } else { 4.0 },
         ..Settings::default()
     };
-    let cases = vec![builder.finish(joined, settings)];
+    let cases = vec![Case { skewed: false, ..builder.finish(joined, settings) }];
     let scenario = Scenario {
         workers: WORKERS,
         slots: 1,
