@@ -11,4 +11,5 @@ ROUNDS = 4
 def test_random_queries(tmp_path, first_seed):
     tally = play(tmp_path, range(first_seed, first_seed + ROUNDS))
     assert not tally.failures, "\n".join(tally.failures[:3])
+    assert not tally.disputed, tally
     assert tally.pivots["broadcast_to_shuffle"] and tally.pivots["shuffle_to_broadcast"], tally
