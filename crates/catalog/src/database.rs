@@ -1,228 +1,258 @@
-//! The SQLite file: who owns it, how its layout is upgraded, and how durable each write is.
+//! One way to run SQL on either backend: a SQLite file, or a PostgreSQL server.
 //!
-//! There is one writing connection. Each read has a connection of its own on the write-ahead log,
-//! so no read, however long, holds up a write.
+//! Statements are written in what the two have in common:
+//!
+//! - Parameters are `$1`, `$2`, and `$` appears nowhere else.
+//! - Columns are `BIGINT`, `DOUBLE PRECISION`, `TEXT` or `BYTEA`. Flags and times are `BIGINT`.
+//! - `ON CONFLICT`, `RETURNING`, `WITH` and partial indexes work. A `sum` is cast to `BIGINT`, and
+//!   the greater of two values is a `CASE`.
+//! - `now_micros()` is the database's clock, the only one that all coordinators share.
+//!
+//! Calls block their thread, and none for longer than a few seconds. A connection is used by one
+//! thread at a time, so no read, however long, holds up a write.
 
-use std::fs::{File, TryLockError};
-use std::path::{Path, PathBuf};
-use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
-use std::time::Duration;
+mod postgres;
+mod sqlite;
+mod tls;
+mod value;
 
-use parking_lot::Mutex;
-use pivotwell_protocol::{Error, Result, SqlState};
-use rusqlite::{Connection, ErrorCode, Transaction, TransactionBehavior};
+use std::cell::RefCell;
+use std::collections::HashMap;
+use std::sync::Arc;
 
-/// A database has had as many of these applied as its `user_version` says. Only ever append.
-const MIGRATIONS: &[&str] = &[include_str!("migrations/1-first.sql")];
+use parking_lot::{Mutex, RwLock};
+use pivotwell_protocol::{Error, Result};
 
-/// How long a [`Durability::Soon`] write waits for others to share its sync.
-const SYNC_DELAY: Duration = Duration::from_millis(200);
+pub use value::{FromValue, Row, ToValue, Value};
 
-const IDLE_READERS: usize = 4;
+const IDLE_CONNECTIONS: usize = 8;
 
-/// When a write reaches the disk. Either way it survives the process once it returns.
+/// When a write reaches the disk. Either way it survives this process once it returns.
 #[derive(Clone, Copy, PartialEq)]
-pub(crate) enum Durability {
+pub enum Durability {
     Now,
+    /// Within a moment on SQLite, where a loss of power also ends all who relied on it.
     Soon,
 }
 
-pub(crate) struct Database {
-    path: PathBuf,
-    idle_readers: Mutex<Vec<Connection>>,
-    writer: Mutex<Connection>,
-    unsynced: SyncSender<()>,
-    /// Last, so that it is released only after the connections have closed.
-    _ownership: File,
+#[derive(Clone, Copy, PartialEq)]
+enum Access {
+    /// One snapshot.
+    Read,
+    /// After and before every other of its kind.
+    Serial,
+    /// Ordered only by the locks on the rows that it changes.
+    Rows,
+}
+
+trait Backend: Send + Sync {
+    /// A connection inside a new transaction: `idle`, if that still works.
+    fn begin(
+        &self,
+        idle: Option<Box<dyn Connection>>,
+        access: Access,
+    ) -> Result<Box<dyn Connection>>;
+
+    /// Runs `transaction`, which writes, and returns once that is as durable as asked.
+    fn writing(
+        &self,
+        durability: Durability,
+        transaction: &mut dyn FnMut() -> Result<()>,
+    ) -> Result<()>;
+
+    /// Where the database is, without any password.
+    fn place(&self) -> String;
+}
+
+/// Dropping it rolls its transaction back.
+trait Connection: Send {
+    fn begin(&mut self, access: Access) -> Result<()>;
+    fn script(&mut self, sql: &str) -> Result<()>;
+    fn rows(&mut self, sql: &str, parameters: &[Value]) -> Result<Vec<Row>>;
+    /// Runs the statement once with each list of parameters. Returns how many rows it changed.
+    fn execute(&mut self, sql: &str, each: &[&[Value]]) -> Result<u64>;
+    fn commit(&mut self) -> Result<()>;
+}
+
+/// A handle on the database. Clones share it.
+#[derive(Clone)]
+pub struct Database(Arc<Shared>);
+
+struct Shared {
+    backend: Box<dyn Backend>,
+    idle: Mutex<Vec<Box<dyn Connection>>>,
+    /// The latest value of each counter that this process has seen committed.
+    counters: RwLock<HashMap<String, u64>>,
+    /// Tells this handle from those of all other processes.
+    holder: String,
+}
+
+pub struct Transaction {
+    connection: RefCell<Box<dyn Connection>>,
+    advanced: RefCell<Vec<(String, u64)>>,
 }
 
 impl Database {
-    pub fn open(path: &Path) -> Result<Self> {
-        let ownership = claim(path)?;
-        let writer = connect_writer(path).map_err(|error| failed(path, error))?;
-        let (unsynced, wakeups) = sync_channel(1);
-        let own_path = path.to_owned();
-        std::thread::Builder::new()
-            .name("catalog-sync".into())
-            .spawn(move || sync_behind(&own_path, &wakeups))
-            .map_err(|error| unusable(path, &error))?;
-        let database = Self {
-            path: path.to_owned(),
-            idle_readers: Mutex::default(),
-            writer: Mutex::new(writer),
-            unsynced,
-            _ownership: ownership,
+    /// Opens a `postgres://` URL or the path of a SQLite file, and brings its layout up to date.
+    pub fn open(location: &str) -> Result<Self> {
+        let backend: Box<dyn Backend> = match postgres::is_url(location) {
+            true => Box::new(postgres::Server::new(location)?),
+            false => Box::new(sqlite::DatabaseFile::open(location.as_ref())?),
         };
-        database.migrate()?;
+        let (idle, counters) = Default::default();
+        let holder = uuid::Uuid::new_v4().to_string();
+        let database = Self(Arc::new(Shared { backend, idle, counters, holder }));
+        crate::migrations::apply(&database)?;
+        database.observe()?;
         Ok(database)
     }
 
-    pub fn path(&self) -> &Path {
-        &self.path
+    pub fn place(&self) -> String {
+        self.0.backend.place()
     }
 
-    /// Runs `change` as one transaction.
+    pub(crate) fn holder(&self) -> &str {
+        &self.0.holder
+    }
+
+    /// Runs `query` on one snapshot.
+    pub fn read<T>(&self, query: impl FnOnce(&Transaction) -> Result<T>) -> Result<T> {
+        self.transact(Access::Read, query)
+    }
+
+    /// Runs `change` as one transaction, which an error rolls back. Such writes run one at a time
+    /// in the whole cluster, so what `change` reads stays true until it commits: keep it short.
+    ///
+    /// After [`SqlState::TRANSACTION_RESOLUTION_UNKNOWN`] it may have committed.
+    ///
+    /// [`SqlState::TRANSACTION_RESOLUTION_UNKNOWN`]: pivotwell_protocol::SqlState
     pub fn write<T>(
         &self,
         durability: Durability,
-        change: impl FnOnce(&Transaction) -> rusqlite::Result<T>,
+        change: impl FnOnce(&Transaction) -> Result<T>,
     ) -> Result<T> {
-        let outcome = transact(&mut self.writer.lock(), change);
-        let value = outcome.map_err(|error| failed(&self.path, error))?;
-        match durability {
-            // With the writer released, so that the history does not wait for the disk too.
-            Durability::Now => {
-                sync_log(&self.path).map_err(|error| unusable(&self.path, &error))?
-            }
-            // A full channel means that a sync is already due.
-            Durability::Soon => self.unsynced.try_send(()).unwrap_or(()),
+        self.write_with(Access::Serial, durability, change)
+    }
+
+    /// Like [`Self::write`], but beside other writes: only the rows that it changes are locked.
+    pub fn write_rows<T>(
+        &self,
+        durability: Durability,
+        change: impl FnOnce(&Transaction) -> Result<T>,
+    ) -> Result<T> {
+        self.write_with(Access::Rows, durability, change)
+    }
+
+    /// Looks at all counters, so that caches see what other coordinators have changed.
+    pub(crate) fn observe(&self) -> Result<()> {
+        let counters = self.read(|db| {
+            db.map("SELECT name, value FROM counters", &[], |row| Ok((row.get(0)?, row.get(1)?)))
+        })?;
+        self.saw(counters);
+        Ok(())
+    }
+
+    pub(crate) fn observed(&self, counter: &str) -> u64 {
+        self.0.counters.read().get(counter).copied().unwrap_or(0)
+    }
+
+    fn saw(&self, counters: Vec<(String, u64)>) {
+        for (name, value) in counters {
+            let mut known = self.0.counters.write();
+            let known = known.entry(name).or_default();
+            *known = value.max(*known);
+        }
+    }
+
+    fn write_with<T>(
+        &self,
+        access: Access,
+        durability: Durability,
+        change: impl FnOnce(&Transaction) -> Result<T>,
+    ) -> Result<T> {
+        let (mut change, mut value) = (Some(change), None);
+        self.0.backend.writing(durability, &mut || {
+            value = change.take().map(|change| self.transact(access, change)).transpose()?;
+            Ok(())
+        })?;
+        value.ok_or_else(|| Error::internal("a write to the catalog was skipped"))
+    }
+
+    fn transact<T>(
+        &self,
+        access: Access,
+        body: impl FnOnce(&Transaction) -> Result<T>,
+    ) -> Result<T> {
+        let idle = self.0.idle.lock().pop();
+        let connection = RefCell::new(self.0.backend.begin(idle, access)?);
+        let transaction = Transaction { connection, advanced: RefCell::default() };
+        let value = body(&transaction)?;
+        let mut connection = transaction.connection.into_inner();
+        connection.commit()?;
+        self.saw(transaction.advanced.into_inner());
+        let mut idle = self.0.idle.lock();
+        if idle.len() < IDLE_CONNECTIONS {
+            idle.push(connection);
         }
         Ok(value)
     }
+}
 
-    pub fn read<T>(&self, query: impl FnOnce(&Connection) -> rusqlite::Result<T>) -> Result<T> {
-        let idle = self.idle_readers.lock().pop();
-        let reader = idle.map_or_else(|| Connection::open(&self.path), Ok);
-        let outcome = reader.and_then(|reader| {
-            let found = query(&reader)?;
-            let mut idle = self.idle_readers.lock();
-            if idle.len() < IDLE_READERS {
-                idle.push(reader);
-            }
-            Ok(found)
-        });
-        outcome.map_err(|error| failed(&self.path, error))
+impl Transaction {
+    /// Returns how many rows it changed.
+    pub fn execute(&self, sql: &str, parameters: &[Value]) -> Result<u64> {
+        self.connection.borrow_mut().execute(sql, &[parameters])
     }
 
-    fn migrate(&self) -> Result<()> {
-        let applied: u32 =
-            self.read(|db| db.pragma_query_value(None, "user_version", |row| row.get(0)))?;
-        let Some(pending) = MIGRATIONS.get(applied as usize..) else {
-            let message = format!("the catalog {} is from a newer Pivotwell", self.path.display());
-            return Err(Error::new(SqlState::FEATURE_NOT_SUPPORTED, message)
-                .with_hint("Start the version that last used it, or a later one."));
-        };
-        for (version, migration) in (applied + 1..).zip(pending) {
-            self.write(Durability::Now, |db| {
-                db.execute_batch(migration)?;
-                db.pragma_update(None, "user_version", version)
-            })?;
-        }
-        Ok(())
+    /// Runs the statement once with each list of parameters, in one round trip.
+    pub fn execute_each<P: AsRef<[Value]>>(
+        &self,
+        sql: &str,
+        each: impl IntoIterator<Item = P>,
+    ) -> Result<u64> {
+        let each: Vec<P> = each.into_iter().collect();
+        let each: Vec<&[Value]> = each.iter().map(P::as_ref).collect();
+        if each.is_empty() { Ok(0) } else { self.connection.borrow_mut().execute(sql, &each) }
     }
-}
 
-/// Takes the lock that makes this process the catalog's only owner. It ends with the process.
-fn claim(path: &Path) -> Result<File> {
-    let lock = path
-        .parent()
-        .map_or(Ok(()), std::fs::create_dir_all)
-        .and_then(|()| File::create(with_suffix(path, ".lock")))
-        .map_err(|error| unusable(path, &error))?;
-    match lock.try_lock() {
-        Ok(()) => Ok(lock),
-        Err(TryLockError::WouldBlock) => Err(unusable(path, &"another coordinator is using it")
-            .with_hint("Stop that coordinator, or give this one a catalog of its own.")),
-        Err(TryLockError::Error(error)) => Err(unusable(path, &error)),
+    /// What `read` makes of each row.
+    pub fn map<T>(
+        &self,
+        sql: &str,
+        parameters: &[Value],
+        read: impl FnMut(&Row) -> Result<T>,
+    ) -> Result<Vec<T>> {
+        let rows = self.connection.borrow_mut().rows(sql, parameters)?;
+        rows.iter().map(read).collect()
     }
-}
 
-fn connect_writer(path: &Path) -> rusqlite::Result<Connection> {
-    let writer = Connection::open(path)?;
-    writer.pragma_update(None, "journal_mode", "WAL")?;
-    writer.pragma_update(None, "synchronous", "NORMAL")?;
-    // The write that triggers a checkpoint waits for the disk, so make those rare.
-    writer.pragma_update(None, "wal_autocheckpoint", 8192)?;
-    writer.pragma_update(None, "journal_size_limit", 64 << 20)?;
-    Ok(writer)
-}
-
-fn transact<T>(
-    writer: &mut Connection,
-    change: impl FnOnce(&Transaction) -> rusqlite::Result<T>,
-) -> rusqlite::Result<T> {
-    let transaction = writer.transaction_with_behavior(TransactionBehavior::Immediate)?;
-    let value = change(&transaction)?;
-    transaction.commit()?;
-    Ok(value)
-}
-
-/// Makes every commit so far durable: each is in the log, or was synced when it was checkpointed.
-fn sync_log(path: &Path) -> std::io::Result<()> {
-    // SQLite keeps no locks on this file, so opening and closing it disturbs none.
-    File::open(with_suffix(path, "-wal"))?.sync_data()
-}
-
-/// Syncs the log shortly after each write, which bounds what a power cut can take.
-fn sync_behind(path: &Path, wakeups: &Receiver<()>) {
-    while wakeups.recv().is_ok() {
-        std::thread::sleep(SYNC_DELAY);
-        // The log is gone once the database has been closed.
-        if let Err(error) = sync_log(path)
-            && error.kind() != std::io::ErrorKind::NotFound
-        {
-            tracing::warn!(%error, "the query history could not be synced");
-        }
+    /// The first column of the first row, if there is one.
+    pub fn value<T: FromValue>(&self, sql: &str, parameters: &[Value]) -> Result<Option<T>> {
+        Ok(self.map(sql, parameters, |row| row.get(0))?.into_iter().next())
     }
-}
 
-fn with_suffix(path: &Path, suffix: &str) -> PathBuf {
-    let mut name = path.as_os_str().to_owned();
-    name.push(suffix);
-    name.into()
-}
+    /// Adds to a counter, which starts at zero, and returns its new value. Counters give out ids,
+    /// and are the versions that a [`Cached`](crate::Cached) is checked against.
+    pub fn advance(&self, counter: &str, by: u64) -> Result<u64> {
+        let value = self.value(
+            "INSERT INTO counters VALUES ($1, $2)
+             ON CONFLICT (name) DO UPDATE SET value = counters.value + $2 RETURNING value",
+            &crate::values![counter, by],
+        )?;
+        let value = value.ok_or_else(|| Error::internal("a counter returned nothing"))?;
+        self.advanced.borrow_mut().push((counter.to_owned(), value));
+        Ok(value)
+    }
 
-fn unusable(path: &Path, cause: &dyn std::fmt::Display) -> Error {
-    let message = format!("the catalog {} cannot be used: {cause}", path.display());
-    Error::new(SqlState::IO_ERROR, message)
-}
+    pub fn counter(&self, counter: &str) -> Result<u64> {
+        let sql = "SELECT value FROM counters WHERE name = $1";
+        Ok(self.value(sql, &crate::values![counter])?.unwrap_or(0))
+    }
 
-fn failed(path: &Path, error: rusqlite::Error) -> Error {
-    let state = match error.sqlite_error_code() {
-        Some(ErrorCode::DiskFull) => SqlState::DISK_FULL,
-        Some(ErrorCode::DatabaseCorrupt | ErrorCode::NotADatabase) => SqlState::DATA_CORRUPTED,
-        _ => SqlState::IO_ERROR,
-    };
-    Error { state, ..unusable(path, &error) }
+    pub(crate) fn script(&self, sql: &str) -> Result<()> {
+        self.connection.borrow_mut().script(sql)
+    }
 }
 
 #[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_second_owner_is_refused_until_the_first_is_gone() {
-        let folder = tempfile::tempdir().unwrap();
-        let path = folder.path().join("new/catalog.db");
-        let first = Database::open(&path).unwrap();
-        let refusal = Database::open(&path).err().unwrap();
-        assert!(refusal.message.contains("another coordinator"), "{refusal}");
-        drop(first);
-        Database::open(&path).unwrap();
-    }
-
-    #[test]
-    fn a_catalog_from_a_newer_version_is_refused() {
-        let folder = tempfile::tempdir().unwrap();
-        let path = folder.path().join("catalog.db");
-        let database = Database::open(&path).unwrap();
-        database.write(Durability::Now, |db| db.pragma_update(None, "user_version", 999)).unwrap();
-        drop(database);
-        assert_eq!(Database::open(&path).err().unwrap().state, SqlState::FEATURE_NOT_SUPPORTED);
-    }
-
-    #[test]
-    fn a_read_in_progress_holds_up_no_write() {
-        let folder = tempfile::tempdir().unwrap();
-        let database = Database::open(&folder.path().join("catalog.db")).unwrap();
-        let insert = |db: &Transaction| db.execute("INSERT INTO query_ids VALUES (7)", []);
-        let rows_after_the_first = database.read(|db| {
-            let mut statement = db.prepare("SELECT * FROM query_ids")?;
-            let mut rows = statement.query_map([], |_| Ok(()))?;
-            rows.next();
-            database.write(Durability::Now, insert).unwrap();
-            Ok(rows.count())
-        });
-        assert_eq!(rows_after_the_first.unwrap(), 0);
-    }
-}
+mod tests;

@@ -1,22 +1,28 @@
 //! What a cluster remembers: its tables, their statistics, and the history of its queries with
-//! their adaptations. It is one SQLite database, owned by one process at a time.
+//! their adaptations. It is one database, SQLite or PostgreSQL, which all coordinators share.
 //!
 //! A change to a table is on disk before it is confirmed. A change to the history is in the
 //! operating system's hands before it is confirmed, so it survives the death of the process, and
 //! reaches the disk a moment later. No crash of either kind makes a query id come round again.
 
+mod cached;
 mod database;
 mod history;
+mod lease;
+mod migrations;
 mod statistics;
 mod tables;
+#[cfg(test)]
+mod testing;
 
-use std::path::Path;
+use std::ffi::OsStr;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
 use pivotwell_protocol::Result;
 
-use database::Database;
+pub use cached::Cached;
+pub use database::{Database, Durability, FromValue, Row, ToValue, Transaction, Value};
 pub use history::{AdaptationRecord, QueryFilter, QueryRecord, QueryState};
 pub use statistics::{ColumnStatistics, Statistics};
 pub use tables::{Table, TableDefinition};
@@ -32,19 +38,30 @@ struct Shared {
 }
 
 impl Catalog {
-    /// Opens the database file at `path`, making it and its folder if need be. Queries that the
+    /// Opens a `postgres://` URL, or a SQLite file, which is made if need be. Queries that the
     /// last owner left unfinished become failed.
-    pub fn open(path: impl AsRef<Path>) -> Result<Self> {
-        let database = Database::open(path.as_ref())?;
+    pub fn open(location: impl AsRef<OsStr>) -> Result<Self> {
+        let database = Database::open(&location.as_ref().to_string_lossy())?;
         history::fail_abandoned(&database)?;
         let tables = tables::Registry::load(&database)?;
         let query_ids = Mutex::new(history::QueryIds::resume(&database)?);
         Ok(Self(Arc::new(Shared { database, tables, query_ids })))
     }
+
+    pub fn database(&self) -> &Database {
+        &self.0.database
+    }
+
+    /// Catches up with what other coordinators have changed. It is one small read if that is
+    /// nothing, so each statement begins with it.
+    pub fn refresh(&self) -> Result<()> {
+        self.0.database.observe()?;
+        self.0.tables.catch_up(&self.0.database)
+    }
 }
 
 impl std::fmt::Debug for Catalog {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        f.debug_tuple("Catalog").field(&self.0.database.path()).finish()
+        f.debug_tuple("Catalog").field(&self.0.database.place()).finish()
     }
 }

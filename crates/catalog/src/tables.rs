@@ -1,9 +1,9 @@
 //! Tables and their statistics.
 //!
-//! Lookups are answered from memory and never wait for the disk. A change is synced first and
-//! shown afterwards, so nobody sees a table that a crash could take back.
+//! Lookups are answered from memory and never wait for the database. A change is made there first,
+//! and then read back like any other coordinator's, so memory shows only what has committed.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use arrow::array::RecordBatch;
@@ -11,12 +11,12 @@ use arrow::datatypes::SchemaRef;
 use chrono::{DateTime, SubsecRound, Utc};
 use parking_lot::{Mutex, RwLock};
 use pivotwell_protocol::{Error, Result, SqlState};
-use rusqlite::types::FromSqlError;
-use rusqlite::{Row, params};
 
-use crate::database::{Database, Durability};
 use crate::statistics::{decode_batch, encode_batch};
-use crate::{Catalog, Statistics};
+use crate::{Catalog, Database, Durability, Row, Statistics, Transaction, values};
+
+/// The counter that every change to a table advances. It also gives out their ids.
+const VERSION: &str = "tables";
 
 /// What `CREATE EXTERNAL TABLE` fixes for good.
 #[derive(Clone, Debug, PartialEq)]
@@ -40,22 +40,32 @@ pub struct Table {
 
 pub(crate) struct Registry {
     by_name: RwLock<BTreeMap<String, Arc<Table>>>,
-    /// Held from a change's first look at `by_name` until it shows there.
-    changing: Mutex<()>,
+    /// The counter's value that `by_name` shows. Held while it catches up.
+    version: Mutex<u64>,
 }
 
 impl Registry {
     pub fn load(database: &Database) -> Result<Self> {
-        let tables: Vec<Table> = database
-            .read(|db| db.prepare("SELECT * FROM tables")?.query_map([], read_table)?.collect())?;
-        let by_name = tables.into_iter().map(|it| (it.definition.name.clone(), Arc::new(it)));
-        Ok(Self { by_name: RwLock::new(by_name.collect()), changing: Mutex::new(()) })
+        let registry = Self { by_name: RwLock::default(), version: Mutex::new(0) };
+        registry.catch_up(database)?;
+        Ok(registry)
     }
 
-    fn show(&self, table: Table) -> Arc<Table> {
-        let table = Arc::new(table);
-        self.by_name.write().insert(table.definition.name.clone(), Arc::clone(&table));
-        table
+    /// Reads only the tables that have changed, since samples are large.
+    pub fn catch_up(&self, database: &Database) -> Result<()> {
+        let mut shown = self.version.lock();
+        if *shown >= database.observed(VERSION) {
+            return Ok(());
+        }
+        let (version, ids, changed) = database.read(|db| {
+            let ids: Vec<i64> = db.map("SELECT id FROM tables ORDER BY id", &[], |it| it.get(0))?;
+            Ok((db.counter(VERSION)?, ids, select(db, "version > $1", &values![*shown])?))
+        })?;
+        let mut by_name = self.by_name.write();
+        by_name.retain(|_, table| ids.binary_search(&table.id).is_ok());
+        by_name.extend(changed.into_iter().map(|it| (it.definition.name.clone(), Arc::new(it))));
+        *shown = version;
+        Ok(())
     }
 }
 
@@ -66,10 +76,7 @@ impl Catalog {
 
     /// Like [`Self::table`], for a table that must exist.
     pub fn existing_table(&self, name: &str) -> Result<Arc<Table>> {
-        self.table(name).ok_or_else(|| {
-            Error::new(SqlState::UNDEFINED_TABLE, format!("table \"{name}\" does not exist"))
-                .with_hint("SELECT name FROM system.tables lists the tables.")
-        })
+        self.table(name).ok_or_else(|| undefined(name))
     }
 
     /// Every table, by name.
@@ -85,38 +92,36 @@ impl Catalog {
         replace: bool,
     ) -> Result<Arc<Table>> {
         let TableDefinition { name, location, schema, declared } = &definition;
-        let _changing = self.0.tables.changing.lock();
-        if !replace && self.table(name).is_some() {
-            let message = format!("table \"{name}\" already exists");
-            return Err(Error::new(SqlState::DUPLICATE_TABLE, message)
-                .with_hint("Drop it first, or use CREATE OR REPLACE."));
-        }
         let schema =
             encode_batch(&RecordBatch::new_empty(Arc::clone(schema))).map_err(Error::internal)?;
         let encoded = statistics.encode().map_err(Error::internal)?;
-        let id = self.0.database.write(Durability::Now, |db| {
+        let id = self.change_tables(|db, version| {
+            if db.execute("DELETE FROM tables WHERE name = $1", &values![name])? > 0 && !replace {
+                let message = format!("table \"{name}\" already exists");
+                return Err(Error::new(SqlState::DUPLICATE_TABLE, message)
+                    .with_hint("Drop it first, or use CREATE OR REPLACE."));
+            }
             db.execute(
-                "REPLACE INTO tables (name, location, schema, declared, statistics)
-                 VALUES (?, ?, ?, ?, ?)",
-                params![name, location, schema, declared, encoded],
+                "INSERT INTO tables (id, version, name, location, schema, declared, statistics)
+                 VALUES ($1, $1, $2, $3, $4, $5, $6)",
+                &values![version, name, location, schema, declared, encoded],
             )?;
-            Ok(db.last_insert_rowid())
+            Ok(version as i64)
         })?;
-        Ok(self.0.tables.show(Table { id, definition, statistics, analyzed_at: None }))
+        Ok(Arc::new(Table { id, definition, statistics, analyzed_at: None }))
     }
 
     /// Drops all of the tables or none. A missing one is an error, unless `if_exists`.
     pub fn drop_tables(&self, names: &[String], if_exists: bool) -> Result<()> {
-        let _changing = self.0.tables.changing.lock();
-        if !if_exists {
-            names.iter().try_for_each(|name| self.existing_table(name).map(drop))?;
-        }
-        self.0.database.write(Durability::Now, |db| {
-            let mut delete = db.prepare("DELETE FROM tables WHERE name = ?")?;
-            names.iter().try_for_each(|name| delete.execute([name]).map(drop))
-        })?;
-        self.0.tables.by_name.write().retain(|name, _| !names.contains(name));
-        Ok(())
+        self.change_tables(|db, _| {
+            for name in BTreeSet::from_iter(names) {
+                let dropped = db.execute("DELETE FROM tables WHERE name = $1", &values![name])?;
+                if dropped == 0 && !if_exists {
+                    return Err(undefined(name));
+                }
+            }
+            Ok(())
+        })
     }
 
     /// Stores what `ANALYZE` has just found, and the time.
@@ -135,41 +140,62 @@ impl Catalog {
     }
 
     fn update(&self, table: &Table, change: impl FnOnce(&Table) -> Table) -> Result<()> {
-        let _changing = self.0.tables.changing.lock();
         let name = &table.definition.name;
-        let current = self.existing_table(name)?;
-        if current.id != table.id {
-            let message = format!("table \"{name}\" was replaced while this statement ran");
-            return Err(Error::new(SqlState::SERIALIZATION_FAILURE, message)
-                .with_hint("Run the statement again."));
-        }
-        let changed = change(&current);
-        let encoded = changed.statistics.encode().map_err(Error::internal)?;
-        self.0.database.write(Durability::Now, |db| {
+        self.change_tables(|db, version| {
+            let current = select(db, "name = $1", &values![name])?.pop();
+            let current = current.ok_or_else(|| undefined(name))?;
+            if current.id != table.id {
+                let message = format!("table \"{name}\" was replaced while this statement ran");
+                return Err(Error::new(SqlState::SERIALIZATION_FAILURE, message)
+                    .with_hint("Run the statement again."));
+            }
+            let changed = change(&current);
+            let encoded = changed.statistics.encode().map_err(Error::internal)?;
             db.execute(
-                "UPDATE tables SET statistics = ?, analyzed_at = ? WHERE id = ?",
-                params![encoded, changed.analyzed_at.map(|at| at.timestamp_micros()), changed.id],
+                "UPDATE tables SET statistics = $1, analyzed_at = $2, version = $3 WHERE id = $4",
+                &values![encoded, changed.analyzed_at, version, changed.id],
             )
-        })?;
-        self.0.tables.show(changed);
-        Ok(())
+            .map(drop)
+        })
+    }
+
+    /// Commits `change`, which is given the version to write into the rows that it touches.
+    pub(crate) fn change_tables<T>(
+        &self,
+        change: impl FnOnce(&Transaction, u64) -> Result<T>,
+    ) -> Result<T> {
+        let database = self.database();
+        let value = database.write(Durability::Now, |db| change(db, db.advance(VERSION, 1)?))?;
+        // The change stands. If it cannot be read back now, the next statement's refresh does so.
+        if let Err(error) = self.0.tables.catch_up(database) {
+            tracing::warn!(%error, "a change to a table could not be read back");
+        }
+        Ok(value)
     }
 }
 
-fn read_table(row: &Row) -> rusqlite::Result<Table> {
-    let no_rows = decode_batch(row.get_ref("schema")?.as_blob()?).map_err(FromSqlError::other)?;
-    let statistics = Statistics::decode(row.get_ref("statistics")?.as_blob()?);
-    let analyzed_at: Option<i64> = row.get("analyzed_at")?;
+fn undefined(name: &str) -> Error {
+    Error::new(SqlState::UNDEFINED_TABLE, format!("table \"{name}\" does not exist"))
+        .with_hint("SELECT name FROM system.tables lists the tables.")
+}
+
+fn select(db: &Transaction, condition: &str, parameters: &[crate::Value]) -> Result<Vec<Table>> {
+    let columns = "id, name, location, schema, declared, statistics, analyzed_at";
+    db.map(&format!("SELECT {columns} FROM tables WHERE {condition}"), parameters, read_table)
+}
+
+fn read_table(row: &Row) -> Result<Table> {
+    let no_rows = decode_batch(&row.get::<Vec<u8>>(3)?).map_err(Error::internal)?;
     Ok(Table {
-        id: row.get("id")?,
+        id: row.get(0)?,
         definition: TableDefinition {
-            name: row.get("name")?,
-            location: row.get("location")?,
+            name: row.get(1)?,
+            location: row.get(2)?,
             schema: no_rows.schema(),
-            declared: row.get("declared")?,
+            declared: row.get(4)?,
         },
-        statistics: statistics.map_err(FromSqlError::Other)?,
-        analyzed_at: analyzed_at.and_then(DateTime::from_timestamp_micros),
+        statistics: Statistics::decode(&row.get::<Vec<u8>>(5)?).map_err(Error::internal)?,
+        analyzed_at: row.get(6)?,
     })
 }
 

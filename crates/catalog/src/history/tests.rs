@@ -1,4 +1,4 @@
-use pivotwell_protocol::{PivotKind, Strategy};
+use pivotwell_protocol::{Bytes, PivotKind, Strategy};
 
 use super::*;
 
@@ -50,7 +50,7 @@ fn an_id_is_not_given_again_even_if_its_row_was_lost() {
     let catalog = Catalog::open(&path).unwrap();
     let ids = (0..=IDS_RESERVED_AT_ONCE).map(|_| catalog.begin_query("", "", "").unwrap());
     let last = ids.max().unwrap();
-    catalog.0.database.write(Durability::Now, |db| db.execute("DELETE FROM queries", [])).unwrap();
+    catalog.0.database.write(Durability::Now, |db| db.execute("DELETE FROM queries", &[])).unwrap();
     drop(catalog);
     assert!(Catalog::open(&path).unwrap().begin_query("", "", "").unwrap() > last);
 }

@@ -21,6 +21,8 @@ impl Session {
         statement: &Statement,
         analyze: &ast::Analyze,
     ) -> Result<&'static str> {
+        let catalog = self.engine.tables.catalog().clone();
+        self.off_thread(async move { catalog.refresh() }).await?;
         let run = async |sql: String| {
             let query = self.parse(&sql).await?.pop();
             let query = query.ok_or_else(|| Error::internal("ANALYZE made an empty query"))?;
@@ -36,6 +38,7 @@ impl Session {
 }
 
 async fn define(tables: &Tables, parsed: Parsed) -> Result<&'static str> {
+    tables.catalog().refresh()?;
     if let Parsed::Statement(statement) = &parsed {
         return match &**statement {
             ast::Statement::Drop { names, if_exists, .. } => {

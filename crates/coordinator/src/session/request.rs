@@ -82,6 +82,7 @@ impl Request {
 
     /// Also finds the types of the parameters that have none.
     async fn pin(&mut self) -> Result<Pinned> {
+        self.engine.tables.catalog().refresh()?;
         let query = self.statement.query()?;
         let state = match self.statement.place() {
             Some(Place::PgCatalog) => {

@@ -1,0 +1,36 @@
+//! A copy in memory of something in the catalog, which any coordinator may change.
+//!
+//! Whoever changes the original advances its counter in the same transaction. The copy is then
+//! loaded again: here at once, and elsewhere after the next [`Catalog::refresh`].
+//!
+//! [`Catalog::refresh`]: crate::Catalog::refresh
+
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use pivotwell_protocol::Result;
+
+use crate::{Database, Transaction};
+
+pub struct Cached<T> {
+    counter: &'static str,
+    load: fn(&Transaction) -> Result<T>,
+    copy: Mutex<Option<(u64, Arc<T>)>>,
+}
+
+impl<T> Cached<T> {
+    pub const fn new(counter: &'static str, load: fn(&Transaction) -> Result<T>) -> Self {
+        Self { counter, load, copy: Mutex::new(None) }
+    }
+
+    /// Asks the database nothing, unless the counter is known to have moved.
+    pub fn get(&self, database: &Database) -> Result<Arc<T>> {
+        let wanted = database.observed(self.counter);
+        let mut copy = self.copy.lock();
+        if let Some((_, fresh)) = copy.as_ref().filter(|(version, _)| *version >= wanted) {
+            return Ok(Arc::clone(fresh));
+        }
+        let loaded = database.read(|db| Ok((db.counter(self.counter)?, (self.load)(db)?)))?;
+        Ok(Arc::clone(&copy.insert((loaded.0, Arc::new(loaded.1))).1))
+    }
+}

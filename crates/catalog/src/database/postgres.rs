@@ -1,0 +1,314 @@
+//! The catalog in a PostgreSQL server, which coordinators on any machines share.
+//!
+//! Every wait is bounded on both sides. We give up on a server that is silent, and the server ends
+//! the transaction of a coordinator that has stalled, so that its locks hold up nobody for long.
+
+use std::collections::HashMap;
+use std::pin::pin;
+use std::sync::{Arc, LazyLock};
+use std::task::{Context, Poll, Wake, Waker};
+use std::time::{Duration, Instant};
+
+use futures::TryStreamExt;
+use futures::future::try_join_all;
+use parking_lot::{Condvar, Mutex};
+use pivotwell_protocol::{Error, Result, SqlState};
+use tokio::runtime::Runtime;
+use tokio_postgres::types::{IsNull, ToSql, Type, to_sql_checked};
+use tokio_postgres::{Client, Config, Statement};
+use tokio_postgres_rustls::MakeRustlsConnect;
+
+use super::{Access, Backend, Connection, Durability, Row, Value, tls};
+
+/// How long a caller waits for a server that is down to come back, or for a connection of its own.
+const TIME_TO_CONNECT: Duration = Duration::from_secs(5);
+const TIME_BETWEEN_TRIES: Duration = Duration::from_millis(100);
+const TIME_TO_ANSWER: Duration = Duration::from_secs(10);
+/// For each coordinator. A server allows 100 in all, unless it is told otherwise.
+const MAX_CONNECTIONS: usize = 16;
+const SESSION_SETTINGS: &str = "SET idle_in_transaction_session_timeout = '2s';
+    SET statement_timeout = '9s'; SET client_min_messages = error; SET jit = off";
+
+/// Drives the connections, so that a caller on any runtime or on none can block for an answer.
+static SOCKETS: LazyLock<std::io::Result<Runtime>> = LazyLock::new(|| {
+    let mut builder = tokio::runtime::Builder::new_multi_thread();
+    builder.worker_threads(1).thread_name("catalog").enable_all().build()
+});
+
+pub fn is_url(location: &str) -> bool {
+    location.starts_with("postgres://") || location.starts_with("postgresql://")
+}
+
+pub struct Server {
+    config: Config,
+    tls: MakeRustlsConnect,
+    place: Arc<str>,
+    seats: Arc<Seats>,
+}
+
+/// Counts the transactions that are open.
+#[derive(Default)]
+struct Seats {
+    taken: Mutex<usize>,
+    freed: Condvar,
+}
+
+struct Seat(Arc<Seats>);
+
+struct Session {
+    client: Client,
+    socket: tokio::task::AbortHandle,
+    place: Arc<str>,
+    prepared: HashMap<(String, Vec<Type>), Statement>,
+    seats: Arc<Seats>,
+    seat: Option<Seat>,
+}
+
+impl Server {
+    pub fn new(url: &str) -> Result<Self> {
+        let (url, tls) = tls::split_from(url)?;
+        let mut config: Config = url.parse().map_err(|error| {
+            let message = format!("the catalog's URL is not valid: {}", explained(&error));
+            Error::new(SqlState::INVALID_PARAMETER_VALUE, message)
+        })?;
+        config.application_name("pivotwell").connect_timeout(TIME_TO_CONNECT);
+        if let (None, Ok(password)) = (config.get_password(), std::env::var("PGPASSWORD")) {
+            config.password(password);
+        }
+        let address = url.split('?').next().and_then(|it| it.rsplit(['@']).next());
+        let place = address.unwrap_or_default().rsplit("://").next().unwrap_or_default().into();
+        Ok(Self { config, tls, place, seats: Arc::default() })
+    }
+
+    fn connect(&self, deadline: Instant) -> Result<Session> {
+        let (config, tls) = (self.config.clone(), self.tls.clone());
+        let connecting = SOCKETS.as_ref().map_err(Error::internal)?.spawn(async move {
+            let (client, socket) = config.connect(tls).await?;
+            Ok((client, tokio::spawn(socket).abort_handle()))
+        });
+        let task = connecting.abort_handle();
+        let connected = wait(&self.place, deadline, async {
+            connecting.await.map_or(Ok(None), |connected| connected.map(Some))
+        });
+        task.abort();
+        let (client, socket) = connected?.ok_or_else(|| down(&self.place, "connecting failed"))?;
+        let (place, seats) = (self.place.clone(), self.seats.clone());
+        let mut session =
+            Session { client, socket, place, prepared: HashMap::new(), seats, seat: None };
+        session.script(SESSION_SETTINGS)?;
+        Ok(session)
+    }
+}
+
+impl Backend for Server {
+    fn begin(
+        &self,
+        mut idle: Option<Box<dyn Connection>>,
+        access: Access,
+    ) -> Result<Box<dyn Connection>> {
+        let deadline = Instant::now() + TIME_TO_CONNECT;
+        loop {
+            let connect = || Ok(Box::new(self.connect(deadline)?) as _);
+            let begun = (idle.take().map_or_else(connect, Ok))
+                .and_then(|mut connection| connection.begin(access).map(|()| connection));
+            match begun {
+                Err(error)
+                    if error.state == SqlState::CANNOT_CONNECT_NOW
+                        && Instant::now() + 2 * TIME_BETWEEN_TRIES < deadline =>
+                {
+                    std::thread::sleep(TIME_BETWEEN_TRIES);
+                }
+                begun => return begun,
+            }
+        }
+    }
+
+    /// Every commit is synced: the server can crash alone, while those who relied on it live on.
+    fn writing(&self, _: Durability, transaction: &mut dyn FnMut() -> Result<()>) -> Result<()> {
+        transaction()
+    }
+
+    fn place(&self) -> String {
+        self.place.to_string()
+    }
+}
+
+impl Session {
+    fn wait<T>(&self, answer: impl Future<Output = Result<T, tokio_postgres::Error>>) -> Result<T> {
+        wait(&self.place, Instant::now() + TIME_TO_ANSWER, answer)
+    }
+
+    fn prepare(&mut self, sql: &str, parameters: &[Value]) -> Result<Statement> {
+        let key = (sql.to_owned(), parameters.iter().map(type_of).collect());
+        if let Some(statement) = self.prepared.get(&key) {
+            return Ok(statement.clone());
+        }
+        let clock = "CAST(extract(epoch FROM clock_timestamp()) * 1000000 AS BIGINT)";
+        let sql = sql.replace("now_micros()", clock);
+        let statement = self.wait(self.client.prepare_typed(&sql, &key.1))?;
+        self.prepared.insert(key, statement.clone());
+        Ok(statement)
+    }
+
+    fn take_seat(&mut self) -> Result<()> {
+        let mut taken = self.seats.taken.lock();
+        let full = |taken: &mut usize| *taken >= MAX_CONNECTIONS;
+        if self.seats.freed.wait_while_for(&mut taken, full, TIME_TO_CONNECT).timed_out() {
+            return Err(down(&self.place, "all connections to it are waiting for answers"));
+        }
+        *taken += 1;
+        drop(taken);
+        self.seat = Some(Seat(self.seats.clone()));
+        Ok(())
+    }
+}
+
+impl Connection for Session {
+    fn begin(&mut self, access: Access) -> Result<()> {
+        self.take_seat()?;
+        self.script(match access {
+            Access::Read => "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY",
+            Access::Rows => "BEGIN ISOLATION LEVEL READ COMMITTED",
+            Access::Serial => {
+                "BEGIN ISOLATION LEVEL READ COMMITTED;
+                 SELECT pg_advisory_xact_lock(hashtext('pivotwell'), hashtext(current_schema()))"
+            }
+        })
+    }
+
+    fn script(&mut self, sql: &str) -> Result<()> {
+        self.wait(self.client.batch_execute(sql))
+    }
+
+    fn rows(&mut self, sql: &str, parameters: &[Value]) -> Result<Vec<Row>> {
+        let statement = self.prepare(sql, parameters)?;
+        self.wait(async {
+            let rows = self.client.query_raw(&statement, parameters).await?;
+            rows.and_then(|row| async move { read(&row) }).try_collect().await
+        })
+    }
+
+    fn execute(&mut self, sql: &str, each: &[&[Value]]) -> Result<u64> {
+        let statement = self.prepare(sql, each.first().copied().unwrap_or_default())?;
+        let pipelined = each.iter().map(|it| self.client.execute_raw(&statement, *it));
+        Ok(self.wait(try_join_all(pipelined))?.into_iter().sum())
+    }
+
+    fn commit(&mut self) -> Result<()> {
+        let committed = self.script("COMMIT");
+        self.seat = None;
+        committed.map_err(|error| match error.state {
+            SqlState::CANNOT_CONNECT_NOW => {
+                Error { state: SqlState::TRANSACTION_RESOLUTION_UNKNOWN, ..error }
+                    .with_detail("It was committing, and may have done so.")
+            }
+            _ => error,
+        })
+    }
+}
+
+impl Drop for Session {
+    fn drop(&mut self) {
+        self.socket.abort();
+    }
+}
+
+impl Drop for Seat {
+    fn drop(&mut self) {
+        *self.0.taken.lock() -= 1;
+        self.0.freed.notify_one();
+    }
+}
+
+fn type_of(value: &Value) -> Type {
+    match value {
+        Value::Integer(_) => Type::INT8,
+        Value::Real(_) => Type::FLOAT8,
+        Value::Text(_) => Type::TEXT,
+        Value::Blob(_) => Type::BYTEA,
+    }
+}
+
+impl ToSql for Value {
+    fn to_sql(
+        &self,
+        wanted: &Type,
+        out: &mut bytes::BytesMut,
+    ) -> Result<IsNull, Box<dyn std::error::Error + Sync + Send>> {
+        match self {
+            Self::Integer(integer) => integer.to_sql_checked(wanted, out),
+            Self::Real(real) => real.to_sql_checked(wanted, out),
+            Self::Text(text) => text.to_sql_checked(wanted, out),
+            Self::Blob(blob) => blob.as_deref().to_sql_checked(wanted, out),
+        }
+    }
+
+    fn accepts(_: &Type) -> bool {
+        true
+    }
+
+    to_sql_checked!();
+}
+
+fn read(row: &tokio_postgres::Row) -> Result<Row, tokio_postgres::Error> {
+    let columns = row.columns().iter().enumerate().map(|(at, column)| {
+        Ok(match *column.type_() {
+            Type::BOOL => Value::Integer(row.try_get::<_, Option<bool>>(at)?.map(i64::from)),
+            Type::INT4 => Value::Integer(row.try_get::<_, Option<i32>>(at)?.map(i64::from)),
+            Type::INT8 => Value::Integer(row.try_get(at)?),
+            Type::FLOAT8 => Value::Real(row.try_get(at)?),
+            Type::BYTEA => Value::Blob(row.try_get::<_, Option<Vec<u8>>>(at)?.map(Into::into)),
+            _ => Value::Text(row.try_get(at)?),
+        })
+    });
+    columns.collect::<Result<_, _>>().map(Row)
+}
+
+/// Blocks this thread for an answer, without a runtime or an executor that it may already be in.
+fn wait<T>(
+    place: &str,
+    deadline: Instant,
+    answer: impl Future<Output = Result<T, tokio_postgres::Error>>,
+) -> Result<T> {
+    struct Unpark(std::thread::Thread);
+    impl Wake for Unpark {
+        fn wake(self: Arc<Self>) {
+            self.0.unpark();
+        }
+    }
+    let waker = Waker::from(Arc::new(Unpark(std::thread::current())));
+    let mut answer = pin!(tokio::task::unconstrained(answer));
+    loop {
+        if let Poll::Ready(answer) = answer.as_mut().poll(&mut Context::from_waker(&waker)) {
+            return answer.map_err(|error| failed(place, &error));
+        }
+        match deadline.checked_duration_since(Instant::now()) {
+            Some(left) => std::thread::park_timeout(left),
+            None => return Err(down(place, "it does not answer")),
+        }
+    }
+}
+
+fn explained(error: &tokio_postgres::Error) -> String {
+    std::error::Error::source(error).map_or(error.to_string(), |cause| format!("{error}: {cause}"))
+}
+
+fn down(place: &str, cause: &str) -> Error {
+    let message = format!("the catalog database at {place} is unavailable: {cause}");
+    Error::new(SqlState::CANNOT_CONNECT_NOW, message).with_hint("Try again once it is back.")
+}
+
+fn failed(place: &str, error: &tokio_postgres::Error) -> Error {
+    let cause = std::error::Error::source(error);
+    let broken = cause.is_some_and(|cause| cause.is::<std::io::Error>());
+    let state = match error.code().map(|code| code.code()) {
+        Some("53100") => SqlState::DISK_FULL,
+        // Lost connections, a stalled transaction, a standby, conflicts, overload and shutdowns.
+        Some(code) if ["08", "25", "40", "53", "57"].contains(&&code[..2]) => {
+            return down(place, &explained(error));
+        }
+        None if broken || cause.is_none() => return down(place, &explained(error)),
+        _ => SqlState::IO_ERROR,
+    };
+    Error::new(state, format!("the catalog database at {place} refused: {}", explained(error)))
+}

@@ -1,0 +1,214 @@
+//! The catalog as a file, which the processes of one machine share.
+
+use std::fs::File;
+use std::path::{Path, PathBuf};
+use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use pivotwell_protocol::{Error, Result, SqlState};
+use rusqlite::types::{Assign, ValueRef};
+use rusqlite::{ErrorCode, params_from_iter};
+
+use super::{Access, Backend, Connection, Durability, Row, Value};
+
+/// How long a [`Durability::Soon`] write waits for others to share its sync.
+const SYNC_DELAY: Duration = Duration::from_millis(200);
+/// SQLite's own waits for another process's lock grow to 100 ms, for a lock held for far less.
+const LOCK_RETRY: Duration = Duration::from_micros(100);
+const LOCK_RETRIES: i32 = 40_000;
+const CACHED_STATEMENTS: usize = 128;
+
+pub struct DatabaseFile {
+    path: PathBuf,
+    /// The threads of one process queue here, rather than poll for the file's lock.
+    turn: Mutex<()>,
+    unsynced: SyncSender<()>,
+}
+
+struct Handle {
+    path: PathBuf,
+    connection: rusqlite::Connection,
+}
+
+impl DatabaseFile {
+    pub fn open(path: &Path) -> Result<Self> {
+        let (unsynced, wakeups) = sync_channel(1);
+        let own_path = path.to_owned();
+        let syncing = std::thread::Builder::new().name("catalog-sync".into());
+        (path.parent().map_or(Ok(()), std::fs::create_dir_all))
+            .and_then(|()| syncing.spawn(move || sync_behind(&own_path, &wakeups)))
+            .map_err(|error| unusable(path, &error))?;
+        // Two processes that both turn a new file to its log would deadlock, and one would fail.
+        let _first = File::create(with_suffix(path, ".lock"))
+            .and_then(|lock| lock.lock().map(|()| lock))
+            .map_err(|error| unusable(path, &error))?;
+        let logged = connect(path).and_then(|it| it.pragma_update(None, "journal_mode", "WAL"));
+        logged.map_err(|error| failed(path, &error))?;
+        Ok(Self { path: path.to_owned(), turn: Mutex::new(()), unsynced })
+    }
+}
+
+impl Backend for DatabaseFile {
+    fn begin(
+        &self,
+        idle: Option<Box<dyn Connection>>,
+        access: Access,
+    ) -> Result<Box<dyn Connection>> {
+        let mut connection = match idle {
+            Some(idle) => idle,
+            None => {
+                let connection = connect(&self.path).map_err(|it| failed(&self.path, &it))?;
+                Box::new(Handle { path: self.path.clone(), connection })
+            }
+        };
+        connection.begin(access)?;
+        Ok(connection)
+    }
+
+    fn writing(
+        &self,
+        durability: Durability,
+        transaction: &mut dyn FnMut() -> Result<()>,
+    ) -> Result<()> {
+        {
+            let _turn = self.turn.lock();
+            transaction()?;
+        }
+        match durability {
+            // With the turn given up, so that the history does not wait for the disk too.
+            Durability::Now => sync_log(&self.path).map_err(|error| Error {
+                state: SqlState::TRANSACTION_RESOLUTION_UNKNOWN,
+                ..unusable(&self.path, &error)
+            }),
+            // A full channel means that a sync is already due.
+            Durability::Soon => self.unsynced.try_send(()).or(Ok(())),
+        }
+    }
+
+    fn place(&self) -> String {
+        self.path.display().to_string()
+    }
+}
+
+impl Handle {
+    fn prepared<T>(
+        &self,
+        sql: &str,
+        run: impl FnOnce(&mut rusqlite::Statement) -> rusqlite::Result<T>,
+    ) -> Result<T> {
+        let clock = "CAST(unixepoch('subsec') * 1000000 AS INTEGER)";
+        let sql = sql.replace('$', "?").replace("now_micros()", clock);
+        let outcome = self.connection.prepare_cached(&sql).and_then(|mut it| run(&mut it));
+        outcome.map_err(|error| failed(&self.path, &error))
+    }
+}
+
+impl Connection for Handle {
+    fn begin(&mut self, access: Access) -> Result<()> {
+        let sql = if access == Access::Read { "BEGIN" } else { "BEGIN IMMEDIATE" };
+        self.execute(sql, &[&[]]).map(drop)
+    }
+
+    fn script(&mut self, sql: &str) -> Result<()> {
+        self.connection.execute_batch(sql).map_err(|error| failed(&self.path, &error))
+    }
+
+    fn rows(&mut self, sql: &str, parameters: &[Value]) -> Result<Vec<Row>> {
+        self.prepared(sql, |statement| {
+            let width = statement.column_count();
+            let read = |row: &rusqlite::Row| {
+                let columns = (0..width).map(|at| row.get_ref(at).map(column));
+                columns.collect::<rusqlite::Result<_>>().map(Row)
+            };
+            statement.query_map(params_from_iter(parameters), read)?.collect()
+        })
+    }
+
+    fn execute(&mut self, sql: &str, each: &[&[Value]]) -> Result<u64> {
+        self.prepared(sql, |statement| {
+            each.iter().map(|it| Ok(statement.execute(params_from_iter(*it))? as u64)).sum()
+        })
+    }
+
+    fn commit(&mut self) -> Result<()> {
+        self.execute("COMMIT", &[&[]]).map(drop)
+    }
+}
+
+impl rusqlite::ToSql for Value {
+    fn to_sql(&self, to: Assign) -> rusqlite::Result<()> {
+        match self {
+            Self::Integer(integer) => integer.to_sql(to),
+            Self::Real(real) => real.to_sql(to),
+            Self::Text(text) => text.to_sql(to),
+            Self::Blob(blob) => blob.as_deref().map_or(ValueRef::Null, ValueRef::Blob).to_sql(to),
+        }
+    }
+}
+
+fn column(value: ValueRef) -> Value {
+    match value {
+        ValueRef::Null => Value::Integer(None),
+        ValueRef::Integer(integer) => Value::Integer(Some(integer)),
+        ValueRef::Real(real) => Value::Real(Some(real)),
+        ValueRef::Text(text) => Value::Text(Some(String::from_utf8_lossy(text).into_owned())),
+        ValueRef::Blob(blob) => Value::Blob(Some(bytes::Bytes::copy_from_slice(blob))),
+    }
+}
+
+fn connect(path: &Path) -> rusqlite::Result<rusqlite::Connection> {
+    let mut connection = rusqlite::Connection::open(path)?;
+    connection.busy_handler(Some(|retries| {
+        std::thread::sleep(LOCK_RETRY);
+        retries < LOCK_RETRIES
+    }))?;
+    connection.set_prepared_statement_cache_capacity(CACHED_STATEMENTS);
+    connection.pragma_update(None, "foreign_keys", "ON")?;
+    connection.pragma_update(None, "synchronous", "NORMAL")?;
+    // The write that triggers a checkpoint waits for the disk, so make those rare.
+    connection.pragma_update(None, "wal_autocheckpoint", 8192)?;
+    connection.pragma_update(None, "journal_size_limit", 64 << 20)?;
+    Ok(connection)
+}
+
+/// Makes every commit so far durable: each is in the log, or was synced when it was checkpointed.
+fn sync_log(path: &Path) -> std::io::Result<()> {
+    // SQLite keeps no locks on this file, so opening and closing it disturbs none.
+    match File::open(with_suffix(path, "-wal")) {
+        // The last connection to close has checkpointed all of it.
+        Err(error) if error.kind() == std::io::ErrorKind::NotFound => Ok(()),
+        log => log?.sync_data(),
+    }
+}
+
+/// Syncs the log shortly after each write, which bounds what a power cut can take.
+fn sync_behind(path: &Path, wakeups: &Receiver<()>) {
+    while wakeups.recv().is_ok() {
+        std::thread::sleep(SYNC_DELAY);
+        if let Err(error) = sync_log(path) {
+            tracing::warn!(%error, "the query history could not be synced");
+        }
+    }
+}
+
+fn with_suffix(path: &Path, suffix: &str) -> PathBuf {
+    let mut name = path.as_os_str().to_owned();
+    name.push(suffix);
+    name.into()
+}
+
+fn unusable(path: &Path, cause: &dyn std::fmt::Display) -> Error {
+    let message = format!("the catalog {} cannot be used: {cause}", path.display());
+    Error::new(SqlState::IO_ERROR, message)
+}
+
+fn failed(path: &Path, error: &rusqlite::Error) -> Error {
+    let state = match error.sqlite_error_code() {
+        Some(ErrorCode::DiskFull) => SqlState::DISK_FULL,
+        Some(ErrorCode::DatabaseCorrupt | ErrorCode::NotADatabase) => SqlState::DATA_CORRUPTED,
+        Some(ErrorCode::DatabaseBusy) => SqlState::CANNOT_CONNECT_NOW,
+        _ => SqlState::IO_ERROR,
+    };
+    Error { state, ..unusable(path, error) }
+}

@@ -1,0 +1,38 @@
+//! The catalog's layout, as the scripts that build it. Both backends run the same ones.
+//!
+//! A database remembers the names of those that it has had, and gets the rest in one transaction,
+//! so coordinators may start at once. A script that has been released never changes.
+
+use pivotwell_protocol::{Error, Result, SqlState};
+
+use crate::{Database, Durability, values};
+
+macro_rules! migration {
+    ($name:literal) => {
+        ($name, include_str!(concat!("migrations/", $name, ".sql")))
+    };
+}
+
+#[rustfmt::skip]
+const MIGRATIONS: &[(&str, &str)] = &[
+    migration!("counters-and-leases"),
+    migration!("tables"),
+    migration!("history"),
+];
+
+pub(crate) fn apply(database: &Database) -> Result<()> {
+    database.write(Durability::Now, |db| {
+        db.script("CREATE TABLE IF NOT EXISTS migrations (name TEXT PRIMARY KEY)")?;
+        let applied: Vec<String> = db.map("SELECT name FROM migrations", &[], |row| row.get(0))?;
+        if applied.iter().any(|name| MIGRATIONS.iter().all(|(known, _)| known != name)) {
+            let message = format!("the catalog {} is from a newer Pivotwell", database.place());
+            return Err(Error::new(SqlState::FEATURE_NOT_SUPPORTED, message)
+                .with_hint("Start the version that last used it, or a later one."));
+        }
+        for (name, script) in MIGRATIONS.iter().filter(|it| applied.iter().all(|was| was != it.0)) {
+            db.script(script)?;
+            db.execute("INSERT INTO migrations VALUES ($1)", &values![name])?;
+        }
+        Ok(())
+    })
+}
