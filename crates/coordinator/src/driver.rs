@@ -21,7 +21,7 @@ use pivotwell_catalog::Catalog;
 use pivotwell_planner::query::Query;
 use pivotwell_planner::{Capacity, Planner};
 use pivotwell_protocol::{Bytes, Error, QueryId, Report, Result, Settings, Totals, WorkerId};
-use pivotwell_scheduler::{Event, Limits, Liveness, Scheduler};
+use pivotwell_scheduler::{Event, Limits, Liveness, Scheduler, Wait};
 use pivotwell_sql::lower::Lowered;
 use pivotwell_sql::system::WorkerRow;
 use pivotwell_transport::control::{self, WorkerLink};
@@ -60,12 +60,24 @@ impl Driver {
     }
 
     /// Makes plan version 1 on the caller's thread, and hands the query to the scheduler.
-    pub fn submit(&self, id: QueryId, lowered: Lowered, settings: Settings) -> RunningQuery {
+    pub fn submit(
+        &self,
+        id: QueryId,
+        user: String,
+        lowered: Lowered,
+        settings: Settings,
+    ) -> RunningQuery {
         let planner = self.plan(lowered.query, settings);
         let (running, deliveries) =
             RunningQuery::new(self.clone(), id, lowered.schema, planner.clone());
         let program = lowered.program.encode();
-        self.post(Message::Submit { query: id, planner: Box::new(planner), program, deliveries });
+        self.post(Message::Submit {
+            query: id,
+            user,
+            planner: Box::new(planner),
+            program,
+            deliveries,
+        });
         running
     }
 
@@ -98,6 +110,10 @@ impl Driver {
 
     pub fn totals(&self, query: QueryId) -> Option<Totals> {
         self.scheduler.lock().totals(query)
+    }
+
+    pub fn wait(&self, query: QueryId) -> Option<Wait> {
+        self.scheduler.lock().wait(query)
     }
 
     fn post(&self, message: Message) {

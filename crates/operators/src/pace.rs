@@ -1,5 +1,7 @@
-//! Keeps long work from holding on to its thread, so that a cancellation is noticed at once.
+//! Keeps long work from holding on to its thread, so that a cancellation is noticed at once
+//! and a more urgent attempt can have the core.
 
+use std::task::Poll;
 use std::time::{Duration, Instant};
 
 const TURN: Duration = Duration::from_millis(2);
@@ -22,8 +24,22 @@ impl Pace {
     /// Yields to the runtime if this turn is over.
     pub async fn tick(&mut self) {
         if self.since.elapsed() >= TURN {
-            tokio::task::yield_now().await;
+            give_way().await;
             self.since = Instant::now();
         }
     }
+}
+
+/// Ends a turn. Unlike Tokio's own yield it wakes itself first, so that whoever polls it knows at
+/// once that it wants another.
+pub async fn give_way() {
+    let mut given = false;
+    std::future::poll_fn(|context| match std::mem::replace(&mut given, true) {
+        true => Poll::Ready(()),
+        false => {
+            context.waker().wake_by_ref();
+            Poll::Pending
+        }
+    })
+    .await
 }

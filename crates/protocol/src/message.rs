@@ -36,7 +36,7 @@ pub enum Order {
     Open { query: QueryId, program: bytes::Bytes },
     /// Replaces any earlier manifest of the same exchange.
     Seal { query: QueryId, manifest: Arc<Manifest> },
-    /// The worker starts it at once. The coordinator counts the slots.
+    /// The coordinator counts the slots. Where tasks outnumber them, the worker gives out turns.
     Run(Task),
     /// Stops the attempt if it is running, and discards whatever it wrote.
     Cancel { query: QueryId, attempt: AttemptId },
@@ -53,6 +53,8 @@ pub struct Task {
     pub attempt: AttemptId,
     pub fragment: Arc<Fragment>,
     pub slice: Slice,
+    /// How long the query would still take with its fair share. The soonest due computes first.
+    pub due: Duration,
 }
 
 /// The committed outputs of a sealed exchange. Nothing else is ever read.
@@ -118,6 +120,8 @@ pub struct Counts {
     /// Bytes read to build a broadcast table or filter. Only the attempt that built it counts them.
     pub broadcast: Bytes,
     pub spilled: Bytes,
+    /// The time that it had a core for. Known only once it has finished.
+    pub busy: Duration,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]

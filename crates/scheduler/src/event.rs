@@ -10,6 +10,7 @@ use pivotwell_protocol::{
 pub enum Event {
     Submitted {
         query: QueryId,
+        user: String,
         planner: Box<Planner>,
         program: bytes::Bytes,
     },
@@ -51,7 +52,7 @@ pub enum Action {
     Disconnect {
         worker: WorkerId,
     },
-    /// The query has left the queue.
+    /// The query has been admitted. A short one may end without this.
     Start {
         query: QueryId,
     },

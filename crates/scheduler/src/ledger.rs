@@ -35,6 +35,8 @@ pub struct StageEntry {
     pub reads: BTreeSet<ExchangeId>,
     /// How long its committed attempts took together, and how many they were.
     pub timing: (Duration, u32),
+    /// The time that they had a core for.
+    pub busy: Duration,
     /// After a failure, nothing of it is tried again before this time.
     pub not_before: Duration,
     /// Joins whose broadcast was refused when a committed slice had to be computed again.
@@ -117,6 +119,7 @@ impl Ledger {
             slices: stage.slices.iter().map(|_| SliceEntry::default()).collect(),
             waiting: (0..stage.slices.len()).collect(),
             timing: (Duration::ZERO, 0),
+            busy: Duration::ZERO,
             not_before: Duration::ZERO,
             refused: BTreeSet::new(),
             copying: None,

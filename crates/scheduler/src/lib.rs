@@ -4,6 +4,7 @@
 //! the [`Action`]s that the caller must carry out in order. There is no clock, socket or thread
 //! inside, so a race is a short script and a seed replays exactly.
 
+mod admission;
 mod copies;
 mod event;
 mod ledger;
@@ -12,8 +13,10 @@ mod recovery;
 mod release;
 mod run;
 mod scheduler;
+mod shares;
 mod workers;
 
+pub use admission::{Limits, Wait};
 pub use event::{Action, Event};
-pub use scheduler::{Limits, Scheduler};
+pub use scheduler::Scheduler;
 pub use workers::{Liveness, Worker};

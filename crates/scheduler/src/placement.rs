@@ -2,22 +2,66 @@
 
 use std::time::Duration;
 
-use pivotwell_protocol::{Order, StageId, Task, WorkerId};
+use pivotwell_protocol::{Order, QueryId, StageId, Task, WorkerId};
 
-use crate::ledger::{Attempt, Slice};
+use crate::admission::Wait;
+use crate::ledger::{Attempt, Slice, StageEntry};
 use crate::recovery::without_broadcasts;
 use crate::run::{Context, Run};
 use crate::workers::Worker;
 
 /// How far down a stage's waiting slices to look for one whose input a free worker holds.
 const LOOKAHEAD: usize = 64;
-/// A query that has had less slot time than this does not wait for a slot to come free.
-const SHORT_QUERY: Duration = Duration::from_millis(100);
+/// How many of the least loaded workers to look at for tasks that would give way.
+pub const WORKERS_CONSIDERED: usize = 16;
+/// What a slice is taken to need until one of its stage has finished. A scan that skips nearly all
+/// of a large table must not be held to be long.
+const UNTRIED_SLICE: Duration = Duration::from_micros(200);
+/// A query claims no more of the cluster's time in advance than this. Its client may stop reading,
+/// and it could otherwise save up a claim that shuts the others out for long.
+const LONGEST_CLAIM: Duration = Duration::from_secs(2);
+const ATTEMPTS_ON_TRIAL: usize = 4;
 /// An attempt is a straggler once it has taken this many times its stage's average, and this long.
 const STRAGGLER_FACTOR: u32 = 3;
 const SHORTEST_STRAGGLER: Duration = Duration::from_millis(100);
 
 impl Run {
+    /// The slot time that it has had, and that the stages it has launched still want.
+    pub fn need(&self, slots: u32) -> Duration {
+        let waiting = self.ledger.wanting.iter().map(|stage| {
+            let entry = &self.ledger.stages[stage];
+            let usual = entry.busy.checked_div(entry.timing.1).unwrap_or(UNTRIED_SLICE);
+            usual * entry.waiting.len() as u32
+        });
+        let running = self.last_task.max(UNTRIED_SLICE) * self.ledger.attempts.len() as u32;
+        self.service + (waiting.sum::<Duration>() + running).min(LONGEST_CLAIM * slots)
+    }
+
+    /// Whether it has a slice to start, and may.
+    pub fn wants_slots(&self) -> bool {
+        let allowed =
+            |trial| self.service < trial && self.ledger.attempts.len() < ATTEMPTS_ON_TRIAL;
+        !self.ledger.wanting.is_empty() && self.trial.is_none_or(allowed)
+    }
+
+    /// Why an admitted query has no attempt running.
+    pub fn wait(&self, now: Duration) -> Option<Wait> {
+        let stage = self.ledger.wanting.first().filter(|_| self.ledger.attempts.is_empty())?;
+        Some(match &self.ledger.stages[stage] {
+            entry if self.awaits_client(entry) => Wait::Client,
+            entry if entry.not_before > now => Wait::Retry,
+            _ => Wait::Slots,
+        })
+    }
+
+    fn awaits_client(&self, entry: &StageEntry) -> bool {
+        let collecting = || self.collecting.values().map(|it| it.outputs[0].size.bytes).sum();
+        entry.is_result()
+            && entry.waiting.first().is_some_and(|&first| {
+                entry.slices[first].places.is_none() && !self.releases.admits(first, collecting())
+            })
+    }
+
     /// Starts one attempt if it can.
     pub fn place_one(&mut self, cx: &mut Context<'_>) -> bool {
         let mut after = None;
@@ -43,19 +87,15 @@ impl Run {
     fn choose(&self, cx: &Context<'_>, stage: StageId) -> Option<(usize, WorkerId)> {
         let entry = &self.ledger.stages[&stage];
         let first = *entry.waiting.first()?;
-        if entry.is_result()
-            && entry.slices[first].places.is_none()
-            && !self
-                .releases
-                .admits(first, self.collecting.values().map(|it| it.outputs[0].size.bytes).sum())
-        {
+        if self.awaits_client(entry) {
             return None;
         }
         // A task that waits beside the slots hides the round trip, but would prolong a stage's end.
-        let plenty = entry.waiting.len() > cx.workers.slots() as usize;
-        let extra = usize::from(plenty)
-            + usize::from(self.service < SHORT_QUERY && self.ledger.attempts.is_empty());
-        let free = self.free_worker(cx, extra, self.ledger.original_holder(entry, first))?;
+        let extra = usize::from(entry.waiting.len() > cx.workers.slots() as usize);
+        let due = |query: QueryId| (cx.shares.due(query, cx.workers.slots()), query);
+        let own = due(self.id);
+        let has_room = |worker: &Worker| worker.has_room(extra, |query| due(query) > own);
+        let free = self.free_worker(cx, has_room, self.ledger.original_holder(entry, first))?;
         let near = |slice: usize| entry.stage.slices[slice].near;
         if near(first).is_none() {
             return Some((first, free));
@@ -66,8 +106,7 @@ impl Run {
             return Some((slice, free));
         }
         let usable = |&id: &WorkerId| {
-            self.suspicions.favours(id, cx.now)
-                && cx.workers.get(id).is_some_and(|worker| worker.has_room(extra))
+            self.suspicions.favours(id, cx.now) && cx.workers.get(id).is_some_and(has_room)
         };
         Some((first, near(first).filter(usable).unwrap_or(free)))
     }
@@ -80,20 +119,24 @@ impl Run {
         cx.workers.by_load().filter(|(id, _)| !self.suspicions.shunned.contains(id))
     }
 
-    /// The least loaded worker, if it has room. Slow or shunned ones are the last resort.
+    /// The least loaded worker that has room. Slow or shunned ones are the last resort.
     fn free_worker(
         &self,
         cx: &Context<'_>,
-        extra: usize,
+        has_room: impl Fn(&Worker) -> bool,
         except: Option<WorkerId>,
     ) -> Option<WorkerId> {
         let others = || self.trusted(cx).filter(|(id, _)| Some(*id) != except);
-        let trusted = others()
-            .find(|(id, _)| self.suspicions.favours(*id, cx.now))
-            .or_else(|| others().next());
-        let (id, worker) =
-            trusted.or_else(|| cx.workers.by_load().next().filter(|_| except.is_none()))?;
-        worker.has_room(extra).then_some(id)
+        let mut favoured =
+            others().filter(|(id, _)| self.suspicions.favours(*id, cx.now)).peekable();
+        let found = match favoured.peek() {
+            Some(_) => favoured.take(WORKERS_CONSIDERED).find(|(_, worker)| has_room(worker)),
+            None => {
+                let shunned = || cx.workers.by_load().next().filter(|_| except.is_none());
+                others().next().or_else(shunned).filter(|(_, worker)| has_room(worker))
+            }
+        };
+        Some(found?.0)
     }
 
     /// Gives each attempt that is far slower than its stage's others a rival, where a slot is idle.
@@ -107,8 +150,9 @@ impl Run {
                     cx.now - attempt.started_at > SHORTEST_STRAGGLER.max(usual * STRAGGLER_FACTOR)
                 })
         };
+        let idle = |worker: &Worker| worker.has_room(0, |_| false);
         for attempt in self.ledger.attempts.values().filter(slow).copied().collect::<Vec<_>>() {
-            if let Some(worker) = self.free_worker(cx, 0, Some(attempt.worker)) {
+            if let Some(worker) = self.free_worker(cx, idle, Some(attempt.worker)) {
                 self.dispatch(cx, attempt.stage, attempt.slice, worker);
             }
         }
@@ -132,6 +176,7 @@ impl Run {
             attempt,
             fragment: planned.fragment.clone(),
             slice: planned.slices[slice].slice.clone(),
+            due: cx.shares.due(query, cx.workers.slots()),
         };
         cx.workers.update(worker, |worker| worker.running.insert((query, attempt)));
         cx.send(worker, Order::Run(without_broadcasts(task, &self.ledger.stages[&stage].refused)));

@@ -14,12 +14,14 @@ use crate::event::Action;
 use crate::ledger::{Dismissed, Ledger, Slice};
 use crate::recovery::Suspicions;
 use crate::release::{Page, Releases};
+use crate::shares::Shares;
 use crate::workers::Workers;
 
 /// What a query may see and do during one step.
 pub struct Context<'a> {
     pub now: Duration,
     pub workers: &'a mut Workers,
+    pub shares: &'a Shares,
     pub actions: &'a mut Vec<Action>,
 }
 
@@ -46,6 +48,10 @@ pub struct Run {
     pub collecting: BTreeMap<AttemptId, Finished>,
     /// The slot time that it has had.
     pub service: Duration,
+    /// The slot time of the attempt that finished last.
+    pub last_task: Duration,
+    /// Until it is admitted: the slot time that it may have.
+    pub trial: Option<Duration>,
     /// How often it has been begun.
     pub starts: u32,
     /// Set once it is over.
@@ -65,6 +71,8 @@ impl Run {
             opened: BTreeSet::new(),
             collecting: BTreeMap::new(),
             service: Duration::ZERO,
+            last_task: Duration::ZERO,
+            trial: None,
             starts: 1,
             outcome: None,
         }
@@ -134,11 +142,13 @@ impl Run {
         outcome: Result<Finished, Failure>,
     ) {
         let Some(&attempt) = self.ledger.attempts.get(&id) else { return };
-        self.service += cx.now.saturating_sub(attempt.started_at);
         let mut finished = match outcome {
             Ok(finished) => finished,
             Err(failure) => return self.failed(cx, id, failure),
         };
+        self.last_task = finished.counts.busy;
+        self.service += self.last_task;
+        self.ledger.stages.entry(attempt.stage).and_modify(|stage| stage.busy += self.last_task);
         let fragment = &self.ledger.stages[&attempt.stage].stage.fragment;
         let marks = fragment.joins().filter_map(|join| Some(join.marks.as_ref()?.exchange));
         if !finished

@@ -1,39 +1,34 @@
 //! The state machine over all queries: it routes events, admits queries and shares out the slots.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet, BinaryHeap};
 use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::Arc;
 use std::time::Duration;
 
 use pivotwell_planner::{Capacity, Planner};
 use pivotwell_protocol::{Error, Hello, QueryId, Report, SqlState, Totals, WorkerId};
 
+use crate::admission::{Admission, Limits, Wait};
 use crate::event::{Action, Event};
+use crate::placement::WORKERS_CONSIDERED;
 use crate::run::{Context, Run};
+use crate::shares::Shares;
 use crate::workers::{Worker, Workers};
 
 /// A gap between two steps that means the coordinator itself stood still.
 const OWN_LAPSE: Duration = Duration::from_millis(300);
 
-#[derive(Clone, Copy, Debug)]
-pub struct Limits {
-    pub running: usize,
-    pub queued: usize,
-    /// How long queries wait while no worker at all is active.
-    pub without_workers: Duration,
-}
-
-impl Default for Limits {
-    fn default() -> Self {
-        Self { running: 200, queued: 1000, without_workers: Duration::from_secs(45) }
-    }
-}
-
 #[derive(Debug, Default)]
 pub struct Scheduler {
     limits: Limits,
     workers: Workers,
+    /// The queued queries too.
     running: BTreeMap<QueryId, Run>,
-    queue: VecDeque<Run>,
+    /// Those of them that have a slice to start.
+    wanting: BTreeSet<QueryId>,
+    admission: Admission,
+    shares: Shares,
     now: Duration,
     /// When there last was an active worker, or nothing to wait for one.
     served_at: Duration,
@@ -51,6 +46,7 @@ impl Scheduler {
         if lapse > OWN_LAPSE {
             self.workers.forgive(lapse);
         }
+        self.shares.advance(now, self.workers.slots());
         let mut actions = Vec::new();
         let quiet = matches!(&event, Event::Reported { report: Report::Heartbeat(beat), .. } if beat.running.is_empty());
         self.handle(event, &mut actions);
@@ -72,26 +68,23 @@ impl Scheduler {
         self.running.get(&query).map(|run| run.totals)
     }
 
+    pub fn is_queued(&self, query: QueryId) -> bool {
+        self.running.get(&query).is_some_and(|run| run.trial.is_some())
+    }
+
+    pub fn wait(&self, query: QueryId) -> Option<Wait> {
+        let run = self.running.get(&query)?;
+        let no_workers = (self.workers.slots() == 0).then_some(Wait::Workers);
+        self.admission.wait(query).or(no_workers).or_else(|| run.wait(self.now))
+    }
+
     fn handle(&mut self, event: Event, actions: &mut Vec<Action>) {
         match event {
-            Event::Submitted { query, planner, program } => {
-                self.submit(Run::new(query, planner, program), actions)
+            Event::Submitted { query, user, planner, program } => {
+                self.submit(Run::new(query, planner, program), user.into(), actions)
             }
             Event::Cancelled { query } => {
                 let error = Error::new(SqlState::QUERY_CANCELED, "the query was cancelled");
-                if let Some(mut run) = self
-                    .queue
-                    .iter()
-                    .position(|run| run.id == query)
-                    .and_then(|place| self.queue.remove(place))
-                {
-                    run.fail(error);
-                    return run.close(&mut Context {
-                        now: self.now,
-                        workers: &mut self.workers,
-                        actions,
-                    });
-                }
                 self.with_run(query, actions, |run, _| run.fail(error));
             }
             Event::Reported { worker, report } => self.report(worker, report, actions),
@@ -106,17 +99,17 @@ impl Scheduler {
         }
     }
 
-    fn submit(&mut self, mut run: Run, actions: &mut Vec<Action>) {
-        if self.queue.len() < self.limits.queued {
-            return self.queue.push_back(run);
+    fn submit(&mut self, run: Run, user: Arc<str>, actions: &mut Vec<Action>) {
+        let query = run.id;
+        self.running.insert(query, Run { trial: Some(self.limits.trial), ..run });
+        self.shares.open(query, user.clone());
+        self.admission.enqueue(query, user);
+        self.admit(actions);
+        if let Some(excess) = self.admission.excess(&self.limits) {
+            let refusal = self.limits.refusal();
+            self.with_run(excess, actions, |run, _| run.fail(refusal));
         }
-        let Limits { running, queued, .. } = self.limits;
-        let message = format!("too many queries: {running} are running and {queued} are waiting");
-        run.fail(
-            Error::new(SqlState::INSUFFICIENT_RESOURCES, message)
-                .with_hint("Try again in a little while."),
-        );
-        run.close(&mut Context { now: self.now, workers: &mut self.workers, actions });
+        self.with_run(query, actions, |run, cx| run.consult(cx, Planner::start));
     }
 
     fn report(&mut self, worker: WorkerId, report: Report, actions: &mut Vec<Action>) {
@@ -193,25 +186,31 @@ impl Scheduler {
         self.with_each_run(actions, Run::race_stragglers);
     }
 
-    /// Gives each free slot to the query that has the fewest, and among those has had the least.
-    fn admit_and_place(&mut self, actions: &mut Vec<Action>) {
-        while self.running.len() < self.limits.running
-            && let Some(run) = self.queue.pop_front()
-        {
-            let query = run.id;
+    fn admit(&mut self, actions: &mut Vec<Action>) {
+        while let Some(query) = self.admission.admit(&self.limits) {
             actions.push(Action::Start { query });
-            self.running.insert(query, run);
-            self.with_run(query, actions, |run, cx| run.consult(cx, Planner::start));
+            self.with_run(query, actions, |run, _| run.trial = None);
         }
-        let rank = |run: &Run| (run.ledger.attempts.len(), run.service, run.id);
-        let mut wanting: BTreeSet<_> =
-            self.running.values().filter(|run| !run.ledger.wanting.is_empty()).map(rank).collect();
-        while let Some((_, _, query)) = wanting.pop_first() {
-            self.with_run(query, actions, |run, cx| {
-                if run.place_one(cx) {
-                    wanting.insert(rank(run));
-                }
-            });
+    }
+
+    /// Lets each query take all the room that it can use, the soonest due first.
+    fn admit_and_place(&mut self, actions: &mut Vec<Action>) {
+        self.admit(actions);
+        let slots = self.workers.slots();
+        let due = |&query: &QueryId| Reverse((self.shares.due(query, slots), query));
+        let mut order: BinaryHeap<_> = self.wanting.iter().map(due).collect();
+        while let Some(Reverse(own)) = order.pop() {
+            // Where one query finds no room, none that is due later does.
+            let gives_way = |query| (self.shares.due(query, slots), query) > own;
+            let has_room = |(_, worker): (_, &Worker)| worker.has_room(1, gives_way);
+            if slots > 0 && !self.workers.by_load().take(WORKERS_CONSIDERED).any(has_room) {
+                break;
+            }
+            self.with_run(
+                own.1,
+                actions,
+                |run, cx| while run.wants_slots() && run.place_one(cx) {},
+            );
         }
     }
 
@@ -222,15 +221,24 @@ impl Scheduler {
         actions: &mut Vec<Action>,
         act: impl FnOnce(&mut Run, &mut Context<'_>),
     ) {
-        let mut cx = Context { now: self.now, workers: &mut self.workers, actions };
+        let Self { now, workers, shares, .. } = self;
+        let mut cx = Context { now: *now, workers, shares, actions };
         let Some(run) = self.running.get_mut(&query) else { return };
         if catch_unwind(AssertUnwindSafe(|| act(run, &mut cx))).is_err() {
             run.outcome = Some(Err(Error::internal("the query's scheduling broke an invariant")));
         }
-        if run.outcome.is_some()
-            && let Some(run) = self.running.remove(&query)
-        {
+        if run.outcome.is_none() {
+            self.shares.revise(query, run.need(self.workers.slots()));
+            match run.wants_slots() {
+                true => self.wanting.insert(query),
+                false => self.wanting.remove(&query),
+            };
+        } else if let Some(run) = self.running.remove(&query) {
+            let used = run.service;
             run.close(&mut cx);
+            self.wanting.remove(&query);
+            self.admission.remove(query);
+            self.shares.close(query, used);
         }
     }
 

@@ -10,6 +10,8 @@ use pivotwell_protocol::{AttemptId, Bytes, Hello, QueryId, WorkerId};
 const SILENT_AFTER: Duration = Duration::from_millis(750);
 /// After this long its stream is ended, and what it holds is given up for good.
 const DEAD_AFTER: Duration = Duration::from_secs(60);
+/// A worker is sent tasks far beyond its slots only if it has this much memory for each.
+const MEMORY_FOR_A_TASK: Bytes = Bytes::mib(256);
 
 #[derive(Clone, Debug)]
 pub struct Worker {
@@ -46,9 +48,14 @@ impl Worker {
         self.liveness == Liveness::Active && !self.draining
     }
 
-    /// Whether it can take a task, if `extra` tasks may wait for a slot.
-    pub fn has_room(&self, extra: usize) -> bool {
-        self.takes_work() && self.running.len() < self.hello.slots.max(1) as usize + extra
+    /// Whether it can take a task, if `extra` tasks may wait for a slot, and those of the queries
+    /// that `give_way` are set aside. They keep their memory meanwhile, which bounds their number.
+    pub fn has_room(&self, extra: usize, give_way: impl Fn(QueryId) -> bool) -> bool {
+        let (tasks, slots) = (self.running.len(), self.hello.slots.max(1) as usize);
+        let by_memory = (self.hello.memory_budget.0 / MEMORY_FOR_A_TASK.0) as usize;
+        let most = by_memory.clamp(slots + 2, 3 * slots + 2);
+        let staying = || self.running.iter().filter(|(query, _)| !give_way(*query)).count();
+        self.takes_work() && tasks < most && (tasks < slots + extra || staying() < slots)
     }
 }
 

@@ -35,6 +35,9 @@ pub trait Live: Send + Sync + 'static {
 
     /// The totals so far of a query that has not ended.
     fn totals(&self, query: QueryId) -> Option<Totals>;
+
+    /// Why a query that has not ended is not computing.
+    fn waiting_for(&self, query: QueryId) -> Option<String>;
 }
 
 /// A row of `system.workers`.
@@ -54,7 +57,7 @@ pub struct WorkerRow {
 pub fn register(tables: &Tables, live: Arc<dyn Live>) -> Result<()> {
     let schema = MemorySchemaProvider::new();
     let kinds = [
-        ("queries", Kind::Queries, rows::queries(&[])?),
+        ("queries", Kind::Queries, rows::queries(&[], &*live)?),
         ("adaptations", Kind::Adaptations, rows::adaptations(&[])?),
         ("workers", Kind::Workers, rows::workers(&[])?),
         ("tables", Kind::Tables, rows::tables(&[])?),
@@ -119,7 +122,7 @@ fn read_queries(
                 record.totals = Totals { plan_version: record.totals.plan_version, ..totals };
             }
         }
-        batches.push(rows::queries(&records)?);
+        batches.push(rows::queries(&records, live)?);
     }
 }
 

@@ -23,6 +23,7 @@ use crate::broadcast::{Shelf, Supply};
 use crate::engine::to_failure;
 use crate::memory::{Company, Seat};
 use crate::node::Node;
+use crate::turns::Due;
 
 /// What all of a query's attempts on this worker share.
 pub struct OpenQuery {
@@ -30,6 +31,7 @@ pub struct OpenQuery {
     /// Decoded by the first attempt, so that the loop that sends heartbeats never computes.
     program: OnceLock<Result<(Arc<Program>, usize), Failure>>,
     pub shelf: Arc<Shelf>,
+    due: Arc<Due>,
     /// Of the stages whose rows have proved too wide for full batches.
     batch_rows: Mutex<HashMap<StageId, usize>>,
 }
@@ -40,6 +42,7 @@ impl OpenQuery {
             encoded: program,
             program: OnceLock::new(),
             shelf: node.new_shelf(),
+            due: Arc::default(),
             batch_rows: Mutex::default(),
         }
     }
@@ -73,14 +76,17 @@ pub struct Attempt {
 impl Attempt {
     /// Unless it finishes, it leaves nothing in the store. A panic fails only its query.
     pub async fn run(self, node: Arc<Node>) -> Result<Finished, Failure> {
-        let outcome = AssertUnwindSafe(self.persist(&node)).catch_unwind().await;
-        let outcome = outcome.unwrap_or_else(|panic| {
+        self.query.due.set(self.task.due);
+        let work = AssertUnwindSafe(self.persist(&node)).catch_unwind();
+        let (outcome, busy) = node.turns.clone().run(self.query.due.clone(), work).await;
+        let mut outcome = outcome.unwrap_or_else(|panic| {
             let text = panic.downcast_ref::<String>().map(String::as_str);
             let text = text.or_else(|| panic.downcast_ref::<&str>().copied());
             Err(Failure::Query(Error::internal(text.unwrap_or("an attempt panicked"))))
         });
-        if outcome.is_err() {
-            node.store.discard_attempt(self.task.query, self.task.attempt);
+        match &mut outcome {
+            Ok(finished) => finished.counts.busy = busy,
+            Err(_) => node.store.discard_attempt(self.task.query, self.task.attempt),
         }
         outcome
     }

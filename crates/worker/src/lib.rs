@@ -17,6 +17,7 @@ mod node;
 mod once;
 #[cfg(test)]
 mod tests;
+mod turns;
 
 use std::net::SocketAddr;
 use std::path::PathBuf;

@@ -20,6 +20,7 @@ use crate::Config;
 use crate::broadcast::Shelf;
 use crate::engine::Engine;
 use crate::memory::{Budget, Governor, Pool, Seat};
+use crate::turns::Turns;
 
 /// Plans and expressions are walked by recursion, and a query can make them deep.
 const COMPUTE_STACK_BYTES: usize = 64 << 20;
@@ -37,6 +38,7 @@ pub struct Node {
     pub store: OutputStore,
     pub reader: ExchangeReader,
     pub compute: Handle,
+    pub turns: Arc<Turns>,
 }
 
 impl Node {
@@ -61,6 +63,7 @@ impl Node {
             files: Arc::new(Files::new(config.allow_paths.clone(), budget.footers())),
             reader: ExchangeReader::new(store.clone(), &address, Arc::new(remote)),
             compute: compute.handle.clone(),
+            turns: Turns::new(config.slots),
             hello: Hello {
                 name: config.name.clone(),
                 address,

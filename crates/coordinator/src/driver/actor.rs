@@ -26,6 +26,7 @@ pub enum Message {
     },
     Submit {
         query: QueryId,
+        user: String,
         planner: Box<Planner>,
         program: bytes::Bytes,
         deliveries: UnboundedSender<Delivery>,
@@ -75,13 +76,13 @@ impl Actor {
                 Message::Link { worker, orders, hang_up } => {
                     drop(self.links.insert(worker, (orders, hang_up)))
                 }
-                Message::Submit { query, planner, program, deliveries } => {
+                Message::Submit { query, user, planner, program, deliveries } => {
                     self.clients.insert(
                         query,
                         Client { deliveries, collected: HashMap::new(), queued: false },
                     );
-                    self.step(Event::Submitted { query, planner, program });
-                    if self.driver.totals(query).is_none() {
+                    self.step(Event::Submitted { query, user, planner, program });
+                    if self.driver.scheduler.lock().is_queued(query) {
                         self.set_queued(query, true);
                     }
                 }

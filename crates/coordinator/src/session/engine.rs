@@ -51,4 +51,8 @@ impl system::Live for LiveCluster {
     fn totals(&self, query: QueryId) -> Option<Totals> {
         self.0.totals(query)
     }
+
+    fn waiting_for(&self, query: QueryId) -> Option<String> {
+        self.0.wait(query).map(|wait| wait.to_string())
+    }
 }

@@ -62,7 +62,9 @@ impl Request {
         let source = match id {
             Some(id) => {
                 let lowered = lower(&planned.plan, &planned.state).await?;
-                Source::Cluster(Box::new(self.engine.driver.submit(id, lowered, self.settings)))
+                let running =
+                    self.engine.driver.submit(id, self.viewer.user, lowered, self.settings);
+                Source::Cluster(Box::new(running))
             }
             None => Source::Coordinator(run_here(planned, &self.engine).boxed()),
         };

@@ -49,7 +49,12 @@ impl Story {
         WORKERS.into_iter().for_each(|worker| story.hello(worker, worker));
         let capacity = Capacity { workers: 3, slots: 3, worker_memory: Bytes::mib(4096) };
         let planner = Box::new(Planner::new(case.query, case.settings, capacity));
-        story.step(Event::Submitted { query: QUERY, planner, program: Default::default() });
+        story.step(Event::Submitted {
+            query: QUERY,
+            user: String::new(),
+            planner,
+            program: Default::default(),
+        });
         while story.running[0].1.fragment.sink.layout != Layout::Result {
             let (worker, task) = story.running.remove(0);
             story.finish(worker, &task);

@@ -118,6 +118,7 @@ impl World {
                 arrival,
                 Happening::ToScheduler(Event::Submitted {
                     query,
+                    user: format!("user {}", query.0 % 2),
                     planner,
                     program: Default::default(),
                 }),

@@ -163,7 +163,7 @@ impl World {
             .fragment
             .joins()
             .find(|join| join.build.broadcast.is_some() && self.now < self.nodes[node].full_until);
-        let outcome = match refused {
+        let mut outcome = match refused {
             Some(join) => Err(Failure::Refused {
                 join: join.id,
                 needed: join.build.size.bytes,
@@ -194,6 +194,7 @@ impl World {
         if self.now < self.nodes[node].slow_until {
             took *= 10;
         }
+        outcome.iter_mut().for_each(|(finished, _)| finished.counts.busy = took);
         self.nodes[node].running.insert((task.query, task.attempt), outcome);
         self.at(
             self.now + took,

@@ -56,6 +56,7 @@ impl Progress {
         let joins: Vec<_> = self.joins.lock().iter().map(|join| join.counts()).collect();
         let spilled_by_joins = joins.iter().map(|join| join.spilled).sum();
         Counts {
+            busy: Default::default(),
             source: Rows(self.source.load(Relaxed)),
             joins,
             written: Rows(self.written.load(Relaxed)),

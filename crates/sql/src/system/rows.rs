@@ -7,9 +7,9 @@ use chrono::{DateTime, Utc};
 use pivotwell_catalog::{AdaptationRecord, QueryRecord, Table};
 use pivotwell_protocol::{Error, Result};
 
-use super::WorkerRow;
+use super::{Live, WorkerRow};
 
-pub fn queries(rows: &[QueryRecord]) -> Result<RecordBatch> {
+pub fn queries(rows: &[QueryRecord], live: &dyn Live) -> Result<RecordBatch> {
     Columns::of(rows)
         .count("query_id", |it| it.id.0)
         .text("application_name", |it| Some(&it.application_name))
@@ -26,6 +26,7 @@ pub fn queries(rows: &[QueryRecord]) -> Result<RecordBatch> {
         .count("attempts_retried", |it| it.totals.attempts_retried)
         .text("error", |it| it.error.as_ref())
         .text("sqlstate", |it| it.sqlstate.as_ref())
+        .text("waiting_for", |it| it.finished_at.is_none().then(|| live.waiting_for(it.id))?)
         .finish()
 }
 

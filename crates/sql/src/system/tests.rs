@@ -11,6 +11,10 @@ impl Live for OneBusyWorker {
         vec![WorkerRow { name: "worker-0".into(), running_tasks: 3, ..WorkerRow::default() }]
     }
 
+    fn waiting_for(&self, _: QueryId) -> Option<String> {
+        None
+    }
+
     fn totals(&self, _query: QueryId) -> Option<Totals> {
         Some(Totals { rows_streamed: Rows(99), ..Totals::default() })
     }

@@ -1,0 +1,155 @@
+//! Which queries are admitted, which wait, and which are refused.
+//!
+//! Nobody knows how long a query is before it has run, least of all from its estimates. So a query
+//! in the queue is tried: it may use a little slot time, and keeps what that achieves. A short one
+//! ends without ever being admitted. A long one stops there until its turn comes, which is the
+//! oldest query's of the user who has the fewest admitted.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use derive_more::Display;
+use pivotwell_protocol::{Error, QueryId, SqlState};
+
+#[derive(Clone, Copy, Debug)]
+pub struct Limits {
+    pub running: usize,
+    pub queued: usize,
+    /// The slot time that a query may use before it is admitted.
+    pub trial: Duration,
+    /// How long queries wait while no worker at all is active.
+    pub without_workers: Duration,
+}
+
+impl Default for Limits {
+    fn default() -> Self {
+        Self {
+            running: 200,
+            queued: 1000,
+            trial: Duration::from_millis(250),
+            without_workers: Duration::from_secs(45),
+        }
+    }
+}
+
+impl Limits {
+    pub fn refusal(&self) -> Error {
+        let Self { running, queued, .. } = self;
+        let message = format!("too many queries: {running} are running and {queued} are waiting");
+        Error::new(SqlState::INSUFFICIENT_RESOURCES, message)
+            .with_hint("Try again in a little while.")
+    }
+}
+
+/// Why a query has no task running.
+#[derive(Clone, Copy, Debug, Display, PartialEq, Eq)]
+pub enum Wait {
+    #[display(
+        "admission: {running} queries are running, and its user has {ahead} queued before it"
+    )]
+    Admission { running: usize, ahead: usize },
+    #[display("slots: they are busy with queries that are shorter or have waited longer")]
+    Slots,
+    #[display("the client: it has not read the rows that are ready")]
+    Client,
+    #[display("workers: none is active")]
+    Workers,
+    #[display("a retry: a task has failed")]
+    Retry,
+}
+
+#[derive(Debug, Default)]
+pub struct Admission {
+    users: BTreeMap<Arc<str>, Queries>,
+    owners: BTreeMap<QueryId, Arc<str>>,
+    running: usize,
+}
+
+#[derive(Debug, Default)]
+struct Queries {
+    running: usize,
+    queued: BTreeSet<QueryId>,
+}
+
+impl Admission {
+    pub fn enqueue(&mut self, query: QueryId, user: Arc<str>) {
+        self.users.entry(user.clone()).or_default().queued.insert(query);
+        self.owners.insert(query, user);
+    }
+
+    pub fn remove(&mut self, query: QueryId) {
+        let Some(user) = self.owners.remove(&query) else { return };
+        let Some(queries) = self.users.get_mut(&user) else { return };
+        if !queries.queued.remove(&query) {
+            queries.running -= 1;
+            self.running -= 1;
+        }
+        if queries.running == 0 && queries.queued.is_empty() {
+            self.users.remove(&user);
+        }
+    }
+
+    /// Admits the query whose turn it is, if there is room.
+    pub fn admit(&mut self, limits: &Limits) -> Option<QueryId> {
+        if self.running >= limits.running.min(self.owners.len()) {
+            return None;
+        }
+        let waiting = self.users.values_mut().filter(|it| !it.queued.is_empty());
+        let next = waiting.min_by_key(|it| (it.running, it.queued.first().copied()))?;
+        next.running += 1;
+        self.running += 1;
+        next.queued.pop_first()
+    }
+
+    /// While the queue is too long: the newest query of the user who has the most in it. So one
+    /// user's flood never shuts the others out.
+    pub fn excess(&self, limits: &Limits) -> Option<QueryId> {
+        if self.owners.len() - self.running <= limits.queued {
+            return None;
+        }
+        let newest = self.users.values().map(|it| (it.queued.len(), it.queued.last().copied()));
+        newest.max()?.1
+    }
+
+    /// `None` once the query has been admitted.
+    pub fn wait(&self, query: QueryId) -> Option<Wait> {
+        let queued = &self.users.get(self.owners.get(&query)?)?.queued;
+        let ahead = || queued.range(..query).count();
+        queued.contains(&query).then(|| Wait::Admission { running: self.running, ahead: ahead() })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn crowd(users: &[&str]) -> (Admission, Limits) {
+        let (mut admission, limits) =
+            (Admission::default(), Limits { running: 2, queued: 3, ..Limits::default() });
+        for (query, &user) in (0..).map(QueryId).zip(users) {
+            admission.enqueue(query, user.into());
+            admission.admit(&limits);
+        }
+        (admission, limits)
+    }
+
+    #[test]
+    fn the_user_with_the_fewest_running_is_admitted_first() {
+        let (mut admission, limits) = crowd(&["bob", "bob", "bob", "bob", "ann"]);
+        assert_eq!(admission.admit(&limits), None);
+        assert_eq!(admission.wait(QueryId(3)), Some(Wait::Admission { running: 2, ahead: 1 }));
+        admission.remove(QueryId(0));
+        assert_eq!(admission.admit(&limits), Some(QueryId(4)));
+        admission.remove(QueryId(1));
+        assert_eq!(admission.admit(&limits), Some(QueryId(2)));
+    }
+
+    #[test]
+    fn a_full_queue_refuses_the_user_who_filled_it() {
+        let (admission, limits) = crowd(&["bob"; 5]);
+        assert_eq!(admission.excess(&limits), None);
+        let (admission, limits) = crowd(&["bob", "bob", "bob", "bob", "bob", "ann"]);
+        assert_eq!(admission.excess(&limits), Some(QueryId(4)));
+    }
+}
