@@ -10,6 +10,8 @@ from collections import Counter, defaultdict
 from collections.abc import Sequence
 from dataclasses import dataclass
 from decimal import Decimal
+from functools import cached_property
+from itertools import chain
 
 _DOUBLE_TOLERANCE = 1e-9
 _SINGLE_TOLERANCE = 1e-6
@@ -27,6 +29,13 @@ class TieGroup:
     rows: list[tuple]
     taken: int
 
+    def is_exactly(self, rows: list[tuple]) -> bool:
+        return rows == self.rows or dict(Counter(rows)) == self._counts
+
+    @cached_property
+    def _counts(self) -> dict[tuple, int]:
+        return dict(Counter(self.rows))
+
 
 @dataclass
 class Expected:
@@ -40,14 +49,14 @@ class Expected:
     def check(self, rows: Sequence[tuple]) -> None:
         """Raises `WrongAnswer` unless these rows, in this order, are a right answer."""
         __tracebackhide__ = True
-        rows = [canonical(row) for row in rows]
+        rows = canonical_rows(rows)
         if len(rows) != len(self):
             allowed = [row for group in self.groups for row in group.rows]
             raise self._wrong(f"{len(rows)} rows instead of {len(self)}", rows, allowed)
         start = 0
         for group in self.groups:
             taken = rows[start : start + group.taken]
-            if taken != group.rows and self._unmatched(taken, group.rows)[0]:
+            if not group.is_exactly(taken) and self._unmatched(taken, group.rows)[0]:
                 raise self._wrong(
                     f"rows {start + 1}..{start + group.taken} differ", taken, group.rows
                 )
@@ -105,6 +114,14 @@ def alike(value, expected, tolerance: float = _DOUBLE_TOLERANCE) -> bool:
     places = -value.as_tuple().exponent if isinstance(value, Decimal) else 0
     last_place = 10.0**-places if places >= 2 else 0
     return math.isclose(value, expected, rel_tol=tolerance, abs_tol=max(tolerance, last_place))
+
+
+def canonical_rows(rows: Sequence[tuple]) -> list[tuple]:
+    """Rows of plain values are canonical already, which is far quicker to see than to redo."""
+    kinds = set(map(type, chain.from_iterable(rows)))
+    if kinds.isdisjoint((tuple, list, dict, bool, float)):
+        return list(map(tuple, rows))
+    return [canonical(row) for row in rows]
 
 
 def canonical(value):

@@ -13,7 +13,7 @@ from pathlib import Path
 
 import duckdb
 
-from harness.answers import Expected, TieGroup, alike, canonical
+from harness.answers import Expected, TieGroup, alike, canonical_rows
 
 _LIMITS = ("LIMIT", "OFFSET", "FETCH")
 _TOKEN = re.compile(r"""'[^']*'|"[^"]*"|--.*|[\w.]+|[()]""")
@@ -78,7 +78,7 @@ class Oracle:
         """The pending result, in runs of rows that sort alike."""
         ties, first_key = [], ()
         while rows := self.db.fetchmany(2048):
-            for row in map(canonical, rows):
+            for row in canonical_rows(rows):
                 key = tuple(row[i] for i in sort_columns)
                 if ties and key != first_key and not alike(key, first_key):
                     yield ties
