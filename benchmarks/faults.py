@@ -8,15 +8,15 @@ import argparse
 import contextlib
 import random
 import statistics
-import tempfile
 import threading
 from collections.abc import Callable, Iterator
-from pathlib import Path
 from typing import NamedTuple
 
 from tabulate import tabulate
 
+from benchmarks import local
 from harness import datasets
+from harness.client import Client
 from harness.cluster import Cluster, Node, wait_until
 from harness.database import Database
 
@@ -63,10 +63,14 @@ def slowed(cluster: Cluster, worker: Node, at_seconds: float):
 FAULTS = {"kill": killed, "pause": paused, "slow": slowed}
 
 
+def await_idle_workers(cluster: Cluster, client: Client) -> None:
+    idle = "SELECT 1 FROM system.workers WHERE state = 'active' AND running_tasks = 0"
+    wait_until(lambda: len(client.records(idle)) == len(cluster.workers), "idle workers")
+
+
 def measure(database: Database, sql: str, fault: str, rng: random.Random) -> Pair:
     cluster = database.cluster
-    idle = "SELECT 1 FROM system.workers WHERE state = 'active' AND running_tasks = 0"
-    wait_until(lambda: len(database.client.records(idle)) == len(cluster.workers), "the workers")
+    await_idle_workers(cluster, database.client)
     # The first run warms the caches of a worker that has just come back.
     database.check(sql)
     usual = database.check(sql).seconds
@@ -99,9 +103,7 @@ def parse_options() -> argparse.Namespace:
     add("--faults", nargs="+", choices=FAULTS, default=list(FAULTS))
     add("--repeats", type=int, default=5, help="of each fault on each query")
     add("--seed", type=int, default=1)
-    add("--workers", type=int, default=6)
-    add("--slots", type=int, default=1, help="cores of each worker")
-    add("--memory", default="4GiB", help="of each worker")
+    local.add_size_options(parser, workers=6, slots=1)
     return parser.parse_args()
 
 
@@ -109,14 +111,9 @@ def main() -> None:
     options = parse_options()
     queries = datasets.queries(options.suite)
     names = [name for name in queries if name.startswith(tuple(options.queries))]
-    data, rng = datasets.dataset(options.suite, options.scale), random.Random(options.seed)
-    size = {"workers": options.workers, "slots": options.slots, "memory": options.memory}
+    rng = random.Random(options.seed)
     pairs: dict[str, list[Pair]] = {fault: [] for fault in options.faults}
-    with (
-        tempfile.TemporaryDirectory(prefix="pivotwell-bench-") as scratch,
-        Cluster(Path(scratch), [data.folder], **size) as cluster,
-        Database(cluster, data, options.workers * options.slots) as database,
-    ):
+    with local.database(options.suite, options.scale, options) as database:
         for name in names * options.repeats:
             for fault in options.faults:
                 pair = measure(database, queries[name], fault, rng)

@@ -7,7 +7,7 @@ from functools import cached_property
 
 from psycopg.rows import namedtuple_row
 
-from harness.cluster import Cluster
+from harness.cluster import Cluster, RemoteCluster
 
 
 @dataclass
@@ -43,7 +43,7 @@ class Result:
 
 
 class Client:
-    def __init__(self, cluster: Cluster):
+    def __init__(self, cluster: Cluster | RemoteCluster):
         self.connection = cluster.connect(prepare_threshold=None)
 
     def close(self) -> None:

@@ -93,6 +93,17 @@ class Node:
         return {key: value.strip() for key, _, value in (line.partition(":") for line in lines)}
 
 
+@dataclass
+class RemoteCluster:
+    """A cluster that somebody else runs. A password comes from `PGPASSWORD`."""
+
+    address: str
+
+    def connect(self, **options) -> psycopg.Connection:
+        url = f"postgresql://{os.environ.get('PGUSER', 'analyst')}@{self.address}/pivotwell"
+        return psycopg.connect(url, **{"autocommit": True, **options})
+
+
 class Cluster:
     """Runs `pivotwell cluster` for the length of a `with` block. It may be started again."""
 

@@ -5,7 +5,7 @@ from harness.client import Client, Result
 from harness.cluster import Cluster
 from harness.datasets import DataSet
 from harness.oracle import Oracle
-from harness.statistics import Lie, Size, Sizes
+from harness.statistics import Lie, Statistics
 
 
 class Database:
@@ -17,20 +17,13 @@ class Database:
         self.client = Client(cluster)
         self.oracle = Oracle(self.tables, oracle_threads)
         self._expected: dict[str, Expected] = {}
-        self._true_sizes: Sizes = {}
-        self._false_sizes: Sizes = {}
 
     def __enter__(self) -> "Database":
         for name, folder in self.tables.items():
             self.client.execute(
                 f"CREATE EXTERNAL TABLE {name} STORED AS PARQUET LOCATION '{folder}/'"
             )
-            self.client.execute(f"ANALYZE {name}")
-        for name, *size in self.client.records(
-            "SELECT name, row_count, size_bytes FROM system.tables"
-        ):
-            if name in self.tables:
-                self._true_sizes[name] = Size(*size)
+        self.statistics = Statistics(self.client, self.tables)
         return self
 
     def __exit__(self, error_type, *_) -> None:
@@ -41,16 +34,7 @@ class Database:
         self.oracle.close()
 
     def set_statistics(self, lie: Lie | None) -> None:
-        """Makes the catalog tell this lie, or with `None` the truth."""
-        sizes = lie(self._true_sizes) if lie else {}
-        # A lie may wipe out detail, so the next one must start from the truth.
-        for name, _ in self._false_sizes.items() - sizes.items():
-            self.client.execute(f"ANALYZE {name}")
-        for name, size in sizes.items() - self._false_sizes.items():
-            self.client.execute(
-                f"ALTER TABLE {name} SET (row_count = {size.rows}, size_bytes = {size.bytes})"
-            )
-        self._false_sizes = sizes
+        self.statistics.set(lie)
 
     def expect(self, sql: str) -> Expected:
         if sql not in self._expected:

@@ -19,6 +19,10 @@ import duckdb_extensions
 from harness import paths
 
 SUITES = ("tpch", "tpcds", "freight")
+FREIGHT_TABLES = (
+    *("campaigns", "carriers", "claims", "contracts", "customers", "depots", "documents"),
+    *("invoices", "lanes", "payments", "rates", "scans", "shipments", "vehicles"),
+)
 
 _TPC_GENERATORS = {"tpch": "dbgen", "tpcds": "dsdgen"}
 _MOST_FILES_PER_TABLE = 16

@@ -1,8 +1,10 @@
 """Lies about the sizes of tables. A lie maps the true sizes to what the catalog is told."""
 
 import random
-from collections.abc import Callable
+from collections.abc import Callable, Collection
 from typing import NamedTuple
+
+from harness.client import Client
 
 
 class Size(NamedTuple):
@@ -52,3 +54,28 @@ LIES: dict[str, Lie] = {
     "mix_1": mixed(1),
     "mix_2": mixed(2),
 }
+
+
+class Statistics:
+    """What a cluster's catalog says of some tables. It starts with the truth."""
+
+    def __init__(self, client: Client, tables: Collection[str]):
+        self.client = client
+        for name in tables:
+            client.execute(f"ANALYZE {name}")
+        listed = client.records("SELECT name, row_count, size_bytes FROM system.tables")
+        self._true: Sizes = {name: Size(*size) for name, *size in listed if name in tables}
+        self._false: Sizes = {}
+        self.row_counts = {name: size.rows for name, size in self._true.items()}
+
+    def set(self, lie: Lie | None) -> None:
+        """Makes the catalog tell this lie, or with `None` the truth."""
+        sizes = lie(self._true) if lie else {}
+        # A lie may wipe out detail, so the next one must start from the truth.
+        for name, _ in self._false.items() - sizes.items():
+            self.client.execute(f"ANALYZE {name}")
+        for name, size in sizes.items() - self._false.items():
+            self.client.execute(
+                f"ALTER TABLE {name} SET (row_count = {size.rows}, size_bytes = {size.bytes})"
+            )
+        self._false = sizes

@@ -1,0 +1,37 @@
+"""A cluster on this machine, of the size that the command line asks for, with a suite loaded."""
+
+import argparse
+import contextlib
+import tempfile
+from collections.abc import Iterator
+from pathlib import Path
+
+from harness import datasets
+from harness.cluster import Cluster
+from harness.database import Database
+
+
+def add_size_options(parser: argparse.ArgumentParser, workers: int, slots: int) -> None:
+    parser.add_argument("--workers", type=int, default=workers)
+    parser.add_argument("--slots", type=int, default=slots, help="cores of each worker")
+    parser.add_argument("--memory", default="4GiB", help="of each worker")
+
+
+@contextlib.contextmanager
+def cluster(data: Path, size: argparse.Namespace) -> Iterator[Cluster]:
+    with (
+        tempfile.TemporaryDirectory(prefix="pivotwell-bench-") as scratch,
+        Cluster(Path(scratch), [data], size.workers, size.slots, size.memory) as started,
+    ):
+        yield started
+
+
+@contextlib.contextmanager
+def database(suite: str, scale: float, size: argparse.Namespace) -> Iterator[Database]:
+    """DuckDB gets as many threads as the workers have cores."""
+    data = datasets.dataset(suite, scale)
+    with (
+        cluster(data.folder, size) as started,
+        Database(started, data, size.workers * size.slots) as loaded,
+    ):
+        yield loaded
