@@ -13,6 +13,8 @@ The parts:
     overhead  adaptive over non-adaptive time, where no estimate had to be corrected
     forced    time with true statistics, over that of the best plan that settings can force
     latency   a join of two tiny tables
+    spark     Spark's time with true statistics, on executors like the workers
+    spark_regret  Spark's time under each lie, once, over its time with true statistics
 
 A time is the median of the repeats. Regret, overhead and forced count any run as at least 100 ms.
 """

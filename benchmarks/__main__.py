@@ -1,18 +1,16 @@
 """The benchmark's command line. It exits with 1 if any answer was wrong or missing."""
 
 import argparse
+import itertools
 import os
 import subprocess
 import sys
-import tempfile
 from pathlib import Path
 
 import benchmarks
-from benchmarks import measure, medians, plot, report, variants
+from benchmarks import local, measure, medians, plot, report, variants
 from benchmarks.results import Results
 from harness import datasets, paths
-from harness.cluster import Cluster
-from harness.database import Database
 from harness.statistics import LIES
 
 
@@ -30,9 +28,7 @@ def parse_options() -> argparse.Namespace:
     add("--lies", nargs="+", choices=LIES, default=list(LIES))
     add("--repeats", type=int, default=3)
     add("--patience", type=float, default=10, help="give up at this multiple of the usual time")
-    add("--workers", type=int, default=4)
-    add("--slots", type=int, default=3, help="cores of each worker")
-    add("--memory", default="4GiB", help="of each worker")
+    local.add_size_options(parser, workers=4, slots=3)
     add("--json", help="where to write every run; default: under target/benchmarks")
     add("--csv", help="where to write the medians, as SUITE-SCALE-PART.csv")
     add("--plot", metavar="SVG", help="where to draw the regret")
@@ -45,20 +41,23 @@ def run(options: argparse.Namespace) -> Results:
     queries = {name: queries[name] for name in queries if name.startswith(tuple(options.queries))}
     if not queries:
         sys.exit(f"No query of {options.suite} begins with any of {options.queries}.")
-    data = datasets.dataset(options.suite, options.scale)
-    results = Results(vars(options) | {"commit": commit(), "cores": os.cpu_count()})
-    size = {"workers": options.workers, "slots": options.slots, "memory": options.memory}
-    with (
-        tempfile.TemporaryDirectory(prefix="pivotwell-bench-") as scratch,
-        Cluster(Path(scratch) / "cluster", [data.folder, Path(scratch)], **size) as cluster,
-    ):
-        if "latency" in options.parts:
-            results.latency_seconds = measure.time_tiny_join(cluster, Path(scratch) / "tiny")
-        if needed := variants.needed(options.parts, options.lies):
-            with Database(cluster, data, options.workers * options.slots) as database:
-                measure.time_queries(database, queries, needed, results)
     default = paths.TARGET / "benchmarks" / f"{options.suite}-{options.scale:g}.json"
-    results.save(Path(options.json or default))
+    options.json = options.json or str(default)
+    results = Results(vars(options) | {"commit": commit(), "cores": len(os.sched_getaffinity(0))})
+    if "latency" in options.parts:
+        results.latency_seconds = measure.time_tiny_join(options)
+    needed = variants.needed(options.parts, options.lies)
+    sparks = [variant for variant in needed if variant.engine == variants.SPARK.engine]
+    if ours := [variant for variant in needed if variant not in sparks]:
+        with local.database(options.suite, options.scale, options) as database:
+            measure.time_queries(database, queries, ours, results)
+            answers = {name: (sql, database.expect(sql)) for name, sql in queries.items()}
+    if sparks:
+        # Imported here because only these parts need its packages.
+        from benchmarks import spark
+
+        spark.time_queries(datasets.dataset(options.suite, options.scale), answers, sparks, results)
+    results.save()
     return results
 
 
@@ -72,6 +71,9 @@ def main() -> int:
     suites = [Results.load(Path(path)) for path in options.show] if options.show else [run(options)]
     for results in suites:
         print(report.table(results), report.summary(results), sep="\n\n")
+    for smaller, larger in itertools.pairwise(suites):
+        if growth := report.growth(smaller, larger):
+            print(growth)
     if options.csv:
         medians.save(suites[0], Path(options.csv))
     if options.plot:

@@ -2,17 +2,19 @@
 machine that drifts hurts them all alike.
 """
 
+import argparse
 import sys
+import tempfile
 from pathlib import Path
 from random import Random
 
 import duckdb
 import psycopg
 
+from benchmarks import faults, local
 from benchmarks.results import Results, Run
 from benchmarks.variants import ADAPTIVE, TRUE, Variant
 from harness.answers import WrongAnswer
-from harness.cluster import Cluster, wait_until
 from harness.database import Database
 from harness.datasets import DataSet
 from harness.statistics import LIES
@@ -34,19 +36,21 @@ def time_queries(
             for name, sql in queries.items():
                 for variant in _shuffled(rng, {v for v in variants if v.statistics == statistics}):
                     if not _hopeless(results.runs_of(name, variant), variant):
-                        results.runs.append(_run(database, name, sql, variant, limits[name]))
+                        results.add(_run(database, name, sql, variant, limits[name]))
                 if statistics == TRUE and "speed" in setup["parts"]:
                     results.duckdb_seconds.setdefault(name, []).append(database.oracle.seconds(sql))
 
 
-def time_tiny_join(cluster: Cluster, folder: Path, repeats: int = 200) -> list[float]:
-    for table in ("tiny_a", "tiny_b"):
-        (folder / table).mkdir(parents=True)
-        rows = "SELECT i AS k, i % 7 AS v FROM range(100) AS t(i)"
-        duckdb.execute(f"COPY ({rows}) TO '{folder / table}/0.parquet'")
-    with Database(cluster, DataSet(folder)) as database:
-        database.check(_TINY_JOIN)
-        return [database.check(_TINY_JOIN).seconds for _ in range(repeats)]
+def time_tiny_join(size: argparse.Namespace, repeats: int = 200) -> list[float]:
+    with tempfile.TemporaryDirectory(prefix="pivotwell-bench-") as scratch:
+        folder = Path(scratch)
+        for table in ("tiny_a", "tiny_b"):
+            (folder / table).mkdir()
+            rows = "SELECT i AS k, i % 7 AS v FROM range(100) AS t(i)"
+            duckdb.execute(f"COPY ({rows}) TO '{folder / table}/0.parquet'")
+        with local.cluster(folder, size) as cluster, Database(cluster, DataSet(folder)) as database:
+            database.check(_TINY_JOIN)
+            return [database.check(_TINY_JOIN).seconds for _ in range(repeats)]
 
 
 def _warm_up(database: Database, queries: dict[str, str], patience: float) -> dict[str, float]:
@@ -71,7 +75,8 @@ def _run(database: Database, name: str, sql: str, variant: Variant, limit: float
         result = database.client.run(sql, timeout_seconds=limit, **variant.settings)
     except psycopg.Error as error:
         timed_out = isinstance(error, psycopg.errors.QueryCanceled)
-        _await_idle_workers(database)
+        # The remains of an abandoned query must not slow the next one.
+        faults.await_idle_workers(database.cluster, database.client)
         return Run(name, variant, "timed out" if timed_out else "failed", limit, error=str(error))
     run = Run(name, variant, "right", result.seconds, [row.kind for row in result.adaptations])
     run.bytes_shuffled = result.record.bytes_shuffled
@@ -81,12 +86,6 @@ def _run(database: Database, name: str, sql: str, variant: Variant, limit: float
     except WrongAnswer as wrong:
         run.outcome, run.error = "wrong", str(wrong)
     return run
-
-
-def _await_idle_workers(database: Database) -> None:
-    """The remains of an abandoned query must not slow the next one."""
-    busy = "SELECT name FROM system.workers WHERE running_tasks > 0"
-    wait_until(lambda: not database.client.records(busy), "the workers to drop a query")
 
 
 def _shuffled(rng: Random, items: set) -> list:

@@ -26,6 +26,8 @@ def save(results: Results, path: Path) -> None:
 
 
 def _cell(results: Results, query: str, variant: Variant) -> str:
+    if not results.runs_of(query, variant):
+        return ""
     prefix = "" if results.all_right(query, variant) else _AT_LEAST
     return f"{prefix}{1000 * results.seconds(query, variant):.0f}"
 
@@ -39,7 +41,7 @@ def load(path: Path) -> Results:
             query = row.pop("query")
             if duckdb := row.pop("duckdb", None):
                 results.duckdb_seconds[query] = [int(duckdb) / 1000]
-            for variant, cell in row.items():
+            for variant, cell in ((name, cell) for name, cell in row.items() if cell):
                 outcome = "timed out" if cell.startswith(_AT_LEAST) else "right"
                 seconds = int(cell.removeprefix(_AT_LEAST)) / 1000
                 results.runs.append(Run(query, Variant.parse(variant), outcome, seconds))

@@ -1,12 +1,13 @@
 """Results as text: a table with a line for each query, then a short summary."""
 
 from collections import Counter
+from collections.abc import Iterable
 from statistics import median, quantiles
 
 from tabulate import tabulate
 
 from benchmarks.results import Ratio, Results
-from benchmarks.variants import ADAPTIVE, STATIC
+from benchmarks.variants import ADAPTIVE, SPARK, STATIC, Variant
 
 PROMISED_REGRET = 1.5
 _FAULTS_SHOWN = 3
@@ -23,6 +24,10 @@ def _row(results: Results, query: str) -> dict[str, str]:
     if "speed" in parts:
         row["DuckDB"] = f"{results.duckdb(query):.3f}"
         row["ratio"] = f"{seconds / results.duckdb(query):.1f}"
+    if "spark" in parts:
+        row["Spark"] = f"{results.seconds(query, SPARK):.2f}"
+    if "spark_regret" in parts:
+        row["Spark's regret"] = str(max(results.spark_regrets(query)))
     if "overhead" in parts:
         row["on/off"] = str(results.overhead(query))
     if "forced" in parts:
@@ -48,20 +53,64 @@ def summary(results: Results) -> str:
         "overhead": _overhead,
         "forced": _forced,
         "latency": _latency,
+        "spark": _spark,
+        "spark_regret": _spark_regret,
     }
     lines += [section(results) for part, section in sections.items() if part in setup["parts"]]
-    outcomes = Counter(run.outcome for run in results.runs)
-    counts = ", ".join(f"{count} {outcome}" for outcome, count in outcomes.items())
-    lines.append(f"answers: {counts or 'none'}")
+    for engine, whose in ((ADAPTIVE.engine, "answers"), (SPARK.engine, "Spark's answers")):
+        if outcomes := Counter(r.outcome for r in results.runs if r.variant.engine == engine):
+            lines.append(f"{whose}: {', '.join(f'{n} {what}' for what, n in outcomes.items())}")
     for run in results.faults[:_FAULTS_SHOWN]:
         lines.append(f"FAULT in {run.query} ({run.variant}): {run.error.splitlines()[0][:100]}")
     return "\n".join(lines)
 
 
+def growth(smaller: Results, larger: Results) -> str | None:
+    """How the time grows between two scales of one suite, if that is what these are."""
+    data = larger.setup["scale"] / smaller.setup["scale"]
+    if data <= 1 or smaller.queries != larger.queries:
+        return None
+    total = sum(map(larger.seconds, larger.queries)) / sum(map(smaller.seconds, smaller.queries))
+    worst, query = max((larger.seconds(q) / smaller.seconds(q), q) for q in larger.queries)
+    return f"{data:g} times the data: {total:.1f} times as long, worst {worst:.1f} ({query})"
+
+
 def _speed(results: Results) -> str:
     ours = sum(map(results.seconds, results.queries))
     theirs = sum(map(results.duckdb, results.queries))
-    return f"total: {ours:.2f} s, {ours / theirs:.2f}x DuckDB's {theirs:.2f} s"
+    worst, query = max((results.seconds(q) / results.duckdb(q), q) for q in results.queries)
+    return (
+        f"total: {ours:.2f} s {_repeats(results, ADAPTIVE)}, {ours / theirs:.2f}x DuckDB's "
+        f"{theirs:.2f} s {_totals(results.duckdb_seconds.values())}, worst {worst:.2f}x ({query})"
+    )
+
+
+def _spark(results: Results) -> str:
+    ours = sum(map(results.seconds, results.queries))
+    theirs = sum(results.seconds(query, SPARK) for query in results.queries)
+    least, query = min((results.seconds(q, SPARK) / results.seconds(q), q) for q in results.queries)
+    return (
+        f"Spark: {theirs:.2f} s {_repeats(results, SPARK)}, {theirs / ours:.2f}x ours, "
+        f"least {least:.2f}x ({query})"
+    )
+
+
+def _spark_regret(results: Results) -> str:
+    ratios = [ratio for query in results.queries for ratio in results.spark_regrets(query)]
+    worst = max(ratios)
+    return (
+        f"regret of Spark: worst {worst} ({worst.query}, {worst.variant.statistics}), "
+        f"{_spread(results, ratios)}"
+    )
+
+
+def _repeats(results: Results, variant: Variant) -> str:
+    return _totals([run.seconds for run in results.runs_of(q, variant)] for q in results.queries)
+
+
+def _totals(seconds_by_query: Iterable[list[float]]) -> str:
+    """The total of each whole repeat."""
+    return f"({', '.join(f'{sum(repeat):.1f}' for repeat in zip(*seconds_by_query, strict=False))})"
 
 
 def _regret(results: Results, adaptive: str) -> str:

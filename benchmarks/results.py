@@ -1,12 +1,12 @@
 """The raw runs of a benchmark, and the figures that are derived from them."""
 
 import json
-from dataclasses import asdict, dataclass, field
+from dataclasses import dataclass, field
 from pathlib import Path
 from statistics import median
 from typing import Literal, NamedTuple
 
-from benchmarks.variants import ADAPTIVE, FORCED, STATIC, Variant, misled
+from benchmarks.variants import ADAPTIVE, FORCED, SPARK, STATIC, Variant, misled
 
 #: Differences below this are lost on an analyst, and in the noise.
 FLOOR_SECONDS = 0.1
@@ -47,12 +47,18 @@ class Results:
     duckdb_seconds: dict[str, list[float]] = field(default_factory=dict)
     latency_seconds: list[float] = field(default_factory=list)
 
-    def save(self, path: Path) -> None:
+    def add(self, run: Run) -> None:
+        """Saves as it goes, so that a benchmark which is cut short leaves what it has measured."""
+        self.runs.append(run)
+        self.save()
+
+    def save(self) -> None:
+        path = Path(self.setup["json"])
         path.parent.mkdir(parents=True, exist_ok=True)
-        plain = asdict(self)
-        for run in plain["runs"]:
-            run["variant"] = run["variant"]._asdict()
-        path.write_text(json.dumps(plain))
+        runs = [vars(run) | {"variant": run.variant._asdict()} for run in self.runs]
+        partial = path.with_suffix(".partial")
+        partial.write_text(json.dumps(vars(self) | {"runs": runs}))
+        partial.replace(path)
 
     @staticmethod
     def load(path: Path) -> "Results":
@@ -66,12 +72,13 @@ class Results:
 
     @property
     def faults(self) -> list[Run]:
-        """Wrong answers and errors. Only a plan that may not adapt is allowed to time out."""
+        """Our wrong answers and errors. Only a plan that may not adapt is allowed to time out."""
         return [
             run
             for run in self.runs
-            if run.outcome in ("wrong", "failed")
-            or (run.outcome == "timed out" and run.variant.adaptive == "on")
+            if run.variant.engine != SPARK.engine
+            and run.outcome != "right"
+            and (run.outcome, run.variant.adaptive) != ("timed out", "off")
         ]
 
     def runs_of(self, query: str, variant: Variant) -> list[Run]:
@@ -89,6 +96,10 @@ class Results:
     def regrets(self, query: str, adaptive: str) -> list[Ratio]:
         variants = misled(self.setup["lies"], adaptive)
         return [self._over_best(query, variant, [ADAPTIVE, STATIC]) for variant in variants]
+
+    def spark_regrets(self, query: str) -> list[Ratio]:
+        variants = [SPARK._replace(statistics=lie) for lie in self.setup["lies"]]
+        return [self._over_best(query, variant, [SPARK]) for variant in variants]
 
     def overhead(self, query: str) -> Ratio:
         return self._over_best(query, ADAPTIVE, [STATIC])

@@ -3,7 +3,7 @@
 from itertools import product
 from typing import NamedTuple
 
-PARTS = ("speed", "regret", "static", "overhead", "forced", "latency")
+PARTS = ("speed", "regret", "static", "overhead", "forced", "latency", "spark", "spark_regret")
 TRUE = "true"
 
 
@@ -14,13 +14,15 @@ class Variant(NamedTuple):
     file_statistics: str = "on"
     join_strategy: str = "auto"
     join_order: str = "auto"
+    engine: str = "pivotwell"
 
     @property
     def settings(self) -> dict[str, str]:
-        return {name: value for name, value in self._asdict().items() if name != "statistics"}
+        return {k: v for k, v in self._asdict().items() if k not in ("statistics", "engine")}
 
     def __str__(self) -> str:
-        changed = [f"{k}={v}" for k, v in self.settings.items() if v != self._field_defaults[k]]
+        _, *rest = self._asdict().items()
+        changed = [f"{k}={v}" for k, v in rest if v != self._field_defaults[k]]
         return " ".join([self.statistics, *changed])
 
     @staticmethod
@@ -31,6 +33,7 @@ class Variant(NamedTuple):
 
 ADAPTIVE = Variant()
 STATIC = Variant(adaptive="off")
+SPARK = Variant(engine="spark")
 FORCED = [
     Variant(adaptive="off", join_strategy=strategy, join_order=order)
     for strategy, order in product(("auto", "broadcast", "shuffle"), ("auto", "written"))
@@ -51,5 +54,7 @@ def needed(parts: list[str], lies: list[str]) -> list[Variant]:
         "overhead": [ADAPTIVE, STATIC],
         "forced": [ADAPTIVE, *FORCED],
         "latency": [],
+        "spark": [ADAPTIVE, SPARK],
+        "spark_regret": [ADAPTIVE, SPARK, *(SPARK._replace(statistics=lie) for lie in lies)],
     }
     return list(dict.fromkeys(variant for part in parts for variant in by_part[part]))

@@ -1,11 +1,17 @@
 """The benchmark computes what it says, and its command works."""
 
+import math
+import re
 import subprocess
 import sys
+from collections import Counter
+from random import Random
 
 import pytest
 
 from benchmarks import medians
+from benchmarks.load.mix import zipf
+from benchmarks.load.summary import percentile
 from benchmarks.results import Results, Run
 from benchmarks.variants import ADAPTIVE, PARTS, STATIC, Variant
 from harness import paths
@@ -34,7 +40,8 @@ def test_every_part_runs(tmp_path):
 
     json, svg = tmp_path / "runs.json", tmp_path / "regret.svg"
     little = ["--scale", "0.1", "--queries", "03", "--repeats", "1", "--lies", "inverted"]
-    printed = bench("tpch", *little, "--parts", *PARTS, "--json", json)
+    ours = [part for part in PARTS if not part.startswith("spark")]
+    printed = bench("tpch", *little, "--parts", *ours, "--json", json)
     assert "answers: 10 right" in printed
     assert bench("--show", json, "--plot", svg) == printed
     assert "<svg" in svg.read_text()
@@ -49,3 +56,26 @@ def test_medians_keep_the_regret_and_its_lower_bounds(tmp_path):
     path = tmp_path / "tpch-0.1-static.csv"
     medians.save(Results({}, runs), path)
     assert [str(ratio) for ratio in medians.load(path).regrets("q", "off")] == [">=10.00"]
+
+
+@pytest.mark.parametrize("exponent", [0.7, 1.0, 1.1])
+def test_parameters_are_as_skewed_as_the_mix_says(exponent):
+    rng, draws = Random(1), 50_000
+    counts = Counter(zipf(rng, 20, exponent) for _ in range(draws))
+    total = sum(n**-exponent for n in range(1, 21))
+    for n in range(1, 21):
+        assert counts[n] / draws == pytest.approx(n**-exponent / total, abs=0.006)
+
+
+def test_eleven_errors_in_a_thousand_make_the_p99_infinite():
+    assert percentile([1.0] * 990 + [math.inf] * 10, 99) == 1
+    assert percentile([1.0] * 989 + [math.inf] * 11, 99) == math.inf
+
+
+def test_the_peak_hour_plays_every_scenario():
+    little = ["--scale", "0.1", "--queries", "100", "--seconds", "1", "--workers", "3"]
+    command = [sys.executable, "-m", "benchmarks.load", *little]
+    printed = subprocess.check_output(command, cwd=paths.ROOT, text=True)
+    played = re.findall(r"^(\w+): \d+ queries", printed, re.MULTILINE)
+    assert played == ["capacity", "steady", "kill", "pause", "overload"]
+    assert "ERRORS" not in printed
