@@ -9,3 +9,4 @@ pub mod pace;
 pub mod runtime_filter;
 pub mod scan;
 pub mod sketch;
+pub mod storage;

@@ -2,19 +2,25 @@
 //!
 //! ```text
 //!   FileRows -> row groups and pages that statistics cannot rule out             (prune)
+//!            -> their bytes, if the file is far                                  (ahead)
 //!            -> decode the columns that filters read -> sieve                    (sieve)
 //!            -> decode the other columns, for the survivors only if they are few (row_group)
 //! ```
 //!
 //! - A file is read only if it is as the query listed it, before and after.
 //! - Statistics and runtime filters only save work. The exact filters see every row that is left.
-//! - Reads and decoding happen on the thread that polls, which is given up between batches.
+//! - Decoding, and reads of near files, happen on the thread that polls, which is given up between
+//!   batches.
 
+mod ahead;
+mod binding;
 mod columns;
 mod dictionary;
 mod files;
+mod handle;
 mod pages;
 mod prune;
+mod requests;
 mod row_group;
 mod sieve;
 mod snappy;
@@ -26,6 +32,7 @@ use std::collections::VecDeque;
 use std::fmt;
 use std::ops::Range;
 use std::sync::Arc;
+use std::task::{Context, Poll, Waker};
 
 use arrow::array::RecordBatch;
 use arrow::datatypes::SchemaRef;
@@ -40,14 +47,19 @@ use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
 use datafusion::physical_plan::{
     DisplayAs, DisplayFormatType, ExecutionPlan, Partitioning, PlanProperties,
 };
+use futures::future::poll_fn;
 use futures::{Stream, stream};
 use pivotwell_protocol::FileRows;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
+use self::ahead::Ahead;
+pub use self::binding::{MAPPED_NAMES, Stored};
 pub use self::files::Files;
 use self::files::OpenFile;
-use self::prune::Pruner;
+use self::prune::{Pruner, Wanted};
 use self::row_group::{Progress, RowGroupScan};
 use self::sieve::Sieve;
+use crate::failure::raise;
 use crate::pace::Pace;
 use crate::runtime_filter::KeyFilter;
 
@@ -71,8 +83,9 @@ pub struct Scan {
 }
 
 pub enum Source {
-    /// `names` has each field's name in the files. Where a file lacks it, it is NULL.
-    Parquet { files: Arc<Files>, names: Vec<String> },
+    /// A scan of far files decodes only while it has one of the `turns`. So tasks that were sent
+    /// early to fetch their bytes end one after another, and not all together.
+    Parquet { files: Arc<Files>, stored: Arc<Stored>, turns: Arc<Semaphore> },
     /// Makes the fields of any range of rows.
     Computed(Box<dyn Fn(Range<u64>) -> Result<RecordBatch> + Send + Sync>),
 }
@@ -155,16 +168,15 @@ struct Shape {
 struct Cursor {
     shape: Shape,
     sieve: Sieve,
-    pruner: Pruner,
     reservation: MemoryReservation,
-    pieces: VecDeque<FileRows>,
-    file: Option<FileScan>,
+    input: Input,
+    reading: Option<(OpenFile, RowGroupScan)>,
+    turn: Option<OwnedSemaphorePermit>,
 }
 
-struct FileScan {
-    file: OpenFile,
-    waiting: std::vec::IntoIter<prune::Wanted>,
-    reading: Option<RowGroupScan>,
+enum Input {
+    Files(Box<Ahead>, Arc<Semaphore>),
+    Computed(VecDeque<FileRows>),
 }
 
 impl Cursor {
@@ -183,12 +195,29 @@ impl Cursor {
             MemoryLimit::Finite(bytes) => bytes,
             _ => usize::MAX,
         };
+        let (sieve, pieces) = (Sieve::new(&scan.fields, &filters)?, pieces.cloned().collect());
+        let reservation = |name| MemoryConsumer::new(name).register(context.memory_pool());
+        let input = match &scan.source {
+            Source::Parquet { files, stored, turns } => {
+                let used = |field: &usize| sieve.reads(*field) || scan.output.contains(field);
+                let ahead = Ahead::new(
+                    (files.clone(), stored.clone()),
+                    pieces,
+                    Pruner::new(&scan.fields, conditions),
+                    (0..scan.fields.fields().len()).filter(used).collect(),
+                    reservation("read-ahead"),
+                    pool_bytes,
+                );
+                Input::Files(Box::new(ahead), turns.clone())
+            }
+            Source::Computed(_) => Input::Computed(pieces),
+        };
         Ok(Self {
-            pruner: Pruner::new(&scan.fields, conditions),
-            sieve: Sieve::new(&scan.fields, &filters)?,
-            reservation: MemoryConsumer::new("scan").register(context.memory_pool()),
-            pieces: pieces.cloned().collect(),
-            file: None,
+            sieve,
+            reservation: reservation("scan"),
+            input,
+            reading: None,
+            turn: None,
             shape: Shape {
                 scan,
                 output,
@@ -205,7 +234,7 @@ impl Cursor {
         stream::try_unfold((self, Pace::new()), |(mut cursor, mut pace)| async move {
             loop {
                 pace.tick().await;
-                match cursor.step()? {
+                match cursor.step().await? {
                     Progress::Batch(batch) => return Ok(Some((batch, (cursor, pace)))),
                     Progress::Working => {}
                     Progress::Done => return Ok(None),
@@ -215,64 +244,45 @@ impl Cursor {
     }
 
     /// Does about one batch's worth of work.
-    fn step(&mut self) -> Result<Progress> {
-        if let Some(scan) = &mut self.file {
-            let progress = scan.step(&mut self.shape, &self.sieve, &self.reservation)?;
-            if !matches!(progress, Progress::Done) {
-                return Ok(progress);
+    async fn step(&mut self) -> Result<Progress> {
+        let (ahead, turns) = match &mut self.input {
+            Input::Files(ahead, turns) => (ahead, turns),
+            Input::Computed(pieces) => return compute(pieces, &self.shape, &self.sieve),
+        };
+        if let Some((file, reading)) = &mut self.reading {
+            if ahead.awaits_footers() {
+                ahead.advance(&mut Context::from_waker(Waker::noop()))?;
             }
-            scan.file.verify_unchanged()?;
-            self.file = None;
+            match reading.step(file, &self.shape, &self.sieve)? {
+                Progress::Done => file.handle.ranges().verify_unchanged().map_err(raise)?,
+                progress => return Ok(progress),
+            }
+            self.reading = None;
         }
-        let Some(piece) = self.pieces.pop_front() else {
+        let next = poll_fn(|cx| {
+            let next = ahead.poll_next(cx);
+            if !matches!(next, Poll::Ready(Ok(Some(_)))) {
+                self.turn = None;
+            }
+            next
+        });
+        let Some((file, wanted)) = next.await? else {
             self.reservation.free();
             return Ok(Progress::Done);
         };
-        match &self.shape.scan.source {
-            Source::Parquet { files, names } => {
-                let file = files.open(&piece.file, names)?;
-                let waiting = self.pruner.wanted(&file, piece.rows)?.into_iter();
-                self.file = Some(FileScan { file, waiting, reading: None });
-                Ok(Progress::Working)
-            }
-            Source::Computed(make) => {
-                let Range { start, end } = piece.rows;
-                let cut = end.min(start.saturating_add(self.shape.batch_rows as u64));
-                if cut < end {
-                    self.pieces.push_front(FileRows { rows: cut..end, ..piece });
-                }
-                let batch = make(start..cut)?;
-                if batch.num_columns() != self.shape.scan.fields.fields().len() {
-                    return internal_err!("a computed table made the wrong columns");
-                }
-                let columns = batch.columns().iter().cloned().map(Some).collect();
-                let sifted = self.sieve.sift(columns, batch.num_rows())?;
-                let (batch, _) = sifted.finish(&self.shape.scan.output, &self.shape.output)?;
-                Ok(Progress::of(batch))
-            }
+        if self.turn.is_none() && !file.handle.ranges().is_near() {
+            self.turn = turns.clone().acquire_owned().await.ok();
         }
+        self.begin(file, wanted)?;
+        Ok(Progress::Working)
     }
-}
 
-impl FileScan {
-    fn step(
-        &mut self,
-        shape: &mut Shape,
-        sieve: &Sieve,
-        reservation: &MemoryReservation,
-    ) -> Result<Progress> {
-        if let Some(reading) = &mut self.reading {
-            match reading.step(&self.file, shape, sieve)? {
-                Progress::Done => self.reading = None,
-                progress => return Ok(progress),
-            }
-        }
-        let Some(wanted) = self.waiting.next() else {
-            return Ok(Progress::Done);
-        };
+    fn begin(&mut self, file: OpenFile, wanted: Wanted) -> Result<()> {
+        let Self { shape, sieve, reservation, .. } = self;
         let used = |field: &usize| sieve.reads(*field) || shape.scan.output.contains(field);
-        let roots = (0..self.file.roots.len()).filter(used).filter_map(|at| self.file.roots[at]);
-        let footprint = pages::footprint(&self.file, wanted.row_group, &roots.collect::<Vec<_>>());
+        let roots = &file.binding.roots;
+        let roots: Vec<_> = (0..roots.len()).filter(used).filter_map(|at| roots[at]).collect();
+        let footprint = pages::footprint(&file, wanted.row_group, &roots);
         let whole = footprint.bytes <= shape.pool_bytes / WHOLE_PAGES_IN_POOL
             && reservation.try_resize(footprint.bytes).is_ok();
         if !whole {
@@ -281,7 +291,28 @@ impl FileScan {
         shape.splits_pages = !whole && footprint.bytes_if_split != footprint.bytes;
         shape.batch_rows =
             (BATCH_BYTES / footprint.row_bytes.max(1)).clamp(1, shape.most_batch_rows);
-        self.reading = Some(RowGroupScan::new(&self.file, wanted, shape, sieve)?);
-        Ok(Progress::Working)
+        let reading = RowGroupScan::new(&file, wanted, shape, sieve)?;
+        self.reading = Some((file, reading));
+        Ok(())
     }
+}
+
+/// Makes and sifts the next batch of a computed table.
+fn compute(pieces: &mut VecDeque<FileRows>, shape: &Shape, sieve: &Sieve) -> Result<Progress> {
+    let (Source::Computed(make), Some(piece)) = (&shape.scan.source, pieces.pop_front()) else {
+        return Ok(Progress::Done);
+    };
+    let Range { start, end } = piece.rows;
+    let cut = end.min(start.saturating_add(shape.batch_rows as u64));
+    if cut < end {
+        pieces.push_front(FileRows { rows: cut..end, ..piece });
+    }
+    let batch = make(start..cut)?;
+    if batch.num_columns() != shape.scan.fields.fields().len() {
+        return internal_err!("a computed table made the wrong columns");
+    }
+    let columns = batch.columns().iter().cloned().map(Some).collect();
+    let sifted = sieve.sift(columns, batch.num_rows())?;
+    let (batch, _) = sifted.finish(&shape.scan.output, &shape.output)?;
+    Ok(Progress::of(batch))
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Bytes, ExchangeId};
+use crate::{Bytes, ExchangeId, Rows};
 
 /// Every hashed exchange has the same buckets, so any two can be joined bucket by bucket, and the
 /// same output serves a broadcast, a shuffle of any width or a local read.
@@ -46,7 +46,25 @@ pub struct FileRows {
 pub struct File {
     pub location: String,
     pub size: Bytes,
+    /// 0 if it is not known.
     pub modified_ns: i64,
+    /// Of an object in a bucket: its ETag.
+    pub tag: Option<String>,
+    /// Set if its footer was not read. It is then taken to have this many rows, and the worker
+    /// scales each [`FileRows`] to the true number, so that they still cover it exactly once.
+    pub nominal_rows: Option<Rows>,
+    /// Columns that have one value in all of its rows, as text. These are not read from it.
+    pub constants: Arc<[(String, Option<String>)]>,
+    /// The positions of its deleted rows, as a 64-bit Roaring bitmap. Empty if there are none.
+    pub deleted: bytes::Bytes,
+}
+
+impl File {
+    /// What tells its bytes from those of any other file, and from its own at any other time.
+    pub fn identity(&self) -> Self {
+        let (nominal_rows, constants, deleted) = Default::default();
+        Self { nominal_rows, constants, deleted, ..self.clone() }
+    }
 }
 
 /// Rows of a sealed exchange. They are chosen by content, so a recomputed output gives the same.

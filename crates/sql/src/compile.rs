@@ -35,6 +35,7 @@ use pivotwell_protocol::{
     Aggregate, Blocks, BroadcastId, ColumnId, ExchangeId, FileRows, Join, Manifest, Operator,
     Piece, QueryId, Scan, Source, Step, Task,
 };
+use tokio::sync::Semaphore;
 
 use self::project::ProjectExec;
 use self::sink::Outputs;
@@ -50,6 +51,8 @@ pub struct Surroundings {
     pub program: Arc<Program>,
     pub manifests: Arc<HashMap<ExchangeId, Arc<Manifest>>>,
     pub files: Arc<Files>,
+    /// One for each slot, for the query's scans of far files.
+    pub turns: Arc<Semaphore>,
     pub store: OutputStore,
     pub reader: ExchangeReader,
     /// The batch size of the context in which the plan will run.
@@ -155,9 +158,12 @@ impl Compiler<'_> {
         let fields = program.schema(&ids)?;
         let source = match program.table(scan.table)? {
             Table::Parquet { schema, .. } => {
-                let stored = schema.project(&stored)?;
-                let names = stored.fields().iter().map(|field| field.name().clone()).collect();
-                scan::Source::Parquet { files: self.surroundings.files.clone(), names }
+                let columns = Arc::new(schema.project(&stored)?);
+                scan::Source::Parquet {
+                    files: self.surroundings.files.clone(),
+                    stored: Arc::new(scan::Stored { columns, fits: crate::tables::fits }),
+                    turns: self.surroundings.turns.clone(),
+                }
             }
             table => {
                 let table = table.clone();

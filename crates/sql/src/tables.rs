@@ -35,6 +35,7 @@ use access::AllowList;
 pub use external::ExternalTable;
 use listing::Listing;
 use namespace::{Namespace, Schemas};
+pub(crate) use schema::fits;
 
 /// A handle on the catalog, the paths that SQL may read, and the footers read so far.
 #[derive(Clone)]

@@ -17,6 +17,7 @@ use pivotwell_protocol::{
 };
 use pivotwell_sql::compile::{Progress, Surroundings, compile};
 use pivotwell_sql::program::Program;
+use tokio::sync::Semaphore;
 use tokio_util::sync::CancellationToken;
 
 use crate::broadcast::{Shelf, Supply};
@@ -32,6 +33,7 @@ pub struct OpenQuery {
     program: OnceLock<Result<(Arc<Program>, usize), Failure>>,
     pub shelf: Arc<Shelf>,
     due: Arc<Due>,
+    turns: Arc<Semaphore>,
     /// Of the stages whose rows have proved too wide for full batches.
     batch_rows: Mutex<HashMap<StageId, usize>>,
 }
@@ -43,6 +45,7 @@ impl OpenQuery {
             program: OnceLock::new(),
             shelf: node.new_shelf(),
             due: Arc::default(),
+            turns: Arc::new(Semaphore::new(node.hello.slots as usize)),
             batch_rows: Mutex::default(),
         }
     }
@@ -138,6 +141,7 @@ impl Attempt {
             program,
             manifests: self.manifests.clone(),
             files: node.files.clone(),
+            turns: self.query.turns.clone(),
             store: node.store.clone(),
             reader: node.reader.clone(),
             batch_rows,

@@ -12,6 +12,7 @@ use parking_lot::Mutex;
 use pivotwell_operators::disk::Disk;
 use pivotwell_operators::exchange::{ExchangeReader, OutputStore};
 use pivotwell_operators::scan::Files;
+use pivotwell_operators::storage::{Buckets, Folders, Storage};
 use pivotwell_protocol::{Error, Hello, QueryId, Result, SqlState};
 use pivotwell_transport::{control, flight};
 use tokio::runtime::{Builder, Handle, Runtime};
@@ -58,9 +59,13 @@ impl Node {
         let mut state = pivotwell_dialect::session_state();
         state.config_mut().options_mut().execution.sort_spill_reservation_bytes = budget.batch();
         let remote = flight::Client::new(network.handle.clone());
+        let storages: Vec<Arc<dyn Storage>> = vec![
+            Arc::new(Folders::new(&config.allow_paths)),
+            Arc::new(Buckets::new(&config.allow_paths)?),
+        ];
         Ok(Self {
             engine: Engine::new(config, &state),
-            files: Arc::new(Files::new(config.allow_paths.clone(), budget.footers())),
+            files: Arc::new(Files::new(storages, network.handle.clone(), budget.footers())),
             reader: ExchangeReader::new(store.clone(), &address, Arc::new(remote)),
             compute: compute.handle.clone(),
             turns: Turns::new(config.slots),

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, AsArray, new_null_array};
+use arrow::array::{ArrayRef, AsArray};
 use arrow::compute::CastOptions;
 use arrow::datatypes::{ArrowPrimitiveType, DataType, Float32Type, Float64Type};
 use datafusion::common::Result;
@@ -11,8 +11,9 @@ use parquet::arrow::arrow_reader::{
     ParquetRecordBatchReader, ParquetRecordBatchReaderBuilder, RowSelection,
 };
 use parquet::arrow::{ProjectionMask, parquet_to_arrow_field_levels};
-use pivotwell_protocol::{Error, SqlState};
+use pivotwell_protocol::Error;
 
+use super::binding;
 use super::files::{OpenFile, fail};
 use super::splitter::SplitRowGroup;
 use super::{LARGEST_VALUES_IN_POOL, Shape};
@@ -34,10 +35,11 @@ impl Columns {
         fields: &[usize],
         shape: &Shape,
     ) -> Result<Self> {
-        let mut roots: Vec<_> = fields.iter().filter_map(|&field| file.roots[field]).collect();
+        let mut roots: Vec<_> =
+            fields.iter().filter_map(|&field| file.binding.roots[field]).collect();
         roots.sort_unstable();
         roots.dedup();
-        let position = |field: usize| roots.binary_search(&file.roots[field]?).ok();
+        let position = |field: usize| roots.binary_search(&file.binding.roots[field]?).ok();
         let fields = fields.iter().map(|&field| (field, position(field))).collect();
         let remaining = rows.row_count();
         if roots.is_empty() {
@@ -78,7 +80,7 @@ impl Columns {
         for &(field, position) in &self.fields {
             let data_type = shape.scan.fields.field(field).data_type();
             let column = match position.map(|position| &stored[position]) {
-                None => new_null_array(data_type, rows),
+                None => file.binding.constants[field].to_array_of_size(rows)?,
                 Some(column) if column.data_type() == data_type => column.clone(),
                 Some(column) => {
                     let strict = CastOptions { safe: false, ..CastOptions::default() };
@@ -132,9 +134,7 @@ fn with_one_nan<T: ArrowPrimitiveType>(
 }
 
 fn mismatch(file: &OpenFile, field: usize, cause: &str) -> Error {
-    let name = file.roots[field].map_or("", |root| file.footer.schema().field(root).name());
-    let message = format!("column \"{name}\" of {} does not fit the table", file.handle.location());
-    Error::new(SqlState::DATATYPE_MISMATCH, message)
-        .with_detail(cause)
-        .with_hint("Create the table again with a type that fits all of its files.")
+    let root = file.binding.roots[field];
+    let name = root.map_or("", |root| file.footer.schema().field(root).name());
+    binding::mismatch(name, &file.handle.file().location, cause)
 }

@@ -4,12 +4,15 @@
 //! does not say how large they are, and the Parquet reader shows a header only with its page.
 
 use std::io::{self, Read};
+use std::ops::Range;
 
 use parquet::basic::Type;
 use parquet::file::metadata::ColumnChunkMetaData;
 use parquet::file::reader::ChunkReader;
 
-use super::files::{Handle, OpenFile};
+use super::files::OpenFile;
+use super::handle::{BLOCKS_BYTES, Handle};
+use super::requests::{self, ORDINARY_PAGE_BYTES};
 use super::splitter::{PIECE_BYTES, can_cut};
 
 /// A column chunk up to this size is taken to be one page, unless it holds strings.
@@ -34,14 +37,12 @@ pub(super) fn footprint(file: &OpenFile, row_group: usize, roots: &[usize]) -> F
     for chunk in (0..group.num_columns()).filter(read).map(|leaf| group.column(leaf)) {
         let size = chunk.uncompressed_size().max(0) as usize;
         let worth_a_look = size > SMALL_CHUNK_BYTES || chunk.column_type() == Type::BYTE_ARRAY;
+        let fetched_in_part = file.handle.has_any() && !file.handle.has(requests::whole(chunk));
         // Bytes that make no sense are for the decoder to report.
-        let pages = worth_a_look.then(|| walk(&file.handle, chunk, size).ok()).flatten();
-        let pages = pages.unwrap_or_else(|| {
-            vec![Header {
-                bytes: size.min(SMALL_CHUNK_BYTES),
-                values: usize::MAX,
-                ..Header::default()
-            }]
+        let pages = (worth_a_look && !fetched_in_part).then(|| walk(&file.handle, chunk, size));
+        let pages = pages.and_then(Result::ok).unwrap_or_else(|| {
+            let most = if fetched_in_part { ORDINARY_PAGE_BYTES } else { SMALL_CHUNK_BYTES };
+            vec![Header { bytes: size.min(most), values: usize::MAX, ..Header::default() }]
         });
         whole.add(&pages, size, |_| None);
         split.add(&pages, size, |page| can_cut(chunk, page));
@@ -52,7 +53,9 @@ pub(super) fn footprint(file: &OpenFile, row_group: usize, roots: &[usize]) -> F
         let widest = value_bytes.unwrap_or(0).saturating_mul(values_a_row);
         row_bytes = row_bytes.saturating_add(widest.max(size / rows));
     }
-    let (bytes, bytes_if_split) = (whole.held + whole.compressed, split.held + split.compressed);
+    let on_the_spot = !file.handle.ranges().is_near() && !file.handle.has_any();
+    let blocks = if on_the_spot && !roots.is_empty() { BLOCKS_BYTES } else { 0 };
+    let [bytes, bytes_if_split] = [whole, split].map(|need| need.held + need.compressed + blocks);
     Footprint { bytes, bytes_if_split, row_bytes }
 }
 
@@ -89,8 +92,7 @@ impl Need {
 
 /// The headers of a chunk of `size` bytes, up to where no larger page can follow.
 fn walk(handle: &Handle, chunk: &ColumnChunkMetaData, size: usize) -> io::Result<Vec<Header>> {
-    let mut at = chunk.dictionary_page_offset().unwrap_or(chunk.data_page_offset()) as u64;
-    let end = at.saturating_add(chunk.compressed_size() as u64);
+    let Range { start: mut at, end } = requests::whole(chunk);
     let (mut pages, mut unseen, mut largest) = (Vec::new(), size, 0);
     while at < end && unseen > largest {
         let (header, body) = Header::read(handle, at)?;

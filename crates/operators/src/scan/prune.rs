@@ -15,6 +15,7 @@ use datafusion::physical_optimizer::pruning::{PruningPredicate, PruningPredicate
 use parquet::arrow::arrow_reader::RowSelection;
 use parquet::arrow::arrow_reader::statistics::StatisticsConverter;
 use parquet::file::metadata::RowGroupMetaData;
+use roaring::RoaringTreemap;
 
 use super::files::OpenFile;
 
@@ -50,6 +51,7 @@ impl Pruner {
     /// The parts of `rows` that must be read, in order.
     pub fn wanted(&self, file: &OpenFile, rows: Range<u64>) -> Result<Vec<Wanted>> {
         let groups = file.footer.metadata().row_groups();
+        let (rows, deleted) = (true_positions(file, rows), deleted(file)?);
         let mut wanted = Vec::new();
         let mut start = 0u64;
         for (row_group, group) in groups.iter().enumerate() {
@@ -57,7 +59,10 @@ impl Pruner {
             let within = |row: u64| row.saturating_sub(start).min(count) as usize;
             let range = within(rows.start)..within(rows.end);
             if !range.is_empty() {
-                let rows = RowSelection::from_consecutive_ranges([range].into_iter(), count as _);
+                let rows = RowSelection::from_consecutive_ranges(
+                    without(&deleted, start, range).into_iter(),
+                    count as usize,
+                );
                 wanted.push(Wanted { row_group, rows });
             }
             start = start.saturating_add(count);
@@ -126,7 +131,7 @@ impl Pruner {
     fn statistics<'a>(&self, file: &'a OpenFile, name: &str) -> Option<StatisticsConverter<'a>> {
         let (position, field) = self.fields.fields().find(name)?;
         let schema = file.footer.schema();
-        let stored = schema.field(file.roots[position]?);
+        let stored = schema.field(file.binding.roots[position]?);
         if stored.data_type() != field.data_type() {
             return None;
         }
@@ -134,6 +139,34 @@ impl Pruner {
             StatisticsConverter::try_new(stored.name(), schema, file.footer.parquet_schema());
         Some(converter.ok()?.with_missing_null_counts_as_zero(false))
     }
+}
+
+/// Scales positions that were cut from a nominal count of rows. Neighbours stay neighbours.
+fn true_positions(file: &OpenFile, rows: Range<u64>) -> Range<u64> {
+    let Some(nominal) = file.handle.file().nominal_rows else { return rows };
+    let groups = file.footer.metadata().row_groups().iter();
+    let total: u128 = groups.map(|group| group.num_rows().max(0) as u128).sum();
+    let scaled = |row: u64| (u128::from(row) * total / u128::from(nominal.0.max(1))) as u64;
+    scaled(rows.start)..scaled(rows.end)
+}
+
+fn deleted(file: &OpenFile) -> Result<RoaringTreemap> {
+    match &file.handle.file().deleted {
+        none if none.is_empty() => Ok(RoaringTreemap::new()),
+        bitmap => Ok(RoaringTreemap::deserialize_from(bitmap.as_ref())?),
+    }
+}
+
+/// What is left of these `rows` of the row group that begins at `first`.
+fn without(deleted: &RoaringTreemap, first: u64, mut rows: Range<usize>) -> Vec<Range<usize>> {
+    let (mut positions, mut left) = (deleted.iter(), Vec::new());
+    positions.advance_to(first + rows.start as u64);
+    for row in positions.map(|at| (at - first) as usize).take_while(|row| *row < rows.end) {
+        left.push(rows.start..row);
+        rows.start = row + 1;
+    }
+    left.push(rows);
+    left
 }
 
 /// Parquet's bounds leave out NaN, which SQL orders above every number.
@@ -147,13 +180,28 @@ struct RowGroups<'a> {
     groups: Vec<&'a RowGroupMetaData>,
 }
 
+impl RowGroups<'_> {
+    /// A column's value in each group, if it is not read from the file and is not NULL.
+    fn constant(&self, column: &Column) -> Option<ArrayRef> {
+        let (position, _) = self.pruner.fields.fields().find(&column.name)?;
+        let value = Some(&self.file.binding.constants[position]).filter(|it| !it.is_null())?;
+        value.to_array_of_size(self.groups.len()).ok()
+    }
+}
+
 impl PruningStatistics for RowGroups<'_> {
     fn min_values(&self, column: &Column) -> Option<ArrayRef> {
+        if let constant @ Some(_) = self.constant(column) {
+            return constant;
+        }
         let column = self.pruner.statistics(self.file, &column.name)?;
         column.row_group_mins(self.groups.iter().copied()).ok()
     }
 
     fn max_values(&self, column: &Column) -> Option<ArrayRef> {
+        if let constant @ Some(_) = self.constant(column) {
+            return constant;
+        }
         let column = self.pruner.statistics(self.file, &column.name).filter(has_true_maximum)?;
         column.row_group_maxes(self.groups.iter().copied()).ok()
     }

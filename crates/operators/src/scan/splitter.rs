@@ -19,7 +19,7 @@ use parquet::file::serialized_reader::SerializedPageReader;
 use pivotwell_protocol::Bytes;
 
 use super::dictionary::{Dictionary, read_hybrid, read_u32};
-use super::files::Handle;
+use super::handle::Handle;
 use super::pages::{Header, Kind};
 use super::snappy::Snappy;
 

@@ -1,5 +1,8 @@
+mod lake;
+
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
+use std::sync::LazyLock;
 
 use arrow::array::{AsArray, Float64Array, Int32Array, Int64Array, StringArray};
 use arrow::compute::concat_batches;
@@ -11,9 +14,11 @@ use parquet::arrow::ArrowWriter;
 use parquet::file::properties::WriterProperties;
 use pivotwell_protocol::{Bytes, Failure, File, Rows, SqlState};
 use tempfile::TempDir;
+use tokio::runtime::Runtime;
 
 use super::*;
 use crate::failure::find;
+use crate::storage::{Folders, Storage};
 
 const ROWS: i64 = 50_000;
 const ROW_GROUP_ROWS: usize = 20_000;
@@ -69,8 +74,9 @@ impl Table {
         let bind = |filter: &Expr| context.create_physical_expr(filter.clone(), &logical).unwrap();
         Scan {
             source: Source::Parquet {
-                files: Arc::new(Files::new(vec![self.dir.path().into()], 1 << 20)),
-                names: fields.fields().iter().map(|field| field.name().clone()).collect(),
+                files: files(Folders::new(&[self.dir.path().into()])),
+                stored: Arc::new(Stored { columns: fields.clone(), fits: |_, _| true }),
+                turns: Arc::new(Semaphore::new(1)),
             },
             fields,
             pieces: vec![FileRows { file: self.file.clone(), rows }],
@@ -89,12 +95,19 @@ impl Table {
     }
 }
 
+/// Far reads go on a thread of their own, since a test's may be waiting for one.
+fn files(storage: impl Storage + 'static) -> Arc<Files> {
+    static NETWORK: LazyLock<Runtime> = LazyLock::new(|| Runtime::new().unwrap());
+    Arc::new(Files::new(vec![Arc::new(storage)], NETWORK.handle().clone(), 1 << 20))
+}
+
 fn listed(path: &Path) -> Arc<File> {
     let metadata = path.metadata().unwrap();
     Arc::new(File {
         location: path.to_str().unwrap().into(),
         size: Bytes(metadata.len()),
         modified_ns: metadata.mtime() * 1_000_000_000 + metadata.mtime_nsec(),
+        ..File::default()
     })
 }
 
@@ -166,8 +179,8 @@ async fn a_filter_does_not_fail_on_rows_that_an_earlier_one_rejects() {
 async fn statistics_skip_row_groups_and_pages() {
     let table = Table::new();
     let scan = table.scan(0..50_000, &[col("id").eq(lit(25_000))], &[0]);
-    let Source::Parquet { files, names } = &scan.source else { unreachable!() };
-    let file = files.open(&table.file, names).unwrap();
+    let Source::Parquet { files, stored, .. } = &scan.source else { unreachable!() };
+    let file = files.open(files.handle(&table.file).unwrap(), stored).await.unwrap();
     let wanted = Pruner::new(&scan.fields, scan.filters.clone()).wanted(&file, 0..50_000).unwrap();
     let wanted: Vec<_> = wanted.iter().map(|it| (it.row_group, it.rows.row_count())).collect();
     assert_eq!(wanted, [(1, 1024)]);

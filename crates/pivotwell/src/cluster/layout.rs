@@ -119,7 +119,9 @@ fn node(
     let mut all_flags = own_flags.to_vec();
     all_flags.push(("--dir", text(&dir)?));
     for path in &flags.allow_path {
-        all_flags.push(("--allow-path", text(&std::path::absolute(path)?)?));
+        let is_url = path.to_string_lossy().contains("://");
+        let path = if is_url { path.clone() } else { std::path::absolute(path)? };
+        all_flags.push(("--allow-path", text(&path)?));
     }
     all_flags.push(("--certificates", text(&cluster_dir.join(super::CERTIFICATES))?));
     all_flags.push(("--log", flags.log.log.clone()));

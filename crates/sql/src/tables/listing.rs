@@ -157,5 +157,6 @@ fn pin(real: &Path, metadata: &Metadata) -> Result<File> {
         location: real.to_str().ok_or_else(|| refuse("is not named in UTF-8"))?.to_owned(),
         size: Bytes(metadata.len()),
         modified_ns: metadata.mtime().wrapping_mul(1_000_000_000) + metadata.mtime_nsec(),
+        ..File::default()
     })
 }

@@ -15,6 +15,9 @@ use pivotwell_protocol::{Error, Result, SqlState};
 
 use super::footer::Footer;
 
+/// In the metadata of a column whose type was not taken from the files, which are cast to it.
+pub const DECLARED: &str = "pivotwell:declared";
+
 /// The columns of all files, in the order in which they first appear.
 pub fn infer(footers: &[Arc<Footer>]) -> Result<SchemaRef> {
     let mut fields: Vec<Field> = Vec::new();
@@ -58,10 +61,7 @@ pub fn check_fit(table: &TableDefinition, footer: &Footer) -> Result<()> {
     let mut in_common = 0;
     for field in footer.schema.fields() {
         let Ok(column) = table.schema.field_with_name(field.name()) else { continue };
-        let (wanted, found) = (column.data_type(), column_type(field.data_type()));
-        let fits = merge(wanted, &found).as_ref() == Some(wanted)
-            || (table.declared && can_cast_types(&found, wanted));
-        if !fits {
+        if !holds(column.data_type(), field.data_type(), table.declared) {
             return Err(conflict(column, "the table", field, footer));
         }
         in_common += 1;
@@ -72,6 +72,16 @@ pub fn check_fit(table: &TableDefinition, footer: &Footer) -> Result<()> {
             .with_hint("Move the file out of the table's folder, or create the table again."));
     }
     Ok(())
+}
+
+/// Whether a worker may read a `column` of a query's program from values of the `stored` type.
+pub fn fits(column: &Field, stored: &DataType) -> bool {
+    holds(column.data_type(), stored, column.metadata().contains_key(DECLARED))
+}
+
+fn holds(wanted: &DataType, stored: &DataType, declared: bool) -> bool {
+    let found = column_type(stored);
+    merge(wanted, &found).as_ref() == Some(wanted) || (declared && can_cast_types(&found, wanted))
 }
 
 fn check_names(footer: &Footer) -> Result<()> {

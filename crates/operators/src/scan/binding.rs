@@ -1,0 +1,82 @@
+//! Finds a table's columns in one of its files.
+//!
+//! A column is a constant if the file's listing says so. Otherwise it is found by its field id, if
+//! both the table and the file have ids, and else by its name. One that is not found is NULL.
+
+use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
+use datafusion::common::{Result, ScalarValue};
+use parquet::arrow::PARQUET_FIELD_ID_META_KEY;
+use pivotwell_protocol::{Error, File, SqlState};
+
+use super::files::fail;
+
+/// In the metadata of a column that has an id: its names in files that have none, one a line.
+pub const MAPPED_NAMES: &str = "pivotwell:mapped_names";
+
+/// The scan's fields as their table defines them.
+pub struct Stored {
+    pub columns: SchemaRef,
+    /// Whether a column can be read from values of this type. It is asked only about files whose
+    /// footers the coordinator has not seen.
+    pub fits: fn(&Field, &DataType) -> bool,
+}
+
+/// Both have an entry for each of the scan's fields.
+pub(super) struct Binding {
+    /// Its position among the file's top-level columns, if it is read from there.
+    pub roots: Vec<Option<usize>>,
+    /// Its value in every row, if it is not.
+    pub constants: Vec<ScalarValue>,
+}
+
+impl Binding {
+    pub fn new(stored: &Stored, file: &File, own: &Schema) -> Result<Self> {
+        let (mut roots, mut constants) = (Vec::new(), Vec::new());
+        for column in stored.columns.fields() {
+            let given = file.constants.iter().find(|(name, _)| name == column.name());
+            let root = if given.is_some() { None } else { find(column, own, file)? };
+            if let Some(found) = root.map(|root| own.field(root).data_type())
+                && file.nominal_rows.is_some()
+                && !(stored.fits)(column, found)
+            {
+                let cause = format!("It is {found}, and the table has {}.", column.data_type());
+                return Err(fail(mismatch(column.name(), &file.location, &cause)));
+            }
+            let constant = match given.and_then(|(_, text)| text.clone()) {
+                Some(text) => ScalarValue::try_from_string(text, column.data_type()),
+                None => ScalarValue::try_new_null(column.data_type()),
+            };
+            let unfit = |cause: String| fail(mismatch(column.name(), &file.location, &cause));
+            constants.push(constant.map_err(|cause| unfit(cause.strip_backtrace()))?);
+            roots.push(root);
+        }
+        Ok(Self { roots, constants })
+    }
+}
+
+fn find(column: &Field, own: &Schema, file: &File) -> Result<Option<usize>> {
+    fn id(field: &Field) -> Option<&String> {
+        field.metadata().get(PARQUET_FIELD_ID_META_KEY)
+    }
+    let named = |name: &str| own.fields().find(name).map(|(position, _)| position);
+    if id(column).is_none() {
+        return Ok(named(column.name()));
+    }
+    if own.fields().iter().any(|field| id(field).is_some()) {
+        return Ok(own.fields().iter().position(|field| id(field) == id(column)));
+    }
+    match column.metadata().get(MAPPED_NAMES) {
+        Some(names) => Ok(names.lines().find_map(named)),
+        None => {
+            let cause = "The file has no field ids, and the table no mapping of names.";
+            Err(fail(mismatch(column.name(), &file.location, cause)))
+        }
+    }
+}
+
+pub(super) fn mismatch(column: &str, location: &str, cause: &str) -> Error {
+    let message = format!("column \"{column}\" of {location} does not fit the table");
+    Error::new(SqlState::DATATYPE_MISMATCH, message)
+        .with_detail(cause)
+        .with_hint("Create the table again with a type that fits all of its files.")
+}

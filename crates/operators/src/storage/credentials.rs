@@ -1,0 +1,54 @@
+//! The settings with which a node reaches its object store: the `AWS_` variables, then the profile
+//! in `~/.aws`, then the role of the container or the machine.
+//!
+//! Each node finds its own. They are never sent to another node, nor stored in the catalog.
+
+use std::env::{home_dir, var, var_os};
+use std::path::PathBuf;
+
+use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey as Key};
+
+const SECRETS: [Key; 3] = [Key::AccessKeyId, Key::SecretAccessKey, Key::Token];
+
+pub fn standard() -> AmazonS3Builder {
+    let mut builder = AmazonS3Builder::from_env();
+    let has_secrets = builder.get_config_value(&Key::AccessKeyId).is_some();
+    let profile = var("AWS_PROFILE").unwrap_or_else(|_| "default".into());
+    let files = [("AWS_SHARED_CREDENTIALS_FILE", "credentials"), ("AWS_CONFIG_FILE", "config")];
+    for (variable, name) in files {
+        let usual = || Some(home_dir()?.join(".aws").join(name));
+        let path = var_os(variable).map(PathBuf::from).or_else(usual);
+        let text = path.and_then(|path| std::fs::read_to_string(path).ok()).unwrap_or_default();
+        for (key, value) in settings_of(&profile, &text) {
+            if builder.get_config_value(&key).is_none() && !(has_secrets && SECRETS.contains(&key))
+            {
+                builder = builder.with_config(key, value);
+            }
+        }
+    }
+    builder
+}
+
+fn settings_of<'a>(profile: &str, text: &'a str) -> Vec<(Key, &'a str)> {
+    let (mut inside, mut settings) = (false, Vec::new());
+    for line in text.lines().map(str::trim) {
+        if let Some(section) = line.strip_prefix('[').and_then(|it| it.strip_suffix(']')) {
+            inside = section.strip_prefix("profile ").unwrap_or(section).trim() == profile;
+        } else if let (true, Some((key, value))) = (inside, line.split_once('=')) {
+            settings.extend(key.trim().parse().ok().map(|key| (key, value.trim())));
+        }
+    }
+    settings
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_the_chosen_profile_is_read() {
+        let text = "[default]\nregion = a\n[profile lake]\n# a note\nregion = b\noutput = json\n\
+                    aws_session_token = c==\n[other]\nregion = d";
+        assert_eq!(settings_of("lake", text), [(Key::Region, "b"), (Key::Token, "c==")]);
+    }
+}

@@ -1,0 +1,102 @@
+//! Files in folders that every node sees under the same path.
+//!
+//! Every error from here fails the query, since each worker would meet the same one.
+
+use std::io;
+use std::ops::Range;
+use std::os::unix::fs::MetadataExt;
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::future::{BoxFuture, ready};
+use pivotwell_protocol::{Error, Failure, File, SqlState};
+use rustix::buffer::spare_capacity;
+use rustix::io::{Errno, pread};
+
+use super::{Ranges, Storage, changed, is_in_bucket, outside, vanished};
+
+pub struct Folders {
+    allowed: Vec<PathBuf>,
+}
+
+impl Folders {
+    /// Of the `allowed` places, the buckets are left out.
+    pub fn new(allowed: &[PathBuf]) -> Self {
+        let local = allowed.iter().filter(|path| !is_in_bucket(&path.to_string_lossy()));
+        Self { allowed: local.cloned().collect() }
+    }
+}
+
+impl Storage for Folders {
+    fn keeps(&self, file: &File) -> bool {
+        file.location.starts_with('/')
+    }
+
+    fn open(&self, file: &Arc<File>) -> Result<Arc<dyn Ranges>, Failure> {
+        // Links are resolved first, so that none leads out of an allowed folder.
+        let path = std::fs::canonicalize(&file.location).map_err(|e| unreadable(file, &e))?;
+        let allows = |folder: &PathBuf| {
+            path.starts_with(folder) || folder.canonicalize().is_ok_and(|f| path.starts_with(f))
+        };
+        if !self.allowed.iter().any(allows) {
+            return Err(Failure::Query(outside(&file.location)));
+        }
+        let opened = std::fs::File::open(&path).map_err(|e| unreadable(file, &e))?;
+        let opened = OnDisk { listed: file.clone(), opened };
+        opened.verify_unchanged()?;
+        Ok(Arc::new(opened))
+    }
+}
+
+/// Reads by position, so that all columns share one descriptor.
+struct OnDisk {
+    listed: Arc<File>,
+    opened: std::fs::File,
+}
+
+impl OnDisk {
+    fn read_now(&self, range: Range<u64>) -> Result<Bytes, Failure> {
+        let length = (range.end - range.start) as usize;
+        // Not zeroed first: the allocator would do that by giving the pages back to the system.
+        let mut bytes = Vec::with_capacity(length);
+        while bytes.len() < length {
+            let position = range.start + bytes.len() as u64;
+            match pread(&self.opened, spare_capacity(&mut bytes), position) {
+                Ok(0) => return Err(changed(&self.listed)),
+                Ok(_) | Err(Errno::INTR) => {}
+                Err(cause) => return Err(unreadable(&self.listed, &cause.into())),
+            }
+        }
+        bytes.truncate(length);
+        Ok(bytes.into())
+    }
+}
+
+impl Ranges for OnDisk {
+    fn is_near(&self) -> bool {
+        true
+    }
+
+    fn read(&self, range: Range<u64>) -> BoxFuture<'static, Result<Bytes, Failure>> {
+        Box::pin(ready(self.read_now(range)))
+    }
+
+    fn verify_unchanged(&self) -> Result<(), Failure> {
+        let Self { listed, opened } = self;
+        let now = opened.metadata().map_err(|e| unreadable(listed, &e))?;
+        let modified_ns = now.mtime().wrapping_mul(1_000_000_000).wrapping_add(now.mtime_nsec());
+        match now.len() == listed.size.0 && [0, modified_ns].contains(&listed.modified_ns) {
+            true => Ok(()),
+            false => Err(changed(listed)),
+        }
+    }
+}
+
+fn unreadable(file: &File, cause: &io::Error) -> Failure {
+    if cause.kind() == io::ErrorKind::NotFound {
+        return vanished(file);
+    }
+    let message = format!("cannot read {}: {cause}", file.location);
+    Failure::Query(Error::new(SqlState::IO_ERROR, message))
+}
