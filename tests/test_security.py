@@ -232,6 +232,7 @@ def test_stalled_handshakes_keep_no_member_waiting(cluster):
     [
         "worker --listen 0.0.0.0:0 --advertise somewhere:1 --memory 1GiB",
         "coordinator --sql 127.0.0.1:0 --http 127.0.0.1:0 --flight 0.0.0.0:0",
+        "coordinator --sql 127.0.0.1:0 --http 127.0.0.1:0 --flight 127.0.0.1:0 --listen 0.0.0.0:0",
         "coordinator --sql 0.0.0.0:0 --http 127.0.0.1:0 --flight 127.0.0.1:0",
         "coordinator --sql 127.0.0.1:0 --http 0.0.0.0:0 --flight 127.0.0.1:0",
     ],

@@ -8,10 +8,12 @@
 
 mod driver;
 mod http;
+mod logins;
 mod metrics;
 mod postgres;
 mod session;
 
+pub mod door;
 pub mod spool;
 
 use std::net::SocketAddr;
@@ -24,6 +26,7 @@ use pivotwell_sql::tables::Tables;
 use pivotwell_transport::socket;
 use tokio_util::sync::CancellationToken;
 
+use door::{DoorConfig, Doors};
 use driver::Driver;
 use session::Engine;
 
@@ -31,6 +34,9 @@ use session::Engine;
 pub struct Config {
     /// Where clients connect, with the PostgreSQL protocol.
     pub sql: SocketAddr,
+    /// Where clients connect, with Flight SQL.
+    pub flight: SocketAddr,
+    pub doors: DoorConfig,
     /// Where workers connect.
     pub workers: SocketAddr,
     pub http: SocketAddr,
@@ -44,16 +50,17 @@ pub struct Config {
 
 /// Serves until `shutdown` completes.
 pub async fn run(config: Config, shutdown: impl Future<Output = ()>) -> Result<()> {
-    let sql = socket::listen(&config.sql.to_string()).await?;
+    let doors = Doors::new(&config.doors)?;
+    let (sql, _flight) = (doors.open(config.sql)?, doors.open(config.flight)?);
+    let http = doors.open(config.http)?;
     let workers = socket::listen(&config.workers.to_string()).await?;
-    let http = socket::listen(&config.http.to_string()).await?;
 
     let catalog = Catalog::open(&config.catalog)?;
     let base = pivotwell_dialect::session_state();
     let allowed: Vec<_> = config.allow_paths.iter().map(PathBuf::from).collect();
     let tables = Tables::new(catalog.clone(), base, &allowed)?;
     let driver = Driver::start(catalog, config.dir.join("spool"), workers)?;
-    let engine = Arc::new(Engine::new(tables, driver)?);
+    let engine = Arc::new(Engine::new(tables, driver, doors)?);
     tracing::info!(sql = %config.sql, workers = %config.workers, http = %config.http, "listening");
 
     let stopping = CancellationToken::new();

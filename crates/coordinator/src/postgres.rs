@@ -34,8 +34,6 @@ use wire::{Inbox, client_gone};
 const STARTUP_TIMEOUT: Duration = Duration::from_secs(60);
 /// How long clients get to take the news of a shutdown.
 const FAREWELL_TIMEOUT: Duration = Duration::from_secs(1);
-/// The pause after a failed `accept`, which mostly means that no file descriptor is free.
-const ACCEPT_BACKOFF: Duration = Duration::from_millis(100);
 /// How far a client may send ahead before its socket is left unread.
 const MESSAGES_AHEAD: usize = 64;
 
@@ -47,16 +45,8 @@ struct CancelKeys(Mutex<HashMap<(i32, i32), Interrupt>>);
 pub async fn serve(listener: TcpListener, engine: Arc<Engine>, shutdown: CancellationToken) {
     let keys = Arc::new(CancelKeys::default());
     let clients = TaskTracker::new();
-    while let Some(accepted) = shutdown.run_until_cancelled(listener.accept()).await {
-        match accepted {
-            Ok((socket, _)) => {
-                clients.spawn(serve_client(socket, engine.clone(), keys.clone(), shutdown.clone()));
-            }
-            Err(error) => {
-                tracing::warn!(%error, "could not accept a client");
-                tokio::time::sleep(ACCEPT_BACKOFF).await;
-            }
-        }
+    while let Some(caller) = shutdown.run_until_cancelled(engine.doors.accept(&listener)).await {
+        clients.spawn(serve_client(caller.socket, engine.clone(), keys.clone(), shutdown.clone()));
     }
     clients.close();
     let _ = tokio::time::timeout(FAREWELL_TIMEOUT, clients.wait()).await;

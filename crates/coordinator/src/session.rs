@@ -4,6 +4,7 @@
 //! effect at once, each query sees the tables as they are when it starts, and an error leaves the
 //! transaction usable.
 
+mod access;
 mod answer;
 mod cursors;
 mod definitions;
@@ -25,7 +26,7 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use arrow::datatypes::{DataType, SchemaRef};
-use pivotwell_protocol::Result;
+use pivotwell_protocol::{Identity, Result};
 
 pub use answer::Answer;
 use answer::text_schema;
@@ -41,7 +42,7 @@ use variables::Variables;
 
 pub struct Session {
     engine: Arc<Engine>,
-    user: String,
+    identity: Identity,
     interrupt: Interrupt,
     variables: Variables,
     /// What `RESET` goes back to.
@@ -76,11 +77,19 @@ pub struct Description {
 }
 
 impl Session {
-    pub fn new(engine: Arc<Engine>, user: String, settings: Vec<(String, String)>) -> Result<Self> {
+    pub fn new(
+        engine: Arc<Engine>,
+        identity: Identity,
+        settings: Vec<(String, String)>,
+    ) -> Result<Self> {
         let at_startup = Variables::at_startup(settings)?;
         let (interrupt, transaction, cursors) = Default::default();
         let variables = at_startup.clone();
-        Ok(Self { engine, user, interrupt, variables, at_startup, transaction, cursors })
+        Ok(Self { engine, identity, interrupt, variables, at_startup, transaction, cursors })
+    }
+
+    pub fn identity(&self) -> &Identity {
+        &self.identity
     }
 
     pub fn interrupt(&self) -> &Interrupt {
@@ -136,6 +145,7 @@ impl Session {
         statement: &Statement,
         parameters: Vec<Parameter>,
     ) -> Result<Outcome> {
+        self.authorize(statement)?;
         let done = |tag: &str, releases| Ok(Outcome::Done(Done { tag: tag.into(), releases }));
         let tag = match statement.command.clone() {
             Command::Query(_) => {

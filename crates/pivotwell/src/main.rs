@@ -4,6 +4,7 @@ mod allocator;
 mod certificates;
 mod cluster;
 mod demo;
+mod doors;
 mod generate;
 mod node;
 mod shell;

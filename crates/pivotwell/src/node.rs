@@ -15,6 +15,7 @@ use pivotwell_transport::socket;
 use tokio_util::sync::CancellationToken;
 use tracing_subscriber::EnvFilter;
 
+use crate::doors::DoorFlags;
 use crate::signals::{Request, Requests, stop_requested};
 
 #[derive(Args)]
@@ -22,10 +23,16 @@ pub struct CoordinatorFlags {
     /// Where clients connect, with the PostgreSQL protocol.
     #[arg(long, env = "PIVOTWELL_SQL", value_name = "IP:PORT", default_value = "127.0.0.1:5433")]
     sql: SocketAddr,
-    /// Where workers connect, with gRPC.
+    /// Where clients connect, with Flight SQL.
     #[arg(long, env = "PIVOTWELL_FLIGHT", value_name = "IP:PORT")]
     #[arg(default_value = "127.0.0.1:5434")]
     flight: SocketAddr,
+    /// Where workers connect.
+    #[arg(long, env = "PIVOTWELL_LISTEN", value_name = "IP:PORT")]
+    #[arg(default_value = "127.0.0.1:5436")]
+    listen: SocketAddr,
+    #[command(flatten)]
+    doors: DoorFlags,
     /// Where /health and /metrics are served.
     #[arg(long, env = "PIVOTWELL_HTTP", value_name = "IP:PORT", default_value = "127.0.0.1:5435")]
     http: SocketAddr,
@@ -55,9 +62,9 @@ pub struct WorkerFlags {
     /// Where other nodes reach it, if not at --listen.
     #[arg(long, env = "PIVOTWELL_ADVERTISE", value_name = "HOST:PORT")]
     advertise: Option<String>,
-    /// The --flight address of the coordinator to work for.
+    /// The --listen address of the coordinator to work for.
     #[arg(long, env = "PIVOTWELL_COORDINATOR", value_name = "HOST:PORT", value_delimiter = ',')]
-    #[arg(default_value = "127.0.0.1:5434")]
+    #[arg(default_value = "127.0.0.1:5436")]
     coordinator: Vec<String>,
     /// A folder of its own for exchanges and spills. It may be emptied between runs.
     /// [default: pivotwell-data/NAME]
@@ -112,7 +119,9 @@ pub async fn run_coordinator(flags: CoordinatorFlags) -> Result<()> {
     prepare(&flags.node)?;
     let config = pivotwell_coordinator::Config {
         sql: flags.sql,
-        workers: flags.flight,
+        flight: flags.flight,
+        doors: flags.doors.config()?,
+        workers: flags.listen,
         http: flags.http,
         dir: flags.dir,
         catalog: flags.catalog,

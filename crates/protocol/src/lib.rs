@@ -4,6 +4,7 @@
 mod adaptation;
 mod error;
 mod fragment;
+mod identity;
 mod ids;
 mod message;
 mod settings;
@@ -14,6 +15,7 @@ mod units;
 pub use adaptation::*;
 pub use error::*;
 pub use fragment::*;
+pub use identity::*;
 pub use ids::*;
 pub use message::*;
 pub use settings::*;

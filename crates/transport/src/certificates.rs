@@ -97,6 +97,12 @@ fn crypto() -> Arc<CryptoProvider> {
     Arc::new(CryptoProvider { cipher_suites, ..ring::default_provider() })
 }
 
+/// Clients come with many libraries, so they get the usual choice of ciphers.
+#[allow(deprecated, reason = "ring lacks only a post-quantum key exchange")]
+pub fn crypto_for_clients() -> Arc<CryptoProvider> {
+    Arc::new(ring::default_provider())
+}
+
 /// At least one.
 fn read_certificates(dir: &Path, file: &str) -> Result<Vec<CertificateDer<'static>>, String> {
     let all = CertificateDer::pem_file_iter(dir.join(file)).and_then(Iterator::collect);

@@ -1,7 +1,6 @@
 //! From a new socket to a session: who may connect, and with which settings.
 
 use std::collections::BTreeMap;
-use std::net::IpAddr;
 use std::sync::Arc;
 
 use futures::StreamExt;
@@ -16,6 +15,7 @@ use tokio::net::TcpStream;
 
 use super::CancelKeys;
 use super::wire::{Inbox, Outbox, error_response, violation};
+use crate::door::Peer;
 use crate::session::{Engine, Session};
 
 pub struct Client {
@@ -42,8 +42,12 @@ pub async fn greet(socket: TcpStream, engine: &Arc<Engine>, keys: &CancelKeys) -
         }
         Ok(PgWireFrontendMessage::Startup(startup)) => {
             negotiate_version(&startup, &mut outbox);
-            admit(peer, &startup.parameters)
-                .and_then(|user| Session::new(engine.clone(), user, settings(&startup.parameters)?))
+            let admitting = async {
+                let peer = Peer { ip: peer, encrypted: false };
+                let identity = engine.logins.check(peer, user(&startup.parameters)?, "").await?;
+                Session::new(engine.clone(), identity, settings(&startup.parameters)?)
+            };
+            admitting.await
         }
         _ => Err(violation("invalid startup packet")),
     };
@@ -72,21 +76,16 @@ fn negotiate_version(startup: &Startup, outbox: &mut Outbox) {
     }
 }
 
-/// Returns the user's name.
-fn admit(peer: IpAddr, parameters: &BTreeMap<String, String>) -> Result<String> {
-    let refusal = |message| Error::new(SqlState::INVALID_AUTHORIZATION, message);
-    if !peer.to_canonical().is_loopback() {
-        return Err(refusal(format!("connections from {peer} are not allowed"))
-            .with_hint("Until a user is created, only clients on loopback may connect."));
-    }
-    let user = parameters.get("user").ok_or_else(|| refusal("no user name was given".into()))?;
+fn user(parameters: &BTreeMap<String, String>) -> Result<&str> {
+    let refusal = |message: &str| Error::new(SqlState::INVALID_AUTHORIZATION, message);
+    let user = parameters.get("user").ok_or_else(|| refusal("no user name was given"))?;
     let database = parameters.get("database").filter(|name| !name.is_empty()).unwrap_or(user);
     if database != CATALOG {
         let message = format!("database \"{database}\" does not exist");
         return Err(Error::new(SqlState::INVALID_CATALOG_NAME, message)
             .with_hint(format!("Connect to the database \"{CATALOG}\".")));
     }
-    Ok(user.clone())
+    Ok(user)
 }
 
 /// Those in `options` come first, so that the packet's own override them.
@@ -131,15 +130,6 @@ fn switches(options: &str) -> Result<Vec<(String, String)>> {
 #[cfg(test)]
 mod tests {
     use super::*;
-
-    #[test]
-    fn only_loopback_is_admitted() {
-        let parameters = [("user", "ada"), ("database", CATALOG)];
-        let parameters = parameters.map(|(name, value)| (name.into(), value.into())).into();
-        let from = |peer: &str| admit(peer.parse().unwrap(), &parameters).map_err(|e| e.state);
-        assert_eq!(from("::ffff:127.0.0.1"), Ok("ada".into()));
-        assert_eq!(from("10.0.0.7"), Err(SqlState::INVALID_AUTHORIZATION));
-    }
 
     #[test]
     fn switches_come_in_three_spellings() {

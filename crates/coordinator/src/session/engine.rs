@@ -11,13 +11,17 @@ use pivotwell_sql::tables::Tables;
 
 use super::pg_catalog::PgCatalog;
 use super::threads::Threads;
+use crate::door::Doors;
 use crate::driver::Driver;
+use crate::logins::Logins;
 use crate::metrics::Metrics;
 
 /// For the operators of all queries that run on the coordinator itself.
 const LOCAL_MEMORY_BYTES: usize = 1 << 30;
 
 pub struct Engine {
+    pub doors: Doors,
+    pub logins: Logins,
     pub driver: Driver,
     pub metrics: Metrics,
     pub(super) tables: Tables,
@@ -27,7 +31,7 @@ pub struct Engine {
 }
 
 impl Engine {
-    pub fn new(tables: Tables, driver: Driver) -> Result<Self> {
+    pub fn new(tables: Tables, driver: Driver, doors: Doors) -> Result<Self> {
         system::register(&tables, Arc::new(LiveCluster(driver.clone())))?;
         let pg_catalog = PgCatalog::new(&tables).map_err(to_error)?;
         let no_disk = DiskManagerBuilder::default().with_mode(DiskManagerMode::Disabled);
@@ -37,7 +41,8 @@ impl Engine {
             .build_arc()
             .map_err(to_error)?;
         let (metrics, threads) = (Metrics::new(), Threads::new()?);
-        Ok(Self { driver, metrics, tables, pg_catalog, threads, local_runtime })
+        let logins = Logins;
+        Ok(Self { doors, logins, driver, metrics, tables, pg_catalog, threads, local_runtime })
     }
 }
 

@@ -106,7 +106,7 @@ impl Session {
             return Ok(None);
         }
         let application = self.variables.application_name();
-        Record::begin(&self.engine, application, &self.user, text).await.map(Some)
+        Record::begin(&self.engine, application, &self.identity.name, text).await.map(Some)
     }
 
     fn request(&self, statement: &Statement, parameters: Vec<Parameter>) -> Request {
@@ -116,7 +116,7 @@ impl Session {
             statement: statement.clone(),
             parameters,
             settings: self.variables.settings.clone(),
-            viewer: Viewer { user: self.user.clone(), cursors },
+            viewer: Viewer { user: self.identity.name.clone(), cursors },
         }
     }
 }

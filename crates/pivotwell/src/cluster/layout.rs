@@ -75,13 +75,15 @@ pub fn lay_out(flags: &Flags, dir: &Path, ports: &mut Ports) -> Result<Descripti
         ports.reserve(wanted).or_else(|_| ports.reserve(0)).context("no port is free")
     };
     let (flight, http) = (next_to_sql(1)?, next_to_sql(2)?);
+    let for_workers = ports.reserve(0).context("no port is free")?;
     let own = [
         ("--sql", sql.to_string()),
         ("--flight", flight.to_string()),
+        ("--listen", for_workers.to_string()),
         ("--http", http.to_string()),
         ("--catalog", text(&dir.join("catalog.db"))?),
     ];
-    let mut nodes = vec![node(flags, dir, Role::Coordinator, 0, flight, &own)?];
+    let mut nodes = vec![node(flags, dir, Role::Coordinator, 0, for_workers, &own)?];
 
     let workers = flags.workers.get();
     let slots = flags.worker_slots.map_or((cores().get() / workers).max(1), usize::from);
@@ -94,7 +96,7 @@ pub fn lay_out(flags: &Flags, dir: &Path, ports: &mut Ports) -> Result<Descripti
         let own = [
             ("--name", name(Role::Worker, number)),
             ("--listen", address.to_string()),
-            ("--coordinator", flight.to_string()),
+            ("--coordinator", for_workers.to_string()),
             ("--slots", slots.to_string()),
             ("--memory", memory.0.to_string()),
             ("--disk", disk.0.to_string()),
