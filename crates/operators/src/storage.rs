@@ -110,7 +110,7 @@ fn vanished(file: &File) -> Failure {
 }
 
 fn outside(location: &str) -> Error {
-    let message = format!("{location} is outside the paths that this node may reach");
+    let message = format!("{location} is outside the paths that workers may read");
     Error::new(SqlState::INSUFFICIENT_PRIVILEGE, message)
         .with_hint("Start the coordinators and the workers with --allow-path.")
 }
