@@ -23,5 +23,9 @@ The first idea was to share any two equal subplans that are volatile. It is wron
 `SELECT random() UNION ALL SELECT random()` must give two values. `tests/sql/columns.sql` has both
 cases.
 
-Two limits are known. Copies of an aggregate are not merged when each has a column that the other
-lacks. And if one statement defines the same `WITH` name twice, neither is marked.
+Marking by name first missed a name that was defined twice, so each `WITH` query is now renamed to be
+unique. A marked query that is correlated is lifted once, and marked again. One that reads the last
+round of a recursion has a result for each round, which the planner cannot share: there the ties of
+limits and windows are broken by all columns, and what is left, such as `random()`, is refused.
+
+Copies of an aggregate are not merged when each has a column that the other lacks.

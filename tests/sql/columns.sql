@@ -27,3 +27,36 @@ WITH t AS (SELECT id FROM a LIMIT 4) SELECT count(*) FROM t x JOIN t y USING (id
 WITH t AS (SELECT id, row_number() OVER (ORDER BY k) AS n FROM a) SELECT count(*) FROM t x JOIN t y USING (id, n);
 SELECT count(DISTINCT r) FROM (SELECT random() AS r UNION ALL SELECT random()) t;
 WITH RECURSIVE most AS (SELECT max(id) AS id FROM a), t (n) AS (SELECT id - 5 FROM most UNION ALL SELECT n + 1 FROM t, most WHERE n < id) SELECT x.n, y.n FROM t x JOIN t y ON x.n = y.n + 1;
+
+-- A name that is defined twice, or that hides another.
+SELECT (WITH t AS (SELECT id, random() AS r FROM a) SELECT count(*) FROM t x JOIN t y USING (r)), (WITH t AS (SELECT id, random() AS r FROM b) SELECT count(*) FROM t x JOIN t y USING (r));
+WITH t AS (SELECT id FROM a WHERE id < 4) SELECT * FROM t, (WITH t AS (SELECT id * 10 AS id FROM t) SELECT t.id FROM t) u;
+WITH a AS (SELECT id + 100 AS id FROM a) SELECT * FROM a;
+-- error: 42712
+WITH t AS (SELECT 1), t AS (SELECT 2) SELECT * FROM t;
+
+-- Rows that are read twice, and are correlated themselves or part of a recursion.
+-- duckdb: SELECT id, (SELECT count(*) FROM b WHERE b.k = a.k) FROM a
+SELECT id, (WITH t AS (SELECT random() AS r FROM b WHERE b.k = a.k) SELECT count(*) FROM t x JOIN t y USING (r)) FROM a;
+-- duckdb: SELECT id, (SELECT count(*) FROM b WHERE b.k = a.k) FROM a
+SELECT id, (SELECT count(*) FROM (SELECT random() AS r FROM b WHERE b.k = a.k) t WHERE (SELECT count(*) FROM c WHERE c.id + 1 > t.r) > 0) FROM a;
+-- duckdb: SELECT id, least(2, (SELECT count(*) FROM b WHERE b.id > a.id)) FROM a
+SELECT id, (SELECT count(*) FROM (SELECT b.id FROM b WHERE b.id > a.id ORDER BY random() LIMIT 2) t WHERE (SELECT count(*) FROM b u WHERE u.id >= t.id) > 0) FROM a;
+-- duckdb: SELECT * FROM range(1, 6)
+WITH RECURSIVE t (n, id) AS (SELECT 1::bigint, 0::bigint UNION ALL SELECT n + 1, id FROM (SELECT n, b.id FROM t, b WHERE n < 5 ORDER BY n LIMIT 1) s WHERE (SELECT count(*) FROM b u WHERE u.id >= s.id) > 0) SELECT n FROM t;
+-- duckdb: SELECT * FROM range(1, 6)
+WITH RECURSIVE t (n, id) AS (SELECT 1::bigint, 0::bigint UNION ALL SELECT n + 1, id FROM (SELECT n, b.id, row_number() OVER (ORDER BY n) AS r FROM t, b WHERE n < 5) s WHERE r = 1 AND (SELECT count(*) FROM b u WHERE u.id >= s.id) > 0) SELECT n FROM t;
+-- error: 0A000
+WITH RECURSIVE t (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM (SELECT n, random() AS r FROM t WHERE n < 5) s WHERE (SELECT count(*) FROM b WHERE b.id > s.r) > 0) SELECT n FROM t;
+
+-- A sort key that several items are called after.
+-- duckdb: SELECT DISTINCT t::date, t FROM (SELECT TIMESTAMP '2024-01-01' + (id * 7 % 11) * INTERVAL '5 hours' AS t FROM a) s ORDER BY 1, 2 DESC
+SELECT DISTINCT t::date, t FROM (SELECT TIMESTAMP '2024-01-01' + (id * 7 % 11) * INTERVAL '5 hours' AS t FROM a) s ORDER BY t::date, t DESC;
+-- error: 42702
+SELECT id::text, id::float FROM a ORDER BY id;
+
+-- Maps have no order.
+-- error: 42883
+SELECT min(MAP {'k': id}) FROM a;
+-- duckdb: SELECT id, (SELECT b.v FROM b WHERE b.id = a.id) FROM a
+SELECT id, (SELECT MAP {'k': b.v} FROM b WHERE b.id = a.id)['k'] FROM a;

@@ -9,9 +9,9 @@ use datafusion::sql::parser::Statement;
 use pivotwell_protocol::Result;
 
 use crate::limits::with_deep_stack;
-use crate::syntax::{Naming, reads_table_as_struct, rename_tables, rewrite};
+use crate::syntax::{Naming, name_with_queries, reads_table_as_struct, rename_tables, rewrite};
 use crate::to_error;
-use crate::with::WithNames;
+use crate::with::reconcile_with_queries;
 
 /// Resolves the names in a statement. The plan may hold placeholders.
 ///
@@ -44,6 +44,7 @@ async fn attempt(
     naming: Naming,
 ) -> Result<LogicalPlan> {
     rewrite(&mut statement, naming)?;
-    let with = WithNames::of(&statement);
-    state.statement_to_plan(statement).await.and_then(|plan| with.mark(plan)).map_err(to_error)
+    let with = name_with_queries(&mut statement)?;
+    let plan = state.statement_to_plan(statement).await;
+    plan.and_then(|plan| reconcile_with_queries(plan, &with)).map_err(to_error)
 }

@@ -25,14 +25,13 @@ pub fn unnest(plan: LogicalPlan) -> Result<LogicalPlan> {
     if !any_node(&plan, |node| mentions(node, |expr| is_subquery(expr) || is_outer(expr))) {
         return Ok(plan);
     }
-    let mut unnester = Unnester::default();
-    let plan = unnester.plan(plan)?;
+    let plan = Unnester::default().plan(plan)?;
     if any_node(&plan, |node| mentions(node, is_outer)) {
         return not_impl_err!(
             "a subquery refers to a column that is not available where it is used"
         );
     }
-    crate::with::mark_copies(plan, &unnester.repeated)
+    Ok(plan)
 }
 
 #[derive(Default)]
@@ -40,7 +39,7 @@ struct Unnester {
     names_given: usize,
     /// How many subqueries enclose the node at hand.
     depth: usize,
-    /// Outer rows that are read twice, and could come out differently. Inner ones come first.
+    /// Outer rows that the node at hand reads twice, and that could come out differently.
     repeated: Vec<LogicalPlan>,
 }
 
@@ -76,8 +75,25 @@ impl Unnester {
         Column::from_name(format!("__{kind}{}", self.names_given))
     }
 
-    #[recursive::recursive]
+    /// Runs one step, and makes the copies of outer rows in its result agree.
+    fn reconciled(
+        &mut self,
+        step: impl FnOnce(&mut Self) -> Result<LogicalPlan>,
+    ) -> Result<LogicalPlan> {
+        let enclosing = mem::take(&mut self.repeated);
+        let mut plan = step(self)?;
+        for original in mem::replace(&mut self.repeated, enclosing) {
+            plan = crate::with::reconcile(plan, &original, &self.name("outer").name)?;
+        }
+        Ok(plan)
+    }
+
     fn plan(&mut self, plan: LogicalPlan) -> Result<LogicalPlan> {
+        self.reconciled(|unnester| unnester.node(plan))
+    }
+
+    #[recursive::recursive]
+    fn node(&mut self, plan: LogicalPlan) -> Result<LogicalPlan> {
         let lateral = matches!(&plan, LogicalPlan::Join(join) if may_be_lateral(join, self.depth));
         let plan = match plan {
             LogicalPlan::Subquery(subquery) => return self.subquery(subquery),
@@ -236,7 +252,7 @@ impl Unnester {
         }
         let predicate = balanced(conditions, Expr::and).unwrap_or_default();
         let predicate = as_references(predicate, left.plan.schema())?;
-        let matches = self.filter(right.plan, predicate)?;
+        let matches = self.reconciled(|unnester| unnester.filter(right.plan, predicate))?;
         self.join_for_each_row(left.plan, kind, matches, None)
     }
 
@@ -244,7 +260,10 @@ impl Unnester {
         let (left, right) = (take(written.left), take(written.right));
         let mut condition = written.filter.take();
         let right = match condition.take_if(|condition| contains(condition, is_subquery)) {
-            Some(nested) => self.filter(right, as_references(nested, left.schema())?)?,
+            Some(nested) => {
+                let nested = as_references(nested, left.schema())?;
+                self.reconciled(|unnester| unnester.filter(right, nested))?
+            }
             None => right,
         };
         narrow(self.join_for_each_row(left, written.join_type, right, condition)?, &written.schema)

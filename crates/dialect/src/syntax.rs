@@ -8,6 +8,7 @@ mod select_list;
 mod tables;
 mod using;
 mod windows;
+mod with_names;
 
 use std::ops::ControlFlow;
 
@@ -21,6 +22,7 @@ use pivotwell_protocol::{Error, Result, SqlState};
 pub use self::hooks::Hooks;
 pub use self::tables::{reads_table_as_struct, rename_tables};
 pub use self::using::is_using_marker;
+pub use self::with_names::name_with_queries;
 
 /// How columns are named in the plan.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -55,8 +57,10 @@ impl VisitorMut for Rewriter {
             with.cte_tables.iter_mut().for_each(|table| widen_seed(&mut table.query.body));
         }
         match query.body.as_mut() {
-            SetExpr::Select(select) => select_list::name(select, query.order_by.as_mut(), naming),
-            operation => name_operands(operation),
+            SetExpr::Select(select) => {
+                flow(select_list::name(select, query.order_by.as_mut(), naming))?
+            }
+            operation => flow(name_operands(operation))?,
         }
         flow(fetch_as_limit(query))
     }
@@ -107,18 +111,19 @@ fn flow(result: Result<()>) -> ControlFlow<Error> {
     result.map_or_else(ControlFlow::Break, ControlFlow::Continue)
 }
 
-fn name_operands(operation: &mut SetExpr) {
+fn name_operands(operation: &mut SetExpr) -> Result<()> {
     match operation {
-        SetExpr::Select(select) => select_list::name(select, None, None),
+        SetExpr::Select(select) => select_list::name(select, None, None)?,
         SetExpr::Values(values) => {
             values.rows.iter_mut().flat_map(|row| row.iter_mut()).for_each(exprs::keep_cast)
         }
         SetExpr::SetOperation { left, right, .. } => {
-            name_operands(left);
-            name_operands(right);
+            name_operands(left)?;
+            name_operands(right)?;
         }
         _ => {}
     }
+    Ok(())
 }
 
 /// The seed of a recursion fixes its types, and a constant such as `1.0` has room for two digits.

@@ -18,7 +18,7 @@ use datafusion::logical_expr::{
     Distinct, Expr, ExprSchemable, Join, Limit, LogicalPlan, Operator, Subquery, binary_expr,
 };
 
-pub use self::expr::compare;
+pub use self::expr::{compare, has_order};
 use crate::algebra::{contains, map_exprs, map_inputs, refresh, take};
 use crate::functions::NAMED_CAST;
 use crate::simplify::Simplifier;

@@ -5,20 +5,22 @@
 //! keeps, or on the order of ties in a window. Such copies are put under an alias that marks them.
 //! Nothing is moved below that alias, so they stay equal, and one result can serve them all.
 //! The same goes for the outer rows of a subquery, where unnesting has to read them twice.
+//!
+//! What reads the last round of a recursion has no one result to share. Its ties are broken instead.
 
 use std::collections::HashMap;
-use std::ops::ControlFlow;
 
 use datafusion::catalog::cte_worktable::CteWorkTable;
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
-use datafusion::common::{Column, Result, TableReference};
+use datafusion::common::{Column, Result, TableReference, not_impl_err};
 use datafusion::datasource::source_as_provider;
-use datafusion::logical_expr::{Distinct, Expr, LogicalPlan, SubqueryAlias};
-use datafusion::sql::parser::Statement;
-use datafusion::sql::planner::IdentNormalizer;
-use datafusion::sql::sqlparser::ast::{Query, Visit, Visitor};
+use datafusion::logical_expr::{
+    Distinct, Expr, LogicalPlan, Sort, SortExpr, SubqueryAlias, WindowFrameUnits,
+    WindowFunctionDefinition,
+};
 
-use crate::algebra::{any_node, columns, mentions, named, project};
+use crate::algebra::{any_node, columns, map_exprs, map_inputs, mentions, named, project};
+use crate::subquery::is_subquery;
 
 const MARK: &str = "__once_";
 
@@ -28,117 +30,147 @@ pub fn computed_once(plan: &LogicalPlan) -> Option<&str> {
     alias.alias.table().strip_prefix(MARK)
 }
 
-/// How many `WITH` queries of a statement have each name.
-#[derive(Default)]
-pub struct WithNames(HashMap<String, usize>);
-
-impl Visitor for WithNames {
-    type Break = ();
-
-    fn pre_visit_query(&mut self, query: &Query) -> ControlFlow<()> {
-        for with in query.with.iter().flat_map(|with| &with.cte_tables) {
-            let name = IdentNormalizer::default().normalize(with.alias.name.clone());
-            *self.0.entry(name).or_default() += 1;
-        }
-        ControlFlow::Continue(())
+/// Makes the copies of each `WITH` query agree. Nothing else may have one of their `names`.
+pub fn reconcile_with_queries(plan: LogicalPlan, names: &[String]) -> Result<LogicalPlan> {
+    if names.is_empty() {
+        return Ok(plan);
     }
-}
-
-impl WithNames {
-    pub fn of(statement: &Statement) -> Self {
-        let mut names = Self::default();
-        if let Statement::Statement(statement) = statement {
-            let _ = statement.visit(&mut names);
-        }
-        names
-    }
-
-    /// Marks the copies. Those of a name that is defined twice cannot be told apart, and are left.
-    pub fn mark(&self, plan: LogicalPlan) -> Result<LogicalPlan> {
-        let mut copies: HashMap<String, Vec<LogicalPlan>> = HashMap::new();
-        if !self.0.is_empty() {
-            plan.apply_with_subqueries(|node| {
-                if let Some(alias) = self.unrepeatable(node) {
-                    copies.entry(alias.alias.table().to_owned()).or_default().push(node.clone());
-                }
-                Ok(TreeNodeRecursion::Continue)
-            })?;
-        }
-        let repeated = copies.into_values().filter_map(|copies| {
-            // A table of the same name, or an alias over a copy, is not equal to the copies.
-            let is_repeated = |one: &&LogicalPlan| copies.iter().filter(|it| it == one).count() > 1;
-            copies.iter().rfind(is_repeated).cloned()
-        });
-        let repeated: Vec<_> = repeated.collect();
-        if repeated.is_empty() {
-            return Ok(plan);
-        }
-        let marked = plan.transform_down_with_subqueries(|node| match node {
-            LogicalPlan::SubqueryAlias(alias) if is_among(&alias, &repeated) => {
-                let mark = format!("{MARK}{}", alias.alias.table());
-                let mark = TableReference::bare(mark);
-                let input = LogicalPlan::SubqueryAlias(SubqueryAlias::try_new(alias.input, mark)?);
-                let alias = SubqueryAlias::try_new(input.into(), alias.alias)?;
-                Ok(Transformed::yes(LogicalPlan::SubqueryAlias(alias)))
+    let name_of = |node: &LogicalPlan| match node {
+        LogicalPlan::SubqueryAlias(alias) => names.iter().find(|it| *it == alias.alias.table()),
+        _ => None,
+    };
+    let mut copies: HashMap<&String, usize> = HashMap::new();
+    plan.apply_with_subqueries(|node| {
+        if let Some(name) = name_of(node).filter(|_| can_vary(node)) {
+            let count = copies.entry(name).or_default();
+            *count += 1;
+            // What only this query reads is read once, however many copies there are.
+            if *count > 1 {
+                return Ok(TreeNodeRecursion::Jump);
             }
-            other => Ok(Transformed::no(other)),
-        });
-        Ok(marked?.data)
+        }
+        Ok(TreeNodeRecursion::Continue)
+    })?;
+    copies.retain(|_, count| *count > 1);
+    if copies.is_empty() {
+        return Ok(plan);
     }
+    let reconciled = plan.transform_up_with_subqueries(|node| match name_of(&node) {
+        Some(name) if copies.contains_key(name) => repeatable(node, name).map(Transformed::yes),
+        _ => Ok(Transformed::no(node)),
+    });
+    Ok(reconciled?.data)
+}
 
-    fn unrepeatable<'a>(&self, node: &'a LogicalPlan) -> Option<&'a SubqueryAlias> {
-        let LogicalPlan::SubqueryAlias(alias) = node else { return None };
-        let is_with = self.0.get(alias.alias.table()) == Some(&1);
-        (is_with && needs_mark(node)).then_some(alias)
+/// Makes the copies of `original` in `plan` agree, under a `name` that nothing else has.
+pub fn reconcile(plan: LogicalPlan, original: &LogicalPlan, name: &str) -> Result<LogicalPlan> {
+    let agreed = repeatable(original.clone(), name)?;
+    let replace = |node| match node == *original {
+        true => Ok(Transformed::new(agreed.clone(), true, TreeNodeRecursion::Jump)),
+        false => Ok(Transformed::no(node)),
+    };
+    Ok(plan.transform_down(replace)?.data)
+}
+
+/// `plan`, in a form that has the same rows in each place that it is copied to.
+#[recursive::recursive]
+pub fn repeatable(plan: LogicalPlan, name: &str) -> Result<LogicalPlan> {
+    if !can_vary(&plan) {
+        return Ok(plan);
+    }
+    if !changes_each_round(&plan) {
+        return marked(plan, name);
+    }
+    let mut position = 0;
+    let plan = map_inputs(plan, |input| {
+        position += 1;
+        repeatable(input, &format!("{name}_{position}"))
+    })?;
+    match plan {
+        _ if mentions(&plan, |expr| is_unsteady(expr) || is_subquery(expr)) => unrepeatable(),
+        LogicalPlan::Limit(_) => map_inputs(plan, in_total_order),
+        LogicalPlan::Window(ref window) => {
+            let ties = tie_breakers(&window.input);
+            map_exprs(plan, |call| without_ties(call, &ties))
+        }
+        LogicalPlan::Distinct(Distinct::On(_)) => unrepeatable(),
+        other => Ok(other),
     }
 }
 
-/// Whether copies of `plan` can disagree, and one result can stand for them.
-pub fn needs_mark(plan: &LogicalPlan) -> bool {
-    can_vary(plan) && !changes_each_round(plan)
+fn marked(plan: LogicalPlan, name: &str) -> Result<LogicalPlan> {
+    let names = plan.schema().columns();
+    // An alias gives all columns one qualifier, under which their own names could clash.
+    let values = columns(plan.schema()).into_iter().enumerate();
+    let values = values.map(|(at, value)| named(value, &Column::from_name(format!("c{at}"))));
+    let input = project(plan, values.collect())?;
+    let mark = TableReference::bare(format!("{MARK}{name}"));
+    let marked = LogicalPlan::SubqueryAlias(SubqueryAlias::try_new(input.into(), mark)?);
+    let values = columns(marked.schema()).into_iter().zip(names);
+    project(marked, values.map(|(value, name)| named(value, &name)).collect())
 }
 
-/// Marks the copies of each of the `repeated` plans. None may contain one that follows it.
-pub fn mark_copies(mut plan: LogicalPlan, repeated: &[LogicalPlan]) -> Result<LogicalPlan> {
-    for (number, original) in repeated.iter().enumerate().rev() {
-        // An alias gives all columns one qualifier, under which their own names could clash.
-        let values = columns(original.schema()).into_iter().enumerate();
-        let values = values.map(|(at, value)| named(value, &Column::from_name(format!("c{at}"))));
-        let input = project(original.clone(), values.collect())?;
-        let mark = TableReference::bare(format!("{MARK}__outer{number}"));
-        let marked = LogicalPlan::SubqueryAlias(SubqueryAlias::try_new(input.into(), mark)?);
-        let values = columns(marked.schema()).into_iter().zip(original.schema().columns());
-        let marked = project(marked, values.map(|(value, name)| named(value, &name)).collect())?;
-        let replace = |node| match node == *original {
-            true => Ok(Transformed::yes(marked.clone())),
-            false => Ok(Transformed::no(node)),
-        };
-        plan = plan.transform_up(replace)?.data;
+fn unrepeatable<T>() -> Result<T> {
+    not_impl_err!("a recursive step cannot read rows twice that may come out differently each time")
+}
+
+fn tie_breakers(plan: &LogicalPlan) -> Vec<SortExpr> {
+    columns(plan.schema()).into_iter().map(|column| column.sort(true, false)).collect()
+}
+
+#[recursive::recursive]
+fn in_total_order(plan: LogicalPlan) -> Result<LogicalPlan> {
+    match plan {
+        LogicalPlan::Sort(mut sort) => {
+            sort.expr.extend(tie_breakers(&sort.input));
+            Ok(LogicalPlan::Sort(sort))
+        }
+        LogicalPlan::Projection(_) | LogicalPlan::SubqueryAlias(_) | LogicalPlan::Limit(_) => {
+            map_inputs(plan, in_total_order)
+        }
+        _ if plan.schema().fields().is_empty() => Ok(plan),
+        _ => Ok(LogicalPlan::Sort(Sort { expr: tie_breakers(&plan), input: plan.into(), fetch: None })),
     }
-    Ok(plan)
 }
 
-fn is_among(alias: &SubqueryAlias, plans: &[LogicalPlan]) -> bool {
-    plans.iter().any(|plan| matches!(plan, LogicalPlan::SubqueryAlias(own) if own == alias))
+fn without_ties(mut call: Expr, ties: &[SortExpr]) -> Result<Expr> {
+    let Expr::WindowFunction(window) = &mut call else { return Ok(call) };
+    let counts_rows = window.params.window_frame.units == WindowFrameUnits::Rows;
+    let is_aggregate = matches!(window.fun, WindowFunctionDefinition::AggregateUDF(_));
+    match window.fun.name() {
+        "rank" | "dense_rank" | "percent_rank" | "cume_dist" => {}
+        "row_number" | "ntile" | "lag" | "lead" => {
+            window.params.order_by.extend_from_slice(ties);
+            window.params.window_frame = datafusion::logical_expr::WindowFrame::new(Some(true));
+        }
+        _ if counts_rows => window.params.order_by.extend_from_slice(ties),
+        name if is_aggregate && !SEE_ORDER.contains(&name) => {}
+        _ => return unrepeatable(),
+    }
+    Ok(call)
 }
 
-fn can_vary(plan: &LogicalPlan) -> bool {
+/// Whether copies of `plan` can disagree.
+pub fn can_vary(plan: &LogicalPlan) -> bool {
     let search = plan.apply_with_subqueries(|node| {
         let picks = matches!(
             node,
             LogicalPlan::Limit(_) | LogicalPlan::Window(_) | LogicalPlan::Distinct(Distinct::On(_))
         );
-        Ok(match picks || mentions(node, |expr| expr.is_volatile_node() || sees_order(expr)) {
+        Ok(match picks || mentions(node, is_unsteady) {
             true => TreeNodeRecursion::Stop,
+            false if computed_once(node).is_some() => TreeNodeRecursion::Jump,
             false => TreeNodeRecursion::Continue,
         })
     });
     matches!(search, Ok(TreeNodeRecursion::Stop))
 }
 
-fn sees_order(expr: &Expr) -> bool {
-    const ORDERED: &[&str] = &["array_agg", "first_value", "last_value", "nth_value", "string_agg"];
-    matches!(expr, Expr::AggregateFunction(call) if ORDERED.contains(&call.func.name()))
+const SEE_ORDER: &[&str] = &["array_agg", "first_value", "last_value", "nth_value", "string_agg"];
+
+fn is_unsteady(expr: &Expr) -> bool {
+    expr.is_volatile_node()
+        || matches!(expr, Expr::AggregateFunction(call) if SEE_ORDER.contains(&call.func.name()))
 }
 
 /// Whether it is part of the step of a recursive query, and reads the round before.

@@ -6,6 +6,7 @@
 //! Kemper's "Unnesting Arbitrary Queries". Above that, the only conditions are null-safe
 //! equalities with the domain, and those pass everything.
 
+use std::collections::HashMap;
 use std::sync::Arc;
 
 use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
@@ -17,11 +18,12 @@ use datafusion::logical_expr::{
     Window, binary_expr, lit, when,
 };
 
-use super::{Unnester, is_outer, reference_to, refers_to};
+use super::{Unnester, reference_to, refers_to};
 use crate::algebra::{
-    aggregate, any_node, columns, contains, extend, filter, join, map_exprs, map_inputs, mentions,
+    aggregate, columns, contains, extend, filter, inline, join, map_exprs, map_inputs, mentions,
     named, number_rows, project, replace, take, union,
 };
+use crate::with::{can_vary, computed_once, repeatable};
 
 /// For each outer row, the subquery's rows are those of `plan` that meet the `conditions`.
 #[derive(Clone)]
@@ -89,6 +91,8 @@ struct Lifter<'a> {
     outer: &'a LogicalPlan,
     /// One reference to each outer column that the subquery uses.
     references: Vec<Expr>,
+    /// The correlated queries that are computed once, by their marks. Each is lifted once.
+    shared: HashMap<String, Lifted>,
 }
 
 impl<'a> Lifter<'a> {
@@ -108,7 +112,7 @@ impl<'a> Lifter<'a> {
             Ok(TreeNodeRecursion::Continue)
         };
         inner.apply(|node| node.apply_expressions(|expr| expr.apply(&mut note)))?;
-        Ok(Self { unnester, outer, references })
+        Ok(Self { unnester, outer, references, shared: HashMap::new() })
     }
 
     fn is_reference(&self, expr: &Expr) -> bool {
@@ -123,6 +127,9 @@ impl<'a> Lifter<'a> {
     fn lift(&mut self, plan: LogicalPlan) -> Result<Lifted> {
         if !refers_to(&plan, self.outer.schema()) {
             return Ok(Lifted::new(plan, vec![]));
+        }
+        if let Some(mark) = computed_once(&plan) {
+            return self.shared(mark, &plan);
         }
         match plan {
             LogicalPlan::Filter(node) => {
@@ -155,6 +162,31 @@ impl<'a> Lifter<'a> {
         }
     }
 
+    /// One more reader of a query that is computed once, with its own names for the added columns.
+    fn shared(&mut self, mark: &str, copy: &LogicalPlan) -> Result<Lifted> {
+        if !self.shared.contains_key(mark) {
+            let input = copy.inputs()[0];
+            let lifted = self.lift(input.clone())?;
+            let (lifted, _) = export(self.unnester, lifted, columns(input.schema()))?;
+            let name = self.unnester.name("shared").name;
+            self.shared.insert(mark.into(), lifted.map(|plan| repeatable(plan, &name))?);
+        }
+        let Lifted { plan, conditions, domain, .. } = self.shared[mark].clone();
+        let (schema, mut names) = (plan.schema().clone(), copy.schema().columns());
+        names.resize_with(schema.fields().len(), || self.unnester.name("key"));
+        let renamed: Vec<Expr> = names.iter().cloned().map(Expr::Column).collect();
+        let rename = |exprs: Vec<Expr>| -> Result<Vec<Expr>> {
+            exprs.into_iter().map(|expr| inline(expr, &schema, &renamed)).collect()
+        };
+        let values = columns(&schema).into_iter().zip(&names);
+        Ok(Lifted {
+            plan: project(plan, values.map(|(value, name)| named(value, name)).collect())?,
+            conditions: rename(conditions)?,
+            domain: domain.map(rename).transpose()?,
+            position: None,
+        })
+    }
+
     /// Lifts a node's only input, and returns the node with expressions that are valid over it.
     fn input_of(&mut self, node: LogicalPlan, keyed: bool) -> Result<(Lifted, LogicalPlan)> {
         let mut input = LogicalPlan::default();
@@ -169,16 +201,8 @@ impl<'a> Lifter<'a> {
 
     /// The distinct values of the outer references.
     fn domain(&mut self) -> Result<(LogicalPlan, Vec<Expr>)> {
-        let outer_has = |test: fn(&Expr) -> bool| any_node(self.outer, |node| mentions(node, test));
-        // Rows that are correlated themselves will be rewritten, each copy in its own way.
-        if !outer_has(is_outer) && crate::with::needs_mark(self.outer) {
-            if !self.unnester.repeated.contains(self.outer) {
-                self.unnester.repeated.push(self.outer.clone());
-            }
-        } else if outer_has(Expr::is_volatile_node) {
-            return not_impl_err!(
-                "this subquery cannot refer to rows that depend on a volatile function"
-            );
+        if can_vary(self.outer) && !self.unnester.repeated.contains(self.outer) {
+            self.unnester.repeated.push(self.outer.clone());
         }
         let used = self.references.iter().filter_map(|r| reference_to(r, self.outer.schema()));
         let groups = used.map(|column| named(column.clone().into(), &self.unnester.name("outer")));

@@ -5,13 +5,15 @@
 //! subquery computes from them is computed there too.
 
 use datafusion::common::{JoinType, Result, plan_err};
-use datafusion::functions_aggregate::expr_fn::{count, max};
+use datafusion::functions_aggregate::expr_fn::{count, first_value, max};
 use datafusion::logical_expr::{Aggregate, Expr, ExprSchemable, FetchType, LogicalPlan, lit, when};
 
 use super::lift::{Lifted, export};
 use super::{Outer, Unnester, reference_to, refers_to};
 use crate::algebra::{aggregate, any_node, columns, inline, mentions, named};
 use crate::functions::SINGLE_VALUE;
+use crate::typing::has_order;
+use crate::with::computed_once;
 
 /// A plan of at most one row, taken apart.
 struct Row<'a> {
@@ -36,7 +38,7 @@ impl<'a> Row<'a> {
                 &node.input
             }
             LogicalPlan::Filter(node) if !node.predicate.is_volatile() => &node.input,
-            LogicalPlan::SubqueryAlias(node) => &node.input,
+            LogicalPlan::SubqueryAlias(node) if computed_once(plan).is_none() => &node.input,
             _ => return Ok(None),
         };
         let Some(mut row) = Self::of(input)? else { return Ok(None) };
@@ -91,7 +93,11 @@ impl Unnester {
             any_node(&inner, |node| mentions(node, is_column))
         };
         let anchor = columns(outer.source.schema()).into_iter().find(is_used);
-        let calls = vec![max(value).alias("value"), count(lit(1_i64)).alias("rows")];
+        let any = match has_order(&value.get_type(inner.schema())?) {
+            true => max(value),
+            false => first_value(value, vec![]),
+        };
+        let calls = vec![any.alias("value"), count(lit(1_i64)).alias("rows")];
         let totals = aggregate(inner, vec![], calls)?;
         let Some(row) = Row::of(&totals)? else { return plan_err!("subquery has no totals") };
         let value_and_count = self.join_row(outer, row)?;

@@ -6,19 +6,21 @@ use datafusion::sql::sqlparser::ast::{
     Distinct, Expr, GroupByExpr, Ident, OrderBy, OrderByExpr, OrderByKind, Select, SelectItem,
     SelectItemQualifiedWildcardKind, Value, visit_expressions,
 };
+use pivotwell_protocol::{Error, Result, SqlState};
 
 use super::Naming;
 use crate::names::{folded, numbered, of_item};
 use crate::parse::take;
 
 /// Only the outermost select list has a `naming`. The others' names can be referred to.
-pub fn name(select: &mut Select, order_by: Option<&mut OrderBy>, naming: Option<Naming>) {
+pub fn name(select: &mut Select, order_by: Option<&mut OrderBy>, naming: Option<Naming>) -> Result<()> {
     let sort_keys = match order_by {
         Some(OrderBy { kind: OrderByKind::Expressions(keys), .. }) => keys.as_mut_slice(),
         _ => &mut [],
     };
     let names: Vec<Option<String>> = select.projection.iter().map(of_item).collect();
-    let mut renamed = vec![];
+    let meant = sort_keys.iter().map(|key| item_meant(&key.expr, &select.projection, &names));
+    let meant = meant.collect::<Result<Vec<_>>>()?;
     for (at, name) in names.iter().enumerate() {
         let Some(name) = name else { continue };
         let repeats = names[..at].iter().flatten().any(|earlier| earlier == name);
@@ -35,19 +37,12 @@ pub fn name(select: &mut Select, order_by: Option<&mut OrderBy>, naming: Option<
         };
         let alias =
             Ident::with_quote('"', if clashes { numbered(name, at + 1) } else { name.clone() });
-        if !sort_keys.is_empty() {
-            renamed.push(Renamed {
-                name: (!repeats).then_some(name),
-                expr: expr.clone(),
-                alias: alias.clone(),
-            });
-        }
         *item = SelectItem::ExprWithAlias { expr: take(expr), alias };
     }
 
-    for key in sort_keys {
-        if let Some(item) = renamed.iter().find(|item| item.is_meant_by(&key.expr)) {
-            key.expr = Expr::Identifier(item.alias.clone());
+    for (key, item) in sort_keys.iter_mut().zip(meant) {
+        if let Some(SelectItem::ExprWithAlias { alias, .. }) = item.map(|at| &select.projection[at]) {
+            key.expr = Expr::Identifier(alias.clone());
         }
     }
     if let Some(Distinct::On(keys)) = &mut select.distinct {
@@ -65,23 +60,33 @@ pub fn name(select: &mut Select, order_by: Option<&mut OrderBy>, naming: Option<
             *expr = super::exprs::call("unnest", vec![take(expr)]);
         }
     }
+    Ok(())
 }
 
-struct Renamed<'a> {
-    /// Unless an earlier item has it.
-    name: Option<&'a String>,
-    expr: Expr,
-    alias: Ident,
-}
-
-impl Renamed<'_> {
-    fn is_meant_by(&self, key: &Expr) -> bool {
-        match key {
-            Expr::Identifier(name) => self.name == Some(&folded(name)),
-            Expr::Value(_) => false,
-            _ => *key == self.expr,
-        }
+/// The item that a sort key stands for. Of those with its name, an alias comes before a column, and
+/// a column before an expression that is only called after one, as a cast is.
+fn item_meant(key: &Expr, items: &[SelectItem], names: &[Option<String>]) -> Result<Option<usize>> {
+    let items = items.iter().enumerate().filter_map(|(at, item)| match item {
+        SelectItem::ExprWithAlias { expr, .. } => Some((0, at, expr)),
+        SelectItem::UnnamedExpr(expr) => Some((if is_column(expr) { 1 } else { 2 }, at, expr)),
+        _ => None,
+    });
+    let name = match key {
+        Expr::Identifier(name) => Some(folded(name)),
+        Expr::Value(_) => return Ok(None),
+        _ => return Ok(items.into_iter().find(|(.., expr)| *expr == key).map(|(_, at, _)| at)),
+    };
+    let mut named: Vec<_> = items.filter(|(_, at, _)| names[*at] == name).collect();
+    named.sort_by_key(|(rank, ..)| *rank);
+    let Some(&(rank, at, expr)) = named.first() else { return Ok(None) };
+    // A name without a table can only be of the one table that has it.
+    let is_bare = |expr: &Expr| matches!(expr, Expr::Identifier(_));
+    let differs = |other: &Expr| other != expr && !(rank == 1 && (is_bare(expr) || is_bare(other)));
+    if named.iter().any(|(own, _, other)| *own == rank && differs(other)) {
+        let message = format!("ORDER BY \"{}\" is ambiguous", name.unwrap_or_default());
+        return Err(Error::new(SqlState::AMBIGUOUS_COLUMN, message));
     }
+    Ok(Some(at))
 }
 
 /// Within an expression of `ORDER BY`, a name means the input's column before the output's.

@@ -55,6 +55,11 @@ pub fn typed(expr: Expr, schema: &DFSchema) -> Result<Expr> {
         }
         _ => {}
     }
+    match &expr {
+        Expr::AggregateFunction(call) => check_order(call.func.name(), &call.params.args, schema)?,
+        Expr::WindowFunction(call) => check_order(call.fun.name(), &call.params.args, schema)?,
+        _ => {}
+    }
     match &mut expr {
         Expr::AggregateFunction(call) => match call.func.name() {
             "count" if call.params.distinct => {
@@ -69,6 +74,27 @@ pub fn typed(expr: Expr, schema: &DFSchema) -> Result<Expr> {
         _ => {}
     }
     coerce(expr, schema)
+}
+
+/// Of two maps neither is the lesser, and so it is for whatever holds one.
+pub fn has_order(data_type: &DataType) -> bool {
+    match data_type {
+        DataType::Map(..) => false,
+        DataType::Struct(fields) => fields.iter().all(|field| has_order(field.data_type())),
+        DataType::List(item) | DataType::LargeList(item) | DataType::FixedSizeList(item, _) => {
+            has_order(item.data_type())
+        }
+        _ => true,
+    }
+}
+
+fn check_order(function: &str, args: &[Expr], schema: &DFSchema) -> Result<()> {
+    match (function, args) {
+        ("min" | "max", [value]) if !has_order(&value.get_type(schema)?) => {
+            plan_err!("no function matches {function} of a map, since maps have no order")
+        }
+        _ => Ok(()),
+    }
 }
 
 /// DataFusion finds the edges of a `RANGE` by arithmetic in the key's own type.

@@ -1,0 +1,71 @@
+//! Gives each `WITH` query a name that nothing else in its statement has.
+//!
+//! The planner lets no `WITH` query hide another, and its plan knows them only by name.
+
+use std::collections::HashMap;
+use std::ops::ControlFlow;
+
+use datafusion::sql::parser::Statement;
+use datafusion::sql::sqlparser::ast::{
+    Ident, ObjectNamePart, Query, TableAlias, TableFactor, VisitMut, VisitorMut,
+};
+use pivotwell_protocol::{Error, Result, SqlState};
+
+use crate::names::{folded, numbered};
+
+/// Returns the new names.
+pub fn name_with_queries(statement: &mut Statement) -> Result<Vec<String>> {
+    let mut namer = Namer(vec![]);
+    let outcome = crate::parse::standard_part(statement).map(|it| it.visit(&mut namer));
+    outcome.and_then(ControlFlow::break_value).map_or(Ok(namer.0), Err)
+}
+
+struct Namer(Vec<String>);
+
+impl VisitorMut for Namer {
+    type Break = Error;
+
+    /// Inner queries come first, and take the references that they hide from outer ones.
+    fn post_visit_query(&mut self, query: &mut Query) -> ControlFlow<Error> {
+        let Some(mut with) = query.with.take() else { return ControlFlow::Continue(()) };
+        let mut scope = Scope::default();
+        for table in &mut with.cte_tables {
+            if !with.recursive {
+                table.query.visit(&mut scope)?;
+            }
+            let written = folded(&table.alias.name);
+            let name = numbered(&written, self.0.len() + 1);
+            table.alias.name = Ident::with_quote('"', &name);
+            if scope.0.insert(written.clone(), table.alias.name.clone()).is_some() {
+                let message = format!("WITH query name \"{written}\" specified more than once");
+                return ControlFlow::Break(Error::new(SqlState::DUPLICATE_ALIAS, message));
+            }
+            self.0.push(name);
+            if with.recursive {
+                table.query.visit(&mut scope)?;
+            }
+        }
+        query.visit(&mut scope)?;
+        query.with = Some(with);
+        ControlFlow::Continue(())
+    }
+}
+
+/// The new name of each query that is in scope.
+#[derive(Default)]
+struct Scope(HashMap<String, Ident>);
+
+impl VisitorMut for Scope {
+    type Break = Error;
+
+    fn pre_visit_table_factor(&mut self, table: &mut TableFactor) -> ControlFlow<Error> {
+        if let TableFactor::Table { name, alias, args: None, .. } = table
+            && let [ObjectNamePart::Identifier(written)] = name.0.as_mut_slice()
+            && let Some(new) = self.0.get(&folded(written))
+        {
+            let name = std::mem::replace(written, Ident { span: written.span, ..new.clone() });
+            alias.get_or_insert(TableAlias { explicit: true, name, columns: vec![], at: None });
+        }
+        ControlFlow::Continue(())
+    }
+}
