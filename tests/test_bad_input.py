@@ -81,6 +81,19 @@ def test_sql_that_is_too_deep(connection, sql):
     assert error_of(connection, sql).sqlstate == "54001"
 
 
+@pytest.mark.parametrize(
+    "marked",
+    [
+        "SELECT 'é';\n  SELECT ^nonsense FROM a",
+        "SELECT 1; SELECT 1 +^",
+        "EXPLAIN SELECT * FROM ^no",
+    ],
+)
+def test_an_error_points_at_its_place(connection, marked):
+    error = error_of(connection, marked.replace("^", ""))
+    assert int(error.statement_position) == marked.index("^") + 1
+
+
 def test_a_path_outside_the_allowed_ones(connection, tmp_path):
     (tmp_path / "link").symlink_to("/etc")
     for location in ["/etc/", "file:///etc/", f"{tmp_path}/{'../' * 20}etc/", tmp_path / "link"]:

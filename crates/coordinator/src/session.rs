@@ -145,6 +145,10 @@ impl Session {
         statement: &Statement,
         parameters: Vec<Parameter>,
     ) -> Result<Outcome> {
+        self.run(statement, parameters).await.map_err(|error| error.shifted(statement.offset))
+    }
+
+    async fn run(&mut self, statement: &Statement, parameters: Vec<Parameter>) -> Result<Outcome> {
         self.authorize(statement)?;
         let done = |tag: &str, releases| Ok(Outcome::Done(Done { tag: tag.into(), releases }));
         let tag = match statement.command.clone() {

@@ -37,7 +37,12 @@ pub fn to_error(error: DataFusionError) -> Error {
 fn translate(error: &DataFusionError) -> Error {
     use DataFusionError as E;
     match error {
-        E::Context(_, cause) | E::Diagnostic(_, cause) => translate(cause),
+        E::Context(_, cause) => translate(cause),
+        E::Diagnostic(diagnostic, cause) => {
+            let error = translate(cause);
+            let marked = diagnostic.span.and_then(|span| position(span.start.column));
+            Error { position: error.position.or(marked), ..error }
+        }
         E::Shared(cause) => translate(cause),
         E::Collection(errors) if !errors.is_empty() => translate(&errors[0]),
         E::External(cause) => from_cause(cause.as_ref()),
@@ -100,10 +105,18 @@ fn from_arrow(error: &ArrowError) -> Error {
     }
 }
 
+/// Tokens are located as if their text were one line. Column 0 is nowhere.
+pub(crate) fn position(column: u64) -> Option<u32> {
+    column.try_into().ok().filter(|column| *column > 0)
+}
+
 fn from_parser(error: &ParserError) -> Error {
     match error {
         ParserError::TokenizerError(message) | ParserError::ParserError(message) => {
-            Error::new(SqlState::SYNTAX_ERROR, format!("syntax error: {message}"))
+            let (message, column) =
+                message.rsplit_once(" at Line: 1, Column: ").unwrap_or((message, ""));
+            let error = Error::new(SqlState::SYNTAX_ERROR, format!("syntax error: {message}"));
+            Error { position: column.parse().ok().and_then(position), ..error }
         }
         ParserError::RecursionLimitExceeded => crate::limits::too_deep(),
     }
@@ -127,7 +140,8 @@ fn from_schema(error: &SchemaError) -> Error {
 fn unknown_column(column: &Column, known: &[Column]) -> Error {
     use datafusion::common::utils::datafusion_strsim::levenshtein;
     let message = format!("column \"{}\" does not exist", column.flat_name());
-    let error = Error::new(SqlState::UNDEFINED_COLUMN, message);
+    let position = column.spans().first().and_then(|span| position(span.start.column));
+    let error = Error { position, ..Error::new(SqlState::UNDEFINED_COLUMN, message) };
     let wanted = column.name.to_lowercase();
     let distances =
         known.iter().map(|other| (levenshtein(&wanted, &other.name.to_lowercase()), other));

@@ -35,7 +35,7 @@ pub use error::to_error;
 pub use functions::operator_of;
 pub use names::column_names;
 pub use optimize::optimize;
-pub use parse::parse;
+pub use parse::{parse, tokenize};
 pub use plan::plan;
 pub use session::{CATALOG, SCHEMA, session_state};
 pub use with::computed_once;

@@ -14,36 +14,59 @@ use datafusion::sql::sqlparser::ast::{
 use datafusion::sql::sqlparser::dialect::GenericDialect;
 use datafusion::sql::sqlparser::keywords::Keyword;
 use datafusion::sql::sqlparser::parser::ParserError;
-use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan, Tokenizer};
-use pivotwell_protocol::Result;
+use datafusion::sql::sqlparser::tokenizer::{Location, Span, Token, TokenWithSpan, Tokenizer};
+use pivotwell_protocol::{Error, Result};
 
 use crate::algebra::balanced;
+use crate::error::position;
 use crate::limits::{self, DEEPEST_NESTING};
 use crate::to_error;
 
 /// Parses any number of statements, separated by semicolons.
 pub fn parse(sql: &str) -> Result<Vec<Statement>> {
-    limits::with_stack_for(sql.len(), || {
-        let parser =
-            DFParserBuilder::new(tokens(sql)?).with_recursion_limit(DEEPEST_NESTING).build();
-        let mut statements =
-            parser.and_then(|mut parser| parser.parse_statements()).map_err(to_error)?;
-        for statement in statements.iter_mut().filter_map(standard_part) {
-            let _ = statement.visit(&mut Precedence);
-            let _ = statement.visit(&mut Balance);
-            limits::check(statement)?;
-        }
-        Ok(statements.into())
+    limits::with_stack_for(sql.len(), || parse_tokens(tokenize(sql)?)).map_err(|error| {
+        let is_at_end = error.position.is_none() && error.message.ends_with("found: EOF");
+        let end = is_at_end.then(|| position(sql.chars().count() as u64 + 1));
+        Error { position: end.unwrap_or(error.position), ..error }
     })
 }
 
-/// Within a query, the words that only other systems reserve are names.
-fn tokens(sql: &str) -> Result<Vec<TokenWithSpan>> {
-    use Keyword::*;
+fn parse_tokens(mut tokens: Vec<TokenWithSpan>) -> Result<Vec<Statement>> {
+    free_names(&mut tokens);
+    let parser = DFParserBuilder::new(tokens).with_recursion_limit(DEEPEST_NESTING).build();
+    let mut statements =
+        parser.and_then(|mut parser| parser.parse_statements()).map_err(to_error)?;
+    for statement in statements.iter_mut().filter_map(standard_part) {
+        let _ = statement.visit(&mut Precedence);
+        let _ = statement.visit(&mut Balance);
+        limits::check(statement)?;
+    }
+    Ok(statements.into())
+}
+
+/// Each token is located on line 1, in the column that counts all characters up to it.
+pub fn tokenize(sql: &str) -> Result<Vec<TokenWithSpan>> {
+    let ends = sql.chars().zip(1..).filter(|(character, _)| *character == '\n');
+    let before_line: Vec<u64> = [0, 0].into_iter().chain(ends.map(|(_, count)| count)).collect();
+    let flat = |at: Location| {
+        Location::new(1, before_line.get(at.line as usize).map_or(0, |before| before + at.column))
+    };
     let tokens = Tokenizer::new(&GenericDialect, sql).tokenize_with_location();
-    let mut tokens = tokens.map_err(|error| to_error(ParserError::from(error).into()))?;
-    let mut in_query = false;
+    let mut tokens = tokens.map_err(|mut error| {
+        error.location = flat(error.location);
+        to_error(ParserError::from(error).into())
+    })?;
     for token in &mut tokens {
+        token.span = Span::new(flat(token.span.start), flat(token.span.end));
+    }
+    Ok(tokens)
+}
+
+/// Within a query, the words that only other systems reserve are names.
+fn free_names(tokens: &mut [TokenWithSpan]) {
+    use Keyword::*;
+    let mut in_query = false;
+    for token in tokens {
         match &mut token.token {
             Token::SemiColon => in_query = false,
             Token::Word(word) => match word.keyword {
@@ -59,7 +82,6 @@ fn tokens(sql: &str) -> Result<Vec<TokenWithSpan>> {
             _ => {}
         }
     }
-    Ok(tokens)
 }
 
 /// The part of a statement that is not an extension of DataFusion's.

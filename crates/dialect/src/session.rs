@@ -55,6 +55,7 @@ fn config() -> SessionConfig {
     let mut config = SessionConfig::new().with_default_catalog_and_schema(CATALOG, SCHEMA);
     let options = config.options_mut();
     options.execution.time_zone = Some(UTC.into());
+    options.sql_parser.collect_spans = true;
     options.sql_parser.parse_float_as_decimal = true;
     options.sql_parser.enable_subquery_sort_elimination = false;
     // A column can be less nullable than the plan says, once an outer join has become inner.

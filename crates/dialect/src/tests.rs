@@ -98,6 +98,25 @@ async fn errors_have_their_sqlstates() {
     }
 }
 
+#[tokio::test]
+async fn errors_point_at_their_place() {
+    for marked in [
+        "SELECT 'é',\n  1 FORM ^a",
+        "SELECT 1 +^",
+        "SELECT\n^'open",
+        "SELECT k\nFROM ^missing",
+        "WITH t AS (SELECT k FROM a)\nSELECT 'é', ^missing FROM t",
+        "SELECT 1 FROM a WHERE v = ^a.missing",
+        "SELECT ^k FROM a, b",
+        "SELECT ^missing(k) FROM a",
+        "SELECT ^k, count(*) FROM a",
+    ] {
+        let expected = marked.chars().position(|character| character == '^').unwrap() as u32 + 1;
+        let error = run(&marked.replace('^', "")).await.unwrap_err();
+        assert_eq!(error.position, Some(expected), "{marked}: {error}");
+    }
+}
+
 #[test]
 fn our_own_statements_parse() {
     assert_eq!(parse("ANALYZE a; ALTER TABLE a SET (row_count = 50)").unwrap().len(), 2);

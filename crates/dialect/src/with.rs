@@ -129,7 +129,11 @@ fn in_total_order(plan: LogicalPlan) -> Result<LogicalPlan> {
             map_inputs(plan, in_total_order)
         }
         _ if plan.schema().fields().is_empty() => Ok(plan),
-        _ => Ok(LogicalPlan::Sort(Sort { expr: tie_breakers(&plan), input: plan.into(), fetch: None })),
+        _ => Ok(LogicalPlan::Sort(Sort {
+            expr: tie_breakers(&plan),
+            input: plan.into(),
+            fetch: None,
+        })),
     }
 }
 

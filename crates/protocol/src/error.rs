@@ -12,11 +12,13 @@ pub struct Error {
     pub message: String,
     pub detail: Option<String>,
     pub hint: Option<String>,
+    /// The character of the SQL text that is at fault, counting from 1.
+    pub position: Option<u32>,
 }
 
 impl Error {
     pub fn new(state: SqlState, message: impl Into<String>) -> Self {
-        Self { state, message: message.into(), detail: None, hint: None }
+        Self { state, message: message.into(), detail: None, hint: None, position: None }
     }
 
     /// A broken invariant. It fails its query, and never the process.
@@ -33,6 +35,12 @@ impl Error {
     #[must_use]
     pub fn with_hint(self, hint: impl Into<String>) -> Self {
         Self { hint: Some(hint.into()), ..self }
+    }
+
+    /// The same error, in a text that has so many more characters at its start.
+    #[must_use]
+    pub fn shifted(self, characters: u32) -> Self {
+        Self { position: self.position.map(|at| at.saturating_add(characters)), ..self }
     }
 }
 

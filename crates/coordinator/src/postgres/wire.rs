@@ -107,6 +107,7 @@ pub fn client_gone() -> Error {
 
 pub fn error_response(severity: &str, error: &Error) -> ErrorResponse {
     const MAX_FIELD_BYTES: usize = 8 << 10;
+    let position = error.position.map(|position| position.to_string());
     let fields = [
         (b'S', Some(severity)),
         (b'V', Some(severity)),
@@ -114,6 +115,7 @@ pub fn error_response(severity: &str, error: &Error) -> ErrorResponse {
         (b'M', Some(&error.message)),
         (b'D', error.detail.as_deref()),
         (b'H', error.hint.as_deref()),
+        (b'P', position.as_deref()),
     ];
     let fields = fields.into_iter().filter_map(|(code, text)| {
         let text = text?;

@@ -38,7 +38,7 @@ impl Session {
         {
             record.end(Totals::default(), Some(error)).await;
         }
-        described
+        described.map_err(|error| error.shifted(statement.offset))
     }
 
     pub(super) async fn explain(

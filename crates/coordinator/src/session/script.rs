@@ -1,49 +1,44 @@
 //! Cuts a client's text into statements.
 
-use datafusion::sql::sqlparser::dialect::GenericDialect;
-use datafusion::sql::sqlparser::tokenizer::{Location, Token, Tokenizer};
-use pivotwell_protocol::{Error, Result, SqlState};
+use datafusion::sql::sqlparser::tokenizer::Token;
+use pivotwell_protocol::Result;
 
 /// One statement, without the semicolon after it.
 pub struct Piece<'a> {
     pub text: &'a str,
+    /// How many characters of the client's text come before it.
+    pub offset: u32,
     /// Without space and comments. Never empty.
     pub tokens: Vec<Token>,
 }
 
 pub fn split(sql: &str) -> Result<Vec<Piece<'_>>> {
-    let tokens = Tokenizer::new(&GenericDialect, sql).tokenize_with_location();
-    let tokens = tokens
-        .map_err(|error| Error::new(SqlState::SYNTAX_ERROR, format!("syntax error: {error}")))?;
-    let mut offsets = locations(sql);
-    let mut pieces = Vec::new();
-    let mut start = 0;
+    let tokens = pivotwell_dialect::tokenize(sql)?;
+    let mut characters = sql.char_indices().zip(1..).peekable();
+    let mut byte_at = |column: u64| {
+        while characters.next_if(|(_, at)| *at < column).is_some() {}
+        characters.peek().map_or(sql.len(), |((byte, _), _)| *byte)
+    };
+    let (mut pieces, mut column) = (Vec::new(), 1);
     for statement in tokens.split_inclusive(|token| token.token == Token::SemiColon) {
+        let start = byte_at(column);
+        let words = statement.iter();
+        let words = words.filter(|it| !matches!(it.token, Token::Whitespace(_) | Token::SemiColon));
+        let tokens: Vec<_> = words.map(|it| it.token.clone()).collect();
         let semicolon = statement.last().filter(|last| last.token == Token::SemiColon);
-        let end = semicolon.and_then(|last| offsets.find(|(at, _)| *at == last.span.start));
-        let end = end.map_or(sql.len(), |(_, offset)| offset);
-        let tokens = statement.iter().map(|token| &token.token);
-        let tokens =
-            tokens.filter(|token| !matches!(token, Token::Whitespace(_) | Token::SemiColon));
-        let tokens: Vec<_> = tokens.cloned().collect();
+        let end = semicolon.map_or(sql.len(), |last| byte_at(last.span.start.column));
+        let text = sql[start..end].trim_start();
+        let skipped = &sql[start..end - text.len()];
         if !tokens.is_empty() {
-            pieces.push(Piece { text: sql.get(start..end).unwrap_or_default().trim(), tokens });
+            pieces.push(Piece {
+                text: text.trim_end(),
+                offset: (column as usize - 1 + skipped.chars().count()) as u32,
+                tokens,
+            });
         }
-        start = end + 1;
+        column = semicolon.map_or(column, |last| last.span.end.column);
     }
     Ok(pieces)
-}
-
-/// Each character's line and column, and its offset.
-fn locations(sql: &str) -> impl Iterator<Item = (Location, usize)> {
-    sql.char_indices().scan(Location::new(1, 1), |next, (offset, character)| {
-        let here = *next;
-        *next = match character {
-            '\n' => Location::new(here.line + 1, 1),
-            _ => Location::new(here.line, here.column + 1),
-        };
-        Some((here, offset))
-    })
 }
 
 #[cfg(test)]
@@ -55,5 +50,6 @@ mod tests {
         let pieces = split("SELECT 'é;\n'; ; -- ;\nSELECT $$;$$ /* ; */; -- the end").unwrap();
         let texts: Vec<_> = pieces.iter().map(|piece| piece.text).collect();
         assert_eq!(texts, ["SELECT 'é;\n'", "-- ;\nSELECT $$;$$ /* ; */"]);
+        assert_eq!(pieces[1].offset, 16);
     }
 }

@@ -22,6 +22,8 @@ const SHOW_TABLES: &str = "SELECT table_schema, table_name FROM information_sche
 #[derive(Clone, Debug)]
 pub struct Statement {
     pub(super) text: Arc<str>,
+    /// How many characters of the client's text come before it.
+    pub(super) offset: u32,
     pub(super) command: Command,
     parameter_count: usize,
 }
@@ -78,14 +80,18 @@ pub(super) enum Place {
 
 impl Statement {
     pub(super) fn parse_all(sql: &str) -> Result<Vec<Self>> {
-        script::split(sql)?.into_iter().map(Self::parse).collect()
+        let located = |piece: Piece| {
+            let offset = piece.offset;
+            Self::parse(piece).map_err(|error| error.shifted(offset))
+        };
+        script::split(sql)?.into_iter().map(located).collect()
     }
 
     fn parse(piece: Piece) -> Result<Self> {
         let is = |token: &Token, word: &str| token.to_string().eq_ignore_ascii_case(word);
         if matches!(&piece.tokens[..], [verb, what] if is(verb, "SHOW") && is(what, "TABLES")) {
             let command = Command::Query(Place::Coordinator);
-            return Ok(Self { text: SHOW_TABLES.into(), command, parameter_count: 0 });
+            return Ok(Self { text: SHOW_TABLES.into(), offset: 0, command, parameter_count: 0 });
         }
         let indexes = piece.tokens.iter().filter_map(|token| match token {
             Token::Placeholder(name) => parameters::index(name),
@@ -97,7 +103,7 @@ impl Statement {
             None if pg_catalog::answers(&piece) => Command::Query(Place::PgCatalog),
             None => classify(syntax(piece.text)?)?.ok_or_else(|| unsupported(&piece.tokens))?,
         };
-        Ok(Self { text: piece.text.into(), command, parameter_count })
+        Ok(Self { text: piece.text.into(), offset: piece.offset, command, parameter_count })
     }
 
     pub fn parameter_count(&self) -> usize {

@@ -13,7 +13,11 @@ use crate::names::{folded, numbered, of_item};
 use crate::parse::take;
 
 /// Only the outermost select list has a `naming`. The others' names can be referred to.
-pub fn name(select: &mut Select, order_by: Option<&mut OrderBy>, naming: Option<Naming>) -> Result<()> {
+pub fn name(
+    select: &mut Select,
+    order_by: Option<&mut OrderBy>,
+    naming: Option<Naming>,
+) -> Result<()> {
     let sort_keys = match order_by {
         Some(OrderBy { kind: OrderByKind::Expressions(keys), .. }) => keys.as_mut_slice(),
         _ => &mut [],
@@ -41,7 +45,8 @@ pub fn name(select: &mut Select, order_by: Option<&mut OrderBy>, naming: Option<
     }
 
     for (key, item) in sort_keys.iter_mut().zip(meant) {
-        if let Some(SelectItem::ExprWithAlias { alias, .. }) = item.map(|at| &select.projection[at]) {
+        if let Some(SelectItem::ExprWithAlias { alias, .. }) = item.map(|at| &select.projection[at])
+        {
             key.expr = Expr::Identifier(alias.clone());
         }
     }
