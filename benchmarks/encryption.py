@@ -4,7 +4,6 @@ Two clusters take turns at one join. The nodes of one are restarted without thei
 """
 
 import contextlib
-import os
 import statistics
 import tempfile
 from pathlib import Path
@@ -23,9 +22,7 @@ TURNS = 9
 
 
 def processor_seconds(cluster: Cluster) -> float:
-    stats = (Path(f"/proc/{worker.pid}/stat").read_text() for worker in cluster.workers)
-    ticks = (int(field) for stat in stats for field in stat.rpartition(")")[2].split()[11:13])
-    return sum(ticks) / os.sysconf("SC_CLK_TCK")
+    return sum(worker.processor_seconds for worker in cluster.workers)
 
 
 def remove_certificates(cluster: Cluster) -> None:

@@ -85,6 +85,11 @@ class Node:
     def peak_memory_bytes(self) -> int:
         return int(self._status()["VmHWM"].removesuffix(" kB")) * 1024
 
+    @property
+    def processor_seconds(self) -> float:
+        fields = Path(f"/proc/{self.pid}/stat").read_text().rpartition(")")[2].split()
+        return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
+
     def _status(self) -> dict[str, str]:
         try:
             lines = Path(f"/proc/{self.pid}/status").read_text().splitlines()
