@@ -17,6 +17,11 @@ pub const SMALLEST_TASK: f64 = 2e6;
 /// More work than this in one task delays pivots, retries and other queries.
 pub const LARGEST_TASK: f64 = 250e6;
 
+/// What each further worker of a stage costs those who must deal with them all, one after another.
+const ENLISTING: f64 = 0.4e6;
+/// So many workers are worth enlisting for any stage that has the tasks.
+const FEW_WORKERS: f64 = 16.0;
+
 /// A table of up to this many bytes stays in a core's caches.
 const CACHED: f64 = 4e6;
 
@@ -48,6 +53,13 @@ impl Costs {
         self.capacity.slots.max(1) as usize
     }
 
+    /// The most tasks that `work` is worth, given that each may land on a worker of its own. Once it
+    /// is worth every worker, further tasks enlist nobody, and the bound soon falls away.
+    pub fn widest(&self, work: f64) -> usize {
+        let worth = (work / ENLISTING).sqrt().max(FEW_WORKERS);
+        (worth * (worth / f64::from(self.capacity.workers.max(1))).max(1.0).powi(2)) as usize
+    }
+
     /// The cost of bringing the sides together and matching them, but not of the output.
     pub fn join(&self, strategy: Strategy, probe: Input, build: Input, marked: bool) -> f64 {
         let written = if build.sealed { 0.0 } else { write(build.rows, build.width) };
@@ -55,7 +67,8 @@ impl Costs {
         let fetched = if probe.sealed { read(probe.rows, probe.width) } else { 0.0 };
         match strategy {
             Strategy::Broadcast => {
-                let tasks = (scan(probe.rows, probe.width) / SMALLEST_TASK).max(1.0);
+                let work = scan(probe.rows, probe.width);
+                let tasks = (work / SMALLEST_TASK).clamp(1.0, self.widest(work) as f64);
                 // While a worker builds its copy, its other slots have little to do.
                 let copies =
                     tasks.min(f64::from(self.capacity.workers + self.capacity.slots) / 2.0);

@@ -280,14 +280,17 @@ impl Planner {
         let volatile_scan = scan
             .is_some_and(|scan| scan.filters.iter().any(|&expr| self.facts.expr(expr).volatile));
         self.held.extend(fragment.broadcasts());
-        self.commands.push(Command::Launch(Stage {
+        let mut stage = Stage {
             id,
             version: self.version,
             fragment: fragment.clone(),
             slices: portions.iter().map(Portion::planned).collect(),
             ordered: pipeline.cut == Cut::Keys,
             repeatable: pipeline.repeatable && !volatile_scan,
-        }));
+            relay: None,
+        };
+        self.relay_inputs(&mut stage, pipeline);
+        self.commands.push(Command::Launch(stage));
         self.stages.push(Launched {
             version: self.version,
             fragment,

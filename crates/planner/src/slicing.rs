@@ -1,7 +1,7 @@
 //! Cuts a pipeline's source into slices: enough to keep every slot busy, and none too small to be
 //! worth its messages. The sizes are true ones, so a plan never fixes a width beforehand.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use pivotwell_protocol::{
@@ -29,6 +29,12 @@ const SMALLEST_PART_OF_ROW_GROUP: f64 = 65_536.0;
 /// A result slice is held back until it is complete, so these are cut finer.
 const RESULT_WORK_FACTOR: f64 = 4.0;
 const MOST_SLICES_FOR_FAN_OUT: usize = 50_000;
+/// Up to this many workers each get a slice for what they hold, however little that is.
+const MOST_SLICES_FOR_LOCALITY: usize = 16;
+/// A shuffle has more slices than slots only while each still reads this much from each holder.
+const SMALLEST_BLOCK: Bytes = Bytes::kib(256);
+/// Calls on so few holders cost a slice nothing worth counting.
+const FEW_HOLDERS: u64 = 16;
 const SHARES: u32 = 4096;
 
 /// A slice, in the planner's terms.
@@ -114,7 +120,7 @@ impl Slicer<'_> {
         let certain = extra + cost::scan(*input_rows, 100.0);
         let long = (work / LARGEST_TASK).min((certain / LARGEST_TASK).max(guessed as f64));
         let count = ((work / SMALLEST_TASK) as usize).min((slots * waves).max(long as usize));
-        count.max(self.at_least).max(1)
+        count.min(self.costs.widest(work)).max(self.at_least).max(1)
     }
 
     fn by_rows(&self, extents: &[Extent]) -> Vec<Portion> {
@@ -136,69 +142,25 @@ impl Slicer<'_> {
         packed.into_iter().map(Portion::of_extents).collect()
     }
 
-    /// Slices that each read the outputs of one worker.
+    /// Slices that each read the outputs of one worker, unless far more workers hold them than there
+    /// should be slices.
     fn where_they_lie(&self, parts: &[Blocks], buckets: Range<u16>, count: usize) -> Vec<Portion> {
-        let target = (self.facts.parts_size(parts).bytes.0.max(self.facts.parts_size(parts).rows.0)
-            as f64
-            / count as f64)
-            .max(1.0);
-        let weight = |size: Size| size.bytes.0.max(size.rows.0) as f64;
-        let mut held: BTreeMap<WorkerId, Vec<(f64, Blocks)>> = BTreeMap::new();
-        for part in parts {
-            let exchange = self.facts.exchange(part.exchange);
-            for output in part
-                .outputs
-                .clone()
-                .filter(|&output| exchange.outputs[output as usize].size.rows.0 > 0)
-            {
-                let blocks = Blocks { outputs: output..output + 1, ..part.clone() };
-                let size = exchange.size_of(&blocks);
-                let ways = ((weight(size) / target).round() as u64).clamp(1, size.rows.0.max(1));
-                let pieces = self
-                    .split(blocks, size, ways)
-                    .into_iter()
-                    .map(|piece| (weight(size) / ways as f64, piece));
-                held.entry(exchange.outputs[output as usize].holder).or_default().extend(pieces);
-            }
-        }
+        let target = (weight(self.facts.parts_size(parts)) / count as f64).max(1.0);
+        let held = by_holder(self.facts, parts, target);
+        let of_blocks = |blocks| Portion::of_blocks(blocks, buckets.clone(), self.facts);
         if count == 1 && held.len() > 1 {
-            return vec![Portion::of_blocks(parts.to_vec(), buckets, self.facts)];
+            return vec![of_blocks(parts.to_vec())];
+        }
+        if held.len() > MOST_SLICES_FOR_LOCALITY.max(2 * count) {
+            return spread(
+                pack(held.into_values().flatten(), target).into_iter().map(of_blocks).collect(),
+            );
         }
         let slices = held.into_iter().flat_map(|(holder, units)| {
             pack(units.into_iter(), target).into_iter().map(move |blocks| (holder, blocks))
         });
-        let portion = |(holder, blocks)| Portion {
-            near: Some(holder),
-            ..Portion::of_blocks(blocks, buckets.clone(), self.facts)
-        };
+        let portion = |(holder, blocks)| Portion { near: Some(holder), ..of_blocks(blocks) };
         spread(slices.map(portion).collect())
-    }
-
-    /// Divides one output by bucket where that is even, and else by the content of whole rows.
-    fn split(&self, blocks: Blocks, size: Size, ways: u64) -> Vec<Blocks> {
-        if ways == 1 {
-            return vec![blocks];
-        }
-        let buckets = selected_buckets(&blocks.selection);
-        let hot = self.facts.hot_buckets(std::slice::from_ref(&blocks));
-        let even = buckets.len() as u64 >= ways
-            && hot.values().all(|hot| hot.rows.0 * ways <= size.rows.0);
-        let by_shares = |all: Range<u32>| {
-            let parts = divide(all.start.into()..all.end.into(), ways);
-            parts.map(|part| Selection::Shares {
-                buckets: buckets.clone(),
-                shares: part.start as u32..part.end as u32,
-                of: SHARES,
-            })
-        };
-        let selections: Vec<_> = match &blocks.selection {
-            Selection::Shares { shares, .. } => by_shares(shares.clone()).collect(),
-            _ if even => divide(buckets.start.into()..buckets.end.into(), ways)
-                .map(|part| Selection::Buckets(part.start as u16..part.end as u16))
-                .collect(),
-            _ => by_shares(0..SHARES).collect(),
-        };
-        selections.into_iter().map(|selection| Blocks { selection, ..blocks.clone() }).collect()
     }
 
     fn partitioned_builds(&self) -> Vec<Blocks> {
@@ -212,10 +174,14 @@ impl Slicer<'_> {
         let all = [parts, &builds].concat();
         let memory = self.costs.capacity.worker_memory.0 * u64::from(self.costs.capacity.workers)
             / self.costs.slots() as u64;
-        let largest = LARGEST_BUCKET_SLICE.0.min(memory / 8).max(1);
+        let blocks = self.holders(&all).saturating_sub(FEW_HOLDERS) * SMALLEST_BLOCK.0;
+        let largest = LARGEST_BUCKET_SLICE.0.max(blocks).min(memory / 8).max(1);
+        let worth_calls = self.facts.parts_size(&all).bytes.0.checked_div(blocks);
+        let most = worth_calls.map_or(usize::MAX, |most| self.costs.slots().max(most as usize));
         let held = if builds.is_empty() { self.facts.parts_size(parts).bytes } else { built.bytes };
         let count = self
             .count(built.rows.0 as f64 * 15.0 + built.bytes.0 as f64, SHUFFLE_WAVES)
+            .min(most)
             .max((held.0 / largest) as usize);
         if count == 1 {
             return vec![Portion::of_blocks(parts.to_vec(), ALL_BUCKETS, self.facts)];
@@ -245,6 +211,15 @@ impl Slicer<'_> {
         portions
     }
 
+    /// How many calls it takes to read some of each of `parts`.
+    fn holders(&self, parts: &[Blocks]) -> u64 {
+        let exchanges: BTreeSet<_> = parts.iter().map(|part| part.exchange).collect();
+        let holders = exchanges.into_iter().flat_map(|id| {
+            self.facts.exchange(id).outputs.iter().map(move |output| (id, output.holder))
+        });
+        holders.collect::<BTreeSet<_>>().len() as u64
+    }
+
     fn bucket_weights(&self, parts: &[Blocks]) -> Vec<f64> {
         let weight = |size: Size| size.bytes.0 as f64 + 16.0 * size.rows.0 as f64;
         let mut weights = vec![0.0; usize::from(BUCKETS)];
@@ -264,7 +239,7 @@ impl Slicer<'_> {
     /// Every slice of a hot bucket builds that bucket's table again, which bounds their number.
     fn within_buckets(&self, parts: &[Blocks]) -> Vec<Portion> {
         let builds = self.partitioned_builds();
-        let hot: std::collections::BTreeSet<u16> =
+        let hot: BTreeSet<u16> =
             parts.iter().flat_map(|part| selected_buckets(&part.selection)).collect();
         let sizes = hot.into_iter().map(|bucket| {
             let rows =
@@ -274,7 +249,8 @@ impl Slicer<'_> {
         });
         let sizes: Vec<_> = sizes.collect();
         let all_work = sizes.iter().map(|size| size.2).sum::<f64>().max(1.0);
-        let most = self.count(0.0, SHUFFLE_WAVES).max(self.costs.slots() * SHUFFLE_WAVES);
+        let busy = (self.costs.slots() * SHUFFLE_WAVES).min(self.costs.widest(all_work));
+        let most = self.count(0.0, SHUFFLE_WAVES).max(busy);
         let mut portions = Vec::new();
         for (bucket, built, work) in sizes {
             let share_of = |count: usize| (count as f64 * work / all_work) as usize;
@@ -313,6 +289,59 @@ impl Slicer<'_> {
     }
 }
 
+fn weight(size: Size) -> f64 {
+    size.bytes.0.max(size.rows.0) as f64
+}
+
+/// The outputs in `parts` that have rows, with their weights. Those far above `largest` are divided.
+pub fn by_holder(
+    facts: &Facts,
+    parts: &[Blocks],
+    largest: f64,
+) -> BTreeMap<WorkerId, Vec<(f64, Blocks)>> {
+    let mut held: BTreeMap<_, Vec<_>> = BTreeMap::new();
+    for part in parts {
+        let exchange = facts.exchange(part.exchange);
+        let outputs = part.outputs.clone().map(|at| (at, &exchange.outputs[at as usize]));
+        for (position, output) in outputs.filter(|(_, output)| output.size.rows.0 > 0) {
+            let blocks = Blocks { outputs: position..position + 1, ..part.clone() };
+            let size = exchange.size_of(&blocks);
+            let ways = ((weight(size) / largest).round() as u64).clamp(1, size.rows.0.max(1));
+            let pieces = split(facts, blocks, size, ways).into_iter();
+            let weighed = pieces.map(|piece| (weight(size) / ways as f64, piece));
+            held.entry(output.holder).or_default().extend(weighed);
+        }
+    }
+    held
+}
+
+/// Divides one output by bucket where that is even, and else by the content of whole rows.
+fn split(facts: &Facts, blocks: Blocks, size: Size, ways: u64) -> Vec<Blocks> {
+    if ways == 1 {
+        return vec![blocks];
+    }
+    let buckets = selected_buckets(&blocks.selection);
+    let hot = facts.hot_buckets(std::slice::from_ref(&blocks));
+    let even =
+        buckets.len() as u64 >= ways && hot.values().all(|hot| hot.rows.0 * ways <= size.rows.0);
+    let by_shares = |all: Range<u32>| {
+        let parts = divide(all.start.into()..all.end.into(), ways);
+        parts.map(|part| Selection::Shares {
+            buckets: buckets.clone(),
+            shares: part.start as u32..part.end as u32,
+            of: SHARES,
+        })
+    };
+    let selections: Vec<_> = match &blocks.selection {
+        Selection::Shares { shares, .. } => by_shares(shares.clone()).collect(),
+        _ if even => divide(buckets.start.into()..buckets.end.into(), ways)
+            .map(|part| Selection::Buckets(part.start as u16..part.end as u16))
+            .collect(),
+        _ => by_shares(0..SHARES).collect(),
+    };
+    selections.into_iter().map(|selection| Blocks { selection, ..blocks.clone() }).collect()
+}
+
 /// Rows `part` of an extent, counted from its start.
 pub fn part_of(extent: &Extent, part: Range<u64>) -> Extent {
     let start = extent.rows.rows.start;
@@ -327,7 +356,7 @@ pub fn part_of(extent: &Extent, part: Range<u64>) -> Extent {
 }
 
 /// Up to `ways` ranges of about the same length that cover `range`.
-fn divide(range: Range<u64>, ways: u64) -> impl Iterator<Item = Range<u64>> {
+pub fn divide(range: Range<u64>, ways: u64) -> impl Iterator<Item = Range<u64>> {
     let at = move |way: u64| {
         range.start
             + (u128::from(range.end - range.start) * u128::from(way) / u128::from(ways)) as u64
@@ -336,7 +365,7 @@ fn divide(range: Range<u64>, ways: u64) -> impl Iterator<Item = Range<u64>> {
 }
 
 /// Groups neighbours so that each group weighs about `target`. No group is empty.
-fn pack<T>(units: impl Iterator<Item = (f64, T)>, target: f64) -> Vec<Vec<T>> {
+pub fn pack<T>(units: impl Iterator<Item = (f64, T)>, target: f64) -> Vec<Vec<T>> {
     let mut groups: Vec<Vec<T>> = Vec::new();
     let mut filled = 0.0;
     for (weight, unit) in units {

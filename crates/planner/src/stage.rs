@@ -22,6 +22,16 @@ pub struct Stage {
     pub ordered: bool,
     /// Two attempts at a slice give outputs that mean the same.
     pub repeatable: bool,
+    pub relay: Option<Relay>,
+}
+
+/// Of a stage that only copies rows for a later one, which must wait for it. The output of each
+/// slice has that slice's position. The planner is not told of its commits.
+#[derive(Clone, Copy, Debug)]
+pub struct Relay {
+    /// The slices are one list, repeated this often. Readers name positions in the list, and any
+    /// copy will do.
+    pub copies: usize,
 }
 
 #[derive(Clone, Debug)]

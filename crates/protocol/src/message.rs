@@ -17,6 +17,7 @@
 //!                   <- Draining          at most once; the coordinator answers by ending the stream
 //! ```
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -27,14 +28,27 @@ use crate::{
     Size, Sketch, Slice, SortBoundary, StageId,
 };
 
-pub const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(50);
+/// How a worker keeps time. A large cluster has a slower pace than the default.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Pace {
+    /// The time between two heartbeats.
+    pub beat: Duration,
+    /// How long to wait for another node that says nothing.
+    pub patience: Duration,
+}
+
+impl Default for Pace {
+    fn default() -> Self {
+        Self { beat: Duration::from_millis(50), patience: Duration::from_secs(2) }
+    }
+}
 
 /// From a coordinator to a worker.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Order {
     /// `program` says what the query's column, expression and table ids mean.
     Open { query: QueryId, program: bytes::Bytes },
-    /// Replaces any earlier manifest of the same exchange.
+    /// Replaces any earlier manifest of the same exchange, for the tasks that come after it.
     Seal { query: QueryId, manifest: Arc<Manifest> },
     /// The coordinator counts the slots. Where tasks outnumber them, the worker gives out turns.
     Run(Task),
@@ -44,6 +58,8 @@ pub enum Order {
     Release { query: QueryId, broadcast: BroadcastId },
     /// Stops and discards everything of the query.
     Close { query: QueryId },
+    /// Holds until the next one.
+    Pace(Pace),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -64,12 +80,26 @@ pub struct Manifest {
     /// The addresses of the workers that hold them.
     pub holders: Vec<String>,
     pub outputs: Vec<OutputLocation>,
+    /// Of an excerpt: the position of each of `outputs` in the whole, in rising order.
+    pub only: Option<Vec<u32>>,
+}
+
+impl Manifest {
+    /// The outputs at `positions`, if it lists every one of them.
+    pub fn locate(&self, positions: &Range<u32>) -> Option<&[OutputLocation]> {
+        let index = |position: u32| match &self.only {
+            Some(only) => only.partition_point(|&listed| listed < position),
+            None => position as usize,
+        };
+        let found = self.outputs.get(index(positions.start)..index(positions.end))?;
+        (found.len() == positions.len()).then_some(found)
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct OutputLocation {
     pub attempt: AttemptId,
-    /// A position in [`Manifest::holders`].
+    /// A position in [`Manifest::holders`], if the output has rows.
     pub holder: u32,
     /// All of the output's rows, for the reader to verify. With none, there is nothing to ask for.
     pub rows: Rows,

@@ -19,7 +19,8 @@ pub struct Sketch {
 
 pub const MAX_HEAVY_HITTERS: usize = 16;
 
-/// A bucket that holds more than 1/[`HOT_BUCKET_DIVISOR`] of an output's rows or bytes.
+/// A bucket that stands out. Any that holds more than 1/[`HOT_BUCKET_DIVISOR`] of an output's rows
+/// or bytes does, and in a large output so do lesser ones, which matter to a large cluster.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct HotBucket {
     pub bucket: u16,
@@ -43,7 +44,10 @@ impl Default for Distinct {
 
 impl From<Distinct> for Vec<u8> {
     fn from(distinct: Distinct) -> Self {
-        distinct.0.parts().0.to_vec()
+        // Most outputs of a selective scan are empty, and so are their sketches.
+        let registers = distinct.0.parts().0;
+        registers[..registers.iter().rposition(|&rank| rank > 0).map_or(0, |last| last + 1)]
+            .to_vec()
     }
 }
 

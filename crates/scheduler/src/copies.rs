@@ -75,6 +75,7 @@ impl Ledger {
             slices: slices.collect(),
             ordered: false,
             repeatable: true,
+            relay: None,
         };
         self.add_stage(stage).copying = Some(positions);
     }
@@ -111,7 +112,7 @@ impl Ledger {
         if holder == original {
             (output.attempt, output.holder, output.address) =
                 (spare.attempt, spare.holder, spare.address);
-            entry.published = None;
+            entry.published = Default::default();
         }
         self.forget_copy(exchange, position);
         holder == original

@@ -5,16 +5,15 @@
 //! worker writes, however late, is never read.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
 use std::time::Duration;
 
-use pivotwell_planner::Stage;
+use pivotwell_planner::{Relay, Stage};
 use pivotwell_protocol::{
-    AttemptId, ExchangeId, JoinId, Layout, Manifest, Operator, Output, OutputLocation, Piece, Rows,
-    StageId, Step, WorkerId,
+    AttemptId, ExchangeId, JoinId, Layout, Operator, Output, Piece, Rows, StageId, Step, WorkerId,
 };
 
 use crate::copies::Spare;
+use crate::manifests::Published;
 
 #[derive(Debug, Default)]
 pub struct Ledger {
@@ -83,16 +82,20 @@ pub struct ExchangeEntry {
     pub lost: BTreeSet<usize>,
     /// Some of its outputs could come out differently if they were computed again.
     pub unrepeatable: bool,
-    /// The manifest as it was last made, and the workers that have been sent it.
-    pub published: Option<(Arc<Manifest>, BTreeSet<WorkerId>)>,
+    pub published: Published,
+    /// Of a relay: how many of its outputs have yet to be written for the first time.
+    pub unwritten: usize,
+    /// Of a relay: `outputs` is this many lists, one after another, that hold the same rows.
+    pub copies: usize,
 }
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Default)]
 pub struct OutputEntry {
     pub stage: StageId,
     pub slice: usize,
     pub attempt: AttemptId,
     pub holder: WorkerId,
+    /// Empty while the output is only a place that a relay has yet to fill.
     pub address: String,
     pub rows: Rows,
     pub spare: Option<Spare>,
@@ -102,6 +105,11 @@ pub struct OutputEntry {
 pub type Dismissed = Vec<(AttemptId, WorkerId)>;
 
 impl StageEntry {
+    /// Whether the planner follows it. It does not follow stages that only copy.
+    pub fn is_planned(&self) -> bool {
+        self.copying.is_none() && self.stage.relay.is_none()
+    }
+
     pub fn is_result(&self) -> bool {
         self.stage.fragment.sink.layout == Layout::Result
     }
@@ -114,7 +122,7 @@ impl Ledger {
             pieces.filter_map(
                 |piece| if let Piece::Blocks(blocks) = piece { Some(blocks) } else { None },
             );
-        let entry = StageEntry {
+        let mut entry = StageEntry {
             reads: sources.chain(stage.fragment.sides()).map(|blocks| blocks.exchange).collect(),
             slices: stage.slices.iter().map(|_| SliceEntry::default()).collect(),
             waiting: (0..stage.slices.len()).collect(),
@@ -125,8 +133,22 @@ impl Ledger {
             copying: None,
             stage,
         };
+        self.reserve_places(&mut entry);
         self.wanting.insert(entry.stage.id);
         self.stages.entry(entry.stage.id).or_insert(entry)
+    }
+
+    /// A relay's readers were cut before it ran, so its slices have their places from the start, and
+    /// commit as a recomputation does.
+    fn reserve_places(&mut self, entry: &mut StageEntry) {
+        let Some(Relay { copies }) = entry.stage.relay else { return };
+        let (stage, id) = (entry.stage.id, entry.stage.fragment.sink.exchange);
+        let exchange = self.exchanges.entry(id).or_default();
+        (exchange.unwritten, exchange.copies) = (entry.slices.len(), copies);
+        for (slice, reserved) in entry.slices.iter_mut().enumerate() {
+            reserved.places = Some(vec![(id, slice)]);
+            exchange.outputs.push(OutputEntry { stage, slice, ..OutputEntry::default() });
+        }
     }
 
     pub fn slice(&self, stage: StageId, slice: usize) -> &SliceEntry {
@@ -227,10 +249,11 @@ impl Ledger {
                 rows: output.size.rows,
                 spare: None,
             };
-            exchange.published = None;
+            exchange.published = Published::default();
             exchange.unrepeatable |= !entry.stage.repeatable;
             if let Some(&(_, position)) = places.iter().find(|place| place.0 == output.exchange) {
-                exchange.outputs[position] = committed;
+                let before = std::mem::replace(&mut exchange.outputs[position], committed);
+                exchange.unwritten -= usize::from(before.address.is_empty());
                 exchange.lost.remove(&position);
             } else {
                 places.push((output.exchange, exchange.outputs.len()));
@@ -267,30 +290,4 @@ impl Ledger {
             (0..slices.len()).filter(|&slice| slices[slice].places.is_none()).collect();
         uncommitted.into_iter().flat_map(|slice| self.set(stage, slice, Slice::Retired)).collect()
     }
-
-    /// The manifest of a sealed exchange, unless `worker` has been sent it as it now stands.
-    pub fn manifest_for(
-        &mut self,
-        exchange: ExchangeId,
-        worker: WorkerId,
-    ) -> Option<Arc<Manifest>> {
-        let entry = self.exchanges.entry(exchange).or_default();
-        let (manifest, sent) = entry
-            .published
-            .get_or_insert_with(|| (Arc::new(manifest(exchange, &entry.outputs)), BTreeSet::new()));
-        sent.insert(worker).then(|| manifest.clone())
-    }
-}
-
-fn manifest(exchange: ExchangeId, entries: &[OutputEntry]) -> Manifest {
-    let mut manifest = Manifest { exchange, holders: Vec::new(), outputs: Vec::new() };
-    let mut numbers = BTreeMap::new();
-    for entry in entries {
-        let holder = *numbers.entry(&entry.address).or_insert_with(|| {
-            manifest.holders.push(entry.address.clone());
-            manifest.holders.len() as u32 - 1
-        });
-        manifest.outputs.push(OutputLocation { attempt: entry.attempt, holder, rows: entry.rows });
-    }
-    manifest
 }

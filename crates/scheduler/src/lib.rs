@@ -8,6 +8,8 @@ mod admission;
 mod copies;
 mod event;
 mod ledger;
+mod manifests;
+mod patience;
 mod placement;
 mod recovery;
 mod release;

@@ -163,11 +163,6 @@ impl Run {
         if self.opened.insert(worker) {
             cx.send(worker, Order::Open { query, program: self.program.clone() });
         }
-        for exchange in self.ledger.stages[&stage].reads.clone() {
-            if let Some(manifest) = self.ledger.manifest_for(exchange, worker) {
-                cx.send(worker, Order::Seal { query, manifest });
-            }
-        }
         let attempt = self.ledger.begin(Attempt { stage, slice, worker, started_at: cx.now });
         let planned = &self.ledger.stages[&stage].stage;
         let task = Task {
@@ -179,6 +174,10 @@ impl Run {
             due: cx.shares.due(query, cx.workers.slots()),
         };
         cx.workers.update(worker, |worker| worker.running.insert((query, attempt)));
-        cx.send(worker, Order::Run(without_broadcasts(task, &self.ledger.stages[&stage].refused)));
+        let task = without_broadcasts(task, &self.ledger.stages[&stage].refused);
+        for manifest in self.ledger.manifests_for(&task, worker) {
+            cx.send(worker, Order::Seal { query, manifest });
+        }
+        cx.send(worker, Order::Run(task));
     }
 }

@@ -191,6 +191,9 @@ impl Run {
     pub fn ensure_inputs(&mut self, cx: &mut Context<'_>, stage: StageId) -> bool {
         let exchanges =
             self.ledger.stages[&stage].reads.iter().filter_map(|id| self.ledger.exchanges.get(id));
+        if exchanges.clone().any(|entry| entry.unwritten > 0) {
+            return false;
+        }
         let lost: Vec<_> = exchanges
             .flat_map(|entry| entry.lost.iter().map(|&position| entry.outputs[position].clone()))
             .collect();

@@ -129,7 +129,7 @@ impl Run {
 
     pub fn progress(&mut self, cx: &mut Context<'_>, id: AttemptId, counts: &Counts) {
         if let Some(&attempt) = self.ledger.attempts.get(&id)
-            && self.ledger.stages[&attempt.stage].copying.is_none()
+            && self.ledger.stages[&attempt.stage].is_planned()
         {
             self.consult(cx, |planner| planner.progress(attempt.stage, attempt.slice, counts));
         }

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use pivotwell_planner::{Capacity, Planner};
-use pivotwell_protocol::{Error, Hello, QueryId, Report, SqlState, Totals, WorkerId};
+use pivotwell_protocol::{Error, Hello, Order, QueryId, Report, SqlState, Totals, WorkerId};
 
 use crate::admission::{Admission, Limits, Wait};
 use crate::event::{Action, Event};
@@ -171,6 +171,9 @@ impl Scheduler {
         }
         dead.into_iter().for_each(|worker| self.remove_worker(worker, actions));
         self.dismiss_drained(actions);
+        for (worker, pace) in self.workers.out_of_pace() {
+            actions.push(Action::Send { worker, order: Order::Pace(pace) });
+        }
         if self.workers.slots() > 0 || self.running.is_empty() {
             self.served_at = self.now;
         } else if self.now - self.served_at > self.limits.without_workers {

@@ -1,14 +1,15 @@
 //! The workers: who is there, who has room, and who has fallen silent.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::mem::replace;
 use std::time::Duration;
 
 use pivotwell_planner::Capacity;
-use pivotwell_protocol::{AttemptId, Bytes, Hello, QueryId, WorkerId};
+use pivotwell_protocol::{AttemptId, Bytes, Hello, Pace, QueryId, WorkerId};
 
-/// After this long a worker's work is done elsewhere. A mistake costs only duplicate work.
-const SILENT_AFTER: Duration = Duration::from_millis(750);
-/// After this long its stream is ended, and what it holds is given up for good.
+use crate::patience::{self, Patience};
+
+/// After this long a worker's stream is ended, and what it holds is given up for good.
 const DEAD_AFTER: Duration = Duration::from_secs(60);
 /// A worker is sent tasks far beyond its slots only if it has this much memory for each.
 const MEMORY_FOR_A_TASK: Bytes = Bytes::mib(256);
@@ -23,6 +24,8 @@ pub struct Worker {
     /// Attempts that it has been sent and has not reported ended, cancelled ones too.
     pub running: BTreeSet<(QueryId, AttemptId)>,
     heard_at: Duration,
+    /// As it was last told.
+    pace: Pace,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -37,6 +40,7 @@ pub struct Workers {
     /// The workers that take work, the least loaded first.
     by_load: BTreeSet<(u64, WorkerId)>,
     slots: u32,
+    patience: Patience,
 }
 
 impl Worker {
@@ -98,6 +102,7 @@ impl Workers {
                 memory_peak,
                 running,
                 heard_at: now,
+                pace: Pace::default(),
             },
         );
         self.hear(id, now);
@@ -123,7 +128,9 @@ impl Workers {
 
     /// Notes a sign of life, and says whether the worker had been silent.
     pub fn hear(&mut self, id: WorkerId, now: Duration) -> bool {
+        let count = self.all.len();
         let Some(worker) = self.all.get_mut(&id) else { return false };
+        self.patience.observe(now.saturating_sub(worker.heard_at), now, count);
         worker.heard_at = now;
         worker.liveness == Liveness::Silent
             && self.update(id, |worker| worker.liveness = Liveness::Active).is_some()
@@ -134,13 +141,20 @@ impl Workers {
         self.all.values_mut().for_each(|worker| worker.heard_at += lapse);
     }
 
+    /// The workers that must be told of a new pace, which they are then taken to keep.
+    pub fn out_of_pace(&mut self) -> impl Iterator<Item = (WorkerId, Pace)> {
+        let pace = patience::pace(self.all.len());
+        let all = self.all.iter_mut();
+        all.filter_map(move |(&id, it)| (replace(&mut it.pace, pace) != pace).then_some((id, pace)))
+    }
+
     /// The workers that have just fallen silent, and those that have been so for too long.
     pub fn overdue(&mut self, now: Duration) -> (Vec<WorkerId>, Vec<WorkerId>) {
         let unheard = |limit| {
             self.iter().filter(move |(_, worker)| now.saturating_sub(worker.heard_at) > limit)
         };
-        let silent =
-            unheard(SILENT_AFTER).filter(|(_, worker)| worker.liveness == Liveness::Active);
+        let silent = unheard(self.patience.limit(now, self.all.len()))
+            .filter(|(_, worker)| worker.liveness == Liveness::Active);
         let silent: Vec<_> = silent.map(|(id, _)| id).collect();
         let dead = unheard(DEAD_AFTER).map(|(id, _)| id).collect();
         for &id in &silent {

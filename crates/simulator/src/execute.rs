@@ -146,7 +146,9 @@ impl Execution<'_> {
         stored: &mut Vec<Stored>,
     ) -> Result<Vec<Row>, Failure> {
         let (buckets, whole) = (self.task.slice.buckets.clone(), join.build.broadcast.is_some());
-        let build = self.read_where(&join.build.side, &join.build.columns, |stored, row| {
+        let wanted = |blocks: &&Blocks| whole || blocks.within(&buckets).is_some();
+        let side: Vec<_> = join.build.side.iter().filter(wanted).cloned().collect();
+        let build = self.read_where(&side, &join.build.columns, |stored, row| {
             whole || buckets.contains(&stored.bucket(row))
         })?;
         assert!(

@@ -37,6 +37,8 @@ fn the_promises_hold_and_the_rare_branches_are_reached() {
         "an unrepeatable output was copied",
         "a draining worker was let go",
         "a drain ran out of time",
+        "a relay ran",
+        "a manifest came as an excerpt",
     ] {
         assert!(reached.0.contains_key(rare), "no seed reached: {rare}");
     }

@@ -101,7 +101,8 @@ impl Bench {
         let client = Arc::new(flight::Client::new(tokio::runtime::Handle::current()));
         let local = ExchangeReader::new(store.clone(), &address, client.clone());
         let remote = ExchangeReader::new(store.clone(), "elsewhere", client);
-        let manifest = Manifest { exchange: EXCHANGE, holders: vec![address], outputs: vec![] };
+        let manifest =
+            Manifest { exchange: EXCHANGE, holders: vec![address], outputs: vec![], only: None };
         Ok(Self { store, manifest: Arc::new(manifest), local, remote, _dir: dir })
     }
 

@@ -13,10 +13,6 @@ use std::time::Duration;
 pub use client::Client;
 pub use server::serve;
 
-/// A client gives up after this many intervals in a row without a byte. They are counted, not
-/// timed, so that a pause of its own process is not blamed on the holder.
-const SILENT_INTERVALS: u32 = 8;
-
 /// The longest that a server leaves a client without a message.
 const KEEP_ALIVE_INTERVAL: Duration = Duration::from_millis(250);
 

@@ -5,12 +5,13 @@
 
 use std::io;
 use std::net::SocketAddr;
-use std::sync::OnceLock;
+use std::sync::{LazyLock, OnceLock};
 use std::time::Duration;
 
 use futures::{Stream, StreamExt, stream};
 use hyper_util::rt::TokioIo;
-use pivotwell_protocol::{Error, Result, SqlState};
+use parking_lot::Mutex;
+use pivotwell_protocol::{Error, Pace, Result, SqlState};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
 use tokio_util::either::Either;
@@ -28,7 +29,6 @@ const CONNECTION_WINDOW_BYTES: u32 = 1 << 30;
 /// A peer is heard only when a whole frame has arrived, so on a slow link a large one is silence.
 const FRAME_BYTES: u32 = 64 << 10;
 
-const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 /// Accepting fails again at once for as long as the process is out of descriptors.
 const PAUSE_AFTER_FAILED_ACCEPT: Duration = Duration::from_millis(20);
 
@@ -38,6 +38,16 @@ const PING_INTERVAL: Duration = Duration::from_secs(10);
 const PING_TIMEOUT: Duration = Duration::from_secs(60);
 
 static MEMBERSHIP: OnceLock<Membership> = OnceLock::new();
+static PATIENCE: LazyLock<Mutex<Duration>> = LazyLock::new(|| Pace::default().patience.into());
+
+/// From now on, waits this long for a node that says nothing.
+pub fn set_patience(patience: Duration) {
+    *PATIENCE.lock() = patience;
+}
+
+pub(crate) fn patience() -> Duration {
+    *PATIENCE.lock()
+}
 
 /// Makes this process a member of a cluster. Call it once, before any other function here.
 pub fn secure(membership: Membership) -> Result<()> {
@@ -127,7 +137,7 @@ pub fn connect(address: &str) -> Result<Channel> {
 }
 
 async fn dial(address: String) -> io::Result<TokioIo<impl AsyncRead + AsyncWrite + Unpin>> {
-    let socket = tokio::time::timeout(CONNECT_TIMEOUT, TcpStream::connect(address)).await??;
+    let socket = tokio::time::timeout(patience(), TcpStream::connect(address)).await??;
     socket.set_nodelay(true)?;
     Ok(TokioIo::new(match MEMBERSHIP.get() {
         Some(membership) => Either::Left(handshake::connect(socket, membership).await?),

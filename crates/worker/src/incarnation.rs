@@ -15,14 +15,14 @@ use std::time::Duration;
 use futures::{FutureExt, Stream, StreamExt};
 use pivotwell_operators::exchange::OutputStore;
 use pivotwell_protocol::{
-    AttemptId, Error, ExchangeId, Failure, Finished, HEARTBEAT_INTERVAL, Heartbeat, Manifest,
-    Order, QueryId, Report, Result, SqlState, Task,
+    AttemptId, Error, ExchangeId, Failure, Finished, Heartbeat, Manifest, Order, Pace, QueryId,
+    Report, Result, SqlState, Task,
 };
 use pivotwell_sql::compile::Progress;
-use pivotwell_transport::control;
+use pivotwell_transport::{control, socket};
 use tokio::sync::mpsc;
 use tokio::task::{self, JoinError, JoinSet};
-use tokio::time::MissedTickBehavior;
+use tokio::time::{Interval, MissedTickBehavior};
 use tokio_stream::wrappers::ReceiverStream;
 use tokio_util::sync::CancellationToken;
 
@@ -79,6 +79,7 @@ struct Incarnation {
     queries: HashMap<QueryId, Query>,
     attempts: JoinSet<Outcome>,
     running: HashMap<task::Id, Running>,
+    heartbeats: Interval,
 }
 
 struct Query {
@@ -97,7 +98,7 @@ struct Running {
 impl Incarnation {
     fn new(node: Arc<Node>, reports: mpsc::Sender<Report>) -> Self {
         let (queries, attempts, running) = Default::default();
-        Self { node, reports, queries, attempts, running }
+        Self { node, reports, queries, attempts, running, heartbeats: heartbeats(Pace::default()) }
     }
 
     /// Returns why the stream broke.
@@ -107,8 +108,6 @@ impl Incarnation {
         draining: &CancellationToken,
     ) -> Error {
         let mut drain = std::pin::pin!(draining.cancelled().fuse());
-        let mut heartbeats = tokio::time::interval(HEARTBEAT_INTERVAL);
-        heartbeats.set_missed_tick_behavior(MissedTickBehavior::Delay);
         loop {
             let handled = tokio::select! {
                 order = orders.next() => match order {
@@ -116,7 +115,7 @@ impl Incarnation {
                     None => Err(Error::new(SqlState::CONNECTION_FAILURE, "it closed the stream")),
                 },
                 Some(ended) = self.attempts.join_next_with_id() => self.report_end(ended),
-                _ = heartbeats.tick() => self.beat(),
+                _ = self.heartbeats.tick() => self.beat(),
                 () = &mut drain => self.send(Report::Draining),
             };
             if let Err(reason) = handled {
@@ -138,6 +137,10 @@ impl Incarnation {
                 if let Some(query) = self.queries.get_mut(&query) {
                     Arc::make_mut(&mut query.manifests).insert(manifest.exchange, manifest);
                 }
+            }
+            Order::Pace(pace) => {
+                self.heartbeats = heartbeats(pace);
+                socket::set_patience(pace.patience);
             }
             Order::Run(task) => return self.start(task),
             Order::Cancel { query, attempt } => self.cancel(query, attempt),
@@ -210,7 +213,7 @@ impl Incarnation {
 
     /// The next incarnation may open the same queries, so this waits until all is gone.
     async fn end(self) {
-        let Self { node, reports, queries, mut attempts, running } = self;
+        let Self { node, reports, queries, mut attempts, running, .. } = self;
         drop(reports);
         queries.values().for_each(|query| query.closed.cancel());
         while attempts.join_next().await.is_some() {}
@@ -223,6 +226,12 @@ impl Incarnation {
             tracing::error!(%cause, "could not discard an incarnation's outputs");
         }
     }
+}
+
+fn heartbeats(pace: Pace) -> Interval {
+    let mut heartbeats = tokio::time::interval(pace.beat);
+    heartbeats.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    heartbeats
 }
 
 impl Query {

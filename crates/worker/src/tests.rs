@@ -101,6 +101,7 @@ impl Coordinator {
             exchange: ExchangeId(0),
             holders: vec![self.link.hello.address.clone()],
             outputs: vec![OutputLocation { attempt: AttemptId(0), holder: 0, rows: Rows(10) }],
+            only: None,
         };
         self.order(Order::Seal { query: QUERY, manifest: Arc::new(manifest) });
     }

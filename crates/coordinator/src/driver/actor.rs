@@ -145,6 +145,11 @@ impl Actor {
                 let report = pivotwell_protocol::Report::Ended { query, attempt, outcome };
                 return self.driver.tell(Event::Reported { worker, report });
             }
+            Order::Pace(pace) => {
+                // The coordinator fetches results from the same workers.
+                pivotwell_transport::socket::set_patience(pace.patience);
+                order
+            }
             order => order,
         };
         if let Some((orders, _)) = self.links.get(&worker) {

@@ -49,6 +49,8 @@ pub const STREAM_WINDOW_BYTES: usize = 1 << 20;
 /// Holders are asked at once for as long as what they could send ahead stays within these.
 const MAX_BUFFERED_BYTES: usize = 8 << 20;
 const MAX_HOLDERS_AT_ONCE: usize = 32;
+/// With more holders than can be asked at once, replies are short and round trips count for more.
+const MAX_BUFFERED_BYTES_OF_MANY: usize = 32 << 20;
 
 /// A generous guess at a value of no fixed width.
 const VARIABLE_WIDTH_BYTES: usize = 256;
@@ -58,6 +60,9 @@ pub trait Remote: Send + Sync {
     /// The frames of the holder's [`Reply`](super::Reply). The stream must fail, with a reason,
     /// rather than wait for a holder that is silent.
     fn fetch(&self, request: &Request) -> BoxStream<'static, Result<Frame, String>>;
+
+    /// These holders are about to be asked, in this order. A transport may connect ahead.
+    fn expect(&self, _holders: Vec<String>) {}
 }
 
 /// One worker's way to all outputs. Cheap to clone.
@@ -123,7 +128,7 @@ fn parts_by_holder(
     for Blocks { exchange, outputs, selection } in blocks {
         let unknown = || internal_datafusion_err!("no manifest lists {outputs:?} of {exchange}");
         let manifest = manifests(*exchange).ok_or_else(unknown)?;
-        let listed = manifest.outputs.get(outputs.start as usize..outputs.end as usize);
+        let listed = manifest.locate(outputs);
         let mut by_holder: BTreeMap<u32, Vec<_>> = BTreeMap::new();
         for output in listed.ok_or_else(unknown)?.iter().filter(|output| output.rows > Rows(0)) {
             by_holder.entry(output.holder).or_default().push((output.attempt, output.rows));
@@ -151,6 +156,10 @@ impl ExchangeReadExec {
         let (local, mut waiting): (VecDeque<_>, _) =
             self.requests.iter().cloned().partition(|request| *request.holder == **address);
         waiting.rotate_left(turn.fetch_add(1, Ordering::Relaxed) % waiting.len().max(1));
+        let many = waiting.len() > MAX_HOLDERS_AT_ONCE;
+        if many {
+            remote.expect(waiting.iter().map(|request| request.holder.clone()).collect());
+        }
 
         let own = store.clone();
         let local = local.into_iter().flat_map(move |request| {
@@ -170,6 +179,7 @@ impl ExchangeReadExec {
             fetching: SelectAll::new(),
             buffers: MemoryConsumer::new("exchange reader").register(store.pool()),
             buffered_bytes: 0,
+            max_buffered_bytes: if many { MAX_BUFFERED_BYTES_OF_MANY } else { MAX_BUFFERED_BYTES },
             merger: Merger::new(BATCH),
             bytes_read: Arc::clone(&self.bytes_read),
             failure: None,
@@ -187,6 +197,7 @@ struct Reading {
     fetching: SelectAll<BoxStream<'static, Result<Arrival, Failure>>>,
     /// What the holders in `fetching` could send ahead, and as much of it as the pool granted.
     buffered_bytes: usize,
+    max_buffered_bytes: usize,
     buffers: MemoryReservation,
     merger: Merger,
     bytes_read: Arc<AtomicU64>,
@@ -211,7 +222,8 @@ impl Reading {
                 .saturating_mul(row_bytes)
                 .min(STREAM_WINDOW_BYTES + 2 * PAGE.bytes);
             let total = self.buffered_bytes + buffer_bytes;
-            let granted = total <= MAX_BUFFERED_BYTES && self.buffers.try_resize(total).is_ok();
+            let granted =
+                total <= self.max_buffered_bytes && self.buffers.try_resize(total).is_ok();
             if !granted && self.buffered_bytes > 0 {
                 return;
             }

@@ -73,7 +73,7 @@ impl Cluster {
         let stores = holders.iter().map(|name| store(name).unwrap()).collect();
         let tamper = Mutex::new(Box::new(|_: &mut Vec<Frame>| ()) as Tamper);
         let network = Arc::new(Network { stores, requests: Mutex::default(), tamper });
-        let manifest = Manifest { exchange: EXCHANGE, holders, outputs: Vec::new() };
+        let manifest = Manifest { exchange: EXCHANGE, holders, outputs: Vec::new(), only: None };
         Self { network, pool, manifest, bytes_read: Arc::default(), dir }
     }
 

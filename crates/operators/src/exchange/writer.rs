@@ -41,6 +41,10 @@ const INTAKE: Limit = Limit { rows: 32 << 10, bytes: 2 << 20 };
 const BUCKET_SORT_BYTES: usize = 6;
 const KEY_SORT_BYTES: usize = 32;
 
+/// A bucket of this many rows also stands out if it is this many times the usual size.
+const WARM_ROWS: Rows = Rows(256);
+const WARM_FACTOR: u64 = 6;
+
 pub struct OutputWriter {
     key: OutputKey,
     store: OutputStore,
@@ -273,9 +277,11 @@ impl Drop for OutputWriter {
 fn hot_buckets(sizes: &[Size], reported: Size) -> Vec<HotBucket> {
     let flat: Size = sizes.iter().copied().sum();
     let scale = reported.bytes.0 as f64 / flat.bytes.0.max(1) as f64;
+    let filled = sizes.iter().filter(|size| size.rows.0 > 0).count() as u64;
     let hot = |size: &Size| {
-        size.rows.0 * HOT_BUCKET_DIVISOR > flat.rows.0
-            || size.bytes.0 * HOT_BUCKET_DIVISOR > flat.bytes.0
+        let warm = if size.rows < WARM_ROWS { 0 } else { filled / WARM_FACTOR };
+        let divisor = HOT_BUCKET_DIVISOR.max(warm);
+        size.rows.0 * divisor > flat.rows.0 || size.bytes.0 * divisor > flat.bytes.0
     };
     let buckets = (0..).zip(sizes).filter(|(_, size)| hot(size));
     buckets

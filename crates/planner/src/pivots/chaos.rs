@@ -3,7 +3,7 @@
 //! It only chooses when and which. Each pivot is made by the same code, under the same rules and
 //! bounds, as when the counts call for it.
 
-use pivotwell_protocol::{JoinId, Settings, Strategy};
+use pivotwell_protocol::{JoinId, Settings, StageId, Strategy};
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -61,6 +61,11 @@ impl Planner {
     pub(crate) fn holds_back(&self, join: JoinId) -> bool {
         let races = |chaos: &Chaos| draw(chaos.seed, u128::from(join.0)) < 0.5;
         self.settings.adaptive && !self.chaos.as_ref().is_some_and(races)
+    }
+
+    /// Whether a stage reads through relays that would not pay.
+    pub(crate) fn chaos_relays(&self, stage: StageId) -> bool {
+        self.chaos.as_ref().is_some_and(|chaos| draw(!chaos.seed, stage.0.into()) < 0.2)
     }
 
     /// Perhaps makes a pivot, and says whether the plan may have changed. Most are aimed at joins that are running.

@@ -15,6 +15,9 @@ use crate::planner::Planner;
 /// A slice that has yielded fewer rows than this will soon be done, whatever its fan-out.
 const MANY_ROWS: u64 = 3_000_000;
 
+/// In a larger cluster, the fan-out that was counted says how many more slices the work is worth.
+const MOST_SLOTS_FOR_FAN_OUT: usize = 32;
+
 impl Planner {
     pub(crate) fn resize(&mut self, id: StageId) -> bool {
         let stage = &self.stages[id.index()];
@@ -83,7 +86,7 @@ impl Planner {
     pub(crate) fn fewest_slices(&mut self, source: &Source) -> usize {
         match &mut self.chaos {
             Some(chaos) => chaos.slices(),
-            None if source.fans_out => 4 * self.costs.slots(),
+            None if source.fans_out => 4 * self.costs.slots().min(MOST_SLOTS_FOR_FAN_OUT),
             None => 1,
         }
     }

@@ -152,8 +152,9 @@ impl Planner {
         let saved = rows
             * (1.0 - offer.selectivity)
             * if stored { SAVED_IF_STORED } else { SAVED_IF_PROBED };
-        let cost = offer.rows.0 as f64 * COST_OF_A_KEY * self.costs.slots() as f64;
         let scanned = self.facts.table_rows[scan.table.index()] * scan.share;
+        let waiting = self.costs.slots().min(self.costs.widest(scanned * SAVED_IF_STORED));
+        let cost = offer.rows.0 as f64 * COST_OF_A_KEY * waiting as f64;
         if (scanned < FEWEST_ROWS_SCANNED || saved < cost) && !self.chaos_insists() {
             return false;
         }

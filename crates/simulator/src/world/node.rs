@@ -136,9 +136,12 @@ impl World {
         let stops = self.random.random_bool(0.7);
         let state = &mut self.nodes[node];
         match order {
-            Order::Open { .. } | Order::Release { .. } => {}
+            Order::Open { .. } | Order::Release { .. } | Order::Pace(_) => {}
             Order::Seal { query, manifest } => {
-                drop(state.manifests.insert((query, manifest.exchange), manifest))
+                if manifest.only.is_some() {
+                    self.coverage.note("a manifest came as an excerpt");
+                }
+                state.manifests.insert((query, manifest.exchange), manifest);
             }
             Order::Run(task) => self.start(node, worker, &task),
             Order::Cancel { query, attempt } => {
@@ -189,6 +192,7 @@ impl World {
             Ok(_) if task.stage.0 > u32::MAX / 2 => {
                 self.coverage.note("an unrepeatable output was copied")
             }
+            Ok(_) if task.stage.0 > u32::MAX / 4 => self.coverage.note("a relay ran"),
             Ok(_) => {}
         }
         if self.now < self.nodes[node].slow_until {
@@ -224,7 +228,7 @@ impl World {
         blocks: &Blocks,
     ) -> Result<Vec<Rc<Stored>>, Failure> {
         let manifest = &self.nodes[reader].manifests[&(query, blocks.exchange)];
-        let outputs = &manifest.outputs[blocks.outputs.start as usize..blocks.outputs.end as usize];
+        let outputs = manifest.locate(&blocks.outputs).expect("the manifest lists what is read");
         let held = outputs.iter().filter(|output| output.rows.0 > 0);
         held.map(|output| {
             self.fetch(

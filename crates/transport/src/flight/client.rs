@@ -1,12 +1,14 @@
-//! Fetches replies over one shared connection to each holder.
+//! Fetches replies over one shared connection to each holder. Connections are made when they are
+//! needed, and in a large cluster closed when they have not been for long.
 
 use std::collections::HashMap;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, Weak};
 use std::task::{Context, Poll};
+use std::time::{Duration, Instant};
 
 use arrow_flight::flight_service_client::FlightServiceClient;
-use arrow_flight::{FlightData, Ticket};
+use arrow_flight::{Empty, FlightData, Ticket};
 use futures::future::BoxFuture;
 use futures::stream::{self, BoxStream};
 use futures::{FutureExt, StreamExt, TryFutureExt};
@@ -19,40 +21,64 @@ use tonic::codegen::{Service, http};
 use tonic::transport::Channel;
 use tonic::{Status, Streaming};
 
-use super::{KEEP_ALIVE_INTERVAL, MAX_MESSAGE_BYTES, SILENT_INTERVALS};
+use super::{KEEP_ALIVE_INTERVAL, MAX_MESSAGE_BYTES};
 use crate::socket;
+
+/// This many connections are kept however long they lie idle.
+const FEW_CONNECTIONS: usize = 64;
+const LONGEST_IDLE: Duration = Duration::from_secs(300);
+/// A first packet to a peer can take long, so connections that will be needed are made together.
+const CONNECTING_AT_ONCE: usize = 128;
+
+/// By holder, each with when it was last asked for.
+type Connections = Mutex<HashMap<String, (Connection, Instant)>>;
 
 /// Cheap to clone. Its streams may be polled on any runtime.
 #[derive(Clone)]
 pub struct Client {
     sockets: Handle,
-    connections: Arc<Mutex<HashMap<String, Connection>>>,
+    connections: Arc<Connections>,
 }
 
 impl Client {
     /// Connections and deadlines run on `sockets`, which should never be kept busy for long.
     pub fn new(sockets: Handle) -> Self {
-        Self { sockets, connections: Arc::default() }
+        let connections = Arc::default();
+        sockets.spawn(close_idle(Arc::downgrade(&connections)));
+        Self { sockets, connections }
     }
 
     /// The connection to `holder`, and whether it was used before.
     fn connection(&self, holder: &str) -> Result<(Connection, bool), String> {
         let mut connections = self.connections.lock();
-        if let Some(connection) = connections.get(holder) {
+        if let Some((connection, used_at)) = connections.get_mut(holder) {
+            *used_at = Instant::now();
             return Ok((connection.clone(), true));
         }
         let _runtime = self.sockets.enter();
         let channel = socket::connect(holder).map_err(|error| error.message)?;
         let connection = Connection { channel, arrivals: Arc::default() };
-        connections.insert(holder.to_owned(), connection.clone());
+        connections.insert(holder.to_owned(), (connection.clone(), Instant::now()));
         Ok((connection, false))
     }
 
     /// Makes the next request connect afresh. TCP may take long to revive a stalled connection.
     fn forget(&self, holder: &str, failed: &Connection) {
         let mut connections = self.connections.lock();
-        if connections.get(holder).is_some_and(|own| Arc::ptr_eq(&own.arrivals, &failed.arrivals)) {
+        if connections.get(holder).is_some_and(|own| Arc::ptr_eq(&own.0.arrivals, &failed.arrivals))
+        {
             connections.remove(holder);
+        }
+    }
+}
+
+async fn close_idle(connections: Weak<Connections>) {
+    loop {
+        tokio::time::sleep(LONGEST_IDLE / 4).await;
+        let Some(connections) = connections.upgrade() else { return };
+        let mut connections = connections.lock();
+        if connections.len() > FEW_CONNECTIONS {
+            connections.retain(|_, (_, used_at)| used_at.elapsed() < LONGEST_IDLE);
         }
     }
 }
@@ -68,6 +94,22 @@ impl Remote for Client {
             }))
         };
         frames.try_flatten_stream().boxed()
+    }
+
+    fn expect(&self, mut holders: Vec<String>) {
+        let known = self.connections.lock();
+        holders.retain(|holder| !known.contains_key(holder));
+        let client = self.clone();
+        // Any call makes the connection. If it fails, the fetch that follows will say why.
+        let connect = move |holder: String| {
+            let new = client.connection(&holder).ok().filter(|(_, used)| !used);
+            async move {
+                let Some((connection, _)) = new else { return };
+                let mut flight = FlightServiceClient::new(connection);
+                drop(tokio::time::timeout(socket::patience(), flight.list_actions(Empty {})).await);
+            }
+        };
+        self.sockets.spawn(stream::iter(holders).for_each_concurrent(CONNECTING_AT_ONCE, connect));
     }
 }
 
@@ -116,7 +158,8 @@ impl Call {
         Ok(None)
     }
 
-    /// Waits for `answer` for as long as the holder is heard from.
+    /// Waits for `answer` for as long as the holder is heard from. Intervals without a byte are
+    /// counted, not timed, so that a pause of this process is not blamed on the holder.
     async fn watch<T>(
         &self,
         answer: impl Future<Output = Result<T, Status>>,
@@ -136,7 +179,7 @@ impl Call {
                 Err(_) if arrivals() != before => silent = 0,
                 Err(_) => silent += 1,
             }
-            if silent == SILENT_INTERVALS {
+            if KEEP_ALIVE_INTERVAL * silent >= socket::patience() {
                 break Trouble::Silent;
             }
         };
@@ -149,7 +192,7 @@ impl Trouble {
     fn reason(self) -> String {
         match self {
             Self::Silent => {
-                format!("it was silent for {:?}", KEEP_ALIVE_INTERVAL * SILENT_INTERVALS)
+                format!("it was silent for {:?}", socket::patience())
             }
             Self::Broken(status) => {
                 let first = std::error::Error::source(&status);

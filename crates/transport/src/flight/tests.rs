@@ -21,7 +21,7 @@ use tokio::runtime::Handle;
 use tokio::sync::watch;
 
 use super::threads::Threads;
-use super::{Client, KEEP_ALIVE_INTERVAL, SILENT_INTERVALS, server};
+use super::{Client, KEEP_ALIVE_INTERVAL, server};
 use crate::socket;
 
 const QUERY: QueryId = QueryId(1);
@@ -87,7 +87,7 @@ impl Pair {
         let client = Arc::new(Client::new(Handle::current()));
         let reader = ExchangeReader::new(store("reader").unwrap(), "reader", client);
         let output = OutputLocation { attempt: AttemptId(0), holder: 0, rows: Rows(rows as u64) };
-        let manifest = Manifest { exchange: EXCHANGE, holders, outputs: vec![output] };
+        let manifest = Manifest { exchange: EXCHANGE, holders, outputs: vec![output], only: None };
         Self { holder, threads, link, connections, reader, manifest, batch, _dir: dir }
     }
 
@@ -155,7 +155,7 @@ async fn pass(mut near: TcpStream, mut far: TcpStream, link: watch::Sender<Link>
 }
 
 fn longer_than_the_deadline() -> Duration {
-    KEEP_ALIVE_INTERVAL * (SILENT_INTERVALS + 4)
+    crate::socket::patience() + KEEP_ALIVE_INTERVAL * 4
 }
 
 #[tokio::test]

@@ -1,0 +1,108 @@
+//! What a worker is told of where an exchange's outputs are.
+//!
+//! A task that reads a small share of a wide exchange is told of that share alone, so what the
+//! coordinator sends for a stage grows with what is read, and not with outputs times workers.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use pivotwell_protocol::{
+    Blocks, ExchangeId, Manifest, OutputLocation, Piece, Rows, Task, WorkerId,
+};
+
+use crate::ledger::{ExchangeEntry, Ledger, OutputEntry};
+
+/// A manifest this short is sent whole, once.
+const FEW_OUTPUTS: usize = 32;
+/// So is one of which a task reads more than one part in this many.
+const MUCH_DIVISOR: usize = 4;
+
+/// The manifests of an exchange that workers have, since it last changed.
+#[derive(Debug, Default)]
+pub struct Published {
+    whole: Option<Arc<Manifest>>,
+    /// For each worker, the positions that its manifest is limited to.
+    sent: BTreeMap<WorkerId, Option<Vec<u32>>>,
+}
+
+impl Ledger {
+    /// The manifests that `worker` lacks for `task`.
+    pub fn manifests_for(&mut self, task: &Task, worker: WorkerId) -> Vec<Arc<Manifest>> {
+        let mut read: BTreeMap<ExchangeId, Vec<&Blocks>> = BTreeMap::new();
+        blocks_of(task).for_each(|blocks| read.entry(blocks.exchange).or_default().push(blocks));
+        let manifests = read.into_iter().filter_map(|(id, blocks)| {
+            self.exchanges.entry(id).or_default().manifest_for(id, &blocks, worker)
+        });
+        manifests.collect()
+    }
+}
+
+impl ExchangeEntry {
+    fn manifest_for(
+        &mut self,
+        id: ExchangeId,
+        read: &[&Blocks],
+        worker: WorkerId,
+    ) -> Option<Arc<Manifest>> {
+        let Published { whole, sent } = &mut self.published;
+        if sent.get(&worker) == Some(&None) {
+            return None;
+        }
+        if self.copies > 1 {
+            // Workers take the copies in turn. Each is told of its own, as if there were no other.
+            let length = self.outputs.len() / self.copies;
+            let own = self.outputs.iter().skip(sent.len() % self.copies * length).take(length);
+            sent.insert(worker, None);
+            return Some(Arc::new(manifest(id, own, None)));
+        }
+        let wanted: usize = read.iter().map(|blocks| blocks.outputs.len()).sum();
+        if self.outputs.len() <= FEW_OUTPUTS || wanted * MUCH_DIVISOR > self.outputs.len() {
+            sent.insert(worker, None);
+            let make = || Arc::new(manifest(id, self.outputs.iter(), None));
+            return Some(whole.get_or_insert_with(make).clone());
+        }
+        let mut only: Vec<_> = read.iter().flat_map(|blocks| blocks.outputs.clone()).collect();
+        only.sort_unstable();
+        only.dedup();
+        let only = Some(only);
+        if sent.insert(worker, only.clone()).as_ref() == Some(&only) {
+            return None;
+        }
+        let listed = only.iter().flatten().map(|&position| &self.outputs[position as usize]);
+        Some(Arc::new(manifest(id, listed, only.clone())))
+    }
+}
+
+/// All that a task may read.
+fn blocks_of(task: &Task) -> impl Iterator<Item = &Blocks> {
+    let source = task.slice.pieces.iter().filter_map(|piece| match piece {
+        Piece::Blocks(blocks) => Some(blocks),
+        Piece::Rows(_) => None,
+    });
+    let builds = task.fragment.joins().flat_map(move |join| {
+        let whole = join.build.broadcast.is_some();
+        join.build.side.iter().filter(move |it| whole || it.within(&task.slice.buckets).is_some())
+    });
+    source.chain(builds).chain(task.fragment.runtime_filters().iter().flat_map(|it| &it.side))
+}
+
+fn manifest<'a>(
+    exchange: ExchangeId,
+    entries: impl Iterator<Item = &'a OutputEntry>,
+    only: Option<Vec<u32>>,
+) -> Manifest {
+    let mut manifest = Manifest { exchange, holders: Vec::new(), outputs: Vec::new(), only };
+    let mut numbers = BTreeMap::new();
+    for entry in entries {
+        let number = || {
+            manifest.holders.push(entry.address.clone());
+            manifest.holders.len() as u32 - 1
+        };
+        let holder = match entry.rows {
+            Rows(0) => 0,
+            _ => *numbers.entry(&entry.address).or_insert_with(number),
+        };
+        manifest.outputs.push(OutputLocation { attempt: entry.attempt, holder, rows: entry.rows });
+    }
+    manifest
+}

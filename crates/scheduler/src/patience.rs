@@ -1,0 +1,82 @@
+//! How often workers report, and how long a silence lasts before their work is done elsewhere.
+//!
+//! A mistake costs only duplicate work, so a small cluster waits for less than a second. In a large
+//! one some worker is always late, and a mistake stops every reader of what it holds. There the wait
+//! follows the silences that have lately ended by themselves, up to a bound that grows with the
+//! cluster.
+
+use std::time::Duration;
+
+use pivotwell_protocol::Pace;
+
+const SHORTEST: Duration = Duration::from_millis(750);
+const FEWEST_BEATS: u32 = 6;
+/// A cluster of up to this size never waits for longer than [`SHORTEST`].
+const SMALL_CLUSTER: usize = 8;
+/// Beyond this many workers, each beats more slowly, so that the coordinator hears no more in all.
+const WORKERS_AT_FULL_PACE: usize = 128;
+const SILENCE_FACTOR: u32 = 3;
+const HALF_LIFE: Duration = Duration::from_secs(30);
+
+#[derive(Debug, Default)]
+pub struct Patience {
+    /// The longest silence that is still remembered, and when it ended.
+    longest: (Duration, Duration),
+}
+
+impl Patience {
+    /// A worker has spoken, after this `silence`.
+    pub fn observe(&mut self, silence: Duration, now: Duration, workers: usize) {
+        if silence * SILENCE_FACTOR > SHORTEST && silence > self.remembered(now) {
+            self.longest = (silence.min(bound(workers)), now);
+        }
+    }
+
+    pub fn limit(&self, now: Duration, workers: usize) -> Duration {
+        let least = SHORTEST.max(pace(workers).beat * FEWEST_BEATS);
+        (self.remembered(now) * SILENCE_FACTOR).min(bound(workers)).max(least)
+    }
+
+    fn remembered(&self, now: Duration) -> Duration {
+        let (silence, ended_at) = self.longest;
+        silence.mul_f64(0.5_f64.powf(now.saturating_sub(ended_at).div_duration_f64(HALF_LIFE)))
+    }
+}
+
+/// It changes only when the cluster doubles or halves, since every worker must be told.
+pub fn pace(workers: usize) -> Pace {
+    let Pace { beat, patience } = Pace::default();
+    let slower = (workers.next_power_of_two() / WORKERS_AT_FULL_PACE).max(1);
+    Pace { beat: beat * slower as u32, patience: patience + (bound(workers) - SHORTEST) }
+}
+
+fn bound(workers: usize) -> Duration {
+    SHORTEST.mul_f64(((workers.next_power_of_two() / SMALL_CLUSTER).max(1) as f64).sqrt())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const NOW: Duration = Duration::from_secs(1000);
+
+    fn after_a_pause(workers: usize) -> Patience {
+        let mut patience = Patience::default();
+        patience.observe(Duration::from_secs(30), NOW, workers);
+        patience
+    }
+
+    #[test]
+    fn a_small_cluster_learns_no_patience_from_a_pause() {
+        assert_eq!(after_a_pause(6).limit(NOW, 6), SHORTEST);
+        assert_eq!(pace(6), Pace::default());
+    }
+
+    #[test]
+    fn a_large_cluster_waits_longer_for_a_while_but_never_as_long_as_its_readers() {
+        let (patience, calm) = (after_a_pause(1000), Patience::default().limit(NOW, 1000));
+        let limit = patience.limit(NOW, 1000);
+        assert!(limit > 3 * calm && limit < pace(1000).patience, "{limit:?}");
+        assert_eq!(patience.limit(NOW + 4 * HALF_LIFE, 1000), calm);
+    }
+}
