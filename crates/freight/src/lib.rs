@@ -21,6 +21,7 @@ use rand::distr::Distribution;
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
 use rand_distr::Zipf;
+use serde::{Deserialize, Serialize};
 
 pub use files::Written;
 
@@ -39,7 +40,7 @@ pub enum Error {
     Write { path: String, source: Box<dyn std::error::Error + Send + Sync> },
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Table {
     Scans,
     Shipments,
@@ -100,7 +101,7 @@ impl Part {
 }
 
 /// The data set at one scale and seed.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Freight {
     scale: f64,
     seed: u64,

@@ -1,7 +1,8 @@
-//! A worker's budget for its disk, which exchange files and spill files share.
+//! A worker's budget for its disk, which stored files, exchange files and spill files share.
 //!
 //! Bytes are claimed before they are written. The last part of the budget is kept from the query
 //! that has most: that one fails, and the others go on in the room that it could not take.
+//! Stored files leave a part of the budget to queries, so that a full disk can still be read.
 
 use std::collections::HashMap;
 use std::fs::File;
@@ -21,6 +22,7 @@ use tempfile::TempPath;
 use crate::failure::raise;
 
 const KEPT_FROM_LARGEST_PERCENT: u64 = 10;
+const KEPT_FROM_TABLES_PERCENT: u64 = 15;
 const READ_BYTES: usize = 128 << 10;
 
 #[derive(Debug)]
@@ -32,6 +34,8 @@ pub struct Disk {
 #[derive(Debug, Default)]
 struct Usage {
     total: u64,
+    /// The part of the total that is in stored files.
+    kept: u64,
     /// Only those that have bytes on disk.
     queries: HashMap<QueryId, Holding>,
 }
@@ -51,6 +55,13 @@ pub struct Claim {
     bytes: AtomicU64,
 }
 
+/// The bytes of one stored file. They are given back when this is dropped.
+#[derive(Debug)]
+pub struct Kept {
+    disk: Arc<Disk>,
+    bytes: u64,
+}
+
 impl Disk {
     pub fn new(limit: Bytes) -> Arc<Self> {
         Arc::new(Self { limit, usage: Mutex::default() })
@@ -58,6 +69,23 @@ impl Disk {
 
     pub fn claim(self: &Arc<Self>, query: QueryId) -> Claim {
         Claim { disk: self.clone(), query, bytes: AtomicU64::new(0) }
+    }
+
+    /// For a stored file that has `bytes` already, whether or not there is room for them.
+    pub fn keep(self: &Arc<Self>, bytes: Bytes) -> Kept {
+        let mut usage = self.usage.lock();
+        usage.total += bytes.0;
+        usage.kept += bytes.0;
+        Kept { disk: self.clone(), bytes: bytes.0 }
+    }
+
+    pub fn room_to_keep(&self) -> Bytes {
+        Bytes(self.room(&self.usage.lock()))
+    }
+
+    fn room(&self, usage: &Usage) -> u64 {
+        let most = self.limit.0 - self.limit.0 / 100 * KEPT_FROM_TABLES_PERCENT;
+        most.saturating_sub(usage.kept).min(self.limit.0.saturating_sub(usage.total))
     }
 
     /// Makes the query's spill files, in `folder`.
@@ -125,8 +153,33 @@ impl Drop for Claim {
     }
 }
 
+impl Kept {
+    pub fn grow(&mut self, bytes: usize) -> Result<()> {
+        let (bytes, mut usage) = (bytes as u64, self.disk.usage.lock());
+        if bytes > self.disk.room(&usage) {
+            let (limit, kept) = (self.disk.limit, Bytes(usage.kept));
+            let message = format!("a worker's disk is full: tables take {kept} of its {limit}");
+            let error = Error::new(SqlState::DISK_FULL, message)
+                .with_hint("Drop tables, add workers, or raise --worker-disk.");
+            return Err(raise(Failure::Worker(error)));
+        }
+        usage.total += bytes;
+        usage.kept += bytes;
+        self.bytes += bytes;
+        Ok(())
+    }
+}
+
+impl Drop for Kept {
+    fn drop(&mut self) {
+        let mut usage = self.disk.usage.lock();
+        usage.total -= self.bytes;
+        usage.kept -= self.bytes;
+    }
+}
+
 /// The failure of a write that the budget allowed. Another worker may do better.
-pub(crate) fn unwritable(cause: &io::Error) -> datafusion::error::DataFusionError {
+pub fn unwritable(cause: &io::Error) -> datafusion::error::DataFusionError {
     let state = match cause.kind() {
         io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded => SqlState::DISK_FULL,
         _ => SqlState::IO_ERROR,

@@ -10,3 +10,4 @@ pub mod runtime_filter;
 pub mod scan;
 pub mod sketch;
 pub mod storage;
+pub mod write;

@@ -86,7 +86,7 @@ pub enum Source {
     /// A scan of far files decodes only while it has one of the `turns`. So tasks that were sent
     /// early to fetch their bytes end one after another, and not all together.
     Parquet { files: Arc<Files>, stored: Arc<Stored>, turns: Arc<Semaphore> },
-    /// Makes the fields of any range of rows.
+    /// Makes the fields of any range of rows, or of the first few of them.
     Computed(Box<dyn Fn(Range<u64>) -> Result<RecordBatch> + Send + Sync>),
 }
 
@@ -304,12 +304,13 @@ fn compute(pieces: &mut VecDeque<FileRows>, shape: &Shape, sieve: &Sieve) -> Res
     };
     let Range { start, end } = piece.rows;
     let cut = end.min(start.saturating_add(shape.batch_rows as u64));
-    if cut < end {
-        pieces.push_front(FileRows { rows: cut..end, ..piece });
-    }
     let batch = make(start..cut)?;
-    if batch.num_columns() != shape.scan.fields.fields().len() {
-        return internal_err!("a computed table made the wrong columns");
+    if batch.num_columns() != shape.scan.fields.fields().len() || batch.num_rows() == 0 {
+        return internal_err!("a computed table made the wrong columns, or no rows");
+    }
+    let made = start + batch.num_rows() as u64;
+    if made < end {
+        pieces.push_front(FileRows { rows: made..end, ..piece });
     }
     let columns = batch.columns().iter().cloned().map(Some).collect();
     let sifted = sieve.sift(columns, batch.num_rows())?;

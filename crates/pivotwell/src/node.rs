@@ -12,6 +12,7 @@ use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use pivotwell_protocol::Bytes;
 use pivotwell_transport::certificates::Membership;
 use pivotwell_transport::socket;
+use pivotwell_worker::stored_bytes;
 use tokio_util::sync::CancellationToken;
 use tracing_subscriber::EnvFilter;
 
@@ -66,7 +67,7 @@ pub struct WorkerFlags {
     #[arg(long, env = "PIVOTWELL_COORDINATOR", value_name = "HOST:PORT", value_delimiter = ',')]
     #[arg(default_value = "127.0.0.1:5436")]
     coordinator: Vec<String>,
-    /// A folder of its own for exchanges and spills. It may be emptied between runs.
+    /// A folder of its own, for its copies of stored tables and for exchanges and spills.
     /// [default: pivotwell-data/NAME]
     #[arg(long, env = "PIVOTWELL_DIR")]
     dir: Option<PathBuf>,
@@ -76,9 +77,12 @@ pub struct WorkerFlags {
     /// The bound on the whole process's resident memory. [default: 3/4 of the machine's]
     #[arg(long, env = "PIVOTWELL_MEMORY", visible_alias = "worker-memory", value_name = "SIZE")]
     memory: Option<Bytes>,
-    /// The bound on its exchange and spill files. [default: 3/4 of what is free at its start]
+    /// The bound on all its files. [default: its tables, and 3/4 of what is free at its start]
     #[arg(long, env = "PIVOTWELL_DISK", visible_alias = "worker-disk", value_name = "SIZE")]
     disk: Option<Bytes>,
+    /// How much it repairs and checks in a second while it has queries to run.
+    #[arg(long, env = "PIVOTWELL_REPAIR_RATE", value_name = "SIZE", default_value = "32MiB")]
+    repair_rate: Bytes,
     /// A folder that SQL may read. May repeat. With none, SQL reads no file.
     #[arg(long, env = "PIVOTWELL_ALLOW_PATH", value_name = "PATH", value_delimiter = ',')]
     allow_path: Vec<PathBuf>,
@@ -135,8 +139,10 @@ pub async fn run_worker(flags: WorkerFlags) -> Result<()> {
     prepare(&flags.node)?;
     let name = flags.name.unwrap_or_else(|| default_name(&flags.listen));
     let dir = flags.dir.unwrap_or_else(|| PathBuf::from("pivotwell-data").join(&name));
+    let own_disk = || disk_for_workers(&dir).map(|free| free + stored_bytes(&dir));
     let config = pivotwell_worker::Config {
-        disk: flags.disk.map_or_else(|| disk_for_workers(&dir), Ok)?,
+        disk: flags.disk.map_or_else(own_disk, Ok)?,
+        repair_rate: flags.repair_rate,
         dir,
         name,
         listen: flags.listen,

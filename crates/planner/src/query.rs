@@ -24,6 +24,8 @@ pub struct Query {
     pub tables: Vec<Table>,
     /// Subplans that are computed once and read in several places. One may use those before it.
     pub shared: Vec<Relation>,
+    /// Each slice of the result becomes a file, and no client waits for its rows.
+    pub to_files: bool,
 }
 
 #[derive(Clone, Debug)]

@@ -28,6 +28,9 @@ const MOST_PARTS_OF_ROW_GROUPS: usize = 65_536;
 const SMALLEST_PART_OF_ROW_GROUP: f64 = 65_536.0;
 /// A result slice is held back until it is complete, so these are cut finer.
 const RESULT_WORK_FACTOR: f64 = 4.0;
+/// Small files are slow to write and to scan, so slices that become files are this much larger.
+const FILE_WORK: Range<f64> = 20.0 * SMALLEST_TASK..8.0 * LARGEST_TASK;
+const FILE_WAVES: usize = 2;
 const MOST_SLICES_FOR_FAN_OUT: usize = 50_000;
 /// Up to this many workers each get a slice for what they hold, however little that is.
 const MOST_SLICES_FOR_LOCALITY: usize = 16;
@@ -118,8 +121,12 @@ impl Slicer<'_> {
         let guessed =
             if self.pipeline.source.fans_out { MOST_SLICES_FOR_FAN_OUT } else { slots * 32 };
         let certain = extra + cost::scan(*input_rows, 100.0);
-        let long = (work / LARGEST_TASK).min((certain / LARGEST_TASK).max(guessed as f64));
-        let count = ((work / SMALLEST_TASK) as usize).min((slots * waves).max(long as usize));
+        let (task, waves) = match self.facts.to_files && sink.layout == Layout::Result {
+            true => (FILE_WORK, FILE_WAVES),
+            false => (SMALLEST_TASK..LARGEST_TASK, waves),
+        };
+        let long = (work / task.end).min((certain / task.end).max(guessed as f64));
+        let count = ((work / task.start) as usize).min((slots * waves).max(long as usize));
         count.min(self.costs.widest(work)).max(self.at_least).max(1)
     }
 
@@ -138,8 +145,18 @@ impl Slicer<'_> {
             let parts = (extent.len() as f64 / target).round().max(1.0) as u64;
             divide(0..extent.len(), parts).map(move |part| part_of(extent, part))
         });
-        let packed = pack(units.map(|extent| (extent.len() as f64, extent)), target);
-        packed.into_iter().map(Portion::of_extents).collect()
+        // A slice of stored files takes only those that the same worker is to read.
+        let mut homes = BTreeMap::<_, Vec<_>>::new();
+        for (position, unit) in units.enumerate() {
+            let home = unit.rows.file.stored.as_ref().and_then(|it| it.holders.first());
+            let home = home.filter(|_| count > 1).map(|holder| holder.disk);
+            homes.entry(home).or_default().push((unit.len() as f64, (position, unit)));
+        }
+        let packed = homes.into_values().flat_map(|units| pack(units.into_iter(), target));
+        let mut packed: Vec<_> = packed.collect();
+        packed.sort_by_key(|units| units[0].0);
+        let extents = |units: Vec<(usize, Extent)>| units.into_iter().map(|it| it.1).collect();
+        packed.into_iter().map(extents).map(Portion::of_extents).collect()
     }
 
     /// Slices that each read the outputs of one worker, unless far more workers hold them than there

@@ -44,6 +44,7 @@ fn star(tables: &[Declared]) -> Query {
         root = Relation::Join { kind: JoinType::Inner, left, right, keys, residual: Vec::new() };
     }
     Query {
+        to_files: false,
         root,
         output: references,
         columns,

@@ -61,6 +61,7 @@ impl SqlState {
     pub const DIVISION_BY_ZERO: Self = Self(*b"22012");
     pub const INVALID_PARAMETER_VALUE: Self = Self(*b"22023");
     pub const INVALID_TEXT_REPRESENTATION: Self = Self(*b"22P02");
+    pub const NOT_NULL_VIOLATION: Self = Self(*b"23502");
     pub const NO_ACTIVE_TRANSACTION: Self = Self(*b"25P01");
     pub const INVALID_STATEMENT_NAME: Self = Self(*b"26000");
     pub const INVALID_AUTHORIZATION: Self = Self(*b"28000");

@@ -10,6 +10,7 @@ mod message;
 mod settings;
 mod sketch;
 mod slice;
+mod storage;
 mod units;
 
 pub use adaptation::*;
@@ -21,4 +22,5 @@ pub use message::*;
 pub use settings::*;
 pub use sketch::*;
 pub use slice::*;
+pub use storage::*;
 pub use units::*;

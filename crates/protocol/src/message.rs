@@ -127,6 +127,7 @@ pub struct Hello {
     pub version: String,
     pub slots: u32,
     pub memory_budget: Bytes,
+    pub disk: crate::Mount,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

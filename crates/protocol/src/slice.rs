@@ -48,6 +48,8 @@ pub struct File {
     pub size: Bytes,
     /// 0 if it is not known.
     pub modified_ns: i64,
+    /// Of a file that lies on the workers' own disks.
+    pub stored: Option<crate::Stored>,
     /// Of an object in a bucket: its ETag.
     pub tag: Option<String>,
     /// Set if its footer was not read. It is then taken to have this many rows, and the worker

@@ -13,6 +13,7 @@ use pivotwell_protocol::{
 };
 
 use crate::copies::Spare;
+use crate::locality::Locality;
 use crate::manifests::Published;
 
 #[derive(Debug, Default)]
@@ -31,6 +32,7 @@ pub struct StageEntry {
     pub stage: Stage,
     pub slices: Vec<SliceEntry>,
     pub waiting: BTreeSet<usize>,
+    pub locality: Locality,
     pub reads: BTreeSet<ExchangeId>,
     /// How long its committed attempts took together, and how many they were.
     pub timing: (Duration, u32),
@@ -126,6 +128,7 @@ impl Ledger {
             reads: sources.chain(stage.fragment.sides()).map(|blocks| blocks.exchange).collect(),
             slices: stage.slices.iter().map(|_| SliceEntry::default()).collect(),
             waiting: (0..stage.slices.len()).collect(),
+            locality: Locality::of(&stage),
             timing: (Duration::ZERO, 0),
             busy: Duration::ZERO,
             not_before: Duration::ZERO,
@@ -172,6 +175,7 @@ impl Ledger {
     /// Moves a slice on, and dismisses the attempts that were running it.
     pub fn set(&mut self, stage: StageId, slice: usize, state: Slice) -> Dismissed {
         let Some(entry) = self.stages.get_mut(&stage) else { return Vec::new() };
+        entry.locality.set_waiting(slice, state == Slice::Waiting);
         if state == Slice::Waiting {
             entry.waiting.insert(slice)
         } else {

@@ -8,6 +8,7 @@ mod admission;
 mod copies;
 mod event;
 mod ledger;
+mod locality;
 mod manifests;
 mod patience;
 mod placement;

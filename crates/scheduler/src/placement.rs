@@ -11,7 +11,7 @@ use crate::run::{Context, Run};
 use crate::workers::Worker;
 
 /// How far down a stage's waiting slices to look for one whose input a free worker holds.
-const LOOKAHEAD: usize = 64;
+pub const LOOKAHEAD: usize = 64;
 /// How many of the least loaded workers to look at for tasks that would give way.
 pub const WORKERS_CONSIDERED: usize = 16;
 /// What a slice is taken to need until one of its stage has finished. A scan that skips nearly all
@@ -96,6 +96,9 @@ impl Run {
         let own = due(self.id);
         let has_room = |worker: &Worker| worker.has_room(extra, |query| due(query) > own);
         let free = self.free_worker(cx, has_room, self.ledger.original_holder(entry, first))?;
+        if entry.locality.matters() {
+            return self.choose_holder(cx, entry, free, has_room);
+        }
         let near = |slice: usize| entry.stage.slices[slice].near;
         if near(first).is_none() {
             return Some((first, free));
@@ -164,6 +167,9 @@ impl Run {
             cx.send(worker, Order::Open { query, program: self.program.clone() });
         }
         let attempt = self.ledger.begin(Attempt { stage, slice, worker, started_at: cx.now });
+        if let Some((entry, on)) = self.ledger.stages.get_mut(&stage).zip(cx.workers.get(worker)) {
+            entry.locality.note_start(slice, on, cx.now);
+        }
         let planned = &self.ledger.stages[&stage].stage;
         let task = Task {
             query,

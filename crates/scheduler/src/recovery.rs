@@ -91,6 +91,11 @@ impl Run {
             }
             Failure::Worker(error) => {
                 self.suspicions.add(attempt.worker, attempt.worker);
+                // Waiting makes no room for a table, so each worker is tried only once.
+                let no_room = error.state == SqlState::DISK_FULL && self.planner.writes_files();
+                if no_room && self.trusted(cx).next().is_none() {
+                    return self.fail(error);
+                }
                 error
             }
             Failure::Cancelled => Error::internal(format!("{id} was cancelled by nobody")),

@@ -5,7 +5,7 @@ use std::mem::replace;
 use std::time::Duration;
 
 use pivotwell_planner::Capacity;
-use pivotwell_protocol::{AttemptId, Bytes, Hello, Pace, QueryId, WorkerId};
+use pivotwell_protocol::{AttemptId, Bytes, DiskId, Hello, Pace, QueryId, WorkerId};
 
 use crate::patience::{self, Patience};
 
@@ -39,6 +39,7 @@ pub struct Workers {
     all: BTreeMap<WorkerId, Worker>,
     /// The workers that take work, the least loaded first.
     by_load: BTreeSet<(u64, WorkerId)>,
+    by_disk: BTreeMap<DiskId, WorkerId>,
     slots: u32,
     patience: Patience,
 }
@@ -48,7 +49,7 @@ impl Worker {
         ((self.running.len() as u64) << 16) / u64::from(self.hello.slots.max(1))
     }
 
-    fn takes_work(&self) -> bool {
+    pub fn takes_work(&self) -> bool {
         self.liveness == Liveness::Active && !self.draining
     }
 
@@ -66,6 +67,11 @@ impl Worker {
 impl Workers {
     pub fn get(&self, id: WorkerId) -> Option<&Worker> {
         self.all.get(&id)
+    }
+
+    pub fn with_disk(&self, disk: DiskId) -> Option<(WorkerId, &Worker)> {
+        let id = *self.by_disk.get(&disk)?;
+        Some((id, self.all.get(&id)?))
     }
 
     pub fn iter(&self) -> impl Iterator<Item = (WorkerId, &Worker)> {
@@ -92,6 +98,7 @@ impl Workers {
     }
 
     pub fn add(&mut self, id: WorkerId, hello: Hello, now: Duration) {
+        self.by_disk.insert(hello.disk.id, id);
         let (memory_peak, running) = (Bytes(0), BTreeSet::new());
         self.all.insert(
             id,

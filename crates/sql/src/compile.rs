@@ -17,6 +17,7 @@ mod stream;
 #[cfg(test)]
 mod tests;
 mod window;
+mod write;
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -40,6 +41,7 @@ use tokio::sync::Semaphore;
 use self::project::ProjectExec;
 use self::sink::Outputs;
 pub use self::sink::{Progress, SinkExec};
+pub use self::write::Destinations;
 use crate::program::{Program, Table, column_id};
 
 type Plan = Arc<dyn ExecutionPlan>;
@@ -53,6 +55,7 @@ pub struct Surroundings {
     pub files: Arc<Files>,
     /// One for each slot, for the query's scans of far files.
     pub turns: Arc<Semaphore>,
+    pub destinations: Arc<Destinations>,
     pub store: OutputStore,
     pub reader: ExchangeReader,
     /// The batch size of the context in which the plan will run.
@@ -114,12 +117,9 @@ pub fn compile(
             )?,
         };
     }
-    SinkExec::try_new(
-        guard::before(None, plan),
-        &task.fragment.sink,
-        compiler.outputs,
-        progress.clone(),
-    )
+    let (plan, sink) =
+        write::if_asked(guard::before(None, plan), &task.fragment.sink, surroundings)?;
+    SinkExec::try_new(plan, &sink, compiler.outputs, progress.clone())
 }
 
 fn merges(step: &Step, partial: &Aggregate) -> bool {

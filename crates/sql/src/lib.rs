@@ -2,6 +2,7 @@
 //! ids, and the compiling of a fragment back into a physical plan.
 
 pub mod compile;
+mod generator;
 pub mod lower;
 pub mod program;
 mod selectivity;

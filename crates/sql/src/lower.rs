@@ -32,7 +32,7 @@ use datafusion::logical_expr::utils::split_conjunction_owned;
 use datafusion::logical_expr::{Distinct, Expr, LogicalPlan, Projection, RecursiveQuery, Union};
 use itertools::Itertools;
 use pivotwell_planner::query::{Query, Relation};
-use pivotwell_protocol::{ColumnId, TableId, Value};
+use pivotwell_protocol::{ColumnId, TableId, Target, Value};
 
 use self::definitions::Definitions;
 use crate::program::{self, Program};
@@ -43,6 +43,21 @@ pub struct Lowered {
     pub program: Program,
     /// The result's fields under their own names. All are nullable.
     pub schema: SchemaRef,
+}
+
+impl Lowered {
+    /// Has its rows written to `target` as the columns of `schema`, by position. Its result is then
+    /// the [files](pivotwell_operators::write::written_files) that hold them.
+    pub fn writing(
+        mut self,
+        target: Target,
+        schema: SchemaRef,
+    ) -> pivotwell_protocol::Result<Self> {
+        let result = self.program.write_to(target, schema);
+        let schema = result.map_err(pivotwell_dialect::to_error)?;
+        self.query.to_files = true;
+        Ok(Self { schema, ..self })
+    }
 }
 
 /// Lowers the plan of a query, as `pivotwell_dialect::optimize` returns it. Reads the small tables
@@ -109,7 +124,7 @@ impl Lowering {
         let fields = fields.map(|field| field.as_ref().clone().with_nullable(true));
         let schema = SchemaRef::new(arrow::datatypes::Schema::new(fields.collect_vec()));
         let shared = self.sharing.into_relations();
-        let query = Query { root, output, columns, exprs, tables, shared };
+        let query = Query { root, output, columns, exprs, tables, shared, to_files: false };
         Ok(Lowered { query, program, schema })
     }
 

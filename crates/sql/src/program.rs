@@ -17,6 +17,7 @@ use std::sync::Arc;
 
 use arrow::array::{Int64Array, RecordBatch};
 use arrow::datatypes::{DataType, Field, FieldRef, Schema, SchemaRef};
+use datafusion::catalog::TableProvider;
 use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
 use datafusion::common::{DFSchema, Result, internal_datafusion_err, internal_err};
 use datafusion::execution::{SessionState, TaskContext};
@@ -27,13 +28,17 @@ use datafusion::physical_expr::aggregate::{LoweredAggregate, LoweredAggregateBui
 use datafusion::physical_expr::{PhysicalExpr, create_physical_expr};
 use datafusion::physical_plan::WindowExpr;
 use datafusion::physical_planner::create_window_expr_with_name;
-use pivotwell_protocol::{ColumnId, ExprId, TableId};
+use pivotwell_operators::write::WRITTEN_FILE;
+use pivotwell_protocol::{ColumnId, ExprId, TableId, Target};
+
+use crate::generator::Generated;
 
 #[derive(Clone, Debug, Default)]
 pub struct Program {
     fields: Vec<FieldRef>,
     exprs: Vec<Expr>,
     tables: Vec<Table>,
+    writing: Option<Writing>,
     encoded: wire::Encoded,
 }
 
@@ -41,11 +46,28 @@ pub struct Program {
 #[derive(Clone, Debug, PartialEq)]
 pub enum Table {
     /// Its files come with each slice.
-    Parquet { name: String, schema: SchemaRef },
+    Parquet {
+        name: String,
+        schema: SchemaRef,
+    },
     /// Rows that travel in the program: `VALUES`, the row of a bare `SELECT`, a system table.
     Batch(RecordBatch),
     /// One `Int64` field, which is `start + n * step` in row `n`.
-    Series { start: i64, step: i64 },
+    Series {
+        start: i64,
+        step: i64,
+    },
+    Generated(Generated),
+}
+
+/// What becomes of the result's rows, if they do not go to the client.
+#[derive(Clone, Debug)]
+pub struct Writing {
+    pub target: Target,
+    /// That of the files.
+    pub schema: SchemaRef,
+    /// The result's one column, which describes them.
+    pub files: ColumnId,
 }
 
 impl Table {
@@ -53,6 +75,7 @@ impl Table {
         match self {
             Self::Parquet { schema, .. } => schema.clone(),
             Self::Batch(batch) => batch.schema(),
+            Self::Generated(generated) => generated.schema(),
             Self::Series { .. } => {
                 Arc::new(Schema::new(vec![Field::new("value", DataType::Int64, true)]))
             }
@@ -60,7 +83,7 @@ impl Table {
     }
 
     /// These rows of a table that is not stored. A series is made on the spot, so ask for one
-    /// batch at a time.
+    /// batch at a time. Of generated rows that are wide, only the first few are made.
     pub fn rows(&self, rows: Range<u64>) -> Result<RecordBatch> {
         match self {
             Self::Batch(batch) if rows.start <= rows.end && rows.end <= batch.num_rows() as u64 => {
@@ -72,6 +95,7 @@ impl Table {
                 let values = Arc::new(Int64Array::from_iter_values(values));
                 Ok(RecordBatch::try_new(self.schema(), vec![values])?)
             }
+            Self::Generated(generated) => generated.batch(rows),
             _ => internal_err!("the program does not hold rows {rows:?} of this table"),
         }
     }
@@ -158,6 +182,18 @@ impl Program {
         Ok(TableId(self.tables.len() as u32 - 1))
     }
 
+    /// Returns the schema that the result has from now on.
+    pub(crate) fn write_to(&mut self, target: Target, schema: SchemaRef) -> Result<SchemaRef> {
+        let writing = Writing { target, schema, files: self.add_column(WRITTEN_FILE)? };
+        self.encoded.writing = Some(wire::encode_writing(&writing)?);
+        let files = self.writing.insert(writing).files;
+        self.schema(&[files])
+    }
+
+    pub fn writing(&self) -> Option<&Writing> {
+        self.writing.as_ref()
+    }
+
     pub fn encode(&self) -> bytes::Bytes {
         self.encoded.to_bytes()
     }
@@ -172,6 +208,7 @@ impl Program {
             fields: fields.collect::<Result<_>>()?,
             exprs: exprs.collect::<Result<_>>()?,
             tables: encoded.tables.iter().map(wire::decode_table).collect::<Result<_>>()?,
+            writing: encoded.writing.as_ref().map(wire::decode_writing).transpose()?,
             encoded,
         })
     }

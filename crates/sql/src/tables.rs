@@ -22,7 +22,7 @@ use std::sync::{Arc, Weak};
 
 use datafusion::catalog::{CatalogProviderList, SchemaProvider};
 use datafusion::common::TableReference;
-use datafusion::execution::SessionState;
+use datafusion::execution::{SessionState, SessionStateBuilder};
 use datafusion::sql::parser::Statement;
 use futures::future::try_join_all;
 use parking_lot::Mutex;
@@ -35,6 +35,7 @@ use access::AllowList;
 pub use external::ExternalTable;
 use listing::Listing;
 use namespace::{Namespace, Schemas};
+pub(crate) use schema::column_type;
 pub(crate) use schema::fits;
 
 /// A handle on the catalog, the paths that SQL may read, and the footers read so far.
@@ -56,6 +57,9 @@ impl Tables {
     /// `base` has the functions, rules and options. Fails if an allowed path cannot be resolved.
     pub fn new(catalog: Catalog, mut base: SessionState, allow_paths: &[PathBuf]) -> Result<Self> {
         base.config_mut().options_mut().catalog.information_schema = true;
+        let mut builder = SessionStateBuilder::new_from_existing(base);
+        builder.table_functions().get_or_insert_default().extend([crate::generator::function()]);
+        let mut base = builder.build();
         let other_schemas = Schemas::default();
         base.register_catalog_list(Namespace::list(&catalog, &other_schemas, HashMap::new()));
         let allowed = AllowList::new(allow_paths)?;

@@ -218,6 +218,7 @@ mod tests {
             version: version.into(),
             slots: 2,
             memory_budget: Bytes::mib(64),
+            disk: Default::default(),
         }
     }
 

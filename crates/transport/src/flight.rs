@@ -5,13 +5,22 @@
 //! several times within the time for which a client will wait.
 
 mod client;
+mod files;
 mod server;
 mod threads;
 
 use std::time::Duration;
 
 pub use client::Client;
-pub use server::serve;
+pub use files::FileService;
+pub use server::{serve, serve_with_files};
+
+/// A ticket.
+#[derive(serde::Serialize, serde::Deserialize)]
+enum Wanted<Outputs = pivotwell_operators::exchange::Request> {
+    Outputs(Outputs),
+    Files(pivotwell_protocol::FileCall),
+}
 
 /// The longest that a server leaves a client without a message.
 const KEEP_ALIVE_INTERVAL: Duration = Duration::from_millis(250);

@@ -80,6 +80,7 @@ impl Attempt {
     /// Unless it finishes, it leaves nothing in the store. A panic fails only its query.
     pub async fn run(self, node: Arc<Node>) -> Result<Finished, Failure> {
         self.query.due.set(self.task.due);
+        let _busy = node.stored.busy();
         let work = AssertUnwindSafe(self.persist(&node)).catch_unwind();
         let (outcome, busy) = node.turns.clone().run(self.query.due.clone(), work).await;
         let mut outcome = outcome.unwrap_or_else(|panic| {
@@ -142,6 +143,7 @@ impl Attempt {
             manifests: self.manifests.clone(),
             files: node.files.clone(),
             turns: self.query.turns.clone(),
+            destinations: node.destinations.clone(),
             store: node.store.clone(),
             reader: node.reader.clone(),
             batch_rows,

@@ -6,7 +6,7 @@
 //!   other nodes <------------------- Flight <------------------- output store <-----+
 //! ```
 //!
-//! A worker keeps nothing that cannot be computed again, and starts with an empty store.
+//! Only its stored files outlive a worker. All else can be computed again, and is gone at each start.
 
 mod attempt;
 mod broadcast;
@@ -28,6 +28,8 @@ use pivotwell_transport::{flight, socket};
 use tokio::task::JoinSet;
 use tokio_util::sync::CancellationToken;
 
+pub use pivotwell_filestore::stored_bytes;
+
 pub use crate::memory::Allocator;
 use crate::node::{Node, Threads};
 
@@ -40,7 +42,7 @@ pub struct Config {
     pub advertise: Option<String>,
     /// The `host:port` on which each coordinator accepts workers.
     pub coordinators: Vec<String>,
-    /// For outputs and spills.
+    /// For stored files, outputs and spills.
     pub dir: PathBuf,
     /// How many threads compute.
     pub slots: usize,
@@ -48,6 +50,8 @@ pub struct Config {
     pub memory: Bytes,
     /// The bound on the files in `dir`.
     pub disk: Bytes,
+    /// How much it repairs and checks in a second, while it has queries to run.
+    pub repair_rate: Bytes,
     /// No file outside these is read.
     pub allow_paths: Vec<PathBuf>,
 }
@@ -71,7 +75,9 @@ pub async fn run(mut config: Config, drain: impl Future<Output = ()>) -> Result<
     let address = config.address(listener.local_addr().map_err(Error::internal)?)?;
 
     let node = Arc::new(Node::new(&config, address, &compute, &network)?);
-    let serving = network.handle.spawn(flight::serve(listener, node.store.clone(), config.slots));
+    let (outputs, files) = (node.store.clone(), Arc::new(node.stored.clone()));
+    let serving =
+        network.handle.spawn(flight::serve_with_files(listener, outputs, files, config.slots));
     tracing::info!(name = config.name, address = node.hello.address, "the worker is ready");
     let (mut incarnations, draining) = (JoinSet::new(), CancellationToken::new());
     for coordinator in &config.coordinators {

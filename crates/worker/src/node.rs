@@ -9,11 +9,13 @@ use std::sync::{Arc, Weak};
 use datafusion::execution::runtime_env::RuntimeEnv;
 use datafusion::execution::{DiskManager, SessionState, TaskContext};
 use parking_lot::Mutex;
+use pivotwell_filestore::FileStore;
 use pivotwell_operators::disk::Disk;
 use pivotwell_operators::exchange::{ExchangeReader, OutputStore};
 use pivotwell_operators::scan::Files;
 use pivotwell_operators::storage::{Buckets, Folders, Storage};
-use pivotwell_protocol::{Error, Hello, QueryId, Result, SqlState};
+use pivotwell_protocol::{Error, Hello, Holder, QueryId, Result, SqlState, Target};
+use pivotwell_sql::compile::Destinations;
 use pivotwell_transport::{control, flight};
 use tokio::runtime::{Builder, Handle, Runtime};
 
@@ -36,6 +38,8 @@ pub struct Node {
     spills: PathBuf,
     shelves: Mutex<Vec<Weak<Shelf>>>,
     pub files: Arc<Files>,
+    pub stored: FileStore,
+    pub destinations: Arc<Destinations>,
     pub store: OutputStore,
     pub reader: ExchangeReader,
     pub compute: Handle,
@@ -59,11 +63,16 @@ impl Node {
         let mut state = pivotwell_dialect::session_state();
         state.config_mut().options_mut().execution.sort_spill_reservation_bytes = budget.batch();
         let remote = flight::Client::new(network.handle.clone());
+        let (peers, sockets) = (remote.clone(), network.handle.clone());
+        let stored =
+            FileStore::open(&config.dir, disk.clone(), peers, sockets, config.repair_rate)?;
         let storages: Vec<Arc<dyn Storage>> = vec![
+            Arc::new(stored.clone()),
             Arc::new(Folders::new(&config.allow_paths)),
             Arc::new(Buckets::new(&config.allow_paths)?),
         ];
         Ok(Self {
+            destinations: destinations(config, &address, stored.clone()),
             engine: Engine::new(config, &state),
             files: Arc::new(Files::new(storages, network.handle.clone(), budget.footers())),
             reader: ExchangeReader::new(store.clone(), &address, Arc::new(remote)),
@@ -75,7 +84,9 @@ impl Node {
                 version: control::VERSION.into(),
                 slots: config.slots as u32,
                 memory_budget: config.memory,
+                disk: stored.mount(),
             },
+            stored,
             state,
             governor: Arc::new(Governor::new(pool, store.clone())),
             disk,
@@ -129,6 +140,14 @@ impl Node {
         let store = self.store.clone();
         tokio::task::spawn_blocking(move || tidy(&store));
     }
+}
+
+fn destinations(config: &Config, address: &str, stored: FileStore) -> Arc<Destinations> {
+    let own =
+        Holder { disk: stored.mount().id, name: config.name.clone(), address: address.into() };
+    Arc::new(move |target| match target {
+        Target::Table(table) => Ok(stored.destination(table, own.clone())),
+    })
 }
 
 fn empty(folder: &Path) -> Result<()> {

@@ -40,6 +40,7 @@ impl Coordinator {
             slots: 1,
             memory: Bytes::mib(256),
             disk: Bytes::mib(256),
+            repair_rate: Bytes::mib(1),
             allow_paths: Vec::new(),
         };
         let (sender, mut links) = mpsc::unbounded_channel();

@@ -90,8 +90,9 @@ pub fn lay_out(flags: &Flags, dir: &Path, ports: &mut Ports) -> Result<Descripti
     let share_of_memory = || memory_for_workers().map(|all| Bytes(all.0 / workers as u64));
     let memory = flags.worker_memory.map_or_else(share_of_memory, Ok)?;
     let share_of_disk = || disk_for_workers(dir).map(|all| Bytes(all.0 / workers as u64));
-    let disk = flags.worker_disk.map_or_else(share_of_disk, Ok)?;
     for number in 0..workers {
+        let stored = || pivotwell_worker::stored_bytes(&dir.join(name(Role::Worker, number)));
+        let disk = flags.worker_disk.map_or_else(|| share_of_disk().map(|it| it + stored()), Ok)?;
         let address = ports.reserve(0).context("no port is free")?;
         let own = [
             ("--name", name(Role::Worker, number)),

@@ -23,6 +23,7 @@ pub struct Facts {
     pub columns: Vec<Column>,
     pub exprs: Vec<Expr>,
     pub tables: Vec<Table>,
+    pub to_files: bool,
     /// By [`TableId`].
     pub table_rows: Vec<f64>,
     /// By [`ScanId`].

@@ -80,8 +80,14 @@ impl Story {
 
     fn hello(&mut self, worker: WorkerId, at: WorkerId) {
         let (name, address, memory_budget) = (at.to_string(), at.to_string(), Bytes::mib(4096));
-        let report =
-            Report::Hello(Hello { name, address, version: String::new(), slots: 1, memory_budget });
+        let report = Report::Hello(Hello {
+            name,
+            address,
+            version: String::new(),
+            slots: 1,
+            memory_budget,
+            disk: Default::default(),
+        });
         self.step(Event::Reported { worker, report });
     }
 

@@ -69,6 +69,7 @@ impl World {
                 version: String::new(),
                 slots,
                 memory_budget: MEMORY,
+                disk: Default::default(),
             }),
         );
         self.at(self.now + HEARTBEAT, Happening::Heartbeat { worker });

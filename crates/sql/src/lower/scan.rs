@@ -24,6 +24,8 @@ use crate::program::{self, Table};
 use crate::selectivity::Profile;
 use crate::tables::ExternalTable;
 
+const ROWS_FOR_WIDTHS: u64 = 64;
+
 /// What to call scanned columns: a field's name, after its table's alias if it is not unique.
 pub(super) struct Names {
     /// By the address of the scan.
@@ -154,13 +156,22 @@ impl Lowering {
     fn unstored(&mut self, name: &str, snapshot: Snapshot, schema: &DFSchema) -> Result<Node> {
         let Snapshot { table, rows } = snapshot;
         let (mut columns, mut row_width) = (Vec::new(), 0.0);
+        let first = match &table {
+            Table::Generated(generated) => Some(generated.batch(0..ROWS_FOR_WIDTHS)?),
+            _ => None,
+        };
         for (position, (named, own)) in
             schema.fields().iter().zip(table.schema().fields()).enumerate()
         {
             let profile = match &table {
                 Table::Batch(batch) => Profile::of_array(batch.column(position)),
                 Table::Series { start, step } => Profile::of_series(*start, *step, rows),
-                Table::Parquet { .. } => Profile::of_type(own.data_type()),
+                Table::Generated(_) | Table::Parquet { .. } => {
+                    let mut profile = Profile::of_type(own.data_type());
+                    let seen = first.as_ref().map(|it| Profile::of_array(it.column(position)));
+                    profile.width = seen.map_or(profile.width, |seen| seen.width);
+                    profile
+                }
             };
             row_width += profile.width;
             columns.push(self.definitions.column(named.name(), own.data_type(), profile)?);

@@ -18,6 +18,7 @@ use futures::TryStreamExt;
 use pivotwell_protocol::{Bytes, Error, SqlState};
 
 use super::address;
+use crate::generator::Generated;
 use crate::program::Table;
 use crate::tables::ExternalTable;
 
@@ -47,7 +48,7 @@ pub(super) async fn take_all(plan: &LogicalPlan, state: &SessionState) -> Result
     })?;
     let mut snapshots = Snapshots::new();
     for (scan, provider) in scans {
-        let snapshot = match series(provider.as_ref()) {
+        let snapshot = match series(provider.as_ref()).or_else(|| generated(scan, &*provider)) {
             Some(series) => series,
             None => read(scan, provider.as_ref(), state).await?,
         };
@@ -66,6 +67,11 @@ fn series(provider: &dyn TableProvider) -> Option<Snapshot> {
     let span = span - i128::from(!series.include_end());
     let rows = if span < 0 { 0 } else { span.checked_div(i128::from(step).abs())? + 1 };
     Some(Snapshot { table: Table::Series { start, step }, rows: rows.try_into().ok()? })
+}
+
+fn generated(scan: &TableScan, provider: &dyn TableProvider) -> Option<Snapshot> {
+    let generated = provider.downcast_ref::<Generated>()?.with_fields(super::scan::projected(scan));
+    Some(Snapshot { rows: generated.row_count(), table: Table::Generated(generated) })
 }
 
 async fn read(

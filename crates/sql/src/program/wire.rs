@@ -3,7 +3,7 @@
 use std::sync::{Arc, LazyLock};
 
 use arrow::compute::concat_batches;
-use arrow::datatypes::{DataType, Schema};
+use arrow::datatypes::{DataType, Schema, SchemaRef};
 use arrow::ipc::reader::StreamReader;
 use arrow::ipc::writer::StreamWriter;
 use ballista_core::serde::BallistaLogicalExtensionCodec;
@@ -15,10 +15,12 @@ use datafusion::logical_expr::expr::Placeholder;
 use datafusion_proto::logical_plan::from_proto::parse_expr;
 use datafusion_proto::logical_plan::to_proto::serialize_expr;
 use datafusion_proto::protobuf;
+use pivotwell_protocol::{ColumnId, Target};
 use prost::Message;
 use serde::{Deserialize, Serialize};
 
-use super::Table;
+use super::{Table, Writing};
+use crate::generator::Generated;
 
 /// Protocol buffers refuse to decode 100 levels of messages, and a level of an expression takes up
 /// to three. A taller expression is cut into pieces.
@@ -31,7 +33,11 @@ pub(super) struct Encoded {
     pub columns: Vec<Vec<u8>>,
     pub exprs: Vec<EncodedExpr>,
     pub tables: Vec<EncodedTable>,
+    pub writing: Option<EncodedWriting>,
 }
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct EncodedWriting(Target, Vec<u8>, ColumnId);
 
 /// The last piece is the root. A placeholder in a piece is the position of an earlier piece.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -42,6 +48,7 @@ pub(super) enum EncodedTable {
     Parquet { name: String, schema: Vec<u8> },
     Batch(bytes::Bytes),
     Series { start: i64, step: i64 },
+    Generated(Generated),
 }
 
 impl Encoded {
@@ -113,14 +120,14 @@ pub(super) fn decode_expr(encoded: &EncodedExpr, functions: &TaskContext) -> Res
 pub(super) fn encode_table(table: &Table) -> Result<EncodedTable> {
     Ok(match table {
         Table::Parquet { name, schema } => {
-            let schema = protobuf::Schema::try_from(schema.as_ref()).map_err(unsendable)?;
-            EncodedTable::Parquet { name: name.clone(), schema: schema.encode_to_vec() }
+            EncodedTable::Parquet { name: name.clone(), schema: encode_schema(schema)? }
         }
         Table::Batch(batch) => {
             let mut writer = StreamWriter::try_new(Vec::new(), batch.schema_ref())?;
             writer.write(batch)?;
             EncodedTable::Batch(writer.into_inner()?.into())
         }
+        Table::Generated(generated) => EncodedTable::Generated(generated.clone()),
         &Table::Series { start, step } => EncodedTable::Series { start, step },
     })
 }
@@ -128,17 +135,37 @@ pub(super) fn encode_table(table: &Table) -> Result<EncodedTable> {
 pub(super) fn decode_table(encoded: &EncodedTable) -> Result<Table> {
     Ok(match encoded {
         EncodedTable::Parquet { name, schema } => {
-            let schema = protobuf::Schema::decode(schema.as_slice()).map_err(malformed)?;
-            let schema = Arc::new(Schema::try_from(&schema).map_err(malformed)?);
-            Table::Parquet { name: name.clone(), schema }
+            Table::Parquet { name: name.clone(), schema: decode_schema(schema)? }
         }
         EncodedTable::Batch(bytes) => {
             let reader = StreamReader::try_new(bytes.as_ref(), None)?;
             let schema = reader.schema();
             Table::Batch(concat_batches(&schema, &reader.collect::<Result<Vec<_>, _>>()?)?)
         }
+        EncodedTable::Generated(generated) => Table::Generated(generated.clone()),
         &EncodedTable::Series { start, step } => Table::Series { start, step },
     })
+}
+
+pub(super) fn encode_writing(
+    Writing { target, schema, files }: &Writing,
+) -> Result<EncodedWriting> {
+    Ok(EncodedWriting(target.clone(), encode_schema(schema)?, *files))
+}
+
+pub(super) fn decode_writing(
+    EncodedWriting(target, schema, files): &EncodedWriting,
+) -> Result<Writing> {
+    Ok(Writing { target: target.clone(), schema: decode_schema(schema)?, files: *files })
+}
+
+fn encode_schema(schema: &Schema) -> Result<Vec<u8>> {
+    Ok(protobuf::Schema::try_from(schema).map_err(unsendable)?.encode_to_vec())
+}
+
+fn decode_schema(bytes: &[u8]) -> Result<SchemaRef> {
+    let schema = protobuf::Schema::decode(bytes).map_err(malformed)?;
+    Ok(Arc::new(Schema::try_from(&schema).map_err(malformed)?))
 }
 
 fn unsendable(reason: impl std::fmt::Display) -> DataFusionError {

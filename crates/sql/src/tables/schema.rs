@@ -105,7 +105,7 @@ fn conflict(expected: &Field, source: &str, found: &Field, footer: &Footer) -> E
     )
 }
 
-fn column_type(stored: &DataType) -> DataType {
+pub fn column_type(stored: &DataType) -> DataType {
     match plain_type(stored) {
         DataType::Utf8 => DataType::Utf8View,
         DataType::Binary => DataType::BinaryView,

@@ -21,7 +21,7 @@ use tonic::codegen::{Service, http};
 use tonic::transport::Channel;
 use tonic::{Status, Streaming};
 
-use super::{KEEP_ALIVE_INTERVAL, MAX_MESSAGE_BYTES};
+use super::{KEEP_ALIVE_INTERVAL, MAX_MESSAGE_BYTES, Wanted};
 use crate::socket;
 
 /// This many connections are kept however long they lie idle.
@@ -46,6 +46,22 @@ impl Client {
         let connections = Arc::default();
         sockets.spawn(close_idle(Arc::downgrade(&connections)));
         Self { sockets, connections }
+    }
+
+    pub(super) fn call(
+        &self,
+        holder: &str,
+        wanted: &Wanted<&Request>,
+    ) -> BoxStream<'static, Result<Frame, String>> {
+        let (client, holder) = (self.clone(), holder.to_owned());
+        let ticket = postcard::to_stdvec(wanted).map_err(|cause| cause.to_string());
+        let frames = async move {
+            let opened = Call::open(client, holder, Ticket::new(ticket?)).await?;
+            Ok(stream::try_unfold(opened, |(call, mut messages)| async move {
+                Ok(call.next_frame(&mut messages).await?.map(|frame| (frame, (call, messages))))
+            }))
+        };
+        frames.try_flatten_stream().boxed()
     }
 
     /// The connection to `holder`, and whether it was used before.
@@ -85,15 +101,7 @@ async fn close_idle(connections: Weak<Connections>) {
 
 impl Remote for Client {
     fn fetch(&self, request: &Request) -> BoxStream<'static, Result<Frame, String>> {
-        let (client, holder) = (self.clone(), request.holder.clone());
-        let ticket = postcard::to_stdvec(request).map_err(|cause| cause.to_string());
-        let frames = async move {
-            let opened = Call::open(client, holder, Ticket::new(ticket?)).await?;
-            Ok(stream::try_unfold(opened, |(call, mut messages)| async move {
-                Ok(call.next_frame(&mut messages).await?.map(|frame| (frame, (call, messages))))
-            }))
-        };
-        frames.try_flatten_stream().boxed()
+        self.call(&request.holder, &Wanted::Outputs(request))
     }
 
     fn expect(&self, mut holders: Vec<String>) {

@@ -3,6 +3,7 @@
 //! Frames are made on a few threads of their own, and only as fast as the client takes them.
 //! So neither encoding nor a slow disk delays the sockets, which also carry heartbeats.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use arrow_flight::flight_service_server::{FlightService, FlightServiceServer};
@@ -19,7 +20,7 @@ use tonic::service::Routes;
 use tonic::{Request, Response, Status, Streaming};
 
 use super::threads::Threads;
-use super::{KEEP_ALIVE_INTERVAL, MAX_MESSAGE_BYTES};
+use super::{FileService, KEEP_ALIVE_INTERVAL, MAX_MESSAGE_BYTES, Wanted, files};
 use crate::socket;
 
 /// A server that has made no frame for this long is stuck, most likely on its disk, and stops
@@ -34,15 +35,26 @@ const REPLY_BYTES: usize = 1 << 20;
 
 /// Serves `store` until the future is dropped, making frames on `threads` threads.
 pub async fn serve(listener: TcpListener, store: OutputStore, threads: usize) -> Result<(), Error> {
-    serve_on(listener, store, Threads::start(threads).map_err(cannot_serve)?).await
+    serve_on(listener, store, None, Threads::start(threads).map_err(cannot_serve)?).await
+}
+
+/// Like [`serve`], for a node that has stored files too.
+pub async fn serve_with_files(
+    listener: TcpListener,
+    store: OutputStore,
+    files: Arc<dyn FileService>,
+    threads: usize,
+) -> Result<(), Error> {
+    serve_on(listener, store, Some(files), Threads::start(threads).map_err(cannot_serve)?).await
 }
 
 pub(super) async fn serve_on(
     listener: TcpListener,
     store: OutputStore,
+    files: Option<Arc<dyn FileService>>,
     threads: Threads,
 ) -> Result<(), Error> {
-    let service = FlightServiceServer::new(Outputs { store, threads });
+    let service = FlightServiceServer::new(Outputs { store, files, threads });
     socket::serve(listener, Routes::new(service.max_decoding_message_size(MAX_MESSAGE_BYTES)))
         .await
         .map_err(cannot_serve)
@@ -54,6 +66,7 @@ fn cannot_serve(cause: impl std::fmt::Display) -> Error {
 
 struct Outputs {
     store: OutputStore,
+    files: Option<Arc<dyn FileService>>,
     threads: Threads,
 }
 
@@ -119,9 +132,15 @@ impl FlightService for Outputs {
     type ListActionsStream = Messages<ActionType>;
 
     async fn do_get(&self, ticket: Request<Ticket>) -> Answer<Self::DoGetStream> {
-        let request = postcard::from_bytes(&ticket.get_ref().ticket)
+        let wanted = postcard::from_bytes(&ticket.get_ref().ticket)
             .map_err(|cause| Status::invalid_argument(format!("a malformed ticket: {cause}")))?;
-        let frames = frames(self.store.reply(request), self.threads.clone());
+        let frames = match (wanted, &self.files) {
+            (Wanted::Outputs(request), _) => {
+                frames(self.store.reply(request), self.threads.clone()).boxed()
+            }
+            (Wanted::Files(call), Some(files)) => files.answer(call).map(files::frame).boxed(),
+            (Wanted::Files(_), None) => return Err(Status::unimplemented("it stores no files")),
+        };
         // A reply that waited for memory could be the one that its holders are waiting for.
         let buffers = self.store.charge("a reply", REPLY_BYTES);
         Ok(Response::new(kept_alive(frames.inspect(move |_| _ = buffers.size()))))

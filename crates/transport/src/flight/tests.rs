@@ -70,7 +70,7 @@ impl Pair {
 
         let listener = socket::listen("127.0.0.1:0").await.unwrap();
         let (upstream, threads) = (listener.local_addr().unwrap(), Threads::start(1).unwrap());
-        tokio::spawn(server::serve_on(listener, holder.clone(), threads.clone()));
+        tokio::spawn(server::serve_on(listener, holder.clone(), None, threads.clone()));
 
         let relay = socket::listen("127.0.0.1:0").await.unwrap();
         let holders = vec![relay.local_addr().unwrap().to_string()];

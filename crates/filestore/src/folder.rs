@@ -1,0 +1,318 @@
+//! The folder of stored files, and what is known of each.
+//!
+//! ```text
+//!   disk            this disk's id
+//!   stamp           the latest commit that it has been told of
+//!   ID.parquet      a copy
+//!   drafts/         files that are being written; emptied at each start
+//!   set-aside/      files that a restored catalog does not know
+//! ```
+//!
+//! The disk is the truth: an inventory looks at it afresh. A copy is good only if this process has
+//! written or verified all of it, has synced it, and has seen nothing touch it since.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fs::{self, File, Metadata};
+use std::io::{self, Write};
+use std::os::unix::fs::{FileExt, MetadataExt};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use pivotwell_operators::disk::{Disk, Kept};
+use pivotwell_protocol::{Bytes, DiskId, EpochId, FileId, Health, Inventory, Stamp};
+use tempfile::NamedTempFile;
+
+use crate::seal::{Sealed, damaged, is_damage, pieces};
+
+const FOLDER: &str = "tables";
+const DRAFTS: &str = "drafts";
+const SET_ASIDE: &str = "set-aside";
+const IDENTITY: &str = "disk";
+const STAMP: &str = "stamp";
+const EXTENSION: &str = ".parquet";
+
+pub struct Folder {
+    pub disk: DiskId,
+    path: PathBuf,
+    budget: Arc<Disk>,
+    /// Held while a file is given or loses its name, so that the two never disagree.
+    copies: Mutex<BTreeMap<FileId, Copy>>,
+    stamp: Mutex<Option<Stamp>>,
+    /// The serial number of the inventory on which removals must rest.
+    fence: Mutex<u64>,
+}
+
+struct Copy {
+    seen: Fingerprint,
+    health: Health,
+    _space: Kept,
+}
+
+/// It changes when a file is written to or replaced.
+#[derive(Clone, Copy, PartialEq)]
+struct Fingerprint {
+    size: u64,
+    inode: u64,
+    modified: (i64, i64),
+}
+
+/// A file on its way in. Its bytes are claimed before they are written.
+pub struct Incoming {
+    file: NamedTempFile,
+    space: Kept,
+}
+
+/// The bytes of the stored files in a worker's folder.
+pub fn stored_bytes(dir: &Path) -> Bytes {
+    Bytes(list(&dir.join(FOLDER)).unwrap_or_default().iter().map(|(_, it)| it.size).sum())
+}
+
+impl Folder {
+    pub fn open(dir: &Path, budget: Arc<Disk>) -> io::Result<Self> {
+        let path = dir.join(FOLDER);
+        absent_is_fine(fs::remove_dir_all(path.join(DRAFTS)))?;
+        let numbers = |name| {
+            let text = absent_is_fine(fs::read(path.join(name)))?;
+            let text = String::from_utf8_lossy(&text);
+            let words = text.split_whitespace().map(|word| u64::from_str_radix(word, 16));
+            io::Result::Ok(words.collect::<Result<Vec<_>, _>>().unwrap_or_default())
+        };
+        let disk = DiskId(numbers(IDENTITY)?.first().copied().unwrap_or_else(rand::random));
+        let stamp = match numbers(STAMP)?[..] {
+            [revision, epoch] => Some(Stamp { revision, epoch: EpochId(epoch) }),
+            _ => None,
+        };
+        let (copies, stamp, fence) = (Mutex::default(), stamp.into(), rand::random::<u64>().into());
+        let folder = Self { disk, path, budget, copies, stamp, fence };
+        folder.lay_out()?;
+        folder.inventory(false)?;
+        Ok(folder)
+    }
+
+    /// Makes all but the copies, also if the disk has been emptied under the running worker.
+    fn lay_out(&self) -> io::Result<()> {
+        fs::create_dir_all(self.path.join(DRAFTS))?;
+        self.overwrite(IDENTITY, &format!("{}\n", self.disk))?;
+        let stamp = self.stamp.lock();
+        self.overwrite(STAMP, &stamp.map(stamp_line).unwrap_or_default())?;
+        self.path.ancestors().take(2).try_for_each(|folder| File::open(folder)?.sync_all())
+    }
+
+    /// The line has a fixed length within one sector, so a crash leaves the old one or the new.
+    fn overwrite(&self, name: &str, line: &str) -> io::Result<()> {
+        let mut options = File::options();
+        let file = options.write(true).create(true).truncate(false).open(self.path.join(name))?;
+        file.write_all_at(line.as_bytes(), 0)?;
+        file.set_len(line.len() as u64)?;
+        file.sync_data()
+    }
+
+    pub fn remember(&self, stamp: Stamp) -> io::Result<()> {
+        let mut latest = self.stamp.lock();
+        if latest.is_none_or(|latest| latest.revision < stamp.revision) {
+            self.overwrite(STAMP, &stamp_line(stamp))?;
+            *latest = Some(stamp);
+        }
+        Ok(())
+    }
+
+    fn place(&self, id: FileId) -> PathBuf {
+        self.path.join(format!("{id}{EXTENSION}"))
+    }
+
+    pub fn incoming(&self) -> io::Result<Incoming> {
+        let create = || NamedTempFile::new_in(self.path.join(DRAFTS));
+        let file = create().or_else(|_| self.lay_out().and_then(|()| create()))?;
+        Ok(Incoming { file, space: self.budget.keep(Bytes(0)) })
+    }
+
+    /// Gives a file its name, in the place of any earlier copy. It can be read from now on.
+    pub fn admit(&self, incoming: Incoming, id: FileId) -> io::Result<File> {
+        let mut copies = self.copies.lock();
+        let file = incoming.file.persist(self.place(id))?;
+        copies.insert(id, self.unverified(Fingerprint::of(&file.metadata()?)));
+        Ok(file)
+    }
+
+    /// Syncs a copy that is known to be whole, and counts it as good.
+    pub fn vouch_for(&self, id: FileId, file: &File) -> io::Result<()> {
+        let seen = Fingerprint::of(&file.metadata()?);
+        file.sync_all()?;
+        self.settle(id, seen)
+    }
+
+    fn settle(&self, id: FileId, seen: Fingerprint) -> io::Result<()> {
+        File::open(&self.path)?.sync_all()?;
+        match self.copies.lock().get_mut(&id).filter(|copy| copy.seen == seen) {
+            Some(copy) => copy.health = Health::Good,
+            None => return Err(io::Error::other("it changed while it was looked at")),
+        }
+        Ok(())
+    }
+
+    /// Opens a copy, which must have `checksum` if one is given.
+    pub fn open_copy(&self, id: FileId, checksum: Option<u64>) -> io::Result<Sealed> {
+        let opened = File::open(self.place(id)).and_then(|file| Sealed::open(file, id));
+        let opened = opened.and_then(|sealed| match checksum {
+            Some(wanted) if wanted != sealed.checksum => Err(damaged("it is another file")),
+            _ => Ok(sealed),
+        });
+        opened.inspect_err(|cause| self.suspect(id, cause))
+    }
+
+    /// Notes why a copy could not be read. A damaged one stays until it is replaced, since its
+    /// other blocks may be the only ones left.
+    pub fn suspect(&self, id: FileId, cause: &io::Error) {
+        if is_damage(cause)
+            && let Some(copy) = self.copies.lock().get_mut(&id)
+            && std::mem::replace(&mut copy.health, Health::Damaged) != Health::Damaged
+        {
+            tracing::warn!(file = %self.place(id).display(), %cause, "a copy is damaged");
+        }
+    }
+
+    /// Reads all of a copy, and calls `progress` with the size of each piece.
+    pub fn verify(
+        &self,
+        id: FileId,
+        checksum: Option<u64>,
+        mut progress: impl FnMut(u64),
+    ) -> io::Result<()> {
+        let seen = self.look_at(id)?;
+        let sealed = self.open_copy(id, checksum)?;
+        for piece in pieces(0..sealed.size()) {
+            let bytes = sealed.read(piece).inspect_err(|cause| self.suspect(id, cause))?;
+            progress(bytes.len() as u64);
+        }
+        if self.is_good(id) {
+            return Ok(());
+        }
+        sealed.sync()?;
+        self.settle(id, seen)
+    }
+
+    pub fn is_good(&self, id: FileId) -> bool {
+        self.look_at(id).is_ok() && self.health(id) == Some(Health::Good)
+    }
+
+    fn health(&self, id: FileId) -> Option<Health> {
+        self.copies.lock().get(&id).map(|copy| copy.health)
+    }
+
+    /// Brings what is known of a copy up to date with the disk.
+    fn look_at(&self, id: FileId) -> io::Result<Fingerprint> {
+        let mut copies = self.copies.lock();
+        let found = fs::metadata(self.place(id)).map(|metadata| Fingerprint::of(&metadata));
+        match &found {
+            Ok(seen) if copies.get(&id).is_some_and(|copy| copy.seen == *seen) => {}
+            Ok(seen) => drop(copies.insert(id, self.unverified(*seen))),
+            Err(_) => drop(copies.remove(&id)),
+        }
+        found
+    }
+
+    fn unverified(&self, seen: Fingerprint) -> Copy {
+        Copy { seen, health: Health::Unverified, _space: self.budget.keep(Bytes(seen.size)) }
+    }
+
+    /// The first copy after `after`, in the order of ids, that has this health.
+    pub fn next_with(&self, health: Health, after: Option<FileId>) -> Option<FileId> {
+        let copies = self.copies.lock();
+        let mut later = copies.range(after.unwrap_or_default()..);
+        later.find(|(id, copy)| Some(**id) != after && copy.health == health).map(|(id, _)| *id)
+    }
+
+    pub fn inventory(&self, fence: bool) -> io::Result<Inventory> {
+        let serial = {
+            let mut serial = self.fence.lock();
+            *serial = serial.wrapping_add(fence.into());
+            *serial
+        };
+        if !self.path.join(IDENTITY).exists() {
+            self.lay_out()?;
+        }
+        let found: BTreeMap<_, _> = list(&self.path)?.into_iter().collect();
+        let doubtful: BTreeSet<FileId> = {
+            let copies = self.copies.lock();
+            let differs = |id: &&FileId| copies.get(id).map(|it| &it.seen) != found.get(id);
+            found.keys().chain(copies.keys()).filter(differs).copied().collect()
+        };
+        doubtful.into_iter().for_each(|id| drop(self.look_at(id)));
+        let describe = |(id, copy): (&FileId, &Copy)| (*id, Bytes(copy.seen.size), copy.health);
+        let copies = self.copies.lock().iter().map(describe).collect();
+        let free = rustix::fs::statvfs(&self.path).map(|disk| disk.f_bavail * disk.f_frsize)?;
+        let room = self.budget.room_to_keep().min(Bytes(free));
+        Ok(Inventory { serial, stamp: *self.stamp.lock(), room, copies })
+    }
+
+    /// Does nothing if another inventory has been fenced since the one with this serial number.
+    pub fn remove(&self, serial: u64, delete: &[FileId], set_aside: &[FileId]) -> io::Result<()> {
+        let fence = self.fence.lock();
+        if *fence != serial {
+            return Ok(());
+        }
+        for &id in set_aside {
+            let aside = self.path.join(SET_ASIDE);
+            fs::create_dir_all(&aside)?;
+            absent_is_fine(fs::rename(self.place(id), aside.join(format!("{id}{EXTENSION}"))))?;
+            tracing::warn!(%id, folder = %aside.display(), "set aside a file that is in no table");
+            drop(self.look_at(id));
+        }
+        delete.iter().try_for_each(|&id| self.delete(id))
+    }
+
+    pub fn delete(&self, id: FileId) -> io::Result<()> {
+        absent_is_fine(fs::remove_file(self.place(id)))?;
+        drop(self.look_at(id));
+        Ok(())
+    }
+}
+
+impl Incoming {
+    pub fn file(&self) -> &File {
+        self.file.as_file()
+    }
+}
+
+impl Write for Incoming {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.space.grow(bytes.len()).map_err(io::Error::other)?;
+        self.file.as_file_mut().write_all(bytes).map(|()| bytes.len())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+impl Fingerprint {
+    fn of(metadata: &Metadata) -> Self {
+        let modified = (metadata.mtime(), metadata.mtime_nsec());
+        Self { size: metadata.len(), inode: metadata.ino(), modified }
+    }
+}
+
+fn stamp_line(stamp: Stamp) -> String {
+    format!("{:016x} {}\n", stamp.revision, stamp.epoch)
+}
+
+fn list(folder: &Path) -> io::Result<Vec<(FileId, Fingerprint)>> {
+    let mut found = Vec::new();
+    for entry in folder.read_dir()? {
+        let entry = entry?;
+        let name = entry.file_name();
+        let id = name.to_str().and_then(|name| name.strip_suffix(EXTENSION)?.parse().ok());
+        if let (Some(id), Ok(metadata)) = (id, entry.metadata()) {
+            found.push((id, Fingerprint::of(&metadata)));
+        }
+    }
+    Ok(found)
+}
+
+fn absent_is_fine<T: Default>(outcome: io::Result<T>) -> io::Result<T> {
+    match outcome {
+        Err(cause) if cause.kind() == io::ErrorKind::NotFound => Ok(T::default()),
+        outcome => outcome,
+    }
+}

@@ -1,0 +1,135 @@
+//! A worker's stored files: it writes them, copies them, serves them and checks them.
+//!
+//! ```text
+//!   a write's sink -> writer -+              +-> reader -> a scan
+//!   another worker -> copying +--> folder ---+-> service -> other nodes
+//!                                    ^ scrub
+//! ```
+//!
+//! It decides nothing. Which files a table has and where their copies belong is in the catalog, and
+//! a copy is deleted only when a coordinator says so.
+
+mod copying;
+mod folder;
+mod reader;
+mod scrub;
+mod seal;
+mod service;
+mod throttle;
+mod writer;
+
+use std::collections::HashMap;
+use std::io;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use datafusion::error::DataFusionError;
+use parking_lot::Mutex;
+use pivotwell_operators::disk::{Disk, unwritable};
+use pivotwell_operators::failure::find;
+use pivotwell_protocol::{Bytes, DiskId, Error, Failure, Holder, Mount, Result, SqlState};
+use pivotwell_transport::flight::Client;
+use tokio::runtime::Handle;
+
+use crate::folder::Folder;
+pub use crate::folder::stored_bytes;
+pub use crate::throttle::Busy;
+use crate::throttle::Throttle;
+
+/// A holder that did not answer is tried last for this long.
+const DISTRUST: Duration = Duration::from_secs(10);
+
+/// Cheap to clone.
+#[derive(Clone)]
+pub struct FileStore(Arc<Shared>);
+
+struct Shared {
+    folder: Folder,
+    run: u64,
+    peers: Client,
+    /// Its threads wait for the disk, and its sockets for other workers.
+    network: Handle,
+    throttle: Arc<Throttle>,
+    unanswered: Mutex<HashMap<DiskId, Instant>>,
+}
+
+impl FileStore {
+    /// `dir` is the worker's folder. While the worker is busy, it repairs and checks no more than
+    /// `background_rate` a second.
+    pub fn open(
+        dir: &Path,
+        budget: Arc<Disk>,
+        peers: Client,
+        network: Handle,
+        background_rate: Bytes,
+    ) -> Result<Self> {
+        let unusable = |cause: io::Error| {
+            let message = format!("cannot keep tables in {}: {cause}", dir.display());
+            Error::new(SqlState::IO_ERROR, message)
+        };
+        let folder = Folder::open(dir, budget).map_err(unusable)?;
+        let throttle = Arc::new(Throttle::new(background_rate));
+        let (run, unanswered) = (rand::random(), Mutex::default());
+        let shared = Arc::new(Shared { folder, run, peers, network, throttle, unanswered });
+        scrub::start(Arc::downgrade(&shared)).map_err(unusable)?;
+        Ok(Self(shared))
+    }
+
+    pub fn mount(&self) -> Mount {
+        Mount { id: self.disk(), run: self.0.run }
+    }
+
+    fn disk(&self) -> DiskId {
+        self.0.folder.disk
+    }
+
+    /// Background work gives way for as long as this is held.
+    pub fn busy(&self) -> Busy {
+        self.0.throttle.busy()
+    }
+
+    /// Runs work that waits for the disk.
+    async fn on_disk<T: Send + 'static>(
+        &self,
+        work: impl FnOnce(&Folder) -> io::Result<T> + Send + 'static,
+    ) -> io::Result<T> {
+        let shared = self.0.clone();
+        self.0.network.spawn_blocking(move || work(&shared.folder)).await?
+    }
+
+    /// The other workers among `holders`, with those that have lately failed to answer last.
+    fn others(&self, holders: impl IntoIterator<Item = Arc<Holder>>) -> Vec<Arc<Holder>> {
+        let mut others: Vec<_> = holders.into_iter().filter(|it| it.disk != self.disk()).collect();
+        let mut unanswered = self.0.unanswered.lock();
+        unanswered.retain(|_, since| since.elapsed() < DISTRUST);
+        others.sort_by_key(|holder| unanswered.get(&holder.disk).copied());
+        others
+    }
+
+    fn blame(&self, holder: &Holder, error: &Error) {
+        if error.state == SqlState::CONNECTION_FAILURE {
+            self.0.unanswered.lock().insert(holder.disk, Instant::now());
+        }
+    }
+}
+
+/// Why a copy could not be read.
+fn read_error(cause: &io::Error) -> Error {
+    match cause.kind() {
+        io::ErrorKind::NotFound => Error::new(SqlState::UNDEFINED_FILE, "it has no copy"),
+        _ if seal::is_damage(cause) => {
+            Error::new(SqlState::DATA_CORRUPTED, format!("its copy is damaged: {cause}"))
+        }
+        _ => Error::new(SqlState::IO_ERROR, cause.to_string()),
+    }
+}
+
+/// Why a copy could not be written.
+fn write_error(cause: io::Error) -> Error {
+    let raised = cause.downcast::<DataFusionError>().unwrap_or_else(|cause| unwritable(&cause));
+    match find(&raised) {
+        Some(Failure::Worker(error) | Failure::Query(error)) => error,
+        _ => Error::internal(raised),
+    }
+}

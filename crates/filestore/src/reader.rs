@@ -1,0 +1,173 @@
+//! Reads a stored file for a scan: from this disk if it can, and else from any other holder.
+//!
+//! Every read falls back on its own, so a scan goes on through a damaged block or a holder's death.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::{Bytes, BytesMut};
+use futures::future::{BoxFuture, ready};
+use futures::stream::{self, BoxStream};
+use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt};
+use pivotwell_operators::storage::{Ranges, Storage};
+use pivotwell_protocol::{
+    Error, Failure, File, FileRequest, Holder, Result, SqlState, Stored, Urgency,
+};
+
+use crate::seal::Sealed;
+use crate::{FileStore, read_error};
+
+struct Opened {
+    store: FileStore,
+    file: Arc<File>,
+    own: Option<Sealed>,
+}
+
+/// The rest of a range, and who may yet have it.
+struct Fetch {
+    store: FileStore,
+    file: Arc<File>,
+    range: Range<u64>,
+    urgency: Urgency,
+    untried: std::vec::IntoIter<Arc<Holder>>,
+    reading: Option<(Arc<Holder>, BoxStream<'static, Result<Bytes>>)>,
+    refusals: Vec<(Arc<Holder>, Error)>,
+}
+
+impl Storage for FileStore {
+    fn keeps(&self, file: &File) -> bool {
+        file.stored.is_some()
+    }
+
+    fn open(&self, file: &Arc<File>) -> Result<Arc<dyn Ranges>, Failure> {
+        let own = file.stored.as_ref().map(|it| self.0.folder.open_copy(it.id, Some(it.checksum)));
+        Ok(Arc::new(Opened {
+            store: self.clone(),
+            file: file.clone(),
+            own: own.and_then(Result::ok),
+        }))
+    }
+}
+
+impl Ranges for Opened {
+    fn is_near(&self) -> bool {
+        self.own.is_some()
+    }
+
+    fn read(&self, range: Range<u64>) -> BoxFuture<'static, Result<Bytes, Failure>> {
+        let Self { store, file, own } = self;
+        if let (Some(own), Some(stored)) = (own, &file.stored) {
+            match own.read(range.clone()) {
+                Ok(bytes) => return ready(Ok(bytes)).boxed(),
+                Err(cause) => store.0.folder.suspect(stored.id, &cause),
+            }
+        }
+        let length = (range.end - range.start) as usize;
+        let join = move |mut all: BytesMut, piece: Bytes| {
+            all.reserve(length - all.len());
+            all.extend_from_slice(&piece);
+            ready(Ok(all))
+        };
+        let pieces = store.fetch(file.clone(), range, Urgency::Statement);
+        let whole = pieces.try_fold(BytesMut::new(), join).map_ok(BytesMut::freeze);
+        // The reader of a near file waits with its thread, so another must do the work.
+        let (reading, outcome) = whole.map_err(blamed).remote_handle();
+        store.0.network.spawn(reading);
+        outcome.boxed()
+    }
+}
+
+/// Only where a holder did not answer may a later attempt do better.
+fn blamed(error: Error) -> Failure {
+    match error.state {
+        SqlState::IO_ERROR => Failure::Worker(error),
+        _ => Failure::Query(error),
+    }
+}
+
+impl FileStore {
+    /// Exactly these bytes, from the file's holders. Each takes over where the last one failed.
+    pub(crate) fn fetch(
+        &self,
+        file: Arc<File>,
+        range: Range<u64>,
+        urgency: Urgency,
+    ) -> BoxStream<'static, Result<Bytes>> {
+        let holders = file.stored.iter().flat_map(|stored| stored.holders.clone());
+        let untried = self.others(holders).into_iter();
+        let (store, reading, refusals) = (self.clone(), None, Vec::new());
+        let fetch = Fetch { store, file, range, urgency, untried, reading, refusals };
+        stream::try_unfold(fetch, async |mut fetch| Ok(fetch.next().await?.map(|it| (it, fetch))))
+            .boxed()
+    }
+}
+
+impl Fetch {
+    async fn next(&mut self) -> Result<Option<Bytes>> {
+        while !self.range.is_empty() {
+            let (holder, mut pieces) = match self.reading.take() {
+                Some(reading) => reading,
+                None => self.ask_next()?,
+            };
+            let error = match pieces.next().await {
+                Some(Ok(bytes)) if bytes.len() as u64 <= self.range.end - self.range.start => {
+                    self.range.start += bytes.len() as u64;
+                    self.reading = Some((holder, pieces));
+                    return Ok(Some(bytes));
+                }
+                Some(Err(error)) => error,
+                _ => Error::new(SqlState::PROTOCOL_VIOLATION, "it sent other bytes than asked"),
+            };
+            self.store.blame(&holder, &error);
+            self.refusals.push((holder, error));
+        }
+        Ok(None)
+    }
+
+    fn ask_next(&mut self) -> Result<(Arc<Holder>, BoxStream<'static, Result<Bytes>>)> {
+        let (Some(holder), Some(&Stored { id, checksum, .. })) =
+            (self.untried.next(), self.file.stored.as_ref())
+        else {
+            return Err(self.no_copy());
+        };
+        let (range, urgency) = (self.range.clone(), self.urgency);
+        let request = FileRequest::Read { id, checksum, range, urgency };
+        let pieces = self.store.0.peers.read(&holder, request);
+        Ok((holder, pieces))
+    }
+
+    fn no_copy(&self) -> Error {
+        let mut refusals = self.refusals.clone();
+        if let Some(stored) = &self.file.stored {
+            let own = stored.holders.iter().find(|holder| holder.disk == self.store.disk());
+            refusals.extend(own.map(|own| (own.clone(), self.own_trouble(stored))));
+        }
+        let gone = [SqlState::UNDEFINED_FILE, SqlState::DATA_CORRUPTED];
+        let (state, verdict, hint) = match refusals.iter().all(|it| gone.contains(&it.1.state)) {
+            true => (
+                SqlState::DATA_CORRUPTED,
+                "is left",
+                "Start any worker that has a copy on its disk. Else load the table again.",
+            ),
+            false => (
+                SqlState::IO_ERROR,
+                "can be reached",
+                "Start any of these workers. No data is lost unless all of their disks are.",
+            ),
+        };
+        let reasons = refusals.iter().map(|(holder, error)| format!("{}: {error}.", holder.name));
+        let detail = match refusals.is_empty() {
+            true => "Every copy was found damaged or missing.".to_owned(),
+            false => reasons.collect::<Vec<_>>().join(" "),
+        };
+        let message = format!("no copy of {} {verdict}", self.file.location);
+        Error::new(state, message).with_detail(detail).with_hint(hint)
+    }
+
+    fn own_trouble(&self, stored: &Stored) -> Error {
+        let opened = self.store.0.folder.open_copy(stored.id, Some(stored.checksum));
+        let cause =
+            opened.err().unwrap_or_else(|| crate::seal::damaged("a block fails its checksum"));
+        read_error(&cause)
+    }
+}

@@ -1,0 +1,96 @@
+//! Answers other nodes. Every byte that it sends has just been checked.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::stream::{self, BoxStream};
+use futures::{FutureExt, Stream, StreamExt, TryFutureExt, TryStreamExt};
+use pivotwell_protocol::{
+    Error, FileCall, FileId, FileReply, FileRequest, Result, SqlState, Urgency,
+};
+use pivotwell_transport::flight::FileService;
+use tokio::sync::mpsc;
+
+use crate::folder::Folder;
+use crate::seal::pieces;
+use crate::{FileStore, read_error, write_error};
+
+type Replies = BoxStream<'static, (FileReply, Bytes)>;
+
+impl FileService for FileStore {
+    fn answer(&self, FileCall { disk, request }: FileCall) -> Replies {
+        if disk != self.disk() {
+            let gone = Error::new(SqlState::CONNECTION_FAILURE, "it has another disk now");
+            return stream::iter([last(Err(gone))]).boxed();
+        }
+        match request {
+            FileRequest::Read { id, checksum, range, urgency } => {
+                let pieces = self.clone().pieces(id, checksum, range, urgency);
+                let replies = pieces.map(|piece| match piece {
+                    Ok(bytes) => (FileReply::More, bytes),
+                    Err(error) => last(Err(error)),
+                });
+                replies.chain(stream::iter([last(Ok(FileReply::Done))])).boxed()
+            }
+            FileRequest::Keep { file, urgency } => {
+                let (progress, mut signs) = mpsc::channel(1);
+                let signs = stream::poll_fn(move |cx| signs.poll_recv(cx));
+                let kept = self.clone().keep(file, urgency, progress).map_ok(|()| FileReply::Done);
+                let signs = signs.map(|()| (FileReply::More, Bytes::new()));
+                stream::select(signs, kept.map(last).into_stream()).boxed()
+            }
+            FileRequest::Lacks(mut files) => self.reply(move |folder| {
+                files.retain(|&id| !folder.is_good(id) && folder.verify(id, None, drop).is_err());
+                Ok(FileReply::Lacking(files))
+            }),
+            FileRequest::Remember(stamp) => {
+                self.reply(move |folder| folder.remember(stamp).map(|()| FileReply::Done))
+            }
+            FileRequest::Inventory { fence } => {
+                self.reply(move |folder| folder.inventory(fence).map(FileReply::Inventory))
+            }
+            FileRequest::Remove { inventory, delete, set_aside } => self.reply(move |folder| {
+                folder.remove(inventory, &delete, &set_aside).map(|()| FileReply::Done)
+            }),
+        }
+    }
+}
+
+impl FileStore {
+    fn reply(
+        &self,
+        work: impl FnOnce(&Folder) -> std::io::Result<FileReply> + Send + 'static,
+    ) -> Replies {
+        let store = self.clone();
+        async move { last(store.on_disk(work).await.map_err(write_error)) }.into_stream().boxed()
+    }
+
+    fn pieces(
+        self,
+        id: FileId,
+        checksum: u64,
+        range: Range<u64>,
+        urgency: Urgency,
+    ) -> impl Stream<Item = Result<Bytes>> {
+        let opening = async move {
+            let sealed = Arc::new(self.on_disk(move |it| it.open_copy(id, Some(checksum))).await?);
+            Ok(stream::iter(pieces(range)).then(move |piece| {
+                let (store, sealed) = (self.clone(), sealed.clone());
+                async move {
+                    let read = move |folder: &Folder| {
+                        sealed.read(piece).inspect_err(|cause| folder.suspect(id, cause))
+                    };
+                    let bytes = store.on_disk(read).await?;
+                    store.0.throttle.pace(bytes.len(), urgency).await;
+                    Ok(bytes)
+                }
+            }))
+        };
+        opening.try_flatten_stream().map_err(|cause| read_error(&cause))
+    }
+}
+
+fn last(outcome: Result<FileReply>) -> (FileReply, Bytes) {
+    (outcome.unwrap_or_else(FileReply::Failed), Bytes::new())
+}

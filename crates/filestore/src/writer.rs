@@ -1,0 +1,158 @@
+//! Where a write to a stored table puts its files: on this disk, and on a few others.
+//!
+//! A file is reported only when all of its copies are synced. The others go to the disks that follow
+//! this one in the order of ids. That keeps the sets of disks that share a file few, so that in a
+//! large cluster most pairs of failures lose nothing.
+
+use std::io::{self, Write};
+use std::sync::Arc;
+
+use datafusion::common::Result as Raised;
+use futures::future::{BoxFuture, join_all};
+use futures::{FutureExt, TryFutureExt};
+use pivotwell_operators::failure::raise;
+use pivotwell_operators::write::{Destination, Draft};
+use pivotwell_protocol::{
+    Bytes, Error, Failure, File, FileId, FileRequest, Holder, Result, SqlState, Stored,
+    TableTarget, Urgency,
+};
+use rand::seq::SliceRandom;
+
+use crate::folder::Incoming;
+use crate::seal::seal;
+use crate::{FileStore, write_error};
+
+/// How many of the following disks a file's other copies are spread over.
+const NEIGHBOURS: usize = 8;
+
+#[derive(Clone)]
+struct Table {
+    store: FileStore,
+    own: Arc<Holder>,
+    target: Arc<TableTarget>,
+}
+
+struct TableDraft {
+    table: Table,
+    incoming: Incoming,
+}
+
+/// A copy that is deleted unless it turns out to be wanted.
+struct Provisional {
+    store: FileStore,
+    id: Option<FileId>,
+}
+
+impl FileStore {
+    /// `own` says how others reach this worker.
+    pub fn destination(&self, target: &TableTarget, own: Holder) -> Arc<dyn Destination> {
+        Arc::new(Table { store: self.clone(), own: own.into(), target: target.clone().into() })
+    }
+}
+
+impl Destination for Table {
+    fn create(&self) -> Raised<Box<dyn Draft>> {
+        let incoming = self.store.0.folder.incoming();
+        let incoming = incoming.map_err(|cause| raise(Failure::Worker(write_error(cause))))?;
+        Ok(Box::new(TableDraft { table: self.clone(), incoming }))
+    }
+}
+
+impl Write for TableDraft {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.incoming.write(bytes)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+impl Draft for TableDraft {
+    fn publish(self: Box<Self>) -> BoxFuture<'static, Raised<File>> {
+        self.table.publish(self.incoming).map_err(|error| raise(Failure::Worker(error))).boxed()
+    }
+}
+
+impl Table {
+    async fn publish(self, incoming: Incoming) -> Result<File> {
+        let id = FileId { write: self.target.write, part: rand::random() };
+        let mut provisional = Provisional { store: self.store.clone(), id: Some(id) };
+        let sealing = self.store.on_disk(move |folder| {
+            let checksum = seal(incoming.file(), id)?;
+            let admitted = folder.admit(incoming, id)?;
+            Ok((checksum, Bytes(admitted.metadata()?.len()), admitted))
+        });
+        let (checksum, size, admitted) = sealing.await.map_err(write_error)?;
+        let held_by = |holders| File {
+            location: id.location(&self.target.table),
+            size,
+            stored: Some(Stored { id, checksum, holders }),
+            ..File::default()
+        };
+        let keeps_own = self.target.disks.iter().any(|holder| holder.disk == self.own.disk);
+        let syncing = self.store.on_disk(move |folder| folder.vouch_for(id, &admitted));
+        let wanted = self.target.copies - usize::from(keeps_own);
+        let copying = self.copy(held_by(vec![self.own.clone()]).into(), wanted);
+        let ((), mut holders) = futures::try_join!(syncing.map_err(write_error), copying)?;
+        if keeps_own {
+            holders.insert(0, self.own.clone());
+            provisional.id = None;
+        }
+        Ok(held_by(holders))
+    }
+
+    /// Has `wanted` other disks keep the file. For one that will not, it asks the next.
+    async fn copy(&self, file: Arc<File>, wanted: usize) -> Result<Vec<Arc<Holder>>> {
+        let mut candidates = self.candidates().into_iter();
+        let (mut holders, mut refusals) = (Vec::new(), Vec::new());
+        while holders.len() < wanted {
+            let asked: Vec<_> = candidates.by_ref().take(wanted - holders.len()).collect();
+            if asked.is_empty() {
+                return Err(too_few_copies(&self.target, &refusals));
+            }
+            let request = FileRequest::Keep { file: file.clone(), urgency: Urgency::Statement };
+            let asking = asked.iter().map(|it| self.store.0.peers.ask(it, request.clone()));
+            for (answer, holder) in join_all(asking).await.into_iter().zip(asked) {
+                match answer {
+                    Ok(_) => holders.push(holder),
+                    Err(error) => {
+                        self.store.blame(&holder, &error);
+                        refusals.push((holder, error));
+                    }
+                }
+            }
+        }
+        Ok(holders)
+    }
+
+    fn candidates(&self) -> Vec<Arc<Holder>> {
+        let disks = &self.target.disks;
+        let (before, after) = disks.split_at(disks.partition_point(|it| it.disk <= self.own.disk));
+        let mut ring: Vec<_> = after.iter().chain(before).cloned().collect();
+        ring.truncate(2 * NEIGHBOURS + self.target.copies);
+        let neighbours = NEIGHBOURS.min(ring.len());
+        ring[..neighbours].shuffle(&mut rand::rng());
+        self.store.others(ring)
+    }
+}
+
+impl Drop for Provisional {
+    fn drop(&mut self) {
+        if let Some(id) = self.id {
+            let shared = self.store.0.clone();
+            // What is left behind is an orphan, which a coordinator will have removed.
+            self.store.0.network.spawn_blocking(move || drop(shared.folder.delete(id)));
+        }
+    }
+}
+
+fn too_few_copies(target: &TableTarget, refusals: &[(Arc<Holder>, Error)]) -> Error {
+    let TableTarget { table, copies, .. } = target;
+    let full = refusals.iter().map(|it| &it.1).find(|it| it.state == SqlState::DISK_FULL);
+    let reasons = refusals.iter().map(|(holder, error)| format!("{}: {error}.", holder.name));
+    let message = format!("too few workers could store the {copies} copies of \"{table}\"");
+    let other = Error::new(SqlState::INSUFFICIENT_RESOURCES, message)
+        .with_hint("Look at system.workers, and check the network between the nodes.");
+    full.cloned().unwrap_or(other).with_detail(reasons.collect::<Vec<_>>().join(" "))
+}

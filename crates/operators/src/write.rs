@@ -1,0 +1,175 @@
+//! Writes a slice's rows as Parquet files, and yields one row for each file.
+//!
+//! Those rows are the query's result. The ledger commits one attempt a slice and releases its rows
+//! once, so the files that the result names hold every row exactly once. Whatever other attempts
+//! have written is named nowhere.
+
+use std::io::{self, Write};
+use std::sync::Arc;
+
+use arrow::array::{AsArray, BinaryArray, RecordBatch};
+use arrow::datatypes::{DataType, SchemaRef};
+use datafusion::common::{DataFusionError, Result};
+use datafusion::execution::memory_pool::{MemoryConsumer, MemoryReservation};
+use datafusion::execution::{SendableRecordBatchStream, TaskContext};
+use futures::TryStreamExt;
+use futures::future::BoxFuture;
+use parquet::arrow::ArrowWriter;
+use parquet::basic::Compression;
+use parquet::errors::ParquetError;
+use parquet::file::metadata::{ColumnChunkMetaData, ParquetMetaData};
+use parquet::file::properties::WriterProperties;
+use pivotwell_protocol::{Bytes, Error, Failure, File, Rows, SqlState, WrittenFile};
+
+use crate::disk::unwritable;
+use crate::failure::raise;
+use crate::pace::Pace;
+
+/// The type of the one column of the result.
+pub const WRITTEN_FILE: DataType = DataType::Binary;
+
+/// A slice that writes more than this goes on in another file.
+const LARGEST_FILE_BYTES: usize = 128 << 20;
+const ROW_GROUP_ROWS: usize = 1 << 18;
+/// A row group is held in memory until it is complete.
+const ROW_GROUP_BYTES: usize = 32 << 20;
+const DICTIONARY_BYTES: usize = 128 << 10;
+
+/// Where files are made.
+pub trait Destination: Send + Sync {
+    /// Begins a file under a name that no other attempt can have.
+    fn create(&self) -> Result<Box<dyn Draft>>;
+}
+
+/// A file that nobody can read yet. Dropping it leaves nothing behind. An error of its own that
+/// wraps a [`DataFusionError`] reaches the scheduler as that error.
+pub trait Draft: Write + Send {
+    /// Completes when the file will outlast a crash.
+    fn publish(self: Box<Self>) -> BoxFuture<'static, Result<File>>;
+}
+
+/// Writes all of `batches`, whose columns are those of `schema` by position. With no rows, there
+/// is no file. The batch that it returns has the one column of `result`.
+pub async fn write_files(
+    mut batches: SendableRecordBatchStream,
+    schema: SchemaRef,
+    destination: Arc<dyn Destination>,
+    result: SchemaRef,
+    context: Arc<TaskContext>,
+) -> Result<RecordBatch> {
+    let consumer = MemoryConsumer::new("writing a file").with_can_spill(true);
+    let reservation = consumer.register(context.memory_pool());
+    let (mut open, mut written, mut pace) = (None, Vec::new(), Pace::new());
+    while let Some(batch) = batches.try_next().await? {
+        if batch.num_rows() == 0 {
+            continue;
+        }
+        let mut writer = open.take().map_or_else(|| begin(&*destination, &schema), Ok)?;
+        append(&mut writer, &named(batch, &schema)?, &reservation)?;
+        if writer.bytes_written() < LARGEST_FILE_BYTES {
+            open = Some(writer);
+        } else {
+            written.push(finish(writer, &reservation).await?);
+        }
+        pace.tick().await;
+    }
+    drop(batches);
+    if let Some(writer) = open {
+        written.push(finish(writer, &reservation).await?);
+    }
+    let encoded = written.iter().map(postcard::to_stdvec).collect::<Result<Vec<_>, _>>();
+    let encoded = encoded.map_err(|cause| DataFusionError::Internal(cause.to_string()))?;
+    Ok(RecordBatch::try_new(result, vec![Arc::new(BinaryArray::from_iter_values(encoded))])?)
+}
+
+/// The files that a batch of the result names.
+pub fn written_files(batch: &RecordBatch) -> Result<Vec<WrittenFile>, Error> {
+    let column = batch.columns().first().and_then(|column| column.as_binary_opt::<i32>());
+    let column = column.ok_or_else(|| Error::internal("a write yielded rows, not files"))?;
+    let decode = |row: Option<&[u8]>| postcard::from_bytes(row.unwrap_or_default());
+    column.iter().map(|row| decode(row).map_err(Error::internal)).collect()
+}
+
+/// For each top-level column, the bytes of its values once decoded, as nearly as a footer tells.
+pub fn value_bytes(footer: &ParquetMetaData) -> Vec<Bytes> {
+    let decoded = |chunk: &ColumnChunkMetaData| {
+        chunk.unencoded_byte_array_data_bytes().unwrap_or(chunk.uncompressed_size())
+    };
+    let leaves = footer.file_metadata().schema_descr();
+    let mut bytes = vec![Bytes(0); leaves.root_schema().get_fields().len()];
+    for group in footer.row_groups() {
+        for (leaf, chunk) in group.columns().iter().enumerate() {
+            bytes[leaves.get_column_root_idx(leaf)] += Bytes(decoded(chunk).max(0) as u64);
+        }
+    }
+    bytes
+}
+
+/// The writer gives no way to take its file back together with the footer, so this lends it.
+struct Lent(Option<Box<dyn Draft>>);
+
+type Writer = ArrowWriter<Lent>;
+
+impl Write for Lent {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.0.as_mut().ok_or(io::ErrorKind::BrokenPipe)?.write(bytes)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        self.0.as_mut().map_or(Ok(()), Write::flush)
+    }
+}
+
+fn begin(destination: &dyn Destination, schema: &SchemaRef) -> Result<Writer> {
+    let properties = WriterProperties::builder()
+        .set_compression(Compression::SNAPPY)
+        .set_max_row_group_row_count(Some(ROW_GROUP_ROWS))
+        .set_dictionary_page_size_limit(DICTIONARY_BYTES)
+        .build();
+    let draft = Lent(Some(destination.create()?));
+    ArrowWriter::try_new(draft, schema.clone(), Some(properties)).map_err(failed)
+}
+
+fn named(batch: RecordBatch, schema: &SchemaRef) -> Result<RecordBatch> {
+    let mut columns = schema.fields().iter().zip(batch.columns());
+    if let Some((field, _)) = columns.find(|it| !it.0.is_nullable() && it.1.null_count() > 0) {
+        let message =
+            format!("null value in column \"{}\" violates not-null constraint", field.name());
+        return Err(raise(Failure::Query(Error::new(SqlState::NOT_NULL_VIOLATION, message))));
+    }
+    Ok(RecordBatch::try_new(schema.clone(), batch.into_parts().1)?)
+}
+
+/// A row group ends early when there is no memory for more of it.
+fn append(writer: &mut Writer, batch: &RecordBatch, reservation: &MemoryReservation) -> Result<()> {
+    writer.write(batch).map_err(failed)?;
+    let held = writer.memory_size();
+    if held > ROW_GROUP_BYTES || reservation.try_resize(held).is_err() {
+        writer.flush().map_err(failed)?;
+        reservation.free();
+    }
+    Ok(())
+}
+
+async fn finish(mut writer: Writer, reservation: &MemoryReservation) -> Result<WrittenFile> {
+    let footer = writer.finish().map_err(failed)?;
+    writer.sync().map_err(|cause| failed(cause.into()))?;
+    let draft = writer.inner_mut().0.take();
+    let draft = draft.ok_or_else(|| DataFusionError::Internal("a file ended twice".into()))?;
+    drop(writer);
+    reservation.free();
+    let row_groups = footer.row_groups().iter();
+    let row_groups =
+        row_groups.map(|it| (Rows(it.num_rows() as u64), Bytes(it.total_byte_size() as u64)));
+    let (row_groups, value_bytes) = (row_groups.collect(), value_bytes(&footer));
+    Ok(WrittenFile { file: draft.publish().await?, row_groups, value_bytes })
+}
+
+fn failed(error: ParquetError) -> DataFusionError {
+    let ParquetError::External(cause) = error else { return error.into() };
+    match cause.downcast::<io::Error>().map(|cause| cause.downcast::<DataFusionError>()) {
+        Ok(Ok(own)) => own,
+        Ok(Err(cause)) => unwritable(&cause),
+        Err(other) => DataFusionError::External(other),
+    }
+}

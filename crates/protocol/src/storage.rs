@@ -1,0 +1,208 @@
+//! Stored files: what they are called, who holds them, and what a holder can be asked.
+//!
+//! A file never changes, and its id is never used again. A copy belongs to a disk, whatever the
+//! name or the address of the worker that has that disk now.
+
+use std::fmt;
+use std::hash::{Hash, Hasher};
+use std::ops::Range;
+use std::str::FromStr;
+use std::sync::Arc;
+
+use derive_more::Display;
+use serde::{Deserialize, Serialize};
+
+use crate::{Bytes, Error, File, Rows};
+
+/// A worker's folder of stored files. It is drawn at random when the folder is made, so a worker
+/// whose disk was emptied has a new one.
+#[derive(Clone, Copy, Debug, Default, Display, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Serialize, Deserialize)]
+#[display("{_0:016x}")]
+pub struct DiskId(pub u64);
+
+/// A disk, as one run of a worker has it. Between two runs, anything may have happened to it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Mount {
+    pub id: DiskId,
+    pub run: u64,
+}
+
+/// One run of one coordinator. It is drawn at random, so a catalog that is put back to an earlier
+/// state never gives out the same one again.
+#[derive(Clone, Copy, Debug, Default, Display, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Serialize, Deserialize)]
+#[display("{_0:016x}")]
+pub struct EpochId(pub u64);
+
+/// One statement that writes, numbered within the epoch that runs it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Serialize, Deserialize)]
+pub struct WriteId {
+    pub epoch: EpochId,
+    pub number: u64,
+}
+
+/// Each attempt draws `part` at random, so no two attempts ever write the same file.
+#[derive(Clone, Copy, Default, Display, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Serialize, Deserialize)]
+#[display("{}-{}-{part:016x}", write.epoch, write.number)]
+pub struct FileId {
+    pub write: WriteId,
+    pub part: u64,
+}
+
+/// A commit in the catalog's history. Each disk remembers the latest that it was told of, and a
+/// catalog that does not know that commit is older than the disk's files.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Stamp {
+    pub revision: u64,
+    pub epoch: EpochId,
+}
+
+/// A disk, and the worker that had it last.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Holder {
+    pub disk: DiskId,
+    pub name: String,
+    pub address: String,
+}
+
+/// What a stored file must hold, and where to look for it. Two are equal wherever they lie.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Stored {
+    pub id: FileId,
+    /// Covers the footer and the checksums of all blocks.
+    pub checksum: u64,
+    /// In the order in which to try them.
+    pub holders: Vec<Arc<Holder>>,
+}
+
+/// Where a query's rows go, if not to its client.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Target {
+    Table(TableTarget),
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct TableTarget {
+    pub write: WriteId,
+    pub table: String,
+    pub copies: usize,
+    /// The disks that may be given a copy, in the order of their ids.
+    pub disks: Vec<Arc<Holder>>,
+}
+
+/// One row of the result of a query that has a [`Target`]: a whole file, synced with its copies.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct WrittenFile {
+    pub file: File,
+    /// The rows of each row group, and its uncompressed size.
+    pub row_groups: Vec<(Rows, Bytes)>,
+    /// For each column, the bytes of its values once decoded.
+    pub value_bytes: Vec<Bytes>,
+}
+
+/// A request to the worker that has `disk`. Any other worker refuses it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct FileCall {
+    pub disk: DiskId,
+    pub request: FileRequest,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum FileRequest {
+    /// These bytes, verified before they are sent.
+    Read { id: FileId, checksum: u64, range: Range<u64>, urgency: Urgency },
+    /// Have a verified and synced copy: the one at hand if it is good, or else one of a holder's.
+    Keep { file: Arc<File>, urgency: Urgency },
+    /// Answered with those of the files of which the disk has no good copy.
+    Lacks(Vec<FileId>),
+    /// Remember this commit, on disk, unless a later one is remembered.
+    Remember(Stamp),
+    /// If `fence`, no [`Self::Remove`] that rests on an earlier inventory is obeyed from now on.
+    Inventory { fence: bool },
+    /// `set_aside` are moved to a folder that only a person empties.
+    Remove { inventory: u64, delete: Vec<FileId>, set_aside: Vec<FileId> },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Urgency {
+    /// A statement waits for it.
+    Statement,
+    /// It is slowed down while the worker has queries to run.
+    Background,
+}
+
+/// Any number of `More`, and then one of the others.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum FileReply {
+    /// A sign of progress. The bytes of a read come with these.
+    More,
+    Done,
+    Lacking(Vec<FileId>),
+    Inventory(Inventory),
+    Failed(Error),
+}
+
+/// What is on a disk.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Inventory {
+    pub serial: u64,
+    pub stamp: Option<Stamp>,
+    /// How much more it can store.
+    pub room: Bytes,
+    pub copies: Vec<(FileId, Bytes, Health)>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Health {
+    /// Not read whole since the worker started, or since the file was touched.
+    Unverified,
+    Good,
+    Damaged,
+}
+
+impl WrittenFile {
+    pub fn rows(&self) -> Rows {
+        self.row_groups.iter().map(|group| group.0).sum()
+    }
+}
+
+impl FileId {
+    /// How messages name the file. On a disk it has the same name, without the table's.
+    pub fn location(self, table: &str) -> String {
+        format!("{table}/{self}.parquet")
+    }
+}
+
+impl fmt::Debug for FileId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        fmt::Display::fmt(self, f)
+    }
+}
+
+impl FromStr for FileId {
+    type Err = ();
+
+    fn from_str(text: &str) -> Result<Self, ()> {
+        let mut parts = text.split('-');
+        let mut next = |radix| u64::from_str_radix(parts.next().ok_or(())?, radix).map_err(drop);
+        let write = WriteId { epoch: EpochId(next(16)?), number: next(10)? };
+        Some(Self { write, part: next(16)? }).filter(|id| id.to_string() == text).ok_or(())
+    }
+}
+
+impl PartialEq for Stored {
+    fn eq(&self, other: &Self) -> bool {
+        self.id == other.id
+    }
+}
+
+impl Eq for Stored {}
+
+impl Hash for Stored {
+    fn hash<H: Hasher>(&self, state: &mut H) {
+        self.id.hash(state);
+    }
+}

@@ -1,0 +1,36 @@
+//! Ends the result's pipeline in Parquet files, if the query has a target.
+
+use std::sync::Arc;
+
+use datafusion::common::Result;
+use futures::{FutureExt, StreamExt};
+use pivotwell_operators::write::{Destination, write_files};
+use pivotwell_protocol::{Layout, Sink, Target};
+
+use super::stream::StreamExec;
+use super::{Plan, Surroundings, select};
+use crate::program::Writing;
+
+/// Where a worker puts the files of each kind of target.
+pub type Destinations = dyn Fn(&Target) -> Result<Arc<dyn Destination>> + Send + Sync;
+
+/// The plan whose rows are to be stored, and how.
+pub(super) fn if_asked(
+    rows: Plan,
+    sink: &Sink,
+    surroundings: &Surroundings,
+) -> Result<(Plan, Sink)> {
+    let program = &surroundings.program;
+    let writing = program.writing().filter(|_| sink.layout == Layout::Result);
+    let Some(Writing { target, schema, files }) = writing.cloned() else {
+        return Ok((rows, sink.clone()));
+    };
+    let destination = (surroundings.destinations)(&target)?;
+    let (rows, result) = (select(program, rows, &sink.columns)?, program.schema(&[files])?);
+    let yielded = result.clone();
+    let exec = StreamExec::new("WriteExec", rows, move |batches, context| {
+        let (schema, destination, result) = (schema.clone(), destination.clone(), result.clone());
+        write_files(batches, schema, destination, result, context).into_stream().boxed()
+    });
+    Ok((Arc::new(exec.with_schema(yielded)), Sink { columns: vec![files], ..sink.clone() }))
+}
