@@ -6,11 +6,12 @@
 mod narrator;
 
 use std::path::Path;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
 use indicatif::HumanCount;
+use itertools::Itertools;
 use pivotwell_freight::{Freight, Part};
 
 use crate::cluster::{self, Cluster};
@@ -117,18 +118,19 @@ async fn compare(analyst: &Analyst, adaptive: &Answer) -> Result<()> {
 }
 
 async fn survive(cluster: &mut Cluster, analyst: &Analyst, expected: &Answer) -> Result<()> {
-    chapter("5. The same join again, while a worker is killed");
+    chapter("5. The same join again, and a worker is killed in mid-pivot");
     let (watcher, started) = (Analyst::connect(cluster.sql_address()).await?, Instant::now());
     let mut join = std::pin::pin!(analyst.ask(JOIN));
-    let victim = tokio::select! {
-        victim = busy_worker(&watcher, expected.took / 4) => victim?,
+    let (pivot, victim) = tokio::select! {
+        moment = pivot_and_busy_worker(&watcher) => moment?,
         answer = &mut join => {
             answer?;
             bail!("the join ended before a worker could be killed: try a larger --scale");
         }
     };
     cluster.kill(&victim);
-    say(&format!("Sent SIGKILL to {victim}, {:.1?} into the query.", started.elapsed()));
+    let moment = started.elapsed();
+    say(&format!("The log showed {pivot} after {moment:.1?}, so {victim} got SIGKILL at once."));
     let answer = join.await?;
     answer.print();
     ensure!(answer.rows == expected.rows, "the answer differs after a worker was killed");
@@ -143,13 +145,18 @@ async fn survive(cluster: &mut Cluster, analyst: &Analyst, expected: &Answer) ->
     analyst.show(&history).await.map(drop)
 }
 
-/// The name of a worker that is running a task, once `head_start` has given it something to lose.
-async fn busy_worker(watcher: &Analyst, head_start: Duration) -> Result<String> {
-    tokio::time::sleep(head_start).await;
+/// Waits until the running join changes its strategy or its sides. Returns that pivot, and the
+/// worker that has the most tasks at that moment.
+async fn pivot_and_busy_worker(watcher: &Analyst) -> Result<(String, String)> {
+    let question = "\
+        SELECT a.kind, w.name
+        FROM system.adaptations a JOIN system.queries q USING (query_id), system.workers w
+        WHERE q.state = 'running' AND a.kind IN ('broadcast_to_shuffle', 'swap_sides')
+        ORDER BY w.running_tasks DESC LIMIT 1";
     loop {
-        let busy = watcher.ask("SELECT name FROM system.workers WHERE running_tasks > 0").await?;
-        if let Some(name) = busy.rows.into_iter().flatten().flatten().next() {
-            return Ok(name);
+        let found = watcher.ask(question).await?.rows.into_iter().flatten().flatten();
+        if let Some(pair) = found.collect_tuple() {
+            return Ok(pair);
         }
     }
 }
