@@ -55,18 +55,14 @@ struct Watch {
 /// jemalloc, watched. Unless it is the global allocator, a worker goes by its reservations alone.
 pub struct Allocator;
 
+// `alloc_zeroed` is left to the default, which fills the block. jemalloc's own would give a used
+// block's pages back to the system, and each of them would then fault.
+//
 // SAFETY: every call is passed on unchanged, and `count` neither allocates nor unwinds.
 unsafe impl GlobalAlloc for Allocator {
     #[inline]
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
         let block = unsafe { Jemalloc.alloc(layout) };
-        count(layout.size(), 0);
-        block
-    }
-
-    #[inline]
-    unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
-        let block = unsafe { Jemalloc.alloc_zeroed(layout) };
         count(layout.size(), 0);
         block
     }
