@@ -67,7 +67,12 @@ impl Distinct {
     pub fn insert(&mut self, hash: u64) {
         // The rows of one slice often share their top bits, which chose their bucket.
         let mixed = (hash ^ (hash >> 29)).wrapping_mul(0xbf58_476d_1ce4_e5b9);
-        self.0.insert_hash(mixed ^ (mixed >> 32));
+        let mixed = mixed ^ (mixed >> 32);
+        // Hardly any hash raises its register, and looking costs a fraction of inserting.
+        let register = self.0.parts().0[(mixed >> (64 - PRECISION)) as usize];
+        if mixed.trailing_zeros() >= u32::from(register) {
+            self.0.insert_hash(mixed);
+        }
     }
 
     pub fn merge(&mut self, other: &Self) {
