@@ -119,7 +119,7 @@ impl Slicer<'_> {
         // An estimate of fan-out may be far off, so it can only add so many until it was counted.
         let slots = self.costs.slots();
         let guessed =
-            if self.pipeline.source.fans_out { MOST_SLICES_FOR_FAN_OUT } else { slots * 32 };
+            if self.pipeline.source.fans_out { MOST_SLICES_FOR_FAN_OUT } else { slots * 8 };
         let certain = extra + cost::scan(*input_rows, 100.0);
         let (task, waves) = match self.facts.to_files && sink.layout == Layout::Result {
             true => (FILE_WORK, FILE_WAVES),
