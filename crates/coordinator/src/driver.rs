@@ -20,6 +20,7 @@ use parking_lot::Mutex;
 use pivotwell_catalog::Catalog;
 use pivotwell_planner::query::Query;
 use pivotwell_planner::{Capacity, Planner};
+use pivotwell_protocol::picture::Progress;
 use pivotwell_protocol::{Bytes, Error, QueryId, Report, Result, Settings, Totals, WorkerId};
 use pivotwell_scheduler::{Event, Limits, Liveness, Scheduler, Wait};
 use pivotwell_sql::lower::Lowered;
@@ -103,6 +104,7 @@ impl Driver {
             slots: worker.hello.slots,
             memory_budget: worker.hello.memory_budget,
             memory_peak: worker.memory_peak,
+            memory_resident: worker.memory_resident,
             running_tasks: worker.running.len() as u32,
         });
         rows.collect()
@@ -114,6 +116,11 @@ impl Driver {
 
     pub fn wait(&self, query: QueryId) -> Option<Wait> {
         self.scheduler.lock().wait(query)
+    }
+
+    /// Of a query that this coordinator is running.
+    pub fn progress(&self, query: QueryId) -> Option<Progress> {
+        self.scheduler.lock().progress(query)
     }
 
     fn post(&self, message: Message) {

@@ -253,7 +253,7 @@ impl Planner {
         format!("Join {id} {strategy} {name}{keeping}")
     }
 
-    fn describe_condition(&self, keys: &[JoinKey], residual: &[ExprId]) -> String {
+    pub(crate) fn describe_condition(&self, keys: &[JoinKey], residual: &[ExprId]) -> String {
         let equalities = keys.iter().map(|key| {
             let equals = if key.null_safe { "is not distinct from" } else { "=" };
             format!("{} {equals} {}", self.names(&[key.probe]), self.names(&[key.build]))
@@ -265,7 +265,7 @@ impl Planner {
     }
 
     /// Nothing for an operator that only renames.
-    fn describe_operator(&self, operator: &Operator) -> Option<String> {
+    pub(crate) fn describe_operator(&self, operator: &Operator) -> Option<String> {
         let first =
             |fetch: &Option<u64>| fetch.map(|fetch| format!(", first {fetch}")).unwrap_or_default();
         let by = |keys: &[ColumnId]| {
@@ -307,7 +307,7 @@ impl Planner {
         })
     }
 
-    fn names(&self, columns: &[ColumnId]) -> String {
+    pub(crate) fn names(&self, columns: &[ColumnId]) -> String {
         columns
             .iter()
             .map(|column| self.facts.columns[column.index()].name.as_str())
@@ -315,7 +315,7 @@ impl Planner {
             .join(", ")
     }
 
-    fn texts(&self, exprs: impl Iterator<Item = ExprId>, between: &str) -> String {
+    pub(crate) fn texts(&self, exprs: impl Iterator<Item = ExprId>, between: &str) -> String {
         exprs.map(|expr| self.facts.expr(expr).text.as_str()).collect::<Vec<_>>().join(between)
     }
 }

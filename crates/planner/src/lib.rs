@@ -16,6 +16,7 @@ mod graph;
 mod launch;
 mod legality;
 mod order;
+mod picture;
 mod pipeline;
 mod pivots;
 mod plan;
@@ -31,6 +32,7 @@ mod tests;
 mod translate;
 
 pub use cost::Capacity;
+pub use picture::Versions;
 pub use pivots::MAX_PIVOTS_PER_JOIN;
 pub use planner::{Command, Planner};
 pub use stage::{PlannedSlice, Relay, Stage};

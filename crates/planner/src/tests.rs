@@ -1,5 +1,7 @@
 //! Each test states what the catalog says and what is true, and names the pivot that must follow.
 
+mod pictures;
+
 use std::sync::Arc;
 
 use pivotwell_protocol::{
@@ -8,7 +10,7 @@ use pivotwell_protocol::{
 };
 
 use crate::query::{Column, Equality, JoinType, ListedFile, Query, Relation, Table};
-use crate::{Capacity, Command, Planner, Stage};
+use crate::{Capacity, Command, Planner, Stage, Versions};
 
 const CLUSTER: Capacity = Capacity { workers: 4, slots: 12, worker_memory: Bytes::mib(4096) };
 const ROW_GROUP: u64 = 100_000;
@@ -62,20 +64,23 @@ struct Story {
     /// The stages and slices that may still commit, oldest first.
     pending: Vec<(usize, usize)>,
     pivots: Vec<Adaptation>,
+    versions: Versions,
 }
 
 impl Story {
     fn new(tables: &[Declared], settings: Settings) -> Self {
         let planner = Planner::new(star(tables), settings, CLUSTER);
         let names = tables.iter().map(|table| table.0).collect();
-        let mut story =
-            Self { planner, names, stages: Vec::new(), pending: Vec::new(), pivots: Vec::new() };
+        let (stages, pending, pivots, versions) = Default::default();
+        let mut story = Self { planner, names, stages, pending, pivots, versions };
+        story.obey(Vec::new());
         let commands = story.planner.start();
         story.obey(commands);
         story
     }
 
     fn obey(&mut self, commands: Vec<Command>) {
+        self.versions.observe(&self.planner, &commands);
         for command in commands {
             match command {
                 Command::Record(pivot) => self.pivots.push(pivot),

@@ -7,6 +7,7 @@ mod fragment;
 mod identity;
 mod ids;
 mod message;
+pub mod picture;
 mod settings;
 mod sketch;
 mod slice;

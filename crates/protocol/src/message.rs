@@ -134,6 +134,7 @@ pub struct Hello {
 pub struct Heartbeat {
     /// The process's peak resident memory.
     pub memory_peak: Bytes,
+    pub memory_resident: Bytes,
     pub running: Vec<(QueryId, AttemptId, Counts)>,
 }
 

@@ -6,6 +6,8 @@ use pivotwell_protocol::{
     WorkerId,
 };
 
+use crate::trace::Trace;
+
 #[derive(Debug)]
 pub enum Event {
     Submitted {
@@ -88,5 +90,6 @@ pub enum Action {
         outcome: Result<()>,
         totals: Totals,
         planner: Box<Planner>,
+        trace: Box<Trace>,
     },
 }

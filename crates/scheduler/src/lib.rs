@@ -17,9 +17,11 @@ mod release;
 mod run;
 mod scheduler;
 mod shares;
+mod trace;
 mod workers;
 
 pub use admission::{Limits, Wait};
 pub use event::{Action, Event};
 pub use scheduler::Scheduler;
+pub use trace::Trace;
 pub use workers::{Liveness, Worker};

@@ -166,10 +166,12 @@ impl Run {
         if self.opened.insert(worker) {
             cx.send(worker, Order::Open { query, program: self.program.clone() });
         }
-        let attempt = self.ledger.begin(Attempt { stage, slice, worker, started_at: cx.now });
         if let Some((entry, on)) = self.ledger.stages.get_mut(&stage).zip(cx.workers.get(worker)) {
             entry.locality.note_start(slice, on, cx.now);
         }
+        let begun = Attempt { stage, slice, worker, started_at: cx.now };
+        let attempt = self.ledger.begin(begun);
+        self.trace.began(attempt, begun, cx.workers.get(worker).map_or("", |it| &it.hello.name));
         let planned = &self.ledger.stages[&stage].stage;
         let task = Task {
             query,

@@ -9,6 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use pivotwell_planner::Planner;
+use pivotwell_protocol::picture::AttemptOutcome;
 use pivotwell_protocol::{
     ALL_BUCKETS, AttemptId, Error, ExchangeId, Failure, Join, JoinId, Order, SqlState, StageId,
     Step, Task, WorkerId,
@@ -73,6 +74,7 @@ impl Suspicions {
 impl Run {
     pub fn failed(&mut self, cx: &mut Context<'_>, id: AttemptId, failure: Failure) {
         let Some(attempt) = self.abandon(cx, id) else { return };
+        self.trace.fault(cx.now, Some(attempt.worker), &failure);
         let error = match failure {
             Failure::Query(error) => return self.fail(error),
             Failure::Refused { join, needed, available } => {
@@ -120,6 +122,7 @@ impl Run {
     /// Gives up an attempt, so that its slice is tried again.
     fn abandon(&mut self, cx: &mut Context<'_>, id: AttemptId) -> Option<Attempt> {
         let attempt = self.ledger.withdraw(id)?;
+        self.trace.ended(cx.now, id, AttemptOutcome::Failed);
         self.totals.attempts_retried += 1;
         self.dismiss(cx, vec![(id, attempt.worker)]);
         Some(attempt)
@@ -153,6 +156,8 @@ impl Run {
 
     /// The worker has gone or fallen silent.
     pub fn do_without(&mut self, cx: &mut Context<'_>, worker: WorkerId) {
+        let what = if cx.workers.get(worker).is_some() { "fell silent" } else { "left" };
+        self.trace.fault(cx.now, Some(worker), what);
         self.abandon_where(cx, |_, attempt| attempt.worker == worker);
         self.lose_outputs(cx, worker);
     }
@@ -223,6 +228,11 @@ impl Run {
             return self.fail(unrepeatable(lost_with));
         }
         self.starts += 1;
+        self.trace.fault(
+            cx.now,
+            None,
+            format_args!("started over: rows were lost with {lost_with}"),
+        );
         self.totals.attempts_retried += 1;
         self.releases = Releases::default();
         let dismissed = self.ledger.clear();

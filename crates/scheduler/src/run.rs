@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use pivotwell_planner::{Command, Planner};
+use pivotwell_protocol::picture::AttemptOutcome;
 use pivotwell_protocol::{
     Adaptation, AttemptId, Counts, Error, ExchangeId, Failure, Finished, Order, PlanVersion,
     QueryId, Result, Totals, WorkerId,
@@ -15,6 +16,7 @@ use crate::ledger::{Dismissed, Ledger, Slice};
 use crate::recovery::Suspicions;
 use crate::release::{Page, Releases};
 use crate::shares::Shares;
+use crate::trace::Trace;
 use crate::workers::Workers;
 
 /// What a query may see and do during one step.
@@ -42,6 +44,7 @@ pub struct Run {
     pub releases: Releases,
     pub suspicions: Suspicions,
     pub totals: Totals,
+    pub trace: Box<Trace>,
     /// The workers that have been sent the program.
     pub opened: BTreeSet<WorkerId>,
     /// Result attempts that have finished on their workers, and are being fetched.
@@ -68,6 +71,7 @@ impl Run {
             releases: Releases::default(),
             suspicions: Suspicions::default(),
             totals: Totals { plan_version: PlanVersion(1), ..Totals::default() },
+            trace: Box::default(),
             opened: BTreeSet::new(),
             collecting: BTreeMap::new(),
             service: Duration::ZERO,
@@ -89,7 +93,7 @@ impl Run {
         tell: impl FnOnce(&mut Planner) -> Vec<Command>,
     ) {
         let query = self.id;
-        for command in tell(&mut self.planner) {
+        for command in self.trace.consult(cx.now, &mut self.planner, tell) {
             match command {
                 Command::Record(adaptation) => {
                     self.totals.plan_version = adaptation.version;
@@ -118,6 +122,7 @@ impl Run {
 
     pub fn dismiss(&mut self, cx: &mut Context<'_>, dismissed: Dismissed) {
         for (attempt, worker) in dismissed {
+            self.trace.ended(cx.now, attempt, AttemptOutcome::Dismissed);
             cx.send(worker, Order::Cancel { query: self.id, attempt });
         }
     }
@@ -213,6 +218,7 @@ impl Run {
                 self.suspicions.compare(&attempt, &self.ledger.attempts[rival], cx.now)
             });
         }
+        self.trace.ended(cx.now, id, AttemptOutcome::Committed);
         if let Some(rivals) = self.ledger.commit_copy(id, address) {
             return self.dismiss(cx, rivals);
         }
@@ -258,11 +264,13 @@ impl Run {
         }
     }
 
-    pub fn close(self, cx: &mut Context<'_>) {
+    pub fn close(mut self, cx: &mut Context<'_>) {
         let query = self.id;
         self.opened.iter().for_each(|&worker| cx.send(worker, Order::Close { query }));
         let outcome =
             self.outcome.unwrap_or_else(|| Err(Error::internal("a query was closed while it ran")));
-        cx.actions.push(Action::End { query, outcome, totals: self.totals, planner: self.planner });
+        self.trace.close(cx.now);
+        let Self { totals, planner, trace, .. } = self;
+        cx.actions.push(Action::End { query, outcome, totals, planner, trace });
     }
 }

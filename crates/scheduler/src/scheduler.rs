@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use pivotwell_planner::{Capacity, Planner};
+use pivotwell_protocol::picture::{Picture, Progress};
 use pivotwell_protocol::{Error, Hello, Order, QueryId, Report, SqlState, Totals, WorkerId};
 
 use crate::admission::{Admission, Limits, Wait};
@@ -78,6 +79,15 @@ impl Scheduler {
         self.admission.wait(query).or(no_workers).or_else(|| run.wait(self.now))
     }
 
+    pub fn progress(&self, query: QueryId) -> Option<Progress> {
+        self.running.get(&query).map(|run| run.planner.slices())
+    }
+
+    /// A running query, as of the last step.
+    pub fn picture(&self, query: QueryId) -> Option<Picture> {
+        self.running.get(&query).and_then(|run| run.trace.picture(&run.planner, self.now))
+    }
+
     fn handle(&mut self, event: Event, actions: &mut Vec<Action>) {
         match event {
             Event::Submitted { query, user, planner, program } => {
@@ -119,7 +129,10 @@ impl Scheduler {
         match report {
             Report::Hello(hello) => self.add_worker(worker, hello, actions),
             Report::Heartbeat(heartbeat) => {
-                self.workers.update(worker, |worker| worker.memory_peak = heartbeat.memory_peak);
+                self.workers.update(worker, |worker| {
+                    worker.memory_peak = heartbeat.memory_peak;
+                    worker.memory_resident = heartbeat.memory_resident;
+                });
                 for (query, attempt, counts) in &heartbeat.running {
                     self.with_run(*query, actions, |run, cx| run.progress(cx, *attempt, counts));
                 }

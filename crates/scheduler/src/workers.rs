@@ -21,6 +21,7 @@ pub struct Worker {
     /// It wants to leave. It gets no tasks, but what it runs and holds is as good as before.
     pub draining: bool,
     pub memory_peak: Bytes,
+    pub memory_resident: Bytes,
     /// Attempts that it has been sent and has not reported ended, cancelled ones too.
     pub running: BTreeSet<(QueryId, AttemptId)>,
     heard_at: Duration,
@@ -107,6 +108,7 @@ impl Workers {
                 liveness: Liveness::Silent,
                 draining: false,
                 memory_peak,
+                memory_resident: Bytes(0),
                 running,
                 heard_at: now,
                 pace: Pace::default(),

@@ -50,6 +50,7 @@ pub struct WorkerRow {
     pub slots: u32,
     pub memory_budget: Bytes,
     pub memory_peak: Bytes,
+    pub memory_resident: Bytes,
     pub running_tasks: u32,
 }
 

@@ -202,8 +202,12 @@ impl Incarnation {
             return Ok(());
         }
         let running = self.running.values().map(|it| (it.query, it.attempt, it.progress.counts()));
-        let memory_peak = memory::peak_resident();
-        self.send(Report::Heartbeat(Heartbeat { memory_peak, running: running.collect() }))
+        let (memory_resident, memory_peak) = memory::resident_and_peak();
+        self.send(Report::Heartbeat(Heartbeat {
+            memory_peak,
+            memory_resident,
+            running: running.collect(),
+        }))
     }
 
     fn send(&self, report: Report) -> Result<()> {

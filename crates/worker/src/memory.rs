@@ -19,4 +19,4 @@ mod tests;
 pub use budget::{Budget, SMALLEST_BUDGET};
 pub use governor::{Company, Governor, Grant, Seat};
 pub use pool::Pool;
-pub use process::{Allocator, peak_resident};
+pub use process::{Allocator, resident_and_peak};

@@ -128,7 +128,7 @@ impl Actor {
             Action::Discard { query, attempt } => {
                 self.clients.get_mut(&query).and_then(|client| client.collected.remove(&attempt));
             }
-            Action::End { query, outcome, totals, planner } => {
+            Action::End { query, outcome, totals, planner, .. } => {
                 if let Some(client) = self.clients.remove(&query) {
                     client.deliver(Delivery::End { outcome, totals, planner });
                 }

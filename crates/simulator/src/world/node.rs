@@ -124,7 +124,7 @@ impl World {
         });
         self.report(
             node,
-            Report::Heartbeat(Heartbeat { memory_peak: Bytes(0), running: running.collect() }),
+            Report::Heartbeat(Heartbeat { running: running.collect(), ..Heartbeat::default() }),
         );
         self.at(
             self.nodes[node].reports_at.max(self.now + HEARTBEAT),

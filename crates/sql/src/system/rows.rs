@@ -59,6 +59,7 @@ pub fn workers(rows: &[WorkerRow]) -> Result<RecordBatch> {
         .count("memory_peak_bytes", |it| it.memory_peak.0)
         .count("running_tasks", |it| u64::from(it.running_tasks))
         .count("slots", |it| u64::from(it.slots))
+        .count("memory_resident_bytes", |it| it.memory_resident.0)
         .finish()
 }
 

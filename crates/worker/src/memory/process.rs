@@ -200,9 +200,12 @@ impl Heap {
     }
 }
 
-/// The most resident memory that this process has had, or zero where the system does not say.
-pub fn peak_resident() -> Bytes {
+/// This process's resident memory, and the most that it has had. Zero where the system does not say.
+pub fn resident_and_peak() -> (Bytes, Bytes) {
     let status = std::fs::read_to_string("/proc/self/status").unwrap_or_default();
-    let line = status.lines().find_map(|line| line.strip_prefix("VmHWM:"));
-    Bytes::kib(line.and_then(|line| line.split_whitespace().next()?.parse().ok()).unwrap_or(0))
+    let field = |name| {
+        let line = status.lines().find_map(|line| line.strip_prefix(name));
+        Bytes::kib(line.and_then(|line| line.split_whitespace().next()?.parse().ok()).unwrap_or(0))
+    };
+    (field("VmRSS:"), field("VmHWM:"))
 }

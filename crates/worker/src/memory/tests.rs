@@ -103,5 +103,6 @@ async fn one_who_must_be_alone_waits_for_all_and_is_not_overtaken() {
 #[cfg(target_os = "linux")]
 #[test]
 fn the_peak_is_read_from_the_system() {
-    assert!(peak_resident() > Bytes::mib(1));
+    let (resident, peak) = resident_and_peak();
+    assert!(Bytes::mib(1) < resident && resident <= peak);
 }

@@ -1,0 +1,169 @@
+//! One form for a plan and for a stage, with only what a picture shows.
+
+use std::collections::BTreeSet;
+
+use pivotwell_protocol::{
+    self as protocol, Blocks, ColumnId, ExchangeId, ExprId, JoinId, JoinKey, JoinKind, Operator,
+    Rows, RuntimeFilter, Step, Strategy, TableId,
+};
+
+use crate::facts::Facts;
+use crate::plan::{Awaited, Origin, Plan, ScanId};
+use crate::planner::Planner;
+use crate::stage::Launched;
+
+/// An estimate walks its whole subtree, so only this many nodes of a plan are looked at.
+pub const MAX_NODES: usize = 300;
+
+#[derive(Clone, Debug)]
+pub struct Shape {
+    pub what: What,
+    pub inputs: Vec<Shape>,
+    pub estimate: Option<f64>,
+    /// What a stage has counted at this point.
+    pub counted: Option<Rows>,
+}
+
+#[derive(Clone, Debug)]
+pub enum What {
+    Scan { id: ScanId, table: TableId, filters: Vec<ExprId>, narrowed_on: Vec<ColumnId> },
+    Join(Join),
+    Apply(Operator),
+    Union,
+    Sealed(BTreeSet<ExchangeId>),
+    Shared(usize),
+    Other(&'static str),
+}
+
+#[derive(Clone, Debug)]
+pub struct Join {
+    pub id: JoinId,
+    pub kind: JoinKind,
+    pub strategy: Strategy,
+    pub keys: Vec<JoinKey>,
+    pub residual: Vec<ExprId>,
+    pub marks: Option<ExchangeId>,
+}
+
+/// The two kinds of join have these fields in common.
+macro_rules! join {
+    ($join:expr, $strategy:expr) => {
+        What::Join(Join {
+            id: $join.id,
+            kind: $join.kind,
+            strategy: $strategy,
+            keys: $join.keys.clone(),
+            residual: $join.residual.clone(),
+            marks: $join.marks.as_ref().map(|marks| marks.exchange),
+        })
+    };
+}
+
+impl Shape {
+    pub fn of_plans(planner: &Planner) -> Vec<Self> {
+        let mut room = MAX_NODES;
+        let result_first = planner.plans.iter().rev();
+        let mut shapes: Vec<_> =
+            result_first.map(|plan| Self::of_plan(plan, &planner.facts, &mut room)).collect();
+        shapes.reverse();
+        shapes
+    }
+
+    fn of_plan(plan: &Plan, facts: &Facts, room: &mut usize) -> Self {
+        let what = match plan {
+            _ if *room == 0 => return Self::leaf(What::Other("Not shown")),
+            Plan::Source(source) => match &source.origin {
+                Origin::Table(scan) => {
+                    What::scan(scan.id, scan.table, &scan.filters, &scan.runtime_filters)
+                }
+                Origin::Sealed { parts, .. } => return Self::sealed(parts),
+            },
+            Plan::Apply(apply) if is_shown(&apply.operator) => What::Apply(apply.operator.clone()),
+            Plan::Apply(apply) => return Self::of_plan(&apply.input, facts, room),
+            Plan::Join(join) => join!(join, join.strategy),
+            Plan::Union(_) => What::Union,
+            Plan::Filling(filling) => {
+                return match &filling.input {
+                    Some(input) => Self::of_plan(input, facts, room),
+                    None => Self::leaf(What::Sealed([filling.exchange].into())),
+                };
+            }
+            Plan::Awaited(Awaited::Shared(index), _) => What::Shared(*index),
+            Plan::Awaited(Awaited::Marks(exchange), _) => What::Sealed([*exchange].into()),
+            Plan::Awaited(Awaited::LastRound, _) => What::Other("Last round"),
+            Plan::Recursive(_) => What::Other("Recursive union"),
+        };
+        *room -= 1;
+        let children = plan.children().into_iter().take(*room + 1);
+        let inputs = children.map(|child| Self::of_plan(child, facts, room)).collect();
+        Self { what, inputs, estimate: Some(facts.rows(plan)), counted: None }
+    }
+
+    pub fn of_stage(stage: &Launched) -> Self {
+        let counts = || stage.underway.values().chain([&stage.counts]);
+        let mut estimate = stage.estimated_source_rows;
+        let mut shape = match (&stage.fragment.source, stage.scan) {
+            (protocol::Source::Scan(scan), Some(id)) => Self {
+                estimate: Some(estimate),
+                counted: Some(counts().map(|counts| counts.source).sum()),
+                ..Self::leaf(What::scan(id, scan.table, &scan.filters, &scan.runtime_filters))
+            },
+            _ => Self::sealed(stage.portions.iter().flat_map(|portion| &portion.blocks)),
+        };
+        let (mut joins, mut estimable) = (0, true);
+        // Rows are counted as they enter a join or the sink. That is the count of the operator
+        // before, unless one that is not shown has changed it since.
+        let mut uncounted = false;
+        for step in &stage.fragment.steps {
+            match step {
+                Step::Apply(Operator::Project(_)) => {}
+                Step::Apply(operator) => {
+                    (uncounted, estimable) = (is_shown(operator), false);
+                    if uncounted {
+                        let what = What::Apply(operator.clone());
+                        shape = Self { inputs: vec![shape], ..Self::leaf(what) };
+                    }
+                }
+                Step::Join(join) => {
+                    let (probed, yielded) = stage.seen_at(joins);
+                    if std::mem::take(&mut uncounted) {
+                        shape.counted = Some(Rows(probed as u64));
+                    }
+                    estimate *= stage.planned_fanouts[joins];
+                    joins += 1;
+                    shape = Self {
+                        what: join!(join, join.strategy()),
+                        inputs: vec![shape, Self::sealed(&join.build.side)],
+                        estimate: estimable.then_some(estimate),
+                        counted: Some(Rows(yielded as u64)),
+                    };
+                }
+            }
+        }
+        if uncounted {
+            shape.counted = Some(stage.counts.written);
+        }
+        shape
+    }
+
+    fn sealed<'a>(parts: impl IntoIterator<Item = &'a Blocks>) -> Self {
+        let mut exchanges = BTreeSet::new();
+        exchanges.extend(parts.into_iter().map(|part| part.exchange));
+        Self::leaf(What::Sealed(exchanges))
+    }
+
+    fn leaf(what: What) -> Self {
+        Self { what, inputs: Vec::new(), estimate: None, counted: None }
+    }
+}
+
+impl What {
+    fn scan(id: ScanId, table: TableId, filters: &[ExprId], runtime: &[RuntimeFilter]) -> Self {
+        let narrowed_on = runtime.iter().map(|filter| filter.column).collect();
+        Self::Scan { id, table, filters: filters.to_vec(), narrowed_on }
+    }
+}
+
+fn is_shown(operator: &Operator) -> bool {
+    !matches!(operator, Operator::Project(_) | Operator::PartialAggregate(_))
+}
