@@ -3,6 +3,9 @@
 //! A query's plan version is raised in the transaction that records the pivot, so the two agree
 //! after any crash. A query that has ended stays as it ended.
 
+mod recent;
+mod retention;
+
 use std::ops::Range;
 
 use chrono::{DateTime, Utc};
@@ -12,6 +15,8 @@ use pivotwell_protocol::{
 };
 
 use crate::{Catalog, Database, Durability, Row, Transaction, values};
+pub use recent::Shown;
+pub use retention::{Retention, SavedPicture};
 
 /// How many query ids one synced write reserves. A restart skips the unused ones.
 const IDS_RESERVED_AT_ONCE: u64 = 10_000;
@@ -180,13 +185,10 @@ impl Catalog {
         let state = filter.state.map(|state| state.to_string());
         self.0.database.read(|db| {
             db.map(
-                "SELECT query_id, application_name, user_name, sql, state, submitted_at,
-                     finished_at, plan_version, rows_streamed, bytes_shuffled, bytes_broadcast,
-                     bytes_spilled, attempts_retried, error, sqlstate
-                 FROM queries
-                 WHERE query_id >= $1 AND query_id < $2
+                &(select_queries("sql")
+                    + " WHERE query_id >= $1 AND query_id < $2
                      AND ($3 IS NULL OR application_name = $3) AND ($4 IS NULL OR state = $4)
-                 ORDER BY query_id LIMIT $5",
+                 ORDER BY query_id LIMIT $5"),
                 &values![filter.ids.start, filter.ids.end, filter.application_name, state, limit],
                 read_query,
             )
@@ -243,6 +245,16 @@ fn append(db: &Transaction, query: QueryId, adaptation: &Adaptation) -> Result<(
         &values![adaptation.version.0, adaptation.rows_streamed, query],
     )
     .map(drop)
+}
+
+/// What [`read_query`] reads, with this expression for the query's text.
+fn select_queries(sql: &str) -> String {
+    format!(
+        "SELECT query_id, application_name, user_name, {sql}, state, submitted_at,
+             finished_at, plan_version, rows_streamed, bytes_shuffled, bytes_broadcast,
+             bytes_spilled, attempts_retried, error, sqlstate
+         FROM queries"
+    )
 }
 
 fn read_query(row: &Row) -> Result<QueryRecord> {

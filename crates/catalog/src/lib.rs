@@ -23,7 +23,9 @@ use pivotwell_protocol::Result;
 
 pub use cached::Cached;
 pub use database::{Database, Durability, FromValue, Row, ToValue, Transaction, Value};
-pub use history::{AdaptationRecord, QueryFilter, QueryRecord, QueryState};
+pub use history::{
+    AdaptationRecord, QueryFilter, QueryRecord, QueryState, Retention, SavedPicture, Shown,
+};
 pub use statistics::{ColumnStatistics, Statistics};
 pub use tables::{Table, TableDefinition};
 

@@ -18,6 +18,7 @@ const MIGRATIONS: &[(&str, &str)] = &[
     migration!("counters-and-leases"),
     migration!("tables"),
     migration!("history"),
+    migration!("recent"),
 ];
 
 pub(crate) fn apply(database: &Database) -> Result<()> {

@@ -9,6 +9,7 @@
 //! Everything goes through one queue, so a tick never overtakes a heartbeat that came before it.
 
 mod actor;
+mod album;
 mod running;
 
 use std::path::PathBuf;
@@ -20,7 +21,6 @@ use parking_lot::Mutex;
 use pivotwell_catalog::Catalog;
 use pivotwell_planner::query::Query;
 use pivotwell_planner::{Capacity, Planner};
-use pivotwell_protocol::picture::Progress;
 use pivotwell_protocol::{Bytes, Error, QueryId, Report, Result, Settings, Totals, WorkerId};
 use pivotwell_scheduler::{Event, Limits, Liveness, Scheduler, Wait};
 use pivotwell_sql::lower::Lowered;
@@ -28,8 +28,10 @@ use pivotwell_sql::system::WorkerRow;
 use pivotwell_transport::control::{self, WorkerLink};
 use tokio::net::TcpListener;
 
+use crate::metrics::Labelled;
 use crate::spool::Spool;
 use actor::{Actor, Message};
+use album::Album;
 pub use running::RunningQuery;
 
 const TICK: Duration = Duration::from_millis(50);
@@ -45,13 +47,20 @@ const SMALLEST_CLUSTER: Capacity =
 pub struct Driver {
     scheduler: Arc<Mutex<Scheduler>>,
     mailbox: mpsc::Sender<Message>,
+    album: Arc<Album>,
+    /// By kind.
+    pub pivots: Labelled,
 }
 
 impl Driver {
     pub fn start(catalog: Catalog, spool_dir: PathBuf, workers: TcpListener) -> Result<Self> {
         let (mailbox, messages) = mpsc::channel();
-        let driver =
-            Self { scheduler: Arc::new(Mutex::new(Scheduler::new(Limits::default()))), mailbox };
+        let driver = Self {
+            scheduler: Arc::new(Mutex::new(Scheduler::new(Limits::default()))),
+            mailbox,
+            album: Arc::new(Album::new()),
+            pivots: Labelled::default(),
+        };
         let actor = Actor::new(driver.clone(), catalog, Spool::new(spool_dir, SPOOL_MEMORY)?);
         let thread = std::thread::Builder::new().name("scheduler".into()).stack_size(STACK_BYTES);
         thread.spawn(move || actor.run(&messages)).map_err(Error::internal)?;
@@ -118,9 +127,18 @@ impl Driver {
         self.scheduler.lock().wait(query)
     }
 
-    /// Of a query that this coordinator is running.
-    pub fn progress(&self, query: QueryId) -> Option<Progress> {
-        self.scheduler.lock().progress(query)
+    pub fn cancel(&self, query: QueryId) {
+        self.tell(Event::Cancelled { query });
+    }
+
+    pub fn queued(&self) -> usize {
+        self.scheduler.lock().queued()
+    }
+
+    /// How long ago the scheduler began its last step. It is due to step at every tick.
+    pub fn lag(&self, patience: Duration) -> Duration {
+        let stepped = self.scheduler.try_lock_for(patience).map(|scheduler| scheduler.now());
+        stepped.map_or(patience, |at| self.album.epoch.elapsed().saturating_sub(at))
     }
 
     fn post(&self, message: Message) {

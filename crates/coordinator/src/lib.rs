@@ -7,6 +7,7 @@
 //! ```
 
 mod driver;
+mod housekeeping;
 mod http;
 mod logins;
 mod metrics;
@@ -21,6 +22,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use pivotwell_catalog::Catalog;
+pub use pivotwell_catalog::Retention;
 use pivotwell_protocol::Result;
 use pivotwell_sql::tables::Tables;
 use pivotwell_transport::socket;
@@ -28,6 +30,7 @@ use tokio_util::sync::CancellationToken;
 
 use door::{DoorConfig, Doors};
 use driver::Driver;
+pub use http::{ConsoleConfig, ConsoleFile};
 use session::Engine;
 
 #[derive(Clone, Debug)]
@@ -40,6 +43,8 @@ pub struct Config {
     /// Where workers connect.
     pub workers: SocketAddr,
     pub http: SocketAddr,
+    pub console: ConsoleConfig,
+    pub retention: Retention,
     /// Holds results until their clients have read them. Nothing in it outlives the process.
     pub dir: PathBuf,
     /// The catalog's database file.
@@ -59,13 +64,14 @@ pub async fn run(config: Config, shutdown: impl Future<Output = ()>) -> Result<(
     let base = pivotwell_dialect::session_state();
     let allowed: Vec<_> = config.allow_paths.iter().map(PathBuf::from).collect();
     let tables = Tables::new(catalog.clone(), base, &allowed)?;
-    let driver = Driver::start(catalog, config.dir.join("spool"), workers)?;
+    let driver = Driver::start(catalog.clone(), config.dir.join("spool"), workers)?;
     let engine = Arc::new(Engine::new(tables, driver, doors)?);
     tracing::info!(sql = %config.sql, workers = %config.workers, http = %config.http, "listening");
 
     let stopping = CancellationToken::new();
-    let web = axum::serve(http, http::router(engine.clone())).into_future();
+    let web = http::serve(http, engine.clone(), catalog.clone(), config.console);
     tokio::join!(
+        housekeeping::run(engine.driver.clone(), catalog, config.retention, stopping.clone()),
         postgres::serve(sql, engine, stopping.clone()),
         stopping.run_until_cancelled(web),
         async {

@@ -29,6 +29,8 @@ use tokio_util::task::TaskTracker;
 
 use crate::session::{Engine, Interrupt};
 use connection::Connection;
+pub use rows::as_text;
+pub use types::postgres_type;
 use wire::{Inbox, client_gone};
 
 const STARTUP_TIMEOUT: Duration = Duration::from_secs(60);

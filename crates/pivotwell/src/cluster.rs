@@ -36,6 +36,7 @@ use ports::Ports;
 use process::Process;
 
 use crate::node::{LogFlags, LogFormat, allow_many_open_files};
+use crate::operations::OperationFlags;
 use crate::signals::stop_requested;
 
 pub const DEFAULT_PORT: u16 = 5433;
@@ -72,6 +73,8 @@ pub struct Flags {
     #[arg(default_value = ".")]
     allow_path: Vec<PathBuf>,
     #[command(flatten)]
+    operations: OperationFlags,
+    #[command(flatten)]
     log: LogFlags,
 }
 
@@ -87,6 +90,7 @@ impl Flags {
             coordinators: NonZeroUsize::MIN,
             port: 0,
             allow_path: vec![data],
+            operations: OperationFlags::default(),
             log: LogFlags { log: "info".into(), log_format: LogFormat::Text },
         }
     }
@@ -197,10 +201,11 @@ impl Cluster {
     }
 
     fn announce(&self) {
-        let Description { sql, nodes, .. } = &self.description;
+        let Description { sql, http, nodes, .. } = &self.description;
         say(&format!(
             "Pivotwell is ready, with {} workers. Connect with either of:\n\n  \
-             pivotwell sql --cluster {}\n  psql postgresql://{sql}/pivotwell\n\nCtrl-C stops it.",
+             pivotwell sql --cluster {}\n  psql postgresql://{sql}/pivotwell\n\n\
+             The console is at http://{http}/. Ctrl-C stops the cluster.",
             nodes.iter().filter(|node| node.role == Role::Worker).count(),
             self.dir.display(),
         ));

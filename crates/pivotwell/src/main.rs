@@ -3,16 +3,18 @@
 mod allocator;
 mod certificates;
 mod cluster;
+mod configuration;
 mod demo;
 mod doors;
 mod generate;
 mod node;
+mod operations;
 mod shell;
 mod signals;
 
 use std::process::ExitCode;
 
-use clap::{Parser, Subcommand};
+use clap::{CommandFactory, FromArgMatches, Parser, Subcommand};
 
 /// A distributed SQL engine whose running joins fix their own plans.
 #[derive(Parser)]
@@ -41,7 +43,19 @@ enum Command {
 }
 
 fn main() -> ExitCode {
-    let outcome = match Program::parse().command {
+    match run() {
+        Ok(()) => ExitCode::SUCCESS,
+        Err(error) => {
+            report(&error);
+            ExitCode::FAILURE
+        }
+    }
+}
+
+fn run() -> anyhow::Result<()> {
+    let arguments: Vec<_> = std::env::args_os().collect();
+    let program = configuration::configure(Program::command(), &arguments)?;
+    match Program::from_arg_matches(&program.get_matches_from(arguments))?.command {
         Command::Demo(flags) => block_on(Some(1), demo::run(flags)),
         Command::Cluster(flags) => block_on(Some(1), cluster::run(flags)),
         Command::Coordinator(flags) => block_on(None, node::run_coordinator(flags)),
@@ -49,13 +63,6 @@ fn main() -> ExitCode {
         Command::Certificates(flags) => certificates::run(flags),
         Command::Generate(flags) => generate::run(flags),
         Command::Sql(flags) => block_on(Some(1), shell::run(flags)),
-    };
-    match outcome {
-        Ok(()) => ExitCode::SUCCESS,
-        Err(error) => {
-            report(&error);
-            ExitCode::FAILURE
-        }
     }
 }
 

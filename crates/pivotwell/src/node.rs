@@ -17,6 +17,7 @@ use tokio_util::sync::CancellationToken;
 use tracing_subscriber::EnvFilter;
 
 use crate::doors::DoorFlags;
+use crate::operations::OperationFlags;
 use crate::signals::{Request, Requests, stop_requested};
 
 #[derive(Args)]
@@ -34,9 +35,11 @@ pub struct CoordinatorFlags {
     listen: SocketAddr,
     #[command(flatten)]
     doors: DoorFlags,
-    /// Where /health and /metrics are served.
+    /// Where the console, /health and /metrics are served.
     #[arg(long, env = "PIVOTWELL_HTTP", value_name = "IP:PORT", default_value = "127.0.0.1:5435")]
     http: SocketAddr,
+    #[command(flatten)]
+    operations: OperationFlags,
     /// A folder for results that clients have yet to read. It may be emptied between runs.
     #[arg(long, env = "PIVOTWELL_DIR", default_value = "pivotwell-data/coordinator-0")]
     dir: PathBuf,
@@ -127,6 +130,8 @@ pub async fn run_coordinator(flags: CoordinatorFlags) -> Result<()> {
         doors: flags.doors.config()?,
         workers: flags.listen,
         http: flags.http,
+        console: flags.operations.console(),
+        retention: flags.operations.retention(),
         dir: flags.dir,
         catalog: flags.catalog,
         allow_paths: flags.allow_path.iter().map(|it| it.to_string_lossy().into()).collect(),
@@ -195,8 +200,12 @@ pub fn allow_many_open_files() {
 }
 
 fn default_name(listen: &str) -> String {
-    let host = std::fs::read_to_string("/proc/sys/kernel/hostname").unwrap_or("worker".into());
-    format!("{}-{}", host.trim(), listen.rsplit(':').next().unwrap_or_default())
+    let host = host_name().unwrap_or("worker".into());
+    format!("{host}-{}", listen.rsplit(':').next().unwrap_or_default())
+}
+
+pub fn host_name() -> Option<String> {
+    std::fs::read_to_string("/proc/sys/kernel/hostname").ok().map(|name| name.trim().into())
 }
 
 pub fn cores() -> NonZeroUsize {

@@ -76,9 +76,9 @@ impl Planner {
         Progress { slices_done: done as u64, slices_known: (done + left) as u64 }
     }
 
-    /// A stage in a few words, and how many of its own slices are done.
-    pub fn describe_stage(&self, id: StageId) -> Option<(String, Progress)> {
-        let stage = self.stages.get(id.index())?;
+    /// A stage in a few words. The plan knows nothing of relays.
+    pub fn describe_stage(&self, id: StageId) -> String {
+        let Some(stage) = self.stages.get(id.index()) else { return "relay".into() };
         let sink = &stage.fragment.sink.layout;
         let verb = if *sink == Layout::Discarded { "sample" } else { "scan" };
         let mut parts = Vec::new();
@@ -95,7 +95,6 @@ impl Planner {
             _ if parts.is_empty() => parts.push("exchange".into()),
             _ => {}
         }
-        let (done, all) = (stage.slices_committed() as u64, stage.portions.len() as u64);
-        Some((parts.join(", "), Progress { slices_done: done, slices_known: all }))
+        parts.join(", ")
     }
 }

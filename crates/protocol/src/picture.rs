@@ -1,7 +1,7 @@
 //! A query as people look at it: its plan versions as graphs, and what happened when.
 //!
 //! Nothing is decided by a picture. Its size has a bound, however many workers and attempts the
-//! query had. Times are seconds since the query left the queue.
+//! query had. Times are seconds since the query was started.
 
 use serde::Serialize;
 

@@ -83,6 +83,20 @@ impl Scheduler {
         self.running.get(&query).map(|run| run.planner.slices())
     }
 
+    /// The time of the last step.
+    pub fn now(&self) -> Duration {
+        self.now
+    }
+
+    pub fn older_than(&self, age: Duration) -> Vec<QueryId> {
+        let old = self.running.values().filter(|run| run.trace.age(self.now) >= age);
+        old.map(|run| run.id).collect()
+    }
+
+    pub fn queued(&self) -> usize {
+        self.running.keys().filter(|&&query| self.is_queued(query)).count()
+    }
+
     /// A running query, as of the last step.
     pub fn picture(&self, query: QueryId) -> Option<Picture> {
         self.running.get(&query).and_then(|run| run.trace.picture(&run.planner, self.now))

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use pivotwell_planner::{Command, Planner, Versions};
 use pivotwell_protocol::picture::{
-    AttemptOutcome, AttemptSpan, Fault, Picture, StageSpan, Timeline,
+    AttemptOutcome, AttemptSpan, Fault, Picture, Progress, StageSpan, Timeline,
 };
 use pivotwell_protocol::{AttemptId, PlanVersion, StageId, WorkerId};
 
@@ -32,11 +32,14 @@ pub struct Trace {
     faults_in_all: u64,
 }
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Default)]
 struct StageTrace {
     version: PlanVersion,
     launched: Duration,
     ended: Duration,
+    slices: u64,
+    /// Recomputations too.
+    commits: u64,
     attempts: u64,
     slowest: Option<Span>,
 }
@@ -94,8 +97,9 @@ impl Trace {
             if let Command::Launch(stage) = command
                 && self.stages.len() < MAX_STAGES
             {
-                let (version, launched, ended) = (stage.version, now, now);
-                let trace = StageTrace { version, launched, ended, attempts: 0, slowest: None };
+                let (version, slices) = (stage.version, stage.slices.len() as u64);
+                let trace =
+                    StageTrace { version, launched: now, ended: now, slices, ..Default::default() };
                 self.stages.insert(stage.id, trace);
             }
         }
@@ -118,6 +122,7 @@ impl Trace {
         }
         if let Some(stage) = self.stages.get_mut(&attempt.stage) {
             stage.ended = now;
+            stage.commits += u64::from(outcome == AttemptOutcome::Committed);
             if stage.slowest.is_none_or(|slowest| slowest.length() < span.length()) {
                 stage.slowest = Some(span);
             }
@@ -141,15 +146,20 @@ impl Trace {
         }
     }
 
-    /// `None` if the query never left the queue.
+    pub(crate) fn age(&self, now: Duration) -> Duration {
+        now.saturating_sub(self.began.unwrap_or(now))
+    }
+
+    /// `None` if the query never started.
     pub fn picture(&self, planner: &Planner, now: Duration) -> Option<Picture> {
         let began = self.began?;
         let seconds = |at: Duration| at.saturating_sub(began).as_micros() as f64 / 1e6;
-        let stages = self.stages.iter().filter_map(|(&id, stage)| {
-            let (title, progress) = planner.describe_stage(id)?;
-            let StageTrace { version, attempts, .. } = *stage;
+        let stages = self.stages.iter().map(|(&id, stage)| {
+            let StageTrace { version, slices, commits, attempts, .. } = *stage;
+            let progress = Progress { slices_done: commits.min(slices), slices_known: slices };
             let (launched, ended) = (seconds(stage.launched), seconds(stage.ended));
-            Some(StageSpan { id, version, title, launched, ended, progress, attempts })
+            let title = planner.describe_stage(id);
+            StageSpan { id, version, title, launched, ended, progress, attempts }
         });
         let attempts = self.spans(now).map(|Span { attempt, ended, outcome, .. }| AttemptSpan {
             stage: attempt.stage,

@@ -86,3 +86,43 @@ fn a_filter_narrows_the_history() {
     let found = catalog.queries(&filter, 10).unwrap();
     assert_eq!(found.iter().map(|it| it.id).collect::<Vec<_>>(), [ids[3]]);
 }
+
+#[test]
+fn the_list_has_a_users_own_queries_and_takes_a_search_literally() {
+    crate::testing::on_each_backend(|location| {
+        let catalog = Catalog::open(location).unwrap();
+        let asked = [("ada", "SELECT 100%"), ("ada", "SELECT 1000"), ("bob", "SELECT 100%")];
+        let ids = asked.map(|(user, sql)| catalog.begin_query("", user, sql).unwrap());
+        catalog.end_query(ids[0], &Totals::default(), None).unwrap();
+        let listed = |user, shown, search| -> Vec<_> {
+            catalog.recent_queries(user, shown, search).unwrap().iter().map(|it| it.id).collect()
+        };
+        assert_eq!(listed(None, Shown::All, ""), [ids[1], ids[2], ids[0]]);
+        assert_eq!(listed(Some("ada"), Shown::All, "select 100%"), [ids[0]]);
+        assert_eq!(listed(Some("ada"), Shown::Active, ""), [ids[1]]);
+        assert_eq!(listed(Some(""), Shown::All, ""), []);
+    });
+}
+
+#[test]
+fn pruning_takes_the_oldest_with_all_that_is_theirs_and_spares_the_running() {
+    crate::testing::on_each_backend(|location| {
+        let catalog = Catalog::open(location).unwrap();
+        let ids: Vec<_> = (0..6).map(|_| catalog.begin_query("", "", "").unwrap()).collect();
+        for &query in &ids[1..] {
+            catalog.record_adaptations(query, &[pivot(2)]).unwrap();
+            catalog.end_query(query, &Totals::default(), None).unwrap();
+            let picture = SavedPicture { query, notable: query <= ids[3], json: "{}".into() };
+            catalog.save_pictures(&[picture]).unwrap();
+        }
+        let day = std::time::Duration::from_secs(86_400);
+        let mut retention = Retention { age: day, queries: 3, pictures: 1 };
+        assert_eq!(catalog.prune_history(&retention), Ok(2));
+        assert_eq!(catalog.adaptations(0..u64::MAX, 10).unwrap().len(), 3);
+        let pictured = ids.iter().filter(|&&id| catalog.picture(id).unwrap().is_some());
+        assert_eq!(pictured.collect::<Vec<_>>(), [&ids[3], &ids[5]]);
+        retention.age = Default::default();
+        assert_eq!(catalog.prune_history(&retention), Ok(3));
+        assert_eq!(all(&catalog)[0].id, ids[0]);
+    });
+}

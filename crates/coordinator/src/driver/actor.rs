@@ -1,7 +1,7 @@
 //! The one thread that steps the scheduler and carries out its actions, in order.
 
 use std::collections::HashMap;
-use std::sync::mpsc;
+use std::sync::{Arc, mpsc};
 use std::time::Instant;
 
 use futures::stream::AbortHandle;
@@ -57,7 +57,7 @@ struct Client {
 
 impl Actor {
     pub fn new(driver: Driver, catalog: Catalog, spool: Spool) -> Self {
-        let (runtime, started) = (tokio::runtime::Handle::current(), Instant::now());
+        let (runtime, started) = (tokio::runtime::Handle::current(), driver.album.epoch);
         Self {
             driver,
             catalog,
@@ -128,7 +128,9 @@ impl Actor {
             Action::Discard { query, attempt } => {
                 self.clients.get_mut(&query).and_then(|client| client.collected.remove(&attempt));
             }
-            Action::End { query, outcome, totals, planner, .. } => {
+            Action::End { query, outcome, totals, planner, trace } => {
+                let planner = Arc::<Planner>::from(planner);
+                self.driver.album.add(query, planner.clone(), trace);
                 if let Some(client) = self.clients.remove(&query) {
                     client.deliver(Delivery::End { outcome, totals, planner });
                 }
@@ -159,7 +161,9 @@ impl Actor {
     }
 
     fn record(&mut self, query: QueryId, adaptation: Adaptation) {
-        tracing::debug!(%query, version = %adaptation.version, kind = %adaptation.kind, adaptation.reason, "pivot");
+        let Adaptation { version, kind, reason, .. } = &adaptation;
+        tracing::info!(%query, %version, %kind, reason, "pivot");
+        self.driver.pivots.get_or_create(&[("kind", kind.to_string())]).inc();
         self.log(query, |catalog| catalog.record_adaptations(query, &[adaptation]));
     }
 

@@ -2,6 +2,7 @@
 
 use std::fmt::Write;
 use std::pin::Pin;
+use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 use std::time::Instant;
 
@@ -24,7 +25,7 @@ pub enum Delivery {
     End {
         outcome: Result<()>,
         totals: Totals,
-        planner: Box<Planner>,
+        planner: Arc<Planner>,
     },
     /// The coordinator cannot go on with the query.
     Broken(Error),
@@ -39,7 +40,7 @@ pub struct RunningQuery {
     reading: Option<(AttemptId, Collected)>,
     submitted: Instant,
     first: Planner,
-    last: Option<(Totals, Box<Planner>)>,
+    last: Option<(Totals, Arc<Planner>)>,
     ended: bool,
 }
 

@@ -43,6 +43,19 @@ impl RowEncoder {
     }
 }
 
+/// Each value as a PostgreSQL client would be sent it in text.
+pub fn as_text(batch: &RecordBatch) -> Result<Vec<Vec<Option<String>>>> {
+    let formats = vec![Format::Text; batch.num_columns()];
+    let columns = RowEncoder::new(batch, batch.schema_ref(), &formats)?.columns;
+    let text = |column: &Column, row| {
+        let mut out = Vec::new();
+        (column.writer)(row, &mut out);
+        String::from_utf8_lossy(&out).into_owned()
+    };
+    let row = |row| columns.iter().map(|it| (!it.is_null(row)).then(|| text(it, row))).collect();
+    Ok((0..batch.num_rows()).map(row).collect())
+}
+
 /// Writes the value at a position, which is not NULL.
 type Writer = Box<dyn Fn(usize, &mut Vec<u8>) + Send + Sync>;
 

@@ -9,7 +9,7 @@ use arrow::array::{ArrayRef, RecordBatch, StringArray};
 use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
 use futures::stream::BoxStream;
 use futures::{FutureExt, StreamExt};
-use pivotwell_protocol::{Error, Result, Totals};
+use pivotwell_protocol::{Error, QueryId, Result, Totals};
 use tokio::sync::Mutex;
 
 use super::Interrupt;
@@ -19,6 +19,7 @@ use crate::driver::RunningQuery;
 pub struct Answer {
     schema: SchemaRef,
     verb: Verb,
+    query: Option<QueryId>,
     reader: Arc<Mutex<Reader>>,
 }
 
@@ -57,8 +58,9 @@ impl Answer {
         record: Option<Record>,
         interrupt: Interrupt,
     ) -> Self {
+        let query = record.as_ref().map(|record| record.id);
         let reader = Reader { interrupt, held: None, state: State::Open { source, record } };
-        Self { schema, verb, reader: Arc::new(Mutex::new(reader)) }
+        Self { schema, verb, query, reader: Arc::new(Mutex::new(reader)) }
     }
 
     /// Columns of text, each with its name.
@@ -74,7 +76,12 @@ impl Answer {
     /// The next `count` rows.
     pub(super) fn fetch(&self, count: u64) -> Self {
         let verb = Verb::Fetch { remaining: count };
-        Self { schema: self.schema.clone(), verb, reader: self.reader.clone() }
+        Self { schema: self.schema.clone(), verb, query: None, reader: self.reader.clone() }
+    }
+
+    /// The query whose whole result this is.
+    pub fn query(&self) -> Option<QueryId> {
+        self.query
     }
 
     pub fn schema(&self) -> &SchemaRef {

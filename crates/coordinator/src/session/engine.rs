@@ -40,7 +40,7 @@ impl Engine {
             .with_disk_manager_builder(no_disk)
             .build_arc()
             .map_err(to_error)?;
-        let (metrics, threads) = (Metrics::new(), Threads::new()?);
+        let (metrics, threads) = (Metrics::new(&driver), Threads::new()?);
         let logins = Logins;
         Ok(Self { doors, logins, driver, metrics, tables, pg_catalog, threads, local_runtime })
     }

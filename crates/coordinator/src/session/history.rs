@@ -26,6 +26,7 @@ impl Record {
         let [application, user, sql] = [application, user, sql].map(String::from);
         let writing = engine.threads.finish(async move {
             let id = owner.tables.catalog().begin_query(&application, &user, &sql)?;
+            tracing::info!(query = %id, user, application, "query began");
             owner.metrics.queries_running.inc();
             Ok(Self { engine: owner, id, began, ended: false })
         });

@@ -120,6 +120,9 @@ fn node(
     let dir = cluster_dir.join(&name);
     std::fs::create_dir_all(&dir).with_context(|| format!("could not make {}", dir.display()))?;
     let mut all_flags = own_flags.to_vec();
+    if role == Role::Coordinator {
+        all_flags.extend(flags.operations.spelled_out());
+    }
     all_flags.push(("--dir", text(&dir)?));
     for path in &flags.allow_path {
         let is_url = path.to_string_lossy().contains("://");

@@ -1,0 +1,148 @@
+// What the coordinator sends. Moments are milliseconds since 1970, by the coordinator's clock.
+// A picture is described in crates/protocol/src/picture.rs.
+
+export interface Overview {
+  user: string;
+  admin: boolean;
+  /** No user has been created, so there is nobody to log in as. */
+  open: boolean;
+  version: string;
+  workers_active: number;
+  workers_silent: number;
+}
+
+export type QueryState = "queued" | "running" | "finished" | "failed" | "cancelled";
+
+export interface Query {
+  id: number;
+  user: string;
+  application: string;
+  sql: string;
+  state: QueryState;
+  waiting_for: string | null;
+  submitted_at: number;
+  seconds: number;
+  progress: Progress | null;
+  plan_version: number;
+  rows_streamed: number;
+  bytes_shuffled: number;
+  bytes_broadcast: number;
+  bytes_spilled: number;
+  attempts_retried: number;
+  error: string | null;
+  sqlstate: string | null;
+}
+
+export interface QueryDetail {
+  query: Query;
+  pivots: Pivot[];
+  picture: Picture | null;
+}
+
+export interface Pivot {
+  occurred_at: number;
+  version: number;
+  kind: string;
+  join: number | null;
+  reason: string;
+  estimated_rows: number | null;
+  observed_rows: number;
+  slices_kept: number;
+  slices_remaining: number;
+  rows_streamed: number;
+}
+
+export interface Progress {
+  slices_done: number;
+  slices_known: number;
+}
+
+export interface Picture {
+  began_at: number;
+  progress: Progress;
+  plans: PlanGraph[];
+  timeline: Timeline;
+}
+
+export interface PlanGraph {
+  first_version: number;
+  version: number;
+  nodes: PlanNode[];
+}
+
+export interface PlanNode {
+  id: string;
+  kind: "scan" | "join" | "union" | "operator";
+  title: string;
+  detail: string;
+  inputs: string[];
+  join: number | null;
+  strategy: "Broadcast" | "Shuffle" | null;
+  runtime_filter: string | null;
+  estimated_rows: number | null;
+  rows: number | null;
+  rows_kept: number;
+  narrowed: boolean;
+  rows_unfiltered: number | null;
+  state: "unstarted" | "running" | "stopped" | "done";
+  progress: Progress;
+}
+
+export interface Timeline {
+  seconds: number;
+  stages: StageSpan[];
+  attempts: AttemptSpan[];
+  attempts_in_all: number;
+  faults: Fault[];
+  faults_in_all: number;
+}
+
+export interface StageSpan {
+  id: number;
+  version: number;
+  title: string;
+  launched: number;
+  ended: number;
+  progress: Progress;
+  attempts: number;
+}
+
+export interface AttemptSpan {
+  stage: number;
+  slice: number;
+  worker: string;
+  began: number;
+  ended: number;
+  outcome: "running" | "committed" | "dismissed" | "failed";
+}
+
+export interface Fault {
+  at: number;
+  worker: string | null;
+  what: string;
+}
+
+export interface Problem {
+  message: string;
+  sqlstate?: string;
+  detail?: string | null;
+  hint?: string | null;
+  /** The character of the SQL that it is about, counted from 1. */
+  position?: number | null;
+}
+
+export interface Column {
+  name: string;
+  type: string;
+  numeric: boolean;
+}
+
+export type Row = (string | null)[];
+
+/** One line of the answer to a script. Each statement ends with `done`, or the script with `error`. */
+export type ScriptEvent =
+  | { event: "columns"; columns: Column[]; query: number | null }
+  | { event: "rows"; rows: Row[] }
+  | { event: "done"; tag: string; truncated: boolean }
+  | { event: "error"; problem: Problem }
+  | { event: "end" };

@@ -1,0 +1,96 @@
+// What a script gave. While it has no rows to show, its plan is shown at work.
+
+import { memo, useState } from "react";
+import { Link } from "wouter";
+import { useQueryDetail } from "../api/hooks";
+import type { Column, Row } from "../api/types";
+import { duration, exact, plural } from "../format";
+import { Choice } from "../parts/Controls";
+import { ProblemNote } from "../parts/Notes";
+import { Plans } from "../plan/Plans";
+import { Slices, Waiting } from "../queries/Status";
+import { MOST_ROWS, type Script } from "./useScript";
+
+export function Answer({ script }: { script: Script }) {
+  const { data: detail } = useQueryDetail(script.query);
+  const [chosen, setChosen] = useState<"rows" | "plan">("rows");
+  const waiting = script.running && script.rows.length === 0;
+  const tab = detail && (waiting || chosen === "plan") ? "plan" : "rows";
+  const pivots = (detail?.query.plan_version ?? 1) - 1;
+  return (
+    <>
+      <div className="heading">
+        <strong role="status">{summary(script)}</strong>
+        <div className="about grow">
+          {pivots > 0 && <span className="tag pivot">{plural(pivots, "pivot")}</span>}
+          {detail && <Slices query={detail.query} />}
+          {detail && <Waiting query={detail.query} />}
+        </div>
+        {detail && (
+          <>
+            <Link href={`/queries/${script.query}`} target={script.running ? "_blank" : undefined}>
+              Query {script.query}
+            </Link>
+            <Choice
+              label="Show"
+              options={[
+                ["rows", "Rows"],
+                ["plan", "Plan"],
+              ]}
+              value={tab}
+              onChange={setChosen}
+            />
+          </>
+        )}
+      </div>
+      {script.problem && <ProblemNote problem={script.problem} />}
+      {tab === "plan" && detail && <Plans key={script.query} detail={detail} />}
+      {tab === "rows" && script.columns && !script.problem && (
+        <Grid columns={script.columns} rows={script.rows} />
+      )}
+    </>
+  );
+}
+
+function summary({ running, problem, columns, rows, truncated, tags, seconds }: Script): string {
+  if (running) return "Running…";
+  if (problem) return `Stopped after ${duration(seconds)}`;
+  if (truncated)
+    return `The first ${exact(MOST_ROWS)} rows, in ${duration(seconds)}. There are more.`;
+  const what = columns ? plural(rows.length, "row") : tags.join(", ") || "Nothing";
+  return `${what} in ${duration(seconds)}`;
+}
+
+// biome-ignore-start lint/suspicious/noArrayIndexKey: rows and columns are known by their places
+const Grid = memo(({ columns, rows }: { columns: Column[]; rows: Row[] }) => {
+  const align = (place: number) => (columns[place]?.numeric ? "number" : undefined);
+  return (
+    <div className="card grid">
+      <table aria-label="Rows">
+        <thead>
+          <tr>
+            {columns.map((column, place) => (
+              <th key={place} className={align(place)} title={column.type}>
+                {column.name}
+              </th>
+            ))}
+            <th className="rest" />
+          </tr>
+        </thead>
+        <tbody>
+          {rows.map((row, number) => (
+            <tr key={number}>
+              {row.map((value, place) => (
+                <td key={place} className={align(place)}>
+                  {value ?? <i className="muted">null</i>}
+                </td>
+              ))}
+              <td />
+            </tr>
+          ))}
+        </tbody>
+      </table>
+    </div>
+  );
+});
+// biome-ignore-end lint/suspicious/noArrayIndexKey: as above

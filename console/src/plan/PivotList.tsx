@@ -1,0 +1,73 @@
+import type { Pivot } from "../api/types";
+import { count, duration, exact } from "../format";
+import { Misestimate } from "../parts/Misestimate";
+import { Empty } from "../parts/Notes";
+import { nameOf } from "./pivots";
+
+interface Props {
+  pivots: Pivot[];
+  submittedAt: number;
+  /** The versions that are being compared. */
+  between?: [number, number];
+  onChoose: (version: number) => void;
+}
+
+/** The adaptation log. Choosing a pivot compares the plans before and after it. */
+export function PivotList({ pivots, submittedAt, between, onChoose }: Props) {
+  const compared = ({ version }: Pivot) =>
+    between !== undefined && Math.min(...between) < version && version <= Math.max(...between);
+  return (
+    <section className="card pivots" aria-label="Pivots">
+      <header>
+        <h2>Pivots</h2>
+        {pivots.length > 0 && <span className="muted">Choose one to see what it changed.</span>}
+      </header>
+      {pivots.length === 0 && <Empty title="None">The first plan has held.</Empty>}
+      <ol>
+        {pivots.map((pivot) => (
+          <li key={`${pivot.version} ${pivot.kind} ${pivot.join}`}>
+            <button
+              type="button"
+              aria-pressed={compared(pivot)}
+              onClick={() => onChoose(pivot.version)}
+            >
+              <span className="title">
+                <span className="tag pivot">v{pivot.version}</span>
+                <strong>{nameOf(pivot)}</strong>
+                <span className="muted grow">{pivot.join !== null && `j${pivot.join}`}</span>
+                <span className="muted">{duration((pivot.occurred_at - submittedAt) / 1000)}</span>
+              </span>
+              <span>{withSeparators(pivot.reason)}</span>
+              <Evidence pivot={pivot} />
+            </button>
+          </li>
+        ))}
+      </ol>
+    </section>
+  );
+}
+
+const withSeparators = (text: string) =>
+  text.replace(/(?<![\w.])\d{4,}\b/g, (digits) => exact(Number(digits)));
+
+function Evidence({ pivot }: { pivot: Pivot }) {
+  const { estimated_rows: estimated, observed_rows: counted, slices_kept: kept } = pivot;
+  return (
+    <span className="about">
+      {estimated !== null && estimated !== counted && (
+        <>
+          <span>
+            {count(estimated)} → {count(counted)} rows
+          </span>
+          <Misestimate estimated={estimated} counted={counted} />
+        </>
+      )}
+      {kept > 0 && (
+        <span>
+          kept {exact(kept)} of {exact(kept + pivot.slices_remaining)} slices
+        </span>
+      )}
+      {pivot.rows_streamed > 0 && <span>{count(pivot.rows_streamed)} rows already sent</span>}
+    </span>
+  );
+}

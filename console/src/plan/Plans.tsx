@@ -1,0 +1,110 @@
+// A query's plan versions: one, or two side by side, next to the pivots that led between them.
+
+import { useState } from "react";
+import { isActive } from "../api/hooks";
+import type { PlanGraph, QueryDetail } from "../api/types";
+import { plural } from "../format";
+import { Choice } from "../parts/Controls";
+import { Empty } from "../parts/Notes";
+import { Graph } from "./Graph";
+import { PivotList } from "./PivotList";
+import { differences, versionsOf } from "./pivots";
+
+/** Places in the list of graphs. With no `right`, the latest is followed. */
+interface View {
+  left?: number;
+  right?: number;
+}
+
+export function Plans({ detail: { query, picture, pivots } }: { detail: QueryDetail }) {
+  const [view, setView] = useState<View>({});
+  const plans = picture?.plans ?? [];
+  const latest = plans.length - 1;
+  const right = view.right ?? latest;
+  const shown = plans[right];
+  const beside = view.left === undefined ? undefined : plans[view.left];
+  const showPivot = (version: number) => {
+    const place = plans.findIndex((plan) => plan.version >= version);
+    if (place > 0) setView({ left: place - 1, right: place });
+  };
+  const side = (plan: PlanGraph, place: number, name: keyof View, other?: PlanGraph) => (
+    <Side
+      key={name}
+      plans={plans}
+      place={place}
+      changed={other && differences(plan, other)}
+      live={isActive(query)}
+      onChange={(to) =>
+        setView({ ...view, [name]: name === "right" && to === latest ? undefined : to })
+      }
+    />
+  );
+  return (
+    <div className="plans">
+      <section className="card" aria-label="Plan">
+        <header>
+          <h2>Plan</h2>
+          <span className="muted grow">
+            {beside ? "What differs is outlined." : "Rows as estimated → as counted."}
+          </span>
+          {plans.length > 1 && (
+            <Choice
+              label="View"
+              options={[
+                ["one", "One version"],
+                ["two", "Compare"],
+              ]}
+              value={beside ? "two" : "one"}
+              onChange={(mode) => setView(mode === "two" ? { left: 0 } : { right: view.right })}
+            />
+          )}
+        </header>
+        {shown ? (
+          <div className="sides">
+            {beside && side(beside, view.left ?? 0, "left", shown)}
+            {side(shown, right, "right", beside)}
+          </div>
+        ) : isActive(query) ? (
+          <Empty title="No plan yet">It appears once the query has been planned.</Empty>
+        ) : (
+          <Empty title="No plan is kept">
+            The query never started, or has made room for later ones.
+          </Empty>
+        )}
+      </section>
+      <PivotList
+        pivots={pivots}
+        submittedAt={query.submitted_at}
+        between={beside && shown && [beside.version, shown.version]}
+        onChoose={showPivot}
+      />
+    </div>
+  );
+}
+
+interface SideProps {
+  plans: PlanGraph[];
+  place: number;
+  changed?: Set<string>;
+  live: boolean;
+  onChange: (place: number) => void;
+}
+
+function Side({ plans, place, changed, live, onChange }: SideProps) {
+  const [first, plan] = [plans[0], plans[place]];
+  if (!first || !plan) return null;
+  const options = plans.map((it, index): [number, string] => [index, versionsOf(it)]);
+  return (
+    <div className="side">
+      <div className="versions">
+        <Choice label="Plan version" options={options} value={place} onChange={onChange} />
+        <span className="muted">
+          {place === 0
+            ? "As planned from the catalog"
+            : `After ${plural(plan.version - 1, "pivot")}`}
+        </span>
+      </div>
+      <Graph plan={plan} first={first} changed={changed} live={live} />
+    </div>
+  );
+}

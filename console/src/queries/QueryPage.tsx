@@ -1,0 +1,66 @@
+import { useLocation } from "wouter";
+import { problemOf } from "../api/client";
+import { useQueryDetail } from "../api/hooks";
+import type { Query } from "../api/types";
+import { saveDraft } from "../editor/draft";
+import { bytes, duration, exact, moment } from "../format";
+import { Figures } from "../parts/Controls";
+import { ProblemNote } from "../parts/Notes";
+import { SqlText } from "../parts/SqlText";
+import { Plans } from "../plan/Plans";
+import { CancelButton, Slices, State, Waiting } from "./Status";
+import { Timeline } from "./Timeline";
+
+export function QueryPage({ id }: { id: number }) {
+  const { data: detail, error } = useQueryDetail(id);
+  if (!detail) return <main>{error && <ProblemNote problem={problemOf(error)} />}</main>;
+  const { query, picture, pivots } = detail;
+  return (
+    <main>
+      <Heading query={query} />
+      {query.error && (
+        <ProblemNote problem={{ message: query.error, sqlstate: query.sqlstate ?? undefined }} />
+      )}
+      <div className="summary">
+        <pre className="card">
+          <SqlText sql={query.sql} />
+        </pre>
+        <Figures
+          figures={{
+            Time: duration(query.seconds),
+            Rows: exact(query.rows_streamed),
+            Retries: exact(query.attempts_retried),
+            Shuffled: bytes(query.bytes_shuffled),
+            Broadcast: bytes(query.bytes_broadcast),
+            Spilled: bytes(query.bytes_spilled),
+          }}
+        />
+      </div>
+      <Plans detail={detail} />
+      {picture && <Timeline picture={picture} pivots={pivots} />}
+    </main>
+  );
+}
+
+function Heading({ query }: { query: Query }) {
+  const [, navigate] = useLocation();
+  const edit = () => {
+    saveDraft(query.sql);
+    navigate("/editor");
+  };
+  return (
+    <div className="heading">
+      <h1>Query {query.id}</h1>
+      <State query={query} />
+      <div className="about grow">
+        {[query.user, query.application, moment(query.submitted_at)].filter(Boolean).join(" · ")}
+        <Slices query={query} />
+        <Waiting query={query} />
+      </div>
+      <button type="button" onClick={edit}>
+        Open in the editor
+      </button>
+      <CancelButton query={query} />
+    </div>
+  );
+}

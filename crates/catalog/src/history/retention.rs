@@ -1,0 +1,85 @@
+//! What bounds the history, and the pictures that are kept beside it.
+//!
+//! A query goes together with its adaptations and its picture, and never before it has ended.
+//! Pruning is done in short transactions, and is safe if two coordinators do it at once.
+
+use std::time::Duration;
+
+use chrono::Utc;
+use pivotwell_protocol::{QueryId, Result};
+
+use crate::{Catalog, Durability, values};
+
+const QUERIES_AT_ONCE: usize = 500;
+
+#[derive(Clone, Copy, Debug)]
+pub struct Retention {
+    pub age: Duration,
+    pub queries: u64,
+    /// So many of the notable ones, and as many of the others, which cannot crowd those out.
+    pub pictures: u64,
+}
+
+pub struct SavedPicture {
+    pub query: QueryId,
+    pub notable: bool,
+    pub json: String,
+}
+
+impl Catalog {
+    /// Replaces earlier pictures of the same queries.
+    pub fn save_pictures(&self, pictures: &[SavedPicture]) -> Result<()> {
+        let now = Utc::now();
+        self.database().write_rows(Durability::Soon, |db| {
+            let saving = "INSERT INTO pictures VALUES ($1, $2, $3, $4) ON CONFLICT (query_id)
+                 DO UPDATE SET notable = excluded.notable, saved_at = excluded.saved_at,
+                     json = excluded.json";
+            let rows = pictures.iter().map(|it| values![it.query, it.notable, now, it.json]);
+            db.execute_each(saving, rows).map(drop)
+        })
+    }
+
+    pub fn picture(&self, query: QueryId) -> Result<Option<String>> {
+        let reading = "SELECT json FROM pictures WHERE query_id = $1";
+        self.database().read(|db| db.value(reading, &values![query]))
+    }
+
+    /// Returns how many queries it has removed.
+    pub fn prune_history(&self, retention: &Retention) -> Result<usize> {
+        for notable in [false, true] {
+            let surplus = "SELECT query_id FROM pictures WHERE notable = $1
+                 ORDER BY saved_at DESC, query_id DESC LIMIT $3 OFFSET $2";
+            let parameters = values![notable, retention.pictures, QUERIES_AT_ONCE];
+            self.remove(surplus, &parameters, &["pictures"])?;
+        }
+        let first_surplus: Option<i64> = self.database().read(|db| {
+            let nth =
+                "SELECT submitted_at FROM queries ORDER BY submitted_at DESC LIMIT 1 OFFSET $1";
+            db.value(nth, &values![retention.queries])
+        })?;
+        let age = i64::try_from(retention.age.as_micros()).unwrap_or(i64::MAX);
+        let until = (Utc::now().timestamp_micros() - age).max(first_surplus.unwrap_or(0));
+        let old = "SELECT query_id FROM queries
+             WHERE submitted_at <= $1 AND finished_at IS NOT NULL ORDER BY submitted_at LIMIT $2";
+        self.remove(old, &values![until, QUERIES_AT_ONCE], &["pictures", "adaptations", "queries"])
+    }
+
+    /// Removes from `tables` the queries that `choice` names, until it names none.
+    fn remove(&self, choice: &str, parameters: &[crate::Value], tables: &[&str]) -> Result<usize> {
+        let mut removed = 0;
+        loop {
+            let chosen: Vec<QueryId> =
+                self.database().read(|db| db.map(choice, parameters, |row| row.get(0)))?;
+            if chosen.is_empty() {
+                return Ok(removed);
+            }
+            self.database().write_rows(Durability::Soon, |db| {
+                tables.iter().try_for_each(|table| {
+                    let deleting = format!("DELETE FROM {table} WHERE query_id = $1");
+                    db.execute_each(&deleting, chosen.iter().map(|id| values![*id])).map(drop)
+                })
+            })?;
+            removed += chosen.len();
+        }
+    }
+}

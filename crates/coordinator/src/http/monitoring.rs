@@ -1,0 +1,67 @@
+//! Health and metrics. They need no login, and so tell only counts.
+
+use std::time::Duration;
+
+use axum::Json;
+use axum::extract::State;
+use axum::http::StatusCode;
+use axum::http::header::CONTENT_TYPE;
+use axum::response::IntoResponse;
+use serde_json::{Value, json};
+
+use super::problem::Reply;
+use super::visitor::Visitor;
+use super::{Site, VERSION};
+
+/// A scheduler that has not stepped for this long is stuck.
+const STUCK_AFTER: Duration = Duration::from_secs(10);
+
+type Verdict = (StatusCode, Json<Value>);
+
+/// Fails only for what a restart would cure.
+pub async fn health(State(site): State<Site>) -> Reply<Verdict> {
+    Ok(site.blocking(|site| Ok(examine(site, |_| None))).await?)
+}
+
+/// Fails whenever a query sent here now could not run.
+pub async fn ready(State(site): State<Site>) -> Reply<Verdict> {
+    let verdict = site.blocking(|site| {
+        Ok(examine(site, |workers| match site.catalog.refresh() {
+            Err(_) => Some("the catalog cannot be read"),
+            Ok(()) => (workers == 0).then_some("no worker is active"),
+        }))
+    });
+    Ok(verdict.await?)
+}
+
+fn examine(site: &Site, further: impl FnOnce(usize) -> Option<&'static str>) -> Verdict {
+    let stuck = site.engine.driver.lag(STUCK_AFTER) >= STUCK_AFTER;
+    let workers = (!stuck).then(|| workers_in(site, "active"));
+    let trouble = workers.map_or(Some("the scheduler is stuck"), further);
+    let code = if trouble.is_some() { StatusCode::SERVICE_UNAVAILABLE } else { StatusCode::OK };
+    let status = trouble.unwrap_or("ok");
+    (code, Json(json!({ "status": status, "version": VERSION, "active_workers": workers })))
+}
+
+pub async fn metrics(State(site): State<Site>) -> Reply<impl IntoResponse> {
+    let text = site.blocking(|site| Ok(site.engine.metrics.encode(&site.engine.driver))).await?;
+    Ok(([(CONTENT_TYPE, "application/openmetrics-text; version=1.0.0; charset=utf-8")], text))
+}
+
+/// What the top of every page of the console shows.
+pub async fn overview(State(site): State<Site>, Visitor(identity): Visitor) -> Reply<Json<Value>> {
+    let counting = site.blocking(|site| Ok(["active", "silent"].map(|it| workers_in(site, it))));
+    let [active, silent] = counting.await?;
+    Ok(Json(json!({
+        "user": identity.name,
+        "admin": identity.admin,
+        "open": identity.account.is_none(),
+        "version": VERSION,
+        "workers_active": active,
+        "workers_silent": silent,
+    })))
+}
+
+fn workers_in(site: &Site, state: &str) -> usize {
+    site.engine.driver.workers().iter().filter(|worker| worker.state == state).count()
+}

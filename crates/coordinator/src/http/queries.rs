@@ -1,0 +1,122 @@
+//! The list of queries, one query with its picture, and cancelling.
+//!
+//! Another user's query is answered for as one that does not exist, unless an administrator asks.
+
+use axum::Json;
+use axum::extract::{Path, Query, State};
+use chrono::{DateTime, Utc};
+use pivotwell_catalog::{AdaptationRecord, QueryFilter, QueryRecord, Shown};
+use pivotwell_protocol::{Error, Identity, QueryId, Result, SqlState, Totals};
+use serde::Deserialize;
+use serde_json::{Value, json};
+
+use super::Site;
+use super::problem::Reply;
+use super::visitor::Visitor;
+
+const MAX_PIVOTS: usize = 500;
+
+#[derive(Default, Deserialize)]
+#[serde(default)]
+pub struct Choice {
+    show: Shown,
+    search: String,
+}
+
+pub async fn list(
+    State(site): State<Site>,
+    Visitor(identity): Visitor,
+    Query(Choice { show, search }): Query<Choice>,
+) -> Reply<Json<Vec<Value>>> {
+    let listing = site.blocking(move |site| {
+        let user = (!identity.admin).then_some(identity.name.as_str());
+        let records = site.catalog.recent_queries(user, show, &search)?;
+        Ok(records.iter().map(|record| describe(site, record)).collect())
+    });
+    Ok(Json(listing.await?))
+}
+
+pub async fn detail(
+    State(site): State<Site>,
+    Visitor(identity): Visitor,
+    Path(id): Path<QueryId>,
+) -> Reply<Json<Value>> {
+    let reading = site.blocking(move |site| {
+        let record = find(site, &identity, id)?;
+        // The log is read last, so that it has every pivot that the picture has.
+        let picture = site.engine.driver.picture(&site.catalog, id)?;
+        let picture = picture.and_then(|json| json.parse::<Value>().ok());
+        let pivots = site.catalog.adaptations(id.0..id.0 + 1, 1)?;
+        let pivots: Vec<_> = pivots.iter().take(MAX_PIVOTS).map(describe_pivot).collect();
+        Ok(json!({ "query": describe(site, &record), "pivots": pivots, "picture": picture }))
+    });
+    Ok(Json(reading.await?))
+}
+
+pub async fn cancel(
+    State(site): State<Site>,
+    Visitor(identity): Visitor,
+    Path(id): Path<QueryId>,
+) -> Reply<()> {
+    let cancelling = site.blocking(move |site| {
+        find(site, &identity, id)?;
+        tracing::info!(query = %id, user = identity.name, "cancelled from the console");
+        site.engine.driver.cancel(id);
+        Ok(())
+    });
+    Ok(cancelling.await?)
+}
+
+fn find(site: &Site, identity: &Identity, id: QueryId) -> Result<QueryRecord> {
+    let filter = QueryFilter { ids: id.0..id.0.saturating_add(1), ..QueryFilter::default() };
+    let record = site.catalog.queries(&filter, 1)?.pop();
+    record.filter(|record| identity.may_see(&record.user_name)).ok_or_else(|| {
+        Error::new(SqlState::UNDEFINED_OBJECT, format!("there is no query {}", id.0))
+            .with_hint("It may have left the history, or be another user's.")
+    })
+}
+
+fn describe(site: &Site, record: &QueryRecord) -> Value {
+    let driver = record.finished_at.is_none().then_some(&site.engine.driver);
+    let totals = driver.and_then(|driver| driver.totals(record.id)).unwrap_or(record.totals);
+    let Totals { bytes_shuffled, bytes_broadcast, bytes_spilled, .. } = totals;
+    let taken = record.finished_at.unwrap_or_else(Utc::now) - record.submitted_at;
+    json!({
+        "id": record.id,
+        "user": record.user_name,
+        "application": record.application_name,
+        "sql": record.sql,
+        "state": record.state.to_string(),
+        "waiting_for": driver.and_then(|driver| driver.wait(record.id)).map(|it| it.to_string()),
+        "progress": driver.and_then(|driver| driver.progress(record.id)),
+        "submitted_at": milliseconds(record.submitted_at),
+        "seconds": taken.as_seconds_f64().max(0.0),
+        "plan_version": totals.plan_version,
+        "rows_streamed": totals.rows_streamed,
+        "bytes_shuffled": bytes_shuffled,
+        "bytes_broadcast": bytes_broadcast,
+        "bytes_spilled": bytes_spilled,
+        "attempts_retried": totals.attempts_retried,
+        "error": record.error,
+        "sqlstate": record.sqlstate,
+    })
+}
+
+fn describe_pivot(AdaptationRecord { occurred_at, adaptation, .. }: &AdaptationRecord) -> Value {
+    json!({
+        "occurred_at": milliseconds(*occurred_at),
+        "version": adaptation.version,
+        "kind": adaptation.kind.to_string(),
+        "join": adaptation.join,
+        "reason": adaptation.reason,
+        "estimated_rows": adaptation.estimated.map(|size| size.rows),
+        "observed_rows": adaptation.observed.rows,
+        "slices_kept": adaptation.slices_kept,
+        "slices_remaining": adaptation.slices_remaining,
+        "rows_streamed": adaptation.rows_streamed,
+    })
+}
+
+fn milliseconds(moment: DateTime<Utc>) -> f64 {
+    moment.timestamp_micros() as f64 / 1e3
+}

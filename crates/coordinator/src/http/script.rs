@@ -1,0 +1,127 @@
+//! Runs statements for the console, in a session like any client's, with that user's rights.
+//!
+//! The answer is one JSON event a line, and its last is `end` or `error`. A visitor who goes away
+//! cancels the statement. Only the first rows of an answer are sent, and its query is then stopped.
+
+use std::convert::Infallible;
+
+use axum::Json;
+use axum::body::Body;
+use axum::extract::State;
+use axum::http::header::CONTENT_TYPE;
+use axum::response::IntoResponse;
+use pivotwell_protocol::{Error, Result, SqlState};
+use serde::Deserialize;
+use serde_json::{Value, json};
+use tokio::sync::mpsc;
+
+use super::Site;
+use super::problem::{Problem, Reply};
+use super::visitor::Visitor;
+use crate::postgres::{as_text, postgres_type};
+use crate::session::{Answer, Interrupt, Outcome, Session};
+
+const MAX_ROWS: u64 = 100_000;
+const MAX_BYTES: usize = 32 << 20;
+const ROWS_AN_EVENT: u64 = 256;
+
+#[derive(Deserialize)]
+pub struct Script {
+    sql: String,
+    /// The most rows that are wanted of each answer.
+    limit: u64,
+}
+
+struct Events {
+    lines: mpsc::Sender<String>,
+    interrupt: Interrupt,
+}
+
+pub async fn run(
+    State(site): State<Site>,
+    Visitor(identity): Visitor,
+    Json(script): Json<Script>,
+) -> Reply<impl IntoResponse> {
+    let seat = site.engine.doors.seat()?;
+    let settings = vec![("application_name".into(), "console".into())];
+    let mut session = Session::new(site.engine, identity, settings)?;
+    let (lines, mut unsent) = mpsc::channel(2);
+    tokio::spawn(async move {
+        let events = Events { lines, interrupt: session.interrupt().clone() };
+        let outcome = tokio::select! {
+            outcome = execute(&mut session, &script, &events) => outcome,
+            never = events.close_when_unread() => match never {},
+        };
+        session.close().await;
+        let last = match outcome {
+            Ok(()) => json!({ "event": "end" }),
+            Err(error) => json!({ "event": "error", "problem": Problem::from(error) }),
+        };
+        let _ = events.lines.send(format!("{last}\n")).await;
+        drop(seat);
+    });
+    let body = futures::stream::poll_fn(move |cx| {
+        unsent.poll_recv(cx).map(|line| line.map(Ok::<_, Infallible>))
+    });
+    Ok(([(CONTENT_TYPE, "application/x-ndjson")], Body::from_stream(body)))
+}
+
+async fn execute(session: &mut Session, script: &Script, events: &Events) -> Result<()> {
+    session.begin_statement();
+    for statement in session.parse(&script.sql).await? {
+        session.begin_statement();
+        let (tag, truncated) = match session.execute(&statement, Vec::new()).await? {
+            Outcome::Done(done) => (done.tag, false),
+            Outcome::Rows(mut answer) => {
+                let sent = send_rows(&mut answer, script.limit.min(MAX_ROWS), events).await;
+                match &sent {
+                    Ok(_) => answer.close().await,
+                    Err(error) => answer.fail(error).await,
+                }
+                sent?
+            }
+        };
+        events.send(json!({ "event": "done", "tag": tag, "truncated": truncated })).await?;
+        session.end_statement();
+    }
+    Ok(())
+}
+
+/// Returns the answer's tag, and whether it has more rows than were sent.
+async fn send_rows(answer: &mut Answer, limit: u64, events: &Events) -> Result<(String, bool)> {
+    let columns = answer.schema().fields().iter().map(|field| {
+        let (kind, numeric) = (postgres_type(field.data_type()), field.data_type().is_numeric());
+        json!({ "name": field.name(), "type": kind.name(), "numeric": numeric })
+    });
+    let columns: Vec<_> = columns.collect();
+    events.send(json!({ "event": "columns", "columns": columns, "query": answer.query() })).await?;
+    let (mut rows, mut bytes) = (0, 0);
+    while let Some(batch) = answer.next((limit - rows).clamp(1, ROWS_AN_EVENT)).await? {
+        if rows == limit || bytes > MAX_BYTES {
+            return Ok((answer.tag(rows), true));
+        }
+        rows += batch.num_rows() as u64;
+        bytes += events.send(json!({ "event": "rows", "rows": as_text(&batch)? })).await?;
+    }
+    Ok((answer.tag(rows), false))
+}
+
+impl Events {
+    /// Returns how many bytes it has sent.
+    async fn send(&self, event: Value) -> Result<usize> {
+        let line = format!("{event}\n");
+        let length = line.len();
+        self.interrupt.guard(async { self.lines.send(line).await.map_err(|_| gone()) }).await?;
+        Ok(length)
+    }
+
+    async fn close_when_unread(&self) -> Infallible {
+        self.lines.closed().await;
+        self.interrupt.close(gone());
+        std::future::pending().await
+    }
+}
+
+fn gone() -> Error {
+    Error::new(SqlState::QUERY_CANCELED, "canceling statement because the console stopped waiting")
+}

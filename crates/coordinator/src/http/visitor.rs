@@ -1,0 +1,68 @@
+//! Who a request is from. A login leaves a signed token in a cookie that scripts cannot read, and
+//! each request redeems it anew, so a user who is dropped or given a new password is out at once.
+
+use std::sync::atomic::Ordering;
+
+use axum::extract::{FromRequestParts, State};
+use axum::http::header::{COOKIE, SET_COOKIE};
+use axum::http::request::Parts;
+use axum::response::IntoResponse;
+use axum::{Extension, Json};
+use pivotwell_protocol::{Error, Identity};
+use serde::Deserialize;
+
+use super::problem::{Problem, Reply};
+use super::{Connection, Site};
+
+const COOKIE_NAME: &str = "pivotwell";
+/// The name under which the console works until a user is created.
+const NOBODY: &str = "console";
+
+pub struct Visitor(pub Identity);
+
+#[derive(Deserialize)]
+pub struct Credentials {
+    user: String,
+    password: String,
+}
+
+impl FromRequestParts<Site> for Visitor {
+    type Rejection = Problem;
+
+    async fn from_request_parts(request: &mut Parts, site: &Site) -> Reply<Self> {
+        let connection = request.extensions.get::<Connection>();
+        let connection =
+            connection.ok_or_else(|| Error::internal("a request has no connection"))?;
+        let logins = &site.engine.logins;
+        let identity = match logins.is_open().await? {
+            true => logins.check(connection.peer, NOBODY, "").await?,
+            false => logins.redeem(connection.peer, token(request).unwrap_or_default()).await?,
+        };
+        connection.known.store(true, Ordering::Relaxed);
+        Ok(Self(identity))
+    }
+}
+
+fn token(request: &Parts) -> Option<&str> {
+    let lines = request.headers.get_all(COOKIE).iter().filter_map(|line| line.to_str().ok());
+    let mut cookies = lines.flat_map(|line| line.split(';')).filter_map(|it| it.split_once('='));
+    cookies.find(|(name, _)| name.trim() == COOKIE_NAME).map(|(_, token)| token)
+}
+
+pub async fn log_in(
+    State(site): State<Site>,
+    Extension(Connection { peer, .. }): Extension<Connection>,
+    Json(Credentials { user, password }): Json<Credentials>,
+) -> Reply<impl IntoResponse> {
+    let logins = &site.engine.logins;
+    let token = logins.token(&logins.check(peer, &user, &password).await?).await?;
+    Ok(cookie(&token, if peer.encrypted { "; Secure" } else { "" }))
+}
+
+pub async fn log_out() -> impl IntoResponse {
+    cookie("", "; Max-Age=0")
+}
+
+fn cookie(token: &str, besides: &str) -> impl IntoResponse + use<> {
+    [(SET_COOKIE, format!("{COOKIE_NAME}={token}; Path=/api; HttpOnly; SameSite=Strict{besides}"))]
+}

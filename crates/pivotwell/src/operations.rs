@@ -1,0 +1,60 @@
+//! The flags for the console and for the history, which a local cluster hands to its coordinators.
+
+use std::time::Duration;
+
+use clap::{Args, Parser};
+use pivotwell_coordinator::{ConsoleConfig, Retention};
+
+use crate::node::host_name;
+
+const DAY: Duration = Duration::from_secs(86_400);
+
+#[derive(Args, Clone)]
+pub struct OperationFlags {
+    /// A name by which browsers and monitors reach --http. May repeat. Addresses, localhost and
+    /// this machine's name always do.
+    #[arg(long, env = "PIVOTWELL_HTTP_HOST", value_name = "NAME", value_delimiter = ',')]
+    http_host: Vec<String>,
+    /// How long a query stays in the history.
+    #[arg(long, env = "PIVOTWELL_HISTORY_DAYS", value_name = "DAYS", default_value_t = 30)]
+    history_days: u32,
+    /// How many queries the history keeps.
+    #[arg(long, env = "PIVOTWELL_HISTORY_QUERIES", value_name = "COUNT")]
+    #[arg(default_value_t = 1_000_000)]
+    history_queries: u64,
+    /// For how many slow or troubled queries the console keeps plans, and for how many others.
+    #[arg(long, env = "PIVOTWELL_HISTORY_PLANS", value_name = "COUNT", default_value_t = 2000)]
+    history_plans: u64,
+}
+
+impl Default for OperationFlags {
+    fn default() -> Self {
+        #[derive(Parser)]
+        struct Alone {
+            #[command(flatten)]
+            flags: OperationFlags,
+        }
+        Alone::parse_from([""]).flags
+    }
+}
+
+impl OperationFlags {
+    pub fn console(&self) -> ConsoleConfig {
+        let hosts = self.http_host.iter().cloned().chain(host_name()).collect();
+        ConsoleConfig { page: pivotwell_console::PAGE, files: pivotwell_console::FILES, hosts }
+    }
+
+    pub fn retention(&self) -> Retention {
+        let (queries, pictures) = (self.history_queries, self.history_plans);
+        Retention { age: DAY * self.history_days, queries, pictures }
+    }
+
+    /// As a coordinator's command names them.
+    pub fn spelled_out(&self) -> impl Iterator<Item = (&str, String)> {
+        self.http_host.iter().map(|host| ("--http-host", host.clone())).chain([
+            ("--history-days", self.history_days.to_string()),
+            ("--history-queries", self.history_queries.to_string()),
+            ("--history-plans", self.history_plans.to_string()),
+        ])
+    }
+}
