@@ -19,6 +19,7 @@ const MIGRATIONS: &[(&str, &str)] = &[
     migration!("tables"),
     migration!("history"),
     migration!("recent"),
+    migration!("table-formats"),
 ];
 
 pub(crate) fn apply(database: &Database) -> Result<()> {

@@ -10,7 +10,7 @@ use arrow::array::RecordBatch;
 use arrow::datatypes::SchemaRef;
 use chrono::{DateTime, SubsecRound, Utc};
 use parking_lot::{Mutex, RwLock};
-use pivotwell_protocol::{Error, Result, SqlState};
+use pivotwell_protocol::{Error, Format, Result, SqlState};
 
 use crate::statistics::{decode_batch, encode_batch};
 use crate::{Catalog, Database, Durability, Row, Statistics, Transaction, values};
@@ -27,6 +27,7 @@ pub struct TableDefinition {
     pub schema: SchemaRef,
     /// The statement gave the schema, so the files' values are cast to it.
     pub declared: bool,
+    pub format: Format,
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -91,9 +92,9 @@ impl Catalog {
         statistics: Statistics,
         replace: bool,
     ) -> Result<Arc<Table>> {
-        let TableDefinition { name, location, schema, declared } = &definition;
-        let schema =
-            encode_batch(&RecordBatch::new_empty(Arc::clone(schema))).map_err(Error::internal)?;
+        let TableDefinition { name, location, schema, declared, format } = &definition;
+        let format = postcard::to_stdvec(format).map_err(Error::internal)?;
+        let schema = encode_schema(schema)?;
         let encoded = statistics.encode().map_err(Error::internal)?;
         let id = self.change_tables(|db, version| {
             if db.execute("DELETE FROM tables WHERE name = $1", &values![name])? > 0 && !replace {
@@ -102,9 +103,10 @@ impl Catalog {
                     .with_hint("Drop it first, or use CREATE OR REPLACE."));
             }
             db.execute(
-                "INSERT INTO tables (id, version, name, location, schema, declared, statistics)
-                 VALUES ($1, $1, $2, $3, $4, $5, $6)",
-                &values![version, name, location, schema, declared, encoded],
+                "INSERT INTO tables
+                     (id, version, name, location, schema, declared, statistics, format)
+                 VALUES ($1, $1, $2, $3, $4, $5, $6, $7)",
+                &values![version, name, location, schema, declared, encoded, format],
             )?;
             Ok(version as i64)
         })?;
@@ -139,21 +141,28 @@ impl Catalog {
         self.update(table, |now| Table { statistics: revise(&now.statistics), ..now.clone() })
     }
 
+    /// Gives `table` the columns and statistics of `revised`, when another system has changed them.
+    pub fn revise_columns(&self, table: &Table, revised: &Table) -> Result<()> {
+        self.update(table, |_| revised.clone())
+    }
+
     fn update(&self, table: &Table, change: impl FnOnce(&Table) -> Table) -> Result<()> {
         let name = &table.definition.name;
         self.change_tables(|db, version| {
             let current = select(db, "name = $1", &values![name])?.pop();
             let current = current.ok_or_else(|| undefined(name))?;
-            if current.id != table.id {
+            if current.id != table.id || current.definition != table.definition {
                 let message = format!("table \"{name}\" was replaced while this statement ran");
                 return Err(Error::new(SqlState::SERIALIZATION_FAILURE, message)
                     .with_hint("Run the statement again."));
             }
             let changed = change(&current);
+            let schema = encode_schema(&changed.definition.schema)?;
             let encoded = changed.statistics.encode().map_err(Error::internal)?;
             db.execute(
-                "UPDATE tables SET statistics = $1, analyzed_at = $2, version = $3 WHERE id = $4",
-                &values![encoded, changed.analyzed_at, version, changed.id],
+                "UPDATE tables SET statistics = $1, analyzed_at = $2, version = $3, schema = $4
+                 WHERE id = $5",
+                &values![encoded, changed.analyzed_at, version, schema, changed.id],
             )
             .map(drop)
         })
@@ -174,18 +183,23 @@ impl Catalog {
     }
 }
 
+fn encode_schema(schema: &SchemaRef) -> Result<Vec<u8>> {
+    encode_batch(&RecordBatch::new_empty(Arc::clone(schema))).map_err(Error::internal)
+}
+
 fn undefined(name: &str) -> Error {
     Error::new(SqlState::UNDEFINED_TABLE, format!("table \"{name}\" does not exist"))
         .with_hint("SELECT name FROM system.tables lists the tables.")
 }
 
 fn select(db: &Transaction, condition: &str, parameters: &[crate::Value]) -> Result<Vec<Table>> {
-    let columns = "id, name, location, schema, declared, statistics, analyzed_at";
+    let columns = "id, name, location, schema, declared, statistics, analyzed_at, format";
     db.map(&format!("SELECT {columns} FROM tables WHERE {condition}"), parameters, read_table)
 }
 
 fn read_table(row: &Row) -> Result<Table> {
     let no_rows = decode_batch(&row.get::<Vec<u8>>(3)?).map_err(Error::internal)?;
+    let format = row.get::<Option<Vec<u8>>>(7)?.map(|bytes| postcard::from_bytes(&bytes));
     Ok(Table {
         id: row.get(0)?,
         definition: TableDefinition {
@@ -193,6 +207,7 @@ fn read_table(row: &Row) -> Result<Table> {
             location: row.get(2)?,
             schema: no_rows.schema(),
             declared: row.get(4)?,
+            format: format.transpose().map_err(Error::internal)?.unwrap_or_default(),
         },
         statistics: Statistics::decode(&row.get::<Vec<u8>>(5)?).map_err(Error::internal)?,
         analyzed_at: row.get(6)?,
@@ -215,8 +230,13 @@ mod tests {
 
     fn create(catalog: &Catalog, name: &str, replace: bool) -> Result<Arc<Table>> {
         let (name, location) = (name.to_owned(), "/data/depots".to_owned());
-        let definition =
-            TableDefinition { name, location, schema: sample().schema(), declared: false };
+        let definition = TableDefinition {
+            name,
+            location,
+            schema: sample().schema(),
+            declared: false,
+            format: Format::default(),
+        };
         catalog.create_table(definition, Statistics::default(), replace)
     }
 

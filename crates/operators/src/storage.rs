@@ -108,9 +108,3 @@ fn vanished(file: &File) -> Failure {
         .with_hint("Run the query again, and check that every worker sees this folder.");
     Failure::Query(error)
 }
-
-fn outside(location: &str) -> Error {
-    let message = format!("{location} is outside the paths that workers may read");
-    Error::new(SqlState::INSUFFICIENT_PRIVILEGE, message)
-        .with_hint("Start the coordinators and the workers with --allow-path.")
-}

@@ -3,6 +3,7 @@
 
 mod adaptation;
 mod error;
+mod format;
 mod fragment;
 mod identity;
 mod ids;
@@ -16,6 +17,7 @@ mod units;
 
 pub use adaptation::*;
 pub use error::*;
+pub use format::*;
 pub use fragment::*;
 pub use identity::*;
 pub use ids::*;

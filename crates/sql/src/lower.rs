@@ -11,6 +11,7 @@ mod aggregate;
 mod definitions;
 mod effects;
 mod join;
+mod listings;
 mod order;
 mod scan;
 mod sharing;
@@ -60,21 +61,22 @@ impl Lowered {
     }
 }
 
-/// Lowers the plan of a query, as `pivotwell_dialect::optimize` returns it. Reads the small tables
-/// that are not stored, such as the system's, and no file.
+/// Lowers the plan of a query, as `pivotwell_dialect::optimize` returns it. Lists the tables' files,
+/// and reads the small tables that are not stored, such as the system's.
 pub async fn lower(
     plan: &LogicalPlan,
     state: &SessionState,
 ) -> pivotwell_protocol::Result<Lowered> {
-    let snapshots = snapshot::take_all(plan, state).await;
-    snapshots
-        .and_then(|snapshots| Lowering::new(plan, state, snapshots)?.finish(plan))
+    let leaves = tokio::try_join!(snapshot::take_all(plan, state), listings::take_all(plan));
+    leaves
+        .and_then(|(read, listed)| Lowering::new(plan, state, read, listed)?.finish(plan))
         .map_err(pivotwell_dialect::to_error)
 }
 
 struct Lowering {
     definitions: Definitions,
     snapshots: snapshot::Snapshots,
+    listings: listings::Listings,
     names: scan::Names,
     stored_tables: HashMap<String, TableId>,
     sharing: sharing::Sharing,
@@ -106,10 +108,12 @@ impl Lowering {
         plan: &LogicalPlan,
         state: &SessionState,
         snapshots: snapshot::Snapshots,
+        listings: listings::Listings,
     ) -> Result<Self> {
         Ok(Self {
             definitions: Definitions::new(state.task_ctx()),
             snapshots,
+            listings,
             names: scan::Names::of(plan)?,
             stored_tables: HashMap::new(),
             sharing: sharing::Sharing::of(plan)?,

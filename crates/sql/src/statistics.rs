@@ -7,7 +7,7 @@ mod analyze;
 mod resize;
 
 use arrow::datatypes::{DataType, Schema};
-use pivotwell_catalog::{ColumnStatistics, Statistics};
+use pivotwell_catalog::{ColumnStatistics, Statistics, Table};
 use pivotwell_protocol::{Bytes, Rows};
 
 pub(crate) use analyze::analyze;
@@ -31,6 +31,19 @@ pub(crate) fn from_footers(
     });
     let columns: Vec<_> = columns.collect();
     Statistics { rows, bytes: total_bytes(rows, &columns), columns, sample: None }
+}
+
+/// What is still known of `table` once it has these columns.
+pub(crate) fn for_columns(table: &Table, schema: &Schema) -> Statistics {
+    let (before, known) = (&table.definition.schema, &table.statistics);
+    let mut fresh = from_footers(schema, known.rows, std::iter::repeat(Bytes(0)));
+    for (field, column) in schema.fields().iter().zip(&mut fresh.columns) {
+        let same = before.fields().iter().position(|earlier| earlier == field);
+        if let Some(kept) = same.and_then(|position| known.columns.get(position)) {
+            *column = kept.clone();
+        }
+    }
+    Statistics { bytes: total_bytes(known.rows, &fresh.columns), ..fresh }
 }
 
 fn fixed_width(data_type: &DataType) -> Option<f64> {

@@ -140,7 +140,7 @@ fn read_adaptations(catalog: &Catalog, filter: QueryFilter) -> Result<Vec<Record
 /// A table that cannot be listed is shown all the same, with no count of files.
 async fn read_tables(tables: &Tables) -> Result<RecordBatch> {
     let counting = tables.catalog().tables().into_iter().map(|table| async move {
-        let files = tables.count_files(Arc::clone(&table)).await.ok();
+        let files = tables.count_files(Arc::clone(&table)).await.ok().flatten();
         (table, files)
     });
     let counting = futures::stream::iter(counting.collect::<Vec<_>>());

@@ -1,25 +1,33 @@
 //! The cluster's tables, as SQL sees them.
 //!
-//! Each statement gets a [`SessionState`] of its own, in which every table that it names has been
-//! listed just now and stays pinned. A table that cannot be listed fails the statement: it is never
+//! Each statement gets a [`SessionState`] of its own, in which every table that it names stays
+//! pinned. Its files are listed when the plan is lowered. A table that cannot be listed fails the statement: it is never
 //! taken for a smaller one.
 
 mod access;
+mod create;
 mod ddl;
 mod external;
 mod footer;
+mod hive;
+mod iceberg;
+mod keys;
 mod listing;
 mod namespace;
+mod options;
 mod schema;
+mod search;
 #[cfg(test)]
 pub(crate) mod testing;
 #[cfg(test)]
 mod tests;
+mod walk;
 
 use std::collections::HashMap;
 use std::path::PathBuf;
 use std::sync::{Arc, Weak};
 
+use arrow::datatypes::SchemaRef;
 use datafusion::catalog::{CatalogProviderList, SchemaProvider};
 use datafusion::common::TableReference;
 use datafusion::execution::{SessionState, SessionStateBuilder};
@@ -29,14 +37,16 @@ use parking_lot::Mutex;
 use pivotwell_catalog::{Catalog, Table};
 pub use pivotwell_catalog::{ColumnStatistics, Statistics};
 pub use pivotwell_dialect::{CATALOG as DATABASE, SCHEMA as PUBLIC};
-use pivotwell_protocol::{Error, Result, SqlState};
+use pivotwell_protocol::{Error, Format, Result, SqlState};
 
-use access::AllowList;
+use access::Places;
 pub use external::ExternalTable;
-use listing::Listing;
+use listing::{Lister, Remembered};
+pub use listing::{Pruned, Selection};
 use namespace::{Namespace, Schemas};
 pub(crate) use schema::column_type;
 pub(crate) use schema::fits;
+use search::Search;
 
 /// A handle on the catalog, the paths that SQL may read, and the footers read so far.
 #[derive(Clone)]
@@ -47,10 +57,10 @@ pub(crate) struct WeakTables(Weak<Shared>);
 struct Shared {
     catalog: Catalog,
     base: SessionState,
-    allowed: AllowList,
+    places: Arc<Places>,
     other_schemas: Schemas,
-    /// Each table's last listing, by its id. It spares the next one the footers it has read.
-    listings: Mutex<HashMap<i64, Arc<Listing>>>,
+    /// By the table's id.
+    remembered: Mutex<HashMap<i64, Arc<Remembered>>>,
 }
 
 impl Tables {
@@ -62,13 +72,13 @@ impl Tables {
         let mut base = builder.build();
         let other_schemas = Schemas::default();
         base.register_catalog_list(Namespace::list(&catalog, &other_schemas, HashMap::new()));
-        let allowed = AllowList::new(allow_paths)?;
+        let places = Arc::new(Places::new(allow_paths)?);
         Ok(Self(Arc::new(Shared {
             catalog,
             base,
-            allowed,
+            places,
             other_schemas,
-            listings: Mutex::default(),
+            remembered: Mutex::default(),
         })))
     }
 
@@ -110,25 +120,50 @@ impl Tables {
         Ok(state)
     }
 
-    /// Lists the table's files as they are now.
+    /// The table as a query that starts now sees it.
     async fn pin(&self, table: Arc<Table>) -> Result<ExternalTable> {
-        self.off_the_runtime(move |shared| {
-            let earlier = shared.listings.lock().get(&table.id).cloned();
-            let listing =
-                Listing::of_table(&table.definition, &shared.allowed, earlier.as_deref())?;
-            let files = listing.files();
-            shared.listings.lock().insert(table.id, Arc::new(listing));
-            Ok(ExternalTable::new(table, files))
+        let lister = self.lister(&table);
+        if !matches!(table.definition.format, Format::Iceberg(_)) {
+            return Ok(ExternalTable::in_folder(table, lister));
+        }
+        let snapshot = iceberg::Snapshot::load(&table.definition, &lister).await;
+        let snapshot = snapshot.map_err(|it| listing::of_table(&table.definition.name, it))?;
+        let table = self.with_columns(table, snapshot.columns()).await?;
+        Ok(ExternalTable::in_snapshot(table, snapshot, lister))
+    }
+
+    /// Follows a change of columns that another system has made.
+    async fn with_columns(&self, table: Arc<Table>, schema: SchemaRef) -> Result<Arc<Table>> {
+        if table.definition.schema == schema {
+            return Ok(table);
+        }
+        let mut revised = Table::clone(&table);
+        revised.statistics = crate::statistics::for_columns(&table, &schema);
+        revised.definition.schema = schema;
+        self.off_the_runtime(move |shared| match shared.catalog.revise_columns(&table, &revised) {
+            Err(error) if error.state != SqlState::SERIALIZATION_FAILURE => Err(error),
+            _ => Ok(Arc::new(revised)),
         })
         .await
     }
 
-    pub(crate) async fn count_files(&self, table: Arc<Table>) -> Result<u64> {
-        self.off_the_runtime(move |shared| {
-            let files = listing::find_files(table.definition.location.as_ref(), &shared.allowed)?;
-            Ok(files.len() as u64)
-        })
-        .await
+    /// A bucket is not listed again for this, since a store charges for every request.
+    pub(crate) async fn count_files(&self, table: Arc<Table>) -> Result<Option<u64>> {
+        let (lister, table) = (self.lister(&table), &table.definition);
+        let remembered = *lister.remembered.files.lock();
+        if remembered.is_some() && !table.location.starts_with('/') {
+            return Ok(remembered);
+        }
+        if matches!(table.format, Format::Iceberg(_)) {
+            return Ok(iceberg::Snapshot::load(table, &lister).await?.total("data-files"));
+        }
+        let search = Arc::new(Search::for_scans(table, &[]));
+        Ok(Some(lister.find(&table.location, &search).await?.len() as u64))
+    }
+
+    fn lister(&self, table: &Table) -> Lister {
+        let remembered = self.0.remembered.lock().entry(table.id).or_default().clone();
+        Lister { places: self.0.places.clone(), remembered }
     }
 
     pub(crate) fn downgrade(&self) -> WeakTables {

@@ -21,7 +21,7 @@ use parking_lot::Mutex;
 use pivotwell_protocol::{Error, Failure, File, SqlState};
 use tokio::sync::Semaphore;
 
-use super::{Ranges, Storage, changed, credentials, outside, vanished};
+use super::{Ranges, Storage, changed, credentials, vanished};
 
 /// Hadoop's programs write `s3a`.
 const SCHEMES: [&str; 2] = ["s3://", "s3a://"];
@@ -209,6 +209,11 @@ fn connect(bucket: &str) -> Result<AmazonS3, Error> {
         let message = format!("the settings for the bucket {bucket} are not usable");
         Error::new(SqlState::INVALID_PARAMETER_VALUE, message).with_detail(cause.to_string())
     })
+}
+
+fn outside(location: &str) -> Error {
+    Error::new(SqlState::INSUFFICIENT_PRIVILEGE, format!("permission denied for {location}"))
+        .with_hint("Start every node with --allow-path s3://bucket/folder for what SQL may reach.")
 }
 
 fn denied(message: String) -> Error {

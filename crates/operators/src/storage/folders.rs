@@ -14,7 +14,7 @@ use pivotwell_protocol::{Error, Failure, File, SqlState};
 use rustix::buffer::spare_capacity;
 use rustix::io::{Errno, pread};
 
-use super::{Ranges, Storage, changed, is_in_bucket, outside, vanished};
+use super::{Ranges, Storage, changed, is_in_bucket, vanished};
 
 pub struct Folders {
     allowed: Vec<PathBuf>,
@@ -40,7 +40,9 @@ impl Storage for Folders {
             path.starts_with(folder) || folder.canonicalize().is_ok_and(|f| path.starts_with(f))
         };
         if !self.allowed.iter().any(allows) {
-            return Err(Failure::Query(outside(&file.location)));
+            let message = format!("{} is outside the paths that workers may read", file.location);
+            let error = Error::new(SqlState::INSUFFICIENT_PRIVILEGE, message);
+            return Err(Failure::Query(error.with_hint("Start the workers with --allow-path.")));
         }
         let opened = std::fs::File::open(&path).map_err(|e| unreadable(file, &e))?;
         let opened = OnDisk { listed: file.clone(), opened };

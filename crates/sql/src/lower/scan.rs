@@ -5,11 +5,12 @@ use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
 use arrow::array::{RecordBatch, RecordBatchOptions, new_null_array};
-use arrow::datatypes::{Schema, SchemaRef};
+use arrow::datatypes::Schema;
 use datafusion::catalog::cte_worktable::CteWorkTable;
 use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
 use datafusion::common::{
-    DFSchema, Result, ScalarValue, internal_datafusion_err, internal_err, not_impl_err,
+    DFSchema, DataFusionError, Result, ScalarValue, internal_datafusion_err, internal_err,
+    not_impl_err,
 };
 use datafusion::datasource::source_as_provider;
 use datafusion::logical_expr::utils::split_conjunction;
@@ -22,7 +23,7 @@ use super::snapshot::Snapshot;
 use super::{Lowering, Node, address, resolve};
 use crate::program::{self, Table};
 use crate::selectivity::Profile;
-use crate::tables::ExternalTable;
+use crate::tables::{ExternalTable, Pruned, Selection};
 
 const ROWS_FOR_WIDTHS: u64 = 64;
 
@@ -92,24 +93,54 @@ impl Lowering {
         let ids: HashMap<_, _> = fields.iter().copied().collect();
         let filters = (scan.filters.iter().flat_map(split_conjunction))
             .map(|filter| resolve(filter, |column| Ok(ids[&schema.index_of(&column.name)?])));
-        let (filters, selectivity) = self.definitions.scan_filters(filters.try_collect()?)?;
-        let table = self.stored_table(stored, schema)?;
+        let filters: Vec<_> = filters.try_collect()?;
+        let selection = self.listings.get(&address(scan)).cloned();
+        let selection =
+            selection.ok_or_else(|| internal_datafusion_err!("a scan was not listed"))?;
+        let share = match &selection.pruned {
+            Pruned::No => 1.0,
+            Pruned::ToShare(share) => *share,
+            Pruned::ByFilters(positions) => {
+                let deciding = positions.iter().filter_map(|&at| filters.get(at)).collect_vec();
+                self.definitions.estimator.conjunction(&deciding).1
+            }
+        };
+        let (filters, selectivity) = self.definitions.scan_filters(filters)?;
+        let selectivity = (selectivity / share.max(f64::MIN_POSITIVE)).min(1.0);
+        let table = self.stored_table(stored, selection, share)?;
         Ok(Node {
             relation: Relation::Scan { table, fields, filters, selectivity },
             columns: projected.iter().map(|position| ids[position]).collect(),
         })
     }
 
-    fn stored_table(&mut self, stored: &ExternalTable, schema: SchemaRef) -> Result<TableId> {
-        let name = stored.name().to_owned();
-        if let Some(&id) = self.stored_tables.get(&name) {
+    /// To the planner, what is left of a table after pruning is a table of its own, which the
+    /// catalog takes to be this `share` of the whole.
+    fn stored_table(
+        &mut self,
+        stored: &ExternalTable,
+        Selection { files, pruned }: Selection,
+        share: f64,
+    ) -> Result<TableId> {
+        let (name, whole) = (stored.name().to_owned(), pruned == Pruned::No);
+        if let Some(&id) = self.stored_tables.get(&name).filter(|_| whole) {
             return Ok(id);
         }
         let catalog_rows = stored.catalog_statistics().rows;
-        let listing =
-            query::Table { name: name.clone(), catalog_rows, files: stored.files().to_vec() };
-        let id = self.definitions.table(Table::Parquet { name: name.clone(), schema }, listing)?;
-        self.stored_tables.insert(name, id);
+        let listing = query::Table {
+            name: name.clone(),
+            catalog_rows: if whole {
+                catalog_rows
+            } else {
+                Rows((catalog_rows.0 as f64 * share).ceil() as u64)
+            },
+            files: files.to_vec(),
+        };
+        let table = stored.for_program().map_err(|it| DataFusionError::External(it.into()))?;
+        let id = self.definitions.table(table, listing)?;
+        if whole {
+            self.stored_tables.insert(name, id);
+        }
         Ok(id)
     }
 

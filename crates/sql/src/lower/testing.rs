@@ -76,7 +76,8 @@ fn analyzed(name: &str, rows: &RecordBatch, sampled: bool) -> ExternalTable {
         sample: sampled.then(|| rows.clone()),
     };
     let (name, schema) = (name.to_owned(), rows.schema());
-    let definition = TableDefinition { name, location: String::new(), schema, declared: false };
+    let (location, format) = Default::default();
+    let definition = TableDefinition { name, location, schema, declared: false, format };
     ExternalTable::new(Arc::new(Table { id: 0, definition, statistics, analyzed_at: None }), vec![])
 }
 

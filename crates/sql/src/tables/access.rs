@@ -1,23 +1,125 @@
-//! Which files SQL may reach.
+//! Which files, buckets and Iceberg catalogs SQL may reach.
 //!
 //! A path is judged by where it leads once `..` and links are resolved. A path outside the list is
 //! refused whether or not it exists, so that errors tell nothing about the rest of the disk.
 
 use std::path::{Component, Path, PathBuf};
+use std::sync::Arc;
 
 use itertools::Itertools;
-use pivotwell_protocol::{Error, Result, SqlState};
+use object_store::ObjectStoreExt;
+use pivotwell_operators::storage::{self, Buckets, Folders, Object, Ranges, Storage, is_in_bucket};
+use pivotwell_protocol::{Error, File, Result, SqlState};
+use url::Url;
 
 /// The most links that Linux follows in one path.
 const MOST_LINKS: u32 = 40;
 
+/// All that `--allow-path` has opened.
+pub struct Places {
+    pub allowed: AllowList,
+    folders: Folders,
+    buckets: Buckets,
+    catalogs: Vec<Url>,
+}
+
+pub enum Place {
+    /// Absolute, and not yet judged. Its links stay, to be followed anew by each query.
+    Local(PathBuf),
+    Bucket(Object),
+}
+
+impl Places {
+    pub fn new(places: &[PathBuf]) -> Result<Self> {
+        let (urls, local): (Vec<_>, Vec<_>) =
+            places.iter().cloned().partition(|place| place.to_string_lossy().contains("://"));
+        let catalogs = urls.iter().map(|it| it.to_string_lossy()).filter(|it| !is_in_bucket(it));
+        let allowed = AllowList::new(&local)?;
+        Ok(Self {
+            folders: Folders::new(&allowed.roots),
+            buckets: Buckets::new(&urls)?,
+            catalogs: catalogs.map(|url| catalog_url(&url)).try_collect()?,
+            allowed,
+        })
+    }
+
+    pub fn locate(&self, location: &str) -> Result<Place> {
+        if is_in_bucket(location) {
+            return self.buckets.object(location).map(Place::Bucket);
+        }
+        match (location.strip_prefix("file:"), location.split_once("://")) {
+            (Some(path), _) => absolute(Path::new(path.strip_prefix("//").unwrap_or(path))),
+            (None, None) => absolute(Path::new(location)),
+            (None, Some((scheme, _))) => Err(self.allowed.refusal(&format!("{scheme}://…"))),
+        }
+        .map(Place::Local)
+    }
+
+    /// The address of a REST catalog, if it is allowed.
+    pub fn catalog(&self, location: &str) -> Result<String> {
+        let url = catalog_url(location)?;
+        let allows = |allowed: &Url| {
+            allowed.origin() == url.origin() && Path::new(url.path()).starts_with(allowed.path())
+        };
+        if self.catalogs.iter().any(allows) {
+            return Ok(url.as_str().trim_end_matches('/').to_owned());
+        }
+        Err(Error::new(SqlState::INSUFFICIENT_PRIVILEGE, format!("permission denied for {url}"))
+            .with_hint("Start Pivotwell with --allow-path for the catalog, and for its buckets."))
+    }
+
+    pub fn open(&self, file: &Arc<File>) -> Result<Arc<dyn Ranges>> {
+        let storage: &dyn Storage = match self.buckets.keeps(file) {
+            true => &self.buckets,
+            false => &self.folders,
+        };
+        storage.open(file).map_err(storage::to_error)
+    }
+
+    /// For files of metadata, which never change.
+    pub async fn read_whole(&self, location: &str) -> Result<bytes::Bytes> {
+        match self.locate(location)? {
+            Place::Bucket(object) => {
+                let read = async { object.client.get(&object.key).await?.bytes().await };
+                read.await.map_err(|cause| object.error("read", &cause))
+            }
+            Place::Local(path) => {
+                let read = tokio::fs::read(self.allowed.resolve(&path)?).await;
+                read.map(Into::into).map_err(|cause| unreadable(&path, &cause))
+            }
+        }
+    }
+}
+
+impl std::fmt::Display for Place {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        match self {
+            Self::Local(path) => path.display().fmt(f),
+            Self::Bucket(object) => object.location().fmt(f),
+        }
+    }
+}
+
+/// The text is not shown, since it may hold a password.
+fn catalog_url(text: &str) -> Result<Url> {
+    let is_plain = |url: &Url| {
+        let has_more = url.password().or(url.query()).or(url.fragment()).is_some();
+        ["http", "https"].contains(&url.scheme()) && url.username().is_empty() && !has_more
+    };
+    Url::parse(text).ok().filter(is_plain).ok_or_else(|| {
+        Error::new(SqlState::INVALID_PARAMETER_VALUE, "that is not the address of a REST catalog")
+            .with_hint("Write it as https://host/path, with no user, password or query.")
+    })
+}
+
+/// The local folders.
 pub struct AllowList {
     roots: Vec<PathBuf>,
 }
 
 impl AllowList {
     /// An allowed path need not exist yet.
-    pub fn new(paths: &[PathBuf]) -> Result<Self> {
+    fn new(paths: &[PathBuf]) -> Result<Self> {
         let roots = paths.iter().map(|path| absolute(path).map(|it| destination(&it, MOST_LINKS)));
         Ok(Self { roots: roots.collect::<Result<_>>()? })
     }
@@ -33,15 +135,6 @@ impl AllowList {
         }
     }
 
-    /// The path that a `LOCATION` names. Its links stay, to be followed anew by each query.
-    pub fn path_of(&self, location: &str) -> Result<PathBuf> {
-        match location.strip_prefix("file://") {
-            Some(path) => absolute(Path::new(path)),
-            None if location.contains("://") => Err(self.refusal(location)),
-            None => absolute(Path::new(location)),
-        }
-    }
-
     fn contains(&self, real: &Path) -> bool {
         self.roots.iter().any(|root| real.starts_with(root))
     }
@@ -53,7 +146,7 @@ impl AllowList {
         };
         Error::new(SqlState::INSUFFICIENT_PRIVILEGE, format!("permission denied for {location}"))
             .with_detail(detail)
-            .with_hint("Start Pivotwell with --allow-path for each local folder that SQL may read.")
+            .with_hint("Start Pivotwell with --allow-path for each folder that SQL may reach.")
     }
 }
 

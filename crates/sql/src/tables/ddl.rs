@@ -1,57 +1,19 @@
 //! The statements that change the catalog. Each is on disk when it returns.
 
 use std::future::Future;
-use std::sync::Arc;
 
 use arrow::array::RecordBatch;
 use datafusion::common::TableReference;
-use datafusion::logical_expr::CreateExternalTable;
 use datafusion::sql::planner::object_name_to_table_reference;
 use datafusion::sql::sqlparser::ast::{
     AlterTable, AlterTableOperation, Analyze, Expr, ObjectName, SqlOption, Value,
 };
-use pivotwell_catalog::{Statistics, TableDefinition};
 use pivotwell_protocol::{Bytes, Error, Result, Rows, SqlState};
 
-use super::listing::Listing;
-use super::{PUBLIC, Shared, Tables, is_public, schema};
+use super::{PUBLIC, Shared, Tables, is_public};
 use crate::statistics;
 
 impl Tables {
-    /// `CREATE EXTERNAL TABLE`. Its first statistics are what the footers say.
-    pub async fn create_external(&self, command: &CreateExternalTable) -> Result<()> {
-        let name = table_name(&command.name)?;
-        let location = supported_location(command)?.to_owned();
-        if command.if_not_exists && self.0.catalog.table(&name).is_some() {
-            return Ok(());
-        }
-        let declared = Arc::clone(command.schema.inner());
-        let (or_replace, if_not_exists) = (command.or_replace, command.if_not_exists);
-        self.off_the_runtime(move |shared| {
-            let path = shared.allowed.path_of(&location)?;
-            let listing = Listing::of_path(&path, &shared.allowed)?;
-            let definition = TableDefinition {
-                name,
-                location: path.to_string_lossy().into_owned(),
-                schema: match declared.fields().is_empty() {
-                    true => schema::infer(&listing.footers)?,
-                    false => schema::declare(&declared, &listing.footers)?,
-                },
-                declared: !declared.fields().is_empty(),
-            };
-            listing.footers.iter().try_for_each(|it| schema::check_fit(&definition, it))?;
-            let first = first_statistics(&definition, &listing);
-            let table = match shared.catalog.create_table(definition, first, or_replace) {
-                Err(it) if if_not_exists && it.state == SqlState::DUPLICATE_TABLE => return Ok(()),
-                created => created?,
-            };
-            shared.listings.lock().insert(table.id, Arc::new(listing));
-            shared.forget_dropped();
-            Ok(())
-        })
-        .await
-    }
-
     /// `DROP TABLE`. The files stay.
     pub async fn drop(&self, names: &[ObjectName], if_exists: bool) -> Result<()> {
         let names = names.iter().map(parse_name).collect::<Result<Vec<_>>>()?;
@@ -106,6 +68,7 @@ impl Tables {
             None => self.0.catalog.tables(),
         };
         for table in tables {
+            let table = self.pin(table).await?.table().clone();
             let found = statistics::analyze(&table, &run).await?;
             self.off_the_runtime(move |it| it.catalog.record_analysis(&table, found)).await?;
         }
@@ -114,41 +77,11 @@ impl Tables {
 }
 
 impl Shared {
-    fn forget_dropped(&self) {
-        let mut listings = self.listings.lock();
+    pub(super) fn forget_dropped(&self) {
+        let mut remembered = self.remembered.lock();
         let live: std::collections::HashSet<_> =
             self.catalog.tables().iter().map(|table| table.id).collect();
-        listings.retain(|id, _| live.contains(id));
-    }
-}
-
-fn first_statistics(table: &TableDefinition, listing: &Listing) -> Statistics {
-    let rows = listing.footers.iter().map(|footer| footer.rows()).sum();
-    let value_bytes = table.schema.fields().iter().map(|field| {
-        let in_files = listing.footers.iter().filter_map(|footer| {
-            footer.field_bytes.get(footer.schema.fields().find(field.name())?.0)
-        });
-        Bytes(in_files.sum())
-    });
-    statistics::from_footers(&table.schema, rows, value_bytes)
-}
-
-fn supported_location(command: &CreateExternalTable) -> Result<&str> {
-    if !command.file_type.eq_ignore_ascii_case("parquet") {
-        return Err(unsupported(&format!("STORED AS {}", command.file_type))
-            .with_hint("External tables are STORED AS PARQUET."));
-    }
-    let clauses = [
-        (!command.table_partition_cols.is_empty(), "PARTITIONED BY"),
-        (command.temporary, "a TEMPORARY table"),
-        (command.unbounded, "an UNBOUNDED table"),
-        (!command.column_defaults.is_empty(), "DEFAULT in an external table"),
-        (!command.options.is_empty(), "OPTIONS in an external table"),
-    ];
-    match (clauses.iter().find(|(used, _)| *used), command.locations.as_slice()) {
-        (Some((_, clause)), _) => Err(unsupported(clause)),
-        (None, [location]) => Ok(location),
-        (None, _) => Err(unsupported("more than one LOCATION")),
+        remembered.retain(|id, _| live.contains(id));
     }
 }
 
@@ -158,7 +91,7 @@ fn parse_name(name: &ObjectName) -> Result<String> {
     table_name(&reference)
 }
 
-fn table_name(reference: &TableReference) -> Result<String> {
+pub(super) fn table_name(reference: &TableReference) -> Result<String> {
     if is_public(reference) {
         return Ok(reference.table().to_owned());
     }
@@ -189,6 +122,6 @@ fn unknown_option(option: &dyn std::fmt::Display) -> Error {
         .with_hint("A table has row_count and size_bytes.")
 }
 
-fn unsupported(what: &str) -> Error {
+pub(super) fn unsupported(what: &str) -> Error {
     Error::new(SqlState::FEATURE_NOT_SUPPORTED, format!("{what} is not supported"))
 }

@@ -1,27 +1,54 @@
-//! A table of Parquet files, as one query sees it.
+//! A table of files, as one query sees it.
 
+use std::collections::HashMap;
 use std::sync::Arc;
 
-use arrow::datatypes::SchemaRef;
+use arrow::datatypes::{Field, Schema, SchemaRef};
 use async_trait::async_trait;
 use datafusion::catalog::{Session, TableProvider};
 use datafusion::common::{Result, not_impl_err};
 use datafusion::logical_expr::{Expr, TableProviderFilterPushDown, TableType};
 use datafusion::physical_plan::ExecutionPlan;
+use futures::future::try_join_all;
 use pivotwell_catalog::{Statistics, Table};
 use pivotwell_planner::query::ListedFile;
+
+use super::iceberg::Snapshot;
+use super::listing::{self, Lister, Selection};
+use super::schema::DECLARED;
+use crate::program;
 
 /// It is lowered to a scan on the workers, and never executed by DataFusion. Nor is DataFusion told
 /// its statistics, so they cannot become an answer.
 #[derive(Debug)]
 pub struct ExternalTable {
     table: Arc<Table>,
-    files: Vec<ListedFile>,
+    files: Files,
+}
+
+#[derive(Debug)]
+enum Files {
+    Known(Selection),
+    InFolder(Lister),
+    InSnapshot(Snapshot, Lister),
 }
 
 impl ExternalTable {
     pub fn new(table: Arc<Table>, files: Vec<ListedFile>) -> Self {
+        let files = Files::Known(Selection { files: Arc::new(files), ..Selection::default() });
         Self { table, files }
+    }
+
+    pub(super) fn in_folder(table: Arc<Table>, lister: Lister) -> Self {
+        Self { table, files: Files::InFolder(lister) }
+    }
+
+    pub(super) fn in_snapshot(table: Arc<Table>, snapshot: Snapshot, lister: Lister) -> Self {
+        Self { table, files: Files::InSnapshot(snapshot, lister) }
+    }
+
+    pub fn table(&self) -> &Arc<Table> {
+        &self.table
     }
 
     pub fn name(&self) -> &str {
@@ -33,9 +60,36 @@ impl ExternalTable {
         &self.table.statistics
     }
 
-    /// The files, pinned for the whole query.
-    pub fn files(&self) -> &[ListedFile] {
-        &self.files
+    /// The files for each of a query's scans, of which `scans` has the filters.
+    pub async fn select(&self, scans: &[&[Expr]]) -> pivotwell_protocol::Result<Vec<Selection>> {
+        let selections = match &self.files {
+            Files::Known(all) => Ok(vec![all.clone(); scans.len()]),
+            Files::InFolder(lister) => lister.select(&self.table.definition, scans).await,
+            Files::InSnapshot(snapshot, lister) => {
+                let mut selections = Vec::new();
+                for filters in scans {
+                    selections.push(snapshot.select(filters, lister));
+                }
+                try_join_all(selections).await
+            }
+        };
+        selections.map_err(|error| listing::of_table(self.name(), error))
+    }
+
+    /// What a worker needs to know of it.
+    pub fn for_program(&self) -> pivotwell_protocol::Result<program::Table> {
+        let definition = &self.table.definition;
+        let schema = match &self.files {
+            Files::InSnapshot(snapshot, _) => snapshot.columns_with_ids()?,
+            _ if definition.declared => {
+                let declared = HashMap::from([(DECLARED.to_owned(), String::new())]);
+                let fields = definition.schema.fields().iter();
+                let fields = fields.map(|it| Field::clone(it).with_metadata(declared.clone()));
+                Arc::new(Schema::new(fields.collect::<Vec<_>>()))
+            }
+            _ => Arc::clone(&definition.schema),
+        };
+        Ok(program::Table::Parquet { name: definition.name.clone(), schema })
     }
 }
 

@@ -1,50 +1,195 @@
-//! What a Parquet file's footer says, cut down to what planning needs.
+//! What Parquet files' footers say, cut down to what planning needs, and remembered between queries.
+//!
+//! A statement waits for a bounded number of footers, however many files there are. The other files
+//! are given a nominal count of rows, which the workers scale to the true one.
 
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
 use arrow::datatypes::SchemaRef;
+use futures::{FutureExt, StreamExt, TryStreamExt};
+use itertools::Itertools;
+use parking_lot::Mutex;
 use parquet::arrow::arrow_reader::{ArrowReaderMetadata, ArrowReaderOptions};
-use parquet::errors::ParquetError;
-use parquet::file::metadata::{ColumnChunkMetaData, ParquetMetaData};
+use parquet::file::metadata::{ColumnChunkMetaData, PageIndexPolicy, ParquetMetaData};
+use pivotwell_operators::storage::{self, FooterError, is_in_bucket};
 use pivotwell_planner::query::ListedFile;
 use pivotwell_protocol::{Bytes, Error, File, Result, Rows, SqlState};
+use rayon::prelude::*;
 
-use super::access::unreadable;
+use super::access::Places;
+
+/// How many footers a query waits for, of local files and of far ones.
+const MOST_NEAR: usize = 4096;
+const MOST_FAR: usize = 256;
+/// Where there are more, those of so many files tell the rows in a byte of the others.
+const SAMPLE: usize = 32;
+/// Such a file is cut into several slices, which should end where its row groups do.
+const LARGE_FILE: Bytes = Bytes::mib(16);
 
 pub struct Footer {
-    pub listed: ListedFile,
+    pub file: Arc<File>,
+    pub row_groups: Vec<(Rows, Bytes)>,
     /// In the file's own types.
     pub schema: SchemaRef,
     /// For each field, the bytes of its values once decoded, as nearly as the footer tells.
     pub field_bytes: Vec<u64>,
 }
 
-impl Footer {
-    pub fn read(file: File) -> Result<Self> {
-        let path = std::path::Path::new(&file.location);
-        let opened = std::fs::File::open(path).map_err(|error| unreadable(path, &error))?;
-        // The decoder is not proof against every damaged footer.
-        let loaded = std::panic::catch_unwind(|| {
-            ArrowReaderMetadata::load(&opened, ArrowReaderOptions::new())
+/// Those of one table's files that have been read.
+#[derive(Default)]
+pub struct Footers(Mutex<HashMap<String, Arc<Footer>>>);
+
+impl Footers {
+    /// Gives each file its rows, in the same order. A footer that is read now must pass `check`.
+    pub async fn measure(
+        &self,
+        files: Vec<File>,
+        places: &Arc<Places>,
+        check: impl Fn(&Footer) -> Result<()>,
+    ) -> Result<Vec<ListedFile>> {
+        let chosen = {
+            let known = self.0.lock();
+            let unknown: Vec<_> = files.iter().filter(|it| of(&known, it).is_none()).collect();
+            worth_reading(unknown, files.len())
+        };
+        let read = read_all(chosen, places).await?;
+        read.iter().try_for_each(|footer| check(footer))?;
+        let mut known = self.0.lock();
+        known.extend(read.into_iter().map(|footer| (footer.file.location.clone(), footer)));
+        let footers: Vec<_> = files.iter().map(|file| of(&known, file).cloned()).collect();
+        drop(known);
+        let density = Density::of(footers.iter().flatten());
+        let listed = files.into_iter().zip(footers).map(|(file, footer)| match footer {
+            Some(footer) => footer.list(file),
+            None => density.list(file),
         });
-        let loaded = loaded
-            .unwrap_or_else(|_| Err(ParquetError::General("its footer makes no sense".into())))
-            .map_err(|error| corrupt(&file, &error))?;
-        let row_groups = row_groups(loaded.metadata())
-            .ok_or_else(|| corrupt(&file, &"its footer has a negative count"))?;
+        Ok(listed.collect())
+    }
+
+    pub fn add(&self, footers: Vec<Arc<Footer>>) {
+        self.0.lock().extend(footers.into_iter().map(|it| (it.file.location.clone(), it)));
+    }
+
+    /// Forgets the files that are not among `all`, once they are many.
+    pub fn retain(&self, all: &[File]) {
+        let mut known = self.0.lock();
+        if known.len() > all.len() + all.len() / 8 {
+            let all: HashSet<_> = all.iter().map(|file| &file.location).collect();
+            known.retain(|location, _| all.contains(location));
+        }
+    }
+}
+
+fn of<'a>(known: &'a HashMap<String, Arc<Footer>>, file: &File) -> Option<&'a Arc<Footer>> {
+    let version = |file: &File| (file.size, file.modified_ns);
+    known
+        .get(&file.location)
+        .filter(|it| version(&it.file) == version(file) && it.file.tag == file.tag)
+}
+
+fn worth_reading(mut unknown: Vec<&File>, all: usize) -> Vec<File> {
+    let is_far = unknown.first().is_some_and(|file| is_in_bucket(&file.location));
+    let most = if is_far { MOST_FAR } else { MOST_NEAR };
+    if unknown.len() > most {
+        let wanted = SAMPLE.saturating_sub(all - unknown.len());
+        let sample: Vec<_> = (0..wanted).map(|at| unknown[at * unknown.len() / wanted]).collect();
+        unknown.retain(|file| file.size >= LARGE_FILE);
+        unknown.sort_by_key(|file| std::cmp::Reverse(file.size));
+        let chosen = sample.into_iter().chain(unknown).unique_by(|file| &file.location);
+        unknown = chosen.take(most).collect();
+    }
+    unknown.into_iter().cloned().collect()
+}
+
+/// In the order of `files`.
+pub async fn read_all(files: Vec<File>, places: &Arc<Places>) -> Result<Vec<Arc<Footer>>> {
+    let footers: Vec<Footer> = if files.iter().any(|file| is_in_bucket(&file.location)) {
+        let reads = files.into_iter().map(|file| Footer::read(file, places.clone()).boxed());
+        futures::stream::iter(reads.collect::<Vec<_>>()).buffered(MOST_FAR).try_collect().await?
+    } else if files.is_empty() {
+        Vec::new()
+    } else {
+        let places = places.clone();
+        let read = move |file| futures::executor::block_on(Footer::read(file, places.clone()));
+        let reading = move || files.into_par_iter().map(read).collect::<Vec<_>>();
+        let read = tokio::task::spawn_blocking(reading).await.map_err(Error::internal)?;
+        read.into_iter().try_collect()?
+    };
+    // Thousands of files have the same schema, and one copy serves them all.
+    let mut schemas = HashSet::new();
+    let share = |mut footer: Footer| {
+        match schemas.get(&footer.schema) {
+            Some(same) => footer.schema = Arc::clone(same),
+            None => drop(schemas.insert(Arc::clone(&footer.schema))),
+        }
+        Arc::new(footer)
+    };
+    Ok(footers.into_iter().map(share).collect())
+}
+
+impl Footer {
+    async fn read(file: File, places: Arc<Places>) -> Result<Self> {
+        let file = Arc::new(File { nominal_rows: None, ..file });
+        let ranges = places.open(&file)?;
+        let read = storage::read_footer(&*ranges, file.size.0, PageIndexPolicy::Skip).await;
+        let (metadata, _) = read.map_err(|error| match error {
+            FooterError::Unreadable(failure) => storage::to_error(failure),
+            FooterError::Corrupt(cause) => corrupt(&file, &cause),
+        })?;
+        let load = || ArrowReaderMetadata::try_new(Arc::new(metadata), ArrowReaderOptions::new());
+        let loaded = std::panic::catch_unwind(std::panic::AssertUnwindSafe(load))
+            .map_err(|_| corrupt(&file, &"its schema makes no sense"))?
+            .map_err(|cause| corrupt(&file, &cause))?;
         Ok(Self {
-            listed: ListedFile { file: Arc::new(file), row_groups },
+            row_groups: row_groups(loaded.metadata())
+                .ok_or_else(|| corrupt(&file, &"its footer has a negative count"))?,
             schema: Arc::clone(loaded.schema()),
             field_bytes: field_bytes(loaded.metadata()),
+            file,
         })
     }
 
     pub fn location(&self) -> &str {
-        &self.listed.file.location
+        &self.file.location
     }
 
     pub fn rows(&self) -> Rows {
-        self.listed.row_groups.iter().map(|(rows, _)| *rows).sum()
+        self.row_groups.iter().map(|(rows, _)| *rows).sum()
+    }
+
+    fn list(&self, file: File) -> ListedFile {
+        let file = File { nominal_rows: None, ..file };
+        let file = if file == *self.file { self.file.clone() } else { Arc::new(file) };
+        ListedFile { file, row_groups: self.row_groups.clone() }
+    }
+}
+
+/// What a byte of a table's files holds, going by those whose footers are known.
+pub struct Density {
+    pub rows: f64,
+    uncompressed_bytes: f64,
+}
+
+impl Density {
+    pub fn of<'a>(footers: impl Iterator<Item = &'a Arc<Footer>>) -> Self {
+        let (mut size, mut rows, mut bytes) = (0.0, 0.0, 0.0);
+        for footer in footers {
+            size += footer.file.size.0 as f64;
+            rows += footer.rows().0 as f64;
+            bytes += footer.row_groups.iter().map(|(_, bytes)| bytes.0 as f64).sum::<f64>();
+        }
+        Self { rows: rows / size.max(1.0), uncompressed_bytes: bytes / size.max(1.0) }
+    }
+
+    /// It has at least one nominal row, or nobody would open it.
+    fn list(&self, mut file: File) -> ListedFile {
+        let size = file.size.0 as f64;
+        let rows =
+            file.nominal_rows.unwrap_or(Rows((size * self.rows).round() as u64)).max(Rows(1));
+        file.nominal_rows = Some(rows);
+        let bytes = Bytes((size * self.uncompressed_bytes) as u64);
+        ListedFile { file: Arc::new(file), row_groups: vec![(rows, bytes)] }
     }
 }
 

@@ -1,162 +1,112 @@
-//! Finding a table's files.
+//! The files that a query's scans of one table read.
 //!
-//! Every listing looks at the disk. A footer is read again only if its file's size or modification
-//! time has changed since the table's last listing.
+//! Every query looks at the folder, the bucket or the Iceberg snapshot anew, and once for all of its
+//! scans of a table, so that they agree. That happens after the query is optimized, when it is known
+//! which partitions it can do without.
 
-use std::collections::HashMap;
-use std::ffi::OsStr;
-use std::fs::Metadata;
-use std::os::unix::fs::MetadataExt;
-use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
+use datafusion::logical_expr::Expr;
+use itertools::Itertools;
+use parking_lot::Mutex;
 use pivotwell_catalog::TableDefinition;
 use pivotwell_planner::query::ListedFile;
-use pivotwell_protocol::{Bytes, Error, File, Result, SqlState};
-use rayon::prelude::*;
+use pivotwell_protocol::{Error, File, Result};
 
-use super::access::{AllowList, unreadable};
-use super::footer::Footer;
-use super::schema;
+use super::access::{Place, Places};
+use super::footer::{Footer, Footers};
+use super::search::Search;
+use super::{iceberg, keys, schema, walk};
 
-/// Fewer entries than this are looked at sooner by one thread than by many.
-const ENTRIES_FOR_MANY_THREADS: usize = 256;
-
-/// The footers of at least one file, in the order of their paths.
-pub struct Listing {
-    pub footers: Vec<Arc<Footer>>,
+/// What one scan reads.
+#[derive(Clone, Debug, Default)]
+pub struct Selection {
+    pub files: Arc<Vec<ListedFile>>,
+    pub pruned: Pruned,
 }
 
-impl Listing {
-    pub fn of_path(path: &Path, allowed: &AllowList) -> Result<Self> {
-        Self::read(find_files(path, allowed)?, None, |_| Ok(()))
-    }
+/// How to tell what share of its table a [`Selection`] is.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub enum Pruned {
+    #[default]
+    No,
+    /// It is the rows that pass these conjuncts of the scan's filters.
+    ByFilters(Vec<usize>),
+    ToShare(f64),
+}
 
-    /// Fails if a file that is new since `earlier` does not fit the table.
-    pub fn of_table(
+/// What a coordinator keeps of one table from query to query. All of it only saves work.
+#[derive(Default)]
+pub struct Remembered {
+    pub footers: Footers,
+    pub iceberg: iceberg::Loaded,
+    /// How many files it had when all were last listed.
+    pub files: Mutex<Option<u64>>,
+}
+
+/// One table, wherever it is.
+#[derive(Clone)]
+pub struct Lister {
+    pub places: Arc<Places>,
+    pub remembered: Arc<Remembered>,
+}
+
+impl Lister {
+    /// For a table that is a folder. `scans` has the filters of each.
+    pub async fn select(
+        &self,
         table: &TableDefinition,
-        allowed: &AllowList,
-        earlier: Option<&Self>,
-    ) -> Result<Self> {
-        let listing = find_files(Path::new(&table.location), allowed)
-            .and_then(|files| Self::read(files, earlier, |new| schema::check_fit(table, new)));
-        listing.map_err(|error| Error {
-            message: format!("table \"{}\" cannot be read: {}", table.name, error.message),
-            ..error
-        })
-    }
-
-    pub fn files(&self) -> Vec<ListedFile> {
-        self.footers.iter().map(|footer| footer.listed.clone()).collect()
-    }
-
-    fn read(
-        files: Vec<File>,
-        earlier: Option<&Self>,
-        check: impl Fn(&Footer) -> Result<()> + Sync,
-    ) -> Result<Self> {
-        let known: HashMap<&File, &Arc<Footer>> = earlier
-            .iter()
-            .flat_map(|listing| &listing.footers)
-            .map(|footer| (&*footer.listed.file, footer))
-            .collect();
-        let (mut footers, mut unknown) = (Vec::new(), Vec::new());
-        for file in files {
-            match known.get(&file) {
-                Some(&footer) => footers.push(Arc::clone(footer)),
-                None => unknown.push(file),
+        scans: &[&[Expr]],
+    ) -> Result<Vec<Selection>> {
+        let search = Arc::new(Search::for_scans(table, scans));
+        let files = self.find(&table.location, &search).await?;
+        let check = |footer: &Footer| schema::check_fit(table, footer);
+        let all = Arc::new(self.remembered.footers.measure(files, &self.places, check).await?);
+        let selections = search.scans.iter().map(|scan| match scan.positions() {
+            none if none.is_empty() => Selection { files: all.clone(), pruned: Pruned::No },
+            filters => {
+                let folders = all.iter().chunk_by(|listed| &listed.file.constants);
+                let wanted = folders.into_iter().filter(|(known, _)| scan.admit(known));
+                let files = Arc::new(wanted.flat_map(|(_, files)| files).cloned().collect());
+                Selection { files, pruned: Pruned::ByFilters(filters) }
             }
-        }
-        let read = unknown.into_par_iter().map(|file| {
-            let footer = Footer::read(file)?;
-            check(&footer).map(|()| footer)
         });
-        let mut schemas = std::collections::HashSet::new();
-        for footer in read.collect::<Vec<_>>() {
-            let mut footer = footer?;
-            // Thousands of files have the same schema, and one copy serves them all.
-            match schemas.get(&footer.schema) {
-                Some(same) => footer.schema = Arc::clone(same),
-                None => drop(schemas.insert(Arc::clone(&footer.schema))),
+        Ok(selections.collect())
+    }
+
+    /// In the order of their locations. Unless the search prunes, there is at least one.
+    pub async fn find(&self, location: &str, search: &Arc<Search>) -> Result<Vec<File>> {
+        let mut files = match self.places.locate(location)? {
+            Place::Bucket(prefix) => keys::find_files(&prefix, search).await?,
+            Place::Local(path) => {
+                let (places, search) = (self.places.clone(), search.clone());
+                let walking = move || walk::find_files(&path, &places.allowed, &search);
+                tokio::task::spawn_blocking(walking).await.map_err(Error::internal)??
             }
-            footers.push(Arc::new(footer));
+        };
+        files.sort_unstable_by(|a, b| a.location.cmp(&b.location));
+        if !search.prunes() {
+            if files.is_empty() {
+                return Err(search.found_nothing(location));
+            }
+            self.remember_all(&files);
         }
-        footers.sort_unstable_by(|a, b| a.location().cmp(b.location()));
-        Ok(Self { footers })
+        Ok(files)
+    }
+
+    pub fn remember_all(&self, files: &[File]) {
+        self.remembered.footers.retain(files);
+        *self.remembered.files.lock() = Some(files.len() as u64);
     }
 }
 
-pub fn find_files(location: &Path, allowed: &AllowList) -> Result<Vec<File>> {
-    let real = allowed.resolve(location)?;
-    let metadata = real.metadata().map_err(|error| unreadable(location, &error))?;
-    let files = match metadata.is_dir() {
-        true => files_in(&[real], allowed)?,
-        false => vec![pin(&real, &metadata)?],
-    };
-    if files.is_empty() {
-        let message = format!("there are no Parquet files in {}", location.display());
-        return Err(Error::new(SqlState::UNDEFINED_FILE, message).with_hint(
-            "A table's files end in .parquet or have no extension. Names that start with \".\" \
-             or \"_\" are skipped.",
-        ));
+impl std::fmt::Debug for Lister {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.write_str("Lister")
     }
-    Ok(files)
 }
 
-/// The files under the last of `trail`, the real folders that were entered to get here.
-fn files_in(trail: &[PathBuf], allowed: &AllowList) -> Result<Vec<File>> {
-    let Some(folder) = trail.last() else { return Ok(Vec::new()) };
-    let entries = folder.read_dir().and_then(Iterator::collect::<std::io::Result<Vec<_>>>);
-    let mut entries = entries.map_err(|error| unreadable(folder, &error))?;
-    entries.retain(|entry| !is_hidden(&entry.file_name()));
-    let visit = |entry: &std::fs::DirEntry| -> Result<Vec<File>> {
-        let mut path = entry.path();
-        let is_data = is_data(&path);
-        let kind = entry.file_type().map_err(|error| unreadable(&path, &error))?;
-        let leads_to_folder = kind.is_dir() || (kind.is_symlink() && path.is_dir());
-        if !is_data && !leads_to_folder {
-            return Ok(Vec::new());
-        }
-        if kind.is_symlink() {
-            path = allowed.resolve(&path)?;
-        }
-        if !leads_to_folder {
-            let metadata = if kind.is_symlink() { path.metadata() } else { entry.metadata() };
-            return Ok(vec![pin(&path, &metadata.map_err(|error| unreadable(&path, &error))?)?]);
-        }
-        if trail.contains(&path) {
-            let message = format!("{} leads back to {}", entry.path().display(), path.display());
-            return Err(Error::new(SqlState::IO_ERROR, message).with_hint("Remove the link."));
-        }
-        files_in(&[trail, &[path]].concat(), allowed)
-    };
-    let found: Result<Vec<_>> = match entries.len() < ENTRIES_FOR_MANY_THREADS {
-        true => entries.iter().map(visit).collect(),
-        false => entries.par_iter().map(visit).collect(),
-    };
-    Ok(found?.into_iter().flatten().collect())
-}
-
-fn is_hidden(name: &OsStr) -> bool {
-    matches!(name.as_encoded_bytes(), [b'.' | b'_', ..])
-}
-
-/// Hive and Trino give their files no extension.
-fn is_data(path: &Path) -> bool {
-    path.extension().is_none_or(|extension| {
-        ["parquet", "parq", "pq"].iter().any(|known| extension.eq_ignore_ascii_case(known))
-    })
-}
-
-fn pin(real: &Path, metadata: &Metadata) -> Result<File> {
-    let refuse = |why: &str| Error::new(SqlState::IO_ERROR, format!("{} {why}", real.display()));
-    if !metadata.is_file() {
-        return Err(refuse("is not a regular file"));
-    }
-    Ok(File {
-        location: real.to_str().ok_or_else(|| refuse("is not named in UTF-8"))?.to_owned(),
-        size: Bytes(metadata.len()),
-        modified_ns: metadata.mtime().wrapping_mul(1_000_000_000) + metadata.mtime_nsec(),
-        ..File::default()
-    })
+/// Says which table an error about a file belongs to.
+pub fn of_table(name: &str, error: Error) -> Error {
+    Error { message: format!("table \"{name}\" cannot be read: {}", error.message), ..error }
 }

@@ -11,7 +11,7 @@ use arrow::compute::can_cast_types;
 use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType, Field, FieldRef, Schema, SchemaRef};
 use itertools::Itertools;
 use pivotwell_catalog::TableDefinition;
-use pivotwell_protocol::{Error, Result, SqlState};
+use pivotwell_protocol::{Error, Format, Result, SqlState};
 
 use super::footer::Footer;
 
@@ -39,12 +39,29 @@ pub fn infer(footers: &[Arc<Footer>]) -> Result<SchemaRef> {
     Ok(Arc::new(Schema::new(fields)))
 }
 
-/// The schema that a statement gave. Each of its columns must be in some file.
-pub fn declare(declared: &Schema, footers: &[Arc<Footer>]) -> Result<SchemaRef> {
+/// The files' columns, and then the others of `in_folders`, in the types that were `given` if any.
+pub fn with_partitions(in_files: &Schema, in_folders: &[Field], given: &Schema) -> SchemaRef {
+    let fields = in_files.fields().iter().map(AsRef::as_ref).chain(in_folders);
+    let typed = fields.unique_by(|field| field.name()).map(|field| {
+        let field = given.field_with_name(field.name()).unwrap_or(field);
+        Field::new(field.name(), column_type(field.data_type()), true)
+    });
+    Arc::new(Schema::new(typed.collect_vec()))
+}
+
+/// The schema that a statement gave. Each of its columns must be in some file or folder, as far as
+/// can be told: the `footers` may not be those of `all_files`.
+pub fn declare(
+    declared: &Schema,
+    footers: &[Arc<Footer>],
+    in_folders: &[Field],
+    all_files: bool,
+) -> Result<SchemaRef> {
     let schemas = footers.iter().map(|footer| &footer.schema).unique();
-    let names: Vec<_> = schemas.flat_map(|it| it.fields()).map(|it| it.name()).unique().collect();
+    let fields = schemas.flat_map(|it| it.fields()).map(AsRef::as_ref).chain(in_folders);
+    let names: Vec<_> = fields.map(Field::name).unique().collect();
     let fields = declared.fields().iter().map(|field| {
-        if names.contains(&field.name()) {
+        if names.contains(&field.name()) || !all_files {
             return Ok(Field::new(field.name(), column_type(field.data_type()), true));
         }
         let message = format!("column \"{}\" is in none of the files", field.name());
@@ -61,7 +78,8 @@ pub fn check_fit(table: &TableDefinition, footer: &Footer) -> Result<()> {
     let mut in_common = 0;
     for field in footer.schema.fields() {
         let Ok(column) = table.schema.field_with_name(field.name()) else { continue };
-        if !holds(column.data_type(), field.data_type(), table.declared) {
+        let is_read = !matches!(&table.format, Format::Parquet { partitions } if partitions.contains(field.name()));
+        if is_read && !holds(column.data_type(), field.data_type(), table.declared) {
             return Err(conflict(column, "the table", field, footer));
         }
         in_common += 1;

@@ -13,6 +13,7 @@ use datafusion::sql::sqlparser::ast;
 use parquet::arrow::ArrowWriter;
 use pivotwell_catalog::Catalog;
 use pivotwell_dialect::{parse, plan, session_state, to_error};
+use pivotwell_planner::query::ListedFile;
 use pivotwell_protocol::Result;
 
 use super::{ExternalTable, Tables};
@@ -101,6 +102,11 @@ impl Site {
         let table: Arc<dyn TableProvider> =
             state.schema_for_ref(name).unwrap().table(name).await.unwrap().unwrap();
         Ok(Arc::downcast(table).unwrap())
+    }
+
+    /// The files that a scan of all of the table reads.
+    pub async fn files(&self, name: &str) -> Result<Arc<Vec<ListedFile>>> {
+        Ok(self.pin(name).await?.select(&[&[]]).await?.remove(0).files)
     }
 
     /// The answer to a query that needs no worker, one line a row.

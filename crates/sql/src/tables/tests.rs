@@ -4,6 +4,7 @@ use arrow::array::*;
 use arrow::datatypes::{DataType, Int32Type};
 use datafusion::catalog::TableProvider;
 use datafusion::common::ScalarValue;
+use pivotwell_planner::query::ListedFile;
 use pivotwell_protocol::{Bytes, Rows};
 
 use super::testing::Site;
@@ -13,8 +14,8 @@ fn ids(count: i32) -> Vec<(&'static str, ArrayRef)> {
     vec![("id", Arc::new(Int32Array::from_iter_values(0..count)))]
 }
 
-fn rows_by_file(table: &ExternalTable) -> Vec<u64> {
-    let rows = table.files().iter().map(|it| it.row_groups.iter().map(|(rows, _)| rows.0).sum());
+fn rows_by_file(files: &[ListedFile]) -> Vec<u64> {
+    let rows = files.iter().map(|it| it.row_groups.iter().map(|(rows, _)| rows.0).sum());
     rows.collect()
 }
 
@@ -40,7 +41,10 @@ async fn the_schemas_of_all_files_are_merged() {
                    WHERE table_name = 't' ORDER BY ordinal_position";
     assert_eq!(site.ask(columns).await, ["id,Int64,YES", "City,Utf8View,YES", "late,Boolean,YES"]);
     let table = site.pin("t").await.unwrap();
-    assert_eq!((rows_by_file(&table), table.catalog_statistics().rows), (vec![2, 1], Rows(3)));
+    assert_eq!(
+        (rows_by_file(&site.files("t").await.unwrap()), table.catalog_statistics().rows),
+        (vec![2, 1], Rows(3))
+    );
     assert!(table.statistics().is_none());
 }
 
@@ -50,12 +54,12 @@ async fn each_query_sees_the_files_as_they_are_and_keeps_them() {
     site.write("data/t/a.parquet", ids(1));
     site.write("data/t/b.parquet", ids(2));
     site.create("t", "data/t").await.unwrap();
-    let before = site.pin("t").await.unwrap();
+    let before = site.files("t").await.unwrap();
     site.write("data/t/b.parquet", ids(20));
     site.write("data/t/c.parquet", ids(3));
-    let after = site.pin("t").await.unwrap();
+    let after = site.files("t").await.unwrap();
     assert_eq!((rows_by_file(&before), rows_by_file(&after)), (vec![1, 2], vec![1, 20, 3]));
-    let footer_was_reused = Arc::ptr_eq(&before.files()[0].file, &after.files()[0].file);
+    let footer_was_reused = Arc::ptr_eq(&before[0].file, &after[0].file);
     assert!(footer_was_reused);
 }
 
@@ -65,18 +69,18 @@ async fn a_table_that_cannot_be_read_whole_is_an_error_until_it_can() {
     site.write("data/t/a.parquet", ids(1));
     site.create("t", "data/t").await.unwrap();
     std::fs::write(site.path("data/t/b.parquet"), "PAR1 and then nothing").unwrap();
-    assert_fails(site.pin("t").await, SqlState::DATA_CORRUPTED, "b.parquet");
+    assert_fails(site.files("t").await, SqlState::DATA_CORRUPTED, "b.parquet");
     site.write("data/t/b.parquet", vec![("id", Arc::new(Float64Array::from(vec![0.5])))]);
-    assert_fails(site.pin("t").await, SqlState::DATATYPE_MISMATCH, "b.parquet");
+    assert_fails(site.files("t").await, SqlState::DATATYPE_MISMATCH, "b.parquet");
     std::fs::remove_dir_all(site.path("data/t")).unwrap();
-    assert_fails(site.pin("t").await, SqlState::UNDEFINED_FILE, "does not exist");
+    assert_fails(site.files("t").await, SqlState::UNDEFINED_FILE, "does not exist");
     std::fs::create_dir(site.path("data/t")).unwrap();
-    assert_fails(site.pin("t").await, SqlState::UNDEFINED_FILE, "no Parquet files");
+    assert_fails(site.files("t").await, SqlState::UNDEFINED_FILE, "no Parquet files");
     symlink(site.path("data/t"), site.path("data/t/again")).unwrap();
-    assert_fails(site.pin("t").await, SqlState::IO_ERROR, "leads back");
+    assert_fails(site.files("t").await, SqlState::IO_ERROR, "leads back");
     std::fs::remove_file(site.path("data/t/again")).unwrap();
     site.write("data/t/a.parquet", ids(4));
-    assert_eq!(rows_by_file(&site.pin("t").await.unwrap()), [4]);
+    assert_eq!(rows_by_file(&site.files("t").await.unwrap()), [4]);
 }
 
 #[tokio::test]
@@ -117,7 +121,7 @@ async fn no_path_leads_out_of_the_allowed_ones() {
 
     site.create("t", "data/link/../data/t").await.unwrap();
     symlink(site.path("data-secret/a.parquet"), site.path("data/t/b.parquet")).unwrap();
-    assert_fails(site.pin("t").await, SqlState::INSUFFICIENT_PRIVILEGE, "b.parquet");
+    assert_fails(site.files("t").await, SqlState::INSUFFICIENT_PRIVILEGE, "b.parquet");
 }
 
 #[tokio::test]

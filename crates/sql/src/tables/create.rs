@@ -1,0 +1,146 @@
+//! `CREATE EXTERNAL TABLE`: learns a table's columns and first statistics from what is at its
+//! location. It changes nothing unless all of that succeeds.
+
+use std::sync::Arc;
+
+use arrow::datatypes::{Field, Schema};
+use datafusion::logical_expr::CreateExternalTable;
+use itertools::Itertools;
+use pivotwell_catalog::{Statistics, TableDefinition};
+use pivotwell_protocol::{Bytes, Error, File, Format, Result, Rows, SqlState};
+
+use super::ddl::{table_name, unsupported};
+use super::footer::{self, Density, Footer};
+use super::listing::Lister;
+use super::options::Options;
+use super::search::Search;
+use super::{Tables, hive, iceberg, schema};
+use crate::statistics;
+
+/// Of a table with more files, the columns are those of the newest and of a sample of the rest.
+const MOST_FOOTERS: usize = 4096;
+
+impl Tables {
+    pub async fn create_external(&self, command: &CreateExternalTable) -> Result<()> {
+        let name = table_name(&command.name)?;
+        let (location, format) = (supported_location(command)?, format_of(command)?);
+        if command.if_not_exists && self.0.catalog.table(&name).is_some() {
+            return Ok(());
+        }
+        let lister = Lister { places: self.0.places.clone(), remembered: Arc::default() };
+        let location = match format {
+            Format::Iceberg(_) => lister.places.catalog(location)?,
+            _ => lister.places.locate(location)?.to_string(),
+        };
+        let schema = Arc::clone(command.schema.inner());
+        let mut table = TableDefinition { name, location, schema, declared: false, format };
+        let first = match table.format {
+            Format::Iceberg(_) => iceberg::define(&mut table, &lister).await?,
+            _ => define_parquet(&mut table, &command.table_partition_cols, &lister).await?,
+        };
+        let (or_replace, if_not_exists) = (command.or_replace, command.if_not_exists);
+        self.off_the_runtime(move |shared| {
+            let table = match shared.catalog.create_table(table, first, or_replace) {
+                Err(it) if if_not_exists && it.state == SqlState::DUPLICATE_TABLE => return Ok(()),
+                created => created?,
+            };
+            shared.remembered.lock().insert(table.id, lister.remembered);
+            shared.forget_dropped();
+            Ok(())
+        })
+        .await
+    }
+}
+
+/// `table` comes with the columns that the statement gave, if any.
+async fn define_parquet(
+    table: &mut TableDefinition,
+    partitioned_by: &[String],
+    lister: &Lister,
+) -> Result<Statistics> {
+    let search = Arc::new(Search::for_new_table(&table.format));
+    let files = lister.find(&table.location, &search).await?;
+    let footers = footer::read_all(sample(&files), &lister.places).await?;
+    let given = Arc::clone(&table.schema);
+    let in_folders = partitions(&files, partitioned_by)?;
+    table.declared = given.fields().iter().any(|field| !partitioned_by.contains(field.name()));
+    table.schema = match table.declared {
+        true => schema::declare(&given, &footers, &in_folders, footers.len() == files.len())?,
+        false => schema::with_partitions(&*schema::infer(&footers)?, &in_folders, &given),
+    };
+    let names = in_folders.iter().map(Field::name).cloned();
+    let partitions = names.filter(|name| table.schema.index_of(name).is_ok()).collect();
+    table.format = Format::Parquet { partitions };
+    footers.iter().try_for_each(|footer| schema::check_fit(table, footer))?;
+    let first = first_statistics(&table.schema, &files, &footers);
+    lister.remembered.footers.add(footers);
+    Ok(first)
+}
+
+/// The columns in the names of the files' folders: those that are `wanted`, or else all.
+fn partitions(files: &[File], wanted: &[String]) -> Result<Vec<Field>> {
+    let mut found = hive::infer(files);
+    if let Some(missing) = wanted.iter().find(|name| found.iter().all(|it| it.name() != *name)) {
+        let message = format!("no folder under the location is named {missing}=…");
+        return Err(Error::new(SqlState::UNDEFINED_COLUMN, message).with_hint(
+            "PARTITIONED BY names columns that are in folders' names, as in year=2026.",
+        ));
+    }
+    found.retain(|field| wanted.is_empty() || wanted.contains(field.name()));
+    Ok(found)
+}
+
+fn sample(files: &[File]) -> Vec<File> {
+    if files.len() <= MOST_FOOTERS {
+        return files.to_vec();
+    }
+    let half = MOST_FOOTERS / 2;
+    let newest = (0..files.len()).k_largest_by_key(half, |&at| (files[at].modified_ns, at));
+    let spread = (0..half).map(|at| at * files.len() / half);
+    newest.chain(spread).sorted().dedup().map(|at| files[at].clone()).collect()
+}
+
+fn first_statistics(schema: &Schema, files: &[File], footers: &[Arc<Footer>]) -> Statistics {
+    let read: Rows = footers.iter().map(|footer| footer.rows()).sum();
+    let size: Bytes = files.iter().map(|file| file.size).sum();
+    let rows = match footers.len() == files.len() {
+        true => read,
+        false => Rows((size.0 as f64 * Density::of(footers.iter()).rows).round() as u64),
+    };
+    let value_bytes = schema.fields().iter().map(|field| {
+        let in_files = footers.iter().filter_map(|footer| {
+            footer.field_bytes.get(footer.schema.fields().find(field.name())?.0)
+        });
+        Bytes((in_files.sum::<u64>() as f64 * rows.0 as f64 / read.0.max(1) as f64) as u64)
+    });
+    statistics::from_footers(schema, rows, value_bytes)
+}
+
+fn format_of(command: &CreateExternalTable) -> Result<Format> {
+    let mut options = Options::new(command.options.clone());
+    let format = match &*command.file_type.to_uppercase() {
+        "PARQUET" => Format::default(),
+        "ICEBERG" => Format::Iceberg(options.iceberg()?),
+        other => {
+            return Err(unsupported(&format!("STORED AS {other}"))
+                .with_hint("External tables are STORED AS PARQUET, ICEBERG or CSV."));
+        }
+    };
+    if !command.table_partition_cols.is_empty() && format != Format::default() {
+        return Err(unsupported(&format!("PARTITIONED BY for {}", command.file_type)));
+    }
+    options.finish().map(|()| format)
+}
+
+fn supported_location(command: &CreateExternalTable) -> Result<&str> {
+    let clauses = [
+        (command.temporary, "a TEMPORARY table"),
+        (command.unbounded, "an UNBOUNDED table"),
+        (!command.column_defaults.is_empty(), "DEFAULT in an external table"),
+    ];
+    match (clauses.iter().find(|(used, _)| *used), command.locations.as_slice()) {
+        (Some((_, clause)), _) => Err(unsupported(clause)),
+        (None, [location]) => Ok(location),
+        (None, _) => Err(unsupported("more than one LOCATION")),
+    }
+}

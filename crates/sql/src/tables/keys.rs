@@ -1,0 +1,199 @@
+//! Finds a table's files in a bucket, in few round trips.
+//!
+//! A store lists a thousand keys at a time, in order, and each page says where the next begins. So
+//! when a page is full, the keys after it are cut into ranges at guessed points, and the ranges are
+//! listed together. A bad guess costs a request, and never a key.
+
+use futures::future::{BoxFuture, try_join_all};
+use futures::{FutureExt, StreamExt, TryStreamExt};
+use object_store::list::{PaginatedListOptions, PaginatedListResult, PaginatedListStore};
+use object_store::{ObjectMeta, ObjectStoreExt};
+use pivotwell_operators::storage::Object;
+use pivotwell_protocol::{Bytes, File, Result, SqlState};
+use tokio::sync::Semaphore;
+
+use super::hive::{self, Constants};
+use super::search::Search;
+
+const PAGES_AT_ONCE: usize = 64;
+/// More folders than this are listed one by one only if most of their neighbours are not wanted.
+const FEW_FOLDERS: usize = 64;
+/// Keys are cut at so many of the places in which a whole page agrees.
+const PLACES_TO_CUT: usize = 2;
+
+pub async fn find_files(place: &Object, search: &Search) -> Result<Vec<File>> {
+    let looks_like_a_file = search.has_extension(place.key.as_ref());
+    if looks_like_a_file && let Some(file) = single(place).await? {
+        return Ok(vec![file]);
+    }
+    let prefix = place.key.parts().map(|part| format!("{}/", part.as_ref())).collect();
+    let lister = Lister { place, search, pages: Semaphore::new(PAGES_AT_ONCE) };
+    let files = lister.files_under(prefix, Constants::default()).await?;
+    if files.is_empty() && !looks_like_a_file && !search.prunes() && !place.key.is_root() {
+        return Ok(single(place).await?.filter(|it| it.size.0 > 0).into_iter().collect());
+    }
+    Ok(files)
+}
+
+/// The object with exactly this key, if there is one.
+pub async fn single(place: &Object) -> Result<Option<File>> {
+    match place.client.head(&place.key).await.map_err(|cause| place.error("read", &cause)) {
+        Ok(object) => Ok(Some(pin(place, object, Constants::default()))),
+        Err(error) if error.state == SqlState::UNDEFINED_FILE => Ok(None),
+        Err(error) => Err(error),
+    }
+}
+
+struct Lister<'a> {
+    place: &'a Object,
+    search: &'a Search,
+    pages: Semaphore,
+}
+
+impl Lister<'_> {
+    fn files_under(&self, prefix: String, known: Constants) -> BoxFuture<'_, Result<Vec<File>>> {
+        async move {
+            let first = self.page(&prefix, PaginatedListOptions::default()).await?;
+            let last = first.result.objects.last().filter(|_| first.page_token.is_some());
+            let folder = last.and_then(|it| it.location.as_ref().strip_prefix(&prefix));
+            let folder = folder.and_then(|rest| rest.split_once('/')).map(|(folder, _)| folder);
+            if folder.and_then(hive::parse).is_some()
+                && self.search.may_prune_below(&known)
+                && let Some(files) = self.folder_by_folder(&prefix, &known).await?
+            {
+                return Ok(files);
+            }
+            Ok(self.wanted(self.from(&prefix, first, None).await?, &prefix, &known))
+        }
+        .boxed()
+    }
+
+    /// Lists only the wanted folders, unless that would take more requests than it saves.
+    async fn folder_by_folder(&self, prefix: &str, known: &Constants) -> Result<Option<Vec<File>>> {
+        let (mut folders, mut objects, mut page_token) = (Vec::new(), Vec::new(), None);
+        loop {
+            let delimiter = Some("/".into());
+            let options = PaginatedListOptions { delimiter, page_token, ..Default::default() };
+            let page = self.page(prefix, options).await?;
+            folders.extend(page.result.common_prefixes);
+            objects.extend(page.result.objects);
+            page_token = page.page_token;
+            if page_token.is_none() {
+                break;
+            }
+        }
+        let inside = |folder: &object_store::path::Path| {
+            Some((format!("{folder}/"), self.search.enter(known, folder.filename()?)?))
+        };
+        let wanted: Vec<_> = folders.iter().filter_map(inside).collect();
+        if wanted.len() > FEW_FOLDERS.max(folders.len() / 8) {
+            return Ok(None);
+        }
+        let listings = wanted.into_iter().map(|(prefix, known)| self.files_under(prefix, known));
+        let listings = futures::stream::iter(listings.collect::<Vec<_>>());
+        let mut files: Vec<_> = listings.buffer_unordered(PAGES_AT_ONCE).try_concat().await?;
+        files.extend(self.wanted(objects, prefix, known));
+        Ok(Some(files))
+    }
+
+    /// The objects of `page` and of all pages after it, with keys up to `end`.
+    fn from<'a>(
+        &'a self,
+        prefix: &'a str,
+        page: PaginatedListResult,
+        end: Option<&'a str>,
+    ) -> BoxFuture<'a, Result<Vec<ObjectMeta>>> {
+        async move {
+            let PaginatedListResult { result, page_token } = page;
+            let (mut objects, seen) = (result.objects.clone(), result.objects.len());
+            objects.retain(|object| end.is_none_or(|end| object.location.as_ref() <= end));
+            if page_token.is_none() || objects.len() < seen {
+                return Ok(objects);
+            }
+            let ends = objects.first().zip(objects.last());
+            let cuts = ends.map(|(a, z)| cuts(a.location.as_ref(), z.location.as_ref(), prefix));
+            let mut cuts = cuts.unwrap_or_default();
+            cuts.retain(|cut| end.is_none_or(|end| cut.as_str() < end));
+            let next = PaginatedListOptions { page_token, ..Default::default() };
+            let after = |cut: &String| PaginatedListOptions {
+                offset: Some(cut.clone()),
+                ..Default::default()
+            };
+            let starts = [next].into_iter().chain(cuts.iter().map(after));
+            let ends = cuts.iter().map(|cut| Some(cut.as_str())).chain([end]);
+            let ranges = starts.zip(ends).map(async |(start, end)| {
+                self.from(prefix, self.page(prefix, start).await?, end).await
+            });
+            objects.extend(try_join_all(ranges.collect::<Vec<_>>()).await?.into_iter().flatten());
+            Ok(objects)
+        }
+        .boxed()
+    }
+
+    async fn page(&self, prefix: &str, from: PaginatedListOptions) -> Result<PaginatedListResult> {
+        let _turn = self.pages.acquire().await;
+        let page = self.place.client.list_paginated(Some(prefix).filter(|it| !it.is_empty()), from);
+        page.await.map_err(|cause| self.place.error("list", &cause))
+    }
+
+    fn wanted(&self, objects: Vec<ObjectMeta>, prefix: &str, known: &Constants) -> Vec<File> {
+        let mut last_folder = (String::new(), Some(known.clone()));
+        let file = |object: ObjectMeta| {
+            let rest = object.location.as_ref().strip_prefix(prefix)?;
+            let (folder, name) = rest.rsplit_once('/').unwrap_or(("", rest));
+            // Some programs mark each folder with an empty object.
+            if !self.search.is_data(name) || (object.size == 0 && !self.search.has_extension(name))
+            {
+                return None;
+            }
+            if folder != last_folder.0 {
+                let enter = |known: Constants, name| self.search.enter(&known, name);
+                last_folder = (folder.to_owned(), folder.split('/').try_fold(known.clone(), enter));
+            }
+            Some(pin(self.place, object, last_folder.1.clone()?))
+        };
+        objects.into_iter().filter_map(file).collect()
+    }
+}
+
+fn pin(place: &Object, object: ObjectMeta, constants: Constants) -> File {
+    File {
+        location: place.location_of(&object.location),
+        size: Bytes(object.size),
+        // A listing and a look at one object tell the time with different precision.
+        modified_ns: object.last_modified.timestamp().saturating_mul(1_000_000_000),
+        tag: object.e_tag,
+        constants,
+        ..File::default()
+    }
+}
+
+/// Ascending points above `last`, between which there may be a page of keys or more. If a page ran
+/// from `part-00000` to `part-00999`, they are `part-01` to `part-09`, and `part-1` to `part-9`.
+fn cuts(first: &str, last: &str, prefix: &str) -> Vec<String> {
+    let shared = first.bytes().zip(last.bytes()).take_while(|(a, b)| a == b).count();
+    let is_hex = last.bytes().skip(shared).take(8).all(|byte| byte.is_ascii_hexdigit());
+    let places = (prefix.len()..shared).rev().filter(|&at| last.as_bytes()[at].is_ascii_hexdigit());
+    let at_place = |at: usize| {
+        let digits = if is_hex { "123456789abcdef" } else { "123456789" }.chars();
+        let above = digits.filter(move |digit| *digit as u8 > last.as_bytes()[at]);
+        above.map(move |digit| format!("{}{digit}", &last[..at]))
+    };
+    places.take(PLACES_TO_CUT).flat_map(at_place).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn cuts_ascend_from_the_last_key() {
+        let cut = cuts("t/part-07000.parquet", "t/part-07999.parquet", "t/");
+        assert_eq!(cut[..4], ["t/part-08", "t/part-09", "t/part-1", "t/part-2"]);
+        for (first, last) in [("t/ü/0a3f99c2e1", "t/ü/0c00aa11b2"), ("t/a", "t/z"), ("t/x", "t/x")]
+        {
+            let cut = cuts(first, last, "t/");
+            assert!(cut.is_sorted() && cut.iter().all(|it| it.as_str() > last), "{cut:?}");
+        }
+    }
+}

@@ -1,0 +1,87 @@
+//! Finds a table's files in a local folder. Every link is judged by where it leads.
+
+use std::fs::{DirEntry, Metadata};
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+
+use pivotwell_protocol::{Bytes, Error, File, Result, SqlState};
+use rayon::prelude::*;
+
+use super::access::{AllowList, unreadable};
+use super::hive::Constants;
+use super::search::Search;
+
+/// Fewer entries than this are looked at sooner by one thread than by many.
+const FILES_FOR_MANY_THREADS: usize = 256;
+const FOLDERS_FOR_MANY_THREADS: usize = 8;
+
+pub fn find_files(location: &Path, allowed: &AllowList, search: &Search) -> Result<Vec<File>> {
+    let real = allowed.resolve(location)?;
+    let metadata = real.metadata().map_err(|error| unreadable(location, &error))?;
+    match metadata.is_dir() {
+        true => Walk { allowed, search }.files_in(&[real], &Constants::default()),
+        false => Ok(vec![pin(&real, &metadata, &Constants::default())?]),
+    }
+}
+
+struct Walk<'a> {
+    allowed: &'a AllowList,
+    search: &'a Search,
+}
+
+impl Walk<'_> {
+    /// The files under the last of `trail`, the real folders that were entered to get here.
+    fn files_in(&self, trail: &[PathBuf], known: &Constants) -> Result<Vec<File>> {
+        let Some(folder) = trail.last() else { return Ok(Vec::new()) };
+        let entries = folder.read_dir().and_then(Iterator::collect::<std::io::Result<Vec<_>>>);
+        let entries = entries.map_err(|error| unreadable(folder, &error))?;
+        let folders = entries.iter().filter(|it| it.file_type().is_ok_and(|kind| kind.is_dir()));
+        let visit = |entry| self.visit(entry, trail, known);
+        let found: Result<Vec<_>> = match entries.len() < FILES_FOR_MANY_THREADS
+            && folders.count() < FOLDERS_FOR_MANY_THREADS
+        {
+            true => entries.iter().map(visit).collect(),
+            false => entries.par_iter().map(visit).collect(),
+        };
+        Ok(found?.into_iter().flatten().collect())
+    }
+
+    fn visit(&self, entry: &DirEntry, trail: &[PathBuf], known: &Constants) -> Result<Vec<File>> {
+        let (mut path, name) = (entry.path(), entry.file_name());
+        let name = name.to_string_lossy();
+        let kind = entry.file_type().map_err(|error| unreadable(&path, &error))?;
+        let leads_to_folder = kind.is_dir() || (kind.is_symlink() && path.is_dir());
+        let known = match leads_to_folder {
+            true => self.search.enter(known, &name),
+            false => self.search.is_data(&name).then(|| known.clone()),
+        };
+        let Some(known) = known else { return Ok(Vec::new()) };
+        if kind.is_symlink() {
+            path = self.allowed.resolve(&path)?;
+        }
+        if !leads_to_folder {
+            let metadata = if kind.is_symlink() { path.metadata() } else { entry.metadata() };
+            let metadata = metadata.map_err(|error| unreadable(&path, &error))?;
+            return Ok(vec![pin(&path, &metadata, &known)?]);
+        }
+        if trail.contains(&path) {
+            let message = format!("{} leads back to {}", entry.path().display(), path.display());
+            return Err(Error::new(SqlState::IO_ERROR, message).with_hint("Remove the link."));
+        }
+        self.files_in(&[trail, &[path]].concat(), &known)
+    }
+}
+
+pub fn pin(real: &Path, metadata: &Metadata, known: &Constants) -> Result<File> {
+    let refuse = |why: &str| Error::new(SqlState::IO_ERROR, format!("{} {why}", real.display()));
+    if !metadata.is_file() {
+        return Err(refuse("is not a regular file"));
+    }
+    Ok(File {
+        location: real.to_str().ok_or_else(|| refuse("is not named in UTF-8"))?.to_owned(),
+        size: Bytes(metadata.len()),
+        modified_ns: metadata.mtime().wrapping_mul(1_000_000_000) + metadata.mtime_nsec(),
+        constants: known.clone(),
+        ..File::default()
+    })
+}
