@@ -115,11 +115,12 @@ class Cluster:
     def __init__(
         self,
         folder: Path,
-        allow: Iterable[Path] = (),
+        allow: Iterable[Path | str] = (),
         workers: int = 4,
         slots: int = 2,
         memory: str = "4GiB",
         disk: str | None = None,
+        environment: dict[str, str] | None = None,
     ):
         self.folder = folder
         self.log = folder / "cluster.log"
@@ -130,6 +131,7 @@ class Cluster:
         self._command += ["--worker-memory", memory] + (["--worker-disk", disk] if disk else [])
         for path in allow:
             self._command += ["--allow-path", path]
+        self._environment = os.environ | (environment or {})
         self._processes: list[subprocess.Popen] = []
 
     def __enter__(self) -> "Cluster":
@@ -210,6 +212,7 @@ class Cluster:
                 stderr=log,
                 start_new_session=True,
                 group=group,
+                env=self._environment,
             )
         self._processes.append(process)
         return process

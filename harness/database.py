@@ -11,7 +11,11 @@ from harness.statistics import Lie, Statistics
 class Database:
     """The tables exist for the length of a `with` block, and start with true statistics."""
 
-    def __init__(self, cluster: Cluster, data: DataSet, oracle_threads: int = 2):
+    def __init__(
+        self, cluster: Cluster, data: DataSet, oracle_threads: int = 2, location: str | None = None
+    ):
+        """The cluster reads a copy of the data at `location`, if one is given."""
+        self._location = location or data.folder
         self.cluster = cluster
         self.tables = data.tables
         self.client = Client(cluster)
@@ -19,9 +23,10 @@ class Database:
         self._expected: dict[str, Expected] = {}
 
     def __enter__(self) -> "Database":
-        for name, folder in self.tables.items():
+        for name in self.tables:
+            location = f"'{self._location}/{name}/'"
             self.client.execute(
-                f"CREATE EXTERNAL TABLE {name} STORED AS PARQUET LOCATION '{folder}/'"
+                f"CREATE EXTERNAL TABLE {name} STORED AS PARQUET LOCATION {location}"
             )
         self.statistics = Statistics(self.client, self.tables)
         return self

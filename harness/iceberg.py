@@ -1,0 +1,107 @@
+"""Iceberg tables that `pyiceberg` writes, and a REST catalog that serves them for reading."""
+
+import io
+import json
+import uuid
+from pathlib import Path
+from urllib.parse import unquote
+
+import pyarrow as pa
+import pyarrow.parquet as pq
+from pyiceberg import manifest
+from pyiceberg.catalog.sql import SqlCatalog
+from pyiceberg.exceptions import NoSuchTableError
+from pyiceberg.table import Table
+from pyiceberg.table.snapshots import Operation, Snapshot, Summary
+from pyiceberg.table.update import AddSnapshotUpdate, SetSnapshotRefUpdate
+
+from harness import s3
+
+TOKEN = "the-token-of-the-catalog"
+
+
+class Catalog(s3.Server):
+    """`tables` writes to the store, round its proxy. Readers must show `token`."""
+
+    def __init__(self, folder: Path, store: s3.Store, warehouse: str):
+        super().__init__(_Rest)
+        self.token = TOKEN
+        store.client.create_bucket(Bucket=warehouse.split("/")[2])
+        properties = {
+            "s3.endpoint": store.direct_url,
+            "s3.region": "us-east-1",
+            "s3.access-key-id": s3.CREDENTIALS["AWS_ACCESS_KEY_ID"],
+            "s3.secret-access-key": s3.CREDENTIALS["AWS_SECRET_ACCESS_KEY"],
+        }
+        self.tables = SqlCatalog(
+            "tests", uri=f"sqlite:///{folder}/iceberg.db", warehouse=warehouse, **properties
+        )
+
+
+class _Rest(s3.Handler):
+    server: Catalog
+
+    def do_GET(self) -> None:
+        status, answer = self._look_up()
+        if status != 200:
+            answer = {"error": {"message": answer, "type": "Exception", "code": status}}
+        self.reply(status, json.dumps(answer).encode(), [("Content-Type", "application/json")])
+
+    def _look_up(self) -> tuple[int, object]:
+        if (shown := self.headers["Authorization"]) != f"Bearer {self.server.token}":
+            return 401, f"{shown} is not valid"
+        match unquote(self.path.partition("?")[0]).split("/")[1:]:
+            case ["v1", "config"]:
+                return 200, {"defaults": {}, "overrides": {"prefix": "main"}}
+            case ["v1", "main", "namespaces", namespace, "tables", name]:
+                try:
+                    table = self.server.tables.load_table((*namespace.split("\x1f"), name))
+                except NoSuchTableError:
+                    return 404, "no such table"
+                metadata = json.loads(table.metadata.model_dump_json())
+                return 200, {"metadata-location": table.metadata_location, "metadata": metadata}
+        return 400, "no such endpoint"
+
+
+class _DeleteManifestWriter(manifest.ManifestWriterV2):
+    def content(self) -> manifest.ManifestContent:
+        return manifest.ManifestContent.DELETES
+
+    @property
+    def _meta(self) -> dict[str, str]:
+        return super()._meta | {"content": "deletes"}
+
+
+def add_delete_file(table: Table, rows: pa.Table, **properties) -> None:
+    """Commits a delete file to a table with no partitions. `pyiceberg` only ever rewrites data."""
+    stem, parent = f"{table.location()}/metadata/{uuid.uuid4()}", table.current_snapshot()
+    snapshot_id, sequence = table.metadata.new_snapshot_id(), parent.sequence_number + 1
+    pq.write_table(rows, content := io.BytesIO())
+    with table.io.new_output(f"{stem}.parquet").create() as output:
+        output.write(content.getvalue())
+    file = manifest.DataFile.from_args(
+        file_path=f"{stem}.parquet",
+        file_format=manifest.FileFormat.PARQUET,
+        partition=manifest.Record(),
+        record_count=len(rows),
+        file_size_in_bytes=len(content.getvalue()),
+        **{"content": manifest.DataFileContent.POSITION_DELETES} | properties,
+    )
+    output = table.io.new_output(f"{stem}.avro")
+    with _DeleteManifestWriter(table.spec(), table.schema(), output, snapshot_id, "null") as writer:
+        writer.add(manifest.ManifestEntry.from_args(snapshot_id=snapshot_id, data_file=file))
+    output = table.io.new_output(f"{stem}-list.avro")
+    ids = (snapshot_id, parent.snapshot_id, sequence)
+    with manifest.write_manifest_list(2, output, *ids, "null") as listing:
+        listing.add_manifests([writer.to_manifest_file(), *parent.manifests(table.io)])
+    snapshot = Snapshot(
+        snapshot_id=snapshot_id,
+        parent_snapshot_id=parent.snapshot_id,
+        sequence_number=sequence,
+        manifest_list=output.location,
+        summary=Summary(Operation.DELETE),
+        schema_id=table.schema().schema_id,
+    )
+    main = SetSnapshotRefUpdate(ref_name="main", type="branch", snapshot_id=snapshot_id)
+    table.catalog.commit_table(table, (), (AddSnapshotUpdate(snapshot=snapshot), main))
+    table.refresh()

@@ -1,0 +1,72 @@
+"""One S3 server, one Iceberg catalog and one cluster for the tests of each pytest process."""
+
+import contextlib
+import uuid
+from collections.abc import Iterator
+from dataclasses import dataclass
+from pathlib import Path
+
+import psycopg
+import pytest
+
+from harness import iceberg, paths, s3
+from harness.client import Client
+from harness.cluster import Cluster
+
+
+@dataclass
+class Lake:
+    store: s3.Store
+    catalog: iceberg.Catalog
+    folder: Path
+
+    def new_cluster(self, folder: Path, **size) -> Cluster:
+        """It may reach `s3://lake/open`, the catalog, and every test's `tmp_path`."""
+        allow = ["s3://lake/open", self.catalog.url, self.folder, paths.DATA]
+        token = {"PIVOTWELL_ICEBERG_TOKEN": iceberg.TOKEN}
+        return Cluster(folder, allow, environment=s3.environment(self.store.url) | token, **size)
+
+
+@pytest.fixture(scope="session")
+def lake(tmp_path_factory) -> Iterator[Lake]:
+    folder = tmp_path_factory.mktemp("lake")
+    with s3.Store() as store, iceberg.Catalog(folder, store, "s3://lake/open/iceberg") as catalog:
+        catalog.tables.create_namespace("freight")
+        yield Lake(store, catalog, tmp_path_factory.getbasetemp())
+
+
+@pytest.fixture(scope="session")
+def cluster(lake, tmp_path_factory) -> Iterator[Cluster]:
+    with lake.new_cluster(tmp_path_factory.mktemp("cluster"), workers=3) as cluster:
+        yield cluster
+
+
+@pytest.fixture
+def client(cluster) -> Iterator[Client]:
+    with contextlib.closing(Client(cluster)) as client:
+        yield client
+
+
+@pytest.fixture
+def name() -> str:
+    """For a table, or a folder in the bucket."""
+    return f"t{uuid.uuid4().hex[:12]}"
+
+
+def error_of(client: Client, sql: str) -> psycopg.errors.Diagnostic:
+    with pytest.raises(psycopg.Error) as raised:
+        client.execute(sql)
+    return raised.value.diag
+
+
+def assert_fails(client: Client, sql: str, sqlstate: str, *mentions: str) -> str:
+    """Returns all of the error's text."""
+    error = error_of(client, sql)
+    text = f"{error.message_primary} {error.message_detail} {error.message_hint}"
+    assert error.sqlstate == sqlstate, text
+    assert all(mention in text for mention in mentions), text
+    return text
+
+
+def create(name: str, location, kind: str = "PARQUET", clauses: str = "") -> str:
+    return f"CREATE EXTERNAL TABLE {name} STORED AS {kind} LOCATION '{location}' {clauses}"

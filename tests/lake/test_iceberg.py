@@ -1,0 +1,192 @@
+"""Tables that pyiceberg wrote, read through a REST catalog, against DuckDB on pyiceberg's scan."""
+
+import contextlib
+import threading
+
+import duckdb
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+from pyiceberg.manifest import DataFileContent
+from pyiceberg.table import Table
+from pyiceberg.transforms import BucketTransform, DayTransform
+from pyiceberg.types import LongType, StringType
+
+from harness import iceberg
+from harness.answers import canonical_rows
+from harness.client import Client
+from tests.lake.conftest import assert_fails, create
+
+
+def parcels(start: int, end: int) -> pa.Table:
+    return duckdb.sql(f"""
+        SELECT i AS id, (i % 50)::int AS depot, nullif('kind ' || i % 3, 'kind 0') AS kind,
+               TIMESTAMP '2026-03-01' + to_hours(i % 96) AS sent, (i / 8)::decimal(12, 3) AS price
+        FROM range({start}, {end}) AS t(i)
+    """).to_arrow_table()
+
+
+def attach(lake, client: Client, name: str, table: str | None = None, options: str = "") -> None:
+    clauses = f"OPTIONS ('table' 'freight.{table or name}' {options})"
+    client.execute(create(name, lake.catalog.url, "ICEBERG", clauses))
+
+
+def check(client: Client, table: Table, sql: str, **settings):
+    """`{t}` stands for the table."""
+    with duckdb.connect() as oracle:
+        oracle.execute("SET TimeZone = 'UTC'").register("scanned", table.scan().to_arrow())
+        expected = oracle.sql(sql.format(t="scanned")).fetchall()
+    result = client.run(sql.format(t=table.name()[-1]), **settings)
+    ours, theirs = (sorted(canonical_rows(rows), key=repr) for rows in (result.rows, expected))
+    assert ours == theirs, sql
+    return result
+
+
+@pytest.fixture
+def table(lake, client, name) -> Table:
+    """It is attached while it is empty, and then given two files."""
+    table = lake.catalog.tables.create_table(f"freight.{name}", parcels(0, 0).schema)
+    attach(lake, client, name)
+    assert client.run(f"SELECT count(*) FROM {name}").rows == [(0,)]
+    table.append(parcels(0, 3000))
+    table.append(parcels(3000, 5000))
+    return table
+
+
+def test_filters_rule_out_partitions_and_files(lake, client, table):
+    with table.update_spec() as spec:
+        spec.add_field("sent", DayTransform()).add_identity("kind")
+    table.append(parcels(5000, 9000))
+    with table.update_spec() as spec:
+        spec.remove_field("kind").add_field("depot", BucketTransform(3))
+    table.append(parcels(9000, 12000))
+    for condition in [
+        "true",
+        "sent >= '2026-03-02 12:00' AND sent < '2026-03-04'",
+        "depot IN (3, 4, 5, 6, 7) OR kind IS NULL",
+        "kind = 'kind 1' AND 8000 < id",
+        "kind <> 'kind 1' OR price = 0.125",
+        "id < 0",
+    ]:
+        check(client, table, f"SELECT * FROM {{t}} WHERE {condition}")
+    with lake.store.under() as seen:
+        check(client, table, "SELECT sum(price) FROM {t} WHERE id >= 9000 AND depot = 7")
+    read = {request.path for request, _ in seen if request.path.endswith(".parquet")}
+    assert 0 < len(read) <= 4
+
+
+def test_columns_are_followed_by_their_ids(client, name, table):
+    client.execute(f"ANALYZE {name}")
+    with table.update_schema() as schema:
+        schema.rename_column("kind", "service").delete_column("price")
+        schema.update_column("depot", LongType()).move_first("sent")
+    with table.update_schema() as schema:
+        schema.add_column("kind", StringType()).add_column("price", LongType())
+    queries = ["SELECT * FROM {t}", "SELECT id FROM {t} WHERE depot = 7 AND service = 'kind 2'"]
+    check(client, table, "SELECT count(*) FROM {t} WHERE kind IS NULL AND service = 'kind 2'")
+    table.append(pa.table({"id": [-1], "depot": [7], "kind": ["new"], "price": [5]}))
+    client.execute(f"ANALYZE {name}")
+    for sql in queries:
+        check(client, table, sql)
+    columns = f"SELECT column_name FROM information_schema.columns WHERE table_name = '{name}'"
+    assert {row[0] for row in client.records(columns)} == set(table.schema().column_names)
+
+
+def test_every_type_and_files_with_no_ids(lake, client, name, tmp_path):
+    rows = duckdb.sql("""
+        SELECT i AS id, i % 2 = 0 AS even, i::float / 4 AS f, DATE '2026-01-01' + i::int AS day,
+               TIME '12:00' AS t, TIMESTAMPTZ '2026-01-01 00:00:00+02' AS moment, 'x'::blob AS b,
+               [i, NULL] AS stops, {'city': 'Oslo', 'gate': i} AS place, MAP {'k': i} AS tags
+        FROM range(5) AS t(i)
+    """).to_arrow_table()
+    rows = rows.set_column(5, "moment", rows["moment"].cast(pa.timestamp("us", "UTC")))
+    table = lake.catalog.tables.create_table(f"freight.{name}", rows.schema)
+    table.append(rows)
+    pq.write_table(rows, tmp_path / "plain.parquet")
+    table.add_files([f"file://{tmp_path}/plain.parquet"])
+    with table.update_schema() as schema:
+        schema.rename_column("even", "is_even")
+    attach(lake, client, name)
+    inner = "stops[1], place['gate'], map_extract(tags, 'k')[1]"
+    check(client, table, f"SELECT id, is_even, f, day, t, moment, b, {inner} FROM {{t}}")
+    with table.update_schema() as schema:
+        schema.rename_column("place.gate", "door")
+    assert_fails(client, f"SELECT * FROM {name}", "0A000", "place")
+
+
+def test_position_deletes_are_applied(client, table):
+    small, large = sorted(
+        (task.file for task in table.scan().plan_files()), key=lambda f: f.record_count
+    )
+    for deleted in [[(large, range(0, 3000, 7)), (small, [1999])], [(large, range(100))]]:
+        rows = [{"file_path": file.file_path, "pos": at} for file, ats in deleted for at in ats]
+        iceberg.add_delete_file(table, pa.Table.from_pylist(rows))
+    table.append(parcels(0, 10))
+    assert check(client, table, "SELECT count(*) FROM {t}").rows == [(5010 - 429 - 85 - 1,)]
+    join = "SELECT a.id, b.price FROM {t} a FULL JOIN {t} b ON a.id = b.id + 7 AND b.depot < 9"
+    for seed in range(3):
+        check(client, table, join, pivot_chaos=seed)
+
+
+def test_equality_deletes_are_refused_by_name(client, name, table):
+    equality = {"content": DataFileContent.EQUALITY_DELETES, "equality_ids": [1]}
+    iceberg.add_delete_file(table, pa.table({"id": [1]}), **equality)
+    assert_fails(client, f"SELECT count(*) FROM {name}", "0A000", name, "equality delete")
+
+
+def test_a_query_keeps_its_snapshot(lake, client, name, table):
+    first, once = table.current_snapshot().snapshot_id, threading.Lock()
+
+    def overwrite_at_the_first_read(_) -> None:
+        if once.acquire(blocking=False):
+            table.overwrite(parcels(0, 5))
+
+    both = f"SELECT count(*), (SELECT max(id) FROM {name} WHERE depot = 49) FROM {name}"
+    with lake.store.under(overwrite_at_the_first_read):
+        assert client.run(both).rows == [(5000, 4999)]
+    assert client.run(both).rows == [(5, None)]
+    attach(lake, client, f"{name}_then", name, f", 'snapshot' '{first}'")
+    assert client.run(f"SELECT count(*) FROM {name}_then").rows == [(5000,)]
+
+
+def test_a_join_that_pivots_outlives_a_worker(lake, table, name, tmp_path):
+    table.append(parcels(5000, 400_000))
+    join = "SELECT a.id, b.price FROM {t} a JOIN {t} b ON a.id = b.id + 1 WHERE a.depot < 2"
+    with (
+        lake.new_cluster(tmp_path, workers=3) as cluster,
+        contextlib.closing(Client(cluster)) as client,
+    ):
+        attach(lake, client, name)
+        client.execute(f"EXPLAIN SELECT * FROM {name}")
+        reads, lock = [], threading.Lock()
+
+        def kill_amid_the_scans(request) -> None:
+            with lock:
+                reads.append(request)
+                if len(reads) == 6:
+                    cluster.workers[0].kill()
+
+        with lake.store.under(kill_amid_the_scans):
+            result = check(client, table, join, pivot_chaos=5)
+        assert result.adaptations
+        assert result.record.attempts_retried > 0
+
+
+def test_what_is_missing_or_forbidden(lake, cluster, client, name, table):
+    def attaching(url: str, target: str) -> str:
+        return create("refused", url, "ICEBERG", f"OPTIONS ('table' 'freight.{target}')")
+
+    assert_fails(client, attaching(lake.catalog.url, "absent"), "42P01", "freight.absent")
+    assert_fails(client, attaching(lake.store.url, name), "42501", "permission denied")
+    rows = parcels(0, 5)
+    lake.catalog.tables.create_table(f"freight.{name}x", rows.schema, "s3://lake/closed").append(
+        rows
+    )
+    assert_fails(client, attaching(lake.catalog.url, f"{name}x"), "42501", "s3://lake/closed")
+    lake.catalog.token = "another"
+    try:
+        text = assert_fails(client, f"SELECT * FROM {name}", "42501", "401")
+    finally:
+        lake.catalog.token = iceberg.TOKEN
+    assert iceberg.TOKEN not in text + cluster.log_of(cluster.coordinator)
+    check(client, table, "SELECT count(*) FROM {t}")
