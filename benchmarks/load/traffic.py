@@ -5,9 +5,10 @@ over, so that decoding and checking rows never delays an arrival.
 """
 
 import itertools
+import threading
 import time
 from collections import defaultdict
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from random import Random
@@ -58,6 +59,19 @@ class Traffic:
         self._began = time.perf_counter()
         with ThreadPoolExecutor(clients) as pool:
             return list(pool.map(lambda query: self._send(query, self._now()), queries))
+
+    def for_a_time(self, queries: Iterator[Query], clients: int, seconds: float) -> list[Outcome]:
+        """A closed loop that sends nothing more after `seconds`, and waits for what it has sent."""
+        self._began, turn = time.perf_counter(), threading.Lock()
+
+        def client(_) -> Iterator[Outcome]:
+            while self._now() < seconds:
+                with turn:
+                    query = next(queries)
+                yield self._send(query, self._now())
+
+        with ThreadPoolExecutor(clients) as pool:
+            return list(itertools.chain(*pool.map(list, map(client, range(clients)))))
 
     def open_loop(self, arrivals: Iterable[tuple[float, Query]]) -> list[Outcome]:
         self._began, sent = time.perf_counter(), []

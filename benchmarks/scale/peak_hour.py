@@ -1,0 +1,50 @@
+"""The peak hour's mix from clients that never pause, so that their number is always running."""
+
+import itertools
+from random import Random
+
+from benchmarks.load import summary
+from benchmarks.load.mix import Mix
+from benchmarks.load.traffic import Traffic
+from benchmarks.load.yardstick import Yardstick, non_adaptive_answer
+from benchmarks.scale.trial import Trial
+from harness.statistics import LIES
+
+#: So few keep each template's share, but for the export, which one client could not take in.
+_DRAWN = 200
+_USERS = 20
+
+
+def peak_hour(trial: Trial) -> None:
+    options, sizes = trial.options, trial.true_sizes()
+    rows = {name: size.rows for name, size in sizes.items()}
+    queries = Mix(rows, options.seed, _USERS).draw(_DRAWN)
+
+    def time_alone() -> Yardstick:
+        trial.tell_the_truth()
+        return Yardstick(trial.client, queries, lambda sql: non_adaptive_answer(trial.client, sql))
+
+    yardstick = trial.kept("yardstick", time_alone)
+    trial.save(seconds_alone=round(sum(yardstick.seconds_alone[it.sql] for it in queries), 1))
+    if not options.seconds:
+        return
+    trial.lie(LIES[options.lies[0]](sizes))
+    rng, spent = Random(options.seed), trial.coordinator_seconds()
+    endless = itertools.chain.from_iterable(rng.sample(queries, _DRAWN) for _ in itertools.count())
+    with Traffic(trial.cluster.connect) as traffic:
+        outcomes = traffic.for_a_time(endless, options.clients, options.seconds)
+        spent = trial.coordinator_seconds() - spent
+        yardstick.check(outcomes)
+    errors = [outcome.error for outcome in outcomes if outcome.error]
+    trial.failures += len(errors)
+    slowdowns = list(map(yardstick.slowdown, outcomes))
+    trial.save(
+        clients=options.clients,
+        queries=len(outcomes),
+        per_second=round(summary.throughput(outcomes), 1),
+        slowdown={p: round(summary.percentile(slowdowns, p), 1) for p in (50, 90, 99, 100)},
+        errors=len(errors),
+        first_errors=errors[:5],
+        coordinator_cores=round(spent / max(outcome.ended for outcome in outcomes), 2),
+        templates=summary.by_template(outcomes, yardstick),
+    )

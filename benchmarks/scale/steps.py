@@ -1,0 +1,157 @@
+"""The steps of the scale benchmark, which the package's head describes."""
+
+import itertools
+import time
+from collections import Counter
+from pathlib import Path
+
+from benchmarks.scale.trial import Trial
+from harness import paths
+from harness.answers import Expected, TieGroup
+from harness.statistics import LIES, Size
+
+#: Named before any was run at scale.
+JOINS = (
+    "01_correlated_filters",
+    "03_correlation_across_a_join",
+    "09_late_skew",
+    "19_chain",
+    "20_star",
+)
+TABLES = [
+    "scans",
+    "shipments",
+    "invoices",
+    "payments",
+    "customers",
+    "rates",
+    "contracts",
+    "claims",
+    "lanes",
+    "vehicles",
+    "depots",
+    "campaigns",
+    "carriers",
+]
+
+_NUMBERS_PER_WORKER = 10_000_000
+_BLIND = {"file_statistics": "off"}
+_STRATEGY_PIVOTS = ("broadcast_to_shuffle", "shuffle_to_broadcast")
+_STREAMED_SHIPMENTS = 500_000
+
+
+def network(trial: Trial) -> None:
+    count = _NUMBERS_PER_WORKER * trial.options.workers
+    side = f"(SELECT value AS k, value + 1 AS v FROM generate_series(1, {count}))"
+    sql = f"SELECT count(*), max(a.v + b.v) FROM {side} a JOIN {side} b ON a.v = b.k"
+    expected = Expected([TieGroup([(count - 1, 2 * count + 1)], 1)])
+    for variant in ("first connections", "connected"):
+        trial.run("numbers", variant, sql, expected, join_strategy="shuffle", adaptive="off")
+
+
+def load(trial: Trial) -> None:
+    made = {name: f"freight('{name}', {trial.scale:g}, {trial.options.seed})" for name in TABLES}
+    every = trial.scale * 400
+    made["watched"] = f"{made['claims']} WHERE claim_id % {every:.0f} = 0"
+    for name, source in made.items():
+        trial.client.execute(f"DROP TABLE IF EXISTS {name}")
+        began = time.perf_counter()
+        trial.client.execute(f"CREATE TABLE {name} AS SELECT * FROM {source}")
+        created = time.perf_counter()
+        trial.client.execute(f"ANALYZE {name}")
+        (table,) = trial.client.records(f"SELECT * FROM system.tables WHERE name = '{name}'")
+        trial.save(
+            table=name,
+            rows=table.row_count,
+            files=table.files,
+            stored_bytes=table.stored_bytes,
+            seconds=round(created - began, 1),
+            analyze_seconds=round(time.perf_counter() - created, 1),
+        )
+    trial.true_sizes()
+
+
+def joins(trial: Trial) -> None:
+    trial.tell_the_truth()
+    queries = {name: _freight(name) for name in JOINS}
+    answers = {name: trial.expect(name, _reference(name)) for name in JOINS}
+    for statistics in ("true", *trial.options.lies):
+        if statistics in LIES:
+            trial.lie(LIES[statistics]({name: trial.true_sizes()[name] for name in TABLES}))
+        for _, name in itertools.product(range(trial.options.repeats), JOINS):
+            trial.run(name, statistics, queries[name], answers[name], **_BLIND)
+
+
+def wrong_way(trial: Trial) -> None:
+    sql = """
+        SELECT i.status, count(*), sum(p.amount), max(p.paid_on), sum(i.amount)
+        FROM invoices i JOIN payments p ON p.invoice_id = i.invoice_id GROUP BY i.status
+    """
+    payments = trial.true_sizes()["payments"]
+    _misled(trial, "wrong_way", sql, payments=payments.times(10e6 / payments.bytes))
+
+
+def reverse(trial: Trial) -> None:
+    sql = """
+        SELECT w.reason, count(*), max(i.amount)
+        FROM invoices i JOIN watched w ON w.shipment_id = i.shipment_id GROUP BY w.reason
+    """
+    watched = trial.true_sizes()["watched"]
+    _misled(trial, "reverse", sql, watched=watched.times(1e9 / watched.rows))
+
+
+def _misled(trial: Trial, name: str, sql: str, **sizes: Size) -> None:
+    trial.tell_the_truth()
+    expected = trial.expect(name, sql)
+    for _ in range(trial.options.repeats):
+        trial.run(name, "true", sql, expected, **_BLIND)
+        trial.lie(sizes)
+        trial.run(name, "false", sql, expected, **_BLIND)
+        trial.tell_the_truth()
+
+
+def thrash(trial: Trial) -> None:
+    """The side comes from every worker's share of a large table."""
+    sql = f"""
+        SELECT s.service, count(*), sum(i.amount)
+        FROM shipments s JOIN invoices i ON i.invoice_id = s.shipment_id
+        WHERE i.invoice_id % {trial.scale * 6:.0f} = 7 AND s.priority = 1 GROUP BY s.service
+    """
+    trial.tell_the_truth()
+    expected, settings = trial.expect("thrash", sql), {"join_order": "written", **_BLIND}
+    sealed = trial.run("thrash", "measure", sql, expected, join_strategy="shuffle", **settings)
+    size = sealed.pivots("shuffle_to_broadcast")[0].observed_bytes
+    for excess, first in itertools.product((1, 0, -1), ("broadcast", "shuffle")):
+        settings |= {"join_strategy": first, "broadcast_limit": size - excess}
+        variant = f"{first} first, {excess:+} bytes"
+        result = trial.run("thrash", variant, sql, expected, divergence_threshold=1.01, **settings)
+        pivots = result.adaptations if result else []
+        changes = Counter(row.join_id for row in pivots if row.kind in _STRATEGY_PIVOTS)
+        trial.failures += max(changes.values(), default=0) > 2
+
+
+def version_split(trial: Trial) -> None:
+    """Its rows come from every worker, and from all stages of the query."""
+    every = max(1, round(trial.true_sizes()["shipments"].rows / _STREAMED_SHIPMENTS))
+    sql = f"""
+        SELECT s.shipment_id, s.price, d.city, k.claim_id, k.amount
+        FROM shipments s
+        JOIN depots d ON d.depot_id = s.origin_depot_id
+        LEFT JOIN claims k ON k.shipment_id = s.shipment_id
+        WHERE s.shipment_id % {every} = 0
+    """
+    expected = trial.expect("extract", sql)
+    ends_at, seeds = time.monotonic() + trial.options.seconds, itertools.count(trial.options.seed)
+    while time.monotonic() < ends_at:
+        seed = next(seeds)
+        trial.run("extract", f"chaos {seed}", sql, expected, pivot_chaos=seed)
+
+
+def _freight(name: str) -> str:
+    return (paths.ROOT / "benchmarks" / "freight" / f"{name}.sql").read_text()
+
+
+def _reference(name: str) -> str:
+    """A plan that cannot change gives a hot key to one task, so some joins are reworded for it."""
+    reworded = Path(__file__).parent / "references" / f"{name}.sql"
+    return reworded.read_text() if reworded.exists() else _freight(name)
