@@ -9,10 +9,10 @@ use std::hash::{DefaultHasher, Hash, Hasher};
 use std::rc::Rc;
 
 use pivotwell_protocol::picture::{NodeKind, NodeState, PlanGraph, PlanNode, Progress};
-use pivotwell_protocol::{ExchangeId, JoinKind, Layout, Rows, StageId};
+use pivotwell_protocol::{ColumnId, ExchangeId, JoinKind, Layout, Rows, StageId};
 
 use super::Version;
-use super::shape::{Join, MAX_NODES, Shape, What};
+use super::shape::{Join, MAX_NODES, Narrowing, Shape, What};
 use crate::planner::Planner;
 
 /// A recursive query has stages without end.
@@ -31,8 +31,9 @@ struct Relation {
     estimate: Option<f64>,
     /// The stage that it was drawn from, if not from a plan.
     stage: Option<StageId>,
-    /// How many runtime filters there are in it and below it.
-    filters: usize,
+    /// The runtime filters below it whose joins are above it: each column, with a member of the
+    /// key of the other side. They make it smaller than it would be by itself.
+    filters: BTreeSet<(ColumnId, u64)>,
     /// It is fed by a union, each branch of which has a stage of its own.
     branches: bool,
 }
@@ -122,13 +123,19 @@ impl<'a> Drawing<'a> {
         stage: Option<StageId>,
     ) -> Rc<Relation> {
         let mut key: Key = inputs.iter().flat_map(|input| &input.key).copied().collect();
-        let mut filters = inputs.iter().fold(0, |sum, input| input.filters.saturating_add(sum));
+        let mut filters = BTreeSet::from_iter(inputs.iter().flat_map(|it| &it.filters).copied());
         let operation = match &what {
-            What::Scan { id, narrowed_on, .. } => {
-                filters += narrowed_on.len();
+            What::Scan { id, narrowed, .. } => {
+                for Narrowing { column, by } in narrowed {
+                    let side = by.and_then(|by| self.written.get(&by)?.first());
+                    filters.extend(side.iter().flat_map(|it| &it.key).map(|&it| (*column, it)));
+                }
                 hash(id.0)
             }
-            What::Join(join) => hash(("join", join.id)),
+            What::Join(join) => {
+                filters.retain(|(_, other_side)| !key.contains(other_side));
+                hash(("join", join.id))
+            }
             what => hash(self.describe(what)),
         };
         // A join or a union is known by its inputs alone, unless that would be one of them.
@@ -191,7 +198,8 @@ impl<'a> Drawing<'a> {
             None => tally.stage.index() < version.stages && !version.running.contains(&tally.stage),
         };
         let rows_kept: Rows = tallies.iter().filter(earlier).filter_map(|tally| tally.rows).sum();
-        let narrowed = tallies.iter().any(|tally| tally.relation.filters > relation.filters);
+        let narrowed =
+            tallies.iter().any(|tally| !tally.relation.filters.is_subset(&relation.filters));
         let (kind, title, detail) = self.describe(&relation.what);
         let (state, progress) = self.state(&tallies);
         let mut node = PlanNode {
@@ -213,10 +221,11 @@ impl<'a> Drawing<'a> {
         };
         match &relation.what {
             What::Join(join) => (node.join, node.strategy) = (Some(join.id), Some(join.strategy)),
-            What::Scan { id, table, narrowed_on, .. } => {
+            What::Scan { id, table, narrowed: own, .. } => {
+                let narrowed_on: Vec<_> = own.iter().map(|filter| filter.column).collect();
                 let filtered = !narrowed_on.is_empty();
                 let rows = facts.table_rows[table.index()] * facts.scans[id.0].selectivity;
-                node.runtime_filter = filtered.then(|| self.planner.names(narrowed_on));
+                node.runtime_filter = filtered.then(|| self.planner.names(&narrowed_on));
                 node.rows_unfiltered = (narrowed || filtered).then(|| rows.round());
             }
             _ => {}

@@ -26,13 +26,20 @@ pub struct Shape {
 
 #[derive(Clone, Debug)]
 pub enum What {
-    Scan { id: ScanId, table: TableId, filters: Vec<ExprId>, narrowed_on: Vec<ColumnId> },
+    Scan { id: ScanId, table: TableId, filters: Vec<ExprId>, narrowed: Vec<Narrowing> },
     Join(Join),
     Apply(Operator),
     Union,
     Sealed(BTreeSet<ExchangeId>),
     Shared(usize),
     Other(&'static str),
+}
+
+/// A runtime filter: the column that it tests, and where its keys came from.
+#[derive(Clone, Debug)]
+pub struct Narrowing {
+    pub column: ColumnId,
+    pub by: Option<ExchangeId>,
 }
 
 #[derive(Clone, Debug)]
@@ -127,7 +134,7 @@ impl Shape {
                 Step::Join(join) => {
                     let (probed, yielded) = stage.seen_at(joins);
                     if std::mem::take(&mut uncounted) {
-                        shape.counted = Some(Rows(probed as u64));
+                        shape.count(Rows(probed as u64));
                     }
                     estimate *= stage.planned_fanouts[joins];
                     joins += 1;
@@ -141,9 +148,19 @@ impl Shape {
             }
         }
         if uncounted {
-            shape.counted = Some(stage.counts.written);
+            shape.count(stage.counts.written);
         }
         shape
+    }
+
+    /// An operator that yields every row of its input tells the count of the one before it too.
+    fn count(&mut self, rows: Rows) {
+        self.counted = Some(rows);
+        if let What::Apply(Operator::Sort { fetch: None, .. } | Operator::Window(_)) = self.what
+            && let [input @ Self { what: What::Apply(_), .. }] = &mut self.inputs[..]
+        {
+            input.count(rows);
+        }
     }
 
     fn sealed<'a>(parts: impl IntoIterator<Item = &'a Blocks>) -> Self {
@@ -159,8 +176,11 @@ impl Shape {
 
 impl What {
     fn scan(id: ScanId, table: TableId, filters: &[ExprId], runtime: &[RuntimeFilter]) -> Self {
-        let narrowed_on = runtime.iter().map(|filter| filter.column).collect();
-        Self::Scan { id, table, filters: filters.to_vec(), narrowed_on }
+        let narrowed = runtime.iter().map(|filter| Narrowing {
+            column: filter.column,
+            by: filter.side.first().map(|blocks| blocks.exchange),
+        });
+        Self::Scan { id, table, filters: filters.to_vec(), narrowed: narrowed.collect() }
     }
 }
 
