@@ -5,13 +5,13 @@ import { Controls, type Edge, ReactFlow, type Viewport } from "@xyflow/react";
 import { useMemo, useRef, useState } from "react";
 import type { PlanGraph, PlanNode } from "../api/types";
 import { useWidth } from "../parts/useWidth";
-import { heightOf, layOut, NODE_WIDTH } from "./layout";
+import { heightOf, type Layout, layOut, NODE_WIDTH } from "./layout";
 import { type Card, NodeCard } from "./NodeCard";
 
 const NODE_TYPES = { card: NodeCard };
 const PADDING = 24;
-const LEGIBLE_ZOOM = 0.62;
-const TALLEST = 1500;
+const LEGIBLE_ZOOM = 0.5;
+const TALLEST = 1900;
 
 interface Props {
   plan: PlanGraph;
@@ -52,7 +52,7 @@ export function Graph({ plan, first, changed, live }: Props) {
     <div className="graph" ref={place} style={{ minHeight: height }}>
       <ReactFlow
         nodes={nodes}
-        edges={edgesOf(plan.nodes, live)}
+        edges={edgesOf(plan.nodes, layout, live)}
         nodeTypes={NODE_TYPES}
         viewport={moved?.shape === shape ? moved.viewport : fitted}
         onViewportChange={(viewport) => setMoved({ shape, viewport })}
@@ -70,7 +70,7 @@ export function Graph({ plan, first, changed, live }: Props) {
 }
 
 /** Rows flow upwards. An edge is as thick as the number of digits in its rows. */
-function edgesOf(nodes: PlanNode[], live: boolean): Edge[] {
+function edgesOf(nodes: PlanNode[], { places }: Layout, live: boolean): Edge[] {
   const byId = new Map(nodes.map((node) => [node.id, node]));
   return nodes.flatMap((node) =>
     node.inputs.flatMap((id, place) => {
@@ -82,9 +82,9 @@ function edgesOf(nodes: PlanNode[], live: boolean): Edge[] {
         id: `${node.id} ${place}`,
         source: id,
         target: node.id,
-        targetHandle: builds ? "build" : "probe",
+        targetHandle: (places.get(id)?.x ?? 0) > (places.get(node.id)?.x ?? 0) ? "aside" : "below",
         type: "smoothstep",
-        pathOptions: { offset: 8, borderRadius: 10 },
+        pathOptions: { offset: 4, borderRadius: 8 },
         className: builds ? node.strategy?.toLowerCase() : undefined,
         animated: live && input.state === "running",
         style: { strokeWidth: 1 + Math.min(digits, 10) * 0.4 },

@@ -19,8 +19,8 @@ export function NodeCard({ data: { node, original, changed, live } }: NodeProps<
   return (
     <div className={classes.filter(Boolean).join(" ")} title={explain(node, original)}>
       <Handle type="source" position={Position.Top} />
-      <Handle type="target" id="probe" position={Position.Bottom} />
-      <Handle type="target" id="build" position={Position.Right} />
+      <Handle type="target" id="below" position={Position.Bottom} />
+      <Handle type="target" id="aside" position={Position.Bottom} className="aside" />
       <div className="title">
         <strong className="line">{node.title}</strong>
         <span className="muted grow">{node.join !== null && `j${node.join}`}</span>

@@ -1,7 +1,6 @@
 import type { Pivot } from "../api/types";
-import { count, duration, exact } from "../format";
-import { Misestimate } from "../parts/Misestimate";
-import { Empty } from "../parts/Notes";
+import { count, duration, exact, plural } from "../format";
+import { isNoteworthy, Misestimate } from "../parts/Misestimate";
 import { nameOf } from "./pivots";
 
 interface Props {
@@ -16,13 +15,13 @@ interface Props {
 export function PivotList({ pivots, submittedAt, between, onChoose }: Props) {
   const compared = ({ version }: Pivot) =>
     between !== undefined && Math.min(...between) < version && version <= Math.max(...between);
+  if (pivots.length === 0) return null;
   return (
     <section className="card pivots" aria-label="Pivots">
       <header>
-        <h2>Pivots</h2>
-        {pivots.length > 0 && <span className="muted">Choose one to see what it changed.</span>}
+        <h2>{plural(pivots.length, "pivot")}</h2>
+        <span className="muted">Choose one to see the plan before and after it.</span>
       </header>
-      {pivots.length === 0 && <Empty title="None">The first plan has held.</Empty>}
       <ol>
         {pivots.map((pivot) => (
           <li key={`${pivot.version} ${pivot.kind} ${pivot.join}`}>
@@ -52,9 +51,12 @@ const withSeparators = (text: string) =>
 
 function Evidence({ pivot }: { pivot: Pivot }) {
   const { estimated_rows: estimated, observed_rows: counted, slices_kept: kept } = pivot;
+  // A broadcast is given up on a partial count, which may still be far below the estimate.
+  const partial = pivot.kind === "broadcast_to_shuffle" && counted < (estimated ?? 0);
+  const telling = estimated !== null && isNoteworthy(estimated, counted) && !partial;
   return (
     <span className="about">
-      {estimated !== null && estimated !== counted && (
+      {telling && (
         <>
           <span>
             {count(estimated)} → {count(counted)} rows

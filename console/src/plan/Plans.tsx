@@ -1,4 +1,4 @@
-// A query's plan versions: one, or two side by side, next to the pivots that led between them.
+// A query's plan versions: one, or two side by side, below the pivots that led between them.
 
 import { useState } from "react";
 import { isActive } from "../api/hooks";
@@ -16,10 +16,14 @@ interface View {
   right?: number;
 }
 
+/** Two such plans can be read side by side, so the first and the latest are shown unasked. */
+const isSmall = (plan: PlanGraph) => plan.nodes.filter((node) => node.kind === "scan").length <= 5;
+
 export function Plans({ detail: { query, picture, pivots } }: { detail: QueryDetail }) {
-  const [view, setView] = useState<View>({});
+  const [chosen, setView] = useState<View>();
   const plans = picture?.plans ?? [];
   const latest = plans.length - 1;
+  const view = chosen ?? (latest > 0 && plans.every(isSmall) ? { left: 0 } : {});
   const right = view.right ?? latest;
   const shown = plans[right];
   const beside = view.left === undefined ? undefined : plans[view.left];
@@ -40,12 +44,19 @@ export function Plans({ detail: { query, picture, pivots } }: { detail: QueryDet
     />
   );
   return (
-    <div className="plans">
+    <>
+      <PivotList
+        pivots={pivots}
+        submittedAt={query.submitted_at}
+        between={beside && shown && [beside.version, shown.version]}
+        onChoose={showPivot}
+      />
       <section className="card" aria-label="Plan">
         <header>
           <h2>Plan</h2>
           <span className="muted grow">
-            {beside ? "What differs is outlined." : "Rows as estimated → as counted."}
+            Rows as estimated → as counted. A coloured edge is a build side.
+            {beside && " What differs is outlined."}
           </span>
           {plans.length > 1 && (
             <Choice
@@ -72,13 +83,7 @@ export function Plans({ detail: { query, picture, pivots } }: { detail: QueryDet
           </Empty>
         )}
       </section>
-      <PivotList
-        pivots={pivots}
-        submittedAt={query.submitted_at}
-        between={beside && shown && [beside.version, shown.version]}
-        onChoose={showPivot}
-      />
-    </div>
+    </>
   );
 }
 

@@ -1,10 +1,11 @@
 // Where each node goes: the result on top, each probe side straight below its join, and each build
-// side to the right.
+// side to the right. A plan that would be too wide so has each larger input straight below instead.
 
 import { graphlib, layout } from "@dagrejs/dagre";
 import type { PlanNode } from "../api/types";
 
-export const NODE_WIDTH = 212;
+export const NODE_WIDTH = 204;
+const TOO_WIDE = 4 * NODE_WIDTH;
 
 export const heightOf = (node: Pick<PlanNode, "kind">) => (node.kind === "operator" ? 48 : 68);
 
@@ -14,9 +15,28 @@ export interface Layout {
   places: Map<string, { x: number; y: number }>;
 }
 
-export function layOut(nodes: Pick<PlanNode, "id" | "kind" | "inputs">[]): Layout {
+type Linked = Pick<PlanNode, "id" | "kind" | "inputs">;
+
+export function layOut(nodes: Linked[]): Layout {
+  const plain = arrange(nodes);
+  if (plain.width < TOO_WIDE) return plain;
+  const narrow = arrange(deepestFirst(nodes));
+  return narrow.width < plain.width ? narrow : plain;
+}
+
+function deepestFirst(nodes: Linked[]): Linked[] {
+  const inputs = new Map(nodes.map((node) => [node.id, node.inputs]));
+  const depths = new Map<string, number>();
+  const depth = (id: string): number => {
+    if (!depths.has(id)) depths.set(id, 1 + Math.max(0, ...(inputs.get(id) ?? []).map(depth)));
+    return depths.get(id) ?? 0;
+  };
+  return nodes.map((it) => ({ ...it, inputs: it.inputs.toSorted((a, b) => depth(b) - depth(a)) }));
+}
+
+function arrange(nodes: Linked[]): Layout {
   const graph = new graphlib.Graph();
-  graph.setGraph({ rankdir: "TB", align: "UL", nodesep: 18, ranksep: 26 });
+  graph.setGraph({ rankdir: "TB", align: "UL", nodesep: 16, ranksep: 30 });
   for (const node of nodes) graph.setNode(node.id, { width: NODE_WIDTH, height: heightOf(node) });
   for (const { id, inputs } of nodes) {
     for (const input of inputs) if (graph.hasNode(input)) graph.setEdge(id, input, {});

@@ -1,4 +1,4 @@
-import { memo, useDeferredValue } from "react";
+import { memo, useDeferredValue, useState } from "react";
 import { Link, useSearchParams } from "wouter";
 import { problemOf } from "../api/client";
 import { isActive, useQueryList } from "../api/hooks";
@@ -15,6 +15,8 @@ const SHOWN: [string, string][] = [
   ["pivoted", "Pivoted"],
   ["failed", "Failed"],
 ];
+
+const LEADING_COMMENTS = /^(\s*--.*\n)+/;
 
 export function QueriesPage() {
   const [parameters, setParameters] = useSearchParams();
@@ -58,13 +60,25 @@ export function QueriesPage() {
   );
 }
 
+/** Rows keep their places while the pointer is among them, so that no click meets another query. */
 function QueryTable({ queries }: { queries: Query[] }) {
+  const [held, setHeld] = useState<Query[]>();
+  const latest = new Map(queries.map((query) => [query.id, query]));
+  const shown = held?.map((query) => latest.get(query.id) ?? query) ?? queries;
+  const newer = held && queries.some((query) => held.every(({ id }) => id !== query.id));
   return (
-    <table className="queries">
+    <table
+      className="queries"
+      onMouseEnter={() => setHeld(queries)}
+      onMouseLeave={() => setHeld(undefined)}
+    >
       <thead>
         <tr>
           <th>State</th>
-          <th>Query</th>
+          <th>
+            Query{" "}
+            {newer && <span className="waiting">Newer ones wait until the pointer leaves.</span>}
+          </th>
           <th>Submitted</th>
           <th className="number">Time</th>
           <th className="number">Rows</th>
@@ -73,7 +87,7 @@ function QueryTable({ queries }: { queries: Query[] }) {
         </tr>
       </thead>
       <tbody>
-        {queries.map((query) => (
+        {shown.map((query) => (
           <QueryRow key={query.id} query={query} />
         ))}
       </tbody>
@@ -88,14 +102,14 @@ const QueryRow = memo(({ query }: { query: Query }) => (
     </td>
     <td>
       <Link href={`/queries/${query.id}`} className="line">
-        <SqlText sql={query.sql} />
+        <SqlText sql={query.sql.replace(LEADING_COMMENTS, "") || query.sql} />
       </Link>
       <div className="about">
         <span>{[`q${query.id}`, query.user, query.application].filter(Boolean).join(" · ")}</span>
         {query.plan_version > 1 && (
           <span className="tag pivot">{plural(query.plan_version - 1, "pivot")}</span>
         )}
-        {query.attempts_retried > 0 && (
+        {query.attempts_retried > 0 && query.state !== "failed" && (
           <span className="tag warn">{plural(query.attempts_retried, "retry", "retries")}</span>
         )}
         {query.bytes_spilled > 0 && (

@@ -2,7 +2,7 @@
 
 import * as Plot from "@observablehq/plot";
 import { useCallback } from "react";
-import type { AttemptSpan, Fault, Picture, Pivot } from "../api/types";
+import type { AttemptSpan, Fault, Picture, Pivot, StageSpan } from "../api/types";
 import { duration, exact, plural } from "../format";
 import { Chart } from "../parts/Chart";
 import { Legend } from "../parts/Controls";
@@ -49,6 +49,25 @@ export function Timeline({ picture, pivots }: { picture: Picture; pivots: Pivot[
 
 const describe = (fault: Fault) => (fault.worker ? `${fault.worker}: ${fault.what}` : fault.what);
 
+/** A band for each stage that ran, but one for all that only sample a table. */
+function bandsOf(stages: StageSpan[]) {
+  const bands: (StageSpan & { ids: number[] })[] = [];
+  const samples = (stage?: StageSpan) => stage?.title.startsWith("sample ");
+  for (const stage of stages.filter(({ attempts }) => attempts > 0)) {
+    const last = bands.at(-1);
+    if (last && samples(last) && samples(stage)) {
+      last.ids.push(stage.id);
+      last.title = `sample ${last.ids.length} tables`;
+      last.ended = Math.max(last.ended, stage.ended);
+      last.progress.slices_done += stage.progress.slices_done;
+      last.progress.slices_known += stage.progress.slices_known;
+    } else {
+      bands.push({ ...structuredClone(stage), ids: [stage.id] });
+    }
+  }
+  return bands;
+}
+
 /** Gives each attempt of a stage the first lane that is free when it begins. */
 function pack(attempts: AttemptSpan[], band: number) {
   const busyUntil: number[] = [];
@@ -80,10 +99,10 @@ function gather(pivots: Pivot[], beganAt: number, near: number) {
 }
 
 function chart({ timeline, began_at }: Picture, pivots: Pivot[], width: number): Plot.PlotOptions {
-  const stages = timeline.stages.filter((stage) => stage.attempts > 0);
+  const stages = bandsOf(timeline.stages.toSorted((a, b) => a.launched - b.launched));
   const bars = stages.flatMap((stage, band) =>
     pack(
-      timeline.attempts.filter((attempt) => attempt.stage === stage.id),
+      timeline.attempts.filter((attempt) => stage.ids.includes(attempt.stage)),
       band,
     ),
   );
