@@ -67,6 +67,11 @@ impl Disk {
         Arc::new(Self { limit, usage: Mutex::default() })
     }
 
+    /// How much is in use, and how much may be.
+    pub fn fill(&self) -> (Bytes, Bytes) {
+        (Bytes(self.usage.lock().total), self.limit)
+    }
+
     pub fn claim(self: &Arc<Self>, query: QueryId) -> Claim {
         Claim { disk: self.clone(), query, bytes: AtomicU64::new(0) }
     }

@@ -66,6 +66,9 @@ pub struct WorkerFlags {
     /// Where other nodes reach it, if not at --listen.
     #[arg(long, env = "PIVOTWELL_ADVERTISE", value_name = "HOST:PORT")]
     advertise: Option<String>,
+    /// Where to serve /health, /ready and /metrics. Beyond loopback it is HTTPS. [default: nowhere]
+    #[arg(long, env = "PIVOTWELL_WORKER_HTTP", value_name = "HOST:PORT")]
+    http: Option<String>,
     /// The --listen address of the coordinator to work for.
     #[arg(long, env = "PIVOTWELL_COORDINATOR", value_name = "HOST:PORT", value_delimiter = ',')]
     #[arg(default_value = "127.0.0.1:5436")]
@@ -152,6 +155,7 @@ pub async fn run_worker(flags: WorkerFlags) -> Result<()> {
         name,
         listen: flags.listen,
         advertise: flags.advertise,
+        http: flags.http,
         coordinators: flags.coordinator,
         slots: flags.slots.get(),
         memory: flags.memory.map_or_else(memory_for_workers, Ok)?,
@@ -181,7 +185,7 @@ fn prepare(flags: &NodeFlags) -> Result<()> {
     let logger = logger.log_internal_errors(false);
     match flags.log.log_format {
         LogFormat::Text => logger.with_ansi(std::io::stderr().is_terminal()).init(),
-        LogFormat::Json => logger.json().init(),
+        LogFormat::Json => logger.json().flatten_event(true).init(),
     }
     allow_many_open_files();
     if let Some(dir) = &flags.certificates {

@@ -42,6 +42,8 @@ type Cause = Box<dyn std::error::Error>;
 #[derive(Clone)]
 pub struct Membership {
     pub(crate) acceptor: TlsAcceptor,
+    /// Asks for no certificate in return.
+    pub(crate) for_monitors: TlsAcceptor,
     pub(crate) connector: TlsConnector,
     pub(crate) name: ServerName<'static>,
 }
@@ -77,6 +79,10 @@ impl Membership {
             .with_client_cert_verifier(clients)
             .with_single_cert(chain.clone(), key.clone_key())
             .map_err(about(KEY))?;
+        let for_monitors = ServerConfig::builder_with_provider(crypto.clone())
+            .with_protocol_versions(&[&version::TLS13])?
+            .with_no_client_auth()
+            .with_single_cert(chain.clone(), key.clone_key())?;
         let mut client = ClientConfig::builder_with_provider(crypto)
             .with_protocol_versions(&[&version::TLS13])?
             .with_webpki_verifier(servers)
@@ -85,7 +91,12 @@ impl Membership {
         client.alpn_protocols = vec![b"h2".into()];
         // Tickets are filed by name, so one node's would be offered to another.
         (server.send_tls13_tickets, client.resumption) = (0, Resumption::disabled());
-        Ok(Self { acceptor: Arc::new(server).into(), connector: Arc::new(client).into(), name })
+        Ok(Self {
+            acceptor: Arc::new(server).into(),
+            for_monitors: Arc::new(for_monitors).into(),
+            connector: Arc::new(client).into(),
+            name,
+        })
     }
 }
 

@@ -7,4 +7,5 @@ pub mod certificates;
 pub mod control;
 pub mod flight;
 mod handshake;
+pub mod monitoring;
 pub mod socket;

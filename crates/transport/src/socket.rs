@@ -101,7 +101,11 @@ fn server() -> Server {
         .http2_keepalive_timeout(Some(PING_TIMEOUT))
 }
 
-fn callers(listener: TcpListener) -> impl Stream<Item = (TcpStream, SocketAddr)> {
+pub(crate) fn membership() -> Option<&'static Membership> {
+    MEMBERSHIP.get()
+}
+
+pub(crate) fn callers(listener: TcpListener) -> impl Stream<Item = (TcpStream, SocketAddr)> {
     stream::unfold(listener, |listener| async move {
         loop {
             match listener.accept().await {

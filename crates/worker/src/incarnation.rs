@@ -54,8 +54,10 @@ pub async fn serve(node: Arc<Node>, coordinator: String, draining: CancellationT
         match joined.unwrap_or_else(silent) {
             Ok(orders) => {
                 tracing::info!(coordinator, "joined");
+                node.metrics.coordinators.inc();
                 let mut incarnation = Incarnation::new(node.clone(), reports);
                 let reason = incarnation.obey(orders, &draining).await;
+                node.metrics.coordinators.dec();
                 if !draining.is_cancelled() {
                     tracing::warn!(coordinator, %reason, "lost the coordinator");
                 }
@@ -194,6 +196,7 @@ impl Incarnation {
             self.node.tidy(move |store| store.discard_attempt(query, attempt));
             outcome = Err(Failure::Cancelled);
         }
+        self.node.metrics.attempt_ended(query, attempt, &outcome);
         self.send(Report::Ended { query, attempt, outcome })
     }
 

@@ -13,6 +13,7 @@ mod broadcast;
 mod engine;
 mod incarnation;
 mod memory;
+mod metrics;
 mod node;
 mod once;
 #[cfg(test)]
@@ -24,13 +25,14 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use pivotwell_protocol::{Bytes, Error, Result, SqlState};
-use pivotwell_transport::{flight, socket};
+use pivotwell_transport::{flight, monitoring, socket};
 use tokio::task::JoinSet;
 use tokio_util::sync::CancellationToken;
 
 pub use pivotwell_filestore::stored_bytes;
 
 pub use crate::memory::Allocator;
+use crate::metrics::Monitor;
 use crate::node::{Node, Threads};
 
 #[derive(Clone, Debug)]
@@ -40,6 +42,8 @@ pub struct Config {
     pub listen: String,
     /// Where other nodes reach `listen`, if not at the address that it binds.
     pub advertise: Option<String>,
+    /// The `host:port` on which to serve health and metrics.
+    pub http: Option<String>,
     /// The `host:port` on which each coordinator accepts workers.
     pub coordinators: Vec<String>,
     /// For stored files, outputs and spills.
@@ -80,6 +84,12 @@ pub async fn run(mut config: Config, drain: impl Future<Output = ()>) -> Result<
         network.handle.spawn(flight::serve_with_files(listener, outputs, files, config.slots));
     tracing::info!(name = config.name, address = node.hello.address, "the worker is ready");
     let (mut incarnations, draining) = (JoinSet::new(), CancellationToken::new());
+    // It ends with this function.
+    let mut monitors = JoinSet::new();
+    if let Some(address) = &config.http {
+        let monitor = Monitor { node: node.clone(), draining: draining.clone() };
+        monitors.spawn(monitoring::serve(socket::listen(address).await?, Arc::new(monitor)));
+    }
     for coordinator in &config.coordinators {
         incarnations.spawn(incarnation::serve(node.clone(), coordinator.clone(), draining.clone()));
     }

@@ -23,6 +23,7 @@ use crate::Config;
 use crate::broadcast::Shelf;
 use crate::engine::Engine;
 use crate::memory::{Budget, Governor, Pool, Seat};
+use crate::metrics::Metrics;
 use crate::turns::Turns;
 
 /// Plans and expressions are walked by recursion, and a query can make them deep.
@@ -44,6 +45,7 @@ pub struct Node {
     pub reader: ExchangeReader,
     pub compute: Handle,
     pub turns: Arc<Turns>,
+    pub metrics: Metrics,
 }
 
 impl Node {
@@ -91,6 +93,7 @@ impl Node {
             governor: Arc::new(Governor::new(pool, store.clone())),
             disk,
             spills,
+            metrics: Metrics::default(),
             shelves: Mutex::default(),
             store,
         })

@@ -35,6 +35,7 @@ impl Coordinator {
             name: "worker-0".into(),
             listen: "127.0.0.1:0".into(),
             advertise: None,
+            http: None,
             coordinators: vec![listener.local_addr().unwrap().to_string()],
             dir: dir.path().into(),
             slots: 1,

@@ -7,6 +7,7 @@ use axum::extract::State;
 use axum::http::StatusCode;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
+use pivotwell_transport::monitoring::OPEN_METRICS;
 use serde_json::{Value, json};
 
 use super::problem::Reply;
@@ -45,7 +46,7 @@ fn examine(site: &Site, further: impl FnOnce(usize) -> Option<&'static str>) -> 
 
 pub async fn metrics(State(site): State<Site>) -> Reply<impl IntoResponse> {
     let text = site.blocking(|site| Ok(site.engine.metrics.encode(&site.engine.driver))).await?;
-    Ok(([(CONTENT_TYPE, "application/openmetrics-text; version=1.0.0; charset=utf-8")], text))
+    Ok(([(CONTENT_TYPE, OPEN_METRICS)], text))
 }
 
 /// What the top of every page of the console shows.
