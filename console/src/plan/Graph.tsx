@@ -2,10 +2,10 @@
 // too tall for that has to be dragged.
 
 import { Controls, type Edge, ReactFlow, type Viewport } from "@xyflow/react";
-import { useMemo, useRef, useState } from "react";
+import { useRef, useState } from "react";
 import type { PlanGraph, PlanNode } from "../api/types";
 import { useWidth } from "../parts/useWidth";
-import { heightOf, type Layout, layOut, NODE_WIDTH } from "./layout";
+import { heightOf, type Layout, NODE_WIDTH } from "./layout";
 import { type Card, NodeCard } from "./NodeCard";
 
 const NODE_TYPES = { card: NodeCard };
@@ -15,21 +15,19 @@ const TALLEST = 1900;
 
 interface Props {
   plan: PlanGraph;
+  layout: Layout;
   /** Version 1, whose estimates came from the catalog. */
   first: PlanGraph;
   changed?: Set<string>;
   live: boolean;
 }
 
-export function Graph({ plan, first, changed, live }: Props) {
+export function Graph({ plan, layout, first, changed, live }: Props) {
   const place = useRef<HTMLDivElement>(null);
   const width = useWidth(place);
-  // Counts change twice a second. The layout is made again only when the shape does.
-  const shape = JSON.stringify(plan.nodes, ["id", "kind", "inputs"]);
-  const layout = useMemo(() => layOut(JSON.parse(shape)), [shape]);
   const zoom = Math.max(Math.min((width - 2 * PADDING) / layout.width, 1), LEGIBLE_ZOOM);
   const fitted = { x: Math.max((width - layout.width * zoom) / 2, PADDING), y: PADDING / 2, zoom };
-  const [moved, setMoved] = useState<{ shape: string; viewport: Viewport }>();
+  const [moved, setMoved] = useState<{ layout: Layout; viewport: Viewport }>();
 
   const nodes = plan.nodes.map(
     (node): Card => ({
@@ -54,8 +52,8 @@ export function Graph({ plan, first, changed, live }: Props) {
         nodes={nodes}
         edges={edgesOf(plan.nodes, layout, live)}
         nodeTypes={NODE_TYPES}
-        viewport={moved?.shape === shape ? moved.viewport : fitted}
-        onViewportChange={(viewport) => setMoved({ shape, viewport })}
+        viewport={moved?.layout === layout ? moved.viewport : fitted}
+        onViewportChange={(viewport) => setMoved({ layout, viewport })}
         minZoom={0.1}
         zoomOnScroll={false}
         preventScrolling={false}

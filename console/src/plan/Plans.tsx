@@ -7,6 +7,7 @@ import { plural } from "../format";
 import { Choice } from "../parts/Controls";
 import { Empty } from "../parts/Notes";
 import { Graph } from "./Graph";
+import { useLayout } from "./layout";
 import { PivotList } from "./PivotList";
 import { differences, versionsOf } from "./pivots";
 
@@ -87,6 +88,9 @@ export function Plans({ detail: { query, picture, pivots } }: { detail: QueryDet
   );
 }
 
+/** Sides share the width as their plans need it, so that both are drawn at about one size. */
+const NARROWEST_SIDE = 560;
+
 interface SideProps {
   plans: PlanGraph[];
   place: number;
@@ -97,10 +101,11 @@ interface SideProps {
 
 function Side({ plans, place, changed, live, onChange }: SideProps) {
   const [first, plan] = [plans[0], plans[place]];
+  const layout = useLayout(plan?.nodes ?? []);
   if (!first || !plan) return null;
   const options = plans.map((it, index): [number, string] => [index, versionsOf(it)]);
   return (
-    <div className="side">
+    <div className="side" style={{ flexGrow: Math.max(layout.width, NARROWEST_SIDE) }}>
       <div className="versions">
         <Choice label="Plan version" options={options} value={place} onChange={onChange} />
         <span className="muted">
@@ -109,7 +114,7 @@ function Side({ plans, place, changed, live, onChange }: SideProps) {
             : `After ${plural(plan.version - 1, "pivot")}`}
         </span>
       </div>
-      <Graph plan={plan} first={first} changed={changed} live={live} />
+      <Graph plan={plan} layout={layout} first={first} changed={changed} live={live} />
     </div>
   );
 }

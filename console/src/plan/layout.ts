@@ -2,6 +2,7 @@
 // side to the right. A plan that would be too wide so has each larger input straight below instead.
 
 import { graphlib, layout } from "@dagrejs/dagre";
+import { useMemo } from "react";
 import type { PlanNode } from "../api/types";
 
 export const NODE_WIDTH = 204;
@@ -17,7 +18,13 @@ export interface Layout {
 
 type Linked = Pick<PlanNode, "id" | "kind" | "inputs">;
 
-export function layOut(nodes: Linked[]): Layout {
+/** Counts change twice a second. The layout is made again only when the shape does. */
+export function useLayout(nodes: Linked[]): Layout {
+  const shape = JSON.stringify(nodes, ["id", "kind", "inputs"]);
+  return useMemo(() => layOut(JSON.parse(shape)), [shape]);
+}
+
+function layOut(nodes: Linked[]): Layout {
   const plain = arrange(nodes);
   if (plain.width < TOO_WIDE) return plain;
   const narrow = arrange(deepestFirst(nodes));
