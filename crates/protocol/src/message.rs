@@ -28,20 +28,18 @@ use crate::{
     Size, Sketch, Slice, SortBoundary, StageId,
 };
 
-/// What a worker must know of the cluster's size. The default is for any small one.
+/// How a worker keeps time. A large cluster has a slower pace than the default.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Pace {
     /// The time between two heartbeats.
     pub beat: Duration,
     /// How long to wait for another node that says nothing.
     pub patience: Duration,
-    /// About how many workers the cluster has, and so how finely an output will be read.
-    pub workers: u32,
 }
 
 impl Default for Pace {
     fn default() -> Self {
-        Self { beat: Duration::from_millis(50), patience: Duration::from_secs(2), workers: 8 }
+        Self { beat: Duration::from_millis(50), patience: Duration::from_secs(2) }
     }
 }
 

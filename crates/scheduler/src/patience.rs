@@ -11,8 +11,10 @@ use pivotwell_protocol::Pace;
 
 const SHORTEST: Duration = Duration::from_millis(750);
 const FEWEST_BEATS: u32 = 6;
+/// A cluster of up to this size never waits for longer than [`SHORTEST`].
+const SMALL_CLUSTER: usize = 8;
 /// Beyond this many workers, each beats more slowly, so that the coordinator hears no more in all.
-const WORKERS_AT_FULL_PACE: u32 = 128;
+const WORKERS_AT_FULL_PACE: usize = 128;
 const SILENCE_FACTOR: u32 = 3;
 const HALF_LIFE: Duration = Duration::from_secs(30);
 
@@ -43,17 +45,13 @@ impl Patience {
 
 /// It changes only when the cluster doubles or halves, since every worker must be told.
 pub fn pace(workers: usize) -> Pace {
-    let (small, size) = (Pace::default(), size_class(workers));
-    let beat = small.beat * (size / WORKERS_AT_FULL_PACE).max(1);
-    Pace { beat, patience: small.patience + (bound(workers) - SHORTEST), workers: size }
+    let Pace { beat, patience } = Pace::default();
+    let slower = (workers.next_power_of_two() / WORKERS_AT_FULL_PACE).max(1);
+    Pace { beat: beat * slower as u32, patience: patience + (bound(workers) - SHORTEST) }
 }
 
 fn bound(workers: usize) -> Duration {
-    SHORTEST.mul_f64(f64::from(size_class(workers) / Pace::default().workers).sqrt())
-}
-
-fn size_class(workers: usize) -> u32 {
-    (workers.next_power_of_two() as u32).max(Pace::default().workers)
+    SHORTEST.mul_f64(((workers.next_power_of_two() / SMALL_CLUSTER).max(1) as f64).sqrt())
 }
 
 #[cfg(test)]

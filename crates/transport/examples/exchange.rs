@@ -189,16 +189,6 @@ async fn main() -> Result<()> {
         println!(" {} |", frames.map(|frame| frame.stored_bytes()).sum::<usize>() / 1_000_000);
     }
 
-    println!("\n| Laid out for | Workers | Write | Local, 2,048 tasks |\n|---|---|---|---|");
-    for (name, batches, bench) in &mut cases {
-        for workers in [8, 256, 1024] {
-            bench.store.expect_readers(workers);
-            let write = cpu_ms(async || bench.write(batches, hashed(), &[])).await?;
-            let read = cpu_ms(async || bench.read(&bench.local, &batches[0], 2048).await).await?;
-            println!("| {name} | {workers} | {write:.0} | {read:.0} |");
-        }
-    }
-
     let (mut bench, tiny) = (Bench::new(Bytes::mib(1)).await?, batch(Data::Strings, &mut random)?);
     let mut micros = Vec::new();
     for _ in 0..1001 {

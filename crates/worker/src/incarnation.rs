@@ -143,7 +143,6 @@ impl Incarnation {
             Order::Pace(pace) => {
                 self.heartbeats = heartbeats(pace);
                 socket::set_patience(pace.patience);
-                self.node.store.expect_readers(pace.workers);
             }
             Order::Run(task) => return self.start(task),
             Order::Cancel { query, attempt } => self.cancel(query, attempt),

@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::path::Path;
-use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 
 use arrow::datatypes::SchemaRef;
@@ -34,7 +34,6 @@ struct Shared {
     /// One for all runs, so that the pool sees the store as the one large consumer that it is.
     reservation: Arc<MemoryReservation>,
     memory_limit: usize,
-    readers: AtomicU32,
     outputs: Mutex<BTreeMap<OutputKey, Arc<StoredOutput>>>,
 }
 
@@ -95,7 +94,6 @@ impl OutputStore {
             reservation: Arc::new(MemoryConsumer::new("stored outputs").register(&pool)),
             pool,
             memory_limit: memory_limit.0 as usize,
-            readers: AtomicU32::new(1),
             outputs: Mutex::default(),
         })))
     }
@@ -114,15 +112,6 @@ impl OutputStore {
     fn discard(&self, keys: RangeInclusive<OutputKey>) {
         let outputs: Vec<_> = self.0.outputs.lock().extract_if(keys, |_, _| true).collect();
         outputs.iter().for_each(|(_, output)| output.discarded.store(true, Ordering::Relaxed));
-    }
-
-    /// Has later outputs laid out for being read by this many workers.
-    pub fn expect_readers(&self, workers: u32) {
-        self.0.readers.store(workers, Ordering::Relaxed);
-    }
-
-    pub(super) fn readers(&self) -> usize {
-        self.0.readers.load(Ordering::Relaxed) as usize
     }
 
     /// The memory that stored runs hold now.

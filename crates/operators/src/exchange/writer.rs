@@ -31,10 +31,6 @@ const MEMORY_RUN_BYTES: usize = 2 << 20;
 /// On disk every reader reads at least one block of each run, so runs are few and long.
 const DISK_RUN_BYTES: usize = 16 << 20;
 
-/// Every reader visits every run, so with many of them runs grow until each finds this much.
-const BYTES_FOR_A_READER: usize = 96 << 10;
-const LONGEST_RUN_BYTES: usize = 64 << 20;
-
 /// A writer takes this much even if the pool refuses, since it cannot work with less.
 const MIN_RUN_BYTES: usize = 512 << 10;
 
@@ -199,18 +195,10 @@ impl OutputWriter {
         self.pending.push(flat);
 
         let refused = self.reservation.try_resize(2 * self.pending_bytes).is_err();
-        if self.pending_bytes >= if refused { MIN_RUN_BYTES } else { self.full_run_bytes() } {
+        if self.pending_bytes >= if refused { MIN_RUN_BYTES } else { self.run_bytes } {
             self.close_run()?;
         }
         Ok(())
-    }
-
-    fn full_run_bytes(&self) -> usize {
-        let readers = match &self.arrangement {
-            Arrangement::Hashed { keys, .. } if !keys.is_empty() => self.store.readers(),
-            _ => 1,
-        };
-        self.run_bytes.max(LONGEST_RUN_BYTES.min(readers * BYTES_FOR_A_READER))
     }
 
     fn close_run(&mut self) -> Result<()> {
