@@ -9,6 +9,7 @@ mod cached;
 mod database;
 mod history;
 mod lease;
+mod manifests;
 mod migrations;
 mod statistics;
 mod tables;
@@ -26,8 +27,9 @@ pub use database::{Database, Durability, FromValue, Row, ToValue, Transaction, V
 pub use history::{
     AdaptationRecord, QueryFilter, QueryRecord, QueryState, Retention, SavedPicture, Shown,
 };
+pub use manifests::{Change, ColumnRule, Entry, Layout, Manifest, Manifests, Relisting};
 pub use statistics::{ColumnStatistics, Statistics};
-pub use tables::{Table, TableDefinition};
+pub use tables::{Table, TableDefinition, duplicate_table};
 
 /// A handle on the catalog. Clones share it. Every call is synchronous.
 #[derive(Clone)]
@@ -36,6 +38,7 @@ pub struct Catalog(Arc<Shared>);
 struct Shared {
     database: Database,
     tables: tables::Registry,
+    manifests: manifests::Mirror,
     query_ids: Mutex<history::QueryIds>,
 }
 
@@ -47,7 +50,7 @@ impl Catalog {
         history::fail_abandoned(&database)?;
         let tables = tables::Registry::load(&database)?;
         let query_ids = Mutex::new(history::QueryIds::resume(&database)?);
-        Ok(Self(Arc::new(Shared { database, tables, query_ids })))
+        Ok(Self(Arc::new(Shared { database, tables, manifests: Default::default(), query_ids })))
     }
 
     pub fn database(&self) -> &Database {

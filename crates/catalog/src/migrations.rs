@@ -20,6 +20,7 @@ const MIGRATIONS: &[(&str, &str)] = &[
     migration!("history"),
     migration!("recent"),
     migration!("table-formats"),
+    migration!("storage"),
 ];
 
 pub(crate) fn apply(database: &Database) -> Result<()> {

@@ -18,11 +18,11 @@ use crate::{Catalog, Database, Durability, Row, Statistics, Transaction, values}
 /// The counter that every change to a table advances. It also gives out their ids.
 const VERSION: &str = "tables";
 
-/// What `CREATE EXTERNAL TABLE` fixes for good.
+/// What creating a table fixes for good.
 #[derive(Clone, Debug, PartialEq)]
 pub struct TableDefinition {
     pub name: String,
-    /// A folder or a file.
+    /// A folder or a file. A stored table has none.
     pub location: String,
     pub schema: SchemaRef,
     /// The statement gave the schema, so the files' values are cast to it.
@@ -43,6 +43,17 @@ pub(crate) struct Registry {
     by_name: RwLock<BTreeMap<String, Arc<Table>>>,
     /// The counter's value that `by_name` shows. Held while it catches up.
     version: Mutex<u64>,
+}
+
+impl TableDefinition {
+    /// Of a table whose files the workers keep.
+    pub fn stored(name: String, schema: SchemaRef) -> Self {
+        Self { name, location: String::new(), schema, declared: false, format: Format::default() }
+    }
+
+    pub fn is_stored(&self) -> bool {
+        self.location.is_empty()
+    }
 }
 
 impl Registry {
@@ -92,24 +103,8 @@ impl Catalog {
         statistics: Statistics,
         replace: bool,
     ) -> Result<Arc<Table>> {
-        let TableDefinition { name, location, schema, declared, format } = &definition;
-        let format = postcard::to_stdvec(format).map_err(Error::internal)?;
-        let schema = encode_schema(schema)?;
-        let encoded = statistics.encode().map_err(Error::internal)?;
-        let id = self.change_tables(|db, version| {
-            if db.execute("DELETE FROM tables WHERE name = $1", &values![name])? > 0 && !replace {
-                let message = format!("table \"{name}\" already exists");
-                return Err(Error::new(SqlState::DUPLICATE_TABLE, message)
-                    .with_hint("Drop it first, or use CREATE OR REPLACE."));
-            }
-            db.execute(
-                "INSERT INTO tables
-                     (id, version, name, location, schema, declared, statistics, format)
-                 VALUES ($1, $1, $2, $3, $4, $5, $6, $7)",
-                &values![version, name, location, schema, declared, encoded, format],
-            )?;
-            Ok(version as i64)
-        })?;
+        let id = self
+            .change_tables(|db, version| insert(db, version, &definition, &statistics, replace))?;
         Ok(Arc::new(Table { id, definition, statistics, analyzed_at: None }))
     }
 
@@ -147,25 +142,7 @@ impl Catalog {
     }
 
     fn update(&self, table: &Table, change: impl FnOnce(&Table) -> Table) -> Result<()> {
-        let name = &table.definition.name;
-        self.change_tables(|db, version| {
-            let current = select(db, "name = $1", &values![name])?.pop();
-            let current = current.ok_or_else(|| undefined(name))?;
-            if current.id != table.id || current.definition != table.definition {
-                let message = format!("table \"{name}\" was replaced while this statement ran");
-                return Err(Error::new(SqlState::SERIALIZATION_FAILURE, message)
-                    .with_hint("Run the statement again."));
-            }
-            let changed = change(&current);
-            let schema = encode_schema(&changed.definition.schema)?;
-            let encoded = changed.statistics.encode().map_err(Error::internal)?;
-            db.execute(
-                "UPDATE tables SET statistics = $1, analyzed_at = $2, version = $3, schema = $4
-                 WHERE id = $5",
-                &values![encoded, changed.analyzed_at, version, schema, changed.id],
-            )
-            .map(drop)
-        })
+        self.change_tables(|db, version| update(db, version, table, change))
     }
 
     /// Commits `change`, which is given the version to write into the rows that it touches.
@@ -185,6 +162,58 @@ impl Catalog {
 
 fn encode_schema(schema: &SchemaRef) -> Result<Vec<u8>> {
     encode_batch(&RecordBatch::new_empty(Arc::clone(schema))).map_err(Error::internal)
+}
+
+/// Returns the new table's id.
+pub(crate) fn insert(
+    db: &Transaction,
+    version: u64,
+    definition: &TableDefinition,
+    statistics: &Statistics,
+    replace: bool,
+) -> Result<i64> {
+    let TableDefinition { name, location, schema, declared, format } = definition;
+    let format = postcard::to_stdvec(format).map_err(Error::internal)?;
+    let schema = encode_schema(schema)?;
+    let encoded = statistics.encode().map_err(Error::internal)?;
+    if db.execute("DELETE FROM tables WHERE name = $1", &values![name])? > 0 && !replace {
+        return Err(duplicate_table(name));
+    }
+    db.execute(
+        "INSERT INTO tables (id, version, name, location, schema, declared, statistics, format)
+         VALUES ($1, $1, $2, $3, $4, $5, $6, $7)",
+        &values![version, name, location, schema, declared, encoded, format],
+    )?;
+    Ok(version as i64)
+}
+
+pub(crate) fn update(
+    db: &Transaction,
+    version: u64,
+    table: &Table,
+    change: impl FnOnce(&Table) -> Table,
+) -> Result<()> {
+    let name = &table.definition.name;
+    let current = select(db, "name = $1", &values![name])?.pop();
+    let current = current.ok_or_else(|| undefined(name))?;
+    if current.id != table.id || current.definition != table.definition {
+        let message = format!("table \"{name}\" was replaced while this statement ran");
+        return Err(Error::new(SqlState::SERIALIZATION_FAILURE, message)
+            .with_hint("Run the statement again."));
+    }
+    let changed = change(&current);
+    let schema = encode_schema(&changed.definition.schema)?;
+    let encoded = changed.statistics.encode().map_err(Error::internal)?;
+    db.execute(
+        "UPDATE tables SET statistics = $1, analyzed_at = $2, version = $3, schema = $4 WHERE id = $5",
+        &values![encoded, changed.analyzed_at, version, schema, changed.id],
+    )
+    .map(drop)
+}
+
+pub fn duplicate_table(name: &str) -> Error {
+    Error::new(SqlState::DUPLICATE_TABLE, format!("table \"{name}\" already exists"))
+        .with_hint("Drop it first, or use CREATE OR REPLACE.")
 }
 
 fn undefined(name: &str) -> Error {

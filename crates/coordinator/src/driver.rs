@@ -115,6 +115,8 @@ impl Driver {
             memory_peak: worker.memory_peak,
             memory_resident: worker.memory_resident,
             running_tasks: worker.running.len() as u32,
+            disk: worker.hello.disk,
+            ..WorkerRow::default()
         });
         rows.collect()
     }

@@ -13,6 +13,7 @@ mod logins;
 mod metrics;
 mod postgres;
 mod session;
+mod storage;
 
 pub mod door;
 pub mod spool;
@@ -20,6 +21,7 @@ pub mod spool;
 use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::time::Duration;
 
 use pivotwell_catalog::Catalog;
 pub use pivotwell_catalog::Retention;
@@ -32,6 +34,7 @@ use door::{DoorConfig, Doors};
 use driver::Driver;
 pub use http::{ConsoleConfig, ConsoleFile};
 use session::Engine;
+use storage::Storage;
 
 #[derive(Clone, Debug)]
 pub struct Config {
@@ -49,6 +52,8 @@ pub struct Config {
     pub dir: PathBuf,
     /// The catalog's database file.
     pub catalog: PathBuf,
+    /// How long a worker may be away before the copies that it holds are made again.
+    pub repair_after: Duration,
     /// SQL reaches no file or bucket outside these.
     pub allow_paths: Vec<String>,
 }
@@ -65,7 +70,9 @@ pub async fn run(config: Config, shutdown: impl Future<Output = ()>) -> Result<(
     let allowed: Vec<_> = config.allow_paths.iter().map(PathBuf::from).collect();
     let tables = Tables::new(catalog.clone(), base, &allowed)?;
     let driver = Driver::start(catalog.clone(), config.dir.join("spool"), workers)?;
-    let engine = Arc::new(Engine::new(tables, driver, doors)?);
+    let storage = Storage::start(catalog.clone(), driver.clone(), config.repair_after)?;
+    let engine = Arc::new(Engine::new(tables, driver, storage, doors)?);
+    tokio::spawn(engine.clone().merge_small_files());
     tracing::info!(sql = %config.sql, workers = %config.workers, http = %config.http, "listening");
 
     let stopping = CancellationToken::new();

@@ -2,7 +2,7 @@
 //!
 //! A transaction is a scope for cursors and variables, and no more. A change to a table takes
 //! effect at once, each query sees the tables as they are when it starts, and an error leaves the
-//! transaction usable.
+//! transaction usable. `ROLLBACK` fails if it would have to take rows out of a table.
 
 mod access;
 mod answer;
@@ -11,6 +11,7 @@ mod definitions;
 mod engine;
 mod history;
 mod interrupt;
+mod merging;
 mod parameters;
 mod pg_catalog;
 mod query;
@@ -19,8 +20,10 @@ mod script;
 mod statement;
 mod threads;
 mod transaction;
+mod upkeep;
 mod utility;
 mod variables;
+mod writes;
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -128,6 +131,11 @@ impl Session {
         let (parameters, schema) = if statement.place().is_some() {
             let (parameters, schema) = self.describe_query(statement, declared).await?;
             (parameters, Some(schema))
+        } else if statement.command == Command::Write && !declared.is_empty() {
+            self.authorize(statement)?;
+            let null = |data_type| Parameter { data_type, value: Value::Null };
+            let request = self.request(statement, declared.into_iter().map(null).collect());
+            (self.off_thread(request.describe_write()).await?, None)
         } else {
             (declared.into_iter().map(|given| given.unwrap_or(DataType::Utf8)).collect(), None)
         };
@@ -170,13 +178,15 @@ impl Session {
                 "DECLARE CURSOR"
             }
             Command::Close(name) => self.close_cursor(name).await?,
+            Command::Write => &self.write(statement, parameters).await?,
+            Command::Upkeep(upkeep) => self.upkeep(upkeep).await?,
             Command::Define => self.define(statement).await?,
             Command::Analyze(analyze) => self.analyze(statement, &analyze).await?,
             Command::Set { name, value, local } => self.set(&name, value, local)?,
             Command::ResetAll => self.reset_all(),
             Command::Begin => self.begin(),
             Command::End { commit, chain } => {
-                return done(self.end(commit, chain).await, vec![Release::Answers]);
+                return done(self.end(commit, chain).await?, vec![Release::Answers]);
             }
             Command::Deallocate(name) => {
                 let tag = if name.is_some() { "DEALLOCATE" } else { "DEALLOCATE ALL" };

@@ -8,6 +8,7 @@ use std::io::{self, Write};
 use std::sync::Arc;
 
 use arrow::array::{AsArray, BinaryArray, RecordBatch};
+use arrow::compute::{CastOptions, cast_with_options};
 use arrow::datatypes::{DataType, SchemaRef};
 use datafusion::common::{DataFusionError, Result};
 use datafusion::execution::memory_pool::{MemoryConsumer, MemoryReservation};
@@ -132,12 +133,18 @@ fn begin(destination: &dyn Destination, schema: &SchemaRef) -> Result<Writer> {
 
 fn named(batch: RecordBatch, schema: &SchemaRef) -> Result<RecordBatch> {
     let mut columns = schema.fields().iter().zip(batch.columns());
-    if let Some((field, _)) = columns.find(|it| !it.0.is_nullable() && it.1.null_count() > 0) {
+    if let Some((field, _)) =
+        columns.find(|it| !it.0.is_nullable() && it.1.logical_null_count() > 0)
+    {
         let message =
             format!("null value in column \"{}\" violates not-null constraint", field.name());
         return Err(raise(Failure::Query(Error::new(SqlState::NOT_NULL_VIOLATION, message))));
     }
-    Ok(RecordBatch::try_new(schema.clone(), batch.into_parts().1)?)
+    let strictly = CastOptions { safe: false, ..CastOptions::default() };
+    let columns = batch.columns().iter().zip(schema.fields());
+    let columns =
+        columns.map(|(column, field)| cast_with_options(column, field.data_type(), &strictly));
+    Ok(RecordBatch::try_new(schema.clone(), columns.collect::<Result<_, _>>()?)?)
 }
 
 /// A row group ends early when there is no memory for more of it.

@@ -47,6 +47,14 @@ pub struct CoordinatorFlags {
     #[arg(long, env = "PIVOTWELL_CATALOG", value_name = "FILE")]
     #[arg(default_value = "pivotwell-data/catalog.db")]
     catalog: PathBuf,
+    /// How long a worker may be away before the copies that it holds are made again.
+    #[arg(
+        long,
+        env = "PIVOTWELL_REPAIR_AFTER_SECONDS",
+        value_name = "SECONDS",
+        default_value_t = 10
+    )]
+    repair_after_seconds: u32,
     /// A folder that SQL may read. May repeat. With none, SQL reads no file.
     #[arg(long, env = "PIVOTWELL_ALLOW_PATH", value_name = "PATH", value_delimiter = ',')]
     allow_path: Vec<PathBuf>,
@@ -134,6 +142,7 @@ pub async fn run_coordinator(flags: CoordinatorFlags) -> Result<()> {
         workers: flags.listen,
         http: flags.http,
         console: flags.operations.console(),
+        repair_after: Duration::from_secs(flags.repair_after_seconds.into()),
         retention: flags.operations.retention(),
         dir: flags.dir,
         catalog: flags.catalog,

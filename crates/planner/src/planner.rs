@@ -67,7 +67,7 @@ impl Planner {
     /// Makes plan version 1, from the catalog alone.
     pub fn new(query: Query, settings: Settings, capacity: Capacity) -> Self {
         let mut facts = Facts::new(query.columns, query.exprs, query.tables);
-        facts.to_files = query.to_files;
+        facts.filing = query.filing;
         let mut next_join = JoinId(1);
         let mut translator = Translator { facts: &mut facts, next_join: &mut next_join };
         let mut plans: Vec<_> =
@@ -153,7 +153,7 @@ impl Planner {
     }
 
     pub fn writes_files(&self) -> bool {
-        self.facts.to_files
+        self.facts.filing.is_some()
     }
 
     pub fn version(&self) -> PlanVersion {

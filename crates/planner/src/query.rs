@@ -24,8 +24,15 @@ pub struct Query {
     pub tables: Vec<Table>,
     /// Subplans that are computed once and read in several places. One may use those before it.
     pub shared: Vec<Relation>,
-    /// Each slice of the result becomes a file, and no client waits for its rows.
-    pub to_files: bool,
+    /// Set if the result's rows go into files, so that no client waits for them.
+    pub filing: Option<Filing>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Filing {
+    AFileASlice,
+    /// For a small scan, which is then one slice.
+    OneFile,
 }
 
 #[derive(Clone, Debug)]

@@ -13,6 +13,7 @@ use crate::cost::{self, Costs, LARGEST_TASK, SMALLEST_TASK};
 use crate::facts::{Facts, in_buckets, selected_buckets};
 use crate::pipeline::{Cut, Pipeline};
 use crate::plan::{Extent, Origin};
+use crate::query::Filing;
 use crate::stage::PlannedSlice;
 
 /// Slices for each slot. More even out the end of a stage, but each slice of a shuffle calls on
@@ -121,9 +122,10 @@ impl Slicer<'_> {
         let guessed =
             if self.pipeline.source.fans_out { MOST_SLICES_FOR_FAN_OUT } else { slots * 8 };
         let certain = extra + cost::scan(*input_rows, 100.0);
-        let (task, waves) = match self.facts.to_files && sink.layout == Layout::Result {
-            true => (FILE_WORK, FILE_WAVES),
-            false => (SMALLEST_TASK..LARGEST_TASK, waves),
+        let (task, waves) = match self.facts.filing.filter(|_| sink.layout == Layout::Result) {
+            Some(Filing::OneFile) => return 1,
+            Some(Filing::AFileASlice) => (FILE_WORK, FILE_WAVES),
+            None => (SMALLEST_TASK..LARGEST_TASK, waves),
         };
         let long = (work / task.end).min((certain / task.end).max(guessed as f64));
         let count = ((work / task.start) as usize).min((slots * waves).max(long as usize));

@@ -46,7 +46,7 @@ fn star(tables: &[Declared]) -> Query {
         root = Relation::Join { kind: JoinType::Inner, left, right, keys, residual: Vec::new() };
     }
     Query {
-        to_files: false,
+        filing: None,
         root,
         output: references,
         columns,

@@ -48,7 +48,7 @@ impl<'a> Builder<'a> {
     pub fn new(weight: u64, random: &'a mut Random) -> Self {
         let root = Relation::Union { inputs: Vec::new(), columns: Vec::new() };
         let query = Query {
-            to_files: false,
+            filing: None,
             root,
             output: Vec::new(),
             columns: Vec::new(),

@@ -32,7 +32,7 @@ use datafusion::execution::SessionState;
 use datafusion::logical_expr::utils::split_conjunction_owned;
 use datafusion::logical_expr::{Distinct, Expr, LogicalPlan, Projection, RecursiveQuery, Union};
 use itertools::Itertools;
-use pivotwell_planner::query::{Query, Relation};
+use pivotwell_planner::query::{Filing, Query, Relation};
 use pivotwell_protocol::{ColumnId, TableId, Target, Value};
 
 use self::definitions::Definitions;
@@ -56,7 +56,7 @@ impl Lowered {
     ) -> pivotwell_protocol::Result<Self> {
         let result = self.program.write_to(target, schema);
         let schema = result.map_err(pivotwell_dialect::to_error)?;
-        self.query.to_files = true;
+        self.query.filing.get_or_insert(Filing::AFileASlice);
         Ok(Self { schema, ..self })
     }
 }
@@ -128,7 +128,7 @@ impl Lowering {
         let fields = fields.map(|field| field.as_ref().clone().with_nullable(true));
         let schema = SchemaRef::new(arrow::datatypes::Schema::new(fields.collect_vec()));
         let shared = self.sharing.into_relations();
-        let query = Query { root, output, columns, exprs, tables, shared, to_files: false };
+        let query = Query { root, output, columns, exprs, tables, shared, filing: None };
         Ok(Lowered { query, program, schema })
     }
 

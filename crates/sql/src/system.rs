@@ -19,7 +19,7 @@ use datafusion::logical_expr::{Expr, TableProviderFilterPushDown, TableType};
 use datafusion::physical_plan::ExecutionPlan;
 use futures::StreamExt;
 use pivotwell_catalog::{Catalog, QueryFilter};
-use pivotwell_protocol::{Bytes, Error, QueryId, Result, Totals};
+use pivotwell_protocol::{Bytes, Error, Mount, QueryId, Result, Totals};
 
 use crate::tables::Tables;
 
@@ -45,13 +45,17 @@ pub trait Live: Send + Sync + 'static {
 pub struct WorkerRow {
     pub name: String,
     pub address: String,
-    /// `active` if it takes work.
+    /// `active` once its files are reconciled and it takes work.
     pub state: String,
     pub slots: u32,
     pub memory_budget: Bytes,
     pub memory_peak: Bytes,
     pub memory_resident: Bytes,
     pub running_tasks: u32,
+    pub disk: Mount,
+    /// The copies that the catalog lists on that disk.
+    pub stored_files: u64,
+    pub stored_bytes: Bytes,
 }
 
 /// Makes the schema `system` visible to every statement.

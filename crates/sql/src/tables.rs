@@ -6,17 +6,20 @@
 
 mod access;
 mod create;
+mod creation;
 mod ddl;
 mod external;
 mod footer;
 mod hive;
 mod iceberg;
+mod insertion;
 mod keys;
 mod listing;
 mod namespace;
 mod options;
 mod schema;
 mod search;
+mod stored;
 #[cfg(test)]
 pub(crate) mod testing;
 #[cfg(test)]
@@ -25,7 +28,7 @@ mod walk;
 
 use std::collections::HashMap;
 use std::path::PathBuf;
-use std::sync::{Arc, Weak};
+use std::sync::{Arc, OnceLock, Weak};
 
 use arrow::datatypes::SchemaRef;
 use datafusion::catalog::{CatalogProviderList, SchemaProvider};
@@ -40,13 +43,16 @@ pub use pivotwell_dialect::{CATALOG as DATABASE, SCHEMA as PUBLIC};
 use pivotwell_protocol::{Error, Format, Result, SqlState};
 
 use access::Places;
+pub use creation::Creation;
 pub use external::ExternalTable;
+pub use insertion::Insertion;
 use listing::{Lister, Remembered};
 pub use listing::{Pruned, Selection};
 use namespace::{Namespace, Schemas};
 pub(crate) use schema::column_type;
 pub(crate) use schema::fits;
 use search::Search;
+pub use stored::{FileCounts, StoredFiles, file_schema, grown};
 
 /// A handle on the catalog, the paths that SQL may read, and the footers read so far.
 #[derive(Clone)]
@@ -59,6 +65,7 @@ struct Shared {
     base: SessionState,
     places: Arc<Places>,
     other_schemas: Schemas,
+    stored: OnceLock<Arc<dyn StoredFiles>>,
     /// By the table's id.
     remembered: Mutex<HashMap<i64, Arc<Remembered>>>,
 }
@@ -78,6 +85,7 @@ impl Tables {
             base,
             places,
             other_schemas,
+            stored: OnceLock::new(),
             remembered: Mutex::default(),
         })))
     }
@@ -109,7 +117,10 @@ impl Tables {
         let named = references.iter().filter(|it| is_public(it));
         let named: HashMap<_, _> =
             named.filter_map(|it| Some((it.table(), self.0.catalog.table(it.table())?))).collect();
-        let pinned = try_join_all(named.into_values().map(|table| self.pin(table))).await?;
+        let (stored, external): (Vec<_>, Vec<_>) =
+            named.into_values().partition(|table| table.definition.is_stored());
+        let mut pinned = try_join_all(external.into_iter().map(|table| self.pin(table))).await?;
+        pinned.extend(self.pin_stored(stored).await?);
         let pinned = pinned.into_iter().map(|it| (it.name().to_owned(), Arc::new(it))).collect();
         let mut state = self.0.base.clone();
         state.register_catalog_list(Namespace::list(
@@ -147,8 +158,17 @@ impl Tables {
         .await
     }
 
+    pub(crate) async fn count_files(&self, table: Arc<Table>) -> Result<Option<FileCounts>> {
+        if table.definition.is_stored() {
+            let tables = self.clone();
+            return self.off_the_runtime(move |_| tables.stored()?.count(&table).map(Some)).await;
+        }
+        let files = self.count_external_files(table).await?;
+        Ok(files.map(|files| FileCounts { files, ..FileCounts::default() }))
+    }
+
     /// A bucket is not listed again for this, since a store charges for every request.
-    pub(crate) async fn count_files(&self, table: Arc<Table>) -> Result<Option<u64>> {
+    async fn count_external_files(&self, table: Arc<Table>) -> Result<Option<u64>> {
         let (lister, table) = (self.lister(&table), &table.definition);
         let remembered = *lister.remembered.files.lock();
         if remembered.is_some() && !table.location.starts_with('/') {

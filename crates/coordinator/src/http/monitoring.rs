@@ -64,5 +64,6 @@ pub async fn overview(State(site): State<Site>, Visitor(identity): Visitor) -> R
 }
 
 fn workers_in(site: &Site, state: &str) -> usize {
-    site.engine.driver.workers().iter().filter(|worker| worker.state == state).count()
+    let (workers, storage) = (site.engine.driver.workers(), &site.engine.storage);
+    workers.iter().filter(|it| it.state == state && storage.has_heard_of(it.disk)).count()
 }

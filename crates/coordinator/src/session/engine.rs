@@ -15,6 +15,7 @@ use crate::door::Doors;
 use crate::driver::Driver;
 use crate::logins::Logins;
 use crate::metrics::Metrics;
+use crate::storage::Storage;
 
 /// For the operators of all queries that run on the coordinator itself.
 const LOCAL_MEMORY_BYTES: usize = 1 << 30;
@@ -23,6 +24,7 @@ pub struct Engine {
     pub doors: Doors,
     pub logins: Logins,
     pub driver: Driver,
+    pub storage: Storage,
     pub metrics: Metrics,
     pub(super) tables: Tables,
     pub(super) pg_catalog: PgCatalog,
@@ -31,8 +33,9 @@ pub struct Engine {
 }
 
 impl Engine {
-    pub fn new(tables: Tables, driver: Driver, doors: Doors) -> Result<Self> {
-        system::register(&tables, Arc::new(LiveCluster(driver.clone())))?;
+    pub fn new(tables: Tables, driver: Driver, storage: Storage, doors: Doors) -> Result<Self> {
+        tables.find_stored_files_with(Arc::new(storage.clone()));
+        system::register(&tables, Arc::new(LiveCluster(driver.clone(), storage.clone())))?;
         let pg_catalog = PgCatalog::new(&tables).map_err(to_error)?;
         let no_disk = DiskManagerBuilder::default().with_mode(DiskManagerMode::Disabled);
         let local_runtime = RuntimeEnvBuilder::new()
@@ -42,15 +45,25 @@ impl Engine {
             .map_err(to_error)?;
         let (metrics, threads) = (Metrics::new(&driver), Threads::new()?);
         let logins = Logins;
-        Ok(Self { doors, logins, driver, metrics, tables, pg_catalog, threads, local_runtime })
+        Ok(Self {
+            doors,
+            logins,
+            driver,
+            storage,
+            metrics,
+            tables,
+            pg_catalog,
+            threads,
+            local_runtime,
+        })
     }
 }
 
-struct LiveCluster(Driver);
+struct LiveCluster(Driver, Storage);
 
 impl system::Live for LiveCluster {
     fn workers(&self) -> Vec<WorkerRow> {
-        self.0.workers()
+        self.1.workers()
     }
 
     fn totals(&self, query: QueryId) -> Option<Totals> {

@@ -109,7 +109,7 @@ impl Session {
         Record::begin(&self.engine, application, &self.identity.name, text).await.map(Some)
     }
 
-    fn request(&self, statement: &Statement, parameters: Vec<Parameter>) -> Request {
+    pub(super) fn request(&self, statement: &Statement, parameters: Vec<Parameter>) -> Request {
         let cursors = self.cursors.keys().cloned().collect();
         Request {
             engine: self.engine.clone(),

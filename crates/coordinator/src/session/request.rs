@@ -1,6 +1,8 @@
 //! From a query's text to its running plan. All of this runs on the planning
 //! [`threads`](super::threads).
 
+mod write;
+
 use std::sync::Arc;
 
 use arrow::array::RecordBatch;
@@ -82,10 +84,13 @@ impl Request {
         })
     }
 
-    /// Also finds the types of the parameters that have none.
     async fn pin(&mut self) -> Result<Pinned> {
         self.engine.tables.catalog().refresh()?;
-        let query = self.statement.query()?;
+        self.pin_query(self.statement.query()?).await
+    }
+
+    /// Also finds the types of the parameters that have none.
+    async fn pin_query(&mut self, query: Box<ast::Query>) -> Result<Pinned> {
         let state = match self.statement.place() {
             Some(Place::PgCatalog) => {
                 self.engine.pg_catalog.state_for(&self.viewer).await.map_err(to_error)?
@@ -100,13 +105,26 @@ impl Request {
         Ok(Pinned { query, state })
     }
 
-    async fn plan(&self, Pinned { mut query, state }: Pinned) -> Result<Planned> {
+    async fn plan(&self, pinned: Pinned) -> Result<Planned> {
+        let (state, plan) = self.bind(pinned).await?;
+        self.optimize(state, plan)
+    }
+
+    /// The plan as written, with the parameters' values in it.
+    async fn bind(
+        &self,
+        Pinned { mut query, state }: Pinned,
+    ) -> Result<(SessionState, LogicalPlan)> {
         parameters::bind(&mut query, &self.parameters)?;
         let plan = resolve(self.statement.place(), &state, query).await?;
         if matches!(plan, LogicalPlan::Ddl(_) | LogicalPlan::Dml(_)) {
             let message = "a query cannot create or change a table";
             return Err(Error::new(SqlState::FEATURE_NOT_SUPPORTED, message));
         }
+        Ok((state, plan))
+    }
+
+    fn optimize(&self, state: SessionState, plan: LogicalPlan) -> Result<Planned> {
         let names = dialect::column_names(&plan);
         let plan = match self.statement.place() {
             Some(Place::PgCatalog) => state.optimize(&plan).map_err(to_error)?,

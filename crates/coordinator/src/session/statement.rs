@@ -13,6 +13,7 @@ use pivotwell_protocol::{Error, Result, SqlState};
 use pivotwell_sql::system::SYSTEM;
 
 use super::script::{self, Piece};
+use super::upkeep::Upkeep;
 use super::{parameters, pg_catalog, utility};
 
 const SHOW_TABLES: &str = "SELECT table_schema, table_name FROM information_schema.tables
@@ -37,6 +38,9 @@ pub(super) enum Command {
     },
     /// Creates, drops or alters a table.
     Define,
+    /// Creates a stored table, or inserts into one.
+    Write,
+    Upkeep(Upkeep),
     Analyze(ast::Analyze),
     /// With no value, it resets.
     Set {
@@ -195,6 +199,7 @@ fn classify(parsed: Parsed) -> Result<Option<Command>> {
             _ => None,
         },
         Drop { object_type: ast::ObjectType::Table, .. } | AlterTable(_) => Some(Command::Define),
+        CreateTable(_) | Insert(_) => Some(Command::Write),
         Analyze(analyze) if analyze.partitions.is_none() => Some(Command::Analyze(analyze.clone())),
         StartTransaction { statements, .. } if statements.is_empty() => Some(Command::Begin),
         Commit { chain, .. } => Some(Command::End { commit: true, chain: *chain }),
@@ -232,8 +237,9 @@ fn unsupported(tokens: &[Token]) -> Error {
         _ => word(0),
     };
     Error::new(SqlState::FEATURE_NOT_SUPPORTED, format!("{what} is not supported")).with_hint(
-        "Pivotwell queries Parquet files in place: \
-         CREATE EXTERNAL TABLE t STORED AS PARQUET LOCATION '/path/'.",
+        "Pivotwell queries Parquet files in place, with \
+         CREATE EXTERNAL TABLE t STORED AS PARQUET LOCATION '/path/', and stores the rows of \
+         CREATE TABLE and INSERT, which never change.",
     )
 }
 
@@ -263,8 +269,7 @@ mod tests {
             "COPY (SELECT 1) TO '/tmp/x.csv'",
             "EXPLAIN ANALYZE COPY (SELECT 1) TO '/tmp/x.csv'",
             "EXPLAIN CREATE EXTERNAL TABLE t STORED AS CSV LOCATION '/etc/passwd'",
-            "CREATE TABLE t AS SELECT 1",
-            "INSERT INTO t VALUES (1)",
+            "EXPLAIN ANALYZE INSERT INTO t VALUES (1)",
         ] {
             assert_eq!(command(sql), Err(SqlState::FEATURE_NOT_SUPPORTED), "{sql}");
         }

@@ -1,6 +1,6 @@
 //! Variables, and the transactions that scope them.
 
-use pivotwell_protocol::{Error, Result, SqlState};
+use pivotwell_protocol::{Error, Result, Rows, SqlState};
 
 use super::variables::Variables;
 use super::{Answer, Session};
@@ -9,6 +9,7 @@ use super::{Answer, Session};
 pub struct Transaction {
     on_commit: Variables,
     on_rollback: Variables,
+    written: Rows,
 }
 
 impl Session {
@@ -52,19 +53,32 @@ impl Session {
 
     pub(super) fn begin(&mut self) -> &'static str {
         let (on_commit, on_rollback) = (self.variables.clone(), self.variables.clone());
-        self.transaction.get_or_insert(Transaction { on_commit, on_rollback });
+        self.transaction.get_or_insert(Transaction { on_commit, on_rollback, written: Rows(0) });
         "BEGIN"
     }
 
-    pub(super) async fn end(&mut self, commit: bool, chain: bool) -> &'static str {
-        if let Some(Transaction { on_commit, on_rollback }) = self.transaction.take() {
+    pub(super) async fn end(&mut self, commit: bool, chain: bool) -> Result<&'static str> {
+        let mut kept = Rows(0);
+        if let Some(Transaction { on_commit, on_rollback, written }) = self.transaction.take() {
+            kept = written;
             self.variables = if commit { on_commit } else { on_rollback };
         }
         self.close_cursors(|cursor| !cursor.outlives_transaction).await;
         if chain {
             self.begin();
         }
-        if commit { "COMMIT" } else { "ROLLBACK" }
+        if !commit && kept.0 > 0 {
+            let message = format!("ROLLBACK cannot take back the {kept} rows that were written");
+            return Err(Error::new(SqlState::FEATURE_NOT_SUPPORTED, message)
+                .with_detail("Each statement that writes commits by itself."));
+        }
+        Ok(if commit { "COMMIT" } else { "ROLLBACK" })
+    }
+
+    pub(super) fn note_write(&mut self, rows: Rows) {
+        if let Some(transaction) = &mut self.transaction {
+            transaction.written += rows;
+        }
     }
 }
 

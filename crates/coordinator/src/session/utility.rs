@@ -11,6 +11,9 @@ use super::statement::{Command, folded};
 
 /// `None` if the statement is none of these.
 pub fn parse(tokens: &[Token]) -> Result<Option<Command>> {
+    if let Some(upkeep) = super::upkeep::Upkeep::parse(tokens)? {
+        return Ok(Some(Command::Upkeep(upkeep)));
+    }
     let [Token::Word(verb), rest @ ..] = tokens else { return Ok(None) };
     let rule: fn(&mut Parser) -> Result<Command> = match &*verb.value.to_uppercase() {
         "SET" => set,

@@ -13,7 +13,7 @@ use pivotwell_protocol::{
 };
 
 use crate::plan::ScanId;
-use crate::query::{Column, Expr, Table};
+use crate::query::{Column, Expr, Filing, Table};
 
 /// A catalog whose row count is off by more than this is not believed about distinct values either.
 const DOUBT_FACTOR: f64 = 2.0;
@@ -23,7 +23,7 @@ pub struct Facts {
     pub columns: Vec<Column>,
     pub exprs: Vec<Expr>,
     pub tables: Vec<Table>,
-    pub to_files: bool,
+    pub filing: Option<Filing>,
     /// By [`TableId`].
     pub table_rows: Vec<f64>,
     /// By [`ScanId`].

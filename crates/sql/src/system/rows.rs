@@ -8,6 +8,7 @@ use pivotwell_catalog::{AdaptationRecord, QueryRecord, Table};
 use pivotwell_protocol::{Error, Result};
 
 use super::{Live, WorkerRow};
+use crate::tables::FileCounts;
 
 pub fn queries(rows: &[QueryRecord], live: &dyn Live) -> Result<RecordBatch> {
     Columns::of(rows)
@@ -60,20 +61,25 @@ pub fn workers(rows: &[WorkerRow]) -> Result<RecordBatch> {
         .count("running_tasks", |it| u64::from(it.running_tasks))
         .count("slots", |it| u64::from(it.slots))
         .count("memory_resident_bytes", |it| it.memory_resident.0)
+        .text("disk", |it| Some(it.disk.id.to_string()))
+        .count("stored_files", |it| it.stored_files)
+        .count("stored_bytes", |it| it.stored_bytes.0)
         .finish()
 }
 
-/// Each table comes with its number of files.
-pub fn tables(rows: &[(Arc<Table>, Option<u64>)]) -> Result<RecordBatch> {
+/// Each table comes with the counts of its files.
+pub fn tables(rows: &[(Arc<Table>, Option<FileCounts>)]) -> Result<RecordBatch> {
     Columns::of(rows)
         .text("name", |(it, _)| Some(&it.definition.name))
-        .text("kind", |_| Some("external"))
+        .text("kind", |(it, _)| Some(if it.definition.is_stored() { "stored" } else { "external" }))
         .count("row_count", |(it, _)| it.statistics.rows.0)
         .count("size_bytes", |(it, _)| it.statistics.bytes.0)
         .time("analyzed_at", |(it, _)| it.analyzed_at)
-        .count("files", |(_, files)| *files)
-        .count("files_under_replicated", |_| 0)
-        .text("location", |(it, _)| Some(&it.definition.location))
+        .count("files", |(_, counts)| counts.map(|it| it.files))
+        .count("files_under_replicated", |(_, counts)| counts.unwrap_or_default().under_replicated)
+        .text("location", |(it, _)| Some(&it.definition.location).filter(|it| !it.is_empty()))
+        .count("copies", |(_, counts)| counts.and_then(|it| it.copies))
+        .count("file_bytes", |(_, counts)| counts.and_then(|it| Some(it.bytes?.0)))
         .finish()
 }
 

@@ -14,9 +14,16 @@ use super::{PUBLIC, Shared, Tables, is_public};
 use crate::statistics;
 
 impl Tables {
-    /// `DROP TABLE`. The files stay.
+    /// `DROP TABLE`. An external table's files stay. A stored one's go when no query reads them.
     pub async fn drop(&self, names: &[ObjectName], if_exists: bool) -> Result<()> {
         let names = names.iter().map(parse_name).collect::<Result<Vec<_>>>()?;
+        if names
+            .iter()
+            .filter_map(|it| self.0.catalog.table(it))
+            .any(|it| it.definition.is_stored())
+        {
+            self.stored()?.check().await?;
+        }
         self.off_the_runtime(move |shared| {
             shared.catalog.drop_tables(&names, if_exists)?;
             shared.forget_dropped();
@@ -85,7 +92,7 @@ impl Shared {
     }
 }
 
-fn parse_name(name: &ObjectName) -> Result<String> {
+pub(super) fn parse_name(name: &ObjectName) -> Result<String> {
     let reference = object_name_to_table_reference(name.clone(), true)
         .map_err(|error| Error::new(SqlState::SYNTAX_ERROR, error.message()))?;
     table_name(&reference)
@@ -101,7 +108,7 @@ pub(super) fn table_name(reference: &TableReference) -> Result<String> {
 }
 
 /// Reads `50`, `'50'` or `5e9`.
-fn count(option: &str, value: &Expr) -> Result<u64> {
+pub(super) fn count(option: &str, value: &Expr) -> Result<u64> {
     let text = match value {
         Expr::Value(literal) => match &literal.value {
             Value::Number(text, _) | Value::SingleQuotedString(text) => text.trim(),

@@ -1,0 +1,157 @@
+//! The manifests of stored tables: which files each has, and which disks hold their copies.
+//!
+//! Every change raises one revision, and memory shows all manifests as of one revision. So a query
+//! that takes [`Manifests`] once reads one snapshot of all its tables. Only what has changed since
+//! is read to catch up.
+
+mod changes;
+mod epochs;
+#[cfg(test)]
+mod tests;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use pivotwell_protocol::{Bytes, DiskId, Error, FileId, Holder, Result, Rows};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+pub use self::changes::{Change, Relisting};
+use crate::{Catalog, Row, Transaction, values};
+
+const REVISION: &str = "storage";
+/// The revision that the last backup has.
+const BACKED_UP: &str = "storage backed up";
+
+#[derive(Clone, Debug, Default)]
+pub struct Manifests {
+    pub revision: u64,
+    /// By the id of the table. Dropped ones are here until their files may go.
+    pub tables: BTreeMap<i64, Arc<Manifest>>,
+    pub disks: BTreeMap<DiskId, KnownDisk>,
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct Manifest {
+    pub layout: Layout,
+    pub changed: u64,
+    pub dropped: Option<u64>,
+    /// In the order in which they were written.
+    entries: BTreeMap<(u64, u64), Arc<Entry>>,
+}
+
+/// What `CREATE TABLE` fixes, beyond the schema.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Layout {
+    pub copies: usize,
+    /// One for each column.
+    pub rules: Vec<ColumnRule>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct ColumnRule {
+    pub required: bool,
+    /// An expression, in SQL.
+    pub default: Option<String>,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct Entry {
+    pub id: FileId,
+    pub description: Description,
+    pub holders: Vec<DiskId>,
+    pub changed: u64,
+    /// Another file has its rows. It is kept for the queries that began before, and for a backup.
+    pub replaced: Option<u64>,
+}
+
+/// All that planning needs of a file, so that no coordinator reads its footer.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Description {
+    pub size: Bytes,
+    pub checksum: u64,
+    /// The rows of each row group, and its uncompressed size.
+    pub row_groups: Vec<(Rows, Bytes)>,
+}
+
+#[derive(Clone, Debug)]
+pub struct KnownDisk {
+    pub holder: Arc<Holder>,
+    pub retiring: bool,
+}
+
+#[derive(Default)]
+pub(crate) struct Mirror(Mutex<Arc<Manifests>>);
+
+impl Manifest {
+    /// The files that hold the table's rows.
+    pub fn files(&self) -> impl Iterator<Item = &Entry> {
+        self.entries().filter(|entry| entry.replaced.is_none())
+    }
+
+    /// Replaced files too.
+    pub fn entries(&self) -> impl Iterator<Item = &Entry> {
+        self.entries.values().map(Arc::as_ref)
+    }
+}
+
+impl Catalog {
+    /// No older than this process's last change, or its last [`Self::refresh`].
+    pub fn manifests(&self) -> Result<Arc<Manifests>> {
+        let mut shown = self.0.manifests.0.lock();
+        if shown.revision < self.database().observed(REVISION) {
+            *shown = Arc::new(self.database().read(|db| catch_up(db, &shown))?);
+        }
+        Ok(Arc::clone(&shown))
+    }
+}
+
+fn catch_up(db: &Transaction, old: &Manifests) -> Result<Manifests> {
+    let sql = "SELECT id, changed, purged, dropped, copies, rules FROM stored_tables";
+    let mut tables = BTreeMap::new();
+    for row in db.map(sql, &[], |row| Ok(row.clone()))? {
+        let (id, changed, purged): (i64, u64, u64) = (row.get(0)?, row.get(1)?, row.get(2)?);
+        let known = old.tables.get(&id).filter(|_| purged <= old.revision);
+        if let Some(known) = known.filter(|known| known.changed == changed) {
+            tables.insert(id, Arc::clone(known));
+            continue;
+        }
+        let (since, mut entries) =
+            known.map(|it| (it.changed, it.entries.clone())).unwrap_or_default();
+        entries.extend(db.map(
+            "SELECT added, ordinal, id, description, holders, changed, replaced FROM stored_files
+             WHERE table_id = $1 AND changed > $2",
+            &values![id, since],
+            read_entry,
+        )?);
+        let layout = Layout { copies: row.get(4)?, rules: decode(&row, 5)? };
+        tables.insert(id, Arc::new(Manifest { layout, changed, dropped: row.get(3)?, entries }));
+    }
+    let disks = db.map("SELECT id, name, address, retiring FROM disks", &[], |row| {
+        let disk = DiskId(row.get::<i64>(0)? as u64);
+        let holder = Arc::new(Holder { disk, name: row.get(1)?, address: row.get(2)? });
+        Ok((disk, KnownDisk { holder, retiring: row.get(3)? }))
+    })?;
+    Ok(Manifests { revision: db.counter(REVISION)?, tables, disks: disks.into_iter().collect() })
+}
+
+fn read_entry(row: &Row) -> Result<((u64, u64), Arc<Entry>)> {
+    let id = row.get::<String>(2)?;
+    let entry = Entry {
+        id: id.parse().map_err(|()| Error::internal(format!("{id} is not the id of a file")))?,
+        description: decode(row, 3)?,
+        holders: decode(row, 4)?,
+        changed: row.get(5)?,
+        replaced: row.get(6)?,
+    };
+    Ok(((row.get(0)?, row.get(1)?), Arc::new(entry)))
+}
+
+fn encode(value: &impl Serialize) -> Result<Vec<u8>> {
+    postcard::to_stdvec(value).map_err(Error::internal)
+}
+
+fn decode<T: DeserializeOwned>(row: &Row, column: usize) -> Result<T> {
+    postcard::from_bytes(&row.get::<bytes::Bytes>(column)?).map_err(Error::internal)
+}

@@ -1,0 +1,191 @@
+//! What changes a manifest. Each is one transaction, and none needs its author to be alone.
+
+use std::sync::Arc;
+
+use pivotwell_protocol::{
+    DiskId, EpochId, Error, FileId, Holder, Result, SqlState, Stamp, WrittenFile,
+};
+
+use super::{BACKED_UP, Description, Layout, REVISION, encode};
+use crate::{Catalog, Durability, Statistics, Table, TableDefinition, Transaction, tables, values};
+
+/// What a write does with its files.
+pub enum Change {
+    Create {
+        definition: TableDefinition,
+        layout: Layout,
+        replace: bool,
+    },
+    Append(Arc<Table>),
+    /// The files have the rows of `merged`, and take their place.
+    Merge {
+        table: Arc<Table>,
+        merged: Vec<FileId>,
+    },
+}
+
+/// New holders for a file, unless it has been touched since the revision `changed`.
+pub struct Relisting {
+    pub table: i64,
+    pub file: FileId,
+    pub changed: u64,
+    pub holders: Vec<DiskId>,
+}
+
+impl Change {
+    pub fn definition(&self) -> &TableDefinition {
+        match self {
+            Self::Create { definition, .. } => definition,
+            Self::Append(table) | Self::Merge { table, .. } => &table.definition,
+        }
+    }
+}
+
+impl Catalog {
+    /// Makes all of `files` part of the table, or none. `grown` gives its statistics with them.
+    pub fn commit_write(
+        &self,
+        epoch: EpochId,
+        change: &Change,
+        files: &[WrittenFile],
+        grown: impl FnOnce(&Statistics) -> Statistics,
+    ) -> Result<Stamp> {
+        self.change_tables(|db, version| {
+            let stamp = stamp(db, epoch)?;
+            let table = match change {
+                Change::Create { definition, layout, replace } => {
+                    let statistics = grown(&Statistics::default());
+                    let id = tables::insert(db, version, definition, &statistics, *replace)?;
+                    db.execute(
+                        "INSERT INTO stored_tables VALUES ($1, $2, $3, 0, 0, NULL)",
+                        &values![id, layout.copies, encode(&layout.rules)?],
+                    )?;
+                    id
+                }
+                Change::Append(table) => {
+                    let grow =
+                        |now: &Table| Table { statistics: grown(&now.statistics), ..now.clone() };
+                    tables::update(db, version, table, grow).map(|()| table.id)?
+                }
+                Change::Merge { table, merged } => {
+                    replace(db, stamp.revision, merged).map(|()| table.id)?
+                }
+            };
+            add(db, table, stamp.revision, files)?;
+            touch(db, [table], stamp.revision).map(|()| stamp)
+        })
+    }
+
+    pub fn relist(&self, relistings: &[Relisting]) -> Result<()> {
+        self.revise(|db, revision| {
+            let rows = relistings.iter().map(|it| {
+                Ok(values![encode(&it.holders)?, revision, it.file.to_string(), it.changed])
+            });
+            db.execute_each(
+                "UPDATE stored_files SET holders = $1, changed = $2 WHERE id = $3 AND changed = $4",
+                rows.collect::<Result<Vec<_>>>()?,
+            )?;
+            let tables: std::collections::BTreeSet<_> =
+                relistings.iter().map(|it| it.table).collect();
+            touch(db, tables, revision)
+        })
+    }
+
+    /// Notes which stored tables have been dropped or replaced. No query pins one from then on.
+    pub fn note_dropped(&self, epoch: EpochId) -> Result<()> {
+        self.database().write(Durability::Now, |db| {
+            let sql = "UPDATE stored_tables SET dropped = $1, changed = $1
+                       WHERE dropped IS NULL AND id NOT IN (SELECT id FROM tables)";
+            db.execute(sql, &values![stamp(db, epoch)?.revision]).map(drop)
+        })
+    }
+
+    /// Forgets a dropped table. Its files are orphans from then on.
+    pub fn purge_table(&self, table: i64) -> Result<()> {
+        self.revise(|db, _| {
+            db.execute("DELETE FROM stored_files WHERE table_id = $1", &values![table])?;
+            db.execute("DELETE FROM stored_tables WHERE id = $1", &values![table]).map(drop)
+        })
+    }
+
+    /// Forgets the files that were replaced by `revision`, but for those of the last backup.
+    pub fn purge_replaced(&self, table: i64, revision: u64) -> Result<()> {
+        let files = "stored_files WHERE table_id = $1 AND replaced <= $2
+                     AND (added > $3 OR replaced <= $3)";
+        let bounds = |db: &Transaction| Ok(values![table, revision, db.counter(BACKED_UP)?]);
+        let first = format!("SELECT 1 FROM {files} LIMIT 1");
+        if self.database().read(|db| db.value::<i64>(&first, &bounds(db)?))?.is_none() {
+            return Ok(());
+        }
+        self.revise(|db, now| {
+            db.execute(&format!("DELETE FROM {files}"), &bounds(db)?)?;
+            let sql = "UPDATE stored_tables SET purged = $1, changed = $1 WHERE id = $2";
+            db.execute(sql, &values![now, table]).map(drop)
+        })
+    }
+
+    /// Records who has these disks now, and forgets the `gone` ones.
+    pub fn note_disks(&self, seen: &[Arc<Holder>], gone: &[DiskId]) -> Result<()> {
+        self.revise(|db, _| {
+            db.execute_each(
+                "INSERT INTO disks VALUES ($1, $2, $3, 0)
+                 ON CONFLICT (id) DO UPDATE SET name = $2, address = $3",
+                seen.iter().map(|it| values![it.disk.0 as i64, it.name, it.address]),
+            )?;
+            let gone = gone.iter().map(|disk| values![disk.0 as i64]);
+            db.execute_each("DELETE FROM disks WHERE id = $1", gone).map(drop)
+        })
+    }
+
+    /// Of every disk that the worker has had. Says whether there is any.
+    pub fn set_retiring(&self, worker: &str, retiring: bool) -> Result<bool> {
+        self.revise(|db, _| {
+            let sql = "UPDATE disks SET retiring = $1 WHERE name = $2";
+            Ok(db.execute(sql, &values![retiring, worker])? > 0)
+        })
+    }
+
+    fn revise<T>(&self, change: impl FnOnce(&Transaction, u64) -> Result<T>) -> Result<T> {
+        self.database().write(Durability::Now, |db| change(db, db.advance(REVISION, 1)?))
+    }
+}
+
+/// Raises the revision for a change to what tables hold. An epoch that was given up cannot.
+pub(super) fn stamp(db: &Transaction, epoch: EpochId) -> Result<Stamp> {
+    let revision = db.advance(REVISION, 1)?;
+    let sql = "UPDATE epochs SET committed = $1 WHERE id = $2 AND closed = 0";
+    if db.execute(sql, &values![revision, epoch.0 as i64])? == 0 {
+        let message = "the write was given up, since its coordinator was silent for too long";
+        return Err(Error::new(SqlState::SERIALIZATION_FAILURE, message)
+            .with_hint("Nothing has changed. Run the statement again."));
+    }
+    Ok(Stamp { revision, epoch })
+}
+
+fn add(db: &Transaction, table: i64, revision: u64, files: &[WrittenFile]) -> Result<()> {
+    let rows = files.iter().enumerate().map(|(ordinal, WrittenFile { file, row_groups, .. })| {
+        let stored = file.stored.as_ref().ok_or_else(|| Error::internal("a file is not stored"))?;
+        let (size, checksum, row_groups) = (file.size, stored.checksum, row_groups.clone());
+        let description = encode(&Description { size, checksum, row_groups })?;
+        let holders = encode(&stored.holders.iter().map(|it| it.disk).collect::<Vec<_>>())?;
+        Ok(values![stored.id.to_string(), table, revision, ordinal, holders, description])
+    });
+    let sql = "INSERT INTO stored_files VALUES ($1, $2, $3, $4, $3, NULL, $5, $6)";
+    db.execute_each(sql, rows.collect::<Result<Vec<_>>>()?).map(drop)
+}
+
+fn replace(db: &Transaction, revision: u64, files: &[FileId]) -> Result<()> {
+    let replaced = db.execute_each(
+        "UPDATE stored_files SET replaced = $1, changed = $1 WHERE id = $2 AND replaced IS NULL",
+        files.iter().map(|file| values![revision, file.to_string()]),
+    )?;
+    match replaced == files.len() as u64 {
+        true => Ok(()),
+        false => Err(Error::new(SqlState::SERIALIZATION_FAILURE, "the files have been merged")),
+    }
+}
+
+fn touch(db: &Transaction, tables: impl IntoIterator<Item = i64>, revision: u64) -> Result<()> {
+    let rows = tables.into_iter().map(|table| values![revision, table]);
+    db.execute_each("UPDATE stored_tables SET changed = $1 WHERE id = $2", rows).map(drop)
+}

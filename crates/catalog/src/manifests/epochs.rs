@@ -1,0 +1,75 @@
+//! What each coordinator is reading and writing, as far as deleting files is concerned.
+
+use std::time::Duration;
+
+use pivotwell_keeper::{Activity, Epoch, Epochs};
+use pivotwell_protocol::{EpochId, Result, Stamp};
+
+use super::changes::stamp;
+use super::{REVISION, decode, encode};
+use crate::{Catalog, Durability, values};
+
+/// A restored catalog goes on from this far ahead, beyond any revision that a disk remembers.
+const LEAP: u64 = 1 << 36;
+
+impl Catalog {
+    pub fn open_epoch(&self, epoch: EpochId) -> Result<()> {
+        let activity = encode(&Activity::default())?;
+        self.database().write(Durability::Now, |db| {
+            let sql = "INSERT INTO epochs VALUES ($1, 0, now_micros(), 0, 0, $2)";
+            db.execute(sql, &values![epoch.0 as i64, activity]).map(drop)
+        })
+    }
+
+    /// Says whether the epoch is still open.
+    pub fn report_activity(&self, epoch: EpochId, activity: &Activity) -> Result<bool> {
+        let activity = encode(activity)?;
+        self.database().write_rows(Durability::Soon, |db| {
+            let sql = "UPDATE epochs SET heard_at = now_micros(), activity = $1
+                       WHERE id = $2 AND closed = 0";
+            Ok(db.execute(sql, &values![activity, epoch.0 as i64])? > 0)
+        })
+    }
+
+    /// Closes the epochs, other than `own`, that have reported nothing for `silence`.
+    pub fn close_silent_epochs(&self, own: EpochId, silence: Duration) -> Result<()> {
+        self.database().write_rows(Durability::Soon, |db| {
+            let sql = "UPDATE epochs SET closed = 1
+                       WHERE closed = 0 AND id <> $1 AND heard_at < now_micros() - $2";
+            db.execute(sql, &values![own.0 as i64, silence.as_micros() as u64]).map(drop)
+        })
+    }
+
+    pub fn epochs(&self) -> Result<Epochs> {
+        let sql = "SELECT id, committed, closed, doubted, activity FROM epochs";
+        let epochs = self.database().read(|db| {
+            db.map(sql, &[], |row| {
+                let (committed, closed, doubted) = (row.get(1)?, row.get(2)?, row.get(3)?);
+                let epoch = Epoch { committed, closed, doubted, activity: decode(row, 4)? };
+                Ok((EpochId(row.get::<i64>(0)? as u64), epoch))
+            })
+        })?;
+        Ok(Epochs(epochs.into_iter().collect()))
+    }
+
+    /// Returns once all that has been read so far would outlast a loss of power.
+    pub fn make_durable(&self) -> Result<()> {
+        self.database().write(Durability::Now, |db| db.advance("syncs", 1).map(drop))
+    }
+
+    /// Declares that this catalog is the cluster's, though disks remember the later commits `ahead`.
+    pub fn accept_as_latest(&self, own: EpochId, ahead: &[Stamp]) -> Result<()> {
+        let no_activity = encode(&Activity::default())?;
+        self.database().write(Durability::Now, |db| {
+            db.execute_each(
+                "INSERT INTO epochs VALUES ($1, 0, 0, 1, 1, $2) ON CONFLICT (id) DO NOTHING",
+                ahead.iter().map(|stamp| values![stamp.epoch.0 as i64, no_activity]),
+            )?;
+            let sql = "UPDATE epochs SET closed = 1, doubted = 1 WHERE id <> $1";
+            db.execute(sql, &values![own.0 as i64])?;
+            let latest = ahead.iter().map(|stamp| stamp.revision).max().unwrap_or(0);
+            db.advance(REVISION, latest.saturating_sub(db.counter(REVISION)?) + LEAP)?;
+            stamp(db, own).map(drop)
+        })
+    }
+}

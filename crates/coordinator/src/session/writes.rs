@@ -1,0 +1,112 @@
+//! Runs a query whose rows go into a stored table. It is an ordinary query, with its row in the
+//! history, whose result is the list of its files.
+//!
+//! It can be interrupted until its commit begins, and not after. So an error means that nothing has
+//! changed, unless it says that the catalog's answer was lost.
+
+use std::sync::Arc;
+
+use futures::TryStreamExt;
+use pivotwell_catalog::{Change, Layout};
+use pivotwell_operators::write::written_files;
+use pivotwell_protocol::{Result, Rows, Settings, SqlState, Totals, WrittenFile};
+use pivotwell_sql::lower::Lowered;
+use pivotwell_sql::tables::file_schema;
+
+use super::history::Record;
+use super::{Engine, Interrupt, Parameter, Session, Statement};
+
+/// A write that has been planned.
+pub struct Writing {
+    pub change: Change,
+    pub layout: Layout,
+    /// `None` makes an empty table.
+    pub rows: Option<Lowered>,
+    /// It is no error if another statement creates the table first.
+    pub if_not_exists: bool,
+}
+
+/// On whose behalf a write runs.
+pub(super) struct Writer {
+    pub engine: Arc<Engine>,
+    pub record: Record,
+    pub user: String,
+    pub settings: Settings,
+    pub interrupt: Interrupt,
+}
+
+impl Session {
+    /// Returns PostgreSQL's tag.
+    pub(super) async fn write(
+        &mut self,
+        statement: &Statement,
+        parameters: Vec<Parameter>,
+    ) -> Result<String> {
+        let writer = self.writer(statement).await?;
+        let planned = self.off_thread(self.request(statement, parameters).plan_write()).await;
+        let verb = planned.as_ref().ok().and_then(Option::as_ref).and_then(|it| match it.change {
+            Change::Create { .. } => it.rows.as_ref().map(|_| "SELECT"),
+            _ => Some("INSERT 0"),
+        });
+        let rows = writer.run(planned).await?;
+        self.note_write(rows);
+        Ok(verb.map_or("CREATE TABLE".into(), |verb| format!("{verb} {rows}")))
+    }
+
+    pub(super) async fn writer(&self, statement: &Statement) -> Result<Writer> {
+        let (engine, user) = (self.engine.clone(), self.identity.name.clone());
+        let application = self.variables.application_name();
+        let record = Record::begin(&engine, application, &user, &statement.text).await?;
+        let (settings, interrupt) = (self.variables.settings.clone(), self.interrupt.clone());
+        Ok(Writer { engine, record, user, settings, interrupt })
+    }
+}
+
+impl Writer {
+    /// Returns how many rows it wrote. The history is told how it ended, also if planning failed.
+    pub async fn run(self, planned: Result<Option<Writing>>) -> Result<Rows> {
+        let mut totals = Totals::default();
+        let outcome = match planned {
+            Ok(Some(writing)) => self.write(writing, &mut totals).await,
+            other => other.map(|_| Rows(0)),
+        };
+        self.record.end(Totals { rows_streamed: Rows(0), ..totals }, outcome.as_ref().err()).await;
+        outcome
+    }
+
+    async fn write(&self, writing: Writing, totals: &mut Totals) -> Result<Rows> {
+        let Writing { change, layout, rows, if_not_exists } = writing;
+        let table = change.definition();
+        let beginning = self.engine.storage.begin_write(&table.name, layout.copies);
+        let write = self.interrupt.guard(beginning).await?;
+        let mut files = Vec::new();
+        if let Some(rows) = rows {
+            let rows = rows.writing(write.target(), file_schema(&table.schema, &layout))?;
+            files = self.files_of(rows, totals).await?;
+            self.interrupt.guard(write.secure(&mut files)).await?;
+        }
+        let rows = files.iter().map(WrittenFile::rows).sum();
+        match write.commit(change, files).await {
+            Err(error) if if_not_exists && error.state == SqlState::DUPLICATE_TABLE => Ok(Rows(0)),
+            committed => committed.map(|()| rows),
+        }
+    }
+
+    /// Runs a query that has a target, and returns the files of its committed slices.
+    pub async fn files_of(&self, rows: Lowered, totals: &mut Totals) -> Result<Vec<WrittenFile>> {
+        let (engine, id) = (self.engine.clone(), self.record.id);
+        let (user, settings) = (self.user.clone(), self.settings.clone());
+        let submitting = async move { Ok(engine.driver.submit(id, user, rows, settings)) };
+        let mut running = self.interrupt.guard(self.engine.threads.run(submitting)).await?;
+        let collecting = async {
+            let mut files = Vec::new();
+            while let Some(batch) = running.try_next().await? {
+                files.extend(written_files(&batch)?);
+            }
+            Ok(files)
+        };
+        let files = self.interrupt.guard(collecting).await;
+        *totals = running.totals();
+        files
+    }
+}

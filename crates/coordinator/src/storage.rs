@@ -1,0 +1,163 @@
+//! The coordinator's part in stored tables: the clocks, the calls and the catalog around the keeper.
+//!
+//! ```text
+//!   a query -> reading: one snapshot, pinned      rounds: ask the disks -> keeper -> catalog, disks
+//!   a write -> writing: check, commit, tell       roster: who has which disk
+//! ```
+//!
+//! Every coordinator reconciles the disks that join it, and says in the catalog what it is reading
+//! and writing. The one that has the lease also copies and deletes.
+
+mod reading;
+mod roster;
+mod rounds;
+mod upkeep;
+mod writing;
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use pivotwell_catalog::Catalog;
+use pivotwell_keeper::{Activity, Transfer};
+use pivotwell_protocol::{EpochId, Error, Result, SqlState};
+use pivotwell_transport::flight::Client;
+use tokio::sync::{Notify, watch};
+
+use self::reading::Listings;
+use self::roster::Roster;
+use crate::driver::Driver;
+
+const REPORT_INTERVAL: Duration = Duration::from_secs(1);
+const LEASE: (&str, Duration) = ("stored files", Duration::from_secs(4));
+
+/// Cheap to clone.
+#[derive(Clone)]
+pub struct Storage(Arc<Shared>);
+
+struct Shared {
+    catalog: Catalog,
+    driver: Driver,
+    workers: Client,
+    started: Instant,
+    /// How long a disk may be away before its copies are made again.
+    repair_after: Duration,
+    roster: watch::Sender<Roster>,
+    /// Held from a look at the workers until the roster shows it.
+    looking: Mutex<()>,
+    writes: Mutex<Writes>,
+    listings: Mutex<Listings>,
+    /// Held from the making of a report until it is stored, so that none overtakes a later one.
+    reporting: Mutex<()>,
+    has_lease: AtomicBool,
+    underway: Mutex<BTreeSet<Transfer>>,
+    round_wanted: Notify,
+}
+
+#[derive(Default)]
+struct Writes {
+    epoch: EpochId,
+    next: u64,
+    open: BTreeSet<u64>,
+}
+
+impl Storage {
+    pub fn start(catalog: Catalog, driver: Driver, repair_after: Duration) -> Result<Self> {
+        let (writes, listings, reporting, has_lease, underway, round_wanted) = Default::default();
+        let storage = Self(Arc::new(Shared {
+            catalog,
+            driver,
+            workers: Client::new(tokio::runtime::Handle::current()),
+            started: Instant::now(),
+            repair_after,
+            roster: watch::Sender::default(),
+            looking: Mutex::default(),
+            writes,
+            listings,
+            reporting,
+            has_lease,
+            underway,
+            round_wanted,
+        }));
+        storage.begin_epoch()?;
+        tokio::spawn(storage.clone().keep_reporting());
+        tokio::spawn(storage.clone().follow_workers());
+        tokio::spawn(storage.clone().run_rounds());
+        Ok(storage)
+    }
+
+    /// Whether this coordinator is the one that repairs, merges and deletes.
+    pub fn is_keeper(&self) -> bool {
+        self.0.has_lease.load(Relaxed) && self.check_catalog().is_ok()
+    }
+
+    fn begin_epoch(&self) -> Result<()> {
+        let epoch = EpochId(rand::random());
+        self.0.catalog.open_epoch(epoch)?;
+        *self.0.writes.lock() = Writes { epoch, ..Writes::default() };
+        Ok(())
+    }
+
+    fn epoch(&self) -> EpochId {
+        self.0.writes.lock().epoch
+    }
+
+    async fn keep_reporting(self) {
+        loop {
+            let leased = self.blocking(|storage| {
+                storage.report()?;
+                storage.0.catalog.lease(LEASE.0, LEASE.1)
+            });
+            self.0.has_lease.store(leased.await.unwrap_or(false), Relaxed);
+            tokio::time::sleep(REPORT_INTERVAL).await;
+        }
+    }
+
+    /// Tells the catalog which files this coordinator may still need.
+    fn report(&self) -> Result<()> {
+        let _in_turn = self.0.reporting.lock();
+        self.0.catalog.refresh()?;
+        let (horizon, pinned) = self.pins()?;
+        let (epoch, next_write, open) = {
+            let writes = self.0.writes.lock();
+            (writes.epoch, writes.next, writes.open.clone())
+        };
+        if !self
+            .0
+            .catalog
+            .report_activity(epoch, &Activity { next_write, open, horizon, pinned })?
+        {
+            tracing::warn!("this coordinator was taken for dead, and its writes were given up");
+            self.begin_epoch()?;
+        }
+        Ok(())
+    }
+
+    /// Fails while any disk remembers a commit that the catalog does not.
+    fn check_catalog(&self) -> Result<()> {
+        let Some(worker) = self.0.roster.borrow().ahead().next().map(|it| it.0.name.clone()) else {
+            return Ok(());
+        };
+        let message = "the catalog is older than the workers' files, or is another cluster's";
+        Err(Error::new(SqlState::NOT_IN_PREREQUISITE_STATE, message)
+            .with_detail(format!(
+                "{worker} has seen a commit that the catalog lacks. Stored tables are not read, \
+                 written or deleted."
+            ))
+            .with_hint(
+                "Start the coordinator with the latest catalog. If that is lost for good, run \
+                 ALTER SYSTEM ACCEPT CATALOG.",
+            ))
+    }
+
+    /// Runs work that waits for the catalog, to its end whether or not anyone waits.
+    async fn blocking<T: Send + 'static>(
+        &self,
+        work: impl FnOnce(&Self) -> Result<T> + Send + 'static,
+    ) -> Result<T> {
+        let storage = self.clone();
+        tokio::task::spawn_blocking(move || work(&storage)).await.map_err(Error::internal)?
+    }
+}

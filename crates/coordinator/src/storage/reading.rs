@@ -1,0 +1,164 @@
+//! Gives a query the files of its stored tables, as of one revision.
+//!
+//! A listing is pinned for as long as anything in this process holds one of its files. So no query
+//! has to be told to let go, however it ends.
+
+use std::collections::{BTreeMap, HashMap};
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use futures::FutureExt;
+use futures::future::BoxFuture;
+use pivotwell_catalog::{Entry, Manifest, Manifests, Table};
+use pivotwell_planner::query::ListedFile;
+use pivotwell_protocol::{DiskId, Error, File, Holder, Result, SqlState, Stored};
+use pivotwell_sql::tables::{FileCounts, StoredFiles};
+
+use super::Storage;
+use super::roster::{Member, Roster};
+
+/// After its start, a coordinator waits this long for all the disks that it knows of. Any of them
+/// may show that the catalog is old.
+const FOR_ALL_DISKS: Duration = Duration::from_secs(2);
+const FOR_ANY_DISK: Duration = Duration::from_secs(45);
+
+#[derive(Default)]
+pub(super) struct Listings {
+    /// By table.
+    latest: HashMap<i64, (Version, Arc<Vec<ListedFile>>)>,
+    pins: Vec<Pin>,
+}
+
+/// The manifest's revision and the roster's version.
+type Version = (u64, u64);
+
+struct Pin {
+    table: i64,
+    revision: u64,
+    files: Vec<Weak<File>>,
+}
+
+impl StoredFiles for Storage {
+    fn pin(&self, tables: Vec<Arc<Table>>) -> BoxFuture<'_, Result<Vec<Vec<ListedFile>>>> {
+        async move {
+            self.await_disks().await?;
+            self.blocking(move |storage| storage.list(&tables)).await
+        }
+        .boxed()
+    }
+
+    fn check(&self) -> BoxFuture<'_, Result<()>> {
+        self.await_disks().boxed()
+    }
+
+    fn count(&self, table: &Table) -> Result<FileCounts> {
+        self.look_at_workers();
+        let manifests = self.0.catalog.manifests()?;
+        let manifest = manifest_of(&manifests, table)?;
+        let (copies, roster) = (manifest.layout.copies, self.0.roster.borrow());
+        let short =
+            |it: &&Entry| it.holders.iter().filter(|&&disk| roster.serves(disk)).count() < copies;
+        Ok(FileCounts {
+            files: manifest.files().count() as u64,
+            under_replicated: manifest.files().filter(short).count() as u64,
+            copies: Some(copies as u64),
+            bytes: Some(manifest.files().map(|entry| entry.description.size).sum()),
+        })
+    }
+}
+
+impl Storage {
+    /// Returns once enough disks have spoken for the catalog to be believed.
+    pub(super) async fn await_disks(&self) -> Result<()> {
+        let heard = |roster: &Roster, disk| roster.members.get(&disk).is_some_and(Member::is_heard);
+        if let Some(patience) = FOR_ALL_DISKS.checked_sub(self.0.started.elapsed()) {
+            let known = self.blocking(|storage| storage.0.catalog.manifests()).await?;
+            self.await_roster(patience, |it| known.disks.keys().all(|&disk| heard(it, disk))).await;
+        }
+        let any = |roster: &Roster| roster.members.keys().any(|&disk| heard(roster, disk));
+        if !self.await_roster(FOR_ANY_DISK, any).await {
+            let message = format!("no worker has joined in {} s", FOR_ANY_DISK.as_secs());
+            return Err(Error::new(SqlState::INSUFFICIENT_RESOURCES, message)
+                .with_hint("Start a worker, and look at system.workers."));
+        }
+        self.check_catalog()
+    }
+
+    fn list(&self, tables: &[Arc<Table>]) -> Result<Vec<Vec<ListedFile>>> {
+        let mut listings = self.0.listings.lock();
+        let manifests = self.0.catalog.manifests()?;
+        let listed = tables.iter().map(|table| {
+            let (manifest, roster) = (manifest_of(&manifests, table)?, self.0.roster.borrow());
+            let version = (manifest.changed, roster.version);
+            if let Some((_, files)) = listings.latest.get(&table.id).filter(|it| it.0 == version) {
+                return Ok(files.clone());
+            }
+            let files = Arc::new(list(&table.definition.name, manifest, &manifests, &roster));
+            let held = files.iter().map(|listed| Arc::downgrade(&listed.file)).collect();
+            listings.pins.push(Pin { table: table.id, revision: manifest.changed, files: held });
+            listings.latest.insert(table.id, (version, files.clone()));
+            Ok(files)
+        });
+        let listed: Vec<_> = listed.collect::<Result<_>>()?;
+        drop(listings);
+        Ok(listed.iter().map(|files| files.to_vec()).collect())
+    }
+
+    /// The revision before which nothing will be listed, and the tables that are read as of an
+    /// earlier one.
+    pub(super) fn pins(&self) -> Result<(u64, BTreeMap<i64, u64>)> {
+        let mut listings = self.0.listings.lock();
+        let manifests = self.0.catalog.manifests()?;
+        let changed = |table: &i64| manifests.tables.get(table).map(|manifest| manifest.changed);
+        listings.latest.retain(|table, (version, _)| changed(table) == Some(version.0));
+        listings.pins.retain(|pin| pin.files.iter().any(|file| file.strong_count() > 0));
+        let mut pinned = BTreeMap::new();
+        for pin in listings.pins.iter().rev().filter(|it| changed(&it.table) != Some(it.revision)) {
+            pinned.insert(pin.table, pin.revision);
+        }
+        Ok((manifests.revision, pinned))
+    }
+}
+
+pub(super) fn manifest_of<'a>(manifests: &'a Manifests, table: &Table) -> Result<&'a Manifest> {
+    let manifest = manifests.tables.get(&table.id).filter(|it| it.dropped.is_none());
+    manifest.map(Arc::as_ref).ok_or_else(|| {
+        let message =
+            format!("table \"{}\" was dropped as this statement began", table.definition.name);
+        Error::new(SqlState::SERIALIZATION_FAILURE, message).with_hint("Run the statement again.")
+    })
+}
+
+/// Each file's first holder is the one that is to scan it: of those that serve, the one that has
+/// been given least of this table.
+fn list(table: &str, manifest: &Manifest, all: &Manifests, roster: &Roster) -> Vec<ListedFile> {
+    let mut given = HashMap::<DiskId, u64>::new();
+    let listed = manifest.files().map(|entry| {
+        let mut file = file_of(table, entry, all, roster);
+        if let Some(Stored { holders, .. }) = &mut file.stored {
+            holders.sort_by_key(|it| (!roster.serves(it.disk), given.get(&it.disk).copied()));
+            if let Some(first) = holders.first() {
+                *given.entry(first.disk).or_default() += file.size.0;
+            }
+        }
+        ListedFile { file: Arc::new(file), row_groups: entry.description.row_groups.clone() }
+    });
+    listed.collect()
+}
+
+pub(super) fn file_of(table: &str, entry: &Entry, all: &Manifests, roster: &Roster) -> File {
+    let holder = |&disk: &DiskId| match (roster.members.get(&disk), all.disks.get(&disk)) {
+        (Some(member), _) => member.holder.clone(),
+        (None, Some(known)) => known.holder.clone(),
+        (None, None) => {
+            Arc::new(Holder { disk, name: format!("disk {disk}"), ..Holder::default() })
+        }
+    };
+    let holders = entry.holders.iter().map(holder).collect();
+    File {
+        location: entry.id.location(table),
+        size: entry.description.size,
+        stored: Some(Stored { id: entry.id, checksum: entry.description.checksum, holders }),
+        ..File::default()
+    }
+}

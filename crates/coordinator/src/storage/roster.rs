@@ -1,0 +1,171 @@
+//! Which worker has which disk, and whether what is on it has been compared with the catalog.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use pivotwell_protocol::{Bytes, DiskId, Holder, Mount, Stamp};
+use pivotwell_sql::system::WorkerRow;
+
+use super::Storage;
+
+const LOOK_INTERVAL: Duration = Duration::from_millis(20);
+const LOOK_INTERVAL_A_WORKER: Duration = Duration::from_micros(200);
+
+/// Every disk that has joined this coordinator.
+#[derive(Default)]
+pub(super) struct Roster {
+    pub members: BTreeMap<DiskId, Member>,
+    /// Changes whenever a disk comes, goes or moves.
+    pub version: u64,
+}
+
+#[derive(Clone)]
+pub(super) struct Member {
+    pub holder: Arc<Holder>,
+    pub run: u64,
+    /// Its worker is connected, and not silent.
+    pub live: bool,
+    pub draining: bool,
+    /// The catalog lists no copy that was missing when this run of its worker began.
+    pub reconciled: bool,
+    /// It remembers this commit, and the catalog does not.
+    pub ahead: Option<Stamp>,
+    /// Since when it has not been live, or has given no inventory.
+    pub missed_since: Option<Instant>,
+    pub failed_at: Option<Instant>,
+    pub retiring: bool,
+    /// The copies that the catalog lists on it.
+    pub files: u64,
+    pub bytes: Bytes,
+}
+
+impl Roster {
+    pub fn ahead(&self) -> impl Iterator<Item = (&Holder, Stamp)> {
+        self.members.values().filter_map(|member| Some((&*member.holder, member.ahead?)))
+    }
+
+    pub fn serves(&self, disk: DiskId) -> bool {
+        self.members.get(&disk).is_some_and(Member::serves)
+    }
+
+    /// The disks that may be given new copies, in the order of their ids.
+    pub fn writable(&self) -> Vec<Arc<Holder>> {
+        let writable =
+            self.members.values().filter(|it| it.serves() && !it.draining && !it.retiring);
+        writable.map(|member| member.holder.clone()).collect()
+    }
+
+    /// Says whether anything has changed.
+    fn follow(&mut self, workers: Vec<WorkerRow>) -> bool {
+        let live = workers.into_iter().filter(|worker| worker.state != "silent");
+        let mut live: BTreeMap<_, _> = live.map(|worker| (worker.disk.id, worker)).collect();
+        let before = self.version;
+        for (disk, member) in &mut self.members {
+            let worker = live.get(disk);
+            if worker.is_none_or(|worker| worker.disk.run == member.run) {
+                let now = (worker.is_some(), worker.is_some_and(|it| it.state == "draining"));
+                self.version += u64::from(now != (member.live, member.draining));
+                (member.live, member.draining) = now;
+                if live.remove(disk).is_none() {
+                    member.missed_since.get_or_insert_with(Instant::now);
+                }
+            }
+        }
+        for (disk, WorkerRow { name, address, disk: mount, .. }) in live {
+            let earlier = self.members.get(&disk);
+            let member = Member {
+                holder: Arc::new(Holder { disk, name, address }),
+                run: mount.run,
+                live: true,
+                draining: false,
+                reconciled: false,
+                ahead: earlier.and_then(|it| it.ahead),
+                missed_since: Some(
+                    earlier.and_then(|it| it.missed_since).unwrap_or(Instant::now()),
+                ),
+                failed_at: None,
+                retiring: false,
+                files: 0,
+                bytes: Bytes(0),
+            };
+            self.members.insert(disk, member);
+            self.version += 1;
+        }
+        self.version != before
+    }
+}
+
+impl Member {
+    pub fn serves(&self) -> bool {
+        self.live && self.reconciled
+    }
+
+    pub fn is_heard(&self) -> bool {
+        self.reconciled || self.ahead.is_some()
+    }
+
+    fn state(&self) -> &'static str {
+        match self {
+            Self { ahead: Some(_), .. } => "ahead of the catalog",
+            Self { reconciled: false, .. } => "joining",
+            Self { retiring: true, files: 0, .. } => "retired",
+            Self { retiring: true, .. } => "retiring",
+            _ => "active",
+        }
+    }
+}
+
+impl Storage {
+    pub(super) async fn follow_workers(self) {
+        loop {
+            let workers =
+                self.blocking(|it| Ok(it.look_at_workers().len() as u32)).await.unwrap_or(0);
+            tokio::time::sleep(LOOK_INTERVAL + LOOK_INTERVAL_A_WORKER * workers).await;
+        }
+    }
+
+    pub(super) fn look_at_workers(&self) -> Vec<WorkerRow> {
+        let _in_turn = self.0.looking.lock();
+        let workers = self.0.driver.workers();
+        if self.0.roster.send_if_modified(|roster| roster.follow(workers.clone())) {
+            self.0.round_wanted.notify_one();
+        }
+        workers
+    }
+
+    /// The rows of `system.workers`.
+    pub fn workers(&self) -> Vec<WorkerRow> {
+        let mut workers = self.look_at_workers();
+        let roster = self.0.roster.borrow();
+        for worker in &mut workers {
+            let Some(member) = roster.members.get(&worker.disk.id) else { continue };
+            (worker.stored_files, worker.stored_bytes) = (member.files, member.bytes);
+            if worker.state == "active" {
+                worker.state = member.state().into();
+            }
+        }
+        workers
+    }
+
+    /// Whether what is on the disk has been compared with the catalog.
+    pub fn has_heard_of(&self, disk: Mount) -> bool {
+        self.0
+            .roster
+            .borrow()
+            .members
+            .get(&disk.id)
+            .is_some_and(|it| it.run == disk.run && it.is_heard())
+    }
+
+    /// Waits until `ready`, for no longer than `patience`. Says whether it is.
+    pub(super) async fn await_roster(
+        &self,
+        patience: Duration,
+        ready: impl FnMut(&Roster) -> bool,
+    ) -> bool {
+        let mut roster = self.0.roster.subscribe();
+        tokio::time::timeout(patience, async { roster.wait_for(ready).await.is_ok() }).await
+            == Ok(true)
+    }
+}

@@ -1,0 +1,351 @@
+//! Asks every disk what it holds, has the keeper compare that with the catalog, and does as it says.
+//!
+//! The order of the reads is what makes a round safe beside writes:
+//!
+//! 1. The revision. Only a copy that was listed by then can be missed.
+//! 2. The inventories.
+//! 3. The epochs. A write that had ended by then cannot commit later.
+//! 4. The manifests. A file of such a write that is in none of them is an orphan.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use futures::future::join_all;
+use pivotwell_catalog::{Entry, Manifests, Relisting};
+use pivotwell_keeper::{DiskState, Epochs, Fate, FileState, Plan, Presence, Survey, Transfer};
+use pivotwell_protocol::{
+    DiskId, File, FileId, FileReply, FileRequest, Holder, Inventory, Result, Stamp, Urgency,
+};
+
+use super::Storage;
+use super::reading::file_of;
+use super::roster::Member;
+
+/// Between rounds, when nothing asks for one and when something does. A large cluster takes longer.
+const IDLE: Pause = Pause { least: Duration::from_secs(1), a_disk_micros: 10_000, costs: 20 };
+const BUSY: Pause = Pause { least: Duration::from_millis(5), a_disk_micros: 1_000, costs: 3 };
+/// A disk to which a transfer has failed is given no other for this long.
+const SHUNNED: Duration = Duration::from_secs(2);
+
+struct Pause {
+    least: Duration,
+    a_disk_micros: u64,
+    /// As a multiple of the time that the last round computed for.
+    costs: u32,
+}
+
+/// What the disks answered.
+struct Asked {
+    keeper: bool,
+    revision: u64,
+    members: BTreeMap<DiskId, Member>,
+    inventories: BTreeMap<DiskId, Inventory>,
+}
+
+/// What is left to do once the catalog has been changed.
+#[derive(Default)]
+struct Errands {
+    stamp: Option<Stamp>,
+    calls: BTreeMap<DiskId, Call>,
+    transfers: Vec<(Transfer, Arc<Holder>, Arc<File>)>,
+    /// The next round will have more to do.
+    more: bool,
+}
+
+/// To one disk.
+struct Call {
+    holder: Arc<Holder>,
+    inventory: u64,
+    is_behind: bool,
+    delete: Vec<FileId>,
+    set_aside: Vec<FileId>,
+}
+
+impl Storage {
+    pub(super) async fn run_rounds(self) {
+        loop {
+            let cost = self.round().await.unwrap_or_else(|error| {
+                tracing::warn!(%error, "stored files could not be looked after");
+                Duration::ZERO
+            });
+            let disks = self.0.roster.borrow().members.len() as u64;
+            let pause = |it: Pause| {
+                it.least.max(Duration::from_micros(it.a_disk_micros * disks)).max(cost * it.costs)
+            };
+            tokio::time::sleep(pause(BUSY)).await;
+            let _ = tokio::time::timeout(pause(IDLE), self.0.round_wanted.notified()).await;
+        }
+    }
+
+    /// Returns how long it computed for.
+    async fn round(&self) -> Result<Duration> {
+        let keeper = self.is_keeper();
+        let revision = self.blocking(move |storage| storage.prepare_round(keeper)).await?;
+        let members = self.0.roster.borrow().members.clone();
+        let asking = members.iter().filter(|(_, member)| member.live).map(
+            async |(&disk, member)| match self
+                .0
+                .workers
+                .ask(&member.holder, FileRequest::Inventory { fence: keeper })
+                .await
+            {
+                Ok(FileReply::Inventory(inventory)) => Some((disk, inventory)),
+                _ => None,
+            },
+        );
+        let inventories = join_all(asking).await.into_iter().flatten().collect();
+        let asked = Asked { keeper, revision, members, inventories };
+        let began = Instant::now();
+        let Errands { stamp, calls, transfers, more } =
+            self.blocking(|it| it.decide(asked)).await?;
+        let cost = began.elapsed();
+        join_all(calls.into_values().map(|call| self.make_call(call, stamp))).await;
+        for (transfer, target, file) in transfers {
+            self.0.underway.lock().insert(transfer);
+            tokio::spawn(self.clone().transfer(transfer, target, file));
+        }
+        if more {
+            self.0.round_wanted.notify_one();
+        }
+        Ok(cost)
+    }
+
+    fn decide(&self, mut asked: Asked) -> Result<Errands> {
+        let catalog = &self.0.catalog;
+        let underway = self.0.underway.lock().clone();
+        let epochs = catalog.epochs()?;
+        catalog.refresh()?;
+        let manifests = catalog.manifests()?;
+        self.note_answers(&mut asked, &epochs);
+        if self.check_catalog().is_err() {
+            self.note_reconciled(&asked, &manifests);
+            return Ok(Errands::default());
+        }
+        let mut errands = Errands::of_calls(&asked, &epochs);
+        let disks = self.disk_states(&mut asked, &manifests);
+        let (entries, files): (Vec<_>, Vec<_>) =
+            file_states(&manifests, &epochs, asked.revision).unzip();
+        let plan =
+            pivotwell_keeper::plan(&Survey { disks: &disks, files: &files, underway: &underway });
+        self.record(&plan, &entries, &asked, &manifests)?;
+        self.note_reconciled(&asked, &*catalog.manifests()?);
+        errands.more = !plan.relistings.is_empty();
+        if asked.keeper {
+            errands.add_removals(&plan, &epochs);
+            errands.transfers = self.routes(&plan, &entries, &manifests);
+        }
+        errands.calls.retain(|_, call| call.is_behind || call.removes());
+        if !errands.calls.is_empty() {
+            catalog.make_durable()?;
+        }
+        Ok(errands)
+    }
+
+    /// Notes who has answered, and who remembers a commit that the catalog lacks.
+    fn note_answers(&self, asked: &mut Asked, epochs: &Epochs) {
+        self.0.roster.send_modify(|roster| {
+            for (disk, member) in &mut roster.members {
+                let same_run = asked.members.get(disk).is_some_and(|it| it.run == member.run);
+                let Some(inventory) = asked.inventories.get(disk).filter(|_| same_run) else {
+                    member.missed_since.get_or_insert_with(Instant::now);
+                    member.ahead.take_if(|stamp| epochs.know(*stamp));
+                    continue;
+                };
+                let ahead = inventory.stamp.filter(|&stamp| !epochs.know(stamp));
+                if ahead.is_some() && member.ahead.is_none() {
+                    let worker = &member.holder.name;
+                    tracing::error!(worker, "the catalog is older than this worker's files");
+                }
+                (member.ahead, member.missed_since) = (ahead, None);
+            }
+            let current = |disk: &DiskId| asked.members[disk].run == roster.members[disk].run;
+            asked.inventories.retain(|disk, _| current(disk));
+            asked.members = roster.members.clone();
+        });
+    }
+
+    fn note_reconciled(&self, asked: &Asked, manifests: &Manifests) {
+        let mut held = BTreeMap::<DiskId, (u64, _)>::new();
+        let tables = manifests.tables.values().filter(|manifest| manifest.dropped.is_none());
+        for entry in tables.flat_map(|manifest| manifest.files()) {
+            for &disk in &entry.holders {
+                let (files, bytes) = held.entry(disk).or_default();
+                (*files, *bytes) = (*files + 1, entry.description.size + *bytes);
+            }
+        }
+        self.0.roster.send_modify(|roster| {
+            for (disk, member) in &mut roster.members {
+                let answered =
+                    asked.inventories.contains_key(disk) && asked.members[disk].run == member.run;
+                if answered && member.ahead.is_none() && !member.reconciled {
+                    member.reconciled = true;
+                    roster.version += 1;
+                }
+                member.retiring = manifests.disks.get(disk).is_some_and(|known| known.retiring);
+                (member.files, member.bytes) = held.get(disk).copied().unwrap_or_default();
+            }
+        });
+    }
+
+    /// Takes the copies out of the inventories.
+    fn disk_states(&self, asked: &mut Asked, manifests: &Manifests) -> BTreeMap<DiskId, DiskState> {
+        let Asked { members, inventories, .. } = asked;
+        let in_use: BTreeSet<_> =
+            inventories.keys().map(|it| members[it].holder.name.clone()).collect();
+        let all: BTreeSet<_> = members.keys().chain(manifests.disks.keys()).collect();
+        let states = all.into_iter().map(|disk| {
+            let (member, known) = (members.get(disk), manifests.disks.get(disk));
+            let name = member.map(|it| &it.holder.name).or(known.map(|it| &it.holder.name));
+            let missed_since = member.and_then(|it| it.missed_since).unwrap_or(self.0.started);
+            let presence = match inventories.get_mut(disk) {
+                Some(it) => {
+                    Presence::Present(Inventory { copies: std::mem::take(&mut it.copies), ..*it })
+                }
+                // Its worker has come back with another disk.
+                None if name.is_some_and(|name| in_use.contains(name)) => Presence::Gone,
+                None if missed_since.elapsed() < self.0.repair_after => Presence::Away,
+                None => Presence::Gone,
+            };
+            let retiring = known.is_some_and(|known| known.retiring);
+            let failed =
+                member.and_then(|it| it.failed_at).is_some_and(|at| at.elapsed() < SHUNNED);
+            let failing = failed || member.is_some_and(|it| it.draining);
+            (*disk, DiskState { presence, retiring, failing })
+        });
+        states.collect()
+    }
+
+    fn record(
+        &self,
+        plan: &Plan,
+        entries: &[(i64, &Entry)],
+        asked: &Asked,
+        all: &Manifests,
+    ) -> Result<()> {
+        let answered = asked.inventories.keys().map(|disk| asked.members[disk].holder.clone());
+        let is_news =
+            |it: &Arc<Holder>| all.disks.get(&it.disk).is_none_or(|known| known.holder != *it);
+        let seen: Vec<_> = answered.filter(is_news).collect();
+        let listed: BTreeSet<_> = entries.iter().flat_map(|(_, entry)| &entry.holders).collect();
+        let is_spent = |disk: &&DiskId| {
+            let since = asked.members.get(disk).map_or(Some(self.0.started), |it| it.missed_since);
+            let long_gone = since.is_some_and(|since| since.elapsed() > self.0.repair_after);
+            asked.keeper && long_gone && !listed.contains(disk) && !all.disks[disk].retiring
+        };
+        let gone: Vec<_> = all.disks.keys().filter(is_spent).copied().collect();
+        if !seen.is_empty() || !gone.is_empty() {
+            self.0.catalog.note_disks(&seen, &gone)?;
+        }
+        let relistings = plan.relistings.iter().map(|(position, holders)| {
+            let (table, Entry { id, changed, .. }) = entries[*position];
+            Relisting { table, file: *id, changed: *changed, holders: holders.clone() }
+        });
+        match plan.relistings.is_empty() {
+            true => Ok(()),
+            false => self.0.catalog.relist(&relistings.collect::<Vec<_>>()),
+        }
+    }
+
+    fn routes(
+        &self,
+        plan: &Plan,
+        entries: &[(i64, &Entry)],
+        manifests: &Manifests,
+    ) -> Vec<(Transfer, Arc<Holder>, Arc<File>)> {
+        let tables = self.0.catalog.tables();
+        let names: BTreeMap<_, _> = tables.iter().map(|it| (it.id, &it.definition.name)).collect();
+        let roster = self.0.roster.borrow();
+        let routes = plan.transfers.iter().filter_map(|&(position, transfer)| {
+            let (table, entry) = entries[position];
+            let mut file = file_of(names.get(&table)?, entry, manifests, &roster);
+            file.stored.as_mut()?.holders.sort_by_key(|holder| holder.disk != transfer.source);
+            Some((transfer, roster.members.get(&transfer.target)?.holder.clone(), Arc::new(file)))
+        });
+        routes.collect()
+    }
+
+    async fn make_call(&self, call: Call, stamp: Option<Stamp>) {
+        let (removes, Call { holder, inventory, is_behind, delete, set_aside }) =
+            (call.removes(), call);
+        let remember = stamp.filter(|_| is_behind).map(FileRequest::Remember);
+        let remove = removes.then_some(FileRequest::Remove { inventory, delete, set_aside });
+        for request in remember.into_iter().chain(remove) {
+            if let Err(error) = self.0.workers.ask(&holder, request).await {
+                return tracing::warn!(worker = holder.name, %error, "a disk could not be tidied");
+            }
+        }
+    }
+
+    async fn transfer(self, transfer: Transfer, target: Arc<Holder>, file: Arc<File>) {
+        let request = FileRequest::Keep { file: file.clone(), urgency: Urgency::Background };
+        let (file, worker) = (&file.location, &target.name);
+        match self.0.workers.ask(&target, request).await {
+            Ok(_) => {
+                tracing::debug!(file, worker, "made a copy");
+                self.0.round_wanted.notify_one();
+            }
+            Err(error) => {
+                tracing::warn!(file, worker, %error, detail = error.detail, "a copy could not be made");
+                self.0.roster.send_modify(|roster| {
+                    let failing = roster.members.entry(transfer.target);
+                    failing.and_modify(|member| member.failed_at = Some(Instant::now()));
+                });
+            }
+        }
+        self.0.underway.lock().remove(&transfer);
+    }
+}
+
+impl Errands {
+    fn of_calls(asked: &Asked, epochs: &Epochs) -> Self {
+        let stamp = epochs.stamp();
+        let calls = asked.inventories.iter().map(|(&disk, inventory)| {
+            let (holder, is_behind) =
+                (asked.members[&disk].holder.clone(), inventory.stamp < stamp);
+            let (delete, set_aside) = Default::default();
+            (disk, Call { holder, inventory: inventory.serial, is_behind, delete, set_aside })
+        });
+        Self { stamp, calls: calls.collect(), ..Self::default() }
+    }
+
+    fn add_removals(&mut self, plan: &Plan, epochs: &Epochs) {
+        let surplus = plan.surplus.iter().map(|&(disk, id)| (disk, id, Fate::Delete));
+        let strays = plan.strays.iter().map(|&(disk, id)| (disk, id, epochs.fate(id)));
+        for (disk, id, fate) in surplus.chain(strays) {
+            match (self.calls.get_mut(&disk), fate) {
+                (Some(call), Fate::Delete) => call.delete.push(id),
+                (Some(call), Fate::SetAside) => call.set_aside.push(id),
+                _ => {}
+            }
+        }
+    }
+}
+
+impl Call {
+    fn removes(&self) -> bool {
+        !self.delete.is_empty() || !self.set_aside.is_empty()
+    }
+}
+
+/// Every file that the catalog knows, with its table. `revision` is from before the disks were asked.
+fn file_states<'a>(
+    manifests: &'a Manifests,
+    epochs: &'a Epochs,
+    revision: u64,
+) -> impl Iterator<Item = ((i64, &'a Entry), FileState<'a>)> {
+    manifests.tables.iter().flat_map(move |(&table, manifest)| {
+        let oldest_read = epochs.oldest_read(table);
+        manifest.entries().map(move |entry| {
+            let state = FileState {
+                id: entry.id,
+                size: entry.description.size,
+                copies: manifest.layout.copies,
+                holders: &entry.holders,
+                tended: entry.changed <= revision && entry.replaced.or(manifest.dropped).is_none(),
+                released: entry.changed <= oldest_read,
+            };
+            ((table, entry), state)
+        })
+    })
+}

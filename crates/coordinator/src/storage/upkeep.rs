@@ -1,0 +1,106 @@
+//! The catalog's own upkeep, and what an administrator can ask for.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use pivotwell_protocol::{Error, Result, SqlState};
+
+use super::Storage;
+
+/// After this long without a report, a coordinator's writes are given up and its pins lapse.
+const SILENT_COORDINATOR: Duration = Duration::from_secs(10);
+const FOR_A_ROUND: Duration = Duration::from_secs(20);
+
+impl Storage {
+    /// The keeper first forgets the files that nothing needs any more, which makes them orphans.
+    /// Returns the revision after that.
+    pub(super) fn prepare_round(&self, keeper: bool) -> Result<u64> {
+        let catalog = &self.0.catalog;
+        catalog.refresh()?;
+        let (manifests, own) = (catalog.manifests()?, self.epoch());
+        if !keeper || !self.0.roster.borrow().members.values().any(|member| member.reconciled) {
+            return Ok(manifests.revision);
+        }
+        // A table shows here no later than its manifest does.
+        catalog.refresh()?;
+        let named: BTreeSet<_> = catalog.tables().iter().map(|table| table.id).collect();
+        if manifests.tables.iter().any(|(id, it)| it.dropped.is_none() && !named.contains(id)) {
+            catalog.note_dropped(own)?;
+            self.report()?;
+        }
+        let (epochs, manifests) = (catalog.epochs()?, catalog.manifests()?);
+        if epochs.0.iter().any(|(&id, epoch)| id != own && !epoch.closed) {
+            catalog.close_silent_epochs(own, SILENT_COORDINATOR)?;
+        }
+        for (&table, manifest) in &manifests.tables {
+            let oldest_read = epochs.oldest_read(table);
+            let unread = |since: Option<u64>| since.is_some_and(|since| since <= oldest_read);
+            if unread(manifest.dropped) {
+                catalog.purge_table(table)?;
+            } else if manifest.entries().any(|entry| unread(entry.replaced)) {
+                catalog.purge_replaced(table, oldest_read)?;
+            }
+        }
+        Ok(catalog.manifests()?.revision)
+    }
+
+    /// From now on the worker is given no copies, and those that it has move to the others. Or else
+    /// it takes its share again.
+    pub async fn set_retiring(&self, worker: String, retiring: bool) -> Result<()> {
+        self.await_disks().await?;
+        self.blocking(move |storage| {
+            let catalog = &storage.0.catalog;
+            catalog.refresh()?;
+            if retiring {
+                storage.check_can_do_without(&worker)?;
+            }
+            if !catalog.set_retiring(&worker, retiring)? {
+                return Err(Error::new(
+                    SqlState::UNDEFINED_OBJECT,
+                    format!("there is no worker \"{worker}\""),
+                )
+                .with_hint("SELECT name FROM system.workers lists the workers."));
+            }
+            storage.0.roster.send_modify(|roster| {
+                for member in roster.members.values_mut().filter(|it| it.holder.name == worker) {
+                    // It is not retired before a round has counted what it holds.
+                    (member.retiring, member.files) = (retiring, member.files.max(1));
+                }
+            });
+            storage.0.round_wanted.notify_one();
+            Ok(())
+        })
+        .await
+    }
+
+    fn check_can_do_without(&self, worker: &str) -> Result<()> {
+        let manifests = self.0.catalog.manifests()?;
+        let staying =
+            self.0.roster.borrow().writable().iter().filter(|it| it.name != worker).count();
+        let copies = |id| manifests.tables.get(&id).map_or(0, |manifest| manifest.layout.copies);
+        let Some(table) = self.0.catalog.tables().into_iter().find(|it| copies(it.id) > staying)
+        else {
+            return Ok(());
+        };
+        let (name, copies) = (&table.definition.name, copies(table.id));
+        let message =
+            format!("too few workers would be left for the {copies} copies of \"{name}\"");
+        Err(Error::new(SqlState::INSUFFICIENT_RESOURCES, message).with_hint("Add a worker first."))
+    }
+
+    /// Goes on with this catalog, though it lacks commits. Their files are set aside, not deleted.
+    pub async fn accept_catalog(&self) -> Result<()> {
+        match self.await_disks().await {
+            Err(error) if error.state == SqlState::NOT_IN_PREREQUISITE_STATE => {}
+            nothing_to_accept => return nothing_to_accept,
+        }
+        let ahead: Vec<_> = self.0.roster.borrow().ahead().map(|(_, stamp)| stamp).collect();
+        self.blocking(move |it| it.0.catalog.accept_as_latest(it.epoch(), &ahead)).await?;
+        self.0.round_wanted.notify_one();
+        self.await_roster(FOR_A_ROUND, |it| {
+            it.members.values().all(|it| it.reconciled || !it.live)
+        })
+        .await;
+        Ok(())
+    }
+}

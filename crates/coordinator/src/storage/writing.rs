@@ -1,0 +1,163 @@
+//! Turns the files of a write into a part of a table, all at once or not at all.
+//!
+//! 1. Each holder is asked whether it still has its copies, since a long write outlives disks. Those
+//!    that are gone are made again.
+//! 2. The catalog commits.
+//! 3. The holders are told of the commit, so that no older catalog can take the files for orphans.
+//!
+//! Only then is the client answered. A write that ends in any other way leaves only orphans.
+
+use std::collections::{BTreeMap, HashSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use futures::{StreamExt, TryStreamExt, stream};
+use pivotwell_catalog::Change;
+use pivotwell_protocol::{
+    DiskId, Error, File, FileId, FileReply, FileRequest, Holder, Result, SqlState, Stored,
+    TableTarget, Target, Urgency, WriteId, WrittenFile,
+};
+use rand::seq::IndexedRandom;
+
+use super::Storage;
+
+/// A worker that restarts is back within this time.
+const FOR_ENOUGH_WORKERS: Duration = Duration::from_secs(3);
+const COPIES_AT_ONCE: usize = 32;
+/// How many disks are asked to take a copy before the write gives up.
+const DISKS_TRIED: usize = 8;
+
+/// While it lives, nobody deletes its files.
+pub struct Write {
+    storage: Storage,
+    target: TableTarget,
+}
+
+impl Storage {
+    /// Fails if there are too few workers for `copies`.
+    pub async fn begin_write(&self, table: &str, copies: usize) -> Result<Write> {
+        self.await_disks().await?;
+        self.await_roster(FOR_ENOUGH_WORKERS, |roster| roster.writable().len() >= copies).await;
+        let disks = self.0.roster.borrow().writable();
+        if disks.len() < copies {
+            return Err(too_few_workers(table, copies, disks.len()));
+        }
+        let mut writes = self.0.writes.lock();
+        let write = WriteId { epoch: writes.epoch, number: writes.next };
+        writes.next += 1;
+        writes.open.insert(write.number);
+        let target = TableTarget { write, table: table.to_owned(), copies, disks };
+        Ok(Write { storage: self.clone(), target })
+    }
+}
+
+impl Write {
+    pub fn target(&self) -> Target {
+        Target::Table(self.target.clone())
+    }
+
+    /// Makes sure that each file has its copies now. It changes no table, so it may be interrupted.
+    pub async fn secure(&self, files: &mut [WrittenFile]) -> Result<()> {
+        let asking = by_holder(files).into_values().map(async |(holder, ids)| {
+            let live = self.storage.0.roster.borrow().members.get(&holder.disk).cloned();
+            let lacking = match live.filter(|member| member.live) {
+                Some(member) => {
+                    self.ask(&member.holder, FileRequest::Lacks(ids.clone())).await.ok()
+                }
+                None => None,
+            };
+            let lacking = if let Some(FileReply::Lacking(some)) = lacking { some } else { ids };
+            lacking.into_iter().map(move |id| (id, holder.disk))
+        });
+        let lost: HashSet<_> = join_all(asking).await.into_iter().flatten().collect();
+        let mut short = Vec::new();
+        for written in files {
+            let before = Arc::new(written.file.clone());
+            let Some(stored) = &mut written.file.stored else { continue };
+            stored.holders.retain(|holder| !lost.contains(&(stored.id, holder.disk)));
+            if stored.holders.len() < self.target.copies {
+                short.push(self.copy_again(before, stored));
+            }
+        }
+        stream::iter(short).buffer_unordered(COPIES_AT_ONCE).try_collect().await
+    }
+
+    async fn copy_again(&self, file: Arc<File>, stored: &mut Stored) -> Result<()> {
+        let TableTarget { table, copies, .. } = &self.target;
+        let mut disks = self.storage.0.roster.borrow().writable();
+        let mut failure = too_few_workers(table, *copies, disks.len());
+        disks.retain(|disk| stored.holders.iter().all(|holder| holder.disk != disk.disk));
+        let tried: Vec<_> = disks.sample(&mut rand::rng(), DISKS_TRIED + copies).cloned().collect();
+        for disk in tried {
+            let request = FileRequest::Keep { file: file.clone(), urgency: Urgency::Statement };
+            match self.ask(&disk, request).await {
+                Ok(_) => stored.holders.push(disk),
+                Err(error) if error.state == SqlState::CONNECTION_FAILURE => {}
+                Err(error) => failure = error,
+            }
+            if stored.holders.len() == *copies {
+                return Ok(());
+            }
+        }
+        Err(failure
+            .with_hint("Workers failed during the write. Nothing has changed: run it again."))
+    }
+
+    /// Goes on to its end, whether or not anyone waits.
+    pub async fn commit(self, change: Change, files: Vec<WrittenFile>) -> Result<()> {
+        let committing = tokio::spawn(async move {
+            let (mut holders, epoch) = (by_holder(&files), self.target.write.epoch);
+            // A new table has no files yet, and must be missed all the same.
+            for disk in
+                self.target.disks.iter().take(self.target.copies).filter(|_| files.is_empty())
+            {
+                holders.insert(disk.disk, (disk.clone(), Vec::new()));
+            }
+            let committing = self.storage.blocking(move |storage| {
+                storage.check_catalog()?;
+                let grown = |before: &_| pivotwell_sql::tables::grown(before, &change, &files);
+                storage.0.catalog.commit_write(epoch, &change, &files, grown)
+            });
+            let told = FileRequest::Remember(committing.await?);
+            join_all(holders.values().map(|(holder, _)| self.ask(holder, told.clone()))).await;
+            Ok(())
+        });
+        committing.await.map_err(Error::internal)?
+    }
+
+    async fn ask(&self, holder: &Holder, request: FileRequest) -> Result<FileReply> {
+        self.storage.0.workers.ask(holder, request).await
+    }
+}
+
+impl Drop for Write {
+    fn drop(&mut self) {
+        let (WriteId { epoch, number }, mut writes) =
+            (self.target.write, self.storage.0.writes.lock());
+        if writes.epoch == epoch {
+            writes.open.remove(&number);
+        }
+    }
+}
+
+fn by_holder(files: &[WrittenFile]) -> BTreeMap<DiskId, (Arc<Holder>, Vec<FileId>)> {
+    let mut held = BTreeMap::new();
+    for stored in files.iter().filter_map(|written| written.file.stored.as_ref()) {
+        for holder in &stored.holders {
+            held.entry(holder.disk)
+                .or_insert_with(|| (holder.clone(), Vec::new()))
+                .1
+                .push(stored.id);
+        }
+    }
+    held
+}
+
+fn too_few_workers(table: &str, copies: usize, active: usize) -> Error {
+    let message =
+        format!("too few workers for the {copies} copies of \"{table}\": {active} active");
+    Error::new(SqlState::INSUFFICIENT_RESOURCES, message).with_hint(
+        "Each copy needs a worker of its own. Start more, or create the table WITH (copies = 1).",
+    )
+}

@@ -1,0 +1,78 @@
+//! What may be deleted, judging by what every coordinator has said that it is doing.
+//!
+//! Nothing is deleted for being unknown. The catalog must know that the file's write has ended, and
+//! must know the last commit that the file's disk was told of.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use pivotwell_protocol::{EpochId, FileId, Stamp};
+use serde::{Deserialize, Serialize};
+
+/// What one coordinator says of itself. It stays true until the coordinator says something else.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Activity {
+    /// All of its writes with lower numbers have ended, but for the `open` ones.
+    pub next_write: u64,
+    pub open: BTreeSet<u64>,
+    /// It reads no table as of an earlier revision, but for the `pinned` ones.
+    pub horizon: u64,
+    pub pinned: BTreeMap<i64, u64>,
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct Epoch {
+    /// The revision of its last commit, or 0.
+    pub committed: u64,
+    /// It can commit nothing more.
+    pub closed: bool,
+    /// The catalog was restored, and may not know all that it committed.
+    pub doubted: bool,
+    pub activity: Activity,
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct Epochs(pub BTreeMap<EpochId, Epoch>);
+
+/// What becomes of a file that is in no manifest.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Fate {
+    /// Its write may yet commit.
+    Wait,
+    Delete,
+    /// It may have been confirmed, by a catalog that is lost.
+    SetAside,
+}
+
+impl Epochs {
+    /// The last commit.
+    pub fn stamp(&self) -> Option<Stamp> {
+        let stamps = self.0.iter().map(|(&epoch, it)| Stamp { revision: it.committed, epoch });
+        stamps.filter(|stamp| stamp.revision > 0).max()
+    }
+
+    /// If not, the catalog is older than the disk that remembers this commit, or is another's.
+    pub fn know(&self, stamp: Stamp) -> bool {
+        self.0.get(&stamp.epoch).is_some_and(|it| it.doubted || it.committed >= stamp.revision)
+    }
+
+    /// No query reads the table as of an earlier revision, and none will.
+    pub fn oldest_read(&self, table: i64) -> u64 {
+        let open = self.0.values().filter(|epoch| !epoch.closed).map(|epoch| &epoch.activity);
+        let oldest =
+            open.map(|it| it.pinned.get(&table).map_or(it.horizon, |&at| at.min(it.horizon)));
+        oldest.min().unwrap_or(0)
+    }
+
+    /// The manifests in which the file was not found must have been read after these epochs.
+    pub fn fate(&self, file: FileId) -> Fate {
+        let Some(epoch) = self.0.get(&file.write.epoch) else { return Fate::SetAside };
+        let Activity { next_write, open, .. } = &epoch.activity;
+        let ended = file.write.number < *next_write && !open.contains(&file.write.number);
+        match epoch {
+            _ if ended => Fate::Delete,
+            Epoch { doubted: true, .. } => Fate::SetAside,
+            Epoch { closed: true, .. } => Fate::Delete,
+            _ => Fate::Wait,
+        }
+    }
+}

@@ -1,0 +1,205 @@
+//! `CREATE TABLE`, with columns or with a query. Either way a query says what the columns are.
+
+use std::ops::ControlFlow;
+use std::sync::Arc;
+
+use arrow::datatypes::{DataType, Field, IntervalUnit, Schema};
+use datafusion::sql::parser::Statement;
+use datafusion::sql::sqlparser::ast::helpers::stmt_create_table::CreateTableBuilder;
+use datafusion::sql::sqlparser::ast::{
+    self, ColumnDef, ColumnOption, CreateTable, CreateTableOptions, Expr, Ident, SqlOption,
+    TableConstraint,
+};
+use itertools::Itertools;
+use pivotwell_catalog::{ColumnRule, Layout, TableDefinition};
+use pivotwell_protocol::{Error, Result, SqlState};
+
+use super::ddl::{count, parse_name, unsupported};
+use super::schema::column_type;
+
+const DEFAULT_COPIES: usize = 2;
+
+pub struct Creation {
+    pub name: String,
+    pub if_not_exists: bool,
+    pub replace: bool,
+    /// Otherwise the query is only there for its columns.
+    pub has_rows: bool,
+    pub copies: usize,
+    /// Those that the statement lists. The query names the rest.
+    columns: Vec<(String, ColumnRule)>,
+}
+
+impl Creation {
+    pub fn of(mut create: CreateTable) -> Result<(Self, Box<ast::Query>)> {
+        check_clauses(&create)?;
+        let keys: Vec<_> = create.constraints.iter().map(required_by).flatten_ok().try_collect()?;
+        let columns = create.columns.iter().map(|column| {
+            let (name, mut rule) = (folded(&column.name), rule(column)?);
+            rule.required |= keys.contains(&name);
+            Ok((name, rule))
+        });
+        let creation = Self {
+            name: parse_name(&create.name)?,
+            if_not_exists: create.if_not_exists,
+            replace: create.or_replace,
+            has_rows: create.query.is_some(),
+            copies: copies(&create.table_options)?,
+            columns: columns.collect::<Result<_>>()?,
+        };
+        let is_typed = |column: &ColumnDef| column.data_type != ast::DataType::Unspecified;
+        let query = match create.query.take() {
+            Some(_) if create.columns.iter().any(is_typed) => {
+                return Err(unsupported("CREATE TABLE … AS with the columns' types")
+                    .with_hint("Cast the values in the query."));
+            }
+            Some(query) => query,
+            None if create.columns.is_empty() => {
+                return Err(unsupported("a table without columns"));
+            }
+            None => no_rows(&create.columns)?,
+        };
+        Ok((creation, query))
+    }
+
+    /// `query` has the names and the types of the query's columns.
+    pub fn define(&self, query: &Schema) -> Result<(TableDefinition, Layout)> {
+        if self.columns.len() > query.fields().len() {
+            return Err(Error::new(SqlState::SYNTAX_ERROR, "too many column names were specified"));
+        }
+        let (mut fields, mut rules) = (Vec::new(), Vec::new());
+        for (position, field) in query.fields().iter().enumerate() {
+            let unlisted = || (field.name().clone(), ColumnRule::default());
+            let (name, rule) = self.columns.get(position).cloned().unwrap_or_else(unlisted);
+            if fields.iter().any(|earlier: &Field| *earlier.name() == name) {
+                let message = format!("column \"{name}\" specified more than once");
+                return Err(Error::new(SqlState::DUPLICATE_COLUMN, message));
+            }
+            fields.push(Field::new(&name, stored_type(&name, field.data_type())?, true));
+            rules.push(rule);
+        }
+        let definition = TableDefinition::stored(self.name.clone(), Arc::new(Schema::new(fields)));
+        Ok((definition, Layout { copies: self.copies, rules }))
+    }
+}
+
+/// Refuses all that other systems allow here, rather than ignore it.
+fn check_clauses(create: &CreateTable) -> Result<()> {
+    if create.temporary {
+        return Err(unsupported("a TEMPORARY table"));
+    }
+    let understood = CreateTableBuilder::new(create.name.clone())
+        .or_replace(create.or_replace)
+        .if_not_exists(create.if_not_exists)
+        .columns(create.columns.clone())
+        .constraints(create.constraints.clone())
+        .table_options(create.table_options.clone())
+        .query(create.query.clone());
+    match understood.build().to_string() == create.to_string() {
+        true => Ok(()),
+        false => Err(unsupported("this form of CREATE TABLE").with_hint(
+            "Write CREATE TABLE t (columns) or CREATE TABLE t AS query. Either takes WITH (copies = n).",
+        )),
+    }
+}
+
+fn copies(options: &CreateTableOptions) -> Result<usize> {
+    let options = match options {
+        CreateTableOptions::None => &[][..],
+        CreateTableOptions::With(options) => options,
+        other => return Err(unsupported(&other.to_string())),
+    };
+    let invalid = |message| {
+        Error::new(SqlState::INVALID_PARAMETER_VALUE, message)
+            .with_hint("A stored table takes WITH (copies = n), where n is 1 or more.")
+    };
+    options.iter().try_fold(DEFAULT_COPIES, |_, option| match option {
+        SqlOption::KeyValue { key, value } if folded(key) == "copies" => {
+            let copies = count("copies", value).ok().filter(|&copies| copies > 0);
+            copies.map(|it| it as usize).ok_or_else(|| invalid(format!("invalid copies: {value}")))
+        }
+        _ => Err(invalid(format!("unrecognized parameter \"{option}\""))),
+    })
+}
+
+/// Keys are taken as documentation, as in other warehouses. Only their `NOT NULL` is enforced.
+fn rule(column: &ColumnDef) -> Result<ColumnRule> {
+    let mut rule = ColumnRule::default();
+    for option in column.options.iter().map(|definition| &definition.option) {
+        match option {
+            ColumnOption::NotNull | ColumnOption::PrimaryKey(_) => rule.required = true,
+            ColumnOption::Default(value) => rule.default = Some(default(value)?),
+            ColumnOption::Null | ColumnOption::Unique(_) | ColumnOption::ForeignKey(_) => {}
+            other => return Err(unsupported(&format!("the column option {other}"))),
+        }
+    }
+    Ok(rule)
+}
+
+fn required_by(constraint: &TableConstraint) -> Result<Vec<String>> {
+    match constraint {
+        TableConstraint::PrimaryKey(key) => {
+            let names = key.columns.iter().filter_map(|key| match &key.column.expr {
+                Expr::Identifier(name) => Some(folded(name)),
+                _ => None,
+            });
+            Ok(names.collect())
+        }
+        TableConstraint::Unique(_) | TableConstraint::ForeignKey(_) => Ok(Vec::new()),
+        other => Err(unsupported(&format!("the constraint {other}"))),
+    }
+}
+
+fn default(value: &Expr) -> Result<String> {
+    let reads_rows =
+        |it: &Expr| matches!(it, Expr::Subquery(_) | Expr::InSubquery { .. } | Expr::Exists { .. });
+    let found = ast::visit_expressions(value, |part| match reads_rows(part) {
+        true => ControlFlow::Break(()),
+        false => ControlFlow::Continue(()),
+    });
+    if found.is_break() { Err(unsupported("a subquery in DEFAULT")) } else { Ok(value.to_string()) }
+}
+
+/// A query with these columns. Planning it also checks their defaults.
+fn no_rows(columns: &[ColumnDef]) -> Result<Box<ast::Query>> {
+    let values = columns.iter().enumerate().map(|(position, column)| {
+        let default = rule(column)?.default.unwrap_or_else(|| "NULL".into());
+        Ok(format!("CAST({default} AS {}) AS c{position}", column.data_type))
+    });
+    query(&format!("SELECT {}", values.collect::<Result<Vec<_>>>()?.join(", ")))
+}
+
+pub(super) fn query(sql: &str) -> Result<Box<ast::Query>> {
+    let unplaced = |error| Error { position: None, ..error };
+    match pivotwell_dialect::parse(sql).map_err(unplaced)?.pop() {
+        Some(Statement::Statement(statement)) => match *statement {
+            ast::Statement::Query(query) => Ok(query),
+            _ => Err(Error::internal(format!("{sql} is no query"))),
+        },
+        _ => Err(Error::internal(format!("{sql} is no query"))),
+    }
+}
+
+fn stored_type(column: &str, data_type: &DataType) -> Result<DataType> {
+    fn fits_parquet(data_type: &DataType) -> bool {
+        match data_type {
+            DataType::Interval(IntervalUnit::MonthDayNano) | DataType::Union(..) => false,
+            DataType::List(item) | DataType::Map(item, _) => fits_parquet(item.data_type()),
+            DataType::Struct(fields) => {
+                !fields.is_empty() && fields.iter().all(|it| fits_parquet(it.data_type()))
+            }
+            _ => true,
+        }
+    }
+    match column_type(data_type) {
+        DataType::Null => Ok(DataType::Utf8View),
+        stored if fits_parquet(&stored) => Ok(stored),
+        other => Err(unsupported(&format!("storing column \"{column}\" of type {other}"))
+            .with_hint("Parquet has no such type. Store an interval as extract(epoch FROM it).")),
+    }
+}
+
+/// A name as PostgreSQL reads it.
+pub(super) fn folded(name: &Ident) -> String {
+    if name.quote_style.is_some() { name.value.clone() } else { name.value.to_lowercase() }
+}

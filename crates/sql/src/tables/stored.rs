@@ -1,0 +1,91 @@
+//! Stored tables, as SQL sees them: where their files are asked for, and what a write adds.
+
+use std::sync::Arc;
+
+use arrow::datatypes::{Field, Schema, SchemaRef};
+use datafusion::datasource::provider_as_source;
+use datafusion::logical_expr::LogicalPlanBuilder;
+use futures::future::BoxFuture;
+use pivotwell_catalog::{Change, Layout, Statistics, Table};
+use pivotwell_dialect::to_error;
+use pivotwell_planner::query::ListedFile;
+use pivotwell_protocol::{Bytes, Error, FileId, Result, Rows, SqlState, WrittenFile};
+
+use super::{ExternalTable, Tables};
+use crate::lower::{Lowered, lower};
+use crate::statistics;
+
+/// What knows the files of stored tables, and who holds them.
+pub trait StoredFiles: Send + Sync {
+    /// The files of each table, all as of one moment. None is deleted while any is held.
+    fn pin(&self, tables: Vec<Arc<Table>>) -> BoxFuture<'_, Result<Vec<Vec<ListedFile>>>>;
+
+    /// Fails if stored tables must not be touched.
+    fn check(&self) -> BoxFuture<'_, Result<()>>;
+
+    /// It may wait for the catalog.
+    fn count(&self, table: &Table) -> Result<FileCounts>;
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct FileCounts {
+    pub files: u64,
+    pub under_replicated: u64,
+    /// Of a stored table: how many copies each file should have, and the size of one of each.
+    pub copies: Option<u64>,
+    pub bytes: Option<Bytes>,
+}
+
+impl Tables {
+    /// Until this is called, there are no stored tables to read.
+    pub fn find_stored_files_with(&self, stored: Arc<dyn StoredFiles>) {
+        self.0.stored.get_or_init(|| stored);
+    }
+
+    pub(super) fn stored(&self) -> Result<&dyn StoredFiles> {
+        let stored = self.0.stored.get().map(Arc::as_ref);
+        stored.ok_or_else(|| Error::internal("stored tables are not served here"))
+    }
+
+    pub(super) async fn pin_stored(&self, tables: Vec<Arc<Table>>) -> Result<Vec<ExternalTable>> {
+        if tables.is_empty() {
+            return Ok(Vec::new());
+        }
+        let files = self.stored()?.pin(tables.clone()).await?;
+        Ok(tables.into_iter().zip(files).map(|(it, files)| ExternalTable::new(it, files)).collect())
+    }
+
+    /// A query for all rows of these files of a stored table. It fails if the table lacks one.
+    pub async fn rows_of(&self, table: Arc<Table>, wanted: &[FileId]) -> Result<Lowered> {
+        let mut files = self.stored()?.pin(vec![table.clone()]).await?.concat();
+        files.retain(|it| it.file.stored.as_ref().is_some_and(|it| wanted.contains(&it.id)));
+        if files.len() != wanted.len() {
+            return Err(Error::new(
+                SqlState::SERIALIZATION_FAILURE,
+                "the table has other files now",
+            ));
+        }
+        let source = provider_as_source(Arc::new(ExternalTable::new(table, files)));
+        let plan = LogicalPlanBuilder::scan("files", source, None).and_then(|it| it.build());
+        lower(&plan.map_err(to_error)?, &self.0.base).await
+    }
+}
+
+/// The schema of a table's files. It says which columns take no NULL.
+pub fn file_schema(table: &Schema, layout: &Layout) -> SchemaRef {
+    let fields = table.fields().iter().zip(&layout.rules);
+    let fields = fields.map(|(field, rule)| Field::clone(field).with_nullable(!rule.required));
+    Arc::new(Schema::new(fields.collect::<Vec<_>>()))
+}
+
+/// A table's statistics, once `files` are part of it. What `ANALYZE` found is kept, and scaled.
+pub fn grown(before: &Statistics, change: &Change, files: &[WrittenFile]) -> Statistics {
+    let rows: Rows = files.iter().map(WrittenFile::rows).sum();
+    let schema = &change.definition().schema;
+    if before.rows.0 > 0 {
+        return statistics::resize(before, Some(Rows(before.rows.0.saturating_add(rows.0))), None);
+    }
+    let of_column =
+        |column| files.iter().filter_map(|it| it.value_bytes.get(column).copied()).sum();
+    statistics::from_footers(schema, rows, (0..schema.fields().len()).map(of_column))
+}
