@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use chrono::Utc;
-use pivotwell_protocol::{QueryId, Result};
+use pivotwell_protocol::{Error, QueryId, Result};
 
 use crate::{Catalog, Durability, values};
 
@@ -30,18 +30,24 @@ impl Catalog {
     /// Replaces earlier pictures of the same queries.
     pub fn save_pictures(&self, pictures: &[SavedPicture]) -> Result<()> {
         let now = Utc::now();
+        let row = |it: &SavedPicture| {
+            let packed = zstd::bulk::compress(it.json.as_bytes(), 1).map_err(Error::internal)?;
+            Ok(values![it.query, it.notable, now, packed])
+        };
+        let rows = pictures.iter().map(row).collect::<Result<Vec<_>>>()?;
         self.database().write_rows(Durability::Soon, |db| {
             let saving = "INSERT INTO pictures VALUES ($1, $2, $3, $4) ON CONFLICT (query_id)
                  DO UPDATE SET notable = excluded.notable, saved_at = excluded.saved_at,
                      json = excluded.json";
-            let rows = pictures.iter().map(|it| values![it.query, it.notable, now, it.json]);
             db.execute_each(saving, rows).map(drop)
         })
     }
 
     pub fn picture(&self, query: QueryId) -> Result<Option<String>> {
         let reading = "SELECT json FROM pictures WHERE query_id = $1";
-        self.database().read(|db| db.value(reading, &values![query]))
+        let packed = self.database().read(|db| db.value::<Vec<u8>>(reading, &values![query]))?;
+        let unpack = |packed: Vec<u8>| std::io::read_to_string(zstd::Decoder::new(&*packed)?);
+        packed.map(unpack).transpose().map_err(Error::internal)
     }
 
     /// Returns how many queries it has removed.

@@ -6,7 +6,7 @@ CREATE TABLE pictures (
     query_id BIGINT PRIMARY KEY,
     notable  BIGINT NOT NULL,
     saved_at BIGINT NOT NULL,
-    json     TEXT NOT NULL
+    json     BYTEA NOT NULL -- compressed with Zstandard
 );
 
 CREATE INDEX pictures_by_time ON pictures (notable, saved_at);
