@@ -2,6 +2,8 @@ import { type PlotOptions, plot } from "@observablehq/plot";
 import { useEffect, useRef, useState } from "react";
 import { useWidth } from "./useWidth";
 
+export const TIP = { lineHeight: 1.35, lineWidth: 30, stroke: "var(--faint)" };
+
 /** An Observable Plot as wide as its place. It holds still while the pointer is reading it. */
 export function Chart({ options }: { options: (width: number) => PlotOptions }) {
   const place = useRef<HTMLDivElement>(null);

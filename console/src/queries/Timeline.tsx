@@ -4,7 +4,7 @@ import * as Plot from "@observablehq/plot";
 import { useCallback } from "react";
 import type { AttemptSpan, Fault, Picture, Pivot, StageSpan } from "../api/types";
 import { duration, exact, plural } from "../format";
-import { Chart } from "../parts/Chart";
+import { Chart, TIP } from "../parts/Chart";
 import { Legend } from "../parts/Controls";
 import { nameOf } from "../plan/pivots";
 
@@ -99,7 +99,9 @@ function gather(pivots: Pivot[], beganAt: number, near: number) {
 }
 
 function chart({ timeline, began_at }: Picture, pivots: Pivot[], width: number): Plot.PlotOptions {
-  const stages = bandsOf(timeline.stages.toSorted((a, b) => a.launched - b.launched));
+  const firstAttempt = ({ id, launched }: StageSpan) =>
+    timeline.attempts.find((attempt) => attempt.stage === id)?.began ?? launched;
+  const stages = bandsOf(timeline.stages.toSorted((a, b) => firstAttempt(a) - firstAttempt(b)));
   const bars = stages.flatMap((stage, band) =>
     pack(
       timeline.attempts.filter((attempt) => stage.ids.includes(attempt.stage)),
@@ -166,7 +168,10 @@ function chart({ timeline, began_at }: Picture, pivots: Pivot[], width: number):
         fill: "var(--bad)",
         title: describe,
       }),
-      Plot.tip(bars, Plot.pointer({ x1: "began", x2: "ended", y1: "top", y2: "bottom", title })),
+      Plot.tip(
+        bars,
+        Plot.pointer({ x1: "began", x2: "ended", y1: "top", y2: "bottom", title, ...TIP }),
+      ),
     ],
   };
 }

@@ -3,7 +3,7 @@
 import * as Plot from "@observablehq/plot";
 import { useCallback, useState } from "react";
 import { bytes, percent } from "../format";
-import { Chart } from "../parts/Chart";
+import { Chart, TIP } from "../parts/Chart";
 import { Choice, Legend } from "../parts/Controls";
 import { memoryShare, peakShare, slotShare, type Worker } from "./worker";
 
@@ -42,7 +42,7 @@ export function WorkerMap({ workers }: { workers: Worker[] }) {
         padding: 0.14,
         x: { domain: [...Array(across).keys()] },
         color: { type: "identity" },
-        marks: [Plot.cell(workers, { x, y, fill, rx: 3, title: describe, tip: true })],
+        marks: [Plot.cell(workers, { x, y, fill, rx: 3, title: describe, tip: TIP })],
       };
     },
     [workers, measure],
