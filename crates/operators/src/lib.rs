@@ -11,3 +11,4 @@ pub mod scan;
 pub mod sketch;
 pub mod storage;
 pub mod write;
+pub mod zones;

@@ -5,9 +5,13 @@
 
 use arrow::array::{Array, ArrayRef};
 use datafusion::common::Result;
-use pivotwell_protocol::{ColumnId, Distinct, MAX_HEAVY_HITTERS, Rows, Sketch};
+use pivotwell_protocol::{ColumnId, Distinct, MAX_HEAVY_HITTERS, Rows, Sketch, Span};
 
 use crate::hash::hash_rows;
+use crate::zones;
+
+/// Beyond this many texts, finding their extremes would cost more than it is likely to save.
+const MOST_TEXTS_FOR_A_SPAN: u64 = 10_000;
 
 /// When the sample is this large, half of it is dropped and sampling slows by half.
 const MAX_SAMPLE: usize = 4096;
@@ -24,6 +28,7 @@ pub struct Sketcher {
     nulls: u64,
     values: u64,
     distinct: Distinct,
+    span: Span,
     /// One value, chosen at random, from every `stride` in a row.
     sample: Vec<u64>,
     stride: u64,
@@ -40,6 +45,7 @@ impl Sketcher {
             nulls: 0,
             values: 0,
             distinct: Distinct::default(),
+            span: Span::NONE,
             sample: Vec::new(),
             stride: 1,
             next_sampled: 0,
@@ -51,13 +57,13 @@ impl Sketcher {
     pub fn update(&mut self, array: &ArrayRef) -> Result<()> {
         let mut hashes = std::mem::take(&mut self.hashes);
         hash_rows(std::slice::from_ref(array), array.len(), &mut hashes)?;
-        self.update_hashed(array, &hashes);
+        let updated = self.update_hashed(array, &hashes);
         self.hashes = hashes;
-        Ok(())
+        updated
     }
 
     /// For a caller that already has the [`hash_rows`] of `array` alone.
-    pub fn update_hashed(&mut self, array: &dyn Array, hashes: &[u64]) {
+    pub fn update_hashed(&mut self, array: &ArrayRef, hashes: &[u64]) -> Result<()> {
         match array.logical_nulls().filter(|nulls| nulls.null_count() > 0) {
             Some(nulls) => {
                 self.nulls += nulls.null_count() as u64;
@@ -65,6 +71,9 @@ impl Sketcher {
             }
             None => self.insert(hashes),
         }
+        let costly = array.data_type().is_string() && self.values > MOST_TEXTS_FOR_A_SPAN;
+        self.span = self.span.and(if costly { Span::ALL } else { zones::of_array(array)? });
+        Ok(())
     }
 
     fn insert(&mut self, hashes: &[u64]) {
@@ -106,7 +115,8 @@ impl Sketcher {
             .collect();
         heavy.sort_by_key(|&(_, rows)| std::cmp::Reverse(rows));
         heavy.truncate(MAX_HEAVY_HITTERS);
-        Sketch { column: self.column, nulls: Rows(self.nulls), distinct: self.distinct, heavy }
+        let Self { column, distinct, span, .. } = self;
+        Sketch { column, nulls: Rows(self.nulls), distinct, span, heavy }
     }
 }
 

@@ -25,6 +25,7 @@ pub mod query;
 mod relay;
 mod remainder;
 mod scout;
+mod skipping;
 mod slicing;
 mod stage;
 #[cfg(test)]

@@ -92,6 +92,11 @@ impl Pipeline {
         }
     }
 
+    /// The part of [`Self::work`] that is spent on every input row, whether or not it passes.
+    pub fn reading(&self, facts: &Facts) -> f64 {
+        cost::scan(1.0, facts.width(&self.source_columns))
+    }
+
     /// Whether it only reads sealed blocks.
     pub fn is_bare(&self) -> bool {
         self.steps.is_empty() && matches!(self.source.origin, Origin::Sealed { .. })

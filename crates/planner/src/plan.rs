@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use pivotwell_protocol::{
     Blocks, Bytes, ColumnId, ExchangeId, ExprId, FileRows, JoinId, JoinKey, JoinKind, Layout,
-    Marks, Operator, RuntimeFilter, Side, Size, StageId, Strategy, TableId,
+    Marks, Operator, RuntimeFilter, Side, Size, StageId, Strategy, TableId, Zone,
 };
 
 use crate::legality;
@@ -68,6 +68,9 @@ pub struct Scan {
 pub struct Extent {
     pub rows: FileRows,
     pub bytes: Bytes,
+    /// Those of its file, and its place among them.
+    pub zones: Arc<[Zone]>,
+    pub row_group: usize,
 }
 
 #[derive(Clone, Debug)]

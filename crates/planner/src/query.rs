@@ -8,7 +8,8 @@
 use std::sync::Arc;
 
 use pivotwell_protocol::{
-    Aggregate, Bytes, ColumnId, ExprId, File, Rows, SortKey, TableId, UnnestList, Value, Window,
+    Aggregate, Bytes, ColumnId, ExprId, File, Rows, SortKey, Span, TableId, UnnestList, Value,
+    Window, Zone, ZoneKey,
 };
 
 #[derive(Clone, Debug)]
@@ -141,6 +142,8 @@ pub struct Column {
     pub distinct_limit: Option<f64>,
     /// Of a scanned column: the catalog's share of NULLs.
     pub null_share: f64,
+    /// Of a scanned column: what finds it in the zones of its table's files.
+    pub zone: Option<ZoneKey>,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -156,6 +159,8 @@ pub struct Expr {
     pub volatile: bool,
     /// It can raise an error for some row, so it must not be moved to see rows that it would not.
     pub fallible: bool,
+    /// Of a scan's filter: it is true only where this column has a value in this span.
+    pub confines: Option<(ColumnId, Span)>,
 }
 
 #[derive(Clone, Debug)]
@@ -172,4 +177,6 @@ pub struct ListedFile {
     pub file: Arc<File>,
     /// The rows of each row group, and its uncompressed size.
     pub row_groups: Vec<(Rows, Bytes)>,
+    /// One for each row group, or none at all.
+    pub zones: Arc<[Zone]>,
 }

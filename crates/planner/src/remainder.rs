@@ -280,7 +280,8 @@ fn keep_uncommitted(source: &mut Source, stage: &Launched) -> Left {
             .map(|slice| slice.0);
         match &mut source.origin {
             Origin::Table(scan) => {
-                scan.extents = rest.flat_map(|portion| portion.extents.clone()).collect();
+                scan.extents =
+                    rest.flat_map(|it| it.extents.iter().chain(&it.skipped)).cloned().collect();
                 scan.share *= 1.0 - stage.share_done();
             }
             Origin::Sealed { parts, .. } if stage.cut == Cut::Buckets => {

@@ -14,6 +14,7 @@ use crate::facts::{Facts, in_buckets, selected_buckets};
 use crate::pipeline::{Cut, Pipeline};
 use crate::plan::{Extent, Origin};
 use crate::query::Filing;
+use crate::skipping;
 use crate::stage::PlannedSlice;
 
 /// Slices for each slot. More even out the end of a stage, but each slice of a shuffle calls on
@@ -45,6 +46,8 @@ const SHARES: u32 = 4096;
 #[derive(Clone, Debug)]
 pub struct Portion {
     pub extents: Vec<Extent>,
+    /// It covers these too, but no row of them can pass.
+    pub skipped: Vec<Extent>,
     pub blocks: Vec<Blocks>,
     pub buckets: Range<u16>,
     pub near: Option<WorkerId>,
@@ -64,12 +67,19 @@ pub struct Slicer<'a> {
 impl Portion {
     pub fn of_extents(extents: Vec<Extent>) -> Self {
         let rows = extents.iter().map(|extent| extent.len() as f64).sum();
-        Self { extents, blocks: Vec::new(), buckets: ALL_BUCKETS, near: None, rows }
+        Self {
+            extents,
+            skipped: Vec::new(),
+            blocks: Vec::new(),
+            buckets: ALL_BUCKETS,
+            near: None,
+            rows,
+        }
     }
 
     fn of_blocks(blocks: Vec<Blocks>, buckets: Range<u16>, facts: &Facts) -> Self {
         let rows = facts.parts_size(&blocks).rows.0 as f64;
-        Self { extents: Vec::new(), blocks, buckets, near: None, rows }
+        Self { extents: Vec::new(), skipped: Vec::new(), blocks, buckets, near: None, rows }
     }
 
     pub fn planned(&self) -> PlannedSlice {
@@ -92,8 +102,15 @@ impl Slicer<'_> {
     /// At least one slice, even of an empty source.
     pub fn cut(&self) -> Vec<Portion> {
         let mut portions = match (&self.pipeline.source.origin, self.pipeline.cut) {
-            (Origin::Table(scan), Cut::Whole) => vec![Portion::of_extents(scan.extents.to_vec())],
-            (Origin::Table(scan), _) => spread(self.by_rows(&scan.extents)),
+            (Origin::Table(scan), cut) => {
+                let (wanted, skipped) = self.facts.sift(scan);
+                let mut portions = match cut {
+                    Cut::Whole => vec![Portion::of_extents(wanted)],
+                    _ => spread(self.by_rows(&wanted)),
+                };
+                skipping::deal(&mut portions, skipped);
+                portions
+            }
             (Origin::Sealed { parts, .. }, cut) => match cut {
                 Cut::Whole => vec![Portion::of_blocks(parts.clone(), ALL_BUCKETS, self.facts)],
                 Cut::Anywhere => {
@@ -133,9 +150,10 @@ impl Slicer<'_> {
     }
 
     fn by_rows(&self, extents: &[Extent]) -> Vec<Portion> {
-        let rows = self.pipeline.input_rows;
+        let rows: f64 = extents.iter().map(|extent| extent.len() as f64).sum();
+        let saved = (self.pipeline.input_rows - rows) * self.pipeline.reading(self.facts);
         let bytes: Bytes = extents.iter().map(|extent| extent.bytes).sum();
-        let mut count = self.count(0.0, SCAN_WAVES);
+        let mut count = self.count(-saved, SCAN_WAVES);
         if self.pipeline.work < cost::scan(8.0, 50.0) {
             let parts = ((rows / SMALLEST_PART_OF_ROW_GROUP) as usize).min(2 * self.costs.slots());
             count = count.min(extents.len().max(parts).max(self.at_least));
@@ -371,6 +389,7 @@ pub fn part_of(extent: &Extent, part: Range<u64>) -> Extent {
             rows: start + part.start..start + part.end,
         },
         bytes,
+        ..extent.clone()
     }
 }
 

@@ -5,11 +5,12 @@ mod pictures;
 use std::sync::Arc;
 
 use pivotwell_protocol::{
-    Adaptation, Bytes, ColumnId, Counts, Finished, JoinCounts, JoinOrder, JoinStrategy, Layout,
-    Output, PivotKind, Rows, Settings, Size, Source, Strategy, TableId, WorkerId,
+    Adaptation, Bytes, ColumnId, Counts, ExprId, Finished, JoinCounts, JoinOrder, JoinStrategy,
+    Layout, Output, Piece, PivotKind, Rows, Settings, Size, Source, Span, Strategy, TableId,
+    WorkerId, Zone, ZoneKey,
 };
 
-use crate::query::{Column, Equality, JoinType, ListedFile, Query, Relation, Table};
+use crate::query::{Column, Equality, Expr, JoinType, ListedFile, Query, Relation, Table};
 use crate::{Capacity, Command, Planner, Stage, Versions};
 
 const CLUSTER: Capacity = Capacity { workers: 4, slots: 12, worker_memory: Bytes::mib(4096) };
@@ -30,7 +31,7 @@ fn star(tables: &[Declared]) -> Query {
         let groups =
             (0..truth).step_by(ROW_GROUP as usize).map(|start| (truth - start).min(ROW_GROUP));
         let row_groups = groups.map(|rows| (Rows(rows), Bytes(rows * ROW_BYTES))).collect();
-        let files = vec![ListedFile { file: Arc::default(), row_groups }];
+        let files = vec![ListedFile { file: Arc::default(), row_groups, zones: Arc::default() }];
         listed.push(Table { name: name.into(), catalog_rows: Rows(catalog), files });
         let (table, fields) =
             (TableId(listed.len() as u32 - 1), fields.iter().copied().enumerate().collect());
@@ -69,7 +70,11 @@ struct Story {
 
 impl Story {
     fn new(tables: &[Declared], settings: Settings) -> Self {
-        let planner = Planner::new(star(tables), settings, CLUSTER);
+        Self::of(star(tables), tables, settings)
+    }
+
+    fn of(query: Query, tables: &[Declared], settings: Settings) -> Self {
+        let planner = Planner::new(query, settings, CLUSTER);
         let names = tables.iter().map(|table| table.0).collect();
         let (stages, pending, pivots, versions) = Default::default();
         let mut story = Self { planner, names, stages, pending, pivots, versions };
@@ -273,4 +278,24 @@ fn a_join_of_sixty_tables_is_planned_around_its_largest() {
     tables.extend((1..60).map(|number| ("depots", 10 * number, 10 * number)));
     let story = Story::new(&tables, Settings::default()).finish();
     assert!(!story.written().contains(&"scans"));
+}
+
+#[test]
+fn a_lookup_in_an_ordered_table_is_one_slice() {
+    let tables = [("scans", 100_000_000, 100_000_000), ("depots", 1000, 1000)];
+    let (mut query, key) = (star(&tables), ZoneKey(1));
+    let zone = |group: u128| Zone(vec![(key, Span { least: 10 * group, most: 10 * group + 9 })]);
+    query.tables[0].files[0].zones = (0..1000).map(zone).collect();
+    query.columns[0].zone = Some(key);
+    let confines = Some((ColumnId(0), Span { least: 4711, most: 4711 }));
+    query.exprs.push(Expr { confines, ..Expr::default() });
+    let Relation::Join { left, .. } = &mut query.root else { panic!() };
+    let Relation::Scan { filters, selectivity, .. } = &mut **left else { panic!() };
+    (*filters, *selectivity) = (vec![ExprId(0)], 1e-8);
+
+    let story = Story::of(query, &tables, Settings { adaptive: false, ..Settings::default() });
+    let [only] = &story.stages[0].slices[..] else { panic!("it was cut into several") };
+    let [Piece::Rows(read)] = &only.slice.pieces[..] else { panic!("it reads other row groups") };
+    assert_eq!(read.rows, 471 * ROW_GROUP..472 * ROW_GROUP);
+    assert_eq!(story.planner.stages[0].input_rows, 1e8);
 }

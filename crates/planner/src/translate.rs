@@ -100,10 +100,12 @@ impl Translator<'_> {
         let mut extents = Vec::new();
         for listed in &self.facts.tables[table.index()].files {
             let mut start = 0;
-            for &(rows, bytes) in listed.row_groups.iter().filter(|group| group.0.0 > 0) {
+            let groups = listed.row_groups.iter().enumerate();
+            for (row_group, &(rows, bytes)) in groups.filter(|(_, group)| group.0.0 > 0) {
                 let rows = start..start + rows.0;
                 start = rows.end;
-                extents.push(Extent { rows: FileRows { file: listed.file.clone(), rows }, bytes });
+                let rows = FileRows { file: listed.file.clone(), rows };
+                extents.push(Extent { rows, bytes, zones: listed.zones.clone(), row_group });
             }
         }
         Plan::source(Origin::Table(Scan {

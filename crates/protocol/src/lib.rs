@@ -14,6 +14,7 @@ mod sketch;
 mod slice;
 mod storage;
 mod units;
+mod zone;
 
 pub use adaptation::*;
 pub use error::*;
@@ -27,3 +28,4 @@ pub use sketch::*;
 pub use slice::*;
 pub use storage::*;
 pub use units::*;
+pub use zone::*;

@@ -3,7 +3,7 @@
 use hyperloglockless::HyperLogLog;
 use serde::{Deserialize, Serialize};
 
-use crate::{ColumnId, Rows, Size};
+use crate::{ColumnId, Rows, Size, Span};
 
 /// A summary of one column. It works on the same hashes that choose buckets, so the heavy
 /// hitters of two columns can be matched without their values.
@@ -12,6 +12,7 @@ pub struct Sketch {
     pub column: ColumnId,
     pub nulls: Rows,
     pub distinct: Distinct,
+    pub span: Span,
     /// The hashes of the most frequent values, NULL aside, with about how many rows have each.
     /// At most [`MAX_HEAVY_HITTERS`], and only values that clearly stand out.
     pub heavy: Vec<(u64, Rows)>,

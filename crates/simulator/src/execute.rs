@@ -6,7 +6,7 @@ use std::rc::Rc;
 use pivotwell_protocol::{
     Blocks, Bytes, ColumnId, Counts, Distinct, Failure, Finished, HOT_BUCKET_DIVISOR, HotBucket,
     Join, JoinCounts, Layout, Operator, Output, Piece, Rows, Selection, Sink, Size, Sketch,
-    SortBoundary, Source, Step, Task, bucket_of,
+    SortBoundary, Source, Span, Step, Task, bucket_of,
 };
 
 use crate::Random;
@@ -223,7 +223,7 @@ impl Execution<'_> {
                 .filter(|hot| *hot.1 > 2)
                 .map(|(&hash, &rows)| (hash, self.weighted(rows)))
                 .collect();
-            output.sketches.push(Sketch { column, nulls, distinct, heavy });
+            output.sketches.push(Sketch { column, nulls, distinct, span: Span::ALL, heavy });
         }
         output
     }

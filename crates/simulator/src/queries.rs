@@ -122,6 +122,7 @@ impl<'a> Builder<'a> {
     fn expr(&mut self, columns: Vec<ColumnId>, volatile: bool) -> ExprId {
         let fallible = self.random.random_bool(0.1);
         self.case.query.exprs.push(Expr {
+            confines: None,
             text: format!("{columns:?}"),
             columns,
             selectivity: 0.5,
@@ -158,7 +159,11 @@ impl<'a> Builder<'a> {
         self.case.query.tables.push(Table {
             name: table.to_string(),
             catalog_rows: Rows(((data.len() as u64 * weight) as f64 * lie) as u64),
-            files: vec![ListedFile { file: Arc::default(), row_groups: row_groups.collect() }],
+            files: vec![ListedFile {
+                file: Arc::default(),
+                row_groups: row_groups.collect(),
+                zones: Arc::default(),
+            }],
         });
         let columns = vec![self.column(), self.column()];
         let rows = data

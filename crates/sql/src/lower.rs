@@ -16,6 +16,7 @@ mod order;
 mod scan;
 mod sharing;
 mod snapshot;
+mod spans;
 #[cfg(test)]
 pub(crate) mod testing;
 #[cfg(test)]

@@ -141,7 +141,11 @@ fn list(table: &str, manifest: &Manifest, all: &Manifests, roster: &Roster) -> V
                 *given.entry(first.disk).or_default() += file.size.0;
             }
         }
-        ListedFile { file: Arc::new(file), row_groups: entry.description.row_groups.clone() }
+        ListedFile {
+            file: Arc::new(file),
+            row_groups: entry.description.row_groups.clone(),
+            zones: Arc::default(),
+        }
     });
     listed.collect()
 }

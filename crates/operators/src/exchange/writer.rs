@@ -178,7 +178,7 @@ impl OutputWriter {
         };
         for (column, sketcher) in &mut self.sketches {
             if hashed == [*column] {
-                sketcher.update_hashed(batch.column(*column), &self.hashes);
+                sketcher.update_hashed(batch.column(*column), &self.hashes)?;
             } else {
                 sketcher.update(batch.column(*column))?;
             }

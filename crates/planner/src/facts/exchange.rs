@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use pivotwell_protocol::{
-    ALL_BUCKETS, BUCKETS, Blocks, Bytes, ExchangeId, HotBucket, Layout, MAX_HEAVY_HITTERS, Output,
-    Rows, Selection, Size, Sketch, SortBoundary, WorkerId,
+    ALL_BUCKETS, BUCKETS, Blocks, Bytes, ColumnId, ExchangeId, HotBucket, Layout,
+    MAX_HEAVY_HITTERS, Output, Rows, Selection, Size, Sketch, SortBoundary, Span, WorkerId,
 };
 
 #[derive(Clone, Debug)]
@@ -17,6 +17,8 @@ pub struct Exchange {
     /// In the order of their commits, which is their order in the manifest.
     pub outputs: Vec<Held>,
     pub sketches: Vec<Sketch>,
+    /// How many rows each column's sketch has seen.
+    sketched: BTreeMap<ColumnId, Rows>,
     /// Lower bounds: only the outputs in which a bucket stood out are counted.
     pub hot_buckets: BTreeMap<u16, Size>,
     /// Sort keys, each with the number of rows that it stands for.
@@ -42,6 +44,7 @@ impl Exchange {
             size: Size::default(),
             outputs: Vec::new(),
             sketches: Vec::new(),
+            sketched: BTreeMap::new(),
             hot_buckets: BTreeMap::new(),
             samples: Vec::new(),
             enough: None,
@@ -62,11 +65,19 @@ impl Exchange {
         let weight = output.size.rows.0 as f64 / output.samples.len().max(1) as f64;
         self.samples.extend(output.samples.iter().map(|sample| (sample.clone(), weight)));
         for sketch in &output.sketches {
+            *self.sketched.entry(sketch.column).or_default() += output.size.rows;
             match self.sketches.iter_mut().find(|merged| merged.column == sketch.column) {
                 Some(merged) => merge(merged, sketch),
                 None => self.sketches.push(sketch.clone()),
             }
         }
+    }
+
+    /// Unlike the rest of a sketch this is relied on, so it must have seen every row.
+    pub fn span(&self, column: ColumnId) -> Span {
+        let whole = self.sketched.get(&column) == Some(&self.size.rows);
+        let sketch = self.sketches.iter().find(|sketch| sketch.column == column && whole);
+        sketch.map_or(Span::ALL, |sketch| sketch.span)
     }
 
     /// All that has been committed.
@@ -113,6 +124,7 @@ fn selected_size(all: Size, hot: impl Iterator<Item = HotBucket>, selection: &Se
 }
 
 fn merge(merged: &mut Sketch, sketch: &Sketch) {
+    merged.span = merged.span.and(sketch.span);
     merged.nulls += sketch.nulls;
     merged.distinct.merge(&sketch.distinct);
     for &(hash, rows) in &sketch.heavy {

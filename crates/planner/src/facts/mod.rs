@@ -1,6 +1,7 @@
 //! What the planner believes. It starts as the catalog, and counts overwrite it as they come in.
 //!
-//! Beliefs change speed, never answers. Only [`Exchange`]'s committed sizes are ever relied on.
+//! Beliefs change speed, never answers. Only an [`Exchange`]'s committed sizes and spans, and
+//! the zones of files, are ever relied on.
 
 mod exchange;
 

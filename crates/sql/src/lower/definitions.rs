@@ -11,9 +11,9 @@ use datafusion::sql::unparser::Unparser;
 use datafusion::sql::unparser::dialect::CustomDialect;
 use itertools::Itertools;
 use pivotwell_planner::query;
-use pivotwell_protocol::{ColumnId, ExprId, TableId, Value};
+use pivotwell_protocol::{ColumnId, ExprId, TableId, Value, ZoneKey};
 
-use super::effects;
+use super::{effects, spans};
 use crate::program::{self, Program};
 use crate::selectivity::{Estimator, Profile, checked_operation};
 
@@ -139,12 +139,18 @@ impl Definitions {
         Ok(id)
     }
 
+    pub fn set_zone(&mut self, column: ColumnId, key: Option<ZoneKey>) {
+        self.columns[column.index()].zone = key;
+    }
+
     /// Defines the filters of one scan, and estimates the share of rows that pass them all.
     pub fn scan_filters(&mut self, filters: Vec<Expr>) -> Result<(Vec<ExprId>, f64)> {
         let (each, all) = self.estimator.conjunction(&filters.iter().collect_vec());
         let ids = filters.into_iter().zip(each).map(|(filter, selectivity)| {
             let (id, _) = self.scalar(filter, Some(&DataType::Boolean))?;
             self.exprs[id.index()].selectivity = selectivity;
+            self.exprs[id.index()].confines =
+                spans::confined(self.program.expr(id)?, &self.program);
             Ok(id)
         });
         Ok((ids.collect::<Result<_>>()?, all))
@@ -159,6 +165,7 @@ impl Definitions {
             text: self.describe(expr)?,
             columns,
             selectivity: 1.0,
+            confines: None,
             volatile: effects::is_volatile(expr),
             fallible: effects::is_fallible(expr, &DFSchema::try_from(input.clone())?),
         });

@@ -16,6 +16,7 @@ use datafusion::datasource::source_as_provider;
 use datafusion::logical_expr::utils::split_conjunction;
 use datafusion::logical_expr::{EmptyRelation, Expr, LogicalPlan, TableScan, Values};
 use itertools::Itertools;
+use pivotwell_operators::zones;
 use pivotwell_planner::query::{self, ListedFile, Relation};
 use pivotwell_protocol::{Bytes, Rows, TableId};
 
@@ -97,6 +98,13 @@ impl Lowering {
         let selection = self.listings.get(&address(scan)).cloned();
         let selection =
             selection.ok_or_else(|| internal_datafusion_err!("a scan was not listed"))?;
+        for &(position, column) in &fields {
+            let field = schema.field(position);
+            let mut constants = selection.files.iter().flat_map(|it| it.file.constants.iter());
+            if stored.binds_by_name() && !constants.any(|(name, _)| name == field.name()) {
+                self.definitions.set_zone(column, zones::key(field.name(), field.data_type()));
+            }
+        }
         let share = match &selection.pruned {
             Pruned::No => 1.0,
             Pruned::ToShare(share) => *share,
@@ -208,7 +216,11 @@ impl Lowering {
             columns.push(self.definitions.column(named.name(), own.data_type(), profile)?);
         }
         let size = Bytes((rows as f64 * row_width) as u64);
-        let file = ListedFile { file: Arc::default(), row_groups: vec![(Rows(rows), size)] };
+        let file = ListedFile {
+            file: Arc::default(),
+            row_groups: vec![(Rows(rows), size)],
+            zones: Arc::default(),
+        };
         let listing =
             query::Table { name: name.to_owned(), catalog_rows: Rows(rows), files: vec![file] };
         let table = self.definitions.table(table, listing)?;

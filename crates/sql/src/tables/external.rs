@@ -60,6 +60,11 @@ impl ExternalTable {
         &self.table.statistics
     }
 
+    /// Whether each of its columns is the one of the same name in its files.
+    pub fn binds_by_name(&self) -> bool {
+        !matches!(self.files, Files::InSnapshot(..))
+    }
+
     /// The files for each of a query's scans, of which `scans` has the filters.
     pub async fn select(&self, scans: &[&[Expr]]) -> pivotwell_protocol::Result<Vec<Selection>> {
         let selections = match &self.files {

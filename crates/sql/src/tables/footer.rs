@@ -13,8 +13,9 @@ use parking_lot::Mutex;
 use parquet::arrow::arrow_reader::{ArrowReaderMetadata, ArrowReaderOptions};
 use parquet::file::metadata::{ColumnChunkMetaData, PageIndexPolicy, ParquetMetaData};
 use pivotwell_operators::storage::{self, FooterError, is_in_bucket};
+use pivotwell_operators::zones;
 use pivotwell_planner::query::ListedFile;
-use pivotwell_protocol::{Bytes, Error, File, Result, Rows, SqlState};
+use pivotwell_protocol::{Bytes, Error, File, Result, Rows, SqlState, Zone};
 use rayon::prelude::*;
 
 use super::access::Places;
@@ -30,6 +31,7 @@ const LARGE_FILE: Bytes = Bytes::mib(16);
 pub struct Footer {
     pub file: Arc<File>,
     pub row_groups: Vec<(Rows, Bytes)>,
+    zones: Arc<[Zone]>,
     /// In the file's own types.
     pub schema: SchemaRef,
     /// For each field, the bytes of its values once decoded, as nearly as the footer tells.
@@ -144,6 +146,7 @@ impl Footer {
         Ok(Self {
             row_groups: row_groups(loaded.metadata())
                 .ok_or_else(|| corrupt(&file, &"its footer has a negative count"))?,
+            zones: zones::of_footer(loaded.metadata(), loaded.schema()).into(),
             schema: Arc::clone(loaded.schema()),
             field_bytes: field_bytes(loaded.metadata()),
             file,
@@ -161,7 +164,7 @@ impl Footer {
     fn list(&self, file: File) -> ListedFile {
         let file = File { nominal_rows: None, ..file };
         let file = if file == *self.file { self.file.clone() } else { Arc::new(file) };
-        ListedFile { file, row_groups: self.row_groups.clone() }
+        ListedFile { file, row_groups: self.row_groups.clone(), zones: self.zones.clone() }
     }
 }
 
@@ -189,7 +192,7 @@ impl Density {
             file.nominal_rows.unwrap_or(Rows((size * self.rows).round() as u64)).max(Rows(1));
         file.nominal_rows = Some(rows);
         let bytes = Bytes((size * self.uncompressed_bytes) as u64);
-        ListedFile { file: Arc::new(file), row_groups: vec![(rows, bytes)] }
+        ListedFile { file: Arc::new(file), row_groups: vec![(rows, bytes)], zones: Arc::default() }
     }
 }
 

@@ -1,0 +1,40 @@
+//! Bounds on the values of a column, in a form that the planner can compare without knowing types.
+
+use serde::{Deserialize, Serialize};
+
+/// No value but NULL lies outside it. Its ends are ordinals: a larger value never has a smaller
+/// one, though two values may share one. So spans that do not meet have no value in common.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Span {
+    pub least: u128,
+    pub most: u128,
+}
+
+/// Stands for a column's name and type together.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ZoneKey(pub u64);
+
+/// The spans of some of the columns of one row group.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Zone(pub Vec<(ZoneKey, Span)>);
+
+impl Span {
+    pub const ALL: Self = Self { least: 0, most: u128::MAX };
+    pub const NONE: Self = Self { least: u128::MAX, most: 0 };
+
+    pub fn meets(self, other: Self) -> bool {
+        self.least.max(other.least) <= self.most.min(other.most)
+    }
+
+    /// The smallest span that holds both.
+    pub fn and(self, other: Self) -> Self {
+        Self { least: self.least.min(other.least), most: self.most.max(other.most) }
+    }
+}
+
+impl Zone {
+    /// Whether the column certainly has no value in `wanted`.
+    pub fn excludes(&self, key: ZoneKey, wanted: Span) -> bool {
+        self.0.iter().any(|&(own, span)| own == key && !span.meets(wanted))
+    }
+}
