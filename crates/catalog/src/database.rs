@@ -69,8 +69,8 @@ trait Connection: Send {
     fn begin(&mut self, access: Access) -> Result<()>;
     fn script(&mut self, sql: &str) -> Result<()>;
     fn rows(&mut self, sql: &str, parameters: &[Value]) -> Result<Vec<Row>>;
-    /// Runs the statement once with each list of parameters. Returns how many rows it changed.
-    fn execute(&mut self, sql: &str, each: &[&[Value]]) -> Result<u64>;
+    /// Runs the statement once with each list of parameters. Returns how many rows each changed.
+    fn execute(&mut self, sql: &str, each: &[&[Value]]) -> Result<Vec<u64>>;
     fn commit(&mut self) -> Result<()>;
 }
 
@@ -201,7 +201,7 @@ impl Database {
 impl Transaction {
     /// Returns how many rows it changed.
     pub fn execute(&self, sql: &str, parameters: &[Value]) -> Result<u64> {
-        self.connection.borrow_mut().execute(sql, &[parameters])
+        self.execute_each(sql, [parameters])
     }
 
     /// Runs the statement once with each list of parameters, in one round trip.
@@ -210,9 +210,22 @@ impl Transaction {
         sql: &str,
         each: impl IntoIterator<Item = P>,
     ) -> Result<u64> {
+        Ok(self.execute_counting(sql, each)?.into_iter().sum())
+    }
+
+    /// The same, with how many rows each run changed.
+    pub(crate) fn execute_counting<P: AsRef<[Value]>>(
+        &self,
+        sql: &str,
+        each: impl IntoIterator<Item = P>,
+    ) -> Result<Vec<u64>> {
         let each: Vec<P> = each.into_iter().collect();
         let each: Vec<&[Value]> = each.iter().map(P::as_ref).collect();
-        if each.is_empty() { Ok(0) } else { self.connection.borrow_mut().execute(sql, &each) }
+        if each.is_empty() {
+            Ok(Vec::new())
+        } else {
+            self.connection.borrow_mut().execute(sql, &each)
+        }
     }
 
     /// What `read` makes of each row.

@@ -7,19 +7,25 @@ mod recent;
 mod retention;
 
 use std::ops::Range;
+use std::time::{Duration, Instant};
 
 use chrono::{DateTime, Utc};
 use derive_more::{Display, FromStr};
 use pivotwell_protocol::{
-    Adaptation, Error, JoinId, PlanVersion, QueryId, Result, Rows, Size, SqlState, Totals,
+    Adaptation, Error, JoinId, PlanVersion, QueryId, Result, Rows, Size, SqlState, Tenure, Totals,
 };
 
-use crate::{Catalog, Database, Durability, Row, Transaction, values};
+use crate::{Catalog, Database, Durability, QueryChange, Row, Transaction, values};
 pub use recent::Shown;
 pub use retention::{Retention, SavedPicture};
 
 /// How many query ids one synced write reserves. A restart skips the unused ones.
-const IDS_RESERVED_AT_ONCE: u64 = 10_000;
+const IDS_RESERVED_AT_ONCE: u64 = 1000;
+/// Ids that have waited this long while another coordinator reserved later ones are skipped too, so
+/// that the order of ids is that of time, give or take this much.
+const IDS_STALE_AFTER: Duration = Duration::from_secs(1);
+const QUERY_IDS: &str = "query_ids";
+const TIME_TO_RECORD: Duration = Duration::from_secs(6);
 
 #[derive(Clone, Copy, Debug, Display, FromStr, PartialEq, Eq)]
 #[display(rename_all = "snake_case")]
@@ -44,6 +50,9 @@ pub struct QueryRecord {
     pub totals: Totals,
     pub error: Option<String>,
     pub sqlstate: Option<String>,
+    /// The name of its last owner.
+    pub coordinator: String,
+    pub takeovers: u32,
 }
 
 /// A row of `system.adaptations`.
@@ -69,115 +78,79 @@ impl Default for QueryFilter {
 }
 
 /// The ids that are reserved on disk and not yet given out.
-pub(crate) struct QueryIds(Range<u64>);
-
-impl QueryIds {
-    pub fn resume(database: &Database) -> Result<Self> {
-        let reserve = |db: &Transaction| db.advance("query_ids", IDS_RESERVED_AT_ONCE);
-        let end = database.write_rows(Durability::Now, reserve)? + 1;
-        Ok(Self(end - IDS_RESERVED_AT_ONCE..end))
-    }
-
-    fn take(&mut self, database: &Database) -> Result<QueryId> {
-        loop {
-            match self.0.next() {
-                Some(id) => return Ok(QueryId(id)),
-                None => *self = Self::resume(database)?,
-            }
-        }
-    }
+pub(crate) struct QueryIds {
+    unused: Range<u64>,
+    reserved_at: Instant,
 }
 
-pub(crate) fn fail_abandoned(database: &Database) -> Result<()> {
-    let abandoned = database.write(Durability::Now, |db| {
-        db.execute(
-            "UPDATE queries SET state = 'failed', finished_at = $1, sqlstate = $2,
-                 error = 'the coordinator stopped before the query ended'
-             WHERE finished_at IS NULL",
-            &values![Utc::now(), SqlState::ADMIN_SHUTDOWN.as_str()],
-        )
-    })?;
-    if abandoned > 0 {
-        tracing::warn!(abandoned, "queries that the last coordinator left unfinished have failed");
+impl QueryIds {
+    pub fn reserve(database: &Database) -> Result<Self> {
+        let reserve = |db: &Transaction| db.advance(QUERY_IDS, IDS_RESERVED_AT_ONCE);
+        let end = database.write_rows(Durability::Now, reserve)? + 1;
+        Ok(Self { unused: end - IDS_RESERVED_AT_ONCE..end, reserved_at: Instant::now() })
     }
-    Ok(())
+
+    fn take(&mut self, database: &Database) -> Option<QueryId> {
+        let overtaken = database.observed(QUERY_IDS) >= self.unused.end;
+        let stale = overtaken && self.reserved_at.elapsed() > IDS_STALE_AFTER;
+        self.unused.next().filter(|_| !stale).map(QueryId)
+    }
 }
 
 impl Catalog {
-    /// Records a query as running, at plan version 1.
-    pub fn begin_query(
-        &self,
-        application_name: &str,
-        user_name: &str,
-        sql: &str,
-    ) -> Result<QueryId> {
-        let id = self.0.query_ids.lock().take(&self.0.database)?;
-        self.update_history(
-            "INSERT INTO queries (query_id, application_name, user_name, sql, state, submitted_at)
-             VALUES ($1, $2, $3, $4, 'running', $5)",
-            &values![id, application_name, user_name, sql, Utc::now()],
-        )?;
-        Ok(id)
-    }
-
-    /// Moves a query between running and queued.
-    pub fn set_queued(&self, query: QueryId, queued: bool) -> Result<()> {
-        let state = if queued { QueryState::Queued } else { QueryState::Running };
-        self.update_history(
-            "UPDATE queries SET state = $1 WHERE query_id = $2 AND finished_at IS NULL",
-            &values![state.to_string(), query],
-        )
-    }
-
-    /// Records how many rows a running query's client may have, in case it never gets to end.
-    pub fn record_streamed(&self, query: QueryId, rows: Rows) -> Result<()> {
-        self.update_history(
-            "UPDATE queries SET rows_streamed = $1 WHERE query_id = $2 AND finished_at IS NULL",
-            &values![rows, query],
-        )
-    }
-
-    /// Records a query as finished, or with an error as failed, or as cancelled if the error is
-    /// [`SqlState::QUERY_CANCELED`].
-    pub fn end_query(&self, query: QueryId, totals: &Totals, error: Option<&Error>) -> Result<()> {
-        let state = match error {
-            None => QueryState::Finished,
-            Some(error) if error.state == SqlState::QUERY_CANCELED => QueryState::Cancelled,
-            Some(_) => QueryState::Failed,
-        };
-        self.update_history(
-            "UPDATE queries SET state = $1,
-                 finished_at = CASE WHEN submitted_at > $2 THEN submitted_at ELSE $2 END,
-                 plan_version = CASE WHEN plan_version > $3 THEN plan_version ELSE $3 END,
-                 rows_streamed = CASE WHEN rows_streamed > $4 THEN rows_streamed ELSE $4 END,
-                 bytes_shuffled = $5, bytes_broadcast = $6, bytes_spilled = $7,
-                 attempts_retried = $8, error = $9, sqlstate = $10
-             WHERE query_id = $11 AND finished_at IS NULL",
-            &values![
-                state.to_string(),
-                Utc::now(),
-                totals.plan_version.0,
-                totals.rows_streamed,
-                totals.bytes_shuffled,
-                totals.bytes_broadcast,
-                totals.bytes_spilled,
-                totals.attempts_retried,
-                error.map(|error| &error.message),
-                error.map(|error| error.state.as_str()),
-                query,
-            ],
-        )
-    }
-
-    fn update_history(&self, sql: &str, parameters: &[crate::Value]) -> Result<()> {
-        self.0.database.write_rows(Durability::Soon, |db| db.execute(sql, parameters).map(drop))
-    }
-
-    /// Appends to the adaptation log, all or nothing, with the time.
-    pub fn record_adaptations(&self, query: QueryId, adaptations: &[Adaptation]) -> Result<()> {
-        self.0.database.write_rows(Durability::Soon, |db| {
-            adaptations.iter().try_for_each(|adaptation| append(db, query, adaptation))
+    /// Records a query as running, at plan version 1, with this coordinator as its owner.
+    pub fn begin_query(&self, application: &str, user: &str, sql: &str) -> Result<Tenure> {
+        let tenure = Tenure::first(self.next_query_id()?);
+        let [application, user, sql] = [application, user, sql].map(String::from);
+        let (owner, member) = self.member();
+        let begin = QueryChange::Begin { owner, coordinator: member.name, application, user, sql };
+        self.record_now(tenure, begin).map(|()| tenure).inspect_err(|error| {
+            // The row may yet be written.
+            let end = QueryChange::End { totals: Totals::default(), error: Some(error.clone()) };
+            self.record(tenure, end, drop);
         })
+    }
+
+    fn next_query_id(&self) -> Result<QueryId> {
+        loop {
+            let mut ids =
+                self.0.query_ids.try_lock_for(TIME_TO_RECORD).ok_or_else(|| self.away())?;
+            match ids.take(self.database()) {
+                Some(id) => return Ok(id),
+                None => *ids = QueryIds::reserve(self.database())?,
+            }
+        }
+    }
+
+    /// Makes the change after all earlier ones, and then calls `done` on another thread. That may be
+    /// much later, if the database is away. A tenure that is over gets [`Error::taken_over`].
+    pub fn record(
+        &self,
+        tenure: Tenure,
+        change: QueryChange,
+        done: impl FnOnce(Result<()>) + Send + 'static,
+    ) {
+        self.0.recorder.record(tenure, change, done);
+    }
+
+    /// Like [`Self::record`], but waits a few seconds for the outcome.
+    pub fn record_now(&self, tenure: Tenure, change: QueryChange) -> Result<()> {
+        let (done, outcome) = std::sync::mpsc::channel();
+        self.record(tenure, change, move |outcome| drop(done.send(outcome)));
+        outcome.recv_timeout(TIME_TO_RECORD).unwrap_or_else(|_| Err(self.away()))
+    }
+
+    /// The error for one who has waited too long for a change to be recorded.
+    pub fn away(&self) -> Error {
+        let message = format!("the catalog database at {} is unavailable", self.database().place());
+        Error::new(SqlState::CANNOT_CONNECT_NOW, message)
+            .with_detail("No query begins, pivots or delivers rows unless that can be recorded.")
+            .with_hint("Try again once it is back.")
+    }
+
+    pub fn query(&self, query: QueryId) -> Result<Option<QueryRecord>> {
+        let ids = query.0..query.0.saturating_add(1);
+        Ok(self.queries(&QueryFilter { ids, ..QueryFilter::default() }, 1)?.pop())
     }
 
     /// The queries that pass `filter`, oldest first, and at most `limit` of them.
@@ -214,45 +187,12 @@ impl Catalog {
     }
 }
 
-fn append(db: &Transaction, query: QueryId, adaptation: &Adaptation) -> Result<()> {
-    db.execute(
-        "INSERT INTO adaptations VALUES (
-             $1, (SELECT coalesce(max(position), 0) + 1 FROM adaptations WHERE query_id = $1),
-             $2, $3, $4, $5, $6, $7, $8, $9, $10, $11, $12, $13, $14, $15)",
-        &values![
-            query,
-            adaptation.version.0,
-            Utc::now(),
-            adaptation.kind.to_string(),
-            adaptation.join.map(|join| join.0),
-            adaptation.from.map(|strategy| strategy.to_string()),
-            adaptation.to.map(|strategy| strategy.to_string()),
-            adaptation.reason,
-            adaptation.estimated.map(|size| size.rows),
-            adaptation.observed.rows,
-            adaptation.estimated.map(|size| size.bytes),
-            adaptation.observed.bytes,
-            adaptation.slices_kept,
-            adaptation.slices_remaining,
-            adaptation.rows_streamed,
-        ],
-    )?;
-    db.execute(
-        "UPDATE queries SET
-             plan_version = CASE WHEN plan_version > $1 THEN plan_version ELSE $1 END,
-             rows_streamed = CASE WHEN rows_streamed > $2 THEN rows_streamed ELSE $2 END
-         WHERE query_id = $3",
-        &values![adaptation.version.0, adaptation.rows_streamed, query],
-    )
-    .map(drop)
-}
-
 /// What [`read_query`] reads, with this expression for the query's text.
 fn select_queries(sql: &str) -> String {
     format!(
         "SELECT query_id, application_name, user_name, {sql}, state, submitted_at,
              finished_at, plan_version, rows_streamed, bytes_shuffled, bytes_broadcast,
-             bytes_spilled, attempts_retried, error, sqlstate
+             bytes_spilled, attempts_retried, error, sqlstate, coordinator, epoch
          FROM queries"
     )
 }
@@ -276,6 +216,8 @@ fn read_query(row: &Row) -> Result<QueryRecord> {
         },
         error: row.get(13)?,
         sqlstate: row.get(14)?,
+        coordinator: row.get(15)?,
+        takeovers: row.get(16)?,
     })
 }
 

@@ -11,13 +11,15 @@ mod history;
 mod lease;
 mod manifests;
 mod migrations;
+mod ownership;
+mod recorder;
 mod statistics;
 mod tables;
 #[cfg(test)]
 mod testing;
 
 use std::ffi::OsStr;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
 use pivotwell_protocol::Result;
@@ -28,10 +30,12 @@ pub use history::{
     AdaptationRecord, QueryFilter, QueryRecord, QueryState, Retention, SavedPicture, Shown,
 };
 pub use manifests::{Change, ColumnRule, Entry, Layout, Manifest, Manifests, Relisting};
+pub use ownership::{Coordinator, LEASE, Member, Roll, Unfinished};
+pub use recorder::QueryChange;
 pub use statistics::{ColumnStatistics, Statistics};
 pub use tables::{Table, TableDefinition, duplicate_table};
 
-/// A handle on the catalog. Clones share it. Every call is synchronous.
+/// A handle on the catalog. Clones share it. Every call but [`Self::record`] blocks.
 #[derive(Clone)]
 pub struct Catalog(Arc<Shared>);
 
@@ -40,17 +44,25 @@ struct Shared {
     tables: tables::Registry,
     manifests: manifests::Mirror,
     query_ids: Mutex<history::QueryIds>,
+    recorder: recorder::Recorder,
+    member: OnceLock<(u64, Member)>,
 }
 
 impl Catalog {
-    /// Opens a `postgres://` URL, or a SQLite file, which is made if need be. Queries that the
-    /// last owner left unfinished become failed.
+    /// Opens a `postgres://` URL, or a SQLite file, which is made if need be.
     pub fn open(location: impl AsRef<OsStr>) -> Result<Self> {
         let database = Database::open(&location.as_ref().to_string_lossy())?;
-        history::fail_abandoned(&database)?;
         let tables = tables::Registry::load(&database)?;
-        let query_ids = Mutex::new(history::QueryIds::resume(&database)?);
-        Ok(Self(Arc::new(Shared { database, tables, manifests: Default::default(), query_ids })))
+        let query_ids = Mutex::new(history::QueryIds::reserve(&database)?);
+        let (recorder, member) = (recorder::Recorder::start(database.clone())?, OnceLock::new());
+        Ok(Self(Arc::new(Shared {
+            database,
+            tables,
+            manifests: Default::default(),
+            query_ids,
+            recorder,
+            member,
+        })))
     }
 
     pub fn database(&self) -> &Database {

@@ -21,6 +21,7 @@ const MIGRATIONS: &[(&str, &str)] = &[
     migration!("recent"),
     migration!("table-formats"),
     migration!("storage"),
+    migration!("ownership"),
 ];
 
 pub(crate) fn apply(database: &Database) -> Result<()> {

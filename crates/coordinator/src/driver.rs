@@ -2,38 +2,51 @@
 //!
 //! ```text
 //! sessions --submit--+                    +--> orders, to each worker's stream
-//! workers --reports--+--> one thread: ----+--> pivots, to the catalog
+//! workers --reports--+--> one thread: ----+--> saves, to the catalog's recorder
 //! a timer --ticks----+    Scheduler::step +--> result slices, through the spool to the session
 //! ```
 //!
 //! Everything goes through one queue, so a tick never overtakes a heartbeat that came before it.
+//! The thread never waits: what takes time is answered by a later message.
 
 mod actor;
 mod album;
+mod origin;
 mod running;
+mod tenures;
 
+use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
 use futures::StreamExt;
+use futures::stream::BoxStream;
 use parking_lot::Mutex;
-use pivotwell_catalog::Catalog;
+use pivotwell_catalog::{Catalog, QueryChange};
 use pivotwell_planner::query::Query;
 use pivotwell_planner::{Capacity, Planner};
-use pivotwell_protocol::{Bytes, Error, QueryId, Report, Result, Settings, Totals, WorkerId};
-use pivotwell_scheduler::{Event, Limits, Liveness, Scheduler, Wait};
+use pivotwell_protocol::{
+    Bytes, Error, QueryId, Report, Result, Rows, Save, Settings, SqlState, Tenure, Totals, WorkerId,
+};
+use pivotwell_scheduler::{Elsewhere, Event, Limits, Liveness, Replayed, Scheduler, Wait};
 use pivotwell_sql::lower::Lowered;
 use pivotwell_sql::system::WorkerRow;
-use pivotwell_transport::control::{self, WorkerLink};
+use pivotwell_transport::control::{self, Host, WorkerLink};
 use tokio::net::TcpListener;
 
 use crate::metrics::Labelled;
 use crate::spool::Spool;
 use actor::{Actor, Message};
 use album::Album;
-pub use running::RunningQuery;
+use origin::Origin;
+pub use running::{Receipts, RunningQuery};
+pub use tenures::{Owned, Tenures};
 
+/// How long a query waits for the catalog to record something, before it fails.
+pub const TIME_TO_RECORD: Duration = Duration::from_secs(45);
+/// Each coordinator numbers its workers from a base of its own, since journals hold their ids.
+const WORKER_ID_BITS: u32 = 20;
 const TICK: Duration = Duration::from_millis(50);
 /// Results beyond this much, for all clients together, wait on disk.
 const SPOOL_MEMORY: Bytes = Bytes::mib(128);
@@ -45,6 +58,8 @@ const SMALLEST_CLUSTER: Capacity =
 
 #[derive(Clone)]
 pub struct Driver {
+    pub tenures: Arc<Tenures>,
+    catalog: Catalog,
     scheduler: Arc<Mutex<Scheduler>>,
     mailbox: mpsc::Sender<Message>,
     album: Arc<Album>,
@@ -53,51 +68,131 @@ pub struct Driver {
 }
 
 impl Driver {
-    pub fn start(catalog: Catalog, spool_dir: PathBuf, workers: TcpListener) -> Result<Self> {
+    /// `id` is this coordinator's, in the catalog.
+    pub fn start(
+        catalog: Catalog,
+        id: u64,
+        limits: Limits,
+        spool_dir: PathBuf,
+        workers: TcpListener,
+    ) -> Result<Self> {
         let (mailbox, messages) = mpsc::channel();
+        let links =
+            control::accept(workers, Host { name: catalog.name(), cluster: catalog.cluster_id()? });
         let driver = Self {
-            scheduler: Arc::new(Mutex::new(Scheduler::new(Limits::default()))),
+            tenures: Arc::default(),
+            catalog,
+            scheduler: Arc::new(Mutex::new(Scheduler::new(limits))),
             mailbox,
             album: Arc::new(Album::new()),
             pivots: Labelled::default(),
         };
-        let actor = Actor::new(driver.clone(), catalog, Spool::new(spool_dir, SPOOL_MEMORY)?);
+        let actor = Actor::new(driver.clone(), Spool::new(spool_dir, SPOOL_MEMORY)?);
         let thread = std::thread::Builder::new().name("scheduler".into()).stack_size(STACK_BYTES);
         thread.spawn(move || actor.run(&messages)).map_err(Error::internal)?;
-        tokio::spawn(driver.clone().accept(workers));
+        tokio::spawn(
+            driver.clone().accept(links, WorkerId(((id % 2048) as u32) << WORKER_ID_BITS)),
+        );
         tokio::spawn(driver.clone().tick());
         Ok(driver)
     }
 
-    /// Makes plan version 1 on the caller's thread, and hands the query to the scheduler.
+    /// Makes plan version 1 on the caller's thread, and hands the query to the scheduler. One that
+    /// can be taken over is in the catalog by the time that this returns.
     pub fn submit(
         &self,
-        id: QueryId,
+        query: QueryId,
         user: String,
         lowered: Lowered,
         settings: Settings,
-    ) -> RunningQuery {
-        let planner = self.plan(lowered.query, settings);
+    ) -> Result<RunningQuery> {
+        let owned = self.tenures.get(query).ok_or_else(cancelled)?;
+        let (capacity, program) = (self.capacity(), lowered.program.encode());
+        let origin = Origin { query: lowered.query, settings, capacity, program };
+        let (saved, saving) = mpsc::channel();
+        if owned.lasting {
+            let journal = Some((0, origin.encode(&lowered.schema)?));
+            let save = QueryChange::Save(Save { journal, ..Save::default() });
+            self.catalog.record(owned.tenure, save, move |outcome| drop(saved.send(outcome)));
+        }
+        let ((planner, program), lasting) = (origin.plan(), owned.lasting);
+        let (running, deliveries) = RunningQuery::new(
+            self.clone(),
+            owned.clone(),
+            lowered.schema,
+            planner.clone(),
+            Rows(0),
+        );
+        let event = Event::Submitted { query, user, planner: Box::new(planner), program, lasting };
+        self.post(Message::Submit { owned, event, deliveries });
+        if lasting {
+            saving.recv_timeout(TIME_TO_RECORD).unwrap_or_else(|_| Err(self.catalog.away()))?;
+        }
+        Ok(running)
+    }
+
+    /// Replays a journal on the caller's thread, and hands the query to the scheduler. `client` is
+    /// how many rows the client has, if it is here.
+    pub fn replay(
+        &self,
+        owned: Arc<Owned>,
+        user: String,
+        journal: &[bytes::Bytes],
+        client: Option<Rows>,
+    ) -> Result<RunningQuery> {
+        let (origin, saves) = journal.split_first().ok_or_else(|| Error::internal("no journal"))?;
+        let (origin, schema) = Origin::decode(origin)?;
+        let (planner, program) = origin.plan();
+        let replayed =
+            Replayed::new(owned.tenure, Box::new(planner.clone()), program, saves, client)?;
+        let from = client.unwrap_or_default();
         let (running, deliveries) =
-            RunningQuery::new(self.clone(), id, lowered.schema, planner.clone());
-        let program = lowered.program.encode();
-        self.post(Message::Submit {
-            query: id,
-            user,
-            planner: Box::new(planner),
-            program,
-            deliveries,
-        });
-        running
+            RunningQuery::new(self.clone(), owned.clone(), schema, planner, from);
+        let event = Event::TakenOver { user, query: Box::new(replayed) };
+        self.post(Message::Submit { owned, event, deliveries });
+        Ok(running)
+    }
+
+    /// Ends a tenure from outside its session, whose next read gets the error.
+    pub fn stop(&self, owned: &Owned, error: Error) {
+        if owned.stopped.set(error.clone()).is_ok() {
+            self.tell_as(owned.tenure, Event::Stopped { query: owned.tenure.query, error });
+        }
+    }
+
+    /// Also ends its row in the history, since its client may not read again for long.
+    pub fn cancel(&self, owned: &Owned) {
+        let totals = self.totals(owned.tenure.query).unwrap_or_default();
+        let _ = self
+            .catalog
+            .record_now(owned.tenure, QueryChange::End { totals, error: Some(cancelled()) });
+        self.stop(owned, cancelled());
     }
 
     pub fn explain(&self, query: &Query, settings: &Settings) -> String {
-        self.plan(query.clone(), settings.clone()).explain()
+        Planner::new(query.clone(), settings.clone(), self.capacity()).explain()
     }
 
-    fn plan(&self, query: Query, settings: Settings) -> Planner {
-        let capacity = self.scheduler.lock().capacity();
-        Planner::new(query, settings, capacity.unwrap_or(SMALLEST_CLUSTER))
+    fn capacity(&self) -> Capacity {
+        self.scheduler.lock().capacity().unwrap_or(SMALLEST_CLUSTER)
+    }
+
+    pub fn limits(&self) -> Limits {
+        self.scheduler.lock().limits()
+    }
+
+    /// Returns how many queries have been admitted here.
+    pub fn share_limits(&self, elsewhere: Elsewhere) -> usize {
+        self.scheduler.lock().share_limits(elsewhere)
+    }
+
+    /// Has the workers work for all of these, given by name and address.
+    pub fn introduce(&self, coordinators: BTreeMap<String, String>) {
+        self.post(Message::Coordinators(coordinators));
+    }
+
+    pub fn active_workers(&self) -> usize {
+        self.scheduler.lock().workers().filter(|it| it.liveness == Liveness::Active).count()
     }
 
     pub fn workers(&self) -> Vec<WorkerRow> {
@@ -129,10 +224,6 @@ impl Driver {
         self.scheduler.lock().wait(query)
     }
 
-    pub fn cancel(&self, query: QueryId) {
-        self.tell(Event::Cancelled { query });
-    }
-
     pub fn queued(&self) -> usize {
         self.scheduler.lock().queued()
     }
@@ -152,9 +243,12 @@ impl Driver {
         self.post(Message::Event(event));
     }
 
-    async fn accept(self, listener: TcpListener) {
-        let mut links = control::accept(listener);
-        let mut next = WorkerId::default();
+    /// Has no effect once the tenure is over, even if the query runs here under another.
+    fn tell_as(&self, tenure: Tenure, event: Event) {
+        self.post(Message::For { tenure, event });
+    }
+
+    async fn accept(self, mut links: BoxStream<'static, WorkerLink>, mut next: WorkerId) {
         while let Some(WorkerLink { hello, orders, reports }) = links.next().await {
             let worker = next.advance();
             tracing::info!(%worker, name = hello.name, address = hello.address, "a worker joined");
@@ -179,4 +273,8 @@ impl Driver {
             self.tell(Event::Tick);
         }
     }
+}
+
+fn cancelled() -> Error {
+    Error::new(SqlState::QUERY_CANCELED, "canceling statement due to user request")
 }

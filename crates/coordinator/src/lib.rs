@@ -11,6 +11,7 @@ mod housekeeping;
 mod http;
 mod logins;
 mod metrics;
+mod peers;
 mod postgres;
 mod session;
 mod storage;
@@ -23,11 +24,12 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use pivotwell_catalog::Catalog;
 pub use pivotwell_catalog::Retention;
+use pivotwell_catalog::{Catalog, Member};
 use pivotwell_protocol::Result;
+pub use pivotwell_scheduler::Limits;
 use pivotwell_sql::tables::Tables;
-use pivotwell_transport::socket;
+use pivotwell_transport::{control, socket};
 use tokio_util::sync::CancellationToken;
 
 use door::{DoorConfig, Doors};
@@ -38,6 +40,12 @@ use storage::Storage;
 
 #[derive(Clone, Debug)]
 pub struct Config {
+    /// Unique among the coordinators, and the same after a restart.
+    pub name: String,
+    /// The host at which others reach it, where it listens on all addresses.
+    pub advertise: String,
+    /// Of the whole cluster.
+    pub limits: Limits,
     /// Where clients connect, with the PostgreSQL protocol.
     pub sql: SocketAddr,
     /// Where clients connect, with Flight SQL.
@@ -50,8 +58,8 @@ pub struct Config {
     pub retention: Retention,
     /// Holds results until their clients have read them. Nothing in it outlives the process.
     pub dir: PathBuf,
-    /// The catalog's database file.
-    pub catalog: PathBuf,
+    /// A `postgres://` URL, or the path of a SQLite file.
+    pub catalog: String,
     /// How long a worker may be away before the copies that it holds are made again.
     pub repair_after: Duration,
     /// SQL reaches no file or bucket outside these.
@@ -66,12 +74,15 @@ pub async fn run(config: Config, shutdown: impl Future<Output = ()>) -> Result<(
     let workers = socket::listen(&config.workers.to_string()).await?;
 
     let catalog = Catalog::open(&config.catalog)?;
+    let id = catalog.join(config.member())?;
     let base = pivotwell_dialect::session_state();
     let allowed: Vec<_> = config.allow_paths.iter().map(PathBuf::from).collect();
     let tables = Tables::new(catalog.clone(), base, &allowed)?;
-    let driver = Driver::start(catalog.clone(), config.dir.join("spool"), workers)?;
+    let driver =
+        Driver::start(catalog.clone(), id, config.limits, config.dir.join("spool"), workers)?;
     let storage = Storage::start(catalog.clone(), driver.clone(), config.repair_after)?;
     let engine = Arc::new(Engine::new(tables, driver, storage, doors)?);
+    peers::start(engine.clone(), id)?;
     tokio::spawn(engine.clone().merge_small_files());
     tracing::info!(sql = %config.sql, workers = %config.workers, http = %config.http, "listening");
 
@@ -79,12 +90,33 @@ pub async fn run(config: Config, shutdown: impl Future<Output = ()>) -> Result<(
     let web = http::serve(http, engine.clone(), catalog.clone(), config.console);
     tokio::join!(
         housekeeping::run(engine.driver.clone(), catalog, config.retention, stopping.clone()),
-        postgres::serve(sql, engine, stopping.clone()),
+        postgres::serve(sql, engine.clone(), stopping.clone()),
         stopping.run_until_cancelled(web),
         async {
             shutdown.await;
+            peers::hand_over(&engine);
             stopping.cancel();
         }
     );
+    peers::leave(&engine).await;
     Ok(())
+}
+
+impl Config {
+    fn member(&self) -> Member {
+        let reached_at = |address: SocketAddr| match address.ip().is_unspecified() {
+            true => format!("{}:{}", self.advertise, address.port()),
+            false => address.to_string(),
+        };
+        let [address, sql, flight, http] =
+            [self.workers, self.sql, self.flight, self.http].map(reached_at);
+        Member {
+            name: self.name.clone(),
+            version: control::VERSION.into(),
+            address,
+            sql,
+            flight,
+            http,
+        }
+    }
 }

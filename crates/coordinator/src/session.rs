@@ -16,6 +16,7 @@ mod parameters;
 mod pg_catalog;
 mod query;
 mod request;
+mod resume;
 mod script;
 mod statement;
 mod threads;
@@ -38,6 +39,7 @@ pub use engine::Engine;
 pub use interrupt::Interrupt;
 pub use parameters::{Parameter, Value};
 use query::PLAN_COLUMN;
+pub use resume::{TIME_TO_RETURN, adopt, orphaned};
 use statement::Command;
 pub use statement::Statement;
 use transaction::Transaction;
@@ -52,6 +54,8 @@ pub struct Session {
     at_startup: Variables,
     transaction: Option<Transaction>,
     cursors: HashMap<String, Cursor>,
+    /// Its client follows a query to another coordinator.
+    resumable: bool,
 }
 
 pub enum Outcome {
@@ -86,9 +90,18 @@ impl Session {
         settings: Vec<(String, String)>,
     ) -> Result<Self> {
         let at_startup = Variables::at_startup(settings)?;
-        let (interrupt, transaction, cursors) = Default::default();
+        let (interrupt, transaction, cursors, resumable) = Default::default();
         let variables = at_startup.clone();
-        Ok(Self { engine, identity, interrupt, variables, at_startup, transaction, cursors })
+        Ok(Self {
+            engine,
+            identity,
+            interrupt,
+            variables,
+            at_startup,
+            transaction,
+            cursors,
+            resumable,
+        })
     }
 
     pub fn identity(&self) -> &Identity {
@@ -161,7 +174,8 @@ impl Session {
         let done = |tag: &str, releases| Ok(Outcome::Done(Done { tag: tag.into(), releases }));
         let tag = match statement.command.clone() {
             Command::Query(_) => {
-                return self.query(statement, &statement.text, parameters).await.map(Outcome::Rows);
+                let answer = self.select(statement, &statement.text, parameters, self.resumable);
+                return answer.await.map(Outcome::Rows);
             }
             Command::Explain { analyze, .. } => {
                 return self.explain(statement, analyze, parameters).await.map(Outcome::Rows);

@@ -62,9 +62,12 @@ pub struct Flags {
     /// The bound on each worker's files. [default: its share of 3/4 of what is free]
     #[arg(long, env = "PIVOTWELL_WORKER_DISK", value_name = "SIZE")]
     worker_disk: Option<Bytes>,
-    /// Only 1 is supported.
+    /// Each takes queries, and takes over those of one that fails.
     #[arg(long, env = "PIVOTWELL_COORDINATORS", value_name = "COUNT", default_value = "1")]
     coordinators: NonZeroUsize,
+    /// A postgres:// URL, to keep the catalog there. [default: the file DIR/catalog.db]
+    #[arg(long, env = "PIVOTWELL_CATALOG", value_name = "URL", hide_env_values = true)]
+    catalog: Option<String>,
     /// The PostgreSQL port. 0 picks a free one.
     #[arg(long, env = "PIVOTWELL_PORT", default_value_t = DEFAULT_PORT)]
     port: u16,
@@ -88,6 +91,7 @@ impl Flags {
             worker_memory: None,
             worker_disk: None,
             coordinators: NonZeroUsize::MIN,
+            catalog: None,
             port: 0,
             allow_path: vec![data],
             operations: OperationFlags::default(),
@@ -124,13 +128,6 @@ pub struct Cluster {
 impl Cluster {
     /// Claims the folder and the ports, and starts nothing.
     pub fn prepare(flags: &Flags) -> Result<Self> {
-        if flags.coordinators.get() > 1 {
-            bail!(
-                "--coordinators {} is not supported: the embedded catalog has one owner, so a \
-                 cluster has one coordinator",
-                flags.coordinators
-            );
-        }
         allow_many_open_files();
         let dir = std::path::absolute(&flags.dir).context("--dir is not a path")?;
         let ownership = claim(&dir)?;
@@ -183,7 +180,9 @@ impl Cluster {
     async fn wait_for_workers(&mut self, wanted: usize) -> Result<()> {
         let deadline = Instant::now() + TIME_TO_START;
         loop {
-            let asking = active_workers(&self.description.http);
+            let doors = self.description.nodes.iter().filter_map(|node| node.doors.as_ref());
+            let asking = join_all(doors.map(|doors| active_workers(&doors.http)));
+            let asking = async { asking.await.into_iter().min().flatten() };
             let active = tokio::time::timeout(Duration::from_secs(1), asking).await.ok().flatten();
             if let Some((name, status)) = self.next_death() {
                 let log = log_file(&self.dir, &name);

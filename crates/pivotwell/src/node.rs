@@ -22,6 +22,14 @@ use crate::signals::{Request, Requests, stop_requested};
 
 #[derive(Args)]
 pub struct CoordinatorFlags {
+    /// Unique among the coordinators. Keep it through restarts. [default: the host's name and the
+    /// port of --listen]
+    #[arg(long, env = "PIVOTWELL_NAME")]
+    name: Option<String>,
+    /// The host at which workers and clients reach the ports that are open on all addresses.
+    /// [default: the host's name]
+    #[arg(long, env = "PIVOTWELL_ADVERTISE", value_name = "HOST")]
+    advertise: Option<String>,
     /// Where clients connect, with the PostgreSQL protocol.
     #[arg(long, env = "PIVOTWELL_SQL", value_name = "IP:PORT", default_value = "127.0.0.1:5433")]
     sql: SocketAddr,
@@ -43,10 +51,11 @@ pub struct CoordinatorFlags {
     /// A folder for results that clients have yet to read. It may be emptied between runs.
     #[arg(long, env = "PIVOTWELL_DIR", default_value = "pivotwell-data/coordinator-0")]
     dir: PathBuf,
-    /// The file that holds the tables, their statistics and the query history.
-    #[arg(long, env = "PIVOTWELL_CATALOG", value_name = "FILE")]
+    /// Where the tables, their statistics and the query history are kept: a SQLite file, or a
+    /// postgres:// URL. Coordinators that share it are one cluster.
+    #[arg(long, env = "PIVOTWELL_CATALOG", value_name = "FILE|URL", hide_env_values = true)]
     #[arg(default_value = "pivotwell-data/catalog.db")]
-    catalog: PathBuf,
+    catalog: String,
     /// How long a worker may be away before the copies that it holds are made again.
     #[arg(
         long,
@@ -77,7 +86,7 @@ pub struct WorkerFlags {
     /// Where to serve /health, /ready and /metrics. Beyond loopback it is HTTPS. [default: nowhere]
     #[arg(long, env = "PIVOTWELL_WORKER_HTTP", value_name = "HOST:PORT")]
     http: Option<String>,
-    /// The --listen address of the coordinator to work for.
+    /// The --listen address of a coordinator. May repeat. It learns of the others by itself.
     #[arg(long, env = "PIVOTWELL_COORDINATOR", value_name = "HOST:PORT", value_delimiter = ',')]
     #[arg(default_value = "127.0.0.1:5436")]
     coordinator: Vec<String>,
@@ -136,6 +145,9 @@ pub async fn run_coordinator(flags: CoordinatorFlags) -> Result<()> {
     let stop = stop_requested()?;
     prepare(&flags.node)?;
     let config = pivotwell_coordinator::Config {
+        name: flags.name.unwrap_or_else(|| default_name(&flags.listen.to_string())),
+        advertise: flags.advertise.or_else(host_name).unwrap_or("localhost".into()),
+        limits: flags.operations.limits(),
         sql: flags.sql,
         flight: flags.flight,
         doors: flags.doors.config()?,

@@ -1,9 +1,9 @@
-//! The flags for the console and for the history, which a local cluster hands to its coordinators.
+//! The flags for the console, the history and admission, which a local cluster hands to its coordinators.
 
 use std::time::Duration;
 
 use clap::{Args, Parser};
-use pivotwell_coordinator::{ConsoleConfig, Retention};
+use pivotwell_coordinator::{ConsoleConfig, Limits, Retention};
 
 use crate::node::host_name;
 
@@ -25,6 +25,18 @@ pub struct OperationFlags {
     /// For how many slow or troubled queries the console keeps plans, and for how many others.
     #[arg(long, env = "PIVOTWELL_HISTORY_PLANS", value_name = "COUNT", default_value_t = 2000)]
     history_plans: u64,
+    /// How many queries run at once, on all coordinators together. Give each the same number.
+    #[arg(long, env = "PIVOTWELL_MAX_RUNNING", value_name = "COUNT")]
+    #[arg(default_value_t = Limits::default().running, value_parser = at_least_one)]
+    max_running: usize,
+    /// How many more wait for their turn, on all coordinators together.
+    #[arg(long, env = "PIVOTWELL_MAX_QUEUED", value_name = "COUNT")]
+    #[arg(default_value_t = Limits::default().queued)]
+    max_queued: usize,
+}
+
+fn at_least_one(text: &str) -> Result<usize, std::num::ParseIntError> {
+    text.parse().map(std::num::NonZeroUsize::get)
 }
 
 impl Default for OperationFlags {
@@ -49,12 +61,18 @@ impl OperationFlags {
         Retention { age: DAY * self.history_days, queries, pictures }
     }
 
+    pub fn limits(&self) -> Limits {
+        Limits { running: self.max_running, queued: self.max_queued, ..Limits::default() }
+    }
+
     /// As a coordinator's command names them.
     pub fn spelled_out(&self) -> impl Iterator<Item = (&str, String)> {
         self.http_host.iter().map(|host| ("--http-host", host.clone())).chain([
             ("--history-days", self.history_days.to_string()),
             ("--history-queries", self.history_queries.to_string()),
             ("--history-plans", self.history_plans.to_string()),
+            ("--max-running", self.max_running.to_string()),
+            ("--max-queued", self.max_queued.to_string()),
         ])
     }
 }

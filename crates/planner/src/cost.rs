@@ -3,7 +3,7 @@
 use pivotwell_protocol::{Bytes, Settings, Strategy};
 
 /// The cluster, as far as a plan depends on it.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, serde::Serialize, serde::Deserialize)]
 pub struct Capacity {
     pub workers: u32,
     /// Of all workers together.

@@ -11,8 +11,9 @@ use pivotwell_protocol::{
     Aggregate, Bytes, ColumnId, ExprId, File, Rows, SortKey, Span, TableId, UnnestList, Value,
     Window, Zone, ZoneKey,
 };
+use serde::{Deserialize, Serialize};
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Query {
     pub root: Relation,
     /// The result's columns, in order. A column may repeat.
@@ -29,14 +30,14 @@ pub struct Query {
     pub filing: Option<Filing>,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Filing {
     AFileASlice,
     /// For a small scan, which is then one slice.
     OneFile,
 }
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Relation {
     Scan {
         table: TableId,
@@ -112,7 +113,7 @@ pub enum Relation {
 }
 
 /// All but `Inner` and `Full` preserve the left input.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum JoinType {
     Inner,
     Full,
@@ -123,14 +124,14 @@ pub enum JoinType {
 }
 
 /// Two columns of the same type.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Equality {
     pub left: ColumnId,
     pub right: ColumnId,
     pub null_safe: bool,
 }
 
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Column {
     /// For people to read.
     pub name: String,
@@ -146,7 +147,7 @@ pub struct Column {
     pub zone: Option<ZoneKey>,
 }
 
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Expr {
     /// For people to read.
     pub text: String,
@@ -163,7 +164,7 @@ pub struct Expr {
     pub confines: Option<(ColumnId, Span)>,
 }
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Table {
     pub name: String,
     /// The catalog's row count, which may be wrong by any factor.
@@ -172,7 +173,7 @@ pub struct Table {
     pub files: Vec<ListedFile>,
 }
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ListedFile {
     pub file: Arc<File>,
     /// The rows of each row group, and its uncompressed size.

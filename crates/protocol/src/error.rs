@@ -27,6 +27,12 @@ impl Error {
             .with_hint("This is a bug in Pivotwell. Please report it with the query.")
     }
 
+    /// Whether the catalog's database could not be reached, so that trying again may help.
+    pub fn is_catalog_away(&self) -> bool {
+        [SqlState::CANNOT_CONNECT_NOW, SqlState::TRANSACTION_RESOLUTION_UNKNOWN]
+            .contains(&self.state)
+    }
+
     #[must_use]
     pub fn with_detail(self, detail: impl Into<String>) -> Self {
         Self { detail: Some(detail.into()), ..self }
@@ -93,6 +99,7 @@ impl SqlState {
     pub const PROGRAM_LIMIT_EXCEEDED: Self = Self(*b"54000");
     pub const STATEMENT_TOO_COMPLEX: Self = Self(*b"54001");
     pub const NOT_IN_PREREQUISITE_STATE: Self = Self(*b"55000");
+    pub const OBJECT_IN_USE: Self = Self(*b"55006");
     pub const QUERY_CANCELED: Self = Self(*b"57014");
     pub const ADMIN_SHUTDOWN: Self = Self(*b"57P01");
     pub const CANNOT_CONNECT_NOW: Self = Self(*b"57P03");
@@ -101,6 +108,10 @@ impl SqlState {
     pub const UNDEFINED_FILE: Self = Self(*b"58P01");
     pub const INTERNAL_ERROR: Self = Self(*b"XX000");
     pub const DATA_CORRUPTED: Self = Self(*b"XX001");
+
+    pub fn parse(code: &str) -> Option<Self> {
+        code.as_bytes().try_into().ok().filter(|_| code.is_ascii()).map(Self)
+    }
 
     pub fn as_str(&self) -> &str {
         std::str::from_utf8(&self.0).unwrap_or("XX000")

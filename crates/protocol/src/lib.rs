@@ -13,6 +13,7 @@ mod settings;
 mod sketch;
 mod slice;
 mod storage;
+mod tenure;
 mod units;
 mod zone;
 
@@ -27,5 +28,6 @@ pub use settings::*;
 pub use sketch::*;
 pub use slice::*;
 pub use storage::*;
+pub use tenure::*;
 pub use units::*;
 pub use zone::*;

@@ -3,20 +3,24 @@
 //! It runs over one ordered, two-way stream that the worker opens and begins with
 //! [`Report::Hello`]. The stream is the worker's incarnation: when it breaks, the worker drops all
 //! that it did for this coordinator and connects again as a stranger. So no message is ever lost
-//! or repeated without both ends knowing.
+//! or repeated without both ends knowing. Only the finished outputs of queries that can be taken
+//! over are kept for a while, for their next owner to claim.
 //!
 //! ```text
 //!   coordinator                          worker
 //!                   <- Hello
 //!     Open ->                            once a query, before all else about it
+//!                   <- Holding           if the query has been taken over
 //!     Seal ->                            before any task that reads the exchange
 //!     Run ->
 //!                   <- Heartbeat         several times a second, busy or idle
 //!                   <- Ended             exactly once for each Run, also after Cancel or Close
-//!     Close ->
+//!                   <- Taken             if a later owner opens the query
+//!     Close or Leave ->
 //!                   <- Draining          at most once; the coordinator answers by ending the stream
 //! ```
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -25,7 +29,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     AttemptId, BroadcastId, Bytes, Error, ExchangeId, Fragment, HotBucket, JoinId, QueryId, Rows,
-    Size, Sketch, Slice, SortBoundary, StageId,
+    Size, Sketch, Slice, SortBoundary, StageId, Tenure,
 };
 
 /// How a worker keeps time. A large cluster has a slower pace than the default.
@@ -46,8 +50,9 @@ impl Default for Pace {
 /// From a coordinator to a worker.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Order {
-    /// `program` says what the query's column, expression and table ids mean.
-    Open { query: QueryId, program: bytes::Bytes },
+    /// `program` says what the query's column, expression and table ids mean. From now on, orders of
+    /// earlier tenures have no effect. A `lasting` query can be taken over.
+    Open { tenure: Tenure, program: bytes::Bytes, lasting: bool },
     /// Replaces any earlier manifest of the same exchange, for the tasks that come after it.
     Seal { query: QueryId, manifest: Arc<Manifest> },
     /// The coordinator counts the slots. Where tasks outnumber them, the worker gives out turns.
@@ -58,8 +63,12 @@ pub enum Order {
     Release { query: QueryId, broadcast: BroadcastId },
     /// Stops and discards everything of the query.
     Close { query: QueryId },
+    /// The address of each live coordinator, by its name. The worker works for all of them.
+    Coordinators(BTreeMap<String, String>),
     /// Holds until the next one.
     Pace(Pace),
+    /// Stops the query's attempts, and keeps its outputs for its next owner.
+    Leave { query: QueryId },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -115,6 +124,13 @@ pub enum Report {
         attempt: AttemptId,
         outcome: Result<Finished, Failure>,
     },
+    /// The attempts of earlier tenures whose outputs it has.
+    Holding {
+        tenure: Tenure,
+        attempts: Vec<AttemptId>,
+    },
+    /// The query has a later owner. Comes before the ends of the attempts that this stops.
+    Taken(Tenure),
     /// The worker wants to leave. It obeys as before, until its stream is ended or its time is up.
     Draining,
 }

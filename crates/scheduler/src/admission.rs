@@ -53,14 +53,26 @@ pub enum Wait {
     Slots,
     #[display("the client: it has not read the rows that are ready")]
     Client,
+    #[display("the catalog: it has yet to record a pivot or a page")]
+    Catalog,
     #[display("workers: none is active")]
     Workers,
     #[display("a retry: a task has failed")]
     Retry,
 }
 
+/// How much of the limits the other coordinators have.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Elsewhere {
+    /// Of the limit on running queries, used or not.
+    pub seats: usize,
+    pub running: usize,
+    pub queued: usize,
+}
+
 #[derive(Debug, Default)]
 pub struct Admission {
+    elsewhere: Elsewhere,
     users: BTreeMap<Arc<str>, Queries>,
     owners: BTreeMap<QueryId, Arc<str>>,
     running: usize,
@@ -73,6 +85,12 @@ struct Queries {
 }
 
 impl Admission {
+    /// Returns how many queries have been admitted here.
+    pub fn share(&mut self, elsewhere: Elsewhere) -> usize {
+        self.elsewhere = elsewhere;
+        self.running
+    }
+
     pub fn enqueue(&mut self, query: QueryId, user: Arc<str>) {
         self.users.entry(user.clone()).or_default().queued.insert(query);
         self.owners.insert(query, user);
@@ -92,7 +110,9 @@ impl Admission {
 
     /// Admits the query whose turn it is, if there is room.
     pub fn admit(&mut self, limits: &Limits) -> Option<QueryId> {
-        if self.running >= limits.running.min(self.owners.len()) {
+        if self.running
+            >= limits.running.saturating_sub(self.elsewhere.seats).min(self.owners.len())
+        {
             return None;
         }
         let waiting = self.users.values_mut().filter(|it| !it.queued.is_empty());
@@ -105,7 +125,7 @@ impl Admission {
     /// While the queue is too long: the newest query of the user who has the most in it. So one
     /// user's flood never shuts the others out.
     pub fn excess(&self, limits: &Limits) -> Option<QueryId> {
-        if self.owners.len() - self.running <= limits.queued {
+        if self.owners.len() - self.running <= limits.queued.saturating_sub(self.elsewhere.queued) {
             return None;
         }
         let newest = self.users.values().map(|it| (it.queued.len(), it.queued.last().copied()));
@@ -116,7 +136,8 @@ impl Admission {
     pub fn wait(&self, query: QueryId) -> Option<Wait> {
         let queued = &self.users.get(self.owners.get(&query)?)?.queued;
         let ahead = || queued.range(..query).count();
-        queued.contains(&query).then(|| Wait::Admission { running: self.running, ahead: ahead() })
+        let running = self.running + self.elsewhere.running;
+        queued.contains(&query).then(|| Wait::Admission { running, ahead: ahead() })
     }
 }
 

@@ -12,14 +12,15 @@ use pivotwell_protocol::{
     Slice as Input, Source, StageId, WorkerId,
 };
 
+use crate::journal::Entry;
 use crate::ledger::{Dismissed, Ledger, Slice, StageEntry};
 
 /// Where the second copy of an output is.
 #[derive(Clone, Debug)]
 pub struct Spare {
-    attempt: AttemptId,
+    pub attempt: AttemptId,
     pub holder: WorkerId,
-    address: String,
+    pub address: String,
 }
 
 /// Counted down from the top, clear of the planner's stages.
@@ -86,17 +87,34 @@ impl Ledger {
         Some(self.exchanges.get(&entry.stage.fragment.sink.exchange)?.outputs[position].holder)
     }
 
-    /// Commits an attempt of a copying stage. Any other attempt is left alone.
-    pub fn commit_copy(&mut self, id: AttemptId, address: &str) -> Option<Dismissed> {
+    /// Commits an attempt of a copying stage, and returns its rivals and the journal's entry. Any
+    /// other attempt is left alone.
+    pub fn commit_copy(
+        &mut self,
+        id: AttemptId,
+        address: &str,
+    ) -> Option<(Dismissed, Entry<'static>)> {
         let attempt = *self.attempts.get(&id)?;
         let copier = &self.stages[&attempt.stage];
         let position = copier.copying.as_ref()?[attempt.slice];
-        let output =
-            &mut self.exchanges.get_mut(&copier.stage.fragment.sink.exchange)?.outputs[position];
-        output.spare =
-            Some(Spare { attempt: id, holder: attempt.worker, address: address.to_owned() });
+        let exchange = copier.stage.fragment.sink.exchange;
+        self.set_spare(exchange, position, id, attempt.worker, address)?;
         self.attempts.remove(&id);
-        Some(self.set(attempt.stage, attempt.slice, Slice::Committed { attempt: id }))
+        let rivals = self.set(attempt.stage, attempt.slice, Slice::Committed { attempt: id });
+        Some((rivals, Entry::Copied { exchange, position, attempt: id }))
+    }
+
+    pub fn set_spare(
+        &mut self,
+        exchange: ExchangeId,
+        position: usize,
+        attempt: AttemptId,
+        holder: WorkerId,
+        address: &str,
+    ) -> Option<()> {
+        let output = &mut self.exchanges.get_mut(&exchange)?.outputs[position];
+        output.spare = Some(Spare { attempt, holder, address: address.to_owned() });
+        Some(())
     }
 
     /// Does without `holder` for one output, if it has a copy. Says whether the copy took its place.

@@ -2,10 +2,11 @@
 
 use pivotwell_planner::Planner;
 use pivotwell_protocol::{
-    Adaptation, AttemptId, ExchangeId, Failure, Order, QueryId, Report, Result, Rows, Totals,
+    AttemptId, Error, ExchangeId, Failure, Order, QueryId, Report, Result, Rows, Save, Totals,
     WorkerId,
 };
 
+use crate::takeover::Replayed;
 use crate::trace::Trace;
 
 #[derive(Debug)]
@@ -15,31 +16,23 @@ pub enum Event {
         user: String,
         planner: Box<Planner>,
         program: bytes::Bytes,
+        /// It keeps a journal, so that it can be taken over.
+        lasting: bool,
     },
-    /// The client has gone, or asks for no more.
-    Cancelled {
-        query: QueryId,
-    },
+    /// The catalog has made this coordinator the query's owner.
+    TakenOver { user: String, query: Box<Replayed> },
+    /// With [`Error::taken_over`], the workers keep its outputs for its next owner.
+    Stopped { query: QueryId, error: Error },
+    /// The answer to the oldest unanswered [`Action::Save`].
+    Saved { query: QueryId },
     /// A worker's first report is its `Hello`.
-    Reported {
-        worker: WorkerId,
-        report: Report,
-    },
+    Reported { worker: WorkerId, report: Report },
     /// The worker's stream has ended. That incarnation is gone with all that it held.
-    Disconnected {
-        worker: WorkerId,
-    },
+    Disconnected { worker: WorkerId },
     /// The answer to [`Action::Collect`].
-    Collected {
-        query: QueryId,
-        attempt: AttemptId,
-        outcome: Result<(), Failure>,
-    },
-    /// The client has taken all of a released slice.
-    Consumed {
-        query: QueryId,
-        attempt: AttemptId,
-    },
+    Collected { query: QueryId, attempt: AttemptId, outcome: Result<(), Failure> },
+    /// The client has this many rows of the answer.
+    Consumed { query: QueryId, rows: Rows },
     /// Time has passed. Only failures and stragglers wait for it.
     Tick,
 }
@@ -58,10 +51,10 @@ pub enum Action {
     Start {
         query: QueryId,
     },
-    /// Make it durable before carrying out any later action for this query.
-    Record {
+    /// Make it durable after those before it, and answer with [`Event::Saved`].
+    Save {
         query: QueryId,
-        adaptation: Adaptation,
+        save: Save,
     },
     /// Fetch and verify all of a result slice, hold it, and answer with [`Event::Collected`].
     Collect {

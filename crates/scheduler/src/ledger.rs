@@ -24,7 +24,7 @@ pub struct Ledger {
     pub attempts: BTreeMap<AttemptId, Attempt>,
     /// The stages that have slices waiting.
     pub wanting: BTreeSet<StageId>,
-    next_attempt: AttemptId,
+    pub next_attempt: AttemptId,
 }
 
 #[derive(Debug)]
@@ -170,6 +170,16 @@ impl Ledger {
         };
         self.attempts.values().any(|attempt| attempt.worker == worker)
             || self.exchanges.iter().any(|(&id, it)| it.outputs.iter().any(|out| holds(id, out)))
+    }
+
+    /// The attempt, the holder and the address of every output and of every copy.
+    pub fn locations(&mut self) -> impl Iterator<Item = (AttemptId, &mut WorkerId, &mut String)> {
+        let outputs = self.exchanges.values_mut().flat_map(|exchange| &mut exchange.outputs);
+        let written = outputs.filter(|output| !output.address.is_empty());
+        written.flat_map(|OutputEntry { attempt, holder, address, spare, .. }| {
+            let spare = spare.as_mut().map(|it| (it.attempt, &mut it.holder, &mut it.address));
+            [(*attempt, holder, address)].into_iter().chain(spare)
+        })
     }
 
     /// Moves a slice on, and dismisses the attempts that were running it.

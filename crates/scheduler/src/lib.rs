@@ -7,6 +7,7 @@
 mod admission;
 mod copies;
 mod event;
+mod journal;
 mod ledger;
 mod locality;
 mod manifests;
@@ -17,11 +18,13 @@ mod release;
 mod run;
 mod scheduler;
 mod shares;
+mod takeover;
 mod trace;
 mod workers;
 
-pub use admission::{Limits, Wait};
+pub use admission::{Elsewhere, Limits, Wait};
 pub use event::{Action, Event};
 pub use scheduler::Scheduler;
+pub use takeover::{Replayed, cannot_resume};
 pub use trace::Trace;
 pub use workers::{Liveness, Worker};

@@ -41,12 +41,21 @@ impl Run {
     pub fn wants_slots(&self) -> bool {
         let allowed =
             |trial| self.service < trial && self.ledger.attempts.len() < ATTEMPTS_ON_TRIAL;
-        !self.ledger.wanting.is_empty() && self.trial.is_none_or(allowed)
+        let held = self.journal.has_unsaved_pivot() || self.awaits_claims();
+        !self.ledger.wanting.is_empty() && !held && self.trial.is_none_or(allowed)
     }
 
     /// Why an admitted query has no attempt running.
     pub fn wait(&self, now: Duration) -> Option<Wait> {
-        let stage = self.ledger.wanting.first().filter(|_| self.ledger.attempts.is_empty())?;
+        if !self.ledger.attempts.is_empty() {
+            return None;
+        }
+        if self.journal.is_awaited() {
+            return Some(Wait::Catalog);
+        }
+        let Some(stage) = self.ledger.wanting.first() else {
+            return self.ending.as_ref().map(|_| Wait::Client);
+        };
         Some(match &self.ledger.stages[stage] {
             entry if self.awaits_client(entry) => Wait::Client,
             entry if entry.not_before > now => Wait::Retry,
@@ -70,7 +79,7 @@ impl Run {
             let before = (self.totals.attempts_retried, self.ledger.stages.len());
             let ready =
                 self.ledger.stages[&stage].not_before <= cx.now && self.ensure_inputs(cx, stage);
-            if self.outcome.is_some() {
+            if self.outcome.is_some() || self.journal.has_unsaved_pivot() {
                 return false;
             }
             if let Some((slice, worker)) = ready.then(|| self.choose(cx, stage)).flatten() {
@@ -87,15 +96,20 @@ impl Run {
     fn choose(&self, cx: &Context<'_>, stage: StageId) -> Option<(usize, WorkerId)> {
         let entry = &self.ledger.stages[&stage];
         let first = *entry.waiting.first()?;
-        if self.awaits_client(entry) {
-            return None;
-        }
+        // The client may itself be waiting, for a page that was lost in a takeover.
+        let lost_page = match self.awaits_client(entry) {
+            true => Some(self.releases.lost_among(stage, &entry.waiting)?),
+            false => None,
+        };
         // A task that waits beside the slots hides the round trip, but would prolong a stage's end.
         let extra = usize::from(entry.waiting.len() > cx.workers.slots() as usize);
         let due = |query: QueryId| (cx.shares.due(query, cx.workers.slots()), query);
         let own = due(self.id);
         let has_room = |worker: &Worker| worker.has_room(extra, |query| due(query) > own);
         let free = self.free_worker(cx, has_room, self.ledger.original_holder(entry, first))?;
+        if let Some(slice) = lost_page {
+            return Some((slice, free));
+        }
         if entry.locality.matters() {
             return self.choose_holder(cx, entry, free, has_room);
         }
@@ -144,6 +158,9 @@ impl Run {
 
     /// Gives each attempt that is far slower than its stage's others a rival, where a slot is idle.
     pub fn race_stragglers(&mut self, cx: &mut Context<'_>) {
+        if self.journal.has_unsaved_pivot() {
+            return;
+        }
         let slow = |attempt: &&Attempt| {
             let entry = &self.ledger.stages[&attempt.stage];
             let alone = matches!(&entry.slices[attempt.slice].state, Slice::Running { attempts } if attempts.len() == 1);
@@ -163,9 +180,7 @@ impl Run {
 
     fn dispatch(&mut self, cx: &mut Context<'_>, stage: StageId, slice: usize, worker: WorkerId) {
         let query = self.id;
-        if self.opened.insert(worker) {
-            cx.send(worker, Order::Open { query, program: self.program.clone() });
-        }
+        self.open(cx, worker);
         if let Some((entry, on)) = self.ledger.stages.get_mut(&stage).zip(cx.workers.get(worker)) {
             entry.locality.note_start(slice, on, cx.now);
         }

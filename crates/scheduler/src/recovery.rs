@@ -15,6 +15,7 @@ use pivotwell_protocol::{
     Step, Task, WorkerId,
 };
 
+use crate::journal::Entry;
 use crate::ledger::{Attempt, OutputEntry, Slice};
 use crate::release::Releases;
 use crate::run::{Context, Run};
@@ -79,7 +80,7 @@ impl Run {
             Failure::Query(error) => return self.fail(error),
             Failure::Refused { join, needed, available } => {
                 if self.ledger.slice(attempt.stage, attempt.slice).places.is_none() {
-                    self.consult(cx, |planner| planner.refused(join, needed, available));
+                    self.enter(cx, &Entry::Refused { join, needed, available });
                 } else if let Some(stage) = self.ledger.stages.get_mut(&attempt.stage) {
                     stage.refused.insert(join);
                 }
@@ -163,7 +164,7 @@ impl Run {
     }
 
     /// Whoever is reading them would only hold a slot until a deadline, and so is stopped too.
-    fn lose_outputs(&mut self, cx: &mut Context<'_>, holder: WorkerId) {
+    pub fn lose_outputs(&mut self, cx: &mut Context<'_>, holder: WorkerId) {
         let mut damaged = BTreeSet::new();
         let lengths = self.ledger.exchanges.iter().map(|(&id, entry)| (id, entry.outputs.len()));
         for (id, length) in lengths.collect::<Vec<_>>() {
@@ -225,14 +226,19 @@ impl Run {
     /// has none of it yet.
     pub fn start_over(&mut self, cx: &mut Context<'_>, lost_with: &str) {
         if self.totals.rows_streamed.0 > 0 || self.starts == MAX_STARTS {
-            return self.fail(unrepeatable(lost_with));
+            self.ending = Some(Err(unrepeatable(lost_with)));
+            return;
         }
-        self.starts += 1;
         self.trace.fault(
             cx.now,
             None,
             format_args!("started over: rows were lost with {lost_with}"),
         );
+        self.enter(cx, &Entry::StartedOver);
+    }
+
+    pub fn void_all(&mut self, cx: &mut Context<'_>) {
+        (self.starts, self.ending) = (self.starts + 1, None);
         self.totals.attempts_retried += 1;
         self.releases = Releases::default();
         let dismissed = self.ledger.clear();
@@ -240,7 +246,7 @@ impl Run {
         self.consult(cx, Planner::start_over);
     }
 
-    fn recompute(&mut self, cx: &mut Context<'_>, output: &OutputEntry) {
+    pub fn recompute(&mut self, cx: &mut Context<'_>, output: &OutputEntry) {
         let entry = &self.ledger.stages[&output.stage];
         let places = entry.slices[output.slice].places.clone().unwrap_or_default();
         let reads_it =

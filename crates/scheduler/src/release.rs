@@ -1,20 +1,46 @@
 //! The order and the pace at which committed result slices go to the client.
 //!
-//! Each is released once. A client that does not read holds back the slices of its own result, and
-//! nothing else.
+//! Each is released once, as a page, which fixes the numbers of its rows. It goes out once that is
+//! saved, and its worker keeps it until the client has all of it. A client that does not read holds
+//! back the slices of its own result, and nothing else.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
 
-use pivotwell_protocol::{AttemptId, Bytes, Size, WorkerId};
+use pivotwell_protocol::{AttemptId, Bytes, Order, Rows, Size, StageId, WorkerId};
+
+use crate::event::Action;
+use crate::run::{Context, Run};
 
 /// No more of a result is begun while this much of it waits for the client.
 const WINDOW: Bytes = Bytes::mib(32);
 
 #[derive(Clone, Copy, Debug)]
 pub struct Page {
+    pub stage: StageId,
+    pub slice: usize,
     pub attempt: AttemptId,
     pub holder: WorkerId,
     pub size: Size,
+    pub custody: Custody,
+}
+
+/// Whether this coordinator has a page's rows. One that has taken the query over has none at first.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Custody {
+    Missing { failed_at: Option<Duration> },
+    Fetching,
+    Held,
+    Delivered,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Released {
+    page: Page,
+    /// How many rows of the answer there are up to its end.
+    through: Rows,
+    /// The save that it waits for.
+    save: u32,
 }
 
 #[derive(Debug, Default)]
@@ -22,12 +48,14 @@ pub struct Releases {
     /// Of an ordered result: the slice that is due, and the later ones that have committed.
     due: usize,
     early: BTreeMap<usize, Page>,
-    unconsumed: BTreeMap<AttemptId, Page>,
+    unconsumed: VecDeque<Released>,
+    /// The rows of the pages that are gone, because the client has them.
+    pub consumed: Rows,
 }
 
 impl Releases {
     /// Takes a committed slice, with its place if the result is ordered. Returns those now due.
-    pub fn add(&mut self, place: Option<usize>, page: Page) -> Vec<Page> {
+    fn add(&mut self, place: Option<usize>, page: Page) -> Vec<Page> {
         let mut released = Vec::new();
         match place {
             None => released.push(page),
@@ -38,21 +66,92 @@ impl Releases {
             self.due += 1;
         }
         released.retain(|page| page.size.rows.0 > 0);
-        self.unconsumed.extend(released.iter().map(|page| (page.attempt, *page)));
         released
     }
 
-    pub fn consume(&mut self, attempt: AttemptId) -> Option<Page> {
-        self.unconsumed.remove(&attempt)
+    /// The pages that the client does not have all of. A released one comes with the number of the
+    /// answer's rows before it.
+    pub fn pages(&mut self) -> impl Iterator<Item = (&mut Page, Option<Rows>)> {
+        let released = self.unconsumed.iter_mut().map(|Released { page, through, .. }| {
+            let before = Rows(through.0 - page.size.rows.0);
+            (page, Some(before))
+        });
+        let early = self.early.values_mut().filter(|page| page.size.rows.0 > 0);
+        released.chain(early.map(|page| (page, None)))
+    }
+
+    pub fn has_page_on(&self, worker: WorkerId) -> bool {
+        let released = self.unconsumed.iter().map(|released| &released.page);
+        released.chain(self.early.values()).any(|page| page.holder == worker)
+    }
+
+    /// A slice of `stage` that is `waiting` to replace its page.
+    pub fn lost_among(&self, stage: StageId, waiting: &BTreeSet<usize>) -> Option<usize> {
+        let pages =
+            self.unconsumed.iter().map(|released| &released.page).chain(self.early.values());
+        let mut lost = pages.filter(|page| matches!(page.custody, Custody::Missing { .. }));
+        lost.find(|page| page.stage == stage && waiting.contains(&page.slice))
+            .map(|page| page.slice)
+    }
+
+    pub fn replace(&mut self, lost: AttemptId, by: AttemptId, save: u32) {
+        for released in self.unconsumed.iter_mut().filter(|it| it.page.attempt == lost) {
+            released.save = save;
+        }
+        for (page, _) in self.pages().filter(|(page, _)| page.attempt == lost) {
+            page.attempt = by;
+        }
+    }
+
+    /// All that has been released is in the catalog.
+    pub fn all_saved(&mut self) {
+        self.unconsumed.iter_mut().for_each(|released| released.save = 0);
     }
 
     /// Whether a slice of the result may begin. The one that is due never waits for later ones.
     /// `collecting` is what has finished and is still on its way to the coordinator.
     pub fn admits(&self, slice: usize, collecting: Bytes) -> bool {
-        fn bytes<K>(pages: &BTreeMap<K, Page>) -> Bytes {
-            pages.values().map(|page| page.size.bytes).sum()
+        let unconsumed: Bytes = self.unconsumed.iter().map(|it| it.page.size.bytes).sum();
+        let early = || self.early.values().map(|page| page.size.bytes).sum::<Bytes>();
+        collecting + unconsumed < WINDOW && (slice <= self.due || early() < WINDOW)
+    }
+}
+
+impl Run {
+    pub fn release(&mut self, page: Page) {
+        let place = self.ledger.stages[&page.stage].stage.ordered.then_some(page.slice);
+        for page in self.releases.add(place, page) {
+            self.totals.rows_streamed += page.size.rows;
+            let (through, save) = (self.totals.rows_streamed, self.journal.await_save());
+            self.releases.unconsumed.push_back(Released { page, through, save });
         }
-        collecting + bytes(&self.unconsumed) < WINDOW
-            && (slice <= self.due || bytes(&self.early) < WINDOW)
+    }
+
+    /// Gives out the pages that may go. Says whether the client needs nothing more of this owner.
+    pub fn deliver(&mut self, cx: &mut Context<'_>) -> bool {
+        for Released { page, through, save } in &mut self.releases.unconsumed {
+            match page.custody {
+                Custody::Delivered => continue,
+                Custody::Held if *save <= self.journal.done => page.custody = Custody::Delivered,
+                _ => return false,
+            }
+            let (query, attempt) = (self.id, page.attempt);
+            cx.actions.push(Action::Release { query, attempt, rows_streamed: *through });
+        }
+        !self.journal.lasting || self.releases.unconsumed.is_empty()
+    }
+
+    /// The client has this many rows, so their workers' copies can go, unless marks go with them.
+    pub fn consumed(&mut self, cx: &mut Context<'_>, rows: Rows) {
+        let results = self.ledger.stages.values().filter(|entry| entry.is_result());
+        let marked =
+            results.flat_map(|entry| entry.stage.fragment.joins()).any(|join| join.marks.is_some());
+        while let Some(had) = self.releases.unconsumed.pop_front_if(|it| it.through <= rows) {
+            self.releases.consumed = had.through;
+            if !marked {
+                let attempt = had.page.attempt;
+                cx.send(had.page.holder, Order::Cancel { query: self.id, attempt });
+            }
+        }
     }
 }

@@ -1,6 +1,7 @@
 //! One running query: it carries reports to the ledger and the planner, and the planner's commands
 //! to the workers.
 
+use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -8,14 +9,16 @@ use pivotwell_planner::{Command, Planner};
 use pivotwell_protocol::picture::AttemptOutcome;
 use pivotwell_protocol::{
     Adaptation, AttemptId, Counts, Error, ExchangeId, Failure, Finished, Order, PlanVersion,
-    QueryId, Result, Totals, WorkerId,
+    QueryId, Result, Tenure, Totals, WorkerId,
 };
 
 use crate::event::Action;
-use crate::ledger::{Dismissed, Ledger, Slice};
+use crate::journal::{Commit, Entry, Journal};
+use crate::ledger::{Attempt, Dismissed, Ledger, Slice};
 use crate::recovery::Suspicions;
-use crate::release::{Page, Releases};
+use crate::release::{Custody, Page, Releases};
 use crate::shares::Shares;
+use crate::takeover::{NOWHERE, Takeover};
 use crate::trace::Trace;
 use crate::workers::Workers;
 
@@ -38,9 +41,13 @@ impl Context<'_> {
 #[derive(Debug)]
 pub struct Run {
     pub id: QueryId,
+    pub epoch: u32,
     pub planner: Box<Planner>,
     pub program: bytes::Bytes,
     pub ledger: Ledger,
+    pub journal: Journal,
+    /// `None` under the query's first owner.
+    pub takeover: Option<Takeover>,
     pub releases: Releases,
     pub suspicions: Suspicions,
     pub totals: Totals,
@@ -57,17 +64,27 @@ pub struct Run {
     pub trial: Option<Duration>,
     /// How often it has been begun.
     pub starts: u32,
+    /// How it will end, once the client has the pages that have been released.
+    pub ending: Option<Result<()>>,
     /// Set once it is over.
     pub outcome: Option<Result<()>>,
 }
 
 impl Run {
-    pub fn new(id: QueryId, planner: Box<Planner>, program: bytes::Bytes) -> Self {
+    pub fn new(
+        tenure: Tenure,
+        planner: Box<Planner>,
+        program: bytes::Bytes,
+        lasting: bool,
+    ) -> Self {
         Self {
-            id,
+            id: tenure.query,
+            epoch: tenure.epoch,
             planner,
             program,
             ledger: Ledger::default(),
+            journal: Journal::new(lasting),
+            takeover: None,
             releases: Releases::default(),
             suspicions: Suspicions::default(),
             totals: Totals { plan_version: PlanVersion(1), ..Totals::default() },
@@ -78,15 +95,20 @@ impl Run {
             last_task: Duration::ZERO,
             trial: None,
             starts: 1,
+            ending: None,
             outcome: None,
         }
+    }
+
+    pub fn tenure(&self) -> Tenure {
+        Tenure { query: self.id, epoch: self.epoch }
     }
 
     pub fn fail(&mut self, error: Error) {
         self.outcome.get_or_insert(Err(error));
     }
 
-    /// Tells the planner something, and does what it answers.
+    /// Tells the planner something, and does what it answers. Only an [`Entry`] may lead here.
     pub fn consult(
         &mut self,
         cx: &mut Context<'_>,
@@ -97,11 +119,15 @@ impl Run {
             match command {
                 Command::Record(adaptation) => {
                     self.totals.plan_version = adaptation.version;
-                    let adaptation =
-                        Adaptation { rows_streamed: self.totals.rows_streamed, ..adaptation };
-                    cx.actions.push(Action::Record { query, adaptation });
+                    let rows_streamed = self.totals.rows_streamed;
+                    self.journal.log(Adaptation { rows_streamed, ..adaptation });
                 }
-                Command::Launch(stage) => {
+                Command::Launch(mut stage) => {
+                    self.journal.note_launch(&stage);
+                    if let Some(takeover) = &self.takeover {
+                        let hints = stage.slices.iter_mut().filter_map(|it| it.near.as_mut());
+                        hints.for_each(|near| *near = takeover.current_id(*near));
+                    }
                     self.ledger.add_stage(stage);
                 }
                 Command::Stop(stage) => {
@@ -114,9 +140,34 @@ impl Run {
                         .iter()
                         .for_each(|&worker| cx.send(worker, Order::Release { query, broadcast }));
                 }
-                Command::Finish => drop(self.outcome.get_or_insert(Ok(()))),
+                Command::Finish => self.finish(cx),
                 Command::Fail(error) => self.fail(error),
             }
+        }
+    }
+
+    /// The planner is told no more. What is left is to get the pages to the client.
+    fn finish(&mut self, cx: &mut Context<'_>) {
+        self.ending.get_or_insert(Ok(()));
+        if self.journal.lasting {
+            self.journal.await_save();
+        }
+        let planned = self.ledger.stages.iter().filter(|(_, entry)| entry.is_planned());
+        for stage in planned.map(|(&id, _)| id).collect::<Vec<_>>() {
+            let dismissed = self.ledger.retire(stage);
+            self.dismiss(cx, dismissed);
+        }
+    }
+
+    /// Ends each step: saves and delivers what is due, and ends the query if that was all.
+    pub fn flush(&mut self, cx: &mut Context<'_>) {
+        self.save(cx);
+        if self.outcome.is_some() {
+            return;
+        }
+        let delivered = self.deliver(cx) || matches!(self.ending, Some(Err(_)));
+        if delivered && !self.journal.is_awaited() {
+            self.outcome = self.ending.clone();
         }
     }
 
@@ -135,8 +186,10 @@ impl Run {
     pub fn progress(&mut self, cx: &mut Context<'_>, id: AttemptId, counts: &Counts) {
         if let Some(&attempt) = self.ledger.attempts.get(&id)
             && self.ledger.stages[&attempt.stage].is_planned()
+            && self.ending.is_none()
         {
-            self.consult(cx, |planner| planner.progress(attempt.stage, attempt.slice, counts));
+            let (stage, slice, counts) = (attempt.stage, attempt.slice, Cow::Borrowed(counts));
+            self.enter(cx, &Entry::Counted { stage, slice, counts });
         }
     }
 
@@ -188,7 +241,7 @@ impl Run {
     }
 
     /// Whether the attempt's slice has committed before. A result slice is recomputed only for its
-    /// marks, and its rows are not released again.
+    /// marks or to replace a lost page, and is not released again.
     fn recomputes(&self, id: AttemptId) -> bool {
         let attempt = self.ledger.attempts.get(&id);
         attempt
@@ -196,6 +249,9 @@ impl Run {
     }
 
     pub fn collected(&mut self, cx: &mut Context<'_>, id: AttemptId, outcome: Result<(), Failure>) {
+        if self.refetched(cx.now, id, &outcome) {
+            return;
+        }
         let finished =
             self.collecting.remove(&id).filter(|_| self.ledger.attempts.contains_key(&id));
         match (finished, outcome) {
@@ -219,12 +275,24 @@ impl Run {
             });
         }
         self.trace.ended(cx.now, id, AttemptOutcome::Committed);
-        if let Some(rivals) = self.ledger.commit_copy(id, address) {
+        if let Some((rivals, copied)) = self.ledger.commit_copy(id, address) {
+            self.enter(cx, &copied);
             return self.dismiss(cx, rivals);
         }
         if let Some(lost_with) = self.ledger.falls_short(&attempt, finished.outputs[0].size.rows) {
             return self.start_over(cx, &lost_with);
         }
+        let Attempt { stage, slice, worker, started_at } = attempt;
+        let took = cx.now.saturating_sub(started_at);
+        let commit = Commit { attempt: id, stage, slice, worker, took };
+        self.enter(cx, &Entry::Committed { commit, finished: Cow::Borrowed(finished) });
+    }
+
+    pub fn committed(&mut self, cx: &mut Context<'_>, commit: Commit, finished: &Finished) {
+        let Commit { attempt: id, stage, slice, worker, .. } = commit;
+        // A replay knows no workers.
+        let Some(holder) = self.ledger.attempts.get(&id).map(|it| it.worker) else { return };
+        let address = cx.workers.get(holder).map_or(NOWHERE, |it| &it.hello.address);
         let Some((rivals, first)) = self.ledger.commit(id, address, &finished.outputs, cx.now)
         else {
             return;
@@ -236,37 +304,18 @@ impl Run {
         if !first {
             return;
         }
-        let stage = &self.ledger.stages[&attempt.stage];
-        if stage.is_result() {
-            let page = Page { attempt: id, holder: attempt.worker, size: finished.outputs[0].size };
-            for page in self.releases.add(stage.stage.ordered.then_some(attempt.slice), page) {
-                self.totals.rows_streamed += page.size.rows;
-                let Totals { rows_streamed, .. } = self.totals;
-                cx.actions.push(Action::Release {
-                    query: self.id,
-                    attempt: page.attempt,
-                    rows_streamed,
-                });
-            }
+        if self.ledger.stages[&stage].is_result() {
+            let (size, custody) = (finished.outputs[0].size, Custody::Held);
+            self.release(Page { stage, slice, attempt: id, holder, size, custody });
         }
-        self.consult(cx, |planner| {
-            planner.commit(attempt.stage, attempt.slice, attempt.worker, finished)
-        });
-    }
-
-    /// The client has a slice's rows, so the worker's copy can go, unless marks go with it.
-    pub fn consumed(&mut self, cx: &mut Context<'_>, attempt: AttemptId) {
-        let results = self.ledger.stages.values().filter(|entry| entry.is_result());
-        let marked =
-            results.flat_map(|entry| entry.stage.fragment.joins()).any(|join| join.marks.is_some());
-        if let Some(page) = self.releases.consume(attempt).filter(|_| !marked) {
-            cx.send(page.holder, Order::Cancel { query: self.id, attempt });
-        }
+        self.consult(cx, |planner| planner.commit(stage, slice, worker, finished));
     }
 
     pub fn close(mut self, cx: &mut Context<'_>) {
         let query = self.id;
-        self.opened.iter().for_each(|&worker| cx.send(worker, Order::Close { query }));
+        let goes_on = matches!(&self.outcome, Some(Err(error)) if error.is_taken_over());
+        let order = if goes_on { Order::Leave { query } } else { Order::Close { query } };
+        self.opened.iter().for_each(|&worker| cx.send(worker, order.clone()));
         let outcome =
             self.outcome.unwrap_or_else(|| Err(Error::internal("a query was closed while it ran")));
         self.trace.close(cx.now);

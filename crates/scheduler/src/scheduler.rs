@@ -6,12 +6,15 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 use std::time::Duration;
 
-use pivotwell_planner::{Capacity, Planner};
+use pivotwell_planner::Capacity;
 use pivotwell_protocol::picture::{Picture, Progress};
-use pivotwell_protocol::{Error, Hello, Order, QueryId, Report, SqlState, Totals, WorkerId};
+use pivotwell_protocol::{
+    Error, Hello, Order, QueryId, Report, SqlState, Tenure, Totals, WorkerId,
+};
 
-use crate::admission::{Admission, Limits, Wait};
+use crate::admission::{Admission, Elsewhere, Limits, Wait};
 use crate::event::{Action, Event};
+use crate::journal::Entry;
 use crate::placement::WORKERS_CONSIDERED;
 use crate::run::{Context, Run};
 use crate::shares::Shares;
@@ -69,6 +72,16 @@ impl Scheduler {
         self.running.get(&query).map(|run| run.totals)
     }
 
+    pub fn limits(&self) -> Limits {
+        self.limits
+    }
+
+    /// From now on it admits only within what the other coordinators leave. Returns how many
+    /// queries it has admitted already.
+    pub fn share_limits(&mut self, elsewhere: Elsewhere) -> usize {
+        self.admission.share(elsewhere)
+    }
+
     pub fn is_queued(&self, query: QueryId) -> bool {
         self.running.get(&query).is_some_and(|run| run.trial.is_some())
     }
@@ -104,20 +117,27 @@ impl Scheduler {
 
     fn handle(&mut self, event: Event, actions: &mut Vec<Action>) {
         match event {
-            Event::Submitted { query, user, planner, program } => {
-                self.submit(Run::new(query, planner, program), user.into(), actions)
+            Event::Submitted { query, user, planner, program, lasting } => {
+                let run = Run::new(Tenure::first(query), planner, program, lasting);
+                self.submit(run, user.into(), actions);
+                self.with_run(query, actions, |run, cx| run.enter(cx, &Entry::Started));
             }
-            Event::Cancelled { query } => {
-                let error = Error::new(SqlState::QUERY_CANCELED, "the query was cancelled");
+            Event::TakenOver { user, query: replayed } => {
+                let query = replayed.0.id;
+                self.submit(replayed.0, user.into(), actions);
+                self.with_run(query, actions, Run::claim);
+            }
+            Event::Stopped { query, error } => {
                 self.with_run(query, actions, |run, _| run.fail(error));
             }
+            Event::Saved { query } => self.with_run(query, actions, |run, _| run.journal.done += 1),
             Event::Reported { worker, report } => self.report(worker, report, actions),
             Event::Disconnected { worker } => self.remove_worker(worker, actions),
             Event::Collected { query, attempt, outcome } => {
                 self.with_run(query, actions, |run, cx| run.collected(cx, attempt, outcome))
             }
-            Event::Consumed { query, attempt } => {
-                self.with_run(query, actions, |run, cx| run.consumed(cx, attempt))
+            Event::Consumed { query, rows } => {
+                self.with_run(query, actions, |run, cx| run.enter(cx, &Entry::Consumed(rows)))
             }
             Event::Tick => self.tick(actions),
         }
@@ -133,7 +153,6 @@ impl Scheduler {
             let refusal = self.limits.refusal();
             self.with_run(excess, actions, |run, _| run.fail(refusal));
         }
-        self.with_run(query, actions, |run, cx| run.consult(cx, Planner::start));
     }
 
     fn report(&mut self, worker: WorkerId, report: Report, actions: &mut Vec<Action>) {
@@ -158,6 +177,18 @@ impl Scheduler {
                     self.with_run(query, actions, |run, cx| run.ended(cx, attempt, outcome));
                 }
             }
+            Report::Holding { tenure, attempts } => {
+                self.with_run(tenure.query, actions, |run, cx| {
+                    if run.epoch == tenure.epoch {
+                        run.holding(cx, worker, &attempts);
+                    }
+                })
+            }
+            Report::Taken(by) => self.with_run(by.query, actions, |run, _| {
+                if run.epoch < by.epoch {
+                    run.fail(Error::taken_over());
+                }
+            }),
             Report::Draining => {
                 self.workers.update(worker, |worker| worker.draining = true);
             }
@@ -172,6 +203,10 @@ impl Scheduler {
             self.remove_worker(earlier, actions);
         }
         self.workers.add(id, hello, self.now);
+        let taken_over = self.running.values().filter(|run| run.takeover.is_some());
+        for query in taken_over.map(|run| run.id).collect::<Vec<_>>() {
+            self.with_run(query, actions, |run, cx| run.open(cx, id));
+        }
     }
 
     fn remove_worker(&mut self, worker: WorkerId, actions: &mut Vec<Action>) {
@@ -184,7 +219,9 @@ impl Scheduler {
     /// Ends the stream of each draining worker that no query would miss, which lets it exit.
     fn dismiss_drained(&mut self, actions: &mut Vec<Action>) {
         let needed = |id| {
-            self.running.values().any(|run| run.opened.contains(&id) && run.ledger.relies_on(id))
+            self.running.values().filter(|run| run.opened.contains(&id)).any(|run| {
+                run.ledger.relies_on(id) || run.journal.lasting && run.releases.has_page_on(id)
+            })
         };
         let idle = self.workers.iter().filter(|(_, it)| it.draining && it.running.is_empty());
         let drained: Vec<_> = idle.map(|(id, _)| id).filter(|&id| !needed(id)).collect();
@@ -212,6 +249,7 @@ impl Scheduler {
                 .with_hint("Start a worker, and look at system.workers.");
             self.with_each_run(actions, |run, _| run.fail(error.clone()));
         }
+        self.with_each_run(actions, Run::tend_takeover);
         self.admit_and_place(actions);
         self.with_each_run(actions, Run::race_stragglers);
     }
@@ -254,7 +292,11 @@ impl Scheduler {
         let Self { now, workers, shares, .. } = self;
         let mut cx = Context { now: *now, workers, shares, actions };
         let Some(run) = self.running.get_mut(&query) else { return };
-        if catch_unwind(AssertUnwindSafe(|| act(run, &mut cx))).is_err() {
+        let step = || {
+            act(run, &mut cx);
+            run.flush(&mut cx);
+        };
+        if catch_unwind(AssertUnwindSafe(step)).is_err() {
             run.outcome = Some(Err(Error::internal("the query's scheduling broke an invariant")));
         }
         if run.outcome.is_none() {

@@ -106,6 +106,12 @@ impl Trace {
         commands
     }
 
+    /// What was replayed is shown at the start.
+    pub(crate) fn taken_over(&mut self, now: Duration) {
+        self.began = self.began.map(|_| now);
+        self.fault(now, None, "taken over from an earlier coordinator");
+    }
+
     pub(crate) fn began(&mut self, id: AttemptId, attempt: Attempt, worker: &str) {
         self.names.entry(attempt.worker).or_insert_with(|| worker.to_owned());
         self.running.insert(id, attempt);

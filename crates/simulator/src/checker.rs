@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use pivotwell_planner::MAX_PIVOTS_PER_JOIN;
 use pivotwell_protocol::{
-    Adaptation, AttemptId, JoinId, PivotKind, PlanVersion, Result, SqlState, Task, Totals,
+    Adaptation, JoinId, PivotKind, PlanVersion, Result, Rows, SqlState, Task, Totals,
 };
 
 use crate::queries::Case;
@@ -32,8 +32,12 @@ pub struct Witness {
     pub case: Case,
     pub ended: bool,
     owed: BTreeMap<Vec<Option<i64>>, usize>,
-    received: usize,
-    released: BTreeSet<AttemptId>,
+    pub received: usize,
+    pub taken_over: bool,
+    pub worker_struck: bool,
+    /// How many rows there were up to the end of each page, and before each pivot.
+    page_ends: BTreeSet<Rows>,
+    pivots_after: Vec<Rows>,
     version: PlanVersion,
     pivots: BTreeMap<JoinId, Vec<PivotKind>>,
 }
@@ -46,14 +50,28 @@ impl Witness {
     pub fn new(case: Case) -> Self {
         let mut owed = BTreeMap::new();
         case.answer.iter().for_each(|row| *owed.entry(row.clone()).or_default() += 1);
-        let (released, pivots) = Default::default();
-        Self { case, ended: false, owed, received: 0, released, version: PlanVersion(1), pivots }
+        Self {
+            case,
+            ended: false,
+            owed,
+            received: 0,
+            taken_over: false,
+            worker_struck: false,
+            page_ends: [Rows(0)].into(),
+            pivots_after: Vec::new(),
+            version: PlanVersion(1),
+            pivots: BTreeMap::new(),
+        }
+    }
+
+    pub fn note_page(&mut self, through: Rows) {
+        self.page_ends.insert(through);
     }
 
     /// No row is ever one that the answer does not have, or has fewer of, or has elsewhere.
-    pub fn release(&mut self, attempt: AttemptId, rows: &[Row]) -> Verdict {
-        require(self.released.insert(attempt), || format!("{attempt} was released twice"))?;
-        for row in rows.iter().map(|row| rows::pick(row, &self.case.query.output)) {
+    pub fn receive(&mut self, rows: impl Iterator<Item = Row>) -> Verdict {
+        for row in rows {
+            let row = rows::pick(&row, &self.case.query.output);
             let owed = self.owed.entry(row.clone()).or_default();
             *owed = owed
                 .checked_sub(1)
@@ -66,15 +84,22 @@ impl Witness {
         Ok(())
     }
 
-    pub fn record(&mut self, pivot: &Adaptation, coverage: &mut Coverage) -> Verdict {
+    pub fn record(
+        &mut self,
+        (position, pivot): &(u32, Adaptation),
+        coverage: &mut Coverage,
+    ) -> Verdict {
         require(self.case.settings.adaptive, || format!("the reference run pivoted: {pivot:?}"))?;
         self.version.advance();
         require(pivot.version == self.version, || {
             format!("{} was logged after a gap", pivot.version)
         })?;
-        let streamed = self.received as u64 * self.case.weight;
-        require(pivot.rows_streamed.0 == streamed, || {
-            format!("{pivot:?} came after {streamed} rows")
+        // Pages that were released before it may be saved with it, and are sent only then.
+        let (received, streamed) = (self.received as u64 * self.case.weight, pivot.rows_streamed.0);
+        require(streamed >= received, || format!("{pivot:?} came after {received} rows"))?;
+        self.pivots_after.push(pivot.rows_streamed);
+        require(*position as usize == self.pivots_after.len(), || {
+            format!("{pivot:?} is out of place in the log")
         })?;
         if pivot.reason.contains("started over") {
             coverage.note("a query started over");
@@ -120,12 +145,32 @@ impl Witness {
         if totals.attempts_retried > 0 {
             coverage.note("queries that retried");
         }
+        if self.taken_over && !self.worker_struck {
+            coverage.note(match totals.attempts_retried {
+                0 => "queries that were taken over and kept all that was saved",
+                _ => "queries that were taken over and retried",
+            });
+        }
         let unrepeatable =
             self.case.ordered || self.case.query.exprs.iter().any(|expr| expr.volatile);
         match outcome {
-            Ok(()) => require(self.received == self.case.answer.len(), || {
-                format!("rows are missing from {:?}", self.case.query.root)
-            }),
+            Ok(()) => {
+                require(self.received == self.case.answer.len(), || {
+                    format!("rows are missing from {:?}", self.case.query.root)
+                })?;
+                require(self.pivots_after.iter().all(|rows| self.page_ends.contains(rows)), || {
+                    "a pivot names a count of rows that the client never had".into()
+                })
+            }
+            Err(error)
+                if error.state == SqlState::SERIALIZATION_FAILURE
+                    && self.taken_over
+                    && self.worker_struck
+                    && totals.rows_streamed.0 > 0 =>
+            {
+                coverage.note("queries that lost a page with both its coordinator and its worker");
+                Ok(())
+            }
             Err(error)
                 if error.state == SqlState::SERIALIZATION_FAILURE
                     && unrepeatable

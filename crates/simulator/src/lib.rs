@@ -20,7 +20,16 @@ type Random = rand_chacha::ChaCha8Rng;
 
 /// Plays one seed. Returns what it reached, or the promise that it saw broken.
 pub fn simulate(seed: u64) -> Result<Coverage, String> {
+    play(seed, 0)
+}
+
+/// The same, while coordinators and the catalog fail too.
+pub fn simulate_takeovers(seed: u64) -> Result<Coverage, String> {
+    play(seed, 1 + seed as u32 % 4).map_err(|broken| format!("with takeovers, {broken}"))
+}
+
+fn play(seed: u64, troubles: u32) -> Result<Coverage, String> {
     let mut random = Random::seed_from_u64(seed);
-    let scenario = world::Scenario::random(&mut random);
+    let scenario = world::Scenario { troubles, ..world::Scenario::random(&mut random) };
     world::World::new(scenario, random).run().map_err(|broken| format!("seed {seed}: {broken}"))
 }

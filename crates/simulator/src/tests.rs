@@ -11,7 +11,7 @@ use rayon::prelude::*;
 use crate::faults::{Fault, Strike};
 use crate::queries::{Builder, Case};
 use crate::world::{Scenario, World};
-use crate::{Coverage, Random, simulate};
+use crate::{Coverage, Random, simulate, simulate_takeovers};
 
 #[test]
 fn the_promises_hold_and_the_rare_branches_are_reached() {
@@ -45,8 +45,46 @@ fn the_promises_hold_and_the_rare_branches_are_reached() {
 }
 
 #[test]
+fn the_promises_hold_through_takeovers() {
+    let runs = (0..3000).into_par_iter().map(simulate_takeovers);
+    let reached = runs.try_reduce(Coverage::default, |a, b| Ok(a.merge(b))).unwrap().0;
+    for rare in [
+        "a query was taken over after rows had streamed",
+        "a query was adopted without its client",
+        "a page went on from its middle",
+        "the catalog refused an earlier owner",
+        "a worker refused an earlier owner",
+    ] {
+        assert!(reached.contains_key(rare), "no seed reached: {rare}");
+    }
+    let retried = reached.get("queries that were taken over and retried").unwrap_or(&0);
+    assert!(reached["queries that were taken over and kept all that was saved"] > 5 * retried);
+}
+
+#[test]
+fn a_page_lost_with_its_worker_and_its_coordinator_is_replaced_or_else_an_error() {
+    let doubly_struck = |seed| {
+        let mut random = Random::seed_from_u64(seed);
+        let strike = |_: &mut Random| Strike {
+            fault: Fault::Crash { noticed: true },
+            lasting: Duration::ZERO,
+        };
+        let scenario = Scenario::random(&mut random);
+        World::new(Scenario { workers: 3, faults: 8, troubles: 8, strike, ..scenario }, random)
+            .run()
+    };
+    let runs = (0..2000).into_par_iter().map(doubly_struck);
+    let reached = runs.try_reduce(Coverage::default, |a, b| Ok(a.merge(b))).unwrap().0;
+    assert!(reached.contains_key("a page was computed again"));
+    assert!(
+        reached.contains_key("queries that lost a page with both its coordinator and its worker")
+    );
+}
+
+#[test]
 fn a_seed_replays_exactly() {
     (0..50).for_each(|seed| assert_eq!(simulate(seed), simulate(seed)));
+    (0..50).for_each(|seed| assert_eq!(simulate_takeovers(seed), simulate_takeovers(seed)));
 }
 
 #[test]
@@ -103,6 +141,7 @@ fn pivots_at_the_threshold(
         slots: 1,
         cases,
         faults,
+        troubles: 0,
         strike: Strike::random,
         longest_task: spread,
     };

@@ -18,7 +18,7 @@ use datafusion::error::DataFusionError;
 use datafusion::logical_expr::{Expr, TableProviderFilterPushDown, TableType};
 use datafusion::physical_plan::ExecutionPlan;
 use futures::StreamExt;
-use pivotwell_catalog::{Catalog, QueryFilter};
+use pivotwell_catalog::{Catalog, Coordinator, QueryFilter};
 use pivotwell_protocol::{Bytes, Error, Mount, QueryId, Result, Totals};
 
 use crate::tables::Tables;
@@ -32,6 +32,9 @@ const TABLES_LISTED_AT_ONCE: usize = 16;
 /// What only the running coordinator knows.
 pub trait Live: Send + Sync + 'static {
     fn workers(&self) -> Vec<WorkerRow>;
+
+    /// Those that hold their lease.
+    fn coordinators(&self) -> Vec<Coordinator>;
 
     /// The totals so far of a query that has not ended.
     fn totals(&self, query: QueryId) -> Option<Totals>;
@@ -65,6 +68,7 @@ pub fn register(tables: &Tables, live: Arc<dyn Live>) -> Result<()> {
         ("queries", Kind::Queries, rows::queries(&[], &*live)?),
         ("adaptations", Kind::Adaptations, rows::adaptations(&[])?),
         ("workers", Kind::Workers, rows::workers(&[])?),
+        ("coordinators", Kind::Coordinators, rows::coordinators(&[])?),
         ("tables", Kind::Tables, rows::tables(&[])?),
     ];
     for (name, kind, no_rows) in kinds {
@@ -81,6 +85,7 @@ enum Kind {
     Queries,
     Adaptations,
     Workers,
+    Coordinators,
     Tables,
 }
 
@@ -99,6 +104,7 @@ impl SystemTable {
         let filter = filter::narrowest(filters);
         let reading = match self.kind {
             Kind::Workers => return Ok(vec![rows::workers(&live.workers())?]),
+            Kind::Coordinators => return Ok(vec![rows::coordinators(&live.coordinators())?]),
             Kind::Tables => return Ok(vec![read_tables(&tables).await?]),
             Kind::Queries => {
                 tokio::task::spawn_blocking(move || read_queries(&catalog, &*live, filter))

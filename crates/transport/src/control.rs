@@ -1,8 +1,10 @@
 //! The control stream: one two-way gRPC call that carries [`Report`]s up and [`Order`]s down.
 //!
 //! Messages are postcard, which does not describe itself. So the version travels in a header,
-//! and a worker of another version is refused before any of its bytes are read.
+//! and a worker of another version is refused before any of its bytes are read. So is one of
+//! another cluster.
 
+use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::marker::PhantomData;
 use std::task::{Context, Poll};
@@ -12,15 +14,15 @@ use futures::future::BoxFuture;
 use futures::stream::{self, BoxStream};
 use futures::{FutureExt, Stream, StreamExt, TryStreamExt};
 use pivotwell_protocol::{Error, Hello, Order, Report, Result, SqlState};
-use serde::Serialize;
 use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
 use tokio::net::TcpListener;
 use tokio::sync::{mpsc, oneshot};
 use tokio_stream::wrappers::UnboundedReceiverStream;
 use tonic::body::Body;
 use tonic::codec::{Codec, DecodeBuf, Decoder, EncodeBuf, Encoder};
 use tonic::codegen::{Service, http};
-use tonic::metadata::MetadataValue;
+use tonic::metadata::{MetadataMap, MetadataValue};
 use tonic::server::{NamedService, StreamingService};
 use tonic::service::Routes;
 use tonic::{Request, Response, Status, Streaming};
@@ -31,8 +33,57 @@ use crate::socket;
 pub const VERSION: &str = env!("CARGO_PKG_VERSION");
 
 const VERSION_HEADER: &str = "pivotwell-version";
+/// Up it is an [`Allegiance`], and down a [`Host`].
+const STANDING_HEADER: &str = "pivotwell-standing-bin";
 const PATH: &str = "/pivotwell.Control/Join";
 const MAX_MESSAGE_BYTES: usize = 1 << 30;
+
+/// Who a coordinator is.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Host {
+    pub name: String,
+    /// The id of its catalog.
+    pub cluster: String,
+}
+
+/// Whom a worker works for already.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct Allegiance {
+    pub cluster: Option<String>,
+    /// The coordinators to which it has a stream, perhaps at other addresses.
+    pub joined: BTreeSet<String>,
+}
+
+impl Allegiance {
+    /// Another cluster is [`SqlState::INVALID_CATALOG_NAME`].
+    pub fn check(&self, Host { name, cluster }: &Host) -> Result<()> {
+        if let Some(own) = self.cluster.as_ref().filter(|own| *own != cluster) {
+            let message = format!(
+                "the worker belongs to another cluster: its catalog is {own}, and that of {name} \
+                 is {cluster}"
+            );
+            return Err(Error::new(SqlState::INVALID_CATALOG_NAME, message));
+        }
+        match self.joined.contains(name) {
+            true => Err(Error::new(
+                SqlState::CONNECTION_FAILURE,
+                format!("it has joined {name} already"),
+            )),
+            false => Ok(()),
+        }
+    }
+}
+
+fn put_standing(headers: &mut MetadataMap, standing: &impl Serialize) {
+    let encoded = postcard::to_stdvec(standing).unwrap_or_default();
+    headers.insert_bin(STANDING_HEADER, MetadataValue::from_bytes(&encoded));
+}
+
+fn standing<T: DeserializeOwned>(headers: &MetadataMap) -> Result<T, Status> {
+    let encoded = headers.get_bin(STANDING_HEADER).and_then(|value| value.to_bytes().ok());
+    let decoded = encoded.and_then(|encoded| postcard::from_bytes(&encoded).ok());
+    decoded.ok_or_else(|| Status::failed_precondition("the other end runs another version"))
+}
 
 /// The coordinator's end of one worker's stream. Dropping `reports`, or every clone of `orders`,
 /// closes it.
@@ -46,14 +97,14 @@ pub struct WorkerLink {
 
 /// Serves `listener` for as long as the returned stream is polled, and yields each worker that
 /// says hello.
-pub fn accept(listener: TcpListener) -> BoxStream<'static, WorkerLink> {
+pub fn accept(listener: TcpListener, host: Host) -> BoxStream<'static, WorkerLink> {
     let (links, accepted) = mpsc::unbounded_channel();
-    let serving = socket::serve(listener, Routes::new(Control { links })).into_stream().filter_map(
-        |ended| async move {
+    let serving = socket::serve(listener, Routes::new(Control { links, host }))
+        .into_stream()
+        .filter_map(|ended| async move {
             tracing::error!(?ended, "no longer accepting workers");
             None
-        },
-    );
+        });
     stream::select(UnboundedReceiverStream::new(accepted), serving).boxed()
 }
 
@@ -62,23 +113,27 @@ pub fn accept(listener: TcpListener) -> BoxStream<'static, WorkerLink> {
 pub async fn join(
     coordinator: &str,
     hello: Hello,
+    allegiance: &Allegiance,
     reports: impl Stream<Item = Report> + Send + 'static,
-) -> Result<BoxStream<'static, Result<Order>>> {
+) -> Result<(Host, BoxStream<'static, Result<Order>>)> {
     let version = MetadataValue::try_from(&hello.version).map_err(Error::internal)?;
     let mut request = Request::new(stream::iter([Report::Hello(hello)]).chain(reports));
     request.metadata_mut().insert(VERSION_HEADER, version);
+    put_standing(request.metadata_mut(), allegiance);
 
     let mut client = tonic::client::Grpc::new(socket::connect(coordinator)?)
         .max_decoding_message_size(MAX_MESSAGE_BYTES);
     client.ready().await.map_err(|cause| broken(Status::from_error(cause.into())))?;
     let path = http::uri::PathAndQuery::from_static(PATH);
     let response = client.streaming(request, path, Postcard::new()).await.map_err(broken)?;
-    Ok(response.into_inner().map_err(broken).boxed())
+    let host = standing(response.metadata()).map_err(broken)?;
+    Ok((host, response.into_inner().map_err(broken).boxed()))
 }
 
 fn broken(status: Status) -> Error {
     let state = match status.code() {
         tonic::Code::FailedPrecondition => SqlState::PROTOCOL_VIOLATION,
+        tonic::Code::PermissionDenied => SqlState::INVALID_CATALOG_NAME,
         _ => SqlState::CONNECTION_FAILURE,
     };
     let first = std::error::Error::source(&status);
@@ -91,6 +146,7 @@ fn broken(status: Status) -> Error {
 #[derive(Clone)]
 struct Control {
     links: mpsc::UnboundedSender<WorkerLink>,
+    host: Host,
 }
 
 type Orders = BoxStream<'static, Result<Order, Status>>;
@@ -106,6 +162,13 @@ impl Control {
             tracing::warn!(peer = ?request.remote_addr(), refusal, "refused a worker");
             return Err(Status::failed_precondition(refusal));
         }
+        standing::<Allegiance>(request.metadata())?.check(&self.host).map_err(|refusal| {
+            if refusal.state != SqlState::INVALID_CATALOG_NAME {
+                return Status::already_exists(refusal.message);
+            }
+            tracing::warn!(peer = ?request.remote_addr(), %refusal, "refused a worker");
+            Status::permission_denied(refusal.message)
+        })?;
         let mut incoming = request.into_inner();
         let Some(Report::Hello(hello)) = incoming.message().await? else {
             return Err(Status::failed_precondition("the stream must begin with a hello"));
@@ -121,7 +184,9 @@ impl Control {
             .send(WorkerLink { hello, orders, reports: reports.fuse().boxed() })
             .map_err(|_| Status::unavailable("the coordinator is stopping"))?;
         let outgoing = UnboundedReceiverStream::new(outgoing).take_until(abandoned);
-        Ok(Response::new(outgoing.map(Ok).boxed()))
+        let mut response = Response::new(outgoing.map(Ok).boxed());
+        put_standing(response.metadata_mut(), &self.host);
+        Ok(response)
     }
 }
 
@@ -207,7 +272,7 @@ impl<Out, In: DeserializeOwned> Decoder for Postcard<Out, In> {
 
 #[cfg(test)]
 mod tests {
-    use pivotwell_protocol::{Bytes, Heartbeat, QueryId};
+    use pivotwell_protocol::{Bytes, Heartbeat, QueryId, Tenure};
 
     use super::*;
 
@@ -227,7 +292,7 @@ mod tests {
         let listener = socket::listen("127.0.0.1:0").await.unwrap();
         let address = listener.local_addr().unwrap().to_string();
         let (sender, links) = mpsc::unbounded_channel();
-        tokio::spawn(accept(listener).for_each(move |link| {
+        tokio::spawn(accept(listener, Host::default()).for_each(move |link| {
             let _ = sender.send(link);
             async {}
         }));
@@ -239,13 +304,18 @@ mod tests {
         let (address, mut links) = coordinator().await;
         let beat = Report::Heartbeat(Heartbeat::default());
         let reports = stream::iter([beat.clone()]).chain(stream::pending());
-        let mut orders = join(&address, hello(VERSION), reports).await.unwrap();
+        let mut orders =
+            join(&address, hello(VERSION), &Allegiance::default(), reports).await.unwrap().1;
 
         let mut link = links.recv().await.unwrap();
         assert_eq!(link.hello, hello(VERSION));
         assert_eq!(link.reports.next().await, Some(beat));
 
-        let large = Order::Open { query: QueryId(7), program: vec![3; 20 << 20].into() };
+        let large = Order::Open {
+            tenure: Tenure::first(QueryId(7)),
+            program: vec![3; 20 << 20].into(),
+            lasting: false,
+        };
         link.orders.send(large.clone()).unwrap();
         assert!(orders.next().await == Some(Ok(large)));
 
@@ -257,7 +327,13 @@ mod tests {
     async fn the_reports_end_when_the_worker_goes() {
         let (address, mut links) = coordinator().await;
         let (_alive, reports) = mpsc::unbounded_channel();
-        let orders = join(&address, hello(VERSION), UnboundedReceiverStream::new(reports)).await;
+        let orders = join(
+            &address,
+            hello(VERSION),
+            &Allegiance::default(),
+            UnboundedReceiverStream::new(reports),
+        )
+        .await;
         let mut link = links.recv().await.unwrap();
         drop((orders, _alive));
         assert_eq!(link.reports.next().await, None);
@@ -266,7 +342,10 @@ mod tests {
     #[tokio::test]
     async fn a_worker_of_another_version_is_told_both_versions() {
         let (address, mut links) = coordinator().await;
-        let refusal = join(&address, hello("0.0.0-old"), stream::pending()).await.err().unwrap();
+        let refusal = join(&address, hello("0.0.0-old"), &Allegiance::default(), stream::pending())
+            .await
+            .err()
+            .unwrap();
         assert_eq!(refusal.state, SqlState::PROTOCOL_VIOLATION);
         assert!(refusal.message.contains(VERSION) && refusal.message.contains("0.0.0-old"));
         assert!(links.try_recv().is_err());

@@ -17,6 +17,7 @@ use tokio::io::BufReader;
 use tokio::net::TcpStream;
 use tokio::sync::mpsc;
 use tokio::task::AbortHandle;
+use tokio_rustls::rustls::{self, AlertDescription, CertificateError};
 use tokio_rustls::{client, server};
 
 use crate::certificates::Membership;
@@ -66,9 +67,20 @@ pub async fn connect(
 
 async fn in_time<T>(handshake: impl Future<Output = io::Result<T>>) -> io::Result<T> {
     let outcome = tokio::time::timeout(TIME_TO_SHAKE_HANDS, handshake).await;
-    outcome
-        .unwrap_or_else(|late| Err(late.into()))
-        .map_err(|cause| io::Error::new(cause.kind(), format!("the TLS handshake failed: {cause}")))
+    outcome.unwrap_or_else(|late| Err(late.into())).map_err(|cause| {
+        let foreign = matches!(
+            cause.get_ref().and_then(|cause| cause.downcast_ref()),
+            Some(
+                rustls::Error::InvalidCertificate(
+                    CertificateError::UnknownIssuer | CertificateError::BadSignature
+                ) | rustls::Error::AlertReceived(
+                    AlertDescription::UnknownCA | AlertDescription::DecryptError
+                )
+            )
+        );
+        let why = if foreign { ", as the other node belongs to another cluster" } else { "" };
+        io::Error::new(cause.kind(), format!("the TLS handshake failed{why}: {cause}"))
+    })
 }
 
 /// Tells the operator of strangers, without letting them fill the log.

@@ -5,74 +5,50 @@
 //!
 //! - Every `Run` gets exactly one `Ended`, and only after the attempt's work has stopped.
 //! - An attempt that is cancelled before it is reported is reported as cancelled.
-//! - When the stream breaks, nothing of it is left by the time that the worker connects again.
+//! - When the stream breaks, nothing of it is left by the time that the worker connects again, but
+//!   for the outputs of queries that can be taken over.
 //! - A worker that drains says so once, goes on as before, and does not connect again.
 
 use std::collections::HashMap;
 use std::sync::Arc;
-use std::time::Duration;
 
 use futures::{FutureExt, Stream, StreamExt};
-use pivotwell_operators::exchange::OutputStore;
 use pivotwell_protocol::{
     AttemptId, Error, ExchangeId, Failure, Finished, Heartbeat, Manifest, Order, Pace, QueryId,
-    Report, Result, SqlState, Task,
+    Report, Result, SqlState, Task, Tenure,
 };
 use pivotwell_sql::compile::Progress;
-use pivotwell_transport::{control, socket};
+use pivotwell_transport::socket;
 use tokio::sync::mpsc;
 use tokio::task::{self, JoinError, JoinSet};
 use tokio::time::{Interval, MissedTickBehavior};
-use tokio_stream::wrappers::ReceiverStream;
 use tokio_util::sync::CancellationToken;
 
 use crate::attempt::{Attempt, OpenQuery};
 use crate::memory;
 use crate::node::Node;
-
-const FIRST_RETRY: Duration = Duration::from_millis(5);
-const LONGEST_RETRY: Duration = Duration::from_millis(250);
-const JOIN_TIMEOUT: Duration = Duration::from_secs(10);
+use crate::tenures::Owner;
 
 /// A coordinator that leaves this many reports unread is taken for dead.
-const MAX_UNSENT_REPORTS: usize = 1 << 16;
+pub const MAX_UNSENT_REPORTS: usize = 1 << 16;
 /// Heartbeats are left out while this many reports wait, since they would be stale on arrival.
 const HEARTBEAT_BACKLOG: usize = 64;
 
 type Outcome = Result<Finished, Failure>;
 
-/// Works for `coordinator` in one incarnation after another, until one ends while `draining`.
-pub async fn serve(node: Arc<Node>, coordinator: String, draining: CancellationToken) {
-    let mut delay = FIRST_RETRY;
-    let mut last_refusal = None;
-    while !draining.is_cancelled() {
-        let (reports, unsent) = mpsc::channel(MAX_UNSENT_REPORTS);
-        let joining = control::join(&coordinator, node.hello.clone(), ReceiverStream::new(unsent));
-        let silent = |_| Err(Error::new(SqlState::CONNECTION_FAILURE, "it does not answer"));
-        let joining = tokio::time::timeout(JOIN_TIMEOUT, joining);
-        let Some(joined) = draining.run_until_cancelled(joining).await else { return };
-        match joined.unwrap_or_else(silent) {
-            Ok(orders) => {
-                tracing::info!(coordinator, "joined");
-                node.metrics.coordinators.inc();
-                let mut incarnation = Incarnation::new(node.clone(), reports);
-                let reason = incarnation.obey(orders, &draining).await;
-                node.metrics.coordinators.dec();
-                if !draining.is_cancelled() {
-                    tracing::warn!(coordinator, %reason, "lost the coordinator");
-                }
-                incarnation.end().await;
-                (delay, last_refusal) = (FIRST_RETRY, None);
-            }
-            Err(refusal) if last_refusal.as_ref() != Some(&refusal) => {
-                tracing::warn!(coordinator, %refusal, "cannot join yet");
-                last_refusal = Some(refusal);
-            }
-            Err(_) => {}
-        }
-        tokio::time::sleep(delay).await;
-        delay = (delay * 2).min(LONGEST_RETRY);
-    }
+/// Obeys `orders` until the stream breaks, and returns why it did.
+pub async fn live(
+    node: Arc<Node>,
+    orders: impl Stream<Item = Result<Order>> + Unpin,
+    reports: mpsc::Sender<Report>,
+    draining: &CancellationToken,
+) -> Error {
+    node.metrics.coordinators.inc();
+    let mut incarnation = Incarnation::new(node.clone(), reports);
+    let reason = incarnation.obey(orders, draining).await;
+    node.metrics.coordinators.dec();
+    incarnation.end().await;
+    reason
 }
 
 struct Incarnation {
@@ -82,9 +58,13 @@ struct Incarnation {
     attempts: JoinSet<Outcome>,
     running: HashMap<task::Id, Running>,
     heartbeats: Interval,
+    /// The tenures that have displaced this coordinator's.
+    displaced: (mpsc::UnboundedSender<Tenure>, mpsc::UnboundedReceiver<Tenure>),
 }
 
 struct Query {
+    tenure: Tenure,
+    lasting: bool,
     open: Arc<OpenQuery>,
     manifests: Arc<HashMap<ExchangeId, Arc<Manifest>>>,
     closed: CancellationToken,
@@ -100,7 +80,8 @@ struct Running {
 impl Incarnation {
     fn new(node: Arc<Node>, reports: mpsc::Sender<Report>) -> Self {
         let (queries, attempts, running) = Default::default();
-        Self { node, reports, queries, attempts, running, heartbeats: heartbeats(Pace::default()) }
+        let (heartbeats, displaced) = (heartbeats(Pace::default()), mpsc::unbounded_channel());
+        Self { node, reports, queries, attempts, running, heartbeats, displaced }
     }
 
     /// Returns why the stream broke.
@@ -117,6 +98,7 @@ impl Incarnation {
                     None => Err(Error::new(SqlState::CONNECTION_FAILURE, "it closed the stream")),
                 },
                 Some(ended) = self.attempts.join_next_with_id() => self.report_end(ended),
+                Some(later) = self.displaced.1.recv() => self.give_way(later),
                 _ = self.heartbeats.tick() => self.beat(),
                 () = &mut drain => self.send(Report::Draining),
             };
@@ -127,14 +109,9 @@ impl Incarnation {
     }
 
     fn take(&mut self, order: Order) -> Result<()> {
+        self.notice_displacement()?;
         match order {
-            Order::Open { query, program } => {
-                self.queries.entry(query).or_insert_with(|| Query {
-                    open: Arc::new(OpenQuery::new(program, &self.node)),
-                    manifests: Arc::default(),
-                    closed: CancellationToken::new(),
-                });
-            }
+            Order::Open { tenure, program, lasting } => return self.open(tenure, program, lasting),
             Order::Seal { query, manifest } => {
                 if let Some(query) = self.queries.get_mut(&query) {
                     Arc::make_mut(&mut query.manifests).insert(manifest.exchange, manifest);
@@ -144,20 +121,64 @@ impl Incarnation {
                 self.heartbeats = heartbeats(pace);
                 socket::set_patience(pace.patience);
             }
+            Order::Coordinators(listed) => self.node.coordinators.list(listed),
             Order::Run(task) => return self.start(task),
             Order::Cancel { query, attempt } => self.cancel(query, attempt),
             Order::Release { query, broadcast } => {
                 let released = self.queries.get(&query).map(|it| it.open.shelf.release(broadcast));
                 self.node.tidy(move |_| drop(released));
             }
-            Order::Close { query: id } => {
-                if let Some(query) = self.queries.remove(&id) {
-                    query.closed.cancel();
-                    self.node.tidy(move |store| query.discard(id, store));
-                }
-            }
+            Order::Close { query } => self.close(query, true),
+            Order::Leave { query } => self.close(query, false),
         }
         Ok(())
+    }
+
+    fn open(&mut self, tenure: Tenure, program: bytes::Bytes, lasting: bool) -> Result<()> {
+        let closed = CancellationToken::new();
+        let owner = Owner { closed: closed.clone(), displaced: self.displaced.0.clone() };
+        if lasting && let Err(later) = self.node.tenures.open(tenure, owner) {
+            return self.send(Report::Taken(later));
+        }
+        let (open, manifests) = (Arc::new(OpenQuery::new(program, &self.node)), Arc::default());
+        let earlier =
+            self.queries.insert(tenure.query, Query { tenure, lasting, open, manifests, closed });
+        if let Some(earlier) = earlier {
+            self.node.tidy(move |_| drop(earlier));
+        }
+        if tenure.epoch == 0 {
+            return Ok(());
+        }
+        let attempts = self.node.store.finished_before(tenure.query, tenure.first_attempt());
+        self.send(Report::Holding { tenure, attempts })
+    }
+
+    /// Unless it has `ended`, a query that can be taken over keeps its outputs.
+    fn close(&mut self, id: QueryId, ended: bool) {
+        let Some(query) = self.queries.remove(&id) else { return };
+        query.closed.cancel();
+        self.node.tenures.leave(query.tenure, ended);
+        self.node.tidy(move |store| {
+            if ended || !query.lasting {
+                store.discard_through(id, query.tenure.last_attempt());
+            }
+            drop(query);
+        });
+    }
+
+    fn notice_displacement(&mut self) -> Result<()> {
+        while let Ok(later) = self.displaced.1.try_recv() {
+            self.give_way(later)?;
+        }
+        Ok(())
+    }
+
+    fn give_way(&mut self, later: Tenure) -> Result<()> {
+        if self.queries.get(&later.query).is_none_or(|own| own.tenure.epoch >= later.epoch) {
+            return Ok(());
+        }
+        self.close(later.query, false);
+        self.send(Report::Taken(later))
     }
 
     fn start(&mut self, task: Task) -> Result<()> {
@@ -182,11 +203,15 @@ impl Incarnation {
     fn cancel(&self, query: QueryId, attempt: AttemptId) {
         match self.running.values().find(|it| (it.query, it.attempt) == (query, attempt)) {
             Some(running) => running.cancelled.cancel(),
-            None => self.node.tidy(move |store| store.discard_attempt(query, attempt)),
+            None if self.queries.contains_key(&query) => {
+                self.node.tidy(move |store| store.discard_attempt(query, attempt));
+            }
+            None => {}
         }
     }
 
     fn report_end(&mut self, ended: Result<(task::Id, Outcome), JoinError>) -> Result<()> {
+        self.notice_displacement()?;
         let (id, mut outcome) =
             ended.unwrap_or_else(|lost| (lost.id(), Err(Failure::Query(Error::internal(lost)))));
         let Some(Running { query, attempt, cancelled, .. }) = self.running.remove(&id) else {
@@ -224,10 +249,11 @@ impl Incarnation {
         drop(reports);
         queries.values().for_each(|query| query.closed.cancel());
         while attempts.join_next().await.is_some() {}
+        queries.values().for_each(|query| node.tenures.leave(query.tenure, false));
         let store = node.store.clone();
         let discard = move || {
             running.values().for_each(|it| store.discard_attempt(it.query, it.attempt));
-            queries.into_iter().for_each(|(id, query)| query.discard(id, &store));
+            queries.into_iter().filter(|it| !it.1.lasting).for_each(|it| store.discard_query(it.0));
         };
         if let Err(cause) = task::spawn_blocking(discard).await {
             tracing::error!(%cause, "could not discard an incarnation's outputs");
@@ -239,10 +265,4 @@ fn heartbeats(pace: Pace) -> Interval {
     let mut heartbeats = tokio::time::interval(pace.beat);
     heartbeats.set_missed_tick_behavior(MissedTickBehavior::Delay);
     heartbeats
-}
-
-impl Query {
-    fn discard(self, id: QueryId, store: &OutputStore) {
-        store.discard_query(id);
-    }
 }

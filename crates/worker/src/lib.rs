@@ -10,12 +10,14 @@
 
 mod attempt;
 mod broadcast;
+mod coordinators;
 mod engine;
 mod incarnation;
 mod memory;
 mod metrics;
 mod node;
 mod once;
+mod tenures;
 #[cfg(test)]
 mod tests;
 mod turns;
@@ -83,28 +85,24 @@ pub async fn run(mut config: Config, drain: impl Future<Output = ()>) -> Result<
     let serving =
         network.handle.spawn(flight::serve_with_files(listener, outputs, files, config.slots));
     tracing::info!(name = config.name, address = node.hello.address, "the worker is ready");
-    let (mut incarnations, draining) = (JoinSet::new(), CancellationToken::new());
+    let draining = CancellationToken::new();
     // It ends with this function.
     let mut monitors = JoinSet::new();
     if let Some(address) = &config.http {
         let monitor = Monitor { node: node.clone(), draining: draining.clone() };
         monitors.spawn(monitoring::serve(socket::listen(address).await?, Arc::new(monitor)));
     }
-    for coordinator in &config.coordinators {
-        incarnations.spawn(incarnation::serve(node.clone(), coordinator.clone(), draining.clone()));
-    }
-    let working = async {
-        tokio::select! {
-            () = drain => tracing::info!("draining"),
-            ended = incarnations.join_next() => Err(Error::internal(format!("no orders: {ended:?}")))?,
-        }
+    let working = coordinators::serve(node.clone(), &config.coordinators, draining.clone());
+    let told_to_drain = async {
+        drain.await;
+        tracing::info!("draining");
         draining.cancel();
-        incarnations.join_all().await;
-        tracing::info!("drained");
-        Ok(())
+        std::future::pending().await
     };
     tokio::select! {
-        outcome = working => outcome,
+        outcome = working => outcome.inspect(|()| tracing::info!("drained")),
+        outcome = told_to_drain => outcome,
+        never = tenures::sweep(node.clone()) => match never {},
         ended = serving => Err(Error::internal(format!("outputs are no longer served: {ended:?}"))),
     }
 }

@@ -21,9 +21,11 @@ use tokio::runtime::{Builder, Handle, Runtime};
 
 use crate::Config;
 use crate::broadcast::Shelf;
+use crate::coordinators::Coordinators;
 use crate::engine::Engine;
 use crate::memory::{Budget, Governor, Pool, Seat};
 use crate::metrics::Metrics;
+use crate::tenures::Tenures;
 use crate::turns::Turns;
 
 /// Plans and expressions are walked by recursion, and a query can make them deep.
@@ -44,6 +46,8 @@ pub struct Node {
     pub store: OutputStore,
     pub reader: ExchangeReader,
     pub compute: Handle,
+    pub coordinators: Coordinators,
+    pub tenures: Tenures,
     pub turns: Arc<Turns>,
     pub metrics: Metrics,
 }
@@ -95,6 +99,8 @@ impl Node {
             spills,
             metrics: Metrics::default(),
             shelves: Mutex::default(),
+            coordinators: Coordinators::new(&config.dir),
+            tenures: Tenures::default(),
             store,
         })
     }

@@ -45,7 +45,11 @@ impl Coordinator {
             allow_paths: Vec::new(),
         };
         let (sender, mut links) = mpsc::unbounded_channel();
-        tokio::spawn(control::accept(listener).map(move |link| sender.send(link).is_ok()).count());
+        tokio::spawn(
+            control::accept(listener, Default::default())
+                .map(move |link| sender.send(link).is_ok())
+                .count(),
+        );
         tokio::spawn(run(config, std::future::pending()));
         let coordinator = Self { link: links.recv().await.unwrap(), links, _dir: dir };
         coordinator.open();
@@ -59,7 +63,11 @@ impl Coordinator {
         program.add_column(DataType::Int64).unwrap();
         let expr = (lit(1i64) / program::column(PROBE)).eq(lit(1i64));
         program.add_expr(&expr, &pivotwell_dialect::session_state().task_ctx()).unwrap();
-        self.order(Order::Open { query: QUERY, program: program.encode() });
+        self.order(Order::Open {
+            tenure: Tenure::first(QUERY),
+            program: program.encode(),
+            lasting: false,
+        });
     }
 
     fn order(&self, order: Order) {

@@ -188,10 +188,10 @@ impl Connection for Session {
         })
     }
 
-    fn execute(&mut self, sql: &str, each: &[&[Value]]) -> Result<u64> {
+    fn execute(&mut self, sql: &str, each: &[&[Value]]) -> Result<Vec<u64>> {
         let statement = self.prepare(sql, each.first().copied().unwrap_or_default())?;
         let pipelined = each.iter().map(|it| self.client.execute_raw(&statement, *it));
-        Ok(self.wait(try_join_all(pipelined))?.into_iter().sum())
+        self.wait(try_join_all(pipelined))
     }
 
     fn commit(&mut self) -> Result<()> {

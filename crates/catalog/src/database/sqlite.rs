@@ -125,9 +125,9 @@ impl Connection for Handle {
         })
     }
 
-    fn execute(&mut self, sql: &str, each: &[&[Value]]) -> Result<u64> {
+    fn execute(&mut self, sql: &str, each: &[&[Value]]) -> Result<Vec<u64>> {
         self.prepared(sql, |statement| {
-            each.iter().map(|it| Ok(statement.execute(params_from_iter(*it))? as u64)).sum()
+            each.iter().map(|it| Ok(statement.execute(params_from_iter(*it))? as u64)).collect()
         })
     }
 

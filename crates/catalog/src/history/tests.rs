@@ -1,6 +1,7 @@
-use pivotwell_protocol::{Bytes, PivotKind, Strategy};
+use pivotwell_protocol::{Bytes, PivotKind, Save, Strategy};
 
 use super::*;
+use crate::testing::on_each_backend;
 
 fn pivot(version: u32) -> Adaptation {
     Adaptation {
@@ -22,78 +23,83 @@ fn all(catalog: &Catalog) -> Vec<QueryRecord> {
     catalog.queries(&QueryFilter::default(), usize::MAX).unwrap()
 }
 
-#[test]
-fn a_query_left_running_fails_at_the_version_of_its_last_pivot() {
-    let folder = tempfile::tempdir().unwrap();
-    let path = folder.path().join("catalog.db");
-    let catalog = Catalog::open(&path).unwrap();
-    let done = catalog.begin_query("report", "ada", "SELECT 1").unwrap();
-    catalog.end_query(done, &Totals::default(), None).unwrap();
-    let left = catalog.begin_query("report", "ada", "SELECT 2").unwrap();
-    let spill = Adaptation { kind: PivotKind::Spill, from: None, estimated: None, ..pivot(2) };
-    let log = [pivot(2), pivot(3), spill];
-    catalog.record_adaptations(left, &log).unwrap();
-    drop(catalog);
+fn end(totals: Totals, error: Option<Error>) -> QueryChange {
+    QueryChange::End { totals, error }
+}
 
-    let catalog = Catalog::open(&path).unwrap();
-    let states: Vec<_> =
-        all(&catalog).iter().map(|it| (it.state, it.totals.plan_version.0)).collect();
-    assert_eq!(states, [(QueryState::Finished, 1), (QueryState::Failed, 3)]);
-    let read = catalog.adaptations(0..u64::MAX, 1).unwrap();
-    assert_eq!(read.into_iter().map(|it| it.adaptation).collect::<Vec<_>>(), log);
+#[test]
+fn a_query_that_another_fails_keeps_the_version_of_its_last_pivot() {
+    on_each_backend(|location| {
+        let owner = Catalog::open(location).unwrap();
+        let left = owner.begin_query("report", "ada", "SELECT 2").unwrap();
+        let spill = Adaptation { kind: PivotKind::Spill, from: None, estimated: None, ..pivot(2) };
+        let log = [pivot(2), pivot(3), spill];
+        let totals =
+            Totals { plan_version: PlanVersion(3), attempts_retried: 1, ..Totals::default() };
+        let save = Save { journal: None, pivots: (1..).zip(log.clone()).collect(), totals };
+        (0..2).for_each(|_| owner.record_now(left, QueryChange::Save(save.clone())).unwrap());
+
+        let other = Catalog::open(location).unwrap();
+        other.record_now(left, end(Totals::default(), Some(Error::internal("gone")))).unwrap();
+        let record = &all(&other)[0];
+        assert_eq!((record.state, record.totals), (QueryState::Failed, totals));
+        let read = other.adaptations(0..u64::MAX, 1).unwrap();
+        assert_eq!(read.into_iter().map(|it| it.adaptation).collect::<Vec<_>>(), log);
+        assert_eq!(owner.record_now(left, QueryChange::Save(save)), Err(Error::taken_over()));
+    });
 }
 
 #[test]
 fn an_id_is_not_given_again_even_if_its_row_was_lost() {
-    let folder = tempfile::tempdir().unwrap();
-    let path = folder.path().join("catalog.db");
-    let catalog = Catalog::open(&path).unwrap();
-    let ids = (0..=IDS_RESERVED_AT_ONCE).map(|_| catalog.begin_query("", "", "").unwrap());
-    let last = ids.max().unwrap();
-    catalog.0.database.write(Durability::Now, |db| db.execute("DELETE FROM queries", &[])).unwrap();
-    drop(catalog);
-    assert!(Catalog::open(&path).unwrap().begin_query("", "", "").unwrap() > last);
+    on_each_backend(|location| {
+        let catalog = Catalog::open(location).unwrap();
+        let last = (0..=IDS_RESERVED_AT_ONCE).map(|_| catalog.next_query_id().unwrap()).max();
+        assert!(Catalog::open(location).unwrap().next_query_id().ok() > last);
+    });
 }
 
 #[test]
 fn a_query_stays_as_it_first_ended() {
-    let folder = tempfile::tempdir().unwrap();
-    let catalog = Catalog::open(folder.path().join("catalog.db")).unwrap();
-    let query = catalog.begin_query("", "", "SELECT 1").unwrap();
-    catalog.set_queued(query, true).unwrap();
-    assert_eq!(all(&catalog)[0].state, QueryState::Queued);
-    let totals = Totals { plan_version: PlanVersion(1), attempts_retried: 4, ..Totals::default() };
-    let cancelled = Error::new(SqlState::QUERY_CANCELED, "canceling statement");
-    catalog.end_query(query, &totals, Some(&cancelled)).unwrap();
-    catalog.end_query(query, &Totals::default(), None).unwrap();
-    catalog.set_queued(query, false).unwrap();
-    let record = &all(&catalog)[0];
-    assert_eq!((record.state, record.totals), (QueryState::Cancelled, totals));
-    assert_eq!(record.sqlstate.as_deref(), Some("57014"));
+    on_each_backend(|location| {
+        let catalog = Catalog::open(location).unwrap();
+        let query = catalog.begin_query("", "", "SELECT 1").unwrap();
+        catalog.record_now(query, QueryChange::Queued(true)).unwrap();
+        assert_eq!(all(&catalog)[0].state, QueryState::Queued);
+        let totals =
+            Totals { plan_version: PlanVersion(1), attempts_retried: 4, ..Totals::default() };
+        let cancelled = Error::new(SqlState::QUERY_CANCELED, "canceling statement");
+        catalog.record_now(query, end(totals, Some(cancelled))).unwrap();
+        catalog.record_now(query, end(Totals::default(), None)).unwrap_err();
+        catalog.record_now(query, QueryChange::Queued(false)).unwrap_err();
+        let record = &all(&catalog)[0];
+        assert_eq!((record.state, record.totals), (QueryState::Cancelled, totals));
+        assert_eq!(record.sqlstate.as_deref(), Some("57014"));
+    });
 }
 
 #[test]
 fn a_filter_narrows_the_history() {
-    let folder = tempfile::tempdir().unwrap();
-    let catalog = Catalog::open(folder.path().join("catalog.db")).unwrap();
-    let ids = ["a", "b", "a", "a"].map(|name| catalog.begin_query(name, "", "").unwrap());
-    catalog.end_query(ids[2], &Totals::default(), None).unwrap();
-    let filter = QueryFilter {
-        ids: ids[1].0..u64::MAX,
-        application_name: Some("a".into()),
-        state: Some(QueryState::Running),
-    };
-    let found = catalog.queries(&filter, 10).unwrap();
-    assert_eq!(found.iter().map(|it| it.id).collect::<Vec<_>>(), [ids[3]]);
+    on_each_backend(|location| {
+        let catalog = Catalog::open(location).unwrap();
+        let begun = ["a", "b", "a", "a"].map(|name| catalog.begin_query(name, "", "").unwrap());
+        catalog.record_now(begun[2], end(Totals::default(), None)).unwrap();
+        let filter = QueryFilter {
+            ids: begun[1].query.0..u64::MAX,
+            application_name: Some("a".into()),
+            state: Some(QueryState::Running),
+        };
+        let found = catalog.queries(&filter, 10).unwrap();
+        assert_eq!(found.iter().map(|it| it.id).collect::<Vec<_>>(), [begun[3].query]);
+    });
 }
 
 #[test]
 fn the_list_has_a_users_own_queries_and_takes_a_search_literally() {
-    crate::testing::on_each_backend(|location| {
+    on_each_backend(|location| {
         let catalog = Catalog::open(location).unwrap();
         let asked = [("ada", "SELECT 100%"), ("ada", "SELECT 1000"), ("bob", "SELECT 100%")];
-        let ids = asked.map(|(user, sql)| catalog.begin_query("", user, sql).unwrap());
-        catalog.end_query(ids[0], &Totals::default(), None).unwrap();
+        let ids = asked.map(|(user, sql)| catalog.begin_query("", user, sql).unwrap().query);
+        catalog.record_now(Tenure::first(ids[0]), end(Totals::default(), None)).unwrap();
         let listed = |user, shown, search| -> Vec<_> {
             catalog.recent_queries(user, shown, search).unwrap().iter().map(|it| it.id).collect()
         };
@@ -106,12 +112,13 @@ fn the_list_has_a_users_own_queries_and_takes_a_search_literally() {
 
 #[test]
 fn pruning_takes_the_oldest_with_all_that_is_theirs_and_spares_the_running() {
-    crate::testing::on_each_backend(|location| {
+    on_each_backend(|location| {
         let catalog = Catalog::open(location).unwrap();
-        let ids: Vec<_> = (0..6).map(|_| catalog.begin_query("", "", "").unwrap()).collect();
+        let ids: Vec<_> = (0..6).map(|_| catalog.begin_query("", "", "").unwrap().query).collect();
         for &query in &ids[1..] {
-            catalog.record_adaptations(query, &[pivot(2)]).unwrap();
-            catalog.end_query(query, &Totals::default(), None).unwrap();
+            let save = Save { pivots: vec![(1, pivot(2))], ..Save::default() };
+            catalog.record_now(Tenure::first(query), QueryChange::Save(save)).unwrap();
+            catalog.record_now(Tenure::first(query), end(Totals::default(), None)).unwrap();
             let picture = SavedPicture { query, notable: query <= ids[3], json: "{}".into() };
             catalog.save_pictures(&[picture]).unwrap();
         }

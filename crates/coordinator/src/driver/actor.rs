@@ -1,18 +1,20 @@
 //! The one thread that steps the scheduler and carries out its actions, in order.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap, VecDeque};
 use std::sync::{Arc, mpsc};
 use std::time::Instant;
 
 use futures::stream::AbortHandle;
-use pivotwell_catalog::Catalog;
+use pivotwell_catalog::QueryChange;
 use pivotwell_planner::Planner;
-use pivotwell_protocol::{Adaptation, AttemptId, Failure, Order, QueryId, Result, WorkerId};
+use pivotwell_protocol::{
+    Adaptation, AttemptId, Error, Failure, Order, QueryId, Save, Tenure, WorkerId,
+};
 use pivotwell_scheduler::{Action, Event};
 use tokio::sync::mpsc::UnboundedSender;
 
-use super::Driver;
 use super::running::Delivery;
+use super::{Driver, Owned, TIME_TO_RECORD};
 use crate::spool::{Collected, Spool};
 
 /// The channels in here are unbounded in type only: the scheduler bounds the tasks that a worker
@@ -24,15 +26,20 @@ pub enum Message {
         orders: UnboundedSender<Order>,
         hang_up: AbortHandle,
     },
+    /// The event brings the query to the scheduler.
     Submit {
-        query: QueryId,
-        user: String,
-        planner: Box<Planner>,
-        program: bytes::Bytes,
+        owned: Arc<Owned>,
+        event: Event,
         deliveries: UnboundedSender<Delivery>,
     },
+    /// For all workers, also those that join later.
+    Coordinators(BTreeMap<String, String>),
+    For {
+        tenure: Tenure,
+        event: Event,
+    },
     Fetched {
-        query: QueryId,
+        tenure: Tenure,
         attempt: AttemptId,
         outcome: Result<Collected, Failure>,
     },
@@ -40,60 +47,99 @@ pub enum Message {
 
 pub struct Actor {
     driver: Driver,
-    catalog: Catalog,
     spool: Spool,
     runtime: tokio::runtime::Handle,
     started: Instant,
     links: HashMap<WorkerId, (UnboundedSender<Order>, AbortHandle)>,
     clients: HashMap<QueryId, Client>,
+    coordinators: BTreeMap<String, String>,
 }
 
 struct Client {
+    owned: Arc<Owned>,
     deliveries: UnboundedSender<Delivery>,
     /// Slices that have been fetched, and not yet released.
     collected: HashMap<AttemptId, Collected>,
     queued: bool,
+    /// When each of the saves that are not durable yet was asked for.
+    saving: VecDeque<Instant>,
 }
 
 impl Actor {
-    pub fn new(driver: Driver, catalog: Catalog, spool: Spool) -> Self {
+    pub fn new(driver: Driver, spool: Spool) -> Self {
         let (runtime, started) = (tokio::runtime::Handle::current(), driver.album.epoch);
-        Self {
-            driver,
-            catalog,
-            spool,
-            runtime,
-            started,
-            links: HashMap::new(),
-            clients: HashMap::new(),
-        }
+        let (links, clients, coordinators) = Default::default();
+        Self { driver, spool, runtime, started, links, clients, coordinators }
     }
 
     pub fn run(mut self, messages: &mpsc::Receiver<Message>) {
         for message in messages {
             match message {
+                Message::Event(Event::Tick) => self.tick(),
                 Message::Event(event) => self.step(event),
                 Message::Link { worker, orders, hang_up } => {
-                    drop(self.links.insert(worker, (orders, hang_up)))
+                    self.links.insert(worker, (orders, hang_up));
+                    self.introduce_to(worker);
                 }
-                Message::Submit { query, user, planner, program, deliveries } => {
-                    self.clients.insert(
-                        query,
-                        Client { deliveries, collected: HashMap::new(), queued: false },
-                    );
-                    self.step(Event::Submitted { query, user, planner, program });
-                    if self.driver.scheduler.lock().is_queued(query) {
-                        self.set_queued(query, true);
+                Message::Coordinators(listed) if listed != self.coordinators => {
+                    self.coordinators = listed;
+                    self.links.keys().for_each(|&worker| self.introduce_to(worker));
+                }
+                Message::Coordinators(_) => {}
+                Message::Submit { owned, event, deliveries } => {
+                    self.submit(owned, event, deliveries)
+                }
+                Message::For { tenure, event } => {
+                    let Some(client) = self.client(tenure) else { continue };
+                    if matches!(event, Event::Saved { .. }) {
+                        client.saving.pop_front();
                     }
+                    self.step(event);
                 }
-                Message::Fetched { query, attempt, outcome } => {
-                    let Some(client) = self.clients.get_mut(&query) else { continue };
+                Message::Fetched { tenure, attempt, outcome } => {
+                    let Some(client) = self.client(tenure) else { continue };
                     let outcome =
                         outcome.map(|slice| drop(client.collected.insert(attempt, slice)));
-                    self.step(Event::Collected { query, attempt, outcome });
+                    self.step(Event::Collected { query: tenure.query, attempt, outcome });
                 }
             }
         }
+    }
+
+    fn introduce_to(&self, worker: WorkerId) {
+        self.send(worker, Order::Coordinators(self.coordinators.clone()));
+    }
+
+    fn client(&mut self, tenure: Tenure) -> Option<&mut Client> {
+        self.clients.get_mut(&tenure.query).filter(|client| client.owned.tenure == tenure)
+    }
+
+    fn submit(&mut self, owned: Arc<Owned>, event: Event, deliveries: UnboundedSender<Delivery>) {
+        // Its reader finds out why as soon as `deliveries` is dropped.
+        if owned.stopped.get().is_some() {
+            return;
+        }
+        let query = owned.tenure.query;
+        if self.clients.contains_key(&query) {
+            self.step(Event::Stopped { query, error: Error::taken_over() });
+        }
+        // An earlier owner may have left it queued.
+        let (queued, (collected, saving)) = (owned.tenure.epoch > 0, Default::default());
+        self.clients.insert(query, Client { owned, deliveries, collected, queued, saving });
+        self.step(event);
+        if self.driver.scheduler.lock().is_queued(query) {
+            self.set_queued(query, true);
+        }
+    }
+
+    fn tick(&mut self) {
+        let is_stuck =
+            |it: &Client| it.saving.front().is_some_and(|at| at.elapsed() > TIME_TO_RECORD);
+        let stuck = self.clients.iter().filter(|(_, client)| is_stuck(client));
+        for query in stuck.map(|(&query, _)| query).collect::<Vec<_>>() {
+            self.step(Event::Stopped { query, error: self.driver.catalog.away() });
+        }
+        self.step(Event::Tick);
     }
 
     fn step(&mut self, event: Event) {
@@ -109,20 +155,22 @@ impl Actor {
                 self.links.remove(&worker).inspect(|(_, hang_up)| hang_up.abort());
             }
             Action::Start { query } => self.set_queued(query, false),
-            Action::Record { query, adaptation } => self.record(query, adaptation),
+            Action::Save { query, save } => self.save(query, save),
             Action::Collect { query, attempt, exchange, holder, rows, inline } => {
+                let Some(tenure) = self.clients.get(&query).map(|it| it.owned.tenure) else {
+                    return;
+                };
                 let (driver, spool) = (self.driver.clone(), self.spool.clone());
                 self.runtime.spawn(async move {
                     let outcome =
                         spool.collect(&holder, query, attempt, exchange, rows, inline).await;
-                    driver.post(Message::Fetched { query, attempt, outcome });
+                    driver.post(Message::Fetched { tenure, attempt, outcome });
                 });
             }
             Action::Release { query, attempt, rows_streamed } => {
-                self.log(query, |catalog| catalog.record_streamed(query, rows_streamed));
                 if let Some(client) = self.clients.get_mut(&query) {
                     let slice = client.collected.remove(&attempt);
-                    client.deliver(Delivery::Slice { attempt, slice });
+                    client.deliver(Delivery::Slice { slice, through: rows_streamed });
                 }
             }
             Action::Discard { query, attempt } => {
@@ -138,41 +186,30 @@ impl Actor {
         }
     }
 
-    fn send(&mut self, worker: WorkerId, order: Order) {
-        let order = match order {
-            // Its client has been told that it failed. The worker must still answer the task, or
-            // the slot would never come free, so the scheduler is answered in its place.
-            Order::Run(task) if !self.clients.contains_key(&task.query) => {
-                let (query, attempt, outcome) = (task.query, task.attempt, Err(Failure::Cancelled));
-                let report = pivotwell_protocol::Report::Ended { query, attempt, outcome };
-                return self.driver.tell(Event::Reported { worker, report });
-            }
-            Order::Pace(pace) => {
-                // The coordinator fetches results from the same workers.
-                pivotwell_transport::socket::set_patience(pace.patience);
-                order
-            }
-            order => order,
-        };
+    fn send(&self, worker: WorkerId, order: Order) {
+        if let Order::Pace(pace) = &order {
+            // The coordinator fetches results from the same workers.
+            pivotwell_transport::socket::set_patience(pace.patience);
+        }
         if let Some((orders, _)) = self.links.get(&worker) {
             // If the stream has ended, the scheduler is about to hear of it.
             let _ = orders.send(order);
         }
     }
 
-    fn record(&mut self, query: QueryId, adaptation: Adaptation) {
-        let Adaptation { version, kind, reason, .. } = &adaptation;
-        tracing::info!(%query, %version, %kind, reason, "pivot");
-        self.driver.pivots.get_or_create(&[("kind", kind.to_string())]).inc();
-        self.log(query, |catalog| catalog.record_adaptations(query, &[adaptation]));
-    }
-
-    /// What cannot be logged fails its query, before any work or any row follows from it.
-    fn log(&mut self, query: QueryId, write: impl FnOnce(&Catalog) -> Result<()>) {
-        if let Err(error) = write(&self.catalog) {
-            self.clients.remove(&query).inspect(|client| client.deliver(Delivery::Broken(error)));
-            self.driver.tell(Event::Cancelled { query });
+    /// What cannot be saved fails its query, before any work or any row follows from it.
+    fn save(&mut self, query: QueryId, save: Save) {
+        let Some(client) = self.clients.get_mut(&query) else { return };
+        for (_, Adaptation { version, kind, reason, .. }) in &save.pivots {
+            tracing::info!(%query, %version, %kind, reason, "pivot");
+            self.driver.pivots.get_or_create(&[("kind", kind.to_string())]).inc();
         }
+        client.saving.push_back(Instant::now());
+        let (driver, tenure) = (self.driver.clone(), client.owned.tenure);
+        self.driver.catalog.record(tenure, QueryChange::Save(save), move |outcome| {
+            let stopped = |error| Event::Stopped { query, error };
+            driver.tell_as(tenure, outcome.map_or_else(stopped, |()| Event::Saved { query }));
+        });
     }
 
     fn set_queued(&mut self, query: QueryId, queued: bool) {
@@ -181,9 +218,7 @@ impl Actor {
             return;
         };
         client.queued = queued;
-        if let Err(error) = self.catalog.set_queued(query, queued) {
-            tracing::warn!(%query, %error, "the history could not be updated");
-        }
+        self.driver.catalog.record(client.owned.tenure, QueryChange::Queued(queued), drop);
     }
 }
 

@@ -1,4 +1,7 @@
 //! A query's result, as its session reads it: released slices, and then an explicit end or error.
+//!
+//! A row counts as the client's when it is yielded, unless the session has taken [`Receipts`] and
+//! says so itself. Until then its worker keeps it.
 
 use std::fmt::Write;
 use std::pin::Pin;
@@ -10,34 +13,47 @@ use arrow::array::{RecordBatch, RecordBatchOptions};
 use arrow::datatypes::SchemaRef;
 use futures::{Stream, StreamExt};
 use pivotwell_planner::Planner;
-use pivotwell_protocol::{AttemptId, Error, QueryId, Result, Totals};
+use pivotwell_protocol::{Error, Result, Rows, Tenure, Totals};
 use pivotwell_scheduler::Event;
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 
-use super::Driver;
+use super::{Driver, Owned, cancelled};
 use crate::spool::Collected;
 
 pub enum Delivery {
+    /// `through` is how many rows of the answer there are up to its end.
     Slice {
-        attempt: AttemptId,
         slice: Option<Collected>,
+        through: Rows,
     },
     End {
         outcome: Result<()>,
         totals: Totals,
         planner: Arc<Planner>,
     },
-    /// The coordinator cannot go on with the query.
-    Broken(Error),
+}
+
+/// Tells a query how many rows of its answer the client has.
+#[derive(Clone)]
+pub struct Receipts(Driver, Tenure);
+
+impl Receipts {
+    pub fn confirm(&self, rows: Rows) {
+        self.0.tell_as(self.1, Event::Consumed { query: self.1.query, rows });
+    }
 }
 
 /// Dropping it cancels the query.
 pub struct RunningQuery {
     driver: Driver,
-    id: QueryId,
+    owned: Arc<Owned>,
     schema: SchemaRef,
     deliveries: UnboundedReceiver<Delivery>,
-    reading: Option<(AttemptId, Collected)>,
+    /// With the number of the answer's rows before its next batch.
+    reading: Option<(Collected, Rows)>,
+    /// The rows that the client had before it came here.
+    from: Rows,
+    confirms_itself: bool,
     submitted: Instant,
     first: Planner,
     last: Option<(Totals, Arc<Planner>)>,
@@ -47,19 +63,22 @@ pub struct RunningQuery {
 impl RunningQuery {
     pub(super) fn new(
         driver: Driver,
-        id: QueryId,
+        owned: Arc<Owned>,
         schema: SchemaRef,
         first: Planner,
+        from: Rows,
     ) -> (Self, UnboundedSender<Delivery>) {
         let (sender, deliveries) = unbounded_channel();
         let submitted = Instant::now();
         (
             Self {
                 driver,
-                id,
+                owned,
                 schema,
                 deliveries,
                 reading: None,
+                from,
+                confirms_itself: true,
                 submitted,
                 first,
                 last: None,
@@ -69,9 +88,20 @@ impl RunningQuery {
         )
     }
 
+    pub fn schema(&self) -> &SchemaRef {
+        &self.schema
+    }
+
+    /// From now on the caller confirms the rows, and a query that can be taken over ends only once
+    /// all are confirmed.
+    pub fn receipts(&mut self) -> Receipts {
+        self.confirms_itself = false;
+        Receipts(self.driver.clone(), self.owned.tenure)
+    }
+
     pub fn totals(&self) -> Totals {
         let last = self.last.as_ref().map(|last| last.0);
-        last.or_else(|| self.driver.totals(self.id)).unwrap_or_default()
+        last.or_else(|| self.driver.totals(self.owned.tenure.query)).unwrap_or_default()
     }
 
     /// The text of `EXPLAIN ANALYZE`, once the stream has ended.
@@ -100,22 +130,34 @@ impl RunningQuery {
 
     fn poll_batch(&mut self, cx: &mut Context<'_>) -> Poll<Result<Option<RecordBatch>>> {
         loop {
-            if let Some((attempt, slice)) = &mut self.reading {
-                if let Some(batch) = ready!(slice.poll_next_unpin(cx)) {
-                    return Poll::Ready(self.named(&batch?).map(Some));
+            if let Some(error) = self.owned.stopped.get() {
+                return Poll::Ready(Err(error.clone()));
+            }
+            if let Some((slice, before)) = &mut self.reading {
+                if let Some(batch) = ready!(slice.poll_next_unpin(cx)).transpose()? {
+                    let (had, rows) =
+                        (self.from.0.saturating_sub(before.0) as usize, batch.num_rows());
+                    before.0 += rows as u64;
+                    if had < rows {
+                        return Poll::Ready(self.named(&batch.slice(had, rows - had)).map(Some));
+                    }
+                    continue;
                 }
-                self.driver.tell(Event::Consumed { query: self.id, attempt: *attempt });
+                if self.confirms_itself {
+                    Receipts(self.driver.clone(), self.owned.tenure).confirm(*before);
+                }
                 self.reading = None;
             }
             match ready!(self.deliveries.poll_recv(cx)) {
-                Some(Delivery::Slice { attempt, slice: Some(slice) }) => {
-                    self.reading = Some((attempt, slice))
+                Some(Delivery::Slice { slice: Some(slice), through }) => {
+                    let before = Rows(through.0 - slice.rows().0);
+                    self.reading = Some((slice, before));
                 }
                 Some(Delivery::End { outcome, totals, planner }) => {
                     self.last = Some((totals, planner));
                     return Poll::Ready(outcome.map(|()| None));
                 }
-                Some(Delivery::Broken(error)) => return Poll::Ready(Err(error)),
+                None if self.owned.stopped.get().is_some() => {}
                 Some(Delivery::Slice { slice: None, .. }) | None => {
                     return Poll::Ready(Err(Error::internal("a part of the result went missing")));
                 }
@@ -149,7 +191,8 @@ impl Stream for RunningQuery {
 impl Drop for RunningQuery {
     fn drop(&mut self) {
         if self.last.is_none() {
-            self.driver.tell(Event::Cancelled { query: self.id });
+            let (tenure, error) = (self.owned.tenure, cancelled());
+            self.driver.tell_as(tenure, Event::Stopped { query: tenure.query, error });
         }
     }
 }

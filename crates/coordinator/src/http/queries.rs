@@ -61,8 +61,7 @@ pub async fn cancel(
     let cancelling = site.blocking(move |site| {
         find(site, &identity, id)?;
         tracing::info!(query = %id, user = identity.name, "cancelled from the console");
-        site.engine.driver.cancel(id);
-        Ok(())
+        site.catalog.request_cancel(id).map(drop)
     });
     Ok(cancelling.await?)
 }

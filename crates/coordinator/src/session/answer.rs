@@ -14,7 +14,7 @@ use tokio::sync::Mutex;
 
 use super::Interrupt;
 use super::history::{Record, abandoned};
-use crate::driver::RunningQuery;
+use crate::driver::{Receipts, RunningQuery};
 
 pub struct Answer {
     schema: SchemaRef,
@@ -88,6 +88,16 @@ impl Answer {
         &self.schema
     }
 
+    /// From now on the caller says which rows the client has, and the end comes only when that is
+    /// all. `None` if nobody needs to know.
+    #[allow(dead_code, reason = "Flight SQL is its only caller")]
+    pub async fn receipts(&mut self) -> Option<Receipts> {
+        match &mut self.reader.lock().await.state {
+            State::Open { source: Source::Cluster(running), .. } => Some(running.receipts()),
+            _ => None,
+        }
+    }
+
     /// How PostgreSQL sums the statement up, after `rows` rows.
     pub fn tag(&self, rows: u64) -> String {
         match self.verb {
@@ -155,7 +165,10 @@ impl Reader {
         self.held = None;
         let state = std::mem::replace(&mut self.state, State::Ended(outcome.clone()));
         if let State::Open { source, record: Some(record) } = state {
-            record.end(source.stop(), outcome.as_ref().err()).await;
+            // Should the caller stop waiting, the answer must not look complete.
+            self.state = State::Ended(outcome.clone().and(Err(abandoned())));
+            let recorded = record.end(source.stop(), outcome.as_ref().err()).await;
+            self.state = State::Ended(outcome.and(recorded));
         }
     }
 }

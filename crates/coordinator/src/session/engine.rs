@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use datafusion::execution::disk_manager::{DiskManagerBuilder, DiskManagerMode};
 use datafusion::execution::runtime_env::{RuntimeEnv, RuntimeEnvBuilder};
+use pivotwell_catalog::{Catalog, Coordinator};
 use pivotwell_dialect::to_error;
 use pivotwell_protocol::{QueryId, Result, Totals};
 use pivotwell_sql::system::{self, WorkerRow};
@@ -15,6 +16,7 @@ use crate::door::Doors;
 use crate::driver::Driver;
 use crate::logins::Logins;
 use crate::metrics::Metrics;
+use crate::peers::Peers;
 use crate::storage::Storage;
 
 /// For the operators of all queries that run on the coordinator itself.
@@ -25,6 +27,7 @@ pub struct Engine {
     pub logins: Logins,
     pub driver: Driver,
     pub storage: Storage,
+    pub peers: Arc<Peers>,
     pub metrics: Metrics,
     pub(super) tables: Tables,
     pub(super) pg_catalog: PgCatalog,
@@ -35,7 +38,11 @@ pub struct Engine {
 impl Engine {
     pub fn new(tables: Tables, driver: Driver, storage: Storage, doors: Doors) -> Result<Self> {
         tables.find_stored_files_with(Arc::new(storage.clone()));
-        system::register(&tables, Arc::new(LiveCluster(driver.clone(), storage.clone())))?;
+        let peers = Arc::<Peers>::default();
+        system::register(
+            &tables,
+            Arc::new(LiveCluster(driver.clone(), storage.clone(), peers.clone())),
+        )?;
         let pg_catalog = PgCatalog::new(&tables).map_err(to_error)?;
         let no_disk = DiskManagerBuilder::default().with_mode(DiskManagerMode::Disabled);
         let local_runtime = RuntimeEnvBuilder::new()
@@ -50,6 +57,7 @@ impl Engine {
             logins,
             driver,
             storage,
+            peers,
             metrics,
             tables,
             pg_catalog,
@@ -57,20 +65,28 @@ impl Engine {
             local_runtime,
         })
     }
+
+    pub fn catalog(&self) -> &Catalog {
+        self.tables.catalog()
+    }
 }
 
-struct LiveCluster(Driver, Storage);
+struct LiveCluster(Driver, Storage, Arc<Peers>);
 
 impl system::Live for LiveCluster {
     fn workers(&self) -> Vec<WorkerRow> {
         self.1.workers()
     }
 
+    fn coordinators(&self) -> Vec<Coordinator> {
+        self.2.alive()
+    }
+
     fn totals(&self, query: QueryId) -> Option<Totals> {
-        self.0.totals(query)
+        self.0.totals(query).or_else(|| Some(self.2.news_of(query)?.0))
     }
 
     fn waiting_for(&self, query: QueryId) -> Option<String> {
-        self.0.wait(query).map(|wait| wait.to_string())
+        self.0.wait(query).map(|wait| wait.to_string()).or_else(|| self.2.news_of(query)?.1)
     }
 }

@@ -1,50 +1,80 @@
 //! A query's row in the history, from before it is planned until it ends.
 
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
-use pivotwell_protocol::{Error, QueryId, Result, SqlState, Totals};
+use pivotwell_catalog::QueryChange;
+use pivotwell_protocol::{Error, QueryId, Result, SqlState, Tenure, Totals};
+use tokio::sync::oneshot;
 
 use super::Engine;
+use crate::driver::{Owned, TIME_TO_RECORD};
+
+/// How long the news of an error waits for its row.
+const TIME_TO_RECORD_ERROR: Duration = Duration::from_secs(3);
 
 /// Ends exactly once. One that is dropped before then ends as cancelled.
 pub struct Record {
     engine: Arc<Engine>,
     pub id: QueryId,
+    pub owned: Arc<Owned>,
     began: Instant,
     ended: bool,
 }
 
 impl Record {
+    /// A `lasting` query can be taken over.
     pub async fn begin(
         engine: &Arc<Engine>,
         application: &str,
         user: &str,
         sql: &str,
+        lasting: bool,
     ) -> Result<Self> {
         let (owner, began) = (engine.clone(), Instant::now());
         let [application, user, sql] = [application, user, sql].map(String::from);
         let writing = engine.threads.finish(async move {
-            let id = owner.tables.catalog().begin_query(&application, &user, &sql)?;
-            tracing::info!(query = %id, user, application, "query began");
-            owner.metrics.queries_running.inc();
-            Ok(Self { engine: owner, id, began, ended: false })
+            let tenure = owner.tables.catalog().begin_query(&application, &user, &sql)?;
+            tracing::info!(query = %tenure.query, user, application, "query began");
+            let mut record = Self::of(&owner, tenure, lasting);
+            record.began = began;
+            Ok(record)
         });
         writing.await
     }
 
-    /// Returns once the row is complete. A right answer stands even if the row cannot be written.
-    pub async fn end(mut self, totals: Totals, error: Option<&Error>) {
-        let _ = self.write(totals, error.cloned()).await;
+    /// For a tenure that the catalog has just given to this coordinator.
+    pub fn of(engine: &Arc<Engine>, tenure: Tenure, lasting: bool) -> Self {
+        engine.metrics.queries_running.inc();
+        let owned = engine.driver.tenures.begin(tenure, lasting);
+        Self {
+            engine: engine.clone(),
+            id: tenure.query,
+            owned,
+            began: Instant::now(),
+            ended: false,
+        }
     }
 
-    fn write(
-        &mut self,
-        totals: Totals,
-        error: Option<Error>,
-    ) -> impl Future<Output = Result<()>> + use<> {
+    /// Returns once the row is complete. If this fails, the history does not say that the query has
+    /// finished, and so neither may anybody else.
+    pub async fn end(mut self, totals: Totals, error: Option<&Error>) -> Result<()> {
+        let patience = if error.is_some() { TIME_TO_RECORD_ERROR } else { TIME_TO_RECORD };
+        match tokio::time::timeout(patience, self.write(totals, error.cloned())).await {
+            Ok(Ok(Ok(()))) => Ok(()),
+            Ok(Ok(Err(refusal))) => Err(self.owned.stopped.get().cloned().unwrap_or(refusal)),
+            Ok(Err(_)) => Err(Error::taken_over()),
+            Err(_) => Err(self.engine.tables.catalog().away()),
+        }
+    }
+
+    /// Writes nothing if only the tenure has ended, and not the query.
+    fn write(&mut self, totals: Totals, error: Option<Error>) -> oneshot::Receiver<Result<()>> {
         self.ended = true;
+        self.engine.driver.tenures.end(self.owned.tenure);
+        let goes_on = error.iter().chain(self.owned.stopped.get()).any(Error::is_taken_over);
         let state = match &error {
+            _ if goes_on => "taken_over",
             None => "finished",
             Some(error) if error.state == SqlState::QUERY_CANCELED => "cancelled",
             Some(_) => "failed",
@@ -53,12 +83,12 @@ impl Record {
         let message = error.as_ref().map(|error| error.message.as_str());
         tracing::info!(%query, state, seconds, rows = totals.rows_streamed.0, error = message, "query ended");
         self.engine.metrics.query_ended(state, seconds, &totals);
-        let catalog = self.engine.tables.catalog().clone();
-        self.engine.threads.finish(async move {
-            let written = catalog.end_query(query, &totals, error.as_ref());
-            written
-                .inspect_err(|error| tracing::error!(%query, %error, "the history is incomplete"))
-        })
+        let (done, written) = oneshot::channel();
+        if !goes_on {
+            let (catalog, end) = (self.engine.tables.catalog(), QueryChange::End { totals, error });
+            catalog.record(self.owned.tenure, end, |outcome| drop(done.send(outcome)));
+        }
+        written
     }
 }
 

@@ -68,7 +68,7 @@ impl Engine {
 
     async fn merge(self: &Arc<Self>, (table, layout, merged): Merge) -> Result<()> {
         let text = format!("-- merge {} small files of {}", merged.len(), table.definition.name);
-        let record = Record::begin(self, AUTHOR, AUTHOR, &text).await?;
+        let record = Record::begin(self, AUTHOR, AUTHOR, &text, false).await?;
         let tables = self.tables.clone();
         let planning = self.threads.finish(async move {
             let mut rows = tables.rows_of(table.clone(), &merged).await?;

@@ -21,7 +21,18 @@ impl Session {
         text: &str,
         parameters: Vec<Parameter>,
     ) -> Result<Answer> {
-        let (schema, source, record) = self.start(statement, text, parameters).await?;
+        self.select(statement, text, parameters, false).await
+    }
+
+    /// A `lasting` query can be taken over, which helps only if its rows go straight to the client.
+    pub(super) async fn select(
+        &self,
+        statement: &Statement,
+        text: &str,
+        parameters: Vec<Parameter>,
+        lasting: bool,
+    ) -> Result<Answer> {
+        let (schema, source, record) = self.start(statement, text, parameters, lasting).await?;
         Ok(Answer::new(Verb::Select, schema, source, record, self.interrupt.clone()))
     }
 
@@ -34,9 +45,9 @@ impl Session {
         let request = self.request(statement, declared.into_iter().map(null).collect());
         let described = self.off_thread(request.describe()).await;
         if let Err(error) = &described
-            && let Some(record) = self.record(statement, &statement.text).await?
+            && let Some(record) = self.record(statement, &statement.text, false).await?
         {
-            record.end(Totals::default(), Some(error)).await;
+            let _ = record.end(Totals::default(), Some(error)).await;
         }
         described.map_err(|error| error.shifted(statement.offset))
     }
@@ -65,7 +76,8 @@ impl Session {
         statement: &Statement,
         parameters: Vec<Parameter>,
     ) -> Result<Option<String>> {
-        let (_, mut source, record) = self.start(statement, &statement.text, parameters).await?;
+        let (_, mut source, record) =
+            self.start(statement, &statement.text, parameters, false).await?;
         let draining = async {
             while source.next().await?.is_some() {
                 tokio::task::consume_budget().await;
@@ -76,10 +88,9 @@ impl Session {
             })
         };
         let analysis = self.interrupt.guard(draining).await;
-        if let Some(record) = record {
-            record.end(source.stop(), analysis.as_ref().err()).await;
-        }
-        analysis
+        let Some(record) = record else { return analysis };
+        let recorded = record.end(source.stop(), analysis.as_ref().err()).await;
+        analysis.and_then(|analysis| recorded.map(|()| analysis))
     }
 
     async fn start(
@@ -87,26 +98,35 @@ impl Session {
         statement: &Statement,
         text: &str,
         parameters: Vec<Parameter>,
+        lasting: bool,
     ) -> Result<(SchemaRef, Source, Option<Record>)> {
-        let record = self.record(statement, text).await?;
+        if lasting && statement.place() == Some(Place::Cluster) {
+            self.engine.peers.check_fitness()?;
+        }
+        let record = self.record(statement, text, lasting).await?;
         let id = record.as_ref().map(|record| record.id);
         match self.off_thread(self.request(statement, parameters).start(id)).await {
             Ok((schema, source)) => Ok((schema, source, record)),
             Err(error) => {
                 if let Some(record) = record {
-                    record.end(Totals::default(), Some(&error)).await;
+                    let _ = record.end(Totals::default(), Some(&error)).await;
                 }
                 Err(error)
             }
         }
     }
 
-    async fn record(&self, statement: &Statement, text: &str) -> Result<Option<Record>> {
+    async fn record(
+        &self,
+        statement: &Statement,
+        text: &str,
+        lasting: bool,
+    ) -> Result<Option<Record>> {
         if statement.place() != Some(Place::Cluster) {
             return Ok(None);
         }
         let application = self.variables.application_name();
-        Record::begin(&self.engine, application, &self.identity.name, text).await.map(Some)
+        Record::begin(&self.engine, application, &self.identity.name, text, lasting).await.map(Some)
     }
 
     pub(super) fn request(&self, statement: &Statement, parameters: Vec<Parameter>) -> Request {

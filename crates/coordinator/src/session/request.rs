@@ -65,7 +65,7 @@ impl Request {
             Some(id) => {
                 let lowered = lower(&planned.plan, &planned.state).await?;
                 let running =
-                    self.engine.driver.submit(id, self.viewer.user, lowered, self.settings);
+                    self.engine.driver.submit(id, self.viewer.user, lowered, self.settings)?;
                 Source::Cluster(Box::new(running))
             }
             None => Source::Coordinator(run_here(planned, &self.engine).boxed()),

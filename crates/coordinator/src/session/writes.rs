@@ -56,7 +56,7 @@ impl Session {
     pub(super) async fn writer(&self, statement: &Statement) -> Result<Writer> {
         let (engine, user) = (self.engine.clone(), self.identity.name.clone());
         let application = self.variables.application_name();
-        let record = Record::begin(&engine, application, &user, &statement.text).await?;
+        let record = Record::begin(&engine, application, &user, &statement.text, false).await?;
         let (settings, interrupt) = (self.variables.settings.clone(), self.interrupt.clone());
         Ok(Writer { engine, record, user, settings, interrupt })
     }
@@ -70,7 +70,11 @@ impl Writer {
             Ok(Some(writing)) => self.write(writing, &mut totals).await,
             other => other.map(|_| Rows(0)),
         };
-        self.record.end(Totals { rows_streamed: Rows(0), ..totals }, outcome.as_ref().err()).await;
+        // What has been committed stands, whatever the history can be told.
+        let _ = self
+            .record
+            .end(Totals { rows_streamed: Rows(0), ..totals }, outcome.as_ref().err())
+            .await;
         outcome
     }
 
@@ -96,7 +100,7 @@ impl Writer {
     pub async fn files_of(&self, rows: Lowered, totals: &mut Totals) -> Result<Vec<WrittenFile>> {
         let (engine, id) = (self.engine.clone(), self.record.id);
         let (user, settings) = (self.user.clone(), self.settings.clone());
-        let submitting = async move { Ok(engine.driver.submit(id, user, rows, settings)) };
+        let submitting = async move { engine.driver.submit(id, user, rows, settings) };
         let mut running = self.interrupt.guard(self.engine.threads.run(submitting)).await?;
         let collecting = async {
             let mut files = Vec::new();

@@ -105,8 +105,22 @@ impl OutputStore {
 
     /// Drops all that the query has written, and stops the writers that it has now.
     pub fn discard_query(&self, query: QueryId) {
-        let last = (query, AttemptId(u32::MAX), ExchangeId(u32::MAX));
-        self.discard((query, AttemptId(0), ExchangeId(0))..=last);
+        self.discard_through(query, AttemptId(u32::MAX));
+    }
+
+    /// The same for the query's attempts up to `last`.
+    pub fn discard_through(&self, query: QueryId, last: AttemptId) {
+        self.discard((query, AttemptId(0), ExchangeId(0))..=(query, last, ExchangeId(u32::MAX)));
+    }
+
+    /// The query's attempts before `end` that have finished all their outputs.
+    pub fn finished_before(&self, query: QueryId, end: AttemptId) -> Vec<AttemptId> {
+        let mut finished = BTreeMap::new();
+        let keys = (query, AttemptId(0), ExchangeId(0))..(query, end, ExchangeId(0));
+        for (key, output) in self.0.outputs.lock().range(keys) {
+            *finished.entry(key.1).or_insert(true) &= output.rows.get().is_some();
+        }
+        finished.into_iter().filter(|it| it.1).map(|it| it.0).collect()
     }
 
     fn discard(&self, keys: RangeInclusive<OutputKey>) {

@@ -34,6 +34,17 @@ pub struct Node {
     pub address: String,
     pub dir: PathBuf,
     pub command: Vec<String>,
+    /// Of a coordinator.
+    #[serde(flatten)]
+    pub doors: Option<Doors>,
+}
+
+/// Where clients reach a coordinator.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Doors {
+    pub sql: String,
+    pub flight: String,
+    pub http: String,
 }
 
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize, derive_more::Display)]
@@ -67,23 +78,10 @@ impl Description {
 
 /// Every node, with no process yet.
 pub fn lay_out(flags: &Flags, dir: &Path, ports: &mut Ports) -> Result<Description> {
-    let sql = ports.reserve(flags.port).with_context(|| {
-        format!("port {} is taken: give another --port, or 0 for any free one", flags.port)
-    })?;
-    let mut next_to_sql = |distance| {
-        let wanted = flags.port.checked_add(distance).filter(|_| flags.port != 0).unwrap_or(0);
-        ports.reserve(wanted).or_else(|_| ports.reserve(0)).context("no port is free")
-    };
-    let (flight, http) = (next_to_sql(1)?, next_to_sql(2)?);
-    let for_workers = ports.reserve(0).context("no port is free")?;
-    let own = [
-        ("--sql", sql.to_string()),
-        ("--flight", flight.to_string()),
-        ("--listen", for_workers.to_string()),
-        ("--http", http.to_string()),
-        ("--catalog", text(&dir.join("catalog.db"))?),
-    ];
-    let mut nodes = vec![node(flags, dir, Role::Coordinator, 0, for_workers, &own)?];
+    let coordinators =
+        (0..flags.coordinators.get()).map(|number| coordinator(flags, dir, number, ports));
+    let mut nodes = coordinators.collect::<Result<Vec<_>>>()?;
+    let for_workers = nodes.iter().map(|node| node.address.as_str()).collect::<Vec<_>>().join(",");
 
     let workers = flags.workers.get();
     let slots = flags.worker_slots.map_or((cores().get() / workers).max(1), usize::from);
@@ -97,15 +95,41 @@ pub fn lay_out(flags: &Flags, dir: &Path, ports: &mut Ports) -> Result<Descripti
         let own = [
             ("--name", name(Role::Worker, number)),
             ("--listen", address.to_string()),
-            ("--coordinator", for_workers.to_string()),
+            ("--coordinator", for_workers.clone()),
             ("--slots", slots.to_string()),
             ("--memory", memory.0.to_string()),
             ("--disk", disk.0.to_string()),
         ];
         nodes.push(node(flags, dir, Role::Worker, number, address, &own)?);
     }
-    let [sql, flight, http] = [sql, flight, http].map(|address| address.to_string());
-    Ok(Description { sql, flight, http, nodes })
+    let doors = nodes[0].doors.clone().context("a cluster has no coordinator")?;
+    Ok(Description { sql: doors.sql, flight: doors.flight, http: doors.http, nodes })
+}
+
+/// Each takes the three ports after the last one's, where they are free.
+fn coordinator(flags: &Flags, dir: &Path, number: usize, ports: &mut Ports) -> Result<Node> {
+    let mut port = |place: usize| match 3 * number + place {
+        0 => ports.reserve(flags.port).with_context(|| {
+            format!("port {} is taken: give another --port, or 0 for any free one", flags.port)
+        }),
+        distance => {
+            let wanted = u16::try_from(usize::from(flags.port) + distance).ok();
+            let wanted = wanted.filter(|_| flags.port != 0).unwrap_or(0);
+            ports.reserve(wanted).or_else(|_| ports.reserve(0)).context("no port is free")
+        }
+    };
+    let [sql, flight, http] = [port(0)?, port(1)?, port(2)?].map(|address| address.to_string());
+    let for_workers = ports.reserve(0).context("no port is free")?;
+    let own = [
+        ("--name", name(Role::Coordinator, number)),
+        ("--sql", sql.clone()),
+        ("--flight", flight.clone()),
+        ("--listen", for_workers.to_string()),
+        ("--http", http.clone()),
+        ("--catalog", flags.catalog.clone().map_or_else(|| text(&dir.join("catalog.db")), Ok)?),
+    ];
+    let node = node(flags, dir, Role::Coordinator, number, for_workers, &own)?;
+    Ok(Node { doors: Some(Doors { sql, flight, http }), ..node })
 }
 
 fn node(
@@ -134,7 +158,7 @@ fn node(
     all_flags.push(("--log-format", flags.log.log_format.to_string()));
     let mut command = vec![text(&std::env::current_exe()?)?, role.to_string()];
     command.extend(all_flags.into_iter().flat_map(|(flag, value)| [flag.to_owned(), value]));
-    Ok(Node { name, role, pid: 0, address: address.to_string(), dir, command })
+    Ok(Node { name, role, pid: 0, address: address.to_string(), dir, command, doors: None })
 }
 
 fn name(role: Role, number: usize) -> String {

@@ -54,6 +54,7 @@ impl Story {
             user: String::new(),
             planner,
             program: Default::default(),
+            lasting: false,
         });
         while story.running[0].1.fragment.sink.layout != Layout::Result {
             let (worker, task) = story.running.remove(0);
@@ -72,7 +73,10 @@ impl Story {
                     self.step(Event::Collected { query, attempt, outcome: Ok(()) })
                 }
                 Action::Release { attempt, .. } => self.released.push(attempt),
-                Action::Record { adaptation, .. } => self.pivots.push(adaptation.kind),
+                Action::Save { query, save } => {
+                    self.pivots.extend(save.pivots.iter().map(|(_, pivot)| pivot.kind));
+                    self.step(Event::Saved { query });
+                }
                 _ => {}
             }
         }

@@ -1,24 +1,26 @@
-//! The simulated cluster: a queue of things that will happen, and the scheduler at its centre.
+//! The simulated cluster: a queue of things that will happen, and the schedulers at its centre.
 
+mod coordinator;
 mod node;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use coordinator::{Account, Coordinator, Write};
 use node::Node;
 use pivotwell_planner::{Capacity, Planner};
 use pivotwell_protocol::{
-    AttemptId, Bytes, ExchangeId, Failure, Order, PivotKind, QueryId, Report, WorkerId,
+    AttemptId, Bytes, ExchangeId, Failure, Order, PivotKind, QueryId, Report, Rows, Tenure,
+    WorkerId,
 };
-use pivotwell_scheduler::{Action, Event, Limits, Scheduler};
-use rand::RngExt;
+use pivotwell_scheduler::{Action, Event};
 use rand::seq::IndexedRandom;
+use rand::{RngExt, SeedableRng};
 
 use crate::Random;
 use crate::checker::{Coverage, Verdict, Witness};
 use crate::faults::Strike;
 use crate::queries::{Builder, Case};
-use crate::rows::Row;
 
 const TICK: Duration = Duration::from_millis(100);
 /// Every fault is over long before this.
@@ -31,6 +33,9 @@ pub struct Scenario {
     pub cases: Vec<Case>,
     /// The most faults that strike. One worker is always spared.
     pub faults: u32,
+    /// The most faults that strike coordinators or the catalog. With any, there are two
+    /// coordinators, and the queries can be taken over.
+    pub troubles: u32,
     pub strike: fn(&mut Random) -> Strike,
     /// The longest that a task takes on a healthy worker, in milliseconds.
     pub longest_task: u64,
@@ -48,6 +53,7 @@ impl Scenario {
             slots: random.random_range(1..=3),
             cases: (0..random.random_range(1..=3)).map(|_| Builder::random_case(random)).collect(),
             faults: random.random_range(0..=5),
+            troubles: 0,
             strike: Strike::random,
             longest_task: *[5, 50, 400].choose(random).unwrap_or(&5),
         }
@@ -55,27 +61,93 @@ impl Scenario {
 }
 
 enum Happening {
-    ToScheduler(Event),
-    Tick,
-    Order { worker: WorkerId, order: Order },
-    Finish { worker: WorkerId, query: QueryId, attempt: AttemptId },
-    Heartbeat { worker: WorkerId },
-    Connect { node: usize },
-    DrainDeadline { worker: WorkerId },
-    Collect { query: QueryId, attempt: AttemptId, exchange: ExchangeId, holder: String },
+    ToScheduler {
+        at: usize,
+        event: Event,
+    },
+    /// Lost if the tenure is over. It answers a save with this many pivots.
+    For {
+        at: usize,
+        tenure: Tenure,
+        event: Event,
+        pivots: usize,
+    },
+    Tick {
+        at: usize,
+    },
+    Write {
+        by: usize,
+        tenure: Tenure,
+        write: Write,
+    },
+    Read {
+        at: usize,
+        tenure: Tenure,
+        through: Rows,
+    },
+    /// The clients of this coordinator give it up.
+    Desert {
+        at: usize,
+    },
+    TakeOver {
+        query: QueryId,
+        left: usize,
+        adopting: Option<u32>,
+    },
+    Wake {
+        at: usize,
+    },
+    StartCoordinator,
+    Join {
+        node: usize,
+        at: usize,
+    },
+    Order {
+        worker: WorkerId,
+        order: Order,
+    },
+    Finish {
+        worker: WorkerId,
+        query: QueryId,
+        attempt: AttemptId,
+    },
+    Heartbeat {
+        worker: WorkerId,
+    },
+    Connect {
+        node: usize,
+    },
+    DrainDeadline {
+        worker: WorkerId,
+    },
+    Collect {
+        at: usize,
+        tenure: Tenure,
+        attempt: AttemptId,
+        exchange: ExchangeId,
+        holder: String,
+    },
 }
 
 pub struct World {
     random: Random,
+    /// For coordinators, the catalog and clients that move.
+    fate: Random,
     now: Duration,
     agenda: BTreeMap<(Duration, u64), Happening>,
     scheduled: u64,
-    scheduler: Scheduler,
+    coordinators: Vec<Coordinator>,
+    catalog_back_at: Duration,
+    /// By [`QueryId`], as are the witnesses.
+    accounts: Vec<Account>,
+    /// The attempt that each page last came from.
+    pages: BTreeMap<(QueryId, Rows), AttemptId>,
+    lasting: bool,
+    troubles_left: u32,
     nodes: Vec<Node>,
-    /// The node of each incarnation, by [`WorkerId`].
-    incarnations: Vec<usize>,
+    /// The node and the coordinator of each incarnation, by [`WorkerId`].
+    incarnations: Vec<(usize, usize)>,
     witnesses: Vec<Witness>,
-    collected: BTreeMap<(QueryId, AttemptId), Vec<Row>>,
     /// The workers of which the scheduler has heard that they drain.
     draining: BTreeSet<WorkerId>,
     faults_left: u32,
@@ -86,24 +158,29 @@ pub struct World {
 
 impl World {
     pub fn new(scenario: Scenario, random: Random) -> Self {
-        let Scenario { workers, slots, cases, faults, strike, longest_task } = scenario;
+        let Scenario { workers, slots, cases, faults, troubles, strike, longest_task } = scenario;
         let mut world = Self {
+            fate: Random::seed_from_u64(random.clone().random()),
             random,
             now: Duration::ZERO,
             agenda: BTreeMap::new(),
             scheduled: 0,
-            scheduler: Scheduler::new(Limits { running: 2, ..Limits::default() }),
+            coordinators: Vec::new(),
+            catalog_back_at: Duration::ZERO,
+            accounts: Vec::new(),
+            pages: BTreeMap::new(),
+            lasting: troubles > 0,
+            troubles_left: troubles,
             nodes: (0..workers).map(|_| Node::new(slots)).collect(),
             incarnations: Vec::new(),
             witnesses: Vec::new(),
-            collected: BTreeMap::new(),
             draining: BTreeSet::new(),
             strike,
             faults_left: if workers > 1 { faults } else { 0 },
             longest_task,
             coverage: Coverage::default(),
         };
-        world.at(TICK, Happening::Tick);
+        (0..=usize::from(world.lasting)).for_each(|_| world.start_coordinator());
         (0..workers).for_each(|node| world.connect(node));
         let capacity = Capacity {
             workers: workers as u32,
@@ -114,15 +191,12 @@ impl World {
             let planner =
                 Box::new(Planner::new(case.query.clone(), case.settings.clone(), capacity));
             let arrival = Duration::from_millis(world.random.random_range(10..50));
-            world.at(
-                arrival,
-                Happening::ToScheduler(Event::Submitted {
-                    query,
-                    user: format!("user {}", query.0 % 2),
-                    planner,
-                    program: Default::default(),
-                }),
-            );
+            let (user, program, lasting) =
+                (format!("user {}", query.0 % 2), Default::default(), world.lasting);
+            world.accounts.push(Account::new((*planner).clone(), user.clone()));
+            let event = Event::Submitted { query, user, planner, program, lasting };
+            world.at(arrival, Happening::ToScheduler { at: 0, event });
+            world.coordinators[0].tenures.insert(query, 0);
             world.witnesses.push(Witness::new(case));
         }
         world
@@ -156,81 +230,143 @@ impl World {
     }
 
     fn happen(&mut self, happening: Happening) -> Verdict {
-        match happening {
-            Happening::ToScheduler(event) => return self.step(event),
-            Happening::Tick => {
-                self.at(self.now + TICK, Happening::Tick);
-                return self.step(Event::Tick);
+        if let Happening::ToScheduler { at, .. }
+        | Happening::For { at, .. }
+        | Happening::Tick { at } = happening
+        {
+            let coordinator = &mut self.coordinators[at];
+            if let Some(backlog) = &mut coordinator.backlog {
+                backlog.push_back(happening);
+                return Ok(());
             }
+            if !coordinator.alive {
+                return Ok(());
+            }
+        }
+        match happening {
+            Happening::ToScheduler { at, event } => return self.step(at, event),
+            Happening::For { at, tenure, event, pivots } => {
+                let coordinator = &mut self.coordinators[at];
+                if coordinator.tenures.get(&tenure.query) == Some(&tenure.epoch) {
+                    *coordinator.unsaved_pivots.entry(tenure.query).or_default() -= pivots;
+                    return self.step(at, event);
+                }
+            }
+            Happening::Tick { at } => {
+                self.at(self.now + TICK, Happening::Tick { at });
+                return self.step(at, Event::Tick);
+            }
+            Happening::Write { by, tenure, write } => return self.commit(by, tenure, write),
+            Happening::Read { at, tenure, through } => return self.read(at, tenure, through),
+            Happening::Desert { at } => self.desert(at),
+            Happening::TakeOver { query, left, adopting } => {
+                return self.take_over(query, left, adopting);
+            }
+            Happening::Wake { at } => {
+                let backlog = self.coordinators[at].backlog.take();
+                return backlog.into_iter().flatten().try_for_each(|it| self.happen(it));
+            }
+            Happening::StartCoordinator => self.start_coordinator(),
+            Happening::Join { node, at } => self.join(node, at),
             Happening::Order { worker, order } => self.obey(worker, order),
             Happening::Finish { worker, query, attempt } => self.finish(worker, query, attempt),
             Happening::Heartbeat { worker } => self.heartbeat(worker),
             Happening::Connect { node } => self.connect(node),
             Happening::DrainDeadline { worker } => self.stop_draining(worker),
-            Happening::Collect { query, attempt, exchange, holder } => {
-                let stored = self.fetch(None, &holder, (query, attempt, exchange));
-                let delay =
-                    if stored.is_ok() { self.soon() } else { self.now + node::READ_DEADLINE };
-                let outcome: Result<(), Failure> = stored.map(|stored| {
-                    drop(self.collected.insert((query, attempt), stored.rows.clone()))
-                });
-                self.at(
-                    delay,
-                    Happening::ToScheduler(Event::Collected { query, attempt, outcome }),
-                );
+            Happening::Collect { at, tenure, attempt, exchange, holder } => {
+                self.collect(at, tenure, &holder, attempt, exchange)
             }
         }
         Ok(())
     }
 
-    fn step(&mut self, event: Event) -> Verdict {
+    fn collect(
+        &mut self,
+        at: usize,
+        tenure: Tenure,
+        holder: &str,
+        attempt: AttemptId,
+        exchange: ExchangeId,
+    ) {
+        let query = tenure.query;
+        let stored = self.fetch(None, holder, (query, attempt, exchange));
+        let delay = if stored.is_ok() { self.soon() } else { self.now + node::READ_DEADLINE };
+        let collected = &mut self.coordinators[at].collected;
+        let outcome: Result<(), Failure> =
+            stored.map(|stored| drop(collected.insert((query, attempt), stored.rows.clone())));
+        let event = Event::Collected { query, attempt, outcome };
+        self.at(delay, Happening::For { at, tenure, event, pivots: 0 });
+    }
+
+    fn step(&mut self, at: usize, event: Event) -> Verdict {
         if let Event::Reported { worker, report: Report::Draining } = event {
             self.draining.insert(worker);
         }
-        self.scheduler
-            .step(self.now, event)
-            .into_iter()
-            .try_for_each(|action| self.carry_out(action))
+        let actions = self.coordinators[at].scheduler.step(self.now, event);
+        // A crash may come between any two actions.
+        actions.into_iter().try_for_each(|action| match self.coordinators[at].alive {
+            true => self.carry_out(at, action),
+            false => Ok(()),
+        })
     }
 
-    fn carry_out(&mut self, action: Action) -> Verdict {
+    fn carry_out(&mut self, at: usize, action: Action) -> Verdict {
+        let coordinator = &mut self.coordinators[at];
+        let tenure = |query| Tenure { query, epoch: coordinator.tenures[&query] };
         match action {
             Action::Send { worker, order } => {
                 if let Order::Run(task) = &order {
                     if self.draining.contains(&worker) {
                         return Err(format!("{worker} was given a task while it drained"));
                     }
+                    if coordinator.unsaved_pivots.get(&task.query).is_some_and(|&count| count > 0) {
+                        return Err("a task was sent before a pivot was logged".into());
+                    }
                     self.witnesses[task.query.index()].dispatch(task)?;
                     self.perhaps_strike(0.03);
+                    self.perhaps_trouble(at, 0.02);
                 }
                 self.send(worker, order);
             }
             Action::Disconnect { worker } => self.hang_up(worker),
             Action::Start { .. } => {}
-            Action::Record { query, adaptation } => {
-                self.witnesses[query.index()].record(&adaptation, &mut self.coverage)?;
-                self.perhaps_strike(0.15);
+            Action::Save { query, save } => {
+                let (tenure, pivots) = (tenure(query), save.pivots.len());
+                *coordinator.unsaved_pivots.entry(query).or_default() += pivots;
+                (0..pivots).for_each(|_| self.perhaps_strike(0.15));
+                self.perhaps_trouble(at, if pivots > 0 { 0.15 } else { 0.02 });
+                if self.coordinators[at].alive || self.fate.random_bool(0.5) {
+                    self.write(at, tenure, Write::Save(save));
+                }
             }
             Action::Collect { query, attempt, exchange, holder, .. } => {
-                let time = self.soon();
-                self.at(time, Happening::Collect { query, attempt, exchange, holder });
+                let (tenure, time) = (tenure(query), self.soon());
+                self.at(time, Happening::Collect { at, tenure, attempt, exchange, holder });
                 self.perhaps_strike(0.05);
             }
-            Action::Release { query, attempt, .. } => {
-                let rows = self
-                    .collected
-                    .remove(&(query, attempt))
-                    .ok_or("a slice was released before it was held")?;
-                self.witnesses[query.index()].release(attempt, &rows)?;
-                let read = self.now + Duration::from_millis(self.random.random_range(0..200));
-                self.at(read, Happening::ToScheduler(Event::Consumed { query, attempt }));
+            Action::Release { query, attempt, rows_streamed } => {
+                let tenure = tenure(query);
+                let rows = coordinator.collected.remove(&(query, attempt));
+                let rows = rows.ok_or("a slice was released before it was held, or twice")?;
+                let sent = self.pages.insert((query, rows_streamed), attempt);
+                if sent.is_some_and(|earlier| earlier != attempt) {
+                    self.coverage.note("a page was computed again");
+                }
+                self.send_page(at, tenure, rows, rows_streamed)?;
+                self.perhaps_trouble(at, 0.1);
             }
             Action::Discard { query, attempt } => {
-                self.collected.remove(&(query, attempt));
+                coordinator.collected.remove(&(query, attempt));
                 self.coverage.note("a result slice was fetched, and then lost its right to commit");
             }
             Action::End { query, outcome, totals, .. } => {
-                self.witnesses[query.index()].end(&outcome, &totals, &mut self.coverage)?
+                let tenure = tenure(query);
+                coordinator.tenures.remove(&query);
+                coordinator.unsaved_pivots.remove(&query);
+                match &outcome {
+                    Err(error) if error.is_taken_over() => self.lose_tenure(at, tenure),
+                    _ => self.write(at, tenure, Write::End(outcome, totals)),
+                }
             }
         }
         Ok(())
@@ -246,6 +382,7 @@ impl World {
         let node = self.random.random_range(0..spared.min(8));
         let strike = (self.strike)(&mut self.random);
         self.coverage.note(format!("fault: {:?}", strike.fault));
+        self.witnesses.iter_mut().for_each(|witness| witness.worker_struck = true);
         self.strike(node, strike);
     }
 }

@@ -1,4 +1,4 @@
-//! A make-believe worker, its stream to the coordinator, and what faults do to them.
+//! A make-believe worker, its streams to the coordinators, and what faults do to them.
 
 use std::collections::BTreeMap;
 use std::rc::Rc;
@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use pivotwell_protocol::{
     AttemptId, Blocks, Bytes, ExchangeId, Failure, Finished, Heartbeat, Hello, Manifest, Order,
-    QueryId, Report, Task, WorkerId,
+    QueryId, Report, Task, Tenure, WorkerId,
 };
 use pivotwell_scheduler::Event;
 use rand::{RngExt, SeedableRng};
@@ -27,15 +27,15 @@ type Outcome = Result<(Finished, Vec<Stored>), Failure>;
 #[derive(Default)]
 pub struct Node {
     slots: u32,
-    /// `None` while it is down.
-    id: Option<WorkerId>,
+    up: bool,
+    streams: BTreeMap<WorkerId, Stream>,
+    /// The latest tenure of each query that it has heard of, and the stream that it is open on.
+    tenures: BTreeMap<QueryId, (Tenure, WorkerId)>,
     manifests: BTreeMap<(QueryId, ExchangeId), Arc<Manifest>>,
     outputs: BTreeMap<OutputKey, Rc<Stored>>,
-    running: BTreeMap<(QueryId, AttemptId), Outcome>,
-    /// When the last order and the last report arrive. A stream keeps its order.
-    orders_at: Duration,
-    reports_at: Duration,
-    draining: bool,
+    running: BTreeMap<(QueryId, AttemptId), (WorkerId, Outcome)>,
+    cut_off_until: Duration,
+    draining: Option<WorkerId>,
     paused_until: Duration,
     unreachable_until: Duration,
     deaf_until: Duration,
@@ -43,7 +43,29 @@ pub struct Node {
     full_until: Duration,
 }
 
+/// When the last order and the last report arrive. A stream keeps its order.
+#[derive(Clone, Copy)]
+struct Stream {
+    orders_at: Duration,
+    reports_at: Duration,
+}
+
+impl Stream {
+    fn stall(&mut self, until: Duration) {
+        (self.orders_at, self.reports_at) = (self.orders_at.max(until), self.reports_at.max(until));
+    }
+}
+
 impl Node {
+    fn stop_attempts(&mut self, query: QueryId) {
+        let running = self.running.iter_mut().filter(|(key, _)| key.0 == query);
+        running.for_each(|(_, running)| running.1 = Err(Failure::Cancelled));
+    }
+
+    fn is_open(&self, query: QueryId, on: WorkerId) -> bool {
+        self.tenures.get(&query).is_some_and(|tenure| tenure.1 == on)
+    }
+
     pub fn new(slots: u32) -> Self {
         Self { slots, ..Self::default() }
     }
@@ -52,43 +74,67 @@ impl Node {
 impl World {
     /// The node of an incarnation that is still alive.
     fn alive(&self, worker: WorkerId) -> Option<usize> {
-        let node = self.incarnations[worker.index()];
-        (self.nodes[node].id == Some(worker)).then_some(node)
+        let (node, _) = self.incarnations[worker.index()];
+        self.nodes[node].streams.contains_key(&worker).then_some(node)
     }
 
+    /// Starts the process.
     pub(super) fn connect(&mut self, node: usize) {
-        let (worker, slots) = (WorkerId(self.incarnations.len() as u32), self.nodes[node].slots);
-        self.incarnations.push(node);
-        self.nodes[node] = Node { id: Some(worker), ..Node::new(slots) };
+        self.nodes[node] = Node { up: true, ..Node::new(self.nodes[node].slots) };
+        (0..self.coordinators.len()).for_each(|at| self.join(node, at));
+    }
+
+    pub(super) fn join(&mut self, node: usize, at: usize) {
+        let (worker, state) = (WorkerId(self.incarnations.len() as u32), &mut self.nodes[node]);
+        let joined = state.streams.keys().any(|it| self.incarnations[it.index()].1 == at);
+        if !state.up || state.draining.is_some() || joined || !self.coordinators[at].alive {
+            return;
+        }
+        self.incarnations.push((node, at));
+        let (slots, time) = (state.slots, state.cut_off_until);
+        state.streams.insert(worker, Stream { orders_at: time, reports_at: time });
         let (name, address) = (format!("worker-{node}"), node.to_string());
-        self.report(
-            node,
-            Report::Hello(Hello {
-                name,
-                address,
-                version: String::new(),
-                slots,
-                memory_budget: MEMORY,
-                disk: Default::default(),
-            }),
-        );
+        let (version, disk) = Default::default();
+        let hello = Hello { name, address, version, slots, memory_budget: MEMORY, disk };
+        self.report(worker, Report::Hello(hello));
         self.at(self.now + HEARTBEAT, Happening::Heartbeat { worker });
     }
 
     pub(super) fn hang_up(&mut self, worker: WorkerId) {
-        if let Some(node) = self.alive(worker) {
-            self.nodes[node].id = None;
-            self.coverage.note(if self.nodes[node].draining {
-                "a draining worker was let go"
-            } else {
-                "a silent worker was given up"
-            });
-            self.at(self.nodes[node].reports_at.max(self.now), Happening::Connect { node });
+        let Some(node) = self.alive(worker) else { return };
+        let at = self.incarnations[worker.index()].1;
+        let time = self.nodes[node].streams[&worker].reports_at.max(self.now);
+        self.break_stream(node, at);
+        let state = &mut self.nodes[node];
+        self.coverage.note(match state.draining.is_some() {
+            true => "a draining worker was let go",
+            false => "a silent worker was given up",
+        });
+        if state.streams.is_empty() && (state.draining.is_some() || !self.lasting) {
+            state.up = false;
+            self.at(time, Happening::Connect { node });
+        } else {
+            self.at(time, Happening::Join { node, at });
         }
     }
 
+    /// Its attempts for that coordinator stop, and its outputs stay.
+    pub(super) fn break_stream(&mut self, node: usize, at: usize) {
+        let kept = |worker: &WorkerId| self.incarnations[worker.index()].1 != at;
+        self.nodes[node].streams.retain(|worker, _| kept(worker));
+        self.nodes[node].running.retain(|_, (worker, _)| kept(worker));
+    }
+
+    pub(super) fn stall_streams(&mut self, at: usize, until: Duration) {
+        let streams = self.nodes.iter_mut().flat_map(|node| &mut node.streams);
+        let theirs = streams.filter(|(worker, _)| self.incarnations[worker.index()].1 == at);
+        theirs.for_each(|(_, stream)| stream.stall(until));
+    }
+
+    /// `worker` is any incarnation of the process that began to drain.
     pub(super) fn stop_draining(&mut self, worker: WorkerId) {
-        if let Some(node) = self.alive(worker) {
+        let (node, _) = self.incarnations[worker.index()];
+        if self.nodes[node].up && self.nodes[node].draining == Some(worker) {
             self.coverage.note("a drain ran out of time");
             let fault = Fault::Crash { noticed: true };
             self.strike(node, Strike { fault, lasting: Duration::ZERO });
@@ -97,39 +143,38 @@ impl World {
 
     pub(super) fn send(&mut self, worker: WorkerId, order: Order) {
         let Some(node) = self.alive(worker) else { return };
-        let time = self.soon().max(self.nodes[node].orders_at);
-        self.nodes[node].orders_at = time;
+        let soon = self.soon();
+        let Some(stream) = self.nodes[node].streams.get_mut(&worker) else { return };
+        stream.orders_at = stream.orders_at.max(soon);
+        let time = stream.orders_at;
         self.at(time, Happening::Order { worker, order });
     }
 
-    fn report(&mut self, node: usize, report: Report) {
-        let Some(worker) = self.nodes[node].id else { return };
-        let time = self.soon().max(self.nodes[node].reports_at);
-        self.nodes[node].reports_at = time;
+    /// Returns when it arrives.
+    fn report(&mut self, worker: WorkerId, report: Report) -> Option<Duration> {
+        let (node, at) = (self.alive(worker)?, self.incarnations[worker.index()].1);
+        let soon = self.soon();
+        let stream = self.nodes[node].streams.get_mut(&worker)?;
+        stream.reports_at = stream.reports_at.max(soon);
+        let time = stream.reports_at;
         if matches!(report, Report::Ended { .. }) && self.random.random_bool(0.01) {
             self.coverage.note("a report came twice");
-            self.at(
-                time + HEARTBEAT,
-                Happening::ToScheduler(Event::Reported { worker, report: report.clone() }),
-            );
+            let event = Event::Reported { worker, report: report.clone() };
+            self.at(time + HEARTBEAT, Happening::ToScheduler { at, event });
         }
-        self.at(time, Happening::ToScheduler(Event::Reported { worker, report }));
+        self.at(time, Happening::ToScheduler { at, event: Event::Reported { worker, report } });
+        Some(time)
     }
 
     pub(super) fn heartbeat(&mut self, worker: WorkerId) {
         let Some(node) = self.alive(worker) else { return };
-        let running = self.nodes[node].running.iter();
-        let running = running.filter_map(|(&(query, attempt), outcome)| {
+        let running = self.nodes[node].running.iter().filter(|(_, running)| running.0 == worker);
+        let running = running.filter_map(|(&(query, attempt), (_, outcome))| {
             Some((query, attempt, outcome.as_ref().ok()?.0.counts.clone()))
         });
-        self.report(
-            node,
-            Report::Heartbeat(Heartbeat { running: running.collect(), ..Heartbeat::default() }),
-        );
-        self.at(
-            self.nodes[node].reports_at.max(self.now + HEARTBEAT),
-            Happening::Heartbeat { worker },
-        );
+        let beat = Heartbeat { running: running.collect(), ..Heartbeat::default() };
+        let arrival = self.report(worker, Report::Heartbeat(beat)).unwrap_or_default();
+        self.at(arrival.max(self.now + HEARTBEAT), Happening::Heartbeat { worker });
     }
 
     pub(super) fn obey(&mut self, worker: WorkerId, order: Order) {
@@ -137,27 +182,62 @@ impl World {
         let stops = self.random.random_bool(0.7);
         let state = &mut self.nodes[node];
         match order {
-            Order::Open { .. } | Order::Release { .. } | Order::Pace(_) => {}
-            Order::Seal { query, manifest } => {
+            Order::Open { tenure, .. } => self.open(node, worker, tenure),
+            Order::Seal { query, manifest } if state.is_open(query, worker) => {
                 if manifest.only.is_some() {
                     self.coverage.note("a manifest came as an excerpt");
                 }
                 state.manifests.insert((query, manifest.exchange), manifest);
             }
-            Order::Run(task) => self.start(node, worker, &task),
-            Order::Cancel { query, attempt } => {
+            Order::Run(task) if state.is_open(task.query, worker) => {
+                self.start(node, worker, &task)
+            }
+            Order::Run(Task { query, attempt, .. }) => {
+                self.report(
+                    worker,
+                    Report::Ended { query, attempt, outcome: Err(Failure::Cancelled) },
+                );
+            }
+            Order::Cancel { query, attempt } if state.is_open(query, worker) => {
                 state.outputs.retain(|key, _| (key.0, key.1) != (query, attempt));
                 // A cancellation may come too late to stop the report of success.
                 match state.running.get_mut(&(query, attempt)) {
-                    Some(outcome) if stops => *outcome = Err(Failure::Cancelled),
+                    Some((_, outcome)) if stops => *outcome = Err(Failure::Cancelled),
                     Some(_) => {
                         self.coverage.note("an attempt finished although it had been dismissed")
                     }
                     None => {}
                 }
             }
-            Order::Close { query } => state.outputs.retain(|key, _| key.0 != query),
+            Order::Close { query } if state.is_open(query, worker) => {
+                state.outputs.retain(|key, _| key.0 != query)
+            }
+            Order::Leave { query } if state.is_open(query, worker) => state.stop_attempts(query),
+            _ => {}
         }
+    }
+
+    fn open(&mut self, node: usize, worker: WorkerId, tenure: Tenure) {
+        let (query, state) = (tenure.query, &mut self.nodes[node]);
+        if let Some(&(later, _)) = state.tenures.get(&query).filter(|it| it.0.epoch > tenure.epoch)
+        {
+            self.coverage.note("a worker refused an earlier owner");
+            self.report(worker, Report::Taken(later));
+            return;
+        }
+        let displaced = state.tenures.insert(query, (tenure, worker));
+        if tenure.epoch == 0 {
+            return;
+        }
+        state.stop_attempts(query);
+        state.manifests.retain(|key, _| key.0 != query);
+        let held =
+            state.outputs.keys().filter(|key| key.0 == query && key.1 < tenure.first_attempt());
+        let attempts: Vec<_> = held.map(|key| key.1).collect();
+        if let Some((_, earlier)) = displaced {
+            self.report(earlier, Report::Taken(tenure));
+        }
+        self.report(worker, Report::Holding { tenure, attempts });
     }
 
     fn start(&mut self, node: usize, worker: WorkerId, task: &Task) {
@@ -200,7 +280,7 @@ impl World {
             took *= 10;
         }
         outcome.iter_mut().for_each(|(finished, _)| finished.counts.busy = took);
-        self.nodes[node].running.insert((task.query, task.attempt), outcome);
+        self.nodes[node].running.insert((task.query, task.attempt), (worker, outcome));
         self.at(
             self.now + took,
             Happening::Finish { worker, query: task.query, attempt: task.attempt },
@@ -210,7 +290,7 @@ impl World {
     pub(super) fn finish(&mut self, worker: WorkerId, query: QueryId, attempt: AttemptId) {
         let Some(node) = self.alive(worker) else { return };
         let state = &mut self.nodes[node];
-        let Some(outcome) = state.running.remove(&(query, attempt)) else { return };
+        let Some((_, outcome)) = state.running.remove(&(query, attempt)) else { return };
         let outcome = outcome.map(|(finished, stored)| {
             state.outputs.extend(
                 stored
@@ -219,7 +299,7 @@ impl World {
             );
             finished
         });
-        self.report(node, Report::Ended { query, attempt, outcome });
+        self.report(worker, Report::Ended { query, attempt, outcome });
     }
 
     fn fetch_blocks(
@@ -254,7 +334,7 @@ impl World {
         let unreachable =
             self.now < node.unreachable_until && reader.is_none_or(|reader| reader % 2 == 0);
         let answers = reader == Some(index)
-            || node.id.is_some() && self.now >= node.paused_until && !deaf && !unreachable;
+            || node.up && self.now >= node.paused_until && !deaf && !unreachable;
         let stored = node.outputs.get(&key).filter(|_| answers).cloned();
         stored.ok_or_else(|| Failure::Unreadable {
             exchange: key.2,
@@ -265,19 +345,24 @@ impl World {
 
     pub(super) fn strike(&mut self, node: usize, Strike { fault, lasting }: Strike) {
         let (until, state) = (self.now + lasting, &mut self.nodes[node]);
-        let Some(worker) = state.id else { return };
+        let Some(&worker) = state.streams.keys().next() else { return };
         match fault {
             Fault::Crash { noticed } => {
-                state.id = None;
-                let last_report = state.reports_at.max(self.now);
-                if noticed {
-                    self.at(last_report, Happening::ToScheduler(Event::Disconnected { worker }));
+                state.up = false;
+                let mut last_report = self.now;
+                for (worker, stream) in std::mem::take(&mut state.streams) {
+                    last_report = last_report.max(stream.reports_at);
+                    let (at, event) =
+                        (self.incarnations[worker.index()].1, Event::Disconnected { worker });
+                    if noticed {
+                        self.at(last_report, Happening::ToScheduler { at, event });
+                    }
                 }
                 self.at(until.max(last_report), Happening::Connect { node });
             }
             Fault::Pause | Fault::CutFromCoordinator => {
-                (state.orders_at, state.reports_at) =
-                    (state.orders_at.max(until), state.reports_at.max(until));
+                state.streams.values_mut().for_each(|stream| stream.stall(until));
+                state.cut_off_until = state.cut_off_until.max(until);
                 if matches!(fault, Fault::Pause) {
                     state.paused_until = until;
                 }
@@ -287,10 +372,12 @@ impl World {
             Fault::Corrupt => state.outputs.retain(|_, _| self.random.random()),
             Fault::Slow => state.slow_until = until,
             Fault::Full => state.full_until = until,
-            Fault::Drain if state.draining => {}
+            Fault::Drain if state.draining.is_some() => {}
             Fault::Drain => {
-                state.draining = true;
-                self.report(node, Report::Draining);
+                state.draining = Some(worker);
+                for worker in state.streams.keys().copied().collect::<Vec<_>>() {
+                    self.report(worker, Report::Draining);
+                }
                 self.at(until, Happening::DrainDeadline { worker });
             }
         }

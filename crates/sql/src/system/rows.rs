@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use arrow::array::{ArrayRef, Int64Array, RecordBatch, StringViewArray, TimestampMicrosecondArray};
 use chrono::{DateTime, Utc};
-use pivotwell_catalog::{AdaptationRecord, QueryRecord, Table};
+use pivotwell_catalog::{AdaptationRecord, Coordinator, QueryRecord, Table};
 use pivotwell_protocol::{Error, Result};
 
 use super::{Live, WorkerRow};
@@ -28,6 +28,8 @@ pub fn queries(rows: &[QueryRecord], live: &dyn Live) -> Result<RecordBatch> {
         .text("error", |it| it.error.as_ref())
         .text("sqlstate", |it| it.sqlstate.as_ref())
         .text("waiting_for", |it| it.finished_at.is_none().then(|| live.waiting_for(it.id))?)
+        .text("coordinator", |it| Some(&it.coordinator))
+        .count("takeovers", |it| u64::from(it.takeovers))
         .finish()
 }
 
@@ -48,6 +50,18 @@ pub fn adaptations(rows: &[AdaptationRecord]) -> Result<RecordBatch> {
         .count("slices_kept", |it| it.adaptation.slices_kept)
         .count("slices_remaining", |it| it.adaptation.slices_remaining)
         .count("rows_streamed", |it| it.adaptation.rows_streamed.0)
+        .finish()
+}
+
+pub fn coordinators(rows: &[Coordinator]) -> Result<RecordBatch> {
+    Columns::of(rows)
+        .text("name", |it| Some(&it.member.name))
+        .text("version", |it| Some(&it.member.version))
+        .text("address", |it| Some(&it.member.address))
+        .text("sql", |it| Some(&it.member.sql))
+        .text("flight", |it| Some(&it.member.flight))
+        .text("http", |it| Some(&it.member.http))
+        .count("seats", |it| it.seats as u64)
         .finish()
 }
 

@@ -1,5 +1,6 @@
 use arrow::array::Int32Array;
-use pivotwell_protocol::{Adaptation, PivotKind, PlanVersion, Rows, Size, SqlState};
+use pivotwell_catalog::QueryChange;
+use pivotwell_protocol::{Adaptation, PivotKind, PlanVersion, Rows, Save, Size, SqlState};
 
 use super::*;
 use crate::tables::testing::Site;
@@ -9,6 +10,10 @@ struct OneBusyWorker;
 impl Live for OneBusyWorker {
     fn workers(&self) -> Vec<WorkerRow> {
         vec![WorkerRow { name: "worker-0".into(), running_tasks: 3, ..WorkerRow::default() }]
+    }
+
+    fn coordinators(&self) -> Vec<Coordinator> {
+        Vec::new()
     }
 
     fn waiting_for(&self, _: QueryId) -> Option<String> {
@@ -32,7 +37,9 @@ async fn a_running_query_shows_its_live_totals_and_its_pivots() {
     let catalog = site.tables.catalog();
     let failed = catalog.begin_query("report", "ada", "SELECT 1 / 0").unwrap();
     let error = Error::new(SqlState::DIVISION_BY_ZERO, "division by zero");
-    catalog.end_query(failed, &Totals::default(), Some(&error)).unwrap();
+    catalog
+        .record_now(failed, QueryChange::End { totals: Totals::default(), error: Some(error) })
+        .unwrap();
     let running = catalog.begin_query("report", "ada", "SELECT 2").unwrap();
     let pivot = Adaptation {
         version: PlanVersion(2),
@@ -47,7 +54,9 @@ async fn a_running_query_shows_its_live_totals_and_its_pivots() {
         slices_remaining: 4,
         rows_streamed: Rows(0),
     };
-    catalog.record_adaptations(running, &[pivot]).unwrap();
+    let totals = Totals { plan_version: pivot.version, ..Totals::default() };
+    let save = Save { journal: None, pivots: vec![(1, pivot)], totals };
+    catalog.record_now(running, QueryChange::Save(save)).unwrap();
 
     let sql = "SELECT state, q.plan_version, q.rows_streamed, error, kind
                FROM system.queries q LEFT JOIN system.adaptations USING (query_id)

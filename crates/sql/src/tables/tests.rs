@@ -193,7 +193,9 @@ async fn analyze_measures_every_kind_of_column() {
     assert!((200.0..220.0).contains(&columns[7].width), "{:?}", columns[7]);
 
     let sample = sample.as_ref().unwrap();
-    assert!(sample.num_rows() > 1000 && sample.get_array_memory_size() < 3 << 20);
+    // It has been read back from the catalog, so all its columns lie in one allocation.
+    let allocation = sample.column(0).to_data().buffers()[0].capacity();
+    assert!(sample.num_rows() > 1000 && (1 << 20..3 << 20).contains(&allocation), "{allocation}");
     let first_ids = sample.column(0).as_primitive::<Int32Type>().values().slice(0, 200);
     assert!(first_ids.iter().any(|id| *id < 4000) && first_ids.iter().any(|id| *id > 16_000));
 }

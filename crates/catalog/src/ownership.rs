@@ -1,0 +1,228 @@
+//! The coordinators, and which of them owns each query.
+//!
+//! A coordinator holds one lease for all its queries, and renews it. The lease only says when
+//! others should step in. What keeps two owners apart is the epoch in each query's row, which a
+//! takeover raises, and on which every write depends. So a wrong suspicion costs time and no more.
+
+use std::time::Duration;
+
+use chrono::{DateTime, Utc};
+use pivotwell_protocol::{Error, QueryId, Result, SqlState, Tenure};
+
+use crate::{Catalog, Durability, Row, values};
+
+/// A coordinator that has not renewed its lease for this long has lost it.
+pub const LEASE: Duration = Duration::from_secs(4);
+const FORGOTTEN_AFTER: Duration = Duration::from_secs(600);
+
+/// What a coordinator says of itself.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Member {
+    pub name: String,
+    pub version: String,
+    /// Where workers reach it, and where clients do.
+    pub address: String,
+    pub sql: String,
+    pub flight: String,
+    pub http: String,
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct Coordinator {
+    pub id: u64,
+    pub member: Member,
+    /// Since it last renewed its lease, by the database's clock.
+    pub silence: Duration,
+    /// It has stopped, or another of its name has started.
+    pub gone: bool,
+    pub seats: usize,
+    pub news: bytes::Bytes,
+}
+
+#[derive(Clone, Debug)]
+pub struct Unfinished {
+    pub tenure: Tenure,
+    pub owner: u64,
+    pub user: String,
+    pub submitted_at: DateTime<Utc>,
+    pub queued: bool,
+    /// It has a journal, and so can be taken over.
+    pub lasting: bool,
+    pub cancel_requested: bool,
+}
+
+/// All coordinators and all unfinished queries, at one moment.
+#[derive(Clone, Debug, Default)]
+pub struct Roll {
+    pub coordinators: Vec<Coordinator>,
+    pub queries: Vec<Unfinished>,
+}
+
+impl Coordinator {
+    pub fn is_alive(&self) -> bool {
+        !self.gone && self.silence < LEASE
+    }
+}
+
+impl Catalog {
+    /// Makes this process a coordinator, and returns its id. Any earlier one of its name is gone.
+    pub fn join(&self, member: Member) -> Result<u64> {
+        let id = self.database().write(Durability::Now, |db| {
+            db.execute("UPDATE coordinators SET gone = 1 WHERE name = $1", &values![member.name])?;
+            db.execute(
+                "DELETE FROM coordinators WHERE renewed_at < now_micros() - $1",
+                &values![FORGOTTEN_AFTER.as_micros() as u64],
+            )?;
+            let all = db.map(COORDINATORS, &[], read_coordinator)?;
+            match all.iter().find(|it| it.is_alive() && it.member.version != member.version) {
+                Some(other) => Err(other_version(&member, &other.member)),
+                None => db.advance("coordinators", 1),
+            }
+        })?;
+        self.0.member.set((id, member)).map_err(|_| Error::internal("it has joined before"))?;
+        self.renew(0, &[])?;
+        Ok(id)
+    }
+
+    /// Renews the lease. `seats` must be no more than [`Self::take_seats`] last gave.
+    pub fn renew(&self, seats: usize, news: &[u8]) -> Result<()> {
+        let (id, Member { name, version, address, sql, flight, http }) = self.member();
+        self.database().write_rows(Durability::Soon, |db| {
+            db.execute(
+                "INSERT INTO coordinators VALUES ($1, $2, $3, $4, $5, $6, $7, now_micros(), 0, $8, $9)
+                 ON CONFLICT (id) DO UPDATE
+                 SET renewed_at = excluded.renewed_at, gone = 0, seats = $8, news = $9",
+                &values![id, name, version, address, sql, flight, http, seats, news],
+            )
+            .map(drop)
+        })
+    }
+
+    /// Gives up the lease, so that nobody waits for it to run out.
+    pub fn leave(&self) -> Result<()> {
+        let sql = "UPDATE coordinators SET gone = 1 WHERE id = $1";
+        let leave = values![self.member().0];
+        self.database().write_rows(Durability::Soon, |db| db.execute(sql, &leave).map(drop))
+    }
+
+    /// Takes up to `wanted` of the cluster's `limit` on running queries, and says how many.
+    pub fn take_seats(&self, wanted: usize, limit: usize) -> Result<usize> {
+        let id = self.member().0;
+        self.database().write(Durability::Soon, |db| {
+            let all = db.map(COORDINATORS, &[], read_coordinator)?;
+            let others = all.iter().filter(|it| it.id != id && it.is_alive());
+            let seats = wanted.min(limit.saturating_sub(others.map(|it| it.seats).sum()));
+            db.execute("UPDATE coordinators SET seats = $1 WHERE id = $2", &values![seats, id])?;
+            Ok(seats)
+        })
+    }
+
+    pub fn roll(&self) -> Result<Roll> {
+        self.database().read(|db| {
+            let coordinators = db.map(COORDINATORS, &[], read_coordinator)?;
+            let queries = db.map(
+                "SELECT query_id, epoch, owner, user_name, submitted_at, state = 'queued',
+                     EXISTS (SELECT 1 FROM journals WHERE query_id = queries.query_id),
+                     cancel_requested
+                 FROM queries WHERE finished_at IS NULL",
+                &[],
+                read_unfinished,
+            )?;
+            Ok(Roll { coordinators, queries })
+        })
+    }
+
+    /// Ends the tenure `from`, and begins the next one here. Returns it with all parts of the
+    /// journal, or `None` if that tenure is over already or the query has no journal.
+    pub fn take_over(&self, from: Tenure) -> Result<Option<(Tenure, Vec<bytes::Bytes>)>> {
+        let (id, member) = self.member();
+        self.database().write_rows(Durability::Soon, |db| {
+            let taken = db.execute(
+                "UPDATE queries SET epoch = epoch + 1, owner = $1, coordinator = $2
+                 WHERE query_id = $3 AND epoch = $4 AND epoch < $5 AND finished_at IS NULL
+                     AND EXISTS (SELECT 1 FROM journals WHERE query_id = $3)",
+                &values![id, member.name, from.query, from.epoch, Tenure::LAST_EPOCH],
+            )?;
+            if taken == 0 {
+                return Ok(None);
+            }
+            let sql = "SELECT entries FROM journals WHERE query_id = $1 ORDER BY part";
+            let parts = db.map(sql, &values![from.query], |row| row.get(0))?;
+            Ok(Some((Tenure { epoch: from.epoch + 1, ..from }, parts)))
+        })
+    }
+
+    /// Asks the query's owner, whichever it is, to cancel it. Says whether it was unfinished.
+    pub fn request_cancel(&self, query: QueryId) -> Result<bool> {
+        let sql =
+            "UPDATE queries SET cancel_requested = 1 WHERE query_id = $1 AND finished_at IS NULL";
+        let marked =
+            self.database().write_rows(Durability::Soon, |db| db.execute(sql, &values![query]));
+        Ok(marked? > 0)
+    }
+
+    /// Tells this catalog, and so its cluster, from every other.
+    pub fn cluster_id(&self) -> Result<String> {
+        self.database().write(Durability::Now, |db| {
+            db.execute(
+                "INSERT INTO cluster SELECT $1 WHERE NOT EXISTS (SELECT 1 FROM cluster)",
+                &values![uuid::Uuid::new_v4().to_string()],
+            )?;
+            Ok(db.value("SELECT id FROM cluster", &[])?.unwrap_or_default())
+        })
+    }
+
+    /// Of this coordinator.
+    pub fn name(&self) -> String {
+        self.member().1.name
+    }
+
+    /// A process that is no coordinator has the id 0.
+    pub(crate) fn member(&self) -> (u64, Member) {
+        self.0.member.get().cloned().unwrap_or_default()
+    }
+}
+
+const COORDINATORS: &str = "SELECT id, name, version, address, sql, flight, http,
+        now_micros() - renewed_at, gone, seats, news
+    FROM coordinators ORDER BY id";
+
+fn read_coordinator(row: &Row) -> Result<Coordinator> {
+    Ok(Coordinator {
+        id: row.get(0)?,
+        member: Member {
+            name: row.get(1)?,
+            version: row.get(2)?,
+            address: row.get(3)?,
+            sql: row.get(4)?,
+            flight: row.get(5)?,
+            http: row.get(6)?,
+        },
+        silence: Duration::from_micros(row.get::<i64>(7)?.max(0) as u64),
+        gone: row.get(8)?,
+        seats: row.get(9)?,
+        news: row.get(10)?,
+    })
+}
+
+fn read_unfinished(row: &Row) -> Result<Unfinished> {
+    Ok(Unfinished {
+        tenure: Tenure { query: row.get(0)?, epoch: row.get(1)? },
+        owner: row.get(2)?,
+        user: row.get(3)?,
+        submitted_at: row.get(4)?,
+        queued: row.get(5)?,
+        lasting: row.get(6)?,
+        cancel_requested: row.get(7)?,
+    })
+}
+
+fn other_version(own: &Member, other: &Member) -> Error {
+    let (own, name, version) = (&own.version, &other.name, &other.version);
+    let message = format!("this coordinator runs version {own}, and {name} runs {version}");
+    Error::new(SqlState::PROTOCOL_VIOLATION, message)
+        .with_hint("All nodes of a cluster run one version. Stop the others first to upgrade.")
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,230 @@
+//! All that an owner writes about its queries: one thread, and one transaction for whatever has
+//! gathered since the last.
+//!
+//! - Changes commit in the order in which they were made.
+//! - Each is fenced. Unless the query's row still has the owner's epoch, nothing of it is written.
+//! - While the database is away they wait, and are tried again. That is safe even after a commit
+//!   whose outcome is unknown, because a change that is made twice changes nothing.
+
+use std::collections::HashSet;
+use std::sync::mpsc;
+use std::time::Duration;
+
+use chrono::{DateTime, Utc};
+use pivotwell_protocol::{Adaptation, Error, QueryId, Result, Save, SqlState, Tenure, Totals};
+
+use crate::{Database, Durability, QueryState, Transaction, Value, values};
+
+const LARGEST_BATCH: usize = 512;
+const TIME_BETWEEN_TRIES: Duration = Duration::from_millis(100);
+
+pub enum QueryChange {
+    Begin {
+        owner: u64,
+        coordinator: String,
+        application: String,
+        user: String,
+        sql: String,
+    },
+    Queued(bool),
+    Save(Save),
+    /// Finished, or with an error failed, or cancelled if that is [`SqlState::QUERY_CANCELED`].
+    End {
+        totals: Totals,
+        error: Option<Error>,
+    },
+}
+
+struct Pending {
+    tenure: Tenure,
+    change: QueryChange,
+    at: DateTime<Utc>,
+    done: Box<dyn FnOnce(Result<()>) + Send>,
+}
+
+pub(crate) struct Recorder(mpsc::Sender<Pending>);
+
+struct Writer {
+    database: Database,
+    /// Tenures of which a save has failed for good. A later one would leave a gap.
+    broken: HashSet<Tenure>,
+}
+
+impl Recorder {
+    pub fn start(database: Database) -> Result<Self> {
+        let (sender, pending) = mpsc::channel();
+        let mut writer = Writer { database, broken: HashSet::new() };
+        let write = move || {
+            while let Ok(first) = pending.recv() {
+                let others = pending.try_iter().take(LARGEST_BATCH);
+                writer.write([first].into_iter().chain(others).collect());
+            }
+        };
+        std::thread::Builder::new()
+            .name("recorder".into())
+            .spawn(write)
+            .map_err(Error::internal)?;
+        Ok(Self(sender))
+    }
+
+    pub fn record(
+        &self,
+        tenure: Tenure,
+        change: QueryChange,
+        done: impl FnOnce(Result<()>) + Send + 'static,
+    ) {
+        // The thread ends only when this sender is dropped.
+        let _ = self.0.send(Pending { tenure, change, at: Utc::now(), done: Box::new(done) });
+    }
+}
+
+impl Writer {
+    fn write(&mut self, mut batch: Vec<Pending>) {
+        let after_gap = |it: &mut Pending| {
+            matches!(it.change, QueryChange::Save(_)) && self.broken.contains(&it.tenure)
+        };
+        for refused in batch.extract_if(.., after_gap) {
+            (refused.done)(Err(Error::internal("an earlier part of the query's record was lost")));
+        }
+        match self.commit(&batch) {
+            Ok(fenced) => batch.into_iter().enumerate().for_each(|(place, pending)| {
+                if matches!(pending.change, QueryChange::End { .. }) {
+                    self.broken.remove(&pending.tenure);
+                }
+                (pending.done)(if fenced.contains(&place) {
+                    Err(Error::taken_over())
+                } else {
+                    Ok(())
+                });
+            }),
+            // The fault may be one change's, and must not fail the others' queries.
+            Err(_) if batch.len() > 1 => batch.into_iter().for_each(|one| self.write(vec![one])),
+            Err(error) => batch.into_iter().for_each(|pending| {
+                tracing::error!(query = %pending.tenure.query, %error, "the history is incomplete");
+                if matches!(pending.change, QueryChange::Save(_)) {
+                    self.broken.insert(pending.tenure);
+                }
+                (pending.done)(Err(error.clone()));
+            }),
+        }
+    }
+
+    fn commit(&self, batch: &[Pending]) -> Result<HashSet<usize>> {
+        loop {
+            match self.database.write_rows(Durability::Soon, |db| apply(db, batch)) {
+                Err(error) if error.is_catalog_away() => std::thread::sleep(TIME_BETWEEN_TRIES),
+                outcome => return outcome,
+            }
+        }
+    }
+}
+
+const BEGIN: &str = "INSERT INTO queries
+        (query_id, owner, coordinator, application_name, user_name, sql, state, submitted_at)
+    VALUES ($1, $2, $3, $4, $5, $6, 'running', $7) ON CONFLICT DO NOTHING";
+
+/// Serves every other change, and locks the row against a takeover until the transaction ends. An
+/// end that has committed before passes again, by its time.
+const UPDATE: &str = "UPDATE queries SET
+        state = CASE WHEN finished_at IS NULL THEN coalesce($3, state) ELSE state END,
+        finished_at = coalesce(finished_at, CASE WHEN submitted_at > $4 THEN submitted_at ELSE $4 END),
+        error = coalesce(error, $5), sqlstate = coalesce(sqlstate, $6),
+        plan_version = CASE WHEN $7 > plan_version THEN $7 ELSE plan_version END,
+        rows_streamed = CASE WHEN $8 > rows_streamed THEN $8 ELSE rows_streamed END,
+        bytes_shuffled = coalesce($9, bytes_shuffled),
+        bytes_broadcast = coalesce($10, bytes_broadcast),
+        bytes_spilled = coalesce($11, bytes_spilled),
+        attempts_retried = coalesce($12, attempts_retried)
+    WHERE query_id = $1 AND epoch = $2
+        AND (finished_at IS NULL OR finished_at = $4 OR finished_at = submitted_at AND state = $3)";
+
+const PIVOT: &str = "INSERT INTO adaptations
+    VALUES ($1, $2, $3, $4, $5, $6, $7, $8, $9, $10, $11, $12, $13, $14, $15, $16)
+    ON CONFLICT DO NOTHING";
+
+/// Returns the places of the changes that were fenced. Each kind of statement is one round trip.
+fn apply(db: &Transaction, batch: &[Pending]) -> Result<HashSet<usize>> {
+    db.execute_each(BEGIN, batch.iter().filter_map(begin))?;
+    let updates = batch.iter().enumerate().filter_map(|(place, it)| Some((place, update(it)?)));
+    let (places, updates): (Vec<_>, Vec<_>) = updates.unzip();
+    let changed = db.execute_counting(UPDATE, updates)?;
+    let fenced: HashSet<_> =
+        places.into_iter().zip(changed).filter(|it| it.1 == 0).map(|it| it.0).collect();
+
+    let (mut pivots, mut parts, mut ended) = (Vec::new(), Vec::new(), Vec::new());
+    for (_, pending) in batch.iter().enumerate().filter(|(place, _)| !fenced.contains(place)) {
+        let query = pending.tenure.query;
+        match &pending.change {
+            QueryChange::Save(save) => {
+                pivots.extend(save.pivots.iter().map(|it| pivot(query, it.0, pending.at, &it.1)));
+                parts.extend(save.journal.as_ref().map(|it| values![query, it.0, it.1]));
+            }
+            QueryChange::End { .. } => ended.push(values![query]),
+            QueryChange::Begin { .. } | QueryChange::Queued(_) => {}
+        }
+    }
+    db.execute_each(PIVOT, pivots)?;
+    db.execute_each("INSERT INTO journals VALUES ($1, $2, $3) ON CONFLICT DO NOTHING", parts)?;
+    db.execute_each("DELETE FROM journals WHERE query_id = $1", ended)?;
+    Ok(fenced)
+}
+
+fn begin(pending: &Pending) -> Option<[Value; 7]> {
+    let QueryChange::Begin { owner, coordinator, application, user, sql } = &pending.change else {
+        return None;
+    };
+    Some(values![pending.tenure.query, owner, coordinator, application, user, sql, pending.at])
+}
+
+fn update(Pending { tenure, change, at, .. }: &Pending) -> Option<[Value; 12]> {
+    let (state, ended_at, error, totals) = match change {
+        QueryChange::Begin { .. } => return None,
+        QueryChange::Queued(true) => (Some(QueryState::Queued), None, None, None),
+        QueryChange::Queued(false) => (Some(QueryState::Running), None, None, None),
+        QueryChange::Save(save) => (None, None, None, Some(&save.totals)),
+        QueryChange::End { totals, error } => {
+            let state = match error {
+                None => QueryState::Finished,
+                Some(error) if error.state == SqlState::QUERY_CANCELED => QueryState::Cancelled,
+                Some(_) => QueryState::Failed,
+            };
+            // A query that never reached the scheduler of this tenure has no totals to give.
+            (Some(state), Some(at), error.as_ref(), Some(totals).filter(|it| it.plan_version.0 > 0))
+        }
+    };
+    Some(values![
+        tenure.query,
+        tenure.epoch,
+        state.map(|state| state.to_string()),
+        ended_at,
+        error.map(|error| &error.message),
+        error.map(|error| error.state.as_str()),
+        totals.map(|it| it.plan_version.0),
+        totals.map(|it| it.rows_streamed),
+        totals.map(|it| it.bytes_shuffled),
+        totals.map(|it| it.bytes_broadcast),
+        totals.map(|it| it.bytes_spilled),
+        totals.map(|it| it.attempts_retried),
+    ])
+}
+
+fn pivot(query: QueryId, position: u32, at: DateTime<Utc>, pivot: &Adaptation) -> [Value; 16] {
+    values![
+        query,
+        position,
+        pivot.version.0,
+        at,
+        pivot.kind.to_string(),
+        pivot.join.map(|join| join.0),
+        pivot.from.map(|strategy| strategy.to_string()),
+        pivot.to.map(|strategy| strategy.to_string()),
+        pivot.reason,
+        pivot.estimated.map(|size| size.rows),
+        pivot.observed.rows,
+        pivot.estimated.map(|size| size.bytes),
+        pivot.observed.bytes,
+        pivot.slices_kept,
+        pivot.slices_remaining,
+        pivot.rows_streamed,
+    ]
+}

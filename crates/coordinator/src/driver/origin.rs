@@ -1,0 +1,50 @@
+//! What a query began with: part 0 of its journal.
+//!
+//! A new owner plans from this and never from the SQL, so the files, the statistics and `now()` are
+//! the ones that the first owner pinned.
+
+use std::sync::Arc;
+
+use arrow::datatypes::{Schema, SchemaRef};
+use arrow::ipc::convert::{IpcSchemaEncoder, try_schema_from_flatbuffer_bytes};
+use arrow::ipc::writer::DictionaryTracker;
+use pivotwell_planner::query::Query;
+use pivotwell_planner::{Capacity, Planner};
+use pivotwell_protocol::{Error, Result, Settings, SqlState};
+use pivotwell_transport::control::VERSION;
+use serde::{Deserialize, Serialize};
+
+#[derive(Serialize, Deserialize)]
+pub struct Origin {
+    pub query: Query,
+    pub settings: Settings,
+    pub capacity: Capacity,
+    pub program: bytes::Bytes,
+}
+
+impl Origin {
+    pub fn encode(&self, schema: &Schema) -> Result<bytes::Bytes> {
+        let mut dictionaries = DictionaryTracker::new(false);
+        let mut encoder = IpcSchemaEncoder::new().with_dictionary_tracker(&mut dictionaries);
+        let schema = encoder.schema_to_fb(schema);
+        let encoded = postcard::to_stdvec(&(VERSION, schema.finished_data(), self));
+        encoded.map(Into::into).map_err(Error::internal)
+    }
+
+    pub fn decode(encoded: &[u8]) -> Result<(Self, SchemaRef)> {
+        let (version, rest): (&str, _) =
+            postcard::take_from_bytes(encoded).map_err(Error::internal)?;
+        if version != VERSION {
+            let message = format!("the query began under version {version}, and this is {VERSION}");
+            return Err(Error::new(SqlState::SERIALIZATION_FAILURE, message)
+                .with_hint("Run the query again."));
+        }
+        let (schema, origin): (Vec<u8>, _) = postcard::from_bytes(rest).map_err(Error::internal)?;
+        Ok((origin, Arc::new(try_schema_from_flatbuffer_bytes(&schema).map_err(Error::internal)?)))
+    }
+
+    /// Plan version 1, and the program.
+    pub fn plan(self) -> (Planner, bytes::Bytes) {
+        (Planner::new(self.query, self.settings, self.capacity), self.program)
+    }
+}

@@ -1,0 +1,48 @@
+//! The queries that this coordinator believes it owns, from their first row in the history to their
+//! last. The catalog may know better, and [`peers`](crate::peers) compares the two.
+
+use std::collections::HashMap;
+use std::sync::{Arc, OnceLock};
+
+use parking_lot::Mutex;
+use pivotwell_protocol::{Error, QueryId, Tenure};
+
+pub struct Owned {
+    pub tenure: Tenure,
+    /// It can be taken over.
+    pub lasting: bool,
+    /// Why it was stopped from outside its session. Its reader gets no more rows.
+    pub stopped: OnceLock<Error>,
+}
+
+#[derive(Default)]
+pub struct Tenures(Mutex<HashMap<QueryId, Arc<Owned>>>);
+
+impl Tenures {
+    /// Of two tenures of one query, only the later stays.
+    pub fn begin(&self, tenure: Tenure, lasting: bool) -> Arc<Owned> {
+        let owned = Arc::new(Owned { tenure, lasting, stopped: OnceLock::new() });
+        let mut all = self.0.lock();
+        let displaced = match all.get(&tenure.query) {
+            Some(other) if other.tenure.epoch > tenure.epoch => Some(owned.clone()),
+            _ => all.insert(tenure.query, owned.clone()),
+        };
+        displaced.inspect(|earlier| drop(earlier.stopped.set(Error::taken_over())));
+        owned
+    }
+
+    pub fn end(&self, tenure: Tenure) {
+        let mut all = self.0.lock();
+        if all.get(&tenure.query).is_some_and(|owned| owned.tenure == tenure) {
+            all.remove(&tenure.query);
+        }
+    }
+
+    pub fn get(&self, query: QueryId) -> Option<Arc<Owned>> {
+        self.0.lock().get(&query).cloned()
+    }
+
+    pub fn all(&self) -> Vec<Arc<Owned>> {
+        self.0.lock().values().cloned().collect()
+    }
+}

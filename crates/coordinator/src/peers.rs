@@ -1,0 +1,282 @@
+//! This coordinator among the others. They never speak to each other: each reads the catalog's
+//! roll a few times a second, and acts on what it finds.
+//!
+//! ```text
+//!   renew the lease -> read the roll -> stop what was cancelled or taken
+//!                                    -> adopt or fail what has no owner
+//!                                    -> adjust the share of the admission limits
+//! ```
+//!
+//! A coordinator counts only the silence that it was there to witness. So when the database comes
+//! back, or the machine wakes, nobody is blamed for the time in between.
+
+mod seats;
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use parking_lot::{Mutex, RwLock};
+use pivotwell_catalog::{Catalog, Coordinator, LEASE, QueryChange, Roll, Unfinished};
+use pivotwell_protocol::{Error, QueryId, Result, SqlState, Tenure, Totals};
+use pivotwell_scheduler::Elsewhere;
+use serde::{Deserialize, Serialize};
+
+use crate::driver::Owned;
+use crate::session::{Engine, TIME_TO_RETURN, adopt, orphaned};
+
+const ROUND: Duration = Duration::from_millis(200);
+const RENEWAL: Duration = Duration::from_secs(1);
+/// A query that cannot be taken over is failed only after this much silence, since that is final.
+const ABANDONED_AFTER: Duration = Duration::from_secs(10);
+/// How long a coordinator may reach far fewer workers than another before it lets its queries go.
+const CUT_OFF_AFTER: Duration = Duration::from_secs(2);
+
+/// What a coordinator tells the others with each renewal.
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+pub struct News {
+    pub active_workers: usize,
+    /// The totals of each of its queries, and what that waits for.
+    queries: HashMap<QueryId, (Totals, Option<String>)>,
+}
+
+/// The coordinators as of the last round.
+#[derive(Default)]
+pub struct Peers {
+    view: RwLock<View>,
+    /// Held during each round. Once it is true, there are no more.
+    left: Mutex<bool>,
+}
+
+#[derive(Default)]
+struct View {
+    own_id: u64,
+    coordinators: Vec<(Coordinator, News)>,
+    cut_off: bool,
+}
+
+struct Rounds {
+    engine: Arc<Engine>,
+    catalog: Catalog,
+    id: u64,
+    seats: usize,
+    /// When the lease was last renewed, and what with.
+    renewed: (Instant, usize, News),
+    /// Since when rounds have followed each other without a break, and when the last one began.
+    witness_since: Instant,
+    last_round: Instant,
+    reached_workers_at: Instant,
+    /// Queries that the roll gives to this coordinator, and that nobody here runs.
+    strays: HashMap<Tenure, Instant>,
+    runtime: tokio::runtime::Handle,
+}
+
+impl Peers {
+    /// Those that hold their lease, this one first.
+    pub fn alive(&self) -> Vec<Coordinator> {
+        let view = self.view.read();
+        let alive = view.coordinators.iter().map(|it| it.0.clone()).filter(Coordinator::is_alive);
+        let mut alive: Vec<_> = alive.collect();
+        alive.sort_by_key(|it| it.id != view.own_id);
+        alive
+    }
+
+    /// Of another coordinator's query: its totals, and what it waits for.
+    pub fn news_of(&self, query: QueryId) -> Option<(Totals, Option<String>)> {
+        let view = self.view.read();
+        let others =
+            view.coordinators.iter().filter(|it| it.0.id != view.own_id && it.0.is_alive());
+        others.filter_map(|(_, news)| news.queries.get(&query)).next().cloned()
+    }
+
+    /// Sends a client that can move to a coordinator that can serve it better.
+    pub fn check_fitness(&self) -> Result<()> {
+        match self.view.read().cut_off {
+            false => Ok(()),
+            true => Err(Error::new(
+                SqlState::CANNOT_CONNECT_NOW,
+                "this coordinator is cut off from most of the workers",
+            )
+            .with_hint("Connect to another coordinator.")),
+        }
+    }
+}
+
+/// Makes the first round, and goes on with the others in the background.
+pub fn start(engine: Arc<Engine>, id: u64) -> Result<()> {
+    let (catalog, now) = (engine.catalog().clone(), Instant::now());
+    let mut rounds = Rounds {
+        engine,
+        catalog,
+        id,
+        seats: 0,
+        renewed: (now, 0, News::default()),
+        witness_since: now,
+        last_round: now,
+        reached_workers_at: now,
+        strays: HashMap::new(),
+        runtime: tokio::runtime::Handle::current(),
+    };
+    rounds.make()?;
+    let peers = rounds.engine.peers.clone();
+    let run = move || {
+        let mut failing = false;
+        loop {
+            std::thread::sleep(ROUND);
+            let left = peers.left.lock();
+            if *left {
+                return;
+            }
+            let outcome = rounds.make();
+            match (std::mem::replace(&mut failing, outcome.is_err()), outcome) {
+                (false, Err(error)) => tracing::warn!(%error, "the lease cannot be renewed"),
+                (true, Ok(())) => tracing::info!("the catalog is back"),
+                _ => {}
+            }
+        }
+    };
+    std::thread::Builder::new().name("peers".into()).spawn(run).map(drop).map_err(Error::internal)
+}
+
+/// Leaves the queries that can be taken over to the other coordinators, if there are any.
+pub fn hand_over(engine: &Engine) {
+    if engine.peers.alive().len() > 1 {
+        let lasting = engine.driver.tenures.all().into_iter().filter(|owned| owned.lasting);
+        lasting.for_each(|owned| engine.driver.stop(&owned, Error::taken_over()));
+    }
+}
+
+/// Gives up the lease, unless the catalog is slow to answer.
+pub async fn leave(engine: &Engine) {
+    let (peers, catalog) = (engine.peers.clone(), engine.catalog().clone());
+    let (done, leaving) = tokio::sync::oneshot::channel();
+    std::thread::spawn(move || {
+        *peers.left.lock() = true;
+        done.send(catalog.leave())
+    });
+    let _ = tokio::time::timeout(RENEWAL, leaving).await;
+}
+
+impl Rounds {
+    fn make(&mut self) -> Result<()> {
+        self.renew()?;
+        // Before the roll, so that none of them can be newer than it.
+        let owned = self.engine.driver.tenures.all();
+        let began = Instant::now();
+        let roll = self.catalog.roll()?;
+        if std::mem::replace(&mut self.last_round, began).elapsed() > LEASE / 2 {
+            self.witness_since = Instant::now();
+            self.strays.clear();
+        }
+        self.look_at(&roll);
+        self.obey(&roll, &owned);
+        roll.queries.iter().filter(|it| it.owner != self.id).for_each(|it| self.rescue(&roll, it));
+        self.share_limits(&roll)?;
+        self.catalog.refresh()
+    }
+
+    fn renew(&mut self) -> Result<()> {
+        let driver = &self.engine.driver;
+        let mut news = News { active_workers: driver.active_workers(), ..News::default() };
+        if self.engine.peers.alive().len() > 1 {
+            for query in driver.tenures.all().iter().map(|owned| owned.tenure.query) {
+                let wait = || driver.wait(query).map(|wait| wait.to_string());
+                news.queries.extend(driver.totals(query).map(|totals| (query, (totals, wait()))));
+            }
+        }
+        let (at, seats, told) = &self.renewed;
+        if at.elapsed() > RENEWAL || *seats != self.seats || *told != news {
+            let now = Instant::now();
+            self.catalog
+                .renew(self.seats, &postcard::to_stdvec(&news).map_err(Error::internal)?)?;
+            self.renewed = (now, self.seats, news);
+        }
+        Ok(())
+    }
+
+    fn look_at(&mut self, roll: &Roll) {
+        let with_news = |it: &Coordinator| -> (_, News) {
+            (it.clone(), postcard::from_bytes(&it.news).unwrap_or_default())
+        };
+        let coordinators: Vec<_> = roll.coordinators.iter().map(with_news).collect();
+        let others = coordinators.iter().filter(|(it, _)| it.id != self.id && it.is_alive());
+        let most = others.map(|(_, news)| news.active_workers).max().unwrap_or(0);
+        if self.engine.driver.active_workers() * 2 >= most {
+            self.reached_workers_at = Instant::now();
+        }
+        let cut_off = self.reached_workers_at.max(self.witness_since).elapsed() > CUT_OFF_AFTER;
+        *self.engine.peers.view.write() = View { own_id: self.id, coordinators, cut_off };
+        let alive = self.engine.peers.alive().into_iter();
+        self.engine.driver.introduce(alive.map(|it| (it.member.name, it.member.address)).collect());
+        if cut_off {
+            hand_over(&self.engine);
+        }
+    }
+
+    /// Makes what runs here agree with what the roll says.
+    fn obey(&mut self, roll: &Roll, owned: &[Arc<Owned>]) {
+        let own = roll.queries.iter().filter(|it| it.owner == self.id);
+        let mut listed: HashMap<_, _> = own.map(|it| (it.tenure, it)).collect();
+        for owned in owned {
+            match listed.remove(&owned.tenure) {
+                None => self.engine.driver.stop(owned, Error::taken_over()),
+                Some(query) if query.cancel_requested => self.engine.driver.cancel(owned),
+                Some(_) => {}
+            }
+        }
+        self.strays.retain(|tenure, _| listed.contains_key(tenure));
+        for &tenure in listed.keys() {
+            if self.strays.entry(tenure).or_insert_with(Instant::now).elapsed() > TIME_TO_RETURN {
+                self.fail(tenure, orphaned());
+            }
+        }
+    }
+
+    /// Steps in if the query's owner is gone.
+    fn rescue(&self, roll: &Roll, query: &Unfinished) {
+        let owner = roll.coordinators.iter().find(|it| it.id == query.owner);
+        let silence = owner.map_or(Duration::MAX, |owner| owner.silence);
+        let witnessed = match owner {
+            Some(owner) if !owner.gone => silence.min(self.witness_since.elapsed()),
+            _ => Duration::MAX,
+        };
+        // Each coordinator has a turn, so that one does not adopt them all, nor all try for each.
+        let alive = roll.coordinators.iter().filter(|it| it.is_alive()).map(|it| it.id);
+        let (alive, number) = (alive.collect::<Vec<_>>(), query.tenure.query.0 as usize);
+        let own_turn = alive.iter().cycle().nth(number % alive.len().max(1)) == Some(&self.id);
+        let hopeless = !query.lasting
+            || query.tenure.epoch == Tenure::LAST_EPOCH
+            || silence > 2 * TIME_TO_RETURN;
+        if hopeless && witnessed > ABANDONED_AFTER {
+            let message = "the coordinator stopped before the query ended";
+            self.fail(query.tenure, Error::new(SqlState::ADMIN_SHUTDOWN, message));
+        } else if !hopeless
+            && witnessed > LEASE
+            && own_turn
+            && self.engine.driver.active_workers() > 0
+        {
+            self.runtime.spawn(adopt(self.engine.clone(), query.tenure, query.user.clone()));
+        }
+    }
+
+    fn fail(&self, tenure: Tenure, error: Error) {
+        let end = QueryChange::End { totals: Totals::default(), error: Some(error) };
+        if self.catalog.record_now(tenure, end).is_ok() {
+            tracing::warn!(query = %tenure.query, "failed a query that had no owner");
+        }
+    }
+
+    /// Seats are given up here before the roll says so, and used only after it does.
+    fn share_limits(&mut self, roll: &Roll) -> Result<()> {
+        let limit = self.engine.driver.limits().running;
+        let (wanted, others) = seats::share(roll, self.id, limit);
+        let elsewhere = |seats| Elsewhere { seats: limit - seats, ..others };
+        if wanted > self.seats && self.seats < limit.saturating_sub(others.seats) {
+            self.seats = self.catalog.take_seats(wanted, limit)?;
+            self.renewed.1 = self.seats;
+        }
+        let usable = wanted.min(self.seats);
+        self.seats = usable.max(self.engine.driver.share_limits(elsewhere(usable)));
+        Ok(())
+    }
+}

@@ -1,0 +1,71 @@
+//! How the cluster's limit on running queries is divided among the coordinators.
+//!
+//! All work it out from the same roll, as one coordinator would admit: users in turn, and each
+//! user's oldest query first. The seats that nobody needs are spread evenly, so that a new query
+//! seldom waits for a round.
+
+use std::collections::HashMap;
+
+use pivotwell_catalog::Roll;
+use pivotwell_scheduler::Elsewhere;
+
+/// The seats that are due to the coordinator `own`, and what the others have now.
+pub fn share(roll: &Roll, own: u64, limit: usize) -> (usize, Elsewhere) {
+    let alive: Vec<_> =
+        roll.coordinators.iter().filter(|it| it.is_alive() || it.id == own).collect();
+    let mut queries: Vec<_> =
+        roll.queries.iter().filter(|query| alive.iter().any(|it| it.id == query.owner)).collect();
+    queries.sort_by_key(|query| (query.submitted_at, query.tenure.query));
+    let mut counts = HashMap::<&str, usize>::new();
+    let mut turns: Vec<_> = (queries.iter())
+        .map(|query| {
+            (*counts.entry(&query.user).and_modify(|it| *it += 1).or_default(), query.owner)
+        })
+        .collect();
+    turns.sort_by_key(|&(turn, _)| turn);
+    let needed = turns.iter().take(limit).filter(|&&(_, owner)| owner == own).count();
+    let place = alive.iter().position(|it| it.id == own).unwrap_or(0);
+    let spare = (limit.saturating_sub(turns.len()) + place) / alive.len().max(1);
+
+    let others = queries.iter().filter(|query| query.owner != own);
+    let queued = others.clone().filter(|query| query.queued).count();
+    let seats = alive.iter().filter(|it| it.id != own).map(|it| it.seats).sum();
+    (needed + spare, Elsewhere { seats, running: others.count() - queued, queued })
+}
+
+#[cfg(test)]
+mod tests {
+    use pivotwell_catalog::{Coordinator, Unfinished};
+    use pivotwell_protocol::{QueryId, Tenure};
+
+    use super::*;
+
+    /// Of three coordinators, given the owner and the user of each query, the oldest first.
+    fn shares(queries: &[(u64, &str)], limit: usize) -> [usize; 3] {
+        let coordinators = (0..3).map(|id| Coordinator { id, ..Coordinator::default() }).collect();
+        let queries = (0..).zip(queries).map(|(id, &(owner, user))| Unfinished {
+            tenure: Tenure::first(QueryId(id)),
+            owner,
+            user: user.into(),
+            submitted_at: Default::default(),
+            queued: true,
+            lasting: false,
+            cancel_requested: false,
+        });
+        let roll = Roll { coordinators, queries: queries.collect() };
+        [0, 1, 2].map(|own| share(&roll, own, limit).0)
+    }
+
+    #[test]
+    fn spare_seats_are_spread_and_none_is_lost() {
+        assert_eq!(shares(&[], 200), [66, 67, 67]);
+        assert_eq!(shares(&[(0, "ann"); 5], 9), [6, 1, 2]);
+    }
+
+    #[test]
+    fn a_flood_at_one_coordinator_does_not_shut_out_a_user_of_another() {
+        let mut queries = vec![(0, "bob"); 9];
+        queries.push((2, "ann"));
+        assert_eq!(shares(&queries, 3), [2, 0, 1]);
+    }
+}

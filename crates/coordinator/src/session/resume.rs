@@ -1,0 +1,114 @@
+//! Going on with a query that another coordinator began, or that this one did and lost.
+//!
+//! A client that asks for its rows takes the query with it, whether or not the owner is alive: it
+//! has stopped reading there. A query whose owner has died is also adopted without its client, so
+//! that its work goes on and its workers keep what they hold.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use arrow::datatypes::Schema;
+use futures::StreamExt;
+use pivotwell_catalog::{QueryRecord, QueryState};
+use pivotwell_protocol::{Error, QueryId, Result, Rows, SqlState, Tenure, Totals};
+use pivotwell_scheduler::cannot_resume;
+
+use super::answer::{Source, Verb};
+use super::history::Record;
+use super::{Answer, Engine, Session};
+use crate::driver::RunningQuery;
+
+/// How long an adopted query waits for its client.
+pub const TIME_TO_RETURN: Duration = Duration::from_secs(30);
+
+#[allow(dead_code, reason = "Flight SQL is its only caller")]
+impl Session {
+    /// From now on its queries can be taken over, and its client must be able to follow them.
+    pub fn make_resumable(&mut self) {
+        self.resumable = true;
+    }
+
+    /// The rest of the answer to one of this user's queries, after its first `from` rows. If the
+    /// query has finished, there is no rest, and the answer has no columns either.
+    pub async fn resume(&self, query: QueryId, from: Rows) -> Result<Answer> {
+        let (engine, user) = (self.engine.clone(), self.identity.name.clone());
+        let resuming = self.engine.threads.finish(async move {
+            let found = engine.tables.catalog().query(query)?.filter(|it| it.user_name == user);
+            let found = found.ok_or_else(|| unknown(query))?;
+            if found.finished_at.is_some() {
+                return ending(&found, from).map(|()| None);
+            }
+            engine.peers.check_fitness()?;
+            let tenure = Tenure { query, epoch: found.takeovers };
+            take_over(&engine, tenure, user, Some(from)).await.map(Some)
+        });
+        let (schema, source, record) = match resuming.await? {
+            Some((running, record)) => {
+                (running.schema().clone(), Source::Cluster(Box::new(running)), Some(record))
+            }
+            None => {
+                let no_rows = Source::Coordinator(futures::stream::empty().boxed());
+                (Arc::new(Schema::empty()), no_rows, None)
+            }
+        };
+        Ok(Answer::new(Verb::Select, schema, source, record, self.interrupt.clone()))
+    }
+}
+
+/// Runs a query that has lost its owner, until its client takes it or is given up.
+pub async fn adopt(engine: Arc<Engine>, from: Tenure, user: String) {
+    let adopter = engine.clone();
+    let taking = engine.threads.finish(async move { take_over(&adopter, from, user, None).await });
+    let Ok((mut running, record)) = taking.await else { return };
+    let _nothing_is_confirmed = running.receipts();
+    let waiting = async {
+        while running.next().await.transpose()?.is_some() {}
+        Ok(())
+    };
+    let outcome = tokio::time::timeout(TIME_TO_RETURN, waiting).await;
+    let error = outcome.unwrap_or_else(|_| Err(orphaned())).err();
+    let _ = record.end(Source::Cluster(Box::new(running)).stop(), error.as_ref()).await;
+}
+
+/// Runs on a planning thread.
+async fn take_over(
+    engine: &Arc<Engine>,
+    from: Tenure,
+    user: String,
+    client: Option<Rows>,
+) -> Result<(RunningQuery, Record)> {
+    let taken = engine.tables.catalog().take_over(from)?;
+    let (tenure, journal) = taken.ok_or_else(Error::taken_over)?;
+    let (query, epoch, rows) = (tenure.query, tenure.epoch, client.map(|rows| rows.0));
+    tracing::info!(%query, epoch, rows, "took a query over");
+    let record = Record::of(engine, tenure, true);
+    match engine.driver.replay(record.owned.clone(), user, &journal, client) {
+        Ok(running) => Ok((running, record)),
+        Err(error) => record.end(Totals::default(), Some(&error)).await.and(Err(error)),
+    }
+}
+
+fn ending(ended: &QueryRecord, from: Rows) -> Result<()> {
+    match ended.state {
+        QueryState::Finished if ended.totals.rows_streamed == from => Ok(()),
+        QueryState::Finished => Err(cannot_resume(from)),
+        _ => {
+            // The original of these would say that trying again may help, and it no longer does.
+            let passing = |state: &SqlState| {
+                *state != SqlState::QUERY_CANCELED && ["08", "57"].contains(&&state.as_str()[..2])
+            };
+            let state = ended.sqlstate.as_deref().and_then(SqlState::parse);
+            let state = state.filter(|it| !passing(it)).unwrap_or(SqlState::SERIALIZATION_FAILURE);
+            Err(Error::new(state, ended.error.clone().unwrap_or_default()))
+        }
+    }
+}
+
+fn unknown(query: QueryId) -> Error {
+    Error::new(SqlState::UNDEFINED_OBJECT, format!("you have no query with the id {}", query.0))
+}
+
+pub fn orphaned() -> Error {
+    let message = "the query lost its coordinator, and its client did not come to another";
+    Error::new(SqlState::ADMIN_SHUTDOWN, message)
+}

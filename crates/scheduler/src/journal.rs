@@ -1,0 +1,191 @@
+//! What a query must have in the catalog before it goes on, and what lets another owner go on.
+//!
+//! The planner and the ledger are deterministic, so the journal holds only their inputs, as
+//! [`Entry`]s, and nothing reaches the planner but through [`Run::enter`]. Any prefix of the journal
+//! replays to a state that the query was really in.
+//!
+//! A save is asked for at once after a pivot or a release, and otherwise now and then. No task
+//! starts while a pivot is unsaved, and no page goes out before its release is saved. Nothing else
+//! waits, and no other query.
+
+use std::borrow::Cow;
+use std::time::Duration;
+
+use pivotwell_planner::{Planner, Stage};
+use pivotwell_protocol::{
+    Adaptation, AttemptId, Bytes, Counts, Error, ExchangeId, Finished, JoinId, Rows, Save, StageId,
+    WorkerId,
+};
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use crate::event::Action;
+use crate::run::{Context, Run};
+
+/// A takeover computes again what was committed in at most this long.
+const TIME_BETWEEN_SAVES: Duration = Duration::from_millis(500);
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Entry<'a> {
+    Started,
+    StartedOver,
+    Counted {
+        stage: StageId,
+        slice: usize,
+        counts: Cow<'a, Counts>,
+    },
+    Refused {
+        join: JoinId,
+        needed: Bytes,
+        available: Bytes,
+    },
+    Committed {
+        commit: Commit,
+        finished: Cow<'a, Finished>,
+    },
+    /// The attempt holds a second copy of an output.
+    Copied {
+        exchange: ExchangeId,
+        position: usize,
+        attempt: AttemptId,
+    },
+    /// A lost page of which the client had nothing was computed again.
+    Replaced {
+        lost: AttemptId,
+        by: AttemptId,
+    },
+    Consumed(Rows),
+    /// Ends each save. A replay that has another digest here has gone astray.
+    Checked {
+        digest: u64,
+        attempts_retried: u64,
+    },
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Commit {
+    pub attempt: AttemptId,
+    pub stage: StageId,
+    pub slice: usize,
+    pub worker: WorkerId,
+    pub took: Duration,
+}
+
+#[derive(Debug, Default)]
+pub struct Journal {
+    /// Whether the query can be taken over. If not, only its pivots and totals are saved.
+    pub lasting: bool,
+    /// Of all stages launched so far.
+    pub digest: u64,
+    /// How many saves have been asked for, and how many are durable. The query's origin is number 0.
+    pub asked: u32,
+    pub done: u32,
+    entries: Vec<u8>,
+    pivots: Vec<(u32, Adaptation)>,
+    pivots_logged: u32,
+    /// The latest save that something waits for, and the latest with a pivot.
+    awaited: u32,
+    last_pivot: u32,
+    asked_at: Duration,
+}
+
+impl Journal {
+    pub fn new(lasting: bool) -> Self {
+        Self { lasting, ..Self::default() }
+    }
+
+    pub fn append(&mut self, entry: &Entry<'_>) -> Result<(), Error> {
+        if self.lasting {
+            let entries = postcard::to_extend(entry, std::mem::take(&mut self.entries));
+            self.entries = entries.map_err(Error::internal)?;
+        }
+        Ok(())
+    }
+
+    pub fn log(&mut self, pivot: Adaptation) {
+        self.pivots_logged += 1;
+        self.pivots.push((self.pivots_logged, pivot));
+        self.last_pivot = self.await_save();
+    }
+
+    pub fn note_launch(&mut self, stage: &Stage) {
+        if self.lasting {
+            let slices: Vec<_> = stage.slices.iter().map(|planned| &planned.slice).collect();
+            let described = postcard::to_stdvec(&(&stage.fragment, slices)).unwrap_or_default();
+            self.digest = xxh3_64_with_seed(&described, self.digest);
+        }
+    }
+
+    /// The number of the save that will hold all that has happened so far.
+    pub fn await_save(&mut self) -> u32 {
+        self.awaited = self.asked + 1;
+        self.awaited
+    }
+
+    pub fn has_unsaved_pivot(&self) -> bool {
+        self.done < self.last_pivot
+    }
+
+    pub fn is_awaited(&self) -> bool {
+        self.done < self.awaited
+    }
+
+    /// All that has been replayed came from the catalog, in `saves` saves.
+    pub fn caught_up(&mut self, saves: u32) {
+        let Self { digest, pivots_logged, .. } = *self;
+        *self = Self { digest, pivots_logged, asked: saves, done: saves, ..Self::new(true) };
+    }
+}
+
+impl Run {
+    /// Journals what has happened, and acts on it.
+    pub fn enter(&mut self, cx: &mut Context<'_>, entry: &Entry<'_>) {
+        match self.journal.append(entry) {
+            Ok(()) => self.apply(cx, entry),
+            Err(error) => self.fail(error),
+        }
+    }
+
+    /// The same for a running query and for a replay.
+    pub fn apply(&mut self, cx: &mut Context<'_>, entry: &Entry<'_>) {
+        match *entry {
+            Entry::Started => self.consult(cx, Planner::start),
+            Entry::StartedOver => self.void_all(cx),
+            Entry::Counted { stage, slice, ref counts } => {
+                self.consult(cx, |planner| planner.progress(stage, slice, counts));
+            }
+            Entry::Refused { join, needed, available } => {
+                self.consult(cx, |planner| planner.refused(join, needed, available));
+            }
+            Entry::Committed { commit, ref finished } => self.committed(cx, commit, finished),
+            Entry::Replaced { lost, by } => {
+                self.releases.replace(lost, by, self.journal.await_save());
+            }
+            Entry::Consumed(rows) => self.consumed(cx, rows),
+            Entry::Copied { .. } | Entry::Checked { .. } => {}
+        }
+    }
+
+    /// Asks for a save if one is due.
+    pub fn save(&mut self, cx: &mut Context<'_>) {
+        let journal = &mut self.journal;
+        if journal.entries.is_empty() {
+            journal.asked_at = cx.now;
+        }
+        let stale = journal.done == journal.asked && cx.now > journal.asked_at + TIME_BETWEEN_SAVES;
+        if journal.awaited <= journal.asked && !stale {
+            return;
+        }
+        let (digest, attempts_retried) = (journal.digest, self.totals.attempts_retried);
+        self.enter(cx, &Entry::Checked { digest, attempts_retried });
+        let journal = &mut self.journal;
+        journal.asked += 1;
+        let entries = std::mem::take(&mut journal.entries).into();
+        let save = Save {
+            journal: journal.lasting.then_some((journal.asked, entries)),
+            pivots: std::mem::take(&mut journal.pivots),
+            totals: self.totals,
+        };
+        cx.actions.push(Action::Save { query: self.id, save });
+    }
+}

@@ -1,0 +1,299 @@
+//! How a query goes on under a new owner.
+//!
+//! ```text
+//!   replay the journal -> open the query on every worker -> each says what it holds -> go on
+//! ```
+//!
+//! The journal says what was committed, and only the workers can say what still exists. What none
+//! of them claims is lost like any other output, and what the journal does not name is dropped.
+//! The page that the client is in the middle of is fetched again and never computed again, since
+//! the order of its rows would change.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use pivotwell_planner::Planner;
+use pivotwell_protocol::{
+    AttemptId, Error, Failure, Order, Result, Rows, SqlState, Tenure, WorkerId,
+};
+
+use crate::event::Action;
+use crate::journal::{Commit, Entry};
+use crate::ledger::{Attempt, Slice};
+use crate::release::{Custody, Page};
+use crate::run::{Context, Run};
+use crate::workers::Liveness;
+
+/// Holds what no worker has claimed yet.
+const NOBODY: WorkerId = WorkerId(u32::MAX);
+pub const NOWHERE: &str = "an unknown worker";
+/// How long a worker has to claim its outputs before they are computed again.
+const TIME_TO_CLAIM: Duration = Duration::from_millis(1500);
+/// How long to wait for the holder of a page that cannot be computed again.
+const TIME_TO_RETURN: Duration = Duration::from_secs(40);
+const TIME_BETWEEN_FETCHES: Duration = Duration::from_millis(500);
+const MAX_FAILED_FETCHES: u32 = 200;
+
+/// A query as its journal left it, ready for [`Event::TakenOver`](crate::Event::TakenOver).
+#[derive(Debug)]
+pub struct Replayed(pub(crate) Run);
+
+#[derive(Debug)]
+pub struct Takeover {
+    began: Duration,
+    /// Whether the time to claim is over, and work goes on.
+    settled: bool,
+    /// How many rows the client has. Unknown while it has not come.
+    client: Option<Rows>,
+    failed_fetches: u32,
+    /// The worker that an earlier owner knew by another id, for each attempt that it committed.
+    known_as: BTreeMap<AttemptId, WorkerId>,
+    aliases: BTreeMap<WorkerId, WorkerId>,
+}
+
+impl Replayed {
+    /// `planner` is as it was made, and `saves` are all parts of the journal, in order.
+    pub fn new(
+        tenure: Tenure,
+        planner: Box<Planner>,
+        program: bytes::Bytes,
+        saves: &[bytes::Bytes],
+        client: Option<Rows>,
+    ) -> Result<Self> {
+        let (mut run, mut known_as) = (Run::new(tenure, planner, program, true), BTreeMap::new());
+        let (workers, shares, actions) = &mut Default::default();
+        let cx = &mut Context { now: Duration::ZERO, workers, shares, actions };
+        for mut rest in saves.iter().map(|save| &save[..]) {
+            while !rest.is_empty() {
+                let entry;
+                (entry, rest) = postcard::take_from_bytes(rest).map_err(Error::internal)?;
+                if let Entry::Committed { commit, .. } = entry {
+                    known_as.insert(commit.attempt, commit.worker);
+                }
+                run.replay(cx, &entry)?;
+            }
+        }
+        if let Some(rows) = client {
+            if !(run.releases.consumed..=run.totals.rows_streamed).contains(&rows) {
+                return Err(cannot_resume(rows));
+            }
+            run.consumed(cx, rows);
+        }
+        run.journal.caught_up(saves.len() as u32);
+        run.releases.all_saved();
+        run.forget_pages();
+        run.ledger.next_attempt = run.ledger.next_attempt.max(tenure.first_attempt());
+        let (began, settled, failed_fetches, aliases) = Default::default();
+        run.takeover = Some(Takeover { began, settled, client, failed_fetches, known_as, aliases });
+        Ok(Self(run))
+    }
+}
+
+impl Takeover {
+    /// The id that this coordinator has for a worker which the planner may know by an earlier one.
+    pub fn current_id(&self, worker: WorkerId) -> WorkerId {
+        self.aliases.get(&worker).copied().unwrap_or(worker)
+    }
+}
+
+impl Run {
+    fn replay(&mut self, cx: &mut Context<'_>, entry: &Entry<'_>) -> Result<()> {
+        match *entry {
+            Entry::Committed { commit: Commit { attempt, stage, slice, took, .. }, .. } => {
+                let next = std::mem::replace(&mut self.ledger.next_attempt, attempt);
+                self.ledger.begin(Attempt { stage, slice, worker: NOBODY, started_at: cx.now });
+                self.ledger.next_attempt = self.ledger.next_attempt.max(next);
+                self.ledger.stages.entry(stage).and_modify(|stage| stage.timing.0 += took);
+            }
+            Entry::Copied { exchange, position, attempt } => {
+                self.ledger.set_spare(exchange, position, attempt, NOBODY, NOWHERE);
+            }
+            Entry::Checked { digest, .. } if digest != self.journal.digest => {
+                return Err(Error::internal("the query's journal replays to another plan"));
+            }
+            Entry::Checked { attempts_retried, .. } => {
+                self.totals.attempts_retried = attempts_retried;
+            }
+            _ => {}
+        }
+        self.apply(cx, entry);
+        Ok(())
+    }
+
+    fn forget_pages(&mut self) {
+        for (page, _) in self.releases.pages() {
+            page.custody = Custody::Missing { failed_at: None };
+        }
+    }
+
+    /// Makes every worker refuse the earlier owners, and say what it holds.
+    pub fn claim(&mut self, cx: &mut Context<'_>) {
+        self.takeover.iter_mut().for_each(|takeover| takeover.began = cx.now);
+        self.trace.taken_over(cx.now);
+        let workers: Vec<_> = cx.workers.iter().map(|(id, _)| id).collect();
+        workers.into_iter().for_each(|worker| self.open(cx, worker));
+        if self.journal.asked == 0 {
+            self.enter(cx, &Entry::Started);
+        }
+        self.tend_takeover(cx);
+    }
+
+    pub fn awaits_claims(&self) -> bool {
+        self.takeover.as_ref().is_some_and(|takeover| !takeover.settled)
+    }
+
+    /// `worker` has the outputs of these attempts.
+    pub fn holding(&mut self, cx: &mut Context<'_>, worker: WorkerId, attempts: &[AttemptId]) {
+        let (Some(takeover), Some(claimant)) = (&mut self.takeover, cx.workers.get(worker)) else {
+            return;
+        };
+        let held: BTreeSet<_> = attempts.iter().copied().collect();
+        let mut needless = held.clone();
+        for (attempt, holder, address) in self.ledger.locations().filter(|it| held.contains(&it.0))
+        {
+            needless.remove(&attempt);
+            (*holder, *address) = (worker, claimant.hello.address.clone());
+            takeover.aliases.extend(takeover.known_as.remove(&attempt).map(|old| (old, worker)));
+        }
+        for (page, _) in self.releases.pages().filter(|it| held.contains(&it.0.attempt)) {
+            needless.remove(&page.attempt);
+            page.holder = worker;
+        }
+        let slices = self.ledger.stages.values_mut().flat_map(|entry| &mut entry.stage.slices);
+        slices.for_each(|slice| slice.near = slice.near.map(|near| takeover.current_id(near)));
+        self.ledger.exchanges.values_mut().for_each(|entry| entry.published = Default::default());
+        self.dismiss(cx, needless.into_iter().map(|attempt| (attempt, worker)).collect());
+        self.welcome_back(worker);
+        self.tend_takeover(cx);
+    }
+
+    /// Goes on once the workers have spoken, and gets back the pages that the client lacks.
+    pub fn tend_takeover(&mut self, cx: &mut Context<'_>) {
+        let Some(takeover) = &mut self.takeover else { return };
+        let (waited, client) = (cx.now - takeover.began, takeover.client);
+        if !takeover.settled {
+            let unclaimed = self.ledger.relies_on(NOBODY) || self.releases.has_page_on(NOBODY);
+            if unclaimed && waited < TIME_TO_CLAIM {
+                return;
+            }
+            takeover.settled = true;
+            // Once for the outputs, and once for the copies that have taken their places.
+            (0..2).for_each(|_| self.lose_outputs(cx, NOBODY));
+        }
+        let Some(client) = client else { return };
+        let missing = self.releases.pages().filter_map(|(page, before)| {
+            let untouched = before.is_none_or(|before| before >= client);
+            matches!(page.custody, Custody::Missing { .. }).then_some((*page, untouched))
+        });
+        let (missing, starts) = (missing.collect::<Vec<_>>(), self.starts);
+        for (page, untouched) in missing {
+            if self.starts == starts {
+                self.recover_page(cx, page, untouched, waited);
+            }
+        }
+    }
+
+    fn recover_page(
+        &mut self,
+        cx: &mut Context<'_>,
+        page: Page,
+        untouched: bool,
+        waited: Duration,
+    ) {
+        let Custody::Missing { failed_at } = page.custody else { return };
+        let entry = &self.ledger.stages[&page.stage];
+        let replaceable = untouched && (entry.stage.repeatable || self.totals.rows_streamed.0 == 0);
+        let holder = cx.workers.get(page.holder).filter(|it| it.liveness == Liveness::Active);
+        let worth_trying =
+            failed_at.is_none_or(|at| !replaceable && cx.now > at + TIME_BETWEEN_FETCHES);
+        if let Some(holder) = holder.filter(|_| worth_trying) {
+            cx.actions.push(Action::Collect {
+                query: self.id,
+                attempt: page.attempt,
+                exchange: entry.stage.fragment.sink.exchange,
+                holder: holder.hello.address.clone(),
+                rows: page.size.rows,
+                inline: None,
+            });
+            self.with_page(page.attempt, |page| page.custody = Custody::Fetching);
+        } else if replaceable {
+            self.replace_page(cx, page);
+        } else if waited > TIME_TO_RETURN {
+            self.fail(page_lost());
+        }
+    }
+
+    /// Has the page's slice computed again, and once that has committed takes it in the page's place.
+    fn replace_page(&mut self, cx: &mut Context<'_>, page: Page) {
+        let slice = self.ledger.slice(page.stage, page.slice);
+        let place = slice.places.iter().flatten().next();
+        let (Slice::Committed { .. }, Some(&(exchange, position))) = (&slice.state, place) else {
+            return;
+        };
+        let output = self.ledger.exchanges[&exchange].outputs[position].clone();
+        if output.attempt == page.attempt {
+            return self.recompute(cx, &output);
+        }
+        if output.rows != page.size.rows {
+            return self.fail(page_lost());
+        }
+        self.enter(cx, &Entry::Replaced { lost: page.attempt, by: output.attempt });
+        let custody = Custody::Missing { failed_at: None };
+        self.with_page(output.attempt, |page| {
+            (page.holder, page.custody) = (output.holder, custody)
+        });
+    }
+
+    /// Takes the outcome of a fetch if it was for a missing page, and says whether it was.
+    pub fn refetched(
+        &mut self,
+        now: Duration,
+        id: AttemptId,
+        outcome: &Result<(), Failure>,
+    ) -> bool {
+        let Some(takeover) = &mut self.takeover else { return false };
+        let mut fetching = self.releases.pages().map(|(page, _)| page);
+        let Some(page) = fetching.find(|it| it.attempt == id && it.custody == Custody::Fetching)
+        else {
+            return false;
+        };
+        page.custody = match outcome {
+            Ok(()) => Custody::Held,
+            Err(_) => Custody::Missing { failed_at: Some(now) },
+        };
+        drop(fetching);
+        takeover.failed_fetches += u32::from(outcome.is_err());
+        let hopeless = takeover.failed_fetches > MAX_FAILED_FETCHES;
+        match outcome {
+            Err(Failure::Query(error)) => self.fail(error.clone()),
+            Err(_) if hopeless => self.fail(page_lost()),
+            _ => {}
+        }
+        true
+    }
+
+    fn with_page(&mut self, attempt: AttemptId, change: impl Fn(&mut Page)) {
+        self.releases.pages().filter(|it| it.0.attempt == attempt).for_each(|it| change(it.0));
+    }
+
+    /// Sends a worker the program, unless it has it.
+    pub fn open(&mut self, cx: &mut Context<'_>, worker: WorkerId) {
+        if self.opened.insert(worker) {
+            let (program, lasting) = (self.program.clone(), self.journal.lasting);
+            cx.send(worker, Order::Open { tenure: self.tenure(), program, lasting });
+        }
+    }
+}
+
+/// A reader may go on from any row that it has been sent and has not confirmed.
+pub fn cannot_resume(from: Rows) -> Error {
+    let message = format!("the answer cannot be read on from row {}", from.0);
+    Error::new(SqlState::NOT_IN_PREREQUISITE_STATE, message).with_hint("Run the query again.")
+}
+
+fn page_lost() -> Error {
+    let message = "a part of the answer was lost with both its coordinator and its worker";
+    Error::new(SqlState::SERIALIZATION_FAILURE, message)
+        .with_detail("Computed again, it could repeat or miss rows of those already delivered.")
+        .with_hint("Run the query again.")
+}

@@ -1,0 +1,283 @@
+//! The coordinators, their catalog and their clients, and what faults do to them.
+//!
+//! A coordinator that has been taken over is not told. It goes on stepping its own scheduler until
+//! the catalog or a worker refuses it, so the fences are tested as well as the replay.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use pivotwell_planner::Planner;
+use pivotwell_protocol::{AttemptId, Error, QueryId, Result, Rows, Save, Tenure, Totals};
+use pivotwell_scheduler::{Event, Limits, Replayed, Scheduler};
+use rand::RngExt;
+use rand::seq::{IndexedRandom, IteratorRandom};
+
+use super::{Happening, TICK, World};
+use crate::checker::Verdict;
+use crate::rows::Row;
+
+/// How long a client waits for a silent coordinator.
+const CLIENT_PATIENCE: Duration = Duration::from_secs(3);
+
+/// One process. A restart is another.
+pub struct Coordinator {
+    pub scheduler: Scheduler,
+    pub alive: bool,
+    /// The epoch in which it runs each of its queries.
+    pub tenures: BTreeMap<QueryId, u32>,
+    /// How many of each query's pivots it has asked to have saved, and has no answer for.
+    pub unsaved_pivots: BTreeMap<QueryId, usize>,
+    pub collected: BTreeMap<(QueryId, AttemptId), Vec<Row>>,
+    /// What has come for it while it is paused.
+    pub backlog: Option<VecDeque<Happening>>,
+    /// When its last write reaches the catalog.
+    writes_at: Duration,
+}
+
+/// A query as the catalog has it, and as its client does.
+pub struct Account {
+    pub origin: Planner,
+    pub user: String,
+    epoch: u32,
+    journal: Vec<bytes::Bytes>,
+    rows_saved: Rows,
+    /// The coordinator that the client reads from, and in which epoch.
+    reading: Option<(usize, u32)>,
+    /// Rows that have been sent to the client and that it has not taken.
+    in_flight: VecDeque<Row>,
+}
+
+#[derive(Clone, Copy, Debug)]
+enum Trouble {
+    Crash,
+    Pause,
+    CutOff,
+    CutFromCatalog,
+    CutFromClients,
+    CatalogDown,
+}
+
+pub enum Write {
+    Save(Save),
+    End(Result<()>, Totals),
+}
+
+impl Account {
+    pub fn new(origin: Planner, user: String) -> Self {
+        let (epoch, journal, rows_saved, in_flight) = Default::default();
+        Self { origin, user, epoch, journal, rows_saved, reading: Some((0, 0)), in_flight }
+    }
+}
+
+impl World {
+    pub(super) fn start_coordinator(&mut self) {
+        let (tenures, unsaved_pivots, collected, backlog, writes_at) = Default::default();
+        let scheduler = Scheduler::new(Limits { running: 2, ..Limits::default() });
+        self.coordinators.push(Coordinator {
+            scheduler,
+            alive: true,
+            tenures,
+            unsaved_pivots,
+            collected,
+            backlog,
+            writes_at,
+        });
+        let at = self.coordinators.len() - 1;
+        self.at(self.now + TICK, Happening::Tick { at });
+        (0..self.nodes.len()).for_each(|node| self.join(node, at));
+    }
+
+    /// Writes reach the catalog in their order, once it can be reached.
+    pub(super) fn write(&mut self, at: usize, tenure: Tenure, write: Write) {
+        let soon = self.now + Duration::from_micros(self.fate.random_range(50..3000));
+        let time = soon.max(self.coordinators[at].writes_at).max(self.catalog_back_at);
+        self.coordinators[at].writes_at = time;
+        self.at(time, Happening::Write { by: at, tenure, write });
+    }
+
+    /// A write may land after its coordinator has crashed.
+    pub(super) fn commit(&mut self, by: usize, tenure: Tenure, write: Write) -> Verdict {
+        let query = tenure.query;
+        let (account, witness) =
+            (&mut self.accounts[query.index()], &mut self.witnesses[query.index()]);
+        if account.epoch != tenure.epoch || witness.ended {
+            self.coverage.note("the catalog refused an earlier owner");
+            let event = Event::Stopped { query, error: Error::taken_over() };
+            self.at(self.now, Happening::For { at: by, tenure, event, pivots: 0 });
+            return Ok(());
+        }
+        match write {
+            Write::End(outcome, totals) => {
+                // An error comes after the rows on the same stream.
+                witness.receive(account.in_flight.drain(..).filter(|_| outcome.is_err()))?;
+                witness.end(&outcome, &totals, &mut self.coverage)
+            }
+            Write::Save(Save { journal, pivots, totals }) => {
+                account.journal.extend(journal.map(|(_, entries)| entries));
+                account.rows_saved = totals.rows_streamed;
+                pivots.iter().try_for_each(|it| witness.record(it, &mut self.coverage))?;
+                let (event, pivots) = (Event::Saved { query }, pivots.len());
+                self.at(self.now, Happening::For { at: by, tenure, event, pivots });
+                Ok(())
+            }
+        }
+    }
+
+    /// A page goes out. A client that can be moved takes only some of it at once.
+    pub(super) fn send_page(
+        &mut self,
+        at: usize,
+        tenure: Tenure,
+        rows: Vec<Row>,
+        through: Rows,
+    ) -> Verdict {
+        let query = tenure.query;
+        let (account, witness) =
+            (&mut self.accounts[query.index()], &mut self.witnesses[query.index()]);
+        if through > account.rows_saved {
+            return Err("a page went out before its release was saved".into());
+        }
+        if account.reading != Some((at, tenure.epoch)) {
+            return Ok(());
+        }
+        let before = (through.0 / witness.case.weight) as usize - rows.len();
+        let had = (witness.received + account.in_flight.len()).checked_sub(before);
+        let had = had.filter(|&had| had == 0 || tenure.epoch > 0 && had < rows.len());
+        let had = had.ok_or("a page does not begin where the client is")?;
+        if had > 0 {
+            self.coverage.note("a page went on from its middle");
+        }
+        witness.note_page(through);
+        account.in_flight.extend(rows.into_iter().skip(had));
+        let all = account.in_flight.len();
+        let taken = if self.lasting { self.fate.random_range(0..=all) } else { all };
+        witness.receive(account.in_flight.drain(..taken))?;
+        let read = self.now + Duration::from_millis(self.random.random_range(0..200));
+        self.at(read, Happening::Read { at, tenure, through });
+        Ok(())
+    }
+
+    /// The client takes the rows up to the end of a page, and confirms them.
+    pub(super) fn read(&mut self, at: usize, tenure: Tenure, through: Rows) -> Verdict {
+        let query = tenure.query;
+        let (account, witness) =
+            (&mut self.accounts[query.index()], &mut self.witnesses[query.index()]);
+        if account.reading != Some((at, tenure.epoch)) {
+            return Ok(());
+        }
+        let lacking = ((through.0 / witness.case.weight) as usize).saturating_sub(witness.received);
+        witness.receive(account.in_flight.drain(..lacking))?;
+        let event = Event::Consumed { query, rows: through };
+        self.at(self.now, Happening::For { at, tenure, event, pivots: 0 });
+        Ok(())
+    }
+
+    /// The coordinator has let go of the query, which its client hears of.
+    pub(super) fn lose_tenure(&mut self, at: usize, tenure: Tenure) {
+        self.coverage.note("an earlier owner found that it had been taken over");
+        if self.accounts[tenure.query.index()].reading == Some((at, tenure.epoch)) {
+            self.move_client(tenure.query);
+        }
+    }
+
+    fn move_client(&mut self, query: QueryId) {
+        let account = &mut self.accounts[query.index()];
+        account.in_flight.clear();
+        let (left, epoch) = account.reading.take().unwrap_or_default();
+        let mut delay = || Duration::from_millis(self.fate.random_range(1..2000));
+        let [adoption, arrival] = [delay(), delay()].map(|delay| self.now + delay);
+        self.at(adoption, Happening::TakeOver { query, left, adopting: Some(epoch) });
+        self.at(arrival, Happening::TakeOver { query, left, adopting: None });
+    }
+
+    /// By the client, or else by a coordinator that finds the tenure `adopting` without its owner.
+    pub(super) fn take_over(
+        &mut self,
+        query: QueryId,
+        left: usize,
+        adopting: Option<u32>,
+    ) -> Verdict {
+        let (account, witness) =
+            (&mut self.accounts[query.index()], &mut self.witnesses[query.index()]);
+        if witness.ended || adopting.is_some_and(|epoch| epoch != account.epoch) {
+            return Ok(());
+        }
+        let able = self.coordinators.iter().enumerate().filter(|(_, it)| {
+            it.alive && it.backlog.is_none() && it.writes_at.max(self.catalog_back_at) <= self.now
+        });
+        let Some(at) = able.map(|(at, _)| at).filter(|&at| at != left).choose(&mut self.fate)
+        else {
+            self.at(self.now + TICK, Happening::TakeOver { query, left: usize::MAX, adopting });
+            return Ok(());
+        };
+        account.epoch += 1;
+        let tenure = Tenure { query, epoch: account.epoch };
+        let client =
+            adopting.is_none().then(|| Rows(witness.received as u64 * witness.case.weight));
+        if client.is_some() {
+            account.reading = Some((at, tenure.epoch));
+        }
+        witness.taken_over = true;
+        let (planner, user) = (Box::new(account.origin.clone()), account.user.clone());
+        let replayed = Replayed::new(tenure, planner, Default::default(), &account.journal, client);
+        let replayed = Box::new(replayed.map_err(|error| format!("a replay failed: {error}"))?);
+        self.coverage.note(match client {
+            None => "a query was adopted without its client",
+            Some(Rows(0)) => "a query was taken over",
+            Some(_) => "a query was taken over after rows had streamed",
+        });
+        self.step(at, Event::Stopped { query, error: Error::taken_over() })?;
+        self.coordinators[at].tenures.insert(query, tenure.epoch);
+        self.step(at, Event::TakenOver { user, query: replayed })
+    }
+
+    /// Strikes the coordinator that has just done something.
+    pub(super) fn perhaps_trouble(&mut self, at: usize, probability: f64) {
+        let settled =
+            self.now > Duration::from_millis(50) && self.coordinators[at].backlog.is_none();
+        if self.troubles_left == 0
+            || !settled
+            || !self.coordinators[at].alive
+            || !self.fate.random_bool(probability)
+        {
+            return;
+        }
+        self.troubles_left -= 1;
+        use Trouble::*;
+        let troubles = [Crash, Crash, Pause, CutOff, CutFromCatalog, CutFromClients, CatalogDown];
+        let trouble = *troubles.choose(&mut self.fate).unwrap_or(&Crash);
+        let lasting = [500, 3_100, 4_000, 30_000].choose(&mut self.fate).unwrap_or(&0);
+        let until = self.now + Duration::from_millis(*lasting);
+        self.coverage.note(format!("trouble: {trouble:?}"));
+        let coordinator = &mut self.coordinators[at];
+        match trouble {
+            Crash => {
+                coordinator.alive = false;
+                self.at(until, Happening::StartCoordinator);
+                (0..self.nodes.len()).for_each(|node| self.break_stream(node, at));
+            }
+            Pause => {
+                coordinator.backlog = Some(VecDeque::new());
+                self.at(until, Happening::Wake { at });
+            }
+            CutOff | CutFromCatalog => coordinator.writes_at = coordinator.writes_at.max(until),
+            CutFromClients => {}
+            CatalogDown => return self.catalog_back_at = self.catalog_back_at.max(until),
+        }
+        if matches!(trouble, CutOff) {
+            self.stall_streams(at, until);
+        }
+        let patience = if matches!(trouble, Crash) { Duration::ZERO } else { CLIENT_PATIENCE };
+        if self.now + patience < until {
+            self.at(self.now + patience, Happening::Desert { at });
+        }
+    }
+
+    pub(super) fn desert(&mut self, at: usize) {
+        for query in (0..self.accounts.len() as u64).map(QueryId) {
+            if self.accounts[query.index()].reading.is_some_and(|reading| reading.0 == at) {
+                self.move_client(query);
+            }
+        }
+    }
+}

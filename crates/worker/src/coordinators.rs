@@ -1,0 +1,168 @@
+//! The coordinators that a worker works for: those that it was given, and those that they name.
+//!
+//! It has at most one stream to each, by name, and all belong to one cluster. That is the one that
+//! it first joined with its folder, since query ids and stored files mean nothing in another.
+
+use std::collections::{BTreeMap, BTreeSet, HashSet};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::stream::BoxStream;
+use parking_lot::Mutex;
+use pivotwell_protocol::{Error, Order, Report, Result, SqlState};
+use pivotwell_transport::control::{self, Allegiance, Host};
+use tokio::sync::mpsc;
+use tokio::task::JoinSet;
+use tokio_stream::wrappers::ReceiverStream;
+use tokio_util::sync::CancellationToken;
+
+use crate::incarnation::{self, MAX_UNSENT_REPORTS};
+use crate::node::Node;
+
+const FIRST_RETRY: Duration = Duration::from_millis(5);
+const LONGEST_RETRY: Duration = Duration::from_millis(250);
+const JOIN_TIMEOUT: Duration = Duration::from_secs(10);
+const CLUSTER_FILE: &str = "cluster";
+
+pub struct Coordinators {
+    cluster_file: PathBuf,
+    state: Mutex<State>,
+}
+
+#[derive(Default)]
+struct State {
+    cluster: Option<String>,
+    ever_joined: bool,
+    joined: BTreeSet<String>,
+    /// The address of each by its name, as one of them last listed them.
+    listed: BTreeMap<String, String>,
+}
+
+impl Coordinators {
+    pub fn new(dir: &Path) -> Self {
+        let cluster_file = dir.join(CLUSTER_FILE);
+        let cluster = std::fs::read_to_string(&cluster_file).ok().filter(|id| !id.is_empty());
+        Self { cluster_file, state: Mutex::new(State { cluster, ..State::default() }) }
+    }
+
+    pub fn list(&self, coordinators: BTreeMap<String, String>) {
+        self.state.lock().listed = coordinators;
+    }
+
+    fn allegiance(&self) -> Allegiance {
+        let state = self.state.lock();
+        Allegiance { cluster: state.cluster.clone(), joined: state.joined.clone() }
+    }
+
+    /// Two calls may be under way at once, so this checks again what the coordinator has checked.
+    fn admit(&self, host: &Host) -> Result<()> {
+        let mut state = self.state.lock();
+        Allegiance { cluster: state.cluster.clone(), joined: state.joined.clone() }.check(host)?;
+        if state.cluster.is_none() {
+            let draft = self.cluster_file.with_extension("new");
+            std::fs::write(&draft, &host.cluster)
+                .and_then(|()| std::fs::rename(&draft, &self.cluster_file))
+                .map_err(|cause| {
+                    let message = format!("cannot write {}: {cause}", self.cluster_file.display());
+                    Error::new(SqlState::IO_ERROR, message)
+                })?;
+        }
+        state.joined.insert(host.name.clone());
+        (state.cluster, state.ever_joined) = (Some(host.cluster.clone()), true);
+        Ok(())
+    }
+
+    fn not_joined(&self) -> Vec<String> {
+        let state = self.state.lock();
+        let listed = state.listed.iter().filter(|(name, _)| !state.joined.contains(*name));
+        listed.map(|(_, address)| address.clone()).collect()
+    }
+}
+
+/// Works until all streams have ended while `draining`. Fails only if the worker's folder belongs
+/// to another cluster than all the coordinators that it was given.
+pub async fn serve(node: Arc<Node>, given: &[String], draining: CancellationToken) -> Result<()> {
+    let (mut calls, mut called) = (JoinSet::new(), HashSet::new());
+    let mut looks = tokio::time::interval(LONGEST_RETRY);
+    let mut wanted: Vec<_> = given.iter().map(|address| (address.clone(), true)).collect();
+    loop {
+        for (address, is_given) in wanted.drain(..).filter(|it| called.insert(it.0.clone())) {
+            let (node, draining) = (node.clone(), draining.clone());
+            calls.spawn(async move { (call(&node, &address, is_given, &draining).await, address) });
+        }
+        tokio::select! {
+            _ = looks.tick(), if !draining.is_cancelled() => {
+                wanted.extend(node.coordinators.not_joined().into_iter().map(|it| (it, false)));
+            }
+            ended = calls.join_next() => {
+                let Some(ended) = ended else { return Ok(()) };
+                let (outcome, address) = ended.map_err(Error::internal)?;
+                called.remove(&address);
+                if calls.is_empty() {
+                    return outcome;
+                }
+            }
+        }
+    }
+}
+
+/// Works for one coordinator in one incarnation after another. One that was not `given` is called
+/// only for as long as it is listed.
+async fn call(
+    node: &Arc<Node>,
+    address: &str,
+    given: bool,
+    draining: &CancellationToken,
+) -> Result<()> {
+    let (mut delay, mut last_refusal) = (FIRST_RETRY, None);
+    while given || node.coordinators.not_joined().iter().any(|listed| listed == address) {
+        let (reports, unsent) = mpsc::channel(MAX_UNSENT_REPORTS);
+        let Some(joined) = draining.run_until_cancelled(join(node, address, unsent)).await else {
+            break;
+        };
+        match joined {
+            Ok((host, orders)) => {
+                tracing::info!(coordinator = host.name, address, "joined");
+                let reason = incarnation::live(node.clone(), orders, reports, draining).await;
+                node.coordinators.state.lock().joined.remove(&host.name);
+                if draining.is_cancelled() {
+                    break;
+                }
+                tracing::warn!(coordinator = host.name, %reason, "lost the coordinator");
+                (delay, last_refusal) = (FIRST_RETRY, None);
+            }
+            Err(refusal)
+                if refusal.state == SqlState::INVALID_CATALOG_NAME
+                    && !node.coordinators.state.lock().ever_joined =>
+            {
+                tracing::error!(coordinator = address, %refusal, "cannot join");
+                return Err(refusal.with_hint(
+                    "Point it at its own cluster, or restore that cluster's catalog. To move it to \
+                     this cluster, empty its folder, and with that give up its stored files.",
+                ));
+            }
+            Err(refusal) if last_refusal.as_ref() != Some(&refusal) => {
+                tracing::warn!(coordinator = address, %refusal, "cannot join yet");
+                last_refusal = Some(refusal);
+            }
+            Err(_) => {}
+        }
+        tokio::time::sleep(delay).await;
+        delay = (delay * 2).min(LONGEST_RETRY);
+    }
+    Ok(())
+}
+
+async fn join(
+    node: &Node,
+    address: &str,
+    reports: mpsc::Receiver<Report>,
+) -> Result<(Host, BoxStream<'static, Result<Order>>)> {
+    let (allegiance, reports) = (node.coordinators.allegiance(), ReceiverStream::new(reports));
+    let joining = control::join(address, node.hello.clone(), &allegiance, reports);
+    let silent = |_| Err(Error::new(SqlState::CONNECTION_FAILURE, "it does not answer"));
+    let (host, orders) =
+        tokio::time::timeout(JOIN_TIMEOUT, joining).await.unwrap_or_else(silent)?;
+    node.coordinators.admit(&host).map(|()| (host, orders))
+}

@@ -1,0 +1,79 @@
+//! The latest owner of each query that can be taken over, whichever stream it speaks on.
+//!
+//! This is the worker's fence. Once a later owner has opened a query, an earlier one can start,
+//! cancel and discard nothing of it. A query that has no owner keeps its outputs for a while.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use pivotwell_protocol::{QueryId, Tenure};
+use tokio::sync::mpsc::UnboundedSender;
+use tokio_util::sync::CancellationToken;
+
+use crate::node::Node;
+
+/// Longer than any coordinator waits for a client, or any client looks for a coordinator.
+const TIME_TO_CLAIM: Duration = Duration::from_secs(90);
+const TIME_BETWEEN_SWEEPS: Duration = Duration::from_secs(5);
+
+#[derive(Default)]
+pub struct Tenures(Mutex<HashMap<QueryId, (Tenure, Standing)>>);
+
+enum Standing {
+    Open(Owner),
+    Left(Instant),
+}
+
+/// How to stop an owner's attempts, and to tell its incarnation who has displaced it.
+pub struct Owner {
+    pub closed: CancellationToken,
+    pub displaced: UnboundedSender<Tenure>,
+}
+
+impl Tenures {
+    /// Displaces any earlier owner, or else returns the later one.
+    pub fn open(&self, tenure: Tenure, owner: Owner) -> Result<(), Tenure> {
+        let mut all = self.0.lock();
+        if let Some(&(later, _)) = all.get(&tenure.query).filter(|it| it.0.epoch > tenure.epoch) {
+            return Err(later);
+        }
+        if let Some((_, Standing::Open(earlier))) =
+            all.insert(tenure.query, (tenure, Standing::Open(owner)))
+        {
+            // In this order, so that it is told before any of its attempts ends.
+            let _ = earlier.displaced.send(tenure);
+            earlier.closed.cancel();
+        }
+        Ok(())
+    }
+
+    /// `ended` if there is nothing to keep. The fence stays up for as long as an earlier owner may
+    /// wake.
+    pub fn leave(&self, tenure: Tenure, ended: bool) {
+        let mut all = self.0.lock();
+        let Some((_, standing)) = all.get_mut(&tenure.query).filter(|it| it.0 == tenure) else {
+            return;
+        };
+        *standing = Standing::Left(Instant::now());
+        if ended && tenure.epoch == 0 {
+            all.remove(&tenure.query);
+        }
+    }
+
+    fn unclaimed(&self) -> Vec<Tenure> {
+        let is_over = |_: &QueryId, (_, standing): &mut (Tenure, Standing)| matches!(standing, Standing::Left(at) if at.elapsed() > TIME_TO_CLAIM);
+        self.0.lock().extract_if(is_over).map(|(_, (tenure, _))| tenure).collect()
+    }
+}
+
+/// Discards the outputs that no owner has come for.
+pub async fn sweep(node: Arc<Node>) -> std::convert::Infallible {
+    loop {
+        tokio::time::sleep(TIME_BETWEEN_SWEEPS).await;
+        for tenure in node.tenures.unclaimed() {
+            node.tidy(move |store| store.discard_through(tenure.query, tenure.last_attempt()));
+        }
+    }
+}
