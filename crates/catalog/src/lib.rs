@@ -5,6 +5,7 @@
 //! operating system's hands before it is confirmed, so it survives the death of the process, and
 //! reaches the disk a moment later. No crash of either kind makes a query id come round again.
 
+mod backup;
 mod cached;
 mod database;
 mod history;
@@ -24,6 +25,7 @@ use std::sync::{Arc, OnceLock};
 use parking_lot::Mutex;
 use pivotwell_protocol::Result;
 
+pub use backup::{back_up, restore};
 pub use cached::Cached;
 pub use database::{Database, Durability, FromValue, Row, ToValue, Transaction, Value};
 pub use history::{

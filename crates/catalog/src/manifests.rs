@@ -20,9 +20,10 @@ use serde::{Deserialize, Serialize};
 pub use self::changes::{Change, Relisting};
 use crate::{Catalog, Row, Transaction, values};
 
-const REVISION: &str = "storage";
-/// The revision that the last backup has.
-const BACKED_UP: &str = "storage backed up";
+pub(crate) const REVISION: &str = "storage";
+/// The last backup has a revision from the one to the other.
+pub(crate) const KEPT_FROM: &str = "storage kept from";
+pub(crate) const KEPT_UNTIL: &str = "storage kept until";
 
 #[derive(Clone, Debug, Default)]
 pub struct Manifests {

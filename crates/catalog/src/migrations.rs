@@ -24,6 +24,12 @@ const MIGRATIONS: &[(&str, &str)] = &[
     migration!("ownership"),
 ];
 
+/// The tables that the scripts make, in their order.
+pub(crate) fn tables() -> impl Iterator<Item = &'static str> {
+    let lines = MIGRATIONS.iter().flat_map(|(_, script)| script.lines());
+    lines.filter_map(|line| line.strip_prefix("CREATE TABLE ")?.split([' ', '(']).next())
+}
+
 pub(crate) fn apply(database: &Database) -> Result<()> {
     database.write(Durability::Now, |db| {
         db.script("CREATE TABLE IF NOT EXISTS migrations (name TEXT PRIMARY KEY)")?;

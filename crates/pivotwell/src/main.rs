@@ -1,6 +1,7 @@
 //! The one program: a node, a local cluster, the shell and the demo.
 
 mod allocator;
+mod backup;
 mod certificates;
 mod cluster;
 mod configuration;
@@ -40,6 +41,10 @@ enum Command {
     Sql(shell::Flags),
     /// Write the freight data set, whose skew and correlations mislead planners.
     Generate(generate::Flags),
+    /// Copy the catalog into one file. Coordinators may go on running.
+    Backup(backup::BackupFlags),
+    /// Fill a new catalog from a backup, while no coordinator uses it.
+    Restore(backup::RestoreFlags),
 }
 
 fn main() -> ExitCode {
@@ -62,6 +67,8 @@ fn run() -> anyhow::Result<()> {
         Command::Worker(flags) => block_on(Some(1), node::run_worker(flags)),
         Command::Certificates(flags) => certificates::run(flags),
         Command::Generate(flags) => generate::run(flags),
+        Command::Backup(flags) => backup::back_up(flags),
+        Command::Restore(flags) => backup::restore(flags),
         Command::Sql(flags) => block_on(Some(1), shell::run(flags)),
     }
 }

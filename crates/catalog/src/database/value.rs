@@ -22,7 +22,17 @@ pub enum Value {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Row(pub(super) Vec<Value>);
 
+impl Value {
+    pub(crate) fn is_null(&self) -> bool {
+        matches!(self, Self::Integer(None) | Self::Real(None) | Self::Text(None) | Self::Blob(None))
+    }
+}
+
 impl Row {
+    pub(crate) fn values(&self) -> &[Value] {
+        &self.0
+    }
+
     /// Columns count from 0.
     pub fn get<T: FromValue>(&self, column: usize) -> Result<T> {
         self.0.get(column).and_then(T::from_value).ok_or_else(|| {
@@ -109,11 +119,6 @@ impl<T: ToValue> ToValue for Option<T> {
 
 impl<T: FromValue> FromValue for Option<T> {
     fn from_value(value: &Value) -> Option<Self> {
-        match value {
-            Value::Integer(None) | Value::Real(None) | Value::Text(None) | Value::Blob(None) => {
-                Some(None)
-            }
-            _ => T::from_value(value).map(Some),
-        }
+        if value.is_null() { Some(None) } else { T::from_value(value).map(Some) }
     }
 }

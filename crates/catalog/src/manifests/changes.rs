@@ -6,7 +6,7 @@ use pivotwell_protocol::{
     DiskId, EpochId, Error, FileId, Holder, Result, SqlState, Stamp, WrittenFile,
 };
 
-use super::{BACKED_UP, Description, Layout, REVISION, encode};
+use super::{Description, KEPT_FROM, KEPT_UNTIL, Layout, REVISION, encode};
 use crate::{Catalog, Durability, Statistics, Table, TableDefinition, Transaction, tables, values};
 
 /// What a write does with its files.
@@ -111,8 +111,10 @@ impl Catalog {
     /// Forgets the files that were replaced by `revision`, but for those of the last backup.
     pub fn purge_replaced(&self, table: i64, revision: u64) -> Result<()> {
         let files = "stored_files WHERE table_id = $1 AND replaced <= $2
-                     AND (added > $3 OR replaced <= $3)";
-        let bounds = |db: &Transaction| Ok(values![table, revision, db.counter(BACKED_UP)?]);
+                     AND (replaced <= $3 OR added > $4)";
+        let bounds = |db: &Transaction| {
+            Ok(values![table, revision, db.counter(KEPT_FROM)?, db.counter(KEPT_UNTIL)?])
+        };
         let first = format!("SELECT 1 FROM {files} LIMIT 1");
         if self.database().read(|db| db.value::<i64>(&first, &bounds(db)?))?.is_none() {
             return Ok(());

@@ -1,0 +1,115 @@
+//! Backs a catalog up, and restores it. A backup is itself a catalog, in one SQLite file.
+//!
+//! Both copy every table from one snapshot, so coordinators may run during a backup, and a backup
+//! of either kind of database can be restored into either.
+
+use std::collections::BTreeMap;
+use std::fs::{self, File, Permissions};
+use std::os::unix::fs::PermissionsExt;
+use std::path::Path;
+
+use pivotwell_protocol::{Error, Result, SqlState};
+
+use crate::manifests::{KEPT_FROM, KEPT_UNTIL, REVISION};
+use crate::{Database, Durability, Row, Transaction, Value, migrations, values};
+
+/// Replaces the file `to`, all at once. From now on, the small files that it names are kept when
+/// they are merged, until the next backup.
+pub fn back_up(location: &str, to: &Path) -> Result<()> {
+    if !location.contains("://") {
+        fs::metadata(location).map_err(|cause| unusable(location.as_ref(), &cause))?;
+    }
+    let catalog = Database::open(location)?;
+    let set = |from: Option<u64>, until: Option<u64>| {
+        catalog.write(Durability::Now, |db| keep_files(db, from, until))
+    };
+    set(None, Some(u64::MAX))?;
+    let revision = write_backup(&catalog, to);
+    set(revision.clone().ok(), revision.clone().ok())?;
+    revision.map(drop)
+}
+
+/// `location` must have no tables, since it could be the only record of their files.
+pub fn restore(from: &Path, location: &str) -> Result<()> {
+    let scratch = tempfile::tempdir().map_err(|cause| unusable(from, &cause))?;
+    // Opening it would bring its layout up to date, and a backup is never changed.
+    let own = scratch.path().join("backup.db");
+    fs::copy(from, &own).map_err(|cause| unusable(from, &cause))?;
+    let (backup, catalog) = (Database::open(&own.to_string_lossy())?, Database::open(location)?);
+    backup.read(|source| {
+        catalog.write(Durability::Now, |target| {
+            if target.value::<i64>("SELECT id FROM tables LIMIT 1", &[])?.is_some() {
+                let message = format!("the catalog {} has tables", catalog.place());
+                return Err(Error::new(SqlState::NOT_IN_PREREQUISITE_STATE, message)
+                    .with_hint("Move it away, or restore into a new file or an empty database."));
+            }
+            copy(source, target)
+        })
+    })
+}
+
+/// Returns the revision that it has.
+fn write_backup(catalog: &Database, to: &Path) -> Result<u64> {
+    let failed = |cause| unusable(to, &cause);
+    let to = std::path::absolute(to).map_err(failed)?;
+    let folder = to.parent().unwrap_or(&to);
+    let scratch = tempfile::tempdir_in(folder).map_err(failed)?;
+    let draft = scratch.path().join("backup.db");
+    let backup = Database::open(&draft.to_string_lossy())?;
+    let revision = catalog.read(|source| {
+        let revision = source.counter(REVISION)?;
+        backup.write(Durability::Now, |target| {
+            copy(source, target)?;
+            keep_files(target, Some(revision), Some(revision)).map(|()| revision)
+        })
+    })?;
+    // The last connection to close moves the log into the file.
+    drop(backup);
+    if draft.with_extension("db-wal").exists() {
+        return Err(failed(std::io::Error::other("its log could not be folded in")));
+    }
+    // It has the users' password hashes.
+    fs::set_permissions(&draft, Permissions::from_mode(0o600))
+        .and_then(|()| File::open(&draft)?.sync_all())
+        .and_then(|()| fs::rename(&draft, &to))
+        .and_then(|()| File::open(folder)?.sync_all())
+        .map_err(failed)?;
+    Ok(revision)
+}
+
+/// With no `until`, it is the present revision.
+fn keep_files(db: &Transaction, from: Option<u64>, until: Option<u64>) -> Result<()> {
+    let until = until.map_or_else(|| db.counter(REVISION), Ok)?;
+    let settings = from.map(|from| values![KEPT_FROM, from]).into_iter();
+    let sql = "INSERT INTO counters VALUES ($1, $2) ON CONFLICT (name) DO UPDATE SET value = $2";
+    db.execute_each(sql, settings.chain([values![KEPT_UNTIL, until]])).map(drop)
+}
+
+fn copy(source: &Transaction, target: &Transaction) -> Result<()> {
+    for table in migrations::tables() {
+        target.execute(&format!("DELETE FROM {table}"), &[])?;
+        // SQLite does not say which type a NULL has, so NULLs are written into the statement.
+        let mut by_statement = BTreeMap::<String, Vec<Vec<Value>>>::new();
+        for row in source.map(&format!("SELECT * FROM {table}"), &[], |row| Ok(row.clone()))? {
+            let (places, values) = without_nulls(&row);
+            by_statement.entry(places).or_default().push(values);
+        }
+        for (places, rows) in by_statement {
+            target.execute_each(&format!("INSERT INTO {table} VALUES ({places})"), rows)?;
+        }
+    }
+    Ok(())
+}
+
+fn without_nulls(row: &Row) -> (String, Vec<Value>) {
+    let (mut places, mut values) = (Vec::new(), Vec::new());
+    for value in row.values() {
+        values.extend(Some(value).filter(|value| !value.is_null()).cloned());
+        places.push(if value.is_null() { "NULL".into() } else { format!("${}", values.len()) });
+    }
+    (places.join(", "), values)
+}
+
+fn unusable(path: &Path, cause: &std::io::Error) -> Error {
+    Error::new(SqlState::IO_ERROR, format!("cannot use {}: {cause}", path.display()))
+}
