@@ -163,6 +163,30 @@ def test_stored_files_are_plain_parquet_on_two_disks(cluster, db):
     assert duckdb.sql(f"{total} read_parquet({paths})").fetchall() == [(2 * count, 2 * depots)]
 
 
+def test_files_are_skipped_by_their_bounds_and_no_row_with_them(db):
+    columns = """value AS n, 'PW' || lpad(value::text, 7, '0') AS code, value / 100.0 AS price,
+        DATE '2024-01-01' + (value / 1000)::int AS day, nullif(value % 3, 0) AS few"""
+    rows_from = f"SELECT {columns} FROM generate_series({{}}, {{}})"
+    everything = f"({rows_from.format(1, 210_000)})"
+    db.execute(f"CREATE TABLE t AS {rows_from.format(1, 70_000)}")
+    for start in (70_001, 140_001):
+        db.execute(f"INSERT INTO t {rows_from.format(start, start + 69_999)}")
+    for condition in [
+        "n = 70000",
+        "n > 139999 OR n IS NULL",
+        "n IN (70001, 140001)",
+        "n < 0",
+        "code = 'PW0140000'",
+        "code LIKE 'PW02%'",
+        "price <= 700.01",
+        "day = '2024-03-11'",
+        "few IS NULL",
+        "few IS DISTINCT FROM 1 AND NOT n > 5",
+    ]:
+        stored, made = (f"SELECT n FROM {it} WHERE {condition}" for it in ("t", everything))
+        assert differences(db, stored, made) == 0, condition
+
+
 def test_statistics_are_kept_as_for_an_external_table(db):
     db.execute("CREATE TABLE t AS SELECT * FROM freight('depots', 1)")
     believed = "SELECT row_count, analyzed_at IS NOT NULL FROM system.tables"

@@ -1,1 +1,108 @@
+use std::time::Duration;
 
+use arrow::datatypes::{DataType, Field, Schema};
+use pivotwell_protocol::{EpochId, File, SqlState, Stored, WrittenFile};
+
+use super::*;
+use crate::testing::on_each_backend;
+use crate::{TableDefinition, back_up, restore};
+
+const EPOCH: EpochId = EpochId(u64::MAX);
+
+fn id(part: u64) -> FileId {
+    FileId { part, ..FileId::default() }
+}
+
+fn commit(catalog: &Catalog, change: Change, parts: &[u64]) -> Result<()> {
+    let files = parts.iter().map(|&part| {
+        let stored = Stored { id: id(part), checksum: u64::MAX, holders: vec![Arc::default()] };
+        let (row_groups, value_bytes) = Default::default();
+        let file = File { stored: Some(stored), ..File::default() };
+        WrittenFile { file, row_groups, value_bytes }
+    });
+    catalog.commit_write(EPOCH, &change, &files.collect::<Vec<_>>(), Clone::clone).map(drop)
+}
+
+/// A catalog with the table `t`, of the files 1 and 2.
+fn with_table(location: &str) -> (Catalog, Arc<crate::Table>) {
+    let catalog = Catalog::open(location).unwrap();
+    catalog.open_epoch(EPOCH).unwrap();
+    let schema = Arc::new(Schema::new(vec![Field::new("x", DataType::Int32, true)]));
+    let definition = TableDefinition::stored("t".into(), schema);
+    let layout = Layout { copies: 1, rules: vec![ColumnRule::default()] };
+    commit(&catalog, Change::Create { definition, layout, replace: false }, &[1, 2]).unwrap();
+    let table = catalog.existing_table("t").unwrap();
+    (catalog, table)
+}
+
+/// The files of the one table, and then all that are kept.
+fn parts(catalog: &Catalog) -> [Vec<u64>; 2] {
+    catalog.refresh().unwrap();
+    let manifests = catalog.manifests().unwrap();
+    let manifest = manifests.tables.values().next().unwrap();
+    let part = |entry: &Entry| entry.id.part;
+    [manifest.files().map(part).collect(), manifest.entries().map(part).collect()]
+}
+
+#[test]
+fn another_coordinator_sees_each_row_once_whatever_it_has_missed() {
+    on_each_backend(|location| {
+        let ((catalog, table), other) = (with_table(location), Catalog::open(location).unwrap());
+        assert_eq!(parts(&other)[0], [1, 2]);
+        let merge = |merged| Change::Merge { table: table.clone(), merged };
+        commit(&catalog, merge(vec![id(1), id(2)]), &[3]).unwrap();
+        let twice = commit(&other, merge(vec![id(3), id(2)]), &[4]).unwrap_err();
+        assert_eq!(twice.state, SqlState::SERIALIZATION_FAILURE);
+        assert_eq!(parts(&catalog), [vec![3], vec![1, 2, 3]]);
+        catalog.purge_replaced(table.id, u64::MAX).unwrap();
+        commit(&catalog, Change::Append(table), &[5]).unwrap();
+        assert_eq!(parts(&other), [[3, 5], [3, 5]]);
+    });
+}
+
+#[test]
+fn an_epoch_that_was_given_up_commits_nothing_and_a_stale_list_of_holders_is_ignored() {
+    on_each_backend(|location| {
+        let (catalog, table) = with_table(location);
+        let holders =
+            || catalog.manifests().unwrap().tables[&table.id].files().next().cloned().unwrap();
+        let changed = holders().changed;
+        for disk in [7, 8] {
+            let holders = vec![DiskId(disk)];
+            catalog
+                .relist(&[Relisting { table: table.id, file: id(1), changed, holders }])
+                .unwrap();
+        }
+        assert_eq!(holders().holders, [DiskId(7)]);
+
+        std::thread::sleep(Duration::from_millis(5));
+        catalog.close_silent_epochs(EpochId(0), Duration::ZERO).unwrap();
+        assert!(!catalog.report_activity(EPOCH, &Default::default()).unwrap());
+        assert!(commit(&catalog, Change::Append(table), &[3]).is_err());
+        assert_eq!(parts(&catalog)[0], [1, 2]);
+    });
+}
+
+#[test]
+fn a_backup_keeps_its_files_through_a_merge_and_restores_into_either_database() {
+    on_each_backend(|location| {
+        let folder = tempfile::tempdir().unwrap();
+        let (first, backup) = (folder.path().join("first.db"), folder.path().join("backup"));
+        let (catalog, table) = with_table(first.to_str().unwrap());
+        catalog.begin_query("an application", "a user", "SELECT 1").unwrap();
+        back_up(first.to_str().unwrap(), &backup).unwrap();
+        commit(&catalog, Change::Append(table.clone()), &[3]).unwrap();
+        let merged = vec![id(2), id(3)];
+        commit(&catalog, Change::Merge { table: table.clone(), merged }, &[4]).unwrap();
+        catalog.purge_replaced(table.id, u64::MAX).unwrap();
+        assert_eq!(parts(&catalog), [vec![1, 4], vec![1, 2, 4]]);
+
+        restore(&backup, location).unwrap();
+        let restored = Catalog::open(location).unwrap();
+        assert_eq!((parts(&restored)[0].clone(), restored.tables()), (vec![1, 2], vec![table]));
+        let latest = catalog.epochs().unwrap().stamp().unwrap();
+        assert!(!restored.epochs().unwrap().know(latest));
+        assert!(restore(&backup, location).is_err());
+        back_up(location, &backup).unwrap();
+    });
+}

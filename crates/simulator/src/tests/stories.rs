@@ -1,12 +1,14 @@
 //! Single races, told one step at a time to the real scheduler.
 
+use std::sync::Arc;
 use std::time::Duration;
 
-use pivotwell_planner::query::{Equality, JoinType};
+use pivotwell_planner::query::{Equality, JoinType, ListedFile, Query};
 use pivotwell_planner::{Capacity, Planner};
 use pivotwell_protocol::{
-    AttemptId, Bytes, Failure, Finished, Heartbeat, Hello, Layout, Order, Output, PivotKind,
-    QueryId, Report, Rows, Settings, Size, Task, WorkerId,
+    AttemptId, Bytes, DiskId, Failure, File, FileId, Finished, Heartbeat, Hello, Holder, Layout,
+    Mount, Order, Output, Piece, PivotKind, QueryId, Report, Rows, Settings, Size, Stored, Task,
+    WorkerId,
 };
 use pivotwell_scheduler::{Action, Event, Limits, Scheduler};
 use rand::SeedableRng;
@@ -37,7 +39,31 @@ impl Story {
         let joined = builder.join(JoinType::Left, probe, build, keys, Vec::new());
         let case =
             builder.finish(joined, Settings { divergence_threshold: 1e12, ..Settings::default() });
+        let mut story = Self::begin(case.query, case.settings);
+        while story.running[0].1.fragment.sink.layout != Layout::Result {
+            let (worker, task) = story.running.remove(0);
+            story.finish(worker, &task);
+        }
+        story
+    }
 
+    /// A scan of twelve stored files. The first two workers hold them, and the third none.
+    fn in_stored_scan() -> Self {
+        let mut random = Random::seed_from_u64(0);
+        let mut builder = Builder::new(1, &mut random);
+        let scan = builder.scan(vec![vec![Some(1); 2]], 1.0, 1);
+        let mut case = builder.finish(scan, Settings::default());
+        let file = |part: u64| {
+            let holders = vec![Arc::new(Holder { disk: DiskId(part % 2), ..Holder::default() })];
+            let stored = Stored { id: FileId { part, ..FileId::default() }, checksum: 0, holders };
+            let file = Arc::new(File { stored: Some(stored), ..File::default() });
+            ListedFile { file, row_groups: vec![(Rows(1 << 20), Bytes::mib(8))] }
+        };
+        case.query.tables[0].files = (0..12).map(file).collect();
+        Self::begin(case.query, case.settings)
+    }
+
+    fn begin(query: Query, settings: Settings) -> Self {
         let (running, released, pivots) = Default::default();
         let mut story = Self {
             scheduler: Scheduler::new(Limits::default()),
@@ -48,7 +74,7 @@ impl Story {
         };
         WORKERS.into_iter().for_each(|worker| story.hello(worker, worker));
         let capacity = Capacity { workers: 3, slots: 3, worker_memory: Bytes::mib(4096) };
-        let planner = Box::new(Planner::new(case.query, case.settings, capacity));
+        let planner = Box::new(Planner::new(query, settings, capacity));
         story.step(Event::Submitted {
             query: QUERY,
             user: String::new(),
@@ -56,10 +82,6 @@ impl Story {
             program: Default::default(),
             lasting: false,
         });
-        while story.running[0].1.fragment.sink.layout != Layout::Result {
-            let (worker, task) = story.running.remove(0);
-            story.finish(worker, &task);
-        }
         story
     }
 
@@ -90,7 +112,7 @@ impl Story {
             version: String::new(),
             slots: 1,
             memory_budget,
-            disk: Default::default(),
+            disk: Mount { id: DiskId(at.0.into()), run: 0 },
         });
         self.step(Event::Reported { worker, report });
     }
@@ -171,4 +193,30 @@ fn an_earlier_incarnation_cannot_commit() {
     story.finish(restarted, &stale);
     assert_eq!(story.released, []);
     assert!(story.running.iter().any(|running| running.0 == WorkerId(3)));
+}
+
+fn is_at_home(worker: WorkerId, task: &Task) -> bool {
+    task.slice.pieces.iter().all(|piece| {
+        let Piece::Rows(rows) = piece else { return false };
+        rows.file.stored.iter().flat_map(|it| &it.holders).any(|it| it.disk.0 == worker.0.into())
+    })
+}
+
+#[test]
+fn stored_files_are_scanned_where_they_lie_while_their_holders_keep_up() {
+    let mut story = Story::in_stored_scan();
+    while !story.running.is_empty() {
+        let (worker, task) = story.running.remove(0);
+        assert!(is_at_home(worker, &task));
+        story.finish(worker, &task);
+    }
+    assert!(story.released.len() >= 12);
+}
+
+#[test]
+fn an_idle_worker_scans_the_files_of_slow_holders() {
+    let mut story = Story::in_stored_scan();
+    assert!(story.running.iter().all(|(worker, _)| *worker != WORKERS[2]));
+    story.hear_only(&WORKERS);
+    assert!(!is_at_home(WORKERS[2], &story.take(WORKERS[2])));
 }

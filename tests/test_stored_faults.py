@@ -1,0 +1,337 @@
+"""Stored tables while workers, disks and the coordinator fail. No confirmed row may be lost."""
+
+import concurrent.futures
+import contextlib
+import os
+import shutil
+import subprocess
+from pathlib import Path
+
+import psycopg
+import pytest
+
+from harness import disks, paths
+from harness.cluster import Cluster, Node, wait_until
+
+ROWS = 3_000_000
+#: About ten files, whose every byte the digest needs.
+SERIES = f"SELECT value AS n, value * 7919 % 1000003 AS m FROM generate_series(1, {ROWS})"
+SLOW_SERIES = f"{SERIES} WHERE md5(md5(value::text)) <> ''"
+DIGEST = "SELECT count(*), sum(n), sum(m) FROM {}"
+EXPECTED = (ROWS, ROWS * (ROWS + 1) // 2, sum(n * 7919 % 1000003 for n in range(1, ROWS + 1)))
+
+
+@pytest.fixture
+def cluster(tmp_path, monkeypatch):
+    monkeypatch.setenv("PIVOTWELL_REPAIR_AFTER_SECONDS", "1")
+    with Cluster(tmp_path / "cluster", allow=[tmp_path], slots=1) as cluster:
+        yield cluster
+
+
+@pytest.fixture
+def loaded(cluster):
+    run(cluster, f"CREATE TABLE t AS {SERIES}")
+    disks.wait_until_whole(cluster)
+    return cluster
+
+
+def run(cluster: Cluster, sql: str) -> list[tuple]:
+    with cluster.connect() as connection:
+        cursor = connection.execute(sql)
+        return cursor.fetchall() if cursor.description else []
+
+
+def error_of(cluster: Cluster, sql: str) -> psycopg.errors.Diagnostic:
+    with pytest.raises(psycopg.Error) as raised:
+        run(cluster, sql)
+    return raised.value.diag
+
+
+def check(cluster: Cluster, table: str = "t", times: int = 1) -> None:
+    assert run(cluster, DIGEST.format(table)) == [tuple(times * it for it in EXPECTED)]
+
+
+def revive(cluster: Cluster, node: Node, **options) -> None:
+    if node.alive:
+        node.kill()
+    if node.role == "worker":
+        wait_until(lambda: node.name not in disks.worker_states(cluster), "it to be missed")
+    cluster.restart(node, **options)
+    living = {worker.name for worker in cluster.workers if worker.alive}
+
+    def all_are_active() -> bool:
+        with contextlib.suppress(psycopg.OperationalError):
+            states = disks.worker_states(cluster)
+            return all(states.get(name) == "active" for name in living)
+
+    wait_until(all_are_active, f"{node.name} to be back")
+
+
+@contextlib.contextmanager
+def in_mid_write(cluster: Cluster, sql: str):
+    """Runs the block once the statement has made a file, and before it has ended."""
+    before = len(disks.copy_counts(cluster.workers))
+    with concurrent.futures.ThreadPoolExecutor() as pool:
+        writing = pool.submit(run, cluster, f"SET pivotwell.pivot_chaos = 3; {sql}")
+        wait_until(lambda: len(disks.copy_counts(cluster.workers)) > before + 1, "a first file")
+        assert not writing.done(), "the write was already over"
+        yield writing
+
+
+def fullest(cluster: Cluster) -> Node:
+    return max(cluster.workers, key=lambda worker: len(disks.copies_on(worker)))
+
+
+def holders_of(cluster: Cluster, copy: Path) -> list[Node]:
+    return [node for node in cluster.workers if (node.dir / "tables" / copy.name).exists()]
+
+
+def flip_a_bit(path: Path) -> None:
+    """As a failing disk would: the file's size and time stay as they are."""
+    before = path.stat()
+    with path.open("r+b") as file:
+        file.seek(before.st_size // 2)
+        byte = file.read(1)[0]
+        file.seek(before.st_size // 2)
+        file.write(bytes([byte ^ 1]))
+    os.utime(path, ns=(before.st_atime_ns, before.st_mtime_ns))
+
+
+def test_workers_are_lost_one_after_another_and_repair_keeps_up(loaded):
+    for _ in range(2):
+        victim = max(
+            (worker for worker in loaded.workers if worker.alive),
+            key=lambda worker: len(disks.copies_on(worker)),
+        )
+        victim.kill()
+        wait_until(
+            lambda: run(loaded, "SELECT files_under_replicated FROM system.tables") != [(0,)],
+            "the loss to show",
+        )
+        check(loaded)
+        disks.wait_until_whole(loaded)
+    next(worker for worker in loaded.workers if worker.alive).kill()
+    check(loaded)
+    assert error_of(loaded, "INSERT INTO t VALUES (0, 0)").sqlstate == "53000"
+    for worker in loaded.workers:
+        revive(loaded, worker)
+    disks.wait_until_whole(loaded)
+    check(loaded)
+
+
+def test_a_scan_and_a_write_go_round_a_paused_holder(loaded):
+    worker = fullest(loaded)
+    worker.pause()
+    check(loaded)
+    run(loaded, "INSERT INTO t SELECT * FROM t")
+    check(loaded, times=2)
+    worker.resume()
+    disks.wait_until_whole(loaded)
+    check(loaded, times=2)
+
+
+@pytest.mark.parametrize("fault", ["kill", "pause", "empty"])
+def test_a_write_that_meets_a_fault_is_whole_and_has_all_its_copies(cluster, fault):
+    with in_mid_write(cluster, f"CREATE TABLE t AS {SLOW_SERIES}") as writing:
+        victim = fullest(cluster)
+        if fault == "empty":
+            cluster.restart(victim, empty_disk=True)
+        else:
+            getattr(victim, fault)()
+        writing.result()
+    # It was confirmed, so it must stand the loss of one more worker at once.
+    next(worker for worker in cluster.workers if worker is not victim).kill()
+    check(cluster)
+    if fault == "pause":
+        victim.resume()
+    disks.wait_until_whole(cluster)
+    check(cluster)
+
+
+def test_the_coordinator_dies_in_mid_write(loaded):
+    files = disks.copy_counts(loaded.workers)
+    with in_mid_write(loaded, f"INSERT INTO t {SLOW_SERIES}") as writing:
+        loaded.coordinator.kill()
+        assert isinstance(writing.exception(), psycopg.OperationalError)
+    revive(loaded, loaded.coordinator)
+    check(loaded)
+    wait_until(lambda: disks.copy_counts(loaded.workers) == files, "the orphans to go", 40)
+    check(loaded)
+
+
+def test_an_emptied_disk_and_a_rolled_back_one_are_refilled(loaded, tmp_path):
+    run(loaded, f"CREATE TABLE doomed AS {SERIES}")
+    worker = fullest(loaded)
+    shutil.copytree(worker.dir / "tables", tmp_path / "earlier")
+    run(loaded, "DROP TABLE doomed; INSERT INTO t SELECT * FROM t")
+    disks.wait_until_whole(loaded)
+
+    worker.kill()
+    shutil.rmtree(worker.dir / "tables")
+    shutil.copytree(tmp_path / "earlier", worker.dir / "tables")
+    revive(loaded, worker)
+    check(loaded, times=2)
+    disks.wait_until_whole(loaded)
+
+    revive(loaded, fullest(loaded), empty_disk=True)
+    check(loaded, times=2)
+    disks.wait_until_whole(loaded)
+
+    shutil.rmtree(fullest(loaded).dir / "tables")
+    check(loaded, times=2)
+    disks.wait_until_whole(loaded)
+
+
+@pytest.mark.parametrize("scanned", [True, False])
+def test_damaged_copies_are_never_read_and_are_replaced(loaded, scanned):
+    copies = disks.copies_on(fullest(loaded))
+    good = {path.name: path.read_bytes() for path in copies}
+    flip_a_bit(copies[0])
+    os.truncate(copies[1], copies[1].stat().st_size // 2)
+    for path in copies[2:]:
+        flip_a_bit(path)
+    if scanned:
+        check(loaded)
+
+    def all_are_good() -> bool:
+        found = [path for worker in loaded.workers for path in disks.copies_on(worker)]
+        with contextlib.suppress(FileNotFoundError):
+            return all(path.read_bytes() == good[path.name] for path in found if path.name in good)
+
+    wait_until(all_are_good, "the damaged copies to be replaced", 45)
+    disks.wait_until_whole(loaded)
+    check(loaded)
+
+
+def test_a_file_with_no_good_copy_is_named(loaded):
+    copy = disks.copies_on(fullest(loaded))[0]
+    holders, good = holders_of(loaded, copy), copy.read_bytes()
+    for holder in holders:
+        flip_a_bit(holder.dir / "tables" / copy.name)
+    error = error_of(loaded, DIGEST.format("t"))
+    assert (error.sqlstate, f"t/{copy.name}" in error.message_primary) == ("XX001", True)
+    assert holders_of(loaded, copy) == holders, "a damaged copy is better than none"
+    copy.write_bytes(good)
+    wait_until(
+        lambda: all(
+            (it.dir / "tables" / copy.name).read_bytes() == good for it in holders_of(loaded, copy)
+        ),
+        "the restored copy to be taken up",
+    )
+    disks.wait_until_whole(loaded)
+    check(loaded)
+
+
+def test_a_file_with_no_reachable_copy_is_named(loaded):
+    copy = disks.copies_on(fullest(loaded))[0]
+    holders = holders_of(loaded, copy)
+    for holder in holders:
+        holder.kill()
+    others = disks.copy_counts([worker for worker in loaded.workers if worker.alive])
+    lost = set(disks.copy_counts(holders)) - set(others)
+    error = error_of(loaded, DIGEST.format("t"))
+    assert error.sqlstate == "58030"
+    assert any(f"t/{name}" in error.message_primary for name in lost)
+    assert all(holder.name in error.message_detail for holder in holders)
+    assert run(loaded, "SELECT count(*) FROM t WHERE n < 0") == [(0,)], "no file had to be opened"
+    revive(loaded, holders[0])
+    check(loaded)
+
+
+def test_a_full_disk_fails_the_write_and_changes_nothing(tmp_path):
+    with Cluster(tmp_path / "cluster", workers=2, disk="24MiB") as cluster:
+        run(cluster, f"CREATE TABLE t AS {SERIES} WHERE value <= 1000")
+        files = disks.copy_counts(cluster.workers)
+        error = error_of(cluster, f"INSERT INTO t {SERIES} UNION ALL {SERIES}")
+        assert (error.sqlstate, "disk is full" in error.message_primary) == ("53100", True)
+        assert run(cluster, "SELECT count(*) FROM t") == [(1000,)]
+        wait_until(lambda: disks.copy_counts(cluster.workers) == files, "the room to come back")
+        run(cluster, "INSERT INTO t SELECT * FROM t")
+
+
+def test_a_retired_worker_holds_nothing_and_a_new_one_takes_its_share(loaded):
+    run(loaded, "INSERT INTO t SELECT * FROM t")
+    worker = fullest(loaded)
+    run(loaded, f"ALTER WORKER '{worker.name}' RETIRE")
+    run(loaded, "INSERT INTO t SELECT * FROM t")
+    wait_until(lambda: disks.worker_states(loaded)[worker.name] == "retired", "it to retire")
+    worker.kill()
+    assert run(loaded, "SELECT files_under_replicated FROM system.tables") == [(0,)]
+    check(loaded, times=4)
+
+    second, third, _ = (other.name for other in loaded.workers if other is not worker)
+    run(loaded, f"ALTER WORKER '{second}' RETIRE")
+    assert error_of(loaded, f"ALTER WORKER '{third}' RETIRE").sqlstate == "53000"
+    run(loaded, f"ALTER WORKER '{second}' RESUME")
+
+    revive(loaded, worker, empty_disk=True)
+    shares = "SELECT min(stored_bytes) > 0.7 * avg(stored_bytes) FROM system.workers"
+    while run(loaded, shares) != [(True,)]:
+        check(loaded, times=4)
+    disks.wait_until_whole(loaded)
+    check(loaded, times=4)
+
+
+def catalog_command(cluster: Cluster, verb: str, *flags) -> None:
+    command = [paths.PROGRAM, verb, "--catalog", cluster.folder / "catalog.db", *flags]
+    subprocess.run(command, check=True)
+
+
+def move_catalog(source: Path, target: Path) -> None:
+    target.mkdir(exist_ok=True)
+    for path in source.glob("catalog.db*"):
+        path.rename(target / path.name)
+
+
+@pytest.mark.parametrize("catalog", ["empty", "old"])
+def test_a_wrong_catalog_serves_nothing_and_deletes_nothing(loaded, tmp_path, catalog):
+    catalog_command(loaded, "backup", "--to", tmp_path / "backup.db")
+    run(loaded, f"INSERT INTO t SELECT * FROM t; CREATE TABLE later AS {SERIES}")
+    disks.wait_until_whole(loaded)
+    files = disks.copy_counts(loaded.workers)
+    loaded.stop()
+    move_catalog(loaded.folder, tmp_path / "latest")
+    if catalog == "old":
+        catalog_command(loaded, "restore", "--from", tmp_path / "backup.db")
+    loaded.start()
+    assert set(disks.worker_states(loaded).values()) == {"ahead of the catalog"}
+    assert error_of(loaded, "CREATE TABLE u AS SELECT 1").sqlstate == "55000"
+    for sql in [DIGEST.format("t"), "DROP TABLE t"]:
+        assert error_of(loaded, sql).sqlstate == {"old": "55000", "empty": "42P01"}[catalog]
+    # Longer than an orphan of a dead coordinator lasts.
+    with pytest.raises(TimeoutError):
+        wait_until(lambda: disks.copy_counts(loaded.workers) != files, "a deletion", 13)
+    loaded.stop()
+    move_catalog(loaded.folder, tmp_path / "wrong")
+    move_catalog(tmp_path / "latest", loaded.folder)
+    loaded.start()
+    check(loaded, times=2)
+    check(loaded, "later")
+
+
+def test_a_backup_is_restored_and_what_came_after_it_is_set_aside(loaded, tmp_path):
+    run(loaded, "CREATE TABLE small (n INT)")
+    for n in range(5):
+        run(loaded, f"INSERT INTO small VALUES ({n})")
+    catalog_command(loaded, "backup", "--to", tmp_path / "backup.db")
+    for n in range(5, 10):
+        run(loaded, f"INSERT INTO small VALUES ({n})")
+    few_files = "SELECT files < 5 FROM system.tables WHERE name = 'small'"
+    wait_until(lambda: run(loaded, few_files) == [(True,)], "the small files to be merged")
+    before = set(disks.copy_counts(loaded.workers))
+    run(loaded, f"CREATE TABLE later AS {SERIES}")
+    later = set(disks.copy_counts(loaded.workers)) - before
+
+    loaded.stop()
+    move_catalog(loaded.folder, tmp_path / "lost")
+    catalog_command(loaded, "restore", "--from", tmp_path / "backup.db")
+    loaded.start()
+    run(loaded, "ALTER SYSTEM ACCEPT CATALOG")
+    assert set(disks.worker_states(loaded).values()) == {"active"}
+    check(loaded)
+    assert run(loaded, "SELECT n FROM small ORDER BY n") == [(n,) for n in range(5)]
+    run(loaded, "INSERT INTO t SELECT * FROM t")
+    disks.wait_until_whole(loaded)
+    assert later <= {path.name for path in loaded.folder.glob("*/tables/set-aside/*")}
+    revive(loaded, loaded.coordinator)
+    check(loaded, times=2)
