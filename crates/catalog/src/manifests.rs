@@ -13,7 +13,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use pivotwell_protocol::{Bytes, DiskId, Error, FileId, Holder, Result, Rows};
+use pivotwell_protocol::{Bytes, DiskId, Error, FileId, Holder, Result, Rows, Zone};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -74,6 +74,7 @@ pub struct Description {
     pub checksum: u64,
     /// The rows of each row group, and its uncompressed size.
     pub row_groups: Vec<(Rows, Bytes)>,
+    pub zones: Arc<[Zone]>,
 }
 
 #[derive(Clone, Debug)]

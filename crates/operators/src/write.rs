@@ -70,13 +70,13 @@ pub async fn write_files(
         if writer.bytes_written() < LARGEST_FILE_BYTES {
             open = Some(writer);
         } else {
-            written.push(finish(writer, &reservation).await?);
+            written.push(finish(writer, &schema, &reservation).await?);
         }
         pace.tick().await;
     }
     drop(batches);
     if let Some(writer) = open {
-        written.push(finish(writer, &reservation).await?);
+        written.push(finish(writer, &schema, &reservation).await?);
     }
     let encoded = written.iter().map(postcard::to_stdvec).collect::<Result<Vec<_>, _>>();
     let encoded = encoded.map_err(|cause| DataFusionError::Internal(cause.to_string()))?;
@@ -158,7 +158,11 @@ fn append(writer: &mut Writer, batch: &RecordBatch, reservation: &MemoryReservat
     Ok(())
 }
 
-async fn finish(mut writer: Writer, reservation: &MemoryReservation) -> Result<WrittenFile> {
+async fn finish(
+    mut writer: Writer,
+    schema: &SchemaRef,
+    reservation: &MemoryReservation,
+) -> Result<WrittenFile> {
     let footer = writer.finish().map_err(failed)?;
     writer.sync().map_err(|cause| failed(cause.into()))?;
     let draft = writer.inner_mut().0.take();
@@ -169,7 +173,8 @@ async fn finish(mut writer: Writer, reservation: &MemoryReservation) -> Result<W
     let row_groups =
         row_groups.map(|it| (Rows(it.num_rows() as u64), Bytes(it.total_byte_size() as u64)));
     let (row_groups, value_bytes) = (row_groups.collect(), value_bytes(&footer));
-    Ok(WrittenFile { file: draft.publish().await?, row_groups, value_bytes })
+    let zones = crate::zones::of_footer(&footer, schema).into();
+    Ok(WrittenFile { file: draft.publish().await?, row_groups, zones, value_bytes })
 }
 
 fn failed(error: ParquetError) -> DataFusionError {

@@ -12,7 +12,7 @@ use std::sync::Arc;
 use derive_more::Display;
 use serde::{Deserialize, Serialize};
 
-use crate::{Bytes, Error, File, Rows};
+use crate::{Bytes, Error, File, Rows, Zone};
 
 /// A worker's folder of stored files. It is drawn at random when the folder is made, so a worker
 /// whose disk was emptied has a new one.
@@ -99,6 +99,7 @@ pub struct WrittenFile {
     pub file: File,
     /// The rows of each row group, and its uncompressed size.
     pub row_groups: Vec<(Rows, Bytes)>,
+    pub zones: Arc<[Zone]>,
     /// For each column, the bytes of its values once decoded.
     pub value_bytes: Vec<Bytes>,
 }

@@ -165,13 +165,16 @@ pub(super) fn stamp(db: &Transaction, epoch: EpochId) -> Result<Stamp> {
 }
 
 fn add(db: &Transaction, table: i64, revision: u64, files: &[WrittenFile]) -> Result<()> {
-    let rows = files.iter().enumerate().map(|(ordinal, WrittenFile { file, row_groups, .. })| {
-        let stored = file.stored.as_ref().ok_or_else(|| Error::internal("a file is not stored"))?;
-        let (size, checksum, row_groups) = (file.size, stored.checksum, row_groups.clone());
-        let description = encode(&Description { size, checksum, row_groups })?;
-        let holders = encode(&stored.holders.iter().map(|it| it.disk).collect::<Vec<_>>())?;
-        Ok(values![stored.id.to_string(), table, revision, ordinal, holders, description])
-    });
+    let rows =
+        files.iter().enumerate().map(|(ordinal, WrittenFile { file, row_groups, zones, .. })| {
+            let stored =
+                file.stored.as_ref().ok_or_else(|| Error::internal("a file is not stored"))?;
+            let (size, checksum, row_groups) = (file.size, stored.checksum, row_groups.clone());
+            let description =
+                encode(&Description { size, checksum, row_groups, zones: zones.clone() })?;
+            let holders = encode(&stored.holders.iter().map(|it| it.disk).collect::<Vec<_>>())?;
+            Ok(values![stored.id.to_string(), table, revision, ordinal, holders, description])
+        });
     let sql = "INSERT INTO stored_files VALUES ($1, $2, $3, $4, $3, NULL, $5, $6)";
     db.execute_each(sql, rows.collect::<Result<Vec<_>>>()?).map(drop)
 }

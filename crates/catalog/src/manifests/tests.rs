@@ -16,9 +16,9 @@ fn id(part: u64) -> FileId {
 fn commit(catalog: &Catalog, change: Change, parts: &[u64]) -> Result<()> {
     let files = parts.iter().map(|&part| {
         let stored = Stored { id: id(part), checksum: u64::MAX, holders: vec![Arc::default()] };
-        let (row_groups, value_bytes) = Default::default();
+        let (row_groups, zones, value_bytes) = Default::default();
         let file = File { stored: Some(stored), ..File::default() };
-        WrittenFile { file, row_groups, value_bytes }
+        WrittenFile { file, row_groups, zones, value_bytes }
     });
     catalog.commit_write(EPOCH, &change, &files.collect::<Vec<_>>(), Clone::clone).map(drop)
 }

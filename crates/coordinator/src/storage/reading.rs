@@ -144,7 +144,7 @@ fn list(table: &str, manifest: &Manifest, all: &Manifests, roster: &Roster) -> V
         ListedFile {
             file: Arc::new(file),
             row_groups: entry.description.row_groups.clone(),
-            zones: Arc::default(),
+            zones: entry.description.zones.clone(),
         }
     });
     listed.collect()

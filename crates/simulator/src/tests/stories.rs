@@ -57,7 +57,11 @@ impl Story {
             let holders = vec![Arc::new(Holder { disk: DiskId(part % 2), ..Holder::default() })];
             let stored = Stored { id: FileId { part, ..FileId::default() }, checksum: 0, holders };
             let file = Arc::new(File { stored: Some(stored), ..File::default() });
-            ListedFile { file, row_groups: vec![(Rows(1 << 20), Bytes::mib(8))] }
+            ListedFile {
+                file,
+                row_groups: vec![(Rows(1 << 20), Bytes::mib(8))],
+                zones: Arc::default(),
+            }
         };
         case.query.tables[0].files = (0..12).map(file).collect();
         Self::begin(case.query, case.settings)
