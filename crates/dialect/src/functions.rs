@@ -2,15 +2,19 @@
 //! PostgreSQL that DataFusion lacks or defines otherwise.
 
 mod conversion;
+mod json;
 mod numeric;
+mod pattern;
+mod picture;
 mod template;
+mod text;
 mod time;
 
 use std::hash::{Hash, Hasher};
 use std::sync::{Arc, LazyLock};
 
-use datafusion::arrow::array::{ArrayRef, AsArray};
-use datafusion::arrow::compute::max;
+use datafusion::arrow::array::{Array, ArrayRef, AsArray, UInt64Array};
+use datafusion::arrow::compute::{max, partition, take};
 use datafusion::arrow::datatypes::{DataType, Int64Type};
 use datafusion::common::{Result, ScalarValue, plan_err};
 use datafusion::logical_expr::{
@@ -20,19 +24,23 @@ use datafusion::logical_expr::{
 use pivotwell_protocol::{Error, SqlState};
 
 pub use self::conversion::{
-    FLOAT_TO_DECIMAL, ROUND_TO_BIGINT, TO_NUMERIC, TO_TEXT, prints_differently,
+    FLOAT_TO_DECIMAL, ROUND_TO_BIGINT, TO_BYTEA, TO_NUMERIC, TO_TEXT, prints_differently,
+    read_bytea,
 };
 pub use self::numeric::{
     ADD, DIVIDE, MULTIPLY, ONE_NAN, QUOTIENT_SCALE, REMAINDER, SUBTRACT, scaled_quotient,
 };
+pub use self::pattern::{LIKE_PATTERN, SIMILAR_PATTERN};
+pub use self::text::quote_name;
 pub use self::time::{INTERVAL_SPAN, JUSTIFY_HOURS, SCALE_INTERVAL};
 use crate::error::raise;
 
 type Function = LazyLock<Arc<ScalarUDF>>;
 
 pub fn all() -> Vec<Arc<ScalarUDF>> {
-    let own = [&SINGLE_VALUE, &ROW, &NAMED_CAST].into_iter();
+    let own = [&SINGLE_VALUE, &ROW, &NAMED_CAST, &MOST_FREQUENT].into_iter();
     let all = own.chain(numeric::ALL).chain(conversion::ALL).chain(time::ALL).chain(template::ALL);
+    let all = all.chain(text::ALL).chain(json::ALL).chain(picture::ALL).chain(pattern::ALL);
     all.map(|function| Arc::clone(function)).collect()
 }
 
@@ -85,6 +93,24 @@ pub static ROW: Function = LazyLock::new(|| {
 /// `__cast(value, type)` is `value`. It shows a cast in the name of a column, until typing.
 pub static NAMED_CAST: Function = LazyLock::new(|| {
     define("__cast", as_given, |types| Ok(types[0].clone()), |args, _| Ok(args[0].clone()))
+});
+
+/// The value of a sorted list that repeats most, and of several such the first.
+static MOST_FREQUENT: Function = LazyLock::new(|| {
+    let returns = |types: &[DataType]| match &types[0] {
+        DataType::List(item) => Ok(item.data_type().clone()),
+        _ => plan_err!("no function matches the arguments of mode"),
+    };
+    define("most_frequent", as_given, returns, |args, _| {
+        let lists = args[0].as_list::<i32>();
+        let positions = lists.iter().zip(lists.offsets().iter()).map(|(values, start)| {
+            let Some(values) = values.filter(|values| !values.is_empty()) else { return Ok(None) };
+            let runs = partition(&[values])?.ranges();
+            let longest = runs.into_iter().rev().max_by_key(|run| run.len());
+            Ok(longest.map(|run| *start as u64 + run.start as u64))
+        });
+        Ok(take(lists.values(), &positions.collect::<Result<UInt64Array>>()?, None)?)
+    })
 });
 
 /// The types that the arguments are cast to, or `None` if the function does not take such.

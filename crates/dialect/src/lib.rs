@@ -3,7 +3,7 @@
 //!
 //! | Step         | Modules, in order                                         | Yields              |
 //! |--------------|-----------------------------------------------------------|---------------------|
-//! | [`parse`]    | `parse`, `limits`                                         | statements          |
+//! | [`parse`]    | `tokens`, `parse`, `limits`                               | statements          |
 //! | [`plan`]     | `syntax`, DataFusion's SQL planner, `with`                | the plan as written |
 //! | [`optimize`] | `typing`, `subquery`, `simplify`, `pushdown`, `grouping`  | a plan to lower     |
 //!
@@ -11,6 +11,7 @@
 
 mod aggregates;
 mod algebra;
+mod empty;
 mod error;
 mod functions;
 mod grouping;
@@ -27,15 +28,22 @@ mod subquery;
 mod syntax;
 #[cfg(test)]
 mod tests;
+mod tokens;
 mod typing;
+mod views;
 mod with;
 
 pub use aggregates::is_exact_aggregate;
+pub use empty::assume_empty;
 pub use error::to_error;
-pub use functions::operator_of;
-pub use names::column_names;
+pub use functions::{operator_of, quote_name, read_bytea};
+pub use limits::supervised;
+pub use names::{column_names, of_item as item_name};
 pub use optimize::optimize;
-pub use parse::{parse, tokenize};
+pub use parse::parse;
 pub use plan::plan;
 pub use session::{CATALOG, SCHEMA, session_state};
+pub use syntax::{array_items, call, macro_names};
+pub use tokens::tokenize;
+pub use views::{expand_views, table_name};
 pub use with::computed_once;

@@ -1,18 +1,71 @@
 //! Bounds on a statement's size, so that no text can exhaust a stack or plan for ever.
 
+use std::cell::RefCell;
 use std::collections::HashMap;
 use std::ops::ControlFlow;
 
-use datafusion::sql::sqlparser::ast::{
-    Expr, Query, SetExpr, Statement, TableFactor, Visit, Visitor,
-};
+use datafusion::sql::sqlparser::ast::{Expr, Query, SetExpr, TableFactor, Visit, Visitor};
 use pivotwell_protocol::{Error, Result, SqlState};
 
 /// Of expressions and queries within each other. Chains of `AND` and `OR` are balanced first.
 pub const DEEPEST_NESTING: usize = 128;
 /// Of tables and `SELECT`s, counting those of a `WITH` query once for each use.
 const MOST_RELATIONS: usize = 2_000;
+/// Of the text. Its tokens and its tree take up to some hundred times as much.
+const MOST_BYTES: usize = 4 << 20;
 const STACK_BYTES: usize = 64 << 20;
+
+type Supervisor = Box<dyn FnMut() -> Result<()>>;
+
+thread_local! {
+    static SUPERVISOR: RefCell<Option<Supervisor>> = const { RefCell::new(None) };
+}
+
+/// Runs `work`, during which every pass on this thread asks `supervisor` often whether it may go
+/// on. A statement within all the limits can still double at each level of its nesting.
+pub fn supervised<T>(
+    supervisor: impl FnMut() -> Result<()> + 'static,
+    work: impl FnOnce() -> T,
+) -> T {
+    struct Restore(Option<Supervisor>);
+
+    impl Drop for Restore {
+        fn drop(&mut self) {
+            SUPERVISOR.set(self.0.take());
+        }
+    }
+
+    let _restore = Restore(SUPERVISOR.replace(Some(Box::new(supervisor))));
+    work()
+}
+
+pub fn checkpoint() -> Result<()> {
+    SUPERVISOR.with_borrow_mut(|supervisor| supervisor.as_mut().map_or(Ok(()), |ask| ask()))
+}
+
+/// A [`checkpoint`], for the passes that fail with DataFusion's errors.
+pub fn go_on() -> datafusion::common::Result<()> {
+    checkpoint().map_err(crate::error::raise)
+}
+
+pub fn check_length(sql: &str) -> Result<()> {
+    if sql.len() <= MOST_BYTES {
+        return Ok(());
+    }
+    Err(Error::new(SqlState::STATEMENT_TOO_COMPLEX, "statement is too long").with_hint(format!(
+        "It can have {} MiB. Put long lists of values in a table.",
+        MOST_BYTES >> 20
+    )))
+}
+
+/// For a statement in which so many views have been expanded, the last at this depth.
+pub fn check_views(expanded: usize, depth: usize) -> Result<()> {
+    match (expanded > MOST_RELATIONS, depth > DEEPEST_NESTING) {
+        (true, _) => Err(too_large()),
+        (_, true) => Err(too_deep()),
+        _ => Ok(()),
+    }
+}
 
 /// Runs `work` on a stack that holds any statement within the limits.
 pub fn with_deep_stack<T>(work: impl FnOnce() -> T) -> T {
@@ -36,7 +89,7 @@ fn too_large() -> Error {
     ))
 }
 
-pub fn check(statement: &Statement) -> Result<()> {
+pub fn check(statement: &impl Visit) -> Result<()> {
     statement.visit(&mut Measure::default()).break_value().map_or(Ok(()), Err)
 }
 

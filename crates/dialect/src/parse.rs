@@ -11,16 +11,14 @@ use datafusion::sql::parser::{DFParserBuilder, Statement};
 use datafusion::sql::sqlparser::ast::{
     self, BinaryOperator, Expr, UnaryOperator, Value, VisitMut, VisitorMut,
 };
-use datafusion::sql::sqlparser::dialect::GenericDialect;
-use datafusion::sql::sqlparser::keywords::Keyword;
-use datafusion::sql::sqlparser::parser::ParserError;
-use datafusion::sql::sqlparser::tokenizer::{Location, Span, Token, TokenWithSpan, Tokenizer};
+use datafusion::sql::sqlparser::tokenizer::TokenWithSpan;
 use pivotwell_protocol::{Error, Result};
 
 use crate::algebra::balanced;
 use crate::error::position;
 use crate::limits::{self, DEEPEST_NESTING};
 use crate::to_error;
+use crate::tokens::{respell, tokenize};
 
 /// Parses any number of statements, separated by semicolons.
 pub fn parse(sql: &str) -> Result<Vec<Statement>> {
@@ -31,57 +29,23 @@ pub fn parse(sql: &str) -> Result<Vec<Statement>> {
     })
 }
 
-fn parse_tokens(mut tokens: Vec<TokenWithSpan>) -> Result<Vec<Statement>> {
-    free_names(&mut tokens);
-    let parser = DFParserBuilder::new(tokens).with_recursion_limit(DEEPEST_NESTING).build();
+/// For a text that the client did not send, so that no error points into it.
+pub fn parse_unlocated(sql: &str) -> Result<Vec<Statement>> {
+    let tokens = tokenize(sql)?.into_iter().map(|located| TokenWithSpan::wrap(located.token));
+    limits::with_stack_for(sql.len(), || parse_tokens(tokens.collect()))
+}
+
+fn parse_tokens(tokens: Vec<TokenWithSpan>) -> Result<Vec<Statement>> {
+    let parser =
+        DFParserBuilder::new(respell(tokens)?).with_recursion_limit(DEEPEST_NESTING).build();
     let mut statements =
         parser.and_then(|mut parser| parser.parse_statements()).map_err(to_error)?;
     for statement in statements.iter_mut().filter_map(standard_part) {
         let _ = statement.visit(&mut Precedence);
         let _ = statement.visit(&mut Balance);
-        limits::check(statement)?;
+        limits::check(&*statement)?;
     }
     Ok(statements.into())
-}
-
-/// Each token is located on line 1, in the column that counts all characters up to it.
-pub fn tokenize(sql: &str) -> Result<Vec<TokenWithSpan>> {
-    let ends = sql.chars().zip(1..).filter(|(character, _)| *character == '\n');
-    let before_line: Vec<u64> = [0, 0].into_iter().chain(ends.map(|(_, count)| count)).collect();
-    let flat = |at: Location| {
-        Location::new(1, before_line.get(at.line as usize).map_or(0, |before| before + at.column))
-    };
-    let tokens = Tokenizer::new(&GenericDialect, sql).tokenize_with_location();
-    let mut tokens = tokens.map_err(|mut error| {
-        error.location = flat(error.location);
-        to_error(ParserError::from(error).into())
-    })?;
-    for token in &mut tokens {
-        token.span = Span::new(flat(token.span.start), flat(token.span.end));
-    }
-    Ok(tokens)
-}
-
-/// Within a query, the words that only other systems reserve are names.
-fn free_names(tokens: &mut [TokenWithSpan]) {
-    use Keyword::*;
-    let mut in_query = false;
-    for token in tokens {
-        match &mut token.token {
-            Token::SemiColon => in_query = false,
-            Token::Word(word) => match word.keyword {
-                SELECT => in_query = true,
-                CLUSTER | CONNECT | DISTRIBUTE | GLOBAL | OPEN | OUTPUT | PREWHERE | SAMPLE
-                | SETTINGS | SORT | START | TOP | VIEW
-                    if in_query =>
-                {
-                    word.keyword = NoKeyword;
-                }
-                _ => {}
-            },
-            _ => {}
-        }
-    }
 }
 
 /// The part of a statement that is not an extension of DataFusion's.

@@ -51,6 +51,12 @@ pub fn session_state() -> SessionState {
     state
 }
 
+pub fn is_aggregate(name: &str) -> bool {
+    TEMPLATE.aggregate_functions().contains_key(name)
+        || matches!(name, "any_value" | "every" | "mode" | "percentile_disc" | "variance")
+        || name.ends_with("_agg")
+}
+
 fn config() -> SessionConfig {
     let mut config = SessionConfig::new().with_default_catalog_and_schema(CATALOG, SCHEMA);
     let options = config.options_mut();

@@ -3,6 +3,7 @@
 mod exprs;
 mod grouping_sets;
 mod hooks;
+mod macros;
 mod pattern;
 mod select_list;
 mod tables;
@@ -19,29 +20,33 @@ use datafusion::sql::sqlparser::ast::{
 };
 use pivotwell_protocol::{Error, Result, SqlState};
 
+pub use self::exprs::call;
 pub use self::hooks::Hooks;
+pub use self::macros::{array_items, macro_names};
 pub use self::tables::{reads_table_as_struct, rename_tables};
 pub use self::using::is_using_marker;
-pub use self::with_names::name_with_queries;
+pub use self::with_names::{name_with_queries, name_with_queries_in};
 
 /// How columns are named in the plan.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Naming {
     /// Only the names that are known to clash carry their position.
     Plain,
-    /// The outermost select list is numbered, casts show in names, and a function's one column is
-    /// named by its alias.
+    /// The outermost select list is numbered, casts show in names, and a series' one column is
+    /// always named by its alias.
     Numbered,
 }
 
 pub fn rewrite(statement: &mut Statement, naming: Naming) -> Result<()> {
     let Some(statement) = crate::parse::standard_part(statement) else { return Ok(()) };
-    let mut rewriter = Rewriter { naming, depth: 0, aliases_given: 0 };
+    let value_is_wanted = naming == Naming::Plain && tables::mentions_value(&*statement);
+    let mut rewriter = Rewriter { naming, value_is_wanted, depth: 0, aliases_given: 0 };
     statement.visit(&mut rewriter).break_value().map_or(Ok(()), Err)
 }
 
 struct Rewriter {
     naming: Naming,
+    value_is_wanted: bool,
     /// How many queries enclose the node at hand.
     depth: usize,
     aliases_given: usize,
@@ -77,11 +82,13 @@ impl VisitorMut for Rewriter {
         flow(windows::inherit_in_select(select))
     }
 
-    fn post_visit_table_factor(&mut self, table: &mut TableFactor) -> ControlFlow<Error> {
+    fn pre_visit_table_factor(&mut self, table: &mut TableFactor) -> ControlFlow<Error> {
         tables::as_unnest(table);
-        if self.naming == Naming::Numbered {
-            tables::name_only_column(table);
-        }
+        ControlFlow::Continue(())
+    }
+
+    fn post_visit_table_factor(&mut self, table: &mut TableFactor) -> ControlFlow<Error> {
+        tables::name_only_column(table, self.value_is_wanted);
         match table {
             // Unqualified columns would clash with any other table's of the same name.
             TableFactor::Derived { alias: missing @ None, .. } => {
@@ -98,7 +105,12 @@ impl VisitorMut for Rewriter {
         ControlFlow::Continue(())
     }
 
+    fn pre_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<Error> {
+        flow(macros::expand(expr))
+    }
+
     fn post_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<Error> {
+        flow(crate::limits::checkpoint())?;
         flow(exprs::respell(expr))?;
         if self.naming == Naming::Numbered {
             exprs::show_cast(expr);

@@ -7,6 +7,7 @@
 mod arithmetic;
 mod expr;
 mod floats;
+mod moment;
 mod sets;
 mod unify;
 
@@ -141,6 +142,7 @@ impl Typing<'_> {
 
     /// Types one node of an expression, whose operands are done.
     fn part(&mut self, expr: Expr, schema: &DFSchemaRef) -> Result<Expr> {
+        crate::limits::go_on()?;
         let scope = Some(schema);
         Ok(match expr {
             Expr::Alias(alias) => *alias.expr,

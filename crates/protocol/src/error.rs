@@ -92,6 +92,7 @@ impl SqlState {
     pub const DUPLICATE_CURSOR: Self = Self(*b"42P03");
     pub const DUPLICATE_PREPARED_STATEMENT: Self = Self(*b"42P05");
     pub const DUPLICATE_TABLE: Self = Self(*b"42P07");
+    pub const INVALID_OBJECT_DEFINITION: Self = Self(*b"42P17");
     pub const INSUFFICIENT_RESOURCES: Self = Self(*b"53000");
     pub const DISK_FULL: Self = Self(*b"53100");
     pub const OUT_OF_MEMORY: Self = Self(*b"53200");

@@ -1,6 +1,6 @@
 //! PostgreSQL's templates for printing and reading dates, such as `YYYY-MM-DD HH24:MI`.
 //!
-//! `to_char`, `to_date` and `to_timestamp` come here, unless their format has a `%` in it. Then it
+//! `to_char`, `to_date` and `to_timestamp` come here, unless their format has a `%` field in it. Then it
 //! is one of `strftime`'s, and they stay DataFusion's.
 
 use std::fmt::Write;
@@ -15,6 +15,7 @@ use pivotwell_protocol::{Error, SqlState};
 
 use super::conversion::cast;
 use super::numeric::for_each_row;
+use super::text::two_texts;
 use super::time::{TIMESTAMP, moments};
 use super::{Function, define};
 use crate::error::raise;
@@ -134,13 +135,17 @@ fn with_templates<T>(
 
 static FORMAT_MOMENT: Function = LazyLock::new(|| {
     let accepts = |types: &[DataType]| {
-        (!types.first()?.is_numeric()).then(|| vec![TIMESTAMP, DataType::Utf8View])
+        let value = Some(types.first()?.clone()).filter(DataType::is_numeric);
+        Some(vec![value.unwrap_or(TIMESTAMP), DataType::Utf8View])
     };
     define(
         "format_moment",
         accepts,
         |_| Ok(DataType::Utf8View),
         |args, _| {
+            if args[0].data_type().is_numeric() {
+                return super::picture::print(args);
+            }
             let moments = moments(&args[0])?;
             let texts = with_templates(&args[1], |row, pieces| {
                 moments[row].map(|moment| print(moment, pieces))
@@ -162,10 +167,6 @@ static PARSE_TIMESTAMP: Function = LazyLock::new(|| {
     };
     define("parse_timestamp", two_texts, returns, parse)
 });
-
-fn two_texts(_: &[DataType]) -> Option<Vec<DataType>> {
-    Some(vec![DataType::Utf8View; 2])
-}
 
 fn parse(args: &[ArrayRef], to: &DataType) -> Result<ArrayRef> {
     let texts = args[0].as_string_view();

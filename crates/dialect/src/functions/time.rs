@@ -25,8 +25,16 @@ pub const TIMESTAMP: DataType = DataType::Timestamp(TimeUnit::Microsecond, None)
 const NANOSECONDS_A_DAY: i64 = 86_400_000_000_000;
 const DAYS_A_MONTH: i32 = 30;
 
-pub const ALL: [&Function; 6] =
-    [&INTERVAL_SPAN, &JUSTIFY_HOURS, &SCALE_INTERVAL, &AGE, &TIMEZONE, &MAKE_TIMESTAMP];
+pub const ALL: [&Function; 8] = [
+    &INTERVAL_SPAN,
+    &JUSTIFY_HOURS,
+    &JUSTIFY_DAYS,
+    &JUSTIFY_INTERVAL,
+    &SCALE_INTERVAL,
+    &AGE,
+    &TIMEZONE,
+    &MAKE_TIMESTAMP,
+];
 
 pub fn out_of_range() -> datafusion::common::DataFusionError {
     raise(Error::new(SqlState::DATETIME_FIELD_OVERFLOW, "date/time value out of range"))
@@ -75,9 +83,8 @@ pub static INTERVAL_SPAN: Function = LazyLock::new(|| {
         |_| Ok(DataType::Decimal128(38, 0)),
         |args, to| {
             let spans: Decimal128Array = map_intervals(args, |interval, _| {
-                let days = i128::from(interval.months) * i128::from(DAYS_A_MONTH)
-                    + i128::from(interval.days);
-                Ok(days * i128::from(NANOSECONDS_A_DAY) + i128::from(interval.nanoseconds))
+                Ok(total_days(interval) * i128::from(NANOSECONDS_A_DAY)
+                    + i128::from(interval.nanoseconds))
             })?;
             Ok(Arc::new(spans.with_data_type(to.clone())))
         },
@@ -100,6 +107,46 @@ pub static JUSTIFY_HOURS: Function = LazyLock::new(|| {
         },
     )
 });
+
+static JUSTIFY_DAYS: Function = LazyLock::new(|| {
+    define(
+        "justify_days",
+        as_given,
+        |_| Ok(INTERVAL),
+        |args, _| {
+            let justified: IntervalMonthDayNanoArray = map_intervals(args, |interval, _| {
+                in_months(total_days(interval), interval.nanoseconds)
+            })?;
+            Ok(Arc::new(justified))
+        },
+    )
+});
+
+static JUSTIFY_INTERVAL: Function = LazyLock::new(|| {
+    define(
+        "justify_interval",
+        as_given,
+        |_| Ok(INTERVAL),
+        |args, _| {
+            let justified: IntervalMonthDayNanoArray = map_intervals(args, |interval, _| {
+                let a_day = i128::from(NANOSECONDS_A_DAY);
+                let total = total_days(interval) * a_day + i128::from(interval.nanoseconds);
+                in_months(total / a_day, (total % a_day) as i64)
+            })?;
+            Ok(Arc::new(justified))
+        },
+    )
+});
+
+fn total_days(interval: IntervalMonthDayNano) -> i128 {
+    i128::from(interval.months) * i128::from(DAYS_A_MONTH) + i128::from(interval.days)
+}
+
+fn in_months(days: i128, nanoseconds: i64) -> Result<IntervalMonthDayNano> {
+    let a_month = i128::from(DAYS_A_MONTH);
+    let months = i32::try_from(days / a_month).map_err(|_| out_of_range())?;
+    Ok(IntervalMonthDayNano::new(months, (days % a_month) as i32, nanoseconds))
+}
 
 /// `scale_interval(interval, times, over)`. Fractions of a month become days, and of a day, time.
 pub static SCALE_INTERVAL: Function = LazyLock::new(|| {

@@ -88,7 +88,7 @@ pub fn respell(expr: &mut Expr) -> Result<()> {
             Expr::CompoundFieldAccess { root, access_chain }
         }
         pattern @ (Expr::Like { .. } | Expr::ILike { .. } | Expr::SimilarTo { .. }) => {
-            super::pattern::respell(pattern)?
+            super::pattern::respell(pattern)
         }
         Expr::Value(constant) if is_beyond_numeric(&constant.value) => {
             let digits = Expr::value(Value::SingleQuotedString(constant.value.to_string()));
@@ -182,7 +182,7 @@ pub fn call(name: &str, args: Vec<Expr>) -> Expr {
     })
 }
 
-fn binary(left: Expr, op: BinaryOperator, right: Expr) -> Expr {
+pub fn binary(left: Expr, op: BinaryOperator, right: Expr) -> Expr {
     Expr::BinaryOp { left: Box::new(left), op, right: Box::new(right) }
 }
 
@@ -190,7 +190,7 @@ fn not(expr: Expr, negated: bool) -> Expr {
     if negated { Expr::UnaryOp { op: UnaryOperator::Not, expr: Box::new(expr) } } else { expr }
 }
 
-fn cast(value: Expr, data_type: DataType) -> Expr {
+pub fn cast(value: Expr, data_type: DataType) -> Expr {
     Expr::Cast {
         kind: CastKind::Cast,
         expr: Box::new(value),
@@ -302,37 +302,49 @@ fn function_call(mut function: Function) -> Result<Expr> {
         ("percentile_disc", [fraction]) if function.within_group.len() == 1 => {
             discrete_percentile(take(fraction), &function)
         }
+        ("mode", []) if function.within_group.len() == 1 => {
+            call("most_frequent", vec![sorted_group(&function)])
+        }
         _ => Expr::Function(function),
     })
 }
 
 /// Picks from the sorted values of the group.
 fn discrete_percentile(fraction: Expr, written: &Function) -> Expr {
-    let order = &written.within_group[0];
-    let known = Expr::IsNotNull(Box::new(order.expr.clone()));
+    let count = over_known("count", written);
+    let rank = call("ceil", vec![binary(fraction, BinaryOperator::Multiply, count)]);
+    let first = Expr::value(Value::Number("1".into(), false));
+    let rank = call("greatest", vec![first, cast(rank, DataType::BigInt(None))]);
+    call("array_element", vec![sorted_group(written), rank])
+}
+
+/// The values that a call's `WITHIN GROUP` orders, as a list.
+fn sorted_group(written: &Function) -> Expr {
+    let direction = if written.within_group[0].options.asc == Some(false) { "DESC" } else { "ASC" };
+    let direction = Expr::value(Value::SingleQuotedString(direction.into()));
+    call("array_sort", vec![over_known("array_agg", written), direction])
+}
+
+/// An aggregate of the values of `WITHIN GROUP` that are not NULL.
+fn over_known(aggregate: &str, written: &Function) -> Expr {
+    let value = &written.within_group[0].expr;
+    let known = Expr::IsNotNull(Box::new(value.clone()));
     let filter = written
         .filter
         .iter()
         .fold(known, |known, filter| binary(known, BinaryOperator::And, filter.as_ref().clone()));
-    let over_known = |aggregate| {
-        let mut values = call(aggregate, vec![order.expr.clone()]);
-        if let Expr::Function(call) = &mut values {
-            (call.filter, call.over) = (Some(Box::new(filter.clone())), written.over.clone());
-        }
-        values
-    };
-    let direction = if order.options.asc == Some(false) { "DESC" } else { "ASC" };
-    let direction = Expr::value(Value::SingleQuotedString(direction.into()));
-    let sorted = call("array_sort", vec![over_known("array_agg"), direction]);
-    let rank = call("ceil", vec![binary(fraction, BinaryOperator::Multiply, over_known("count"))]);
-    let first = Expr::value(Value::Number("1".into(), false));
-    let rank = call("greatest", vec![first, cast(rank, DataType::BigInt(None))]);
-    call("array_element", vec![sorted, rank])
+    let mut values = call(aggregate, vec![value.clone()]);
+    if let Expr::Function(call) = &mut values {
+        (call.filter, call.over) = (Some(Box::new(filter)), written.over.clone());
+    }
+    values
 }
 
 /// Whether a format is one of PostgreSQL's templates, and not for `strftime`.
 fn is_template(format: &Expr) -> bool {
-    !format.to_string().contains('%')
+    let is_field =
+        |after: &str| after.starts_with(|it: char| it.is_ascii_alphabetic() || "-.:_".contains(it));
+    !format.to_string().split('%').skip(1).any(is_field)
 }
 
 pub fn unnamed(arg: &mut FunctionArg) -> Option<&mut Expr> {

@@ -16,6 +16,8 @@ use datafusion::sql::sqlparser::ast::{
 use super::using;
 use crate::algebra::contains;
 use crate::functions::SCALE_INTERVAL;
+use crate::limits::go_on;
+use crate::names::folded;
 use crate::subquery::is_subquery;
 
 #[derive(Debug)]
@@ -28,6 +30,14 @@ impl TypePlanner for Hooks {
             Sql::Float(ExactNumberInfo::Precision(..=24)) => DataType::Float32,
             Sql::Float(_) => DataType::Float64,
             Sql::CharacterVarying(_) | Sql::Character(_) => DataType::Utf8View,
+            Sql::JSON | Sql::JSONB | Sql::Uuid => DataType::Utf8View,
+            Sql::Custom(name, _) => {
+                match name.0.last().and_then(|it| it.as_ident()).map(folded).as_deref() {
+                    Some("name" | "char" | "bpchar") => DataType::Utf8View,
+                    Some("oid" | "xid") => DataType::Int64,
+                    _ => return Ok(None),
+                }
+            }
             Sql::Timestamp(None, zone) => {
                 let has_zone = matches!(zone, TimezoneInfo::Tz | TimezoneInfo::WithTimeZone);
                 DataType::Timestamp(
@@ -47,6 +57,7 @@ impl RelationPlanner for Hooks {
         relation: TableFactor,
         context: &mut dyn RelationPlannerContext,
     ) -> Result<RelationPlanning> {
+        go_on()?;
         if let TableFactor::NestedJoin { table_with_joins, alias } = &relation
             && let Some(plan) = using::plan(table_with_joins, context)?
         {
@@ -66,6 +77,7 @@ impl ExprPlanner for Hooks {
         schema: &DFSchema,
     ) -> Result<PlannerResult<RawBinaryExpr>> {
         use BinaryOperator::{Custom, Divide, Multiply};
+        go_on()?;
         let is_span = |operand: &Expr| {
             matches!(operand.get_type(schema), Ok(DataType::Interval(_) | DataType::Duration(_)))
         };

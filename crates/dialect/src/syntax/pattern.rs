@@ -1,76 +1,30 @@
-//! `LIKE … ESCAPE` and `SIMILAR TO`. DataFusion knows no escape but the backslash, and takes a
-//! `SIMILAR TO` pattern for a regular expression.
+//! `LIKE … ESCAPE` and `SIMILAR TO`, as a plain `LIKE` and a match of a regular expression.
 
+use datafusion::logical_expr::ScalarUDF;
 use datafusion::sql::sqlparser::ast::{BinaryOperator, Expr, Value, ValueWithSpan};
-use pivotwell_protocol::{Error, Result, SqlState};
 
-pub fn respell(mut test: Expr) -> Result<Expr> {
+use super::exprs::{binary, call};
+use crate::functions::{LIKE_PATTERN, SIMILAR_PATTERN};
+use crate::parse::take;
+
+pub fn respell(mut test: Expr) -> Expr {
     match &mut test {
-        Expr::Like { pattern, escape_char, .. } | Expr::ILike { pattern, escape_char, .. } => {
-            let escape = escape_of(escape_char.take());
-            if escape != Some('\\') {
-                translate(pattern, escape, like)?;
-            }
-            Ok(test)
+        Expr::Like { pattern, escape_char, .. } | Expr::ILike { pattern, escape_char, .. }
+            if escape_char.is_some() =>
+        {
+            **pattern = translated(&LIKE_PATTERN, pattern, escape_char.take());
+            test
         }
         Expr::SimilarTo { negated, expr, pattern, escape_char } => {
-            translate(pattern, escape_of(escape_char.take()), similar)?;
-            let op = if *negated {
-                BinaryOperator::PGRegexNotMatch
-            } else {
-                BinaryOperator::PGRegexMatch
-            };
-            Ok(Expr::BinaryOp { left: expr.clone(), op, right: pattern.clone() })
+            use BinaryOperator::{PGRegexMatch, PGRegexNotMatch};
+            let pattern = translated(&SIMILAR_PATTERN, pattern, escape_char.take());
+            binary(take(expr), if *negated { PGRegexNotMatch } else { PGRegexMatch }, pattern)
         }
-        _ => Ok(test),
+        _ => test,
     }
 }
 
-fn escape_of(written: Option<ValueWithSpan>) -> Option<char> {
-    written.and_then(ValueWithSpan::into_string).map_or(Some('\\'), |text| text.chars().next())
-}
-
-/// `respelled` takes each character with whether it was escaped.
-fn translate(
-    pattern: &mut Expr,
-    escape: Option<char>,
-    respelled: fn(&[(char, bool)]) -> String,
-) -> Result<()> {
-    let Expr::Value(ValueWithSpan { value: Value::SingleQuotedString(text), .. }) = pattern else {
-        let message = "the pattern of SIMILAR TO, or of LIKE with ESCAPE, must be a constant";
-        return Err(Error::new(SqlState::FEATURE_NOT_SUPPORTED, message));
-    };
-    let (mut characters, mut rest) = (vec![], text.chars());
-    while let Some(next) = rest.next() {
-        let escaped = (Some(next) == escape).then(|| rest.next()).flatten();
-        characters.push((escaped.unwrap_or(next), escaped.is_some()));
-    }
-    *text = respelled(&characters);
-    Ok(())
-}
-
-fn like(characters: &[(char, bool)]) -> String {
-    let respelled = |&(next, escaped): &(char, bool)| match next {
-        '\\' => r"\\".to_owned(),
-        '%' | '_' if escaped => format!(r"\{next}"),
-        _ => next.to_string(),
-    };
-    characters.iter().map(respelled).collect()
-}
-
-fn similar(characters: &[(char, bool)]) -> String {
-    let (mut regex, mut in_class) = (String::new(), false);
-    for &(next, escaped) in characters {
-        match next {
-            _ if escaped || next == '\\' => regex.extend(['\\', next]),
-            '%' if !in_class => regex.push_str(".*"),
-            '_' if !in_class => regex.push('.'),
-            '.' | '^' | '$' if !in_class => regex.extend(['\\', next]),
-            _ => {
-                in_class = next == '[' || (in_class && next != ']');
-                regex.push(next);
-            }
-        }
-    }
-    format!("(?s)^(?:{regex})$")
+fn translated(by: &ScalarUDF, pattern: &mut Expr, escape: Option<ValueWithSpan>) -> Expr {
+    let escape = escape.map_or(Value::SingleQuotedString("\\".into()), |written| written.value);
+    call(by.name(), vec![take(pattern), Expr::value(escape)])
 }

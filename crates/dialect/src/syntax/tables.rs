@@ -9,7 +9,8 @@ use datafusion::logical_expr::{self, LogicalPlan};
 use datafusion::sql::parser::Statement;
 use datafusion::sql::sqlparser::ast::{
     Expr, FunctionArg, Ident, ObjectName, Select, SelectItem, SelectItemQualifiedWildcardKind,
-    TableAlias, TableAliasColumnDef, TableFactor, Value, VisitMut, VisitorMut,
+    TableAlias, TableAliasColumnDef, TableFactor, Value, Visit, VisitMut, VisitorMut,
+    visit_expressions,
 };
 
 use super::exprs::{call, reads_column, unnamed};
@@ -26,7 +27,7 @@ pub fn as_unnest(table: &mut TableFactor) {
             name @ ("generate_series" | "range") if args.iter().any(reads_column) => {
                 Some(vec![call(name, args)])
             }
-            _ => None,
+            name => super::macros::rows_of(name, &args).map(|list| vec![list]),
         }
     };
     let found = match table {
@@ -58,14 +59,33 @@ pub fn as_unnest(table: &mut TableFactor) {
     }
 }
 
-/// In PostgreSQL the alias of a function names its one column too.
-pub fn name_only_column(table: &mut TableFactor) {
-    if let TableFactor::UNNEST { alias: Some(alias), .. }
-    | TableFactor::Table { args: Some(_), alias: Some(alias), .. } = table
-        && alias.columns.is_empty()
-    {
+/// In PostgreSQL the alias of a function names its one column too. DataFusion calls that of a
+/// series `value`, which stays if it is wanted.
+pub fn name_only_column(table: &mut TableFactor, value_is_wanted: bool) {
+    let alias = match table {
+        TableFactor::UNNEST { alias, array_exprs, .. } if array_exprs.len() == 1 => alias,
+        TableFactor::Table { name, args: Some(_), alias, .. }
+            if !value_is_wanted
+                && matches!(last_part(name).as_deref(), Some("generate_series" | "range")) =>
+        {
+            alias
+        }
+        _ => return,
+    };
+    if let Some(alias) = alias.as_mut().filter(|alias| alias.columns.is_empty()) {
         alias.columns.push(TableAliasColumnDef { name: alias.name.clone(), data_type: None });
     }
+}
+
+pub fn mentions_value(statement: &impl Visit) -> bool {
+    let search = visit_expressions(statement, |expr| match expr {
+        Expr::Identifier(name) if folded(name) == "value" => ControlFlow::Break(()),
+        Expr::CompoundIdentifier(parts) if parts.iter().any(|name| folded(name) == "value") => {
+            ControlFlow::Break(())
+        }
+        _ => ControlFlow::Continue(()),
+    });
+    search.is_break()
 }
 
 /// Whether the planner took `t.x` for a field of a column `t`, though a table has that name.

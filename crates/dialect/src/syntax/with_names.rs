@@ -20,6 +20,10 @@ pub fn name_with_queries(statement: &mut Statement) -> Result<Vec<String>> {
     outcome.and_then(ControlFlow::break_value).map_or(Ok(namer.0), Err)
 }
 
+pub fn name_with_queries_in(query: &mut Query) -> Result<()> {
+    query.visit(&mut Namer(vec![])).break_value().map_or(Ok(()), Err)
+}
+
 struct Namer(Vec<String>);
 
 impl VisitorMut for Namer {

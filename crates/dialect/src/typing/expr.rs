@@ -13,10 +13,11 @@ use datafusion::optimizer::analyzer::type_coercion::TypeCoercionRewriter;
 
 use super::arithmetic::{arithmetic, fits_integer, negation};
 use super::floats::{allow_any_nan, unsign_zero};
+use super::moment;
 use super::unify::{is_coarse, unify, unify_typed};
 use crate::aggregates::SUM_BIGINT;
 use crate::functions::{
-    FLOAT_TO_DECIMAL, INTERVAL_SPAN, JUSTIFY_HOURS, ROUND_TO_BIGINT, TO_NUMERIC, TO_TEXT,
+    FLOAT_TO_DECIMAL, INTERVAL_SPAN, JUSTIFY_HOURS, ROUND_TO_BIGINT, TO_BYTEA, TO_NUMERIC, TO_TEXT,
 };
 
 pub fn typed(expr: Expr, schema: &DFSchema) -> Result<Expr> {
@@ -131,13 +132,8 @@ fn folded(expr: Expr) -> Expr {
     let Expr::Cast(node) = &expr else { return expr };
     let Expr::Literal(constant, _) = node.expr.as_ref() else { return expr };
     let to = node.field.data_type();
-    // Arrow reads no time of day without its seconds.
-    let with_seconds = || {
-        let text = constant.try_as_str()?.filter(|_| to.is_temporal())?;
-        let (until_minutes, zone) = text.split_at_checked(text.find(':')? + 3)?;
-        ScalarValue::from(format!("{until_minutes}:00{zone}")).cast_to(to).ok()
-    };
-    constant.cast_to(to).ok().or_else(with_seconds).map_or(expr, lit)
+    let respelled = constant.try_as_str().flatten().and_then(|text| moment::respell(text, to));
+    respelled.map(ScalarValue::from).as_ref().unwrap_or(constant).cast_to(to).map_or(expr, lit)
 }
 
 /// A cast that rounds and prints as PostgreSQL's does.
@@ -159,6 +155,9 @@ pub fn convert(value: Expr, from: &DataType, to: &DataType) -> Expr {
             if kept < had && value.any_column_refs() =>
         {
             return TO_NUMERIC.call(vec![cast(value, to.clone())]);
+        }
+        _ if to.is_binary() && from.is_string() => {
+            (TO_BYTEA.call(vec![folded(cast(value, DataType::Utf8View))]), DataType::Binary)
         }
         _ if to.is_string() && crate::functions::prints_differently(from) => {
             (TO_TEXT.call(vec![value]), DataType::Utf8View)
@@ -279,7 +278,7 @@ fn function(mut call: ScalarFunction, schema: &DFSchema) -> Result<Expr> {
         "power" | "log" => {
             map_args(&mut call.args, &|arg, from| convert(arg, &from, &DataType::Float64))?
         }
-        "concat" | "concat_ws" => map_args(&mut call.args, &|arg, from| {
+        "concat" | "concat_ws" | "format" => map_args(&mut call.args, &|arg, from| {
             if crate::functions::prints_differently(&from) { TO_TEXT.call(vec![arg]) } else { arg }
         })?,
         "abs" => map_args(&mut call.args, &|arg, from| match from {

@@ -1,0 +1,161 @@
+//! PostgreSQL's templates for printing and reading numbers, such as `FM999,990.00`.
+
+use std::sync::{Arc, LazyLock};
+
+use datafusion::arrow::array::{ArrayRef, AsArray, StringViewArray};
+use datafusion::arrow::datatypes::{DataType, Decimal128Type};
+use datafusion::common::{Result, not_impl_err};
+
+use super::conversion::{as_numeric, cast};
+use super::numeric::{QUOTIENT_SCALE, scaled_quotient};
+use super::text::{texts, two_texts};
+use super::{Function, define};
+
+pub const ALL: [&Function; 1] = [&TO_NUMBER];
+
+#[derive(Clone, Copy, PartialEq)]
+enum Place {
+    /// With whether a zero is always shown.
+    Digit(bool),
+    Point,
+    Group,
+    /// With what stands there if the number is not negative.
+    Sign(char),
+    Text(char),
+}
+
+struct Picture {
+    places: Vec<Place>,
+    /// `FM`: no blanks, and no needless zeros.
+    is_compact: bool,
+}
+
+impl Picture {
+    fn parse(template: &str) -> Result<Self> {
+        let mut picture = Self { places: vec![], is_compact: false };
+        let mut characters = template.chars().peekable();
+        while let Some(first) = characters.next() {
+            let mut then =
+                |next| characters.next_if(|it| it.to_ascii_uppercase() == next).is_some();
+            match first.to_ascii_uppercase() {
+                '9' | '0' => picture.places.push(Place::Digit(first == '0')),
+                '.' | 'D' => picture.places.push(Place::Point),
+                ',' | 'G' => picture.places.push(Place::Group),
+                'F' if then('M') => picture.is_compact = true,
+                'M' if then('I') => picture.places.push(Place::Sign(' ')),
+                'S' => picture.places.push(Place::Sign('+')),
+                '"' => picture
+                    .places
+                    .extend(characters.by_ref().take_while(|it| *it != '"').map(Place::Text)),
+                'A'..='Z' => return not_impl_err!("\"{first}\" in the template of a number"),
+                _ => picture.places.push(Place::Text(first)),
+            }
+        }
+        Ok(picture)
+    }
+
+    /// The places for digits before the point, and after it.
+    fn digits(&self) -> [Vec<bool>; 2] {
+        let mut parts = self.places.splitn(2, |place| *place == Place::Point);
+        let digit = |place: &Place| if let Place::Digit(zero) = place { Some(*zero) } else { None };
+        [(); 2].map(|()| parts.next().unwrap_or_default().iter().filter_map(digit).collect())
+    }
+
+    /// What each place for a digit shows, if anything, and whether the number is negative.
+    fn fill(&self, unscaled: i128, scale: i8) -> Result<(Vec<Option<char>>, bool)> {
+        let [whole, fraction] = self.digits();
+        let kept = fraction.len().min(scale.max(0) as usize);
+        let rounded = scaled_quotient(unscaled, 0, 10_i128.pow(scale.max(0) as u32 - kept as u32))?;
+        let digits = rounded.unsigned_abs().to_string() + &"0".repeat(fraction.len() - kept);
+        let digits = digits.trim_start_matches('0');
+        let count = whole.len() + fraction.len();
+        let Some(zeros) = count.checked_sub(digits.len()) else {
+            return Ok((vec![Some('#'); count], rounded < 0));
+        };
+        let padded: Vec<char> = std::iter::repeat_n('0', zeros).chain(digits.chars()).collect();
+        let forced = whole.iter().position(|zero| *zero).unwrap_or(whole.len());
+        let first = zeros.min(forced).min(count.saturating_sub(1));
+        let is_needed = |at: &usize| padded[*at] != '0' || fraction[at - whole.len()];
+        let end = match self.is_compact {
+            true => (whole.len()..count).rfind(is_needed).map_or(whole.len(), |last| last + 1),
+            false => count,
+        };
+        let first = if first == end { first.saturating_sub(1) } else { first };
+        let shown = |(at, digit)| (first..end).contains(&at).then_some(digit);
+        Ok((padded.iter().copied().enumerate().map(shown).collect(), rounded < 0))
+    }
+
+    /// A sign that comes before the digits, or has no place, moves up to the first of them.
+    fn print(&self, unscaled: i128, scale: i8) -> Result<String> {
+        let (digits, is_negative) = self.fill(unscaled, scale)?;
+        let floats = match self.places.iter().position(|place| matches!(place, Place::Sign(_))) {
+            None => Some(' '),
+            Some(0) if self.places[0] == Place::Sign('+') => Some('+'),
+            Some(_) => None,
+        };
+        let sign =
+            |otherwise| Some(if is_negative { '-' } else { otherwise }).filter(|it| *it != ' ');
+        let (mut digits, mut text, mut has_begun) = (digits.into_iter(), String::new(), false);
+        let blank = (!self.is_compact).then_some(' ');
+        for place in &self.places {
+            let shown = match *place {
+                Place::Digit(_) => digits.next().flatten(),
+                Place::Point => Some('.'),
+                Place::Group => has_begun.then_some(','),
+                Place::Sign(_) if floats.is_some() => continue,
+                Place::Sign(otherwise) => sign(otherwise),
+                Place::Text(character) => Some(character),
+            };
+            if !has_begun && shown.is_some() && matches!(place, Place::Digit(_) | Place::Point) {
+                has_begun = true;
+                text.extend(floats.and_then(|otherwise| sign(otherwise).or(blank)));
+            }
+            text.extend(shown.or(blank));
+        }
+        Ok(text)
+    }
+
+    /// The number in plain digits. Those that have no place are left out.
+    fn read(&self, text: &str) -> String {
+        let mut parts = text.splitn(2, '.');
+        let [whole, fraction] = self.digits().map(|places| {
+            let part = parts.next().unwrap_or_default().chars().filter(char::is_ascii_digit);
+            part.take(places.len()).collect::<String>()
+        });
+        match whole.is_empty() && fraction.is_empty() {
+            true => text.into(),
+            false => format!("{}0{whole}.{fraction}0", if text.contains('-') { "-" } else { "" }),
+        }
+    }
+}
+
+/// `to_char` of a number.
+pub fn print(args: &[ArrayRef]) -> Result<ArrayRef> {
+    let numbers = as_numeric(&args[0])?;
+    let numbers = match numbers.data_type() {
+        DataType::Decimal128(_, 0..) => numbers,
+        _ => cast(&numbers, &DataType::Decimal128(38, QUOTIENT_SCALE))?,
+    };
+    let numbers = numbers.as_primitive::<Decimal128Type>();
+    let rows = numbers.iter().zip(args[1].as_string_view()).map(|(number, template)| {
+        let print = |(number, template)| Picture::parse(template)?.print(number, numbers.scale());
+        number.zip(template).map(print).transpose()
+    });
+    Ok(Arc::new(rows.collect::<Result<StringViewArray>>()?))
+}
+
+static TO_NUMBER: Function = LazyLock::new(|| {
+    define(
+        "to_number",
+        two_texts,
+        |_| Ok(DataType::Decimal128(38, QUOTIENT_SCALE)),
+        |args, to| {
+            let rows =
+                (0..args[0].len()).map(|row| match texts(args, row).collect::<Vec<_>>()[..] {
+                    [Some(text), Some(template)] => Ok(Some(Picture::parse(template)?.read(text))),
+                    _ => Ok(None),
+                });
+            cast(&(Arc::new(rows.collect::<Result<StringViewArray>>()?) as ArrayRef), to)
+        },
+    )
+});

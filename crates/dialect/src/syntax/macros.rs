@@ -1,0 +1,316 @@
+//! PostgreSQL's functions and constructs that are short expressions over others.
+//!
+//! They are expanded before anything inside them is respelled, so their bodies are in our dialect.
+
+use std::ops::ControlFlow;
+
+use datafusion::sql::sqlparser::ast::{
+    Array, BinaryOperator, DataType, Expr, Function, FunctionArg, FunctionArgExpr,
+    FunctionArguments, Ident, OrderByExpr, OrderByKind, Query, SelectItem, SetExpr, TableFactor,
+    Value, VisitMut, VisitorMut, visit_expressions_mut,
+};
+use datafusion::sql::sqlparser::dialect::GenericDialect;
+use datafusion::sql::sqlparser::parser::Parser;
+use pivotwell_protocol::{Error, Result, SqlState};
+
+use super::exprs::{binary, call, cast, unnamed};
+use crate::limits::checkpoint;
+use crate::names::{folded, of_item};
+use crate::parse::take;
+
+/// A name, its number of arguments, and what it stands for.
+#[rustfmt::skip]
+const MACROS: &[(&str, usize, &str)] = &[
+    ("array_lower", 2, "CASE WHEN array_length($1, $2) > 0 THEN 1 END"),
+    ("array_upper", 2, "nullif(array_length($1, $2), 0)"),
+    ("clock_timestamp", 0, "now()"),
+    ("date_add", 2, "$1 + $2"),
+    ("date_subtract", 2, "$1 - $2"),
+    ("gen_random_uuid", 0, "uuid()"),
+    ("generate_subscripts", 2, "unnest(generate_series(1, array_length($1, $2)))"),
+    ("isfinite", 1, "$1 IS NOT NULL OR NULL"),
+    ("json_array_elements", 1, "unnest(json_elements($1))"),
+    ("json_array_elements_text", 1, "unnest(json_elements_text($1))"),
+    ("json_array_length", 1, "cardinality(json_elements($1))"),
+    ("json_object_keys", 1, "unnest(json_keys($1))"),
+    ("localtime", 0, "current_time()"),
+    ("make_timestamptz", 6, "make_timestamp($1, $2, $3, $4, $5, $6) AT TIME ZONE 'UTC'"),
+    ("make_timestamptz", 7, "make_timestamp($1, $2, $3, $4, $5, $6) AT TIME ZONE $7"),
+    ("quote_ident", 1, "CASE WHEN $1 IS NOT NULL THEN format('%I', $1) END"),
+    ("quote_literal", 1, "nullif(format('%L', $1), 'NULL')"),
+    ("quote_nullable", 1, "format('%L', $1)"),
+    ("regexp_matches", 2, "unnest(regexp_all($1, $2, ''))"),
+    ("regexp_matches", 3, "unnest(regexp_all($1, $2, $3))"),
+    ("regexp_split_to_array", 2, "regexp_split($1, $2, '')"),
+    ("regexp_split_to_array", 3, "regexp_split($1, $2, $3)"),
+    ("regexp_split_to_table", 2, "unnest(regexp_split($1, $2, ''))"),
+    ("regexp_split_to_table", 3, "unnest(regexp_split($1, $2, $3))"),
+    ("regexp_substr", 2, "array_element(regexp_match($1, '(' || $2 || ')'), 1)"),
+    ("string_to_table", 2, "unnest(string_to_array($1, $2))"),
+    ("string_to_table", 3, "unnest(string_to_array($1, $2, $3))"),
+    ("trim_array", 2, "array_slice($1, 1, cardinality($1) - $2)"),
+];
+
+/// The parameters of `make_interval`, and the unit of each.
+const INTERVAL_PARTS: [(&str, &str); 7] = [
+    ("years", "year"),
+    ("months", "month"),
+    ("weeks", "week"),
+    ("days", "day"),
+    ("hours", "hour"),
+    ("mins", "minute"),
+    ("secs", "second"),
+];
+
+/// The functions that are known only here.
+pub fn macro_names() -> impl Iterator<Item = &'static str> {
+    MACROS.iter().map(|(name, ..)| *name).chain(["make_interval", "num_nonnulls", "num_nulls"])
+}
+
+pub fn expand(expr: &mut Expr) -> Result<()> {
+    checkpoint()?;
+    let expanded = match expr {
+        Expr::Function(function) => function_call(function)?,
+        Expr::BinaryOp { left, op: BinaryOperator::StringConcat, right } => {
+            json_operator(left, right)?
+        }
+        Expr::Substring { expr, substring_from: Some(pattern), substring_for: None, .. }
+            if quoted(pattern).is_some_and(|text| text.trim().parse::<i64>().is_err()) =>
+        {
+            Some(fill("array_element(regexp_match($1, $2), 1)", &[take(expr), take(pattern)])?)
+        }
+        Expr::Cast { expr, data_type: DataType::Array(_), .. } => {
+            read_array(expr)?;
+            None
+        }
+        Expr::AnyOp { right, .. } | Expr::AllOp { right, .. } => {
+            read_array(right)?;
+            None
+        }
+        Expr::Identifier(name) if name.quote_style.is_none() => {
+            let name = folded(name);
+            matches!(&*name, "current_schema" | "current_role").then(|| call(&name, vec![]))
+        }
+        _ => None,
+    };
+    *expr = expanded.unwrap_or_else(|| take(expr));
+    Ok(())
+}
+
+/// The list whose elements a function yields as rows, if it is such a function.
+pub fn rows_of(name: &str, args: &[Expr]) -> Option<Expr> {
+    fill(body(&as_json(name), args.len())?.strip_prefix("unnest")?, args).ok()
+}
+
+fn body(name: &str, arguments: usize) -> Option<&'static str> {
+    MACROS.iter().find(|(own, count, _)| *own == name && *count == arguments).map(|row| row.2)
+}
+
+/// Both kinds of JSON are text.
+fn as_json(name: &str) -> String {
+    name.strip_prefix("jsonb_").map_or_else(|| name.into(), |rest| format!("json_{rest}"))
+}
+
+/// `body`, with the arguments in the places of `$1` and so on.
+fn fill(body: &str, args: &[Expr]) -> Result<Expr> {
+    let parser = Parser::new(&GenericDialect).try_with_sql(&format!("({body})"));
+    let mut expr = parser.and_then(|mut parser| parser.parse_expr()).map_err(Error::internal)?;
+    let _ = visit_expressions_mut(&mut expr, |part| {
+        if let Expr::Value(constant) = part
+            && let Value::Placeholder(name) = &constant.value
+            && let Some(arg) = name[1..].parse().ok().and_then(|at: usize| args.get(at - 1))
+        {
+            *part = arg.clone();
+        }
+        ControlFlow::<()>::Continue(())
+    });
+    let Expr::Nested(mut inner) = expr else { return Ok(expr) };
+    // The planner finds `unnest` only where it is not in brackets, and a tree needs none.
+    Ok(take(&mut inner))
+}
+
+fn function_call(function: &mut Function) -> Result<Option<Expr>> {
+    let [name] = function.name.0.as_mut_slice() else { return Ok(None) };
+    let Some(written) = name.as_ident().map(folded) else { return Ok(None) };
+    let name = as_json(&written);
+    let list = match &mut function.args {
+        FunctionArguments::Subquery(query) if name == "array" => return array_of(query).map(Some),
+        FunctionArguments::List(list) => list.args.as_mut_slice(),
+        _ => &mut [],
+    };
+    let is_plain = list.iter_mut().all(|arg| unnamed(arg).is_some());
+    let args = |list: &mut [FunctionArg]| -> Vec<Expr> {
+        list.iter_mut().filter_map(unnamed).map(take).collect()
+    };
+    let sum = |body: &str, args: Vec<Expr>| {
+        let terms = args.into_iter().map(|arg| fill(body, &[arg])).collect::<Result<_>>()?;
+        Ok(crate::algebra::balanced(terms, |left, right| binary(left, BinaryOperator::Plus, right)))
+    };
+    match (&*name, body(&name, list.len())) {
+        ("make_interval", _) => make_interval(list).map(Some),
+        _ if !is_plain => Ok(None),
+        (_, Some(body)) => fill(body, &args(list)).map(Some),
+        ("num_nulls", _) => sum("CAST($1 IS NULL AS bigint)", args(list)),
+        ("num_nonnulls", _) => sum("CAST($1 IS NOT NULL AS bigint)", args(list)),
+        ("percentile_cont" | "percentile_disc", _) => each_fraction(function),
+        _ if name != written => Ok(Some(call(&name, args(list)))),
+        _ => Ok(None),
+    }
+}
+
+fn make_interval(args: &mut [FunctionArg]) -> Result<Expr> {
+    let mut total = fill("INTERVAL '0 days'", &[])?;
+    for (at, arg) in args.iter_mut().enumerate() {
+        let (part, count) = match arg {
+            FunctionArg::Named { name, arg, .. } => {
+                (INTERVAL_PARTS.iter().find(|(own, _)| *own == folded(name)), Some(arg))
+            }
+            FunctionArg::Unnamed(arg) => (INTERVAL_PARTS.get(at), Some(arg)),
+            FunctionArg::ExprNamed { .. } => (None, None),
+        };
+        let (Some((_, unit)), Some(FunctionArgExpr::Expr(count))) = (part, count) else {
+            let message = "no function matches the arguments of make_interval";
+            return Err(Error::new(SqlState::UNDEFINED_FUNCTION, message));
+        };
+        total = fill(&format!("$1 + $2 * INTERVAL '1 {unit}'"), &[total, take(count)])?;
+    }
+    Ok(total)
+}
+
+/// A percentile of several fractions is a list of percentiles.
+fn each_fraction(function: &Function) -> Result<Option<Expr>> {
+    fn fraction(function: &mut Function) -> Option<&mut Expr> {
+        let FunctionArguments::List(list) = &mut function.args else { return None };
+        unnamed(list.args.first_mut()?)
+    }
+    let mut one = function.clone();
+    let Some(Expr::Array(fractions)) = fraction(&mut one).map(take) else { return Ok(None) };
+    let each = fractions.elem.into_iter().map(|own| {
+        let mut one = one.clone();
+        fraction(&mut one).into_iter().for_each(|place| *place = own.clone());
+        checkpoint().map(|()| Expr::Function(one))
+    });
+    Ok(Some(call("make_array", each.collect::<Result<_>>()?)))
+}
+
+/// An operator of JSON has been spelled as a name between two `||`.
+fn json_operator(left: &mut Expr, right: &mut Expr) -> Result<Option<Expr>> {
+    let Expr::BinaryOp { left, right: name, .. } = left else { return Ok(None) };
+    let Expr::Identifier(Ident { value: op, quote_style: None, .. }) = name.as_ref() else {
+        return Ok(None);
+    };
+    let function = match op.as_str() {
+        "->" | "#>" => "json_extract_path",
+        "->>" | "#>>" => "json_extract_path_text",
+        _ => return Ok(None),
+    };
+    if op.starts_with('#') {
+        read_array(right)?;
+    }
+    let path = match take(right) {
+        Expr::Array(steps) => steps.elem,
+        step if op.starts_with('-') => vec![step],
+        _ => return Err(Error::new(SqlState::FEATURE_NOT_SUPPORTED, "a path must be written out")),
+    };
+    let path = path.into_iter().map(|step| cast(step, DataType::Text));
+    Ok(Some(call(function, [take(left)].into_iter().chain(path).collect())))
+}
+
+fn quoted(expr: &Expr) -> Option<&str> {
+    let Expr::Value(constant) = expr else { return None };
+    let Value::SingleQuotedString(text) = &constant.value else { return None };
+    Some(text)
+}
+
+/// Turns `'{a,b}'` into `ARRAY['a', 'b']`.
+fn read_array(expr: &mut Expr) -> Result<()> {
+    let Some(text) = quoted(expr) else { return Ok(()) };
+    let items = array_items(text).ok_or_else(|| {
+        let message = format!("malformed array literal: \"{text}\"");
+        Error::new(SqlState::INVALID_TEXT_REPRESENTATION, message)
+    })?;
+    let item = |item: Option<_>| Expr::value(item.map_or(Value::Null, Value::SingleQuotedString));
+    *expr = Expr::Array(Array { elem: items.into_iter().map(item).collect(), named: true });
+    Ok(())
+}
+
+/// Reads an array of one dimension, such as `{1,NULL,"a \"b\""}`.
+pub fn array_items(text: &str) -> Option<Vec<Option<String>>> {
+    let inside = text.trim().strip_prefix('{')?.strip_suffix('}')?;
+    let mut characters = inside.chars().chain((!inside.trim().is_empty()).then_some(','));
+    let (mut items, mut item) = (Vec::new(), String::new());
+    let (mut in_quotes, mut was_quoted) = (false, false);
+    while let Some(character) = characters.next() {
+        match character {
+            '\\' => item.push(characters.next()?),
+            '"' => (in_quotes, was_quoted) = (!in_quotes, true),
+            _ if in_quotes => item.push(character),
+            '{' | '}' => return None,
+            ',' => {
+                let text = if was_quoted { &item } else { item.trim_end() };
+                items.push((was_quoted || !text.eq_ignore_ascii_case("null")).then(|| text.into()));
+                (item, was_quoted) = (String::new(), false);
+            }
+            ' ' if item.is_empty() || was_quoted => {}
+            _ => item.push(character),
+        }
+    }
+    (!in_quotes).then_some(items)
+}
+
+/// `ARRAY(SELECT …)` aggregates the rows, by the keys that they were to be sorted by.
+fn array_of(query: &mut Query) -> Result<Expr> {
+    let mut keys: Vec<OrderByExpr> = match query.order_by.as_ref().map(|order| &order.kind) {
+        Some(OrderByKind::Expressions(keys)) => keys.clone(),
+        _ => vec![],
+    };
+    let mut names = String::from("__item");
+    for (at, key) in keys.iter_mut().enumerate() {
+        let mut name = String::from("__item");
+        if let SetExpr::Select(select) = query.body.as_mut()
+            && !matches!(key.expr, Expr::Value(_))
+            && !matches!(&key.expr, Expr::Identifier(it) if select.projection.first().and_then(of_item) == Some(folded(it)))
+        {
+            name = format!("__key{at}");
+            names = format!("{names}, {name}");
+            let (expr, alias) = (key.expr.clone(), Ident::new(&name));
+            select.projection.push(SelectItem::ExprWithAlias { expr, alias });
+        }
+        key.expr = Expr::Identifier(Ident::new(name));
+    }
+    let keys: Vec<String> = keys.iter().map(ToString::to_string).collect();
+    let order = if keys.is_empty() { "".into() } else { format!("ORDER BY {}", keys.join(", ")) };
+    let rows = format!("(SELECT 1) AS __rows ({names})");
+    let mut array =
+        fill(&format!("coalesce((SELECT array_agg(__item {order}) FROM {rows}), [])"), &[])?;
+    let _ = array.visit(&mut Rows(query));
+    Ok(array)
+}
+
+/// Puts a query in the place of the only derived table.
+struct Rows<'a>(&'a mut Query);
+
+impl VisitorMut for Rows<'_> {
+    type Break = ();
+
+    fn pre_visit_table_factor(&mut self, table: &mut TableFactor) -> ControlFlow<()> {
+        if let TableFactor::Derived { subquery, .. } = table {
+            std::mem::swap(subquery.as_mut(), self.0);
+        }
+        ControlFlow::Break(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_quoted_null_is_text() {
+        let items = [Some("a b"), None, Some("NULL"), Some(""), Some("\",")];
+        let items = items.map(|item| item.map(String::from)).to_vec();
+        assert_eq!(array_items(r#"{a b, NULL,"NULL","","\","}"#), Some(items));
+        assert_eq!(array_items("{}"), Some(Vec::new()));
+        assert_eq!(array_items(r#"{"a}"#), None);
+    }
+}

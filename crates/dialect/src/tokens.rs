@@ -1,0 +1,97 @@
+//! From text to tokens, and the respellings that are simplest before there is a tree.
+
+use datafusion::sql::sqlparser::dialect::GenericDialect;
+use datafusion::sql::sqlparser::keywords::Keyword;
+use datafusion::sql::sqlparser::parser::ParserError;
+use datafusion::sql::sqlparser::tokenizer::{Location, Span, Token, TokenWithSpan, Tokenizer};
+use pivotwell_protocol::Result;
+
+use crate::{limits, to_error};
+
+/// The collations that compare by code point, as all text does here.
+const COLLATIONS: [&str; 4] = ["C", "POSIX", "default", "ucs_basic"];
+
+/// Each token is located on line 1, in the column that counts all characters up to it.
+pub fn tokenize(sql: &str) -> Result<Vec<TokenWithSpan>> {
+    limits::check_length(sql)?;
+    let ends = sql.chars().zip(1..).filter(|(character, _)| *character == '\n');
+    let before_line: Vec<u64> = [0, 0].into_iter().chain(ends.map(|(_, count)| count)).collect();
+    let flat = |at: Location| {
+        Location::new(1, before_line.get(at.line as usize).map_or(0, |before| before + at.column))
+    };
+    let tokens = Tokenizer::new(&GenericDialect, sql).tokenize_with_location();
+    let mut tokens = tokens.map_err(|mut error| {
+        error.location = flat(error.location);
+        to_error(ParserError::from(error).into())
+    })?;
+    for token in &mut tokens {
+        token.span = Span::new(flat(token.span.start), flat(token.span.end));
+    }
+    Ok(tokens)
+}
+
+pub fn respell(tokens: Vec<TokenWithSpan>) -> Result<Vec<TokenWithSpan>> {
+    let (mut kept, mut in_query) = (Vec::with_capacity(tokens.len()), false);
+    for mut token in tokens {
+        match &mut token.token {
+            Token::Whitespace(_) => continue,
+            Token::SemiColon => in_query = false,
+            Token::Word(word) if word.keyword == Keyword::SELECT => in_query = true,
+            Token::Word(word) if in_query && is_foreign(word.keyword) => {
+                word.keyword = Keyword::NoKeyword;
+            }
+            _ => {}
+        }
+        if let Token::Arrow | Token::LongArrow | Token::HashArrow | Token::HashLongArrow =
+            token.token
+        {
+            // The parser would bind these more loosely than a comparison, and they bind as `||` does.
+            let name = Token::make_word(&token.token.to_string(), None);
+            let parts = [Token::StringConcat, name, Token::StringConcat];
+            kept.extend(parts.map(|part| TokenWithSpan::new(part, token.span)));
+            continue;
+        }
+        kept.push(token);
+        respell_end(&mut kept)?;
+    }
+    Ok(kept)
+}
+
+/// Within a query, the words that only other systems reserve are names.
+fn is_foreign(keyword: Keyword) -> bool {
+    use Keyword::*;
+    matches!(keyword, CLUSTER | CONNECT | DISTRIBUTE | GLOBAL | OPEN | OUTPUT | PREWHERE)
+        || matches!(keyword, SAMPLE | SETTINGS | SORT | START | TOP | VIEW)
+}
+
+/// What `pg_catalog` has is found without naming it, and an empty list is an empty subquery.
+fn respell_end(tokens: &mut Vec<TokenWithSpan>) -> Result<()> {
+    let is = |token: &Token, text: &str| match token {
+        Token::Word(word) if word.quote_style.is_some() => word.value == text,
+        Token::Word(word) => word.value.eq_ignore_ascii_case(text),
+        _ => false,
+    };
+    let count = tokens.len();
+    let back = |by: usize| count.checked_sub(by).map_or(&Token::EOF, |at| &tokens[at].token);
+    match [back(4), back(3), back(2), back(1)] {
+        [.., schema, Token::Period] if is(schema, "pg_catalog") => tokens.truncate(count - 2),
+        [.., collate, name]
+            if is(collate, "collate") && COLLATIONS.iter().any(|it| is(name, it)) =>
+        {
+            tokens.truncate(count - 2);
+        }
+        [operator, Token::LParen, symbol, Token::RParen]
+            if is(operator, "operator") && !matches!(symbol, Token::Word(_)) =>
+        {
+            tokens.swap(count - 4, count - 2);
+            tokens.truncate(count - 3);
+        }
+        [_, test, Token::LParen, Token::RParen] if is(test, "in") => {
+            let span = tokens[count - 1].span;
+            let nothing = tokenize("SELECT NULL WHERE false")?.into_iter();
+            tokens.splice(count - 1..count - 1, nothing.map(|it| TokenWithSpan { span, ..it }));
+        }
+        _ => {}
+    }
+    Ok(())
+}

@@ -1,0 +1,100 @@
+//! Views are expanded in the syntax tree, so that they are planned as if they were written out.
+
+use std::ops::ControlFlow;
+
+use datafusion::sql::parser::Statement;
+use datafusion::sql::sqlparser::ast::{
+    self, Ident, ObjectName, Query, TableAlias, TableFactor, VisitMut, VisitorMut, visit_relations,
+};
+use pivotwell_protocol::{Error, Result, SqlState};
+
+use crate::limits::{self, checkpoint};
+use crate::names::folded;
+use crate::parse::parse_unlocated;
+use crate::syntax::name_with_queries_in;
+
+/// The query of the view with this schema, if one is written, and name.
+pub type Views<'a> = dyn Fn(Option<&str>, &str) -> Option<String> + 'a;
+
+/// Replaces each view, at any depth, by its query.
+pub fn expand_views(query: &mut Query, views: &Views) -> Result<()> {
+    let search = visit_relations(query, |name| match definition(name, views) {
+        Some(_) => ControlFlow::Break(()),
+        None => ControlFlow::Continue(()),
+    });
+    if search.is_continue() {
+        return Ok(());
+    }
+    Expander { views, enclosing: vec![], expanded: 0 }.expand(query)?;
+    limits::check(query)
+}
+
+/// The schema, if one is written, and the name of a table of this database.
+pub fn table_name(name: &ObjectName) -> Option<(Option<String>, String)> {
+    let parts = name.0.iter().map(|part| part.as_ident().map(folded));
+    let mut parts: Vec<String> = parts.collect::<Option<_>>()?;
+    let (table, schema) = (parts.pop()?, parts.pop());
+    parts.iter().all(|database| database == crate::CATALOG).then_some((schema, table))
+}
+
+fn definition(name: &ObjectName, views: &Views) -> Option<(String, String)> {
+    let (schema, name) = table_name(name)?;
+    views(schema.as_deref(), &name).map(|sql| (name, sql))
+}
+
+struct Expander<'a> {
+    views: &'a Views<'a>,
+    /// The queries of the views that are being expanded.
+    enclosing: Vec<String>,
+    expanded: usize,
+}
+
+impl Expander<'_> {
+    /// Renamed, a `WITH` query is not taken for a view, nor a view's table for a `WITH` query.
+    fn expand(&mut self, query: &mut Query) -> Result<()> {
+        name_with_queries_in(query)?;
+        query.visit(self).break_value().map_or(Ok(()), Err)
+    }
+
+    fn query_of(&mut self, name: &str, sql: String) -> Result<Box<Query>> {
+        checkpoint()?;
+        if self.enclosing.contains(&sql) {
+            let message = format!("view \"{name}\" is defined in terms of itself");
+            return Err(Error::new(SqlState::INVALID_OBJECT_DEFINITION, message));
+        }
+        self.expanded += 1;
+        limits::check_views(self.expanded, self.enclosing.len())?;
+        let mut query = match parse_unlocated(&sql)?.pop() {
+            Some(Statement::Statement(statement)) => match *statement {
+                ast::Statement::Query(query) => Some(query),
+                _ => None,
+            },
+            _ => None,
+        }
+        .ok_or_else(|| Error::internal(format!("view \"{name}\" holds no query")))?;
+        self.enclosing.push(sql);
+        self.expand(&mut query)?;
+        self.enclosing.pop();
+        Ok(query)
+    }
+}
+
+impl VisitorMut for Expander<'_> {
+    type Break = Error;
+
+    fn post_visit_table_factor(&mut self, table: &mut TableFactor) -> ControlFlow<Error> {
+        if let TableFactor::Table { name, alias, args: None, sample, .. } = table
+            && let Some((name, sql)) = definition(name, self.views)
+        {
+            let subquery = match self.query_of(&name, sql) {
+                Ok(query) => query,
+                Err(error) => return ControlFlow::Break(error),
+            };
+            let name = Ident::with_quote('"', name);
+            let own = TableAlias { explicit: true, name, columns: vec![], at: None };
+            let (alias, sample) = (alias.take().or(Some(own)), sample.take());
+            *table = TableFactor::Derived { lateral: false, subquery, alias, sample };
+        }
+        ControlFlow::Continue(())
+    }
+}
