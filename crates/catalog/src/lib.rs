@@ -18,6 +18,7 @@ mod statistics;
 mod tables;
 #[cfg(test)]
 mod testing;
+mod views;
 
 use std::ffi::OsStr;
 use std::sync::{Arc, OnceLock};
@@ -36,6 +37,7 @@ pub use ownership::{Coordinator, LEASE, Member, Roll, Unfinished};
 pub use recorder::QueryChange;
 pub use statistics::{ColumnStatistics, Statistics};
 pub use tables::{Table, TableDefinition, duplicate_table};
+pub use views::{View, Views};
 
 /// A handle on the catalog. Clones share it. Every call but [`Self::record`] blocks.
 #[derive(Clone)]
@@ -45,6 +47,7 @@ struct Shared {
     database: Database,
     tables: tables::Registry,
     manifests: manifests::Mirror,
+    views: Cached<Views>,
     query_ids: Mutex<history::QueryIds>,
     recorder: recorder::Recorder,
     member: OnceLock<(u64, Member)>,
@@ -61,6 +64,7 @@ impl Catalog {
             database,
             tables,
             manifests: Default::default(),
+            views: views::cache(),
             query_ids,
             recorder,
             member,

@@ -18,6 +18,7 @@ const MIGRATIONS: &[(&str, &str)] = &[
     migration!("counters-and-leases"),
     migration!("tables"),
     migration!("history"),
+    migration!("views"),
     migration!("recent"),
     migration!("table-formats"),
     migration!("storage"),

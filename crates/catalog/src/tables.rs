@@ -151,7 +151,10 @@ impl Catalog {
         change: impl FnOnce(&Transaction, u64) -> Result<T>,
     ) -> Result<T> {
         let database = self.database();
-        let value = database.write(Durability::Now, |db| change(db, db.advance(VERSION, 1)?))?;
+        let value = database.write(Durability::Now, |db| {
+            let value = change(db, db.advance(VERSION, 1)?)?;
+            crate::views::check_names(db).map(|()| value)
+        })?;
         // The change stands. If it cannot be read back now, the next statement's refresh does so.
         if let Err(error) = self.0.tables.catch_up(database) {
             tracing::warn!(%error, "a change to a table could not be read back");

@@ -1,0 +1,85 @@
+//! Views. A view is the text of a query, and shares its names with the tables.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use arrow::array::RecordBatch;
+use arrow::datatypes::SchemaRef;
+use pivotwell_protocol::{Error, Result, SqlState};
+
+use crate::statistics::{decode_batch, encode_batch};
+use crate::{Cached, Catalog, Transaction, values};
+
+const VERSION: &str = "views";
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct View {
+    pub name: String,
+    pub owner: String,
+    /// The query as it was written.
+    pub definition: String,
+    /// What stands in the view's place: its definition, held to the columns that it first had.
+    pub query: String,
+    pub schema: SchemaRef,
+}
+
+pub type Views = BTreeMap<String, View>;
+
+pub(crate) const fn cache() -> Cached<Views> {
+    Cached::new(VERSION, |db| {
+        let views =
+            db.map("SELECT name, owner, definition, query, schema FROM views", &[], |row| {
+                let no_rows = decode_batch(&row.get::<Vec<u8>>(4)?).map_err(Error::internal)?;
+                let (name, owner, definition) = (row.get(0)?, row.get(1)?, row.get(2)?);
+                Ok(View { name, owner, definition, query: row.get(3)?, schema: no_rows.schema() })
+            })?;
+        Ok(views.into_iter().map(|view| (view.name.clone(), view)).collect())
+    })
+}
+
+impl Catalog {
+    pub fn views(&self) -> Result<Arc<Views>> {
+        self.0.views.get(self.database())
+    }
+
+    /// Fails with [`SqlState::DUPLICATE_TABLE`] if the name is a table's, or a view's that it is not
+    /// told to `replace`.
+    pub fn create_view(&self, view: &View, replace: bool) -> Result<()> {
+        let View { name, owner, definition, query, schema } = view;
+        let schema =
+            encode_batch(&RecordBatch::new_empty(schema.clone())).map_err(Error::internal)?;
+        self.change_tables(|db, _| {
+            if db.execute("DELETE FROM views WHERE name = $1", &values![name])? > 0 && !replace {
+                return Err(taken(name).with_hint("Drop it first, or use CREATE OR REPLACE."));
+            }
+            let row = values![name, owner, definition, query, schema];
+            db.execute("INSERT INTO views VALUES ($1, $2, $3, $4, $5)", &row)?;
+            db.advance(VERSION, 1).map(drop)
+        })
+    }
+
+    /// Drops all of the views or none. A missing one is an error, unless `if_exists`.
+    pub fn drop_views(&self, names: &[String], if_exists: bool) -> Result<()> {
+        self.change_tables(|db, _| {
+            for name in BTreeSet::from_iter(names) {
+                let dropped = db.execute("DELETE FROM views WHERE name = $1", &values![name])?;
+                if dropped == 0 && !if_exists {
+                    let message = format!("view \"{name}\" does not exist");
+                    return Err(Error::new(SqlState::UNDEFINED_TABLE, message));
+                }
+            }
+            db.advance(VERSION, 1).map(drop)
+        })
+    }
+}
+
+/// Fails if a table and a view have one name.
+pub(crate) fn check_names(db: &Transaction) -> Result<()> {
+    let sql = "SELECT views.name FROM views JOIN tables ON tables.name = views.name";
+    let shared: Vec<String> = db.map(sql, &[], |row| row.get(0))?;
+    shared.first().map_or(Ok(()), |name| Err(taken(name)))
+}
+
+fn taken(name: &str) -> Error {
+    Error::new(SqlState::DUPLICATE_TABLE, format!("relation \"{name}\" already exists"))
+}
