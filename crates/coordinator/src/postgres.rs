@@ -2,14 +2,16 @@
 //!
 //! Whatever a connection waits for on behalf of a statement (a plan, a row, or room in the socket),
 //! it waits for under the session's [`Interrupt`], and its socket is read all the while. So a cancel
-//! request, a timeout or a client's going ends the statement at any moment. The next batch of a
-//! result is asked for only when the last is in the socket.
+//! request, a timeout or a client's going ends the statement at any moment. A result is read only a
+//! few batches ahead of the socket.
 
 mod connection;
+mod copy;
 mod extended;
 mod numeric;
 mod parameters;
 mod rows;
+mod send;
 mod startup;
 mod text;
 mod types;
@@ -30,7 +32,7 @@ use tokio_util::task::TaskTracker;
 use crate::session::{Engine, Interrupt};
 use connection::Connection;
 pub use rows::as_text;
-pub use types::postgres_type;
+pub use types::{postgres_type, type_modifier, type_size};
 use wire::{Inbox, client_gone};
 
 const STARTUP_TIMEOUT: Duration = Duration::from_secs(60);

@@ -6,6 +6,7 @@
 
 mod access;
 mod answer;
+mod copy_out;
 mod cursors;
 mod definitions;
 mod engine;
@@ -14,30 +15,37 @@ mod interrupt;
 mod merging;
 mod parameters;
 mod pg_catalog;
+mod prepared;
 mod query;
 mod request;
 mod resume;
 mod script;
 mod statement;
+mod supervisor;
 mod threads;
 mod transaction;
 mod upkeep;
 mod utility;
 mod variables;
+mod views;
 mod writes;
 
 use std::collections::HashMap;
 use std::sync::Arc;
 
 use arrow::datatypes::{DataType, SchemaRef};
+use parking_lot::Mutex;
 use pivotwell_protocol::{Identity, Result};
 
 pub use answer::Answer;
 use answer::text_schema;
+pub use copy_out::{CopyFormat, CopyOptions};
 use cursors::Cursor;
 pub use engine::Engine;
 pub use interrupt::Interrupt;
 pub use parameters::{Parameter, Value};
+use pg_catalog::Assignment;
+use prepared::Prepared;
 use query::PLAN_COLUMN;
 pub use resume::{TIME_TO_RETURN, adopt, orphaned};
 use statement::Command;
@@ -56,6 +64,9 @@ pub struct Session {
     cursors: HashMap<String, Cursor>,
     /// Its client follows a query to another coordinator.
     resumable: bool,
+    prepared: HashMap<String, Prepared>,
+    /// What the statement at hand has asked of `set_config`.
+    assignments: Arc<Mutex<Vec<Assignment>>>,
 }
 
 pub enum Outcome {
@@ -90,7 +101,8 @@ impl Session {
         settings: Vec<(String, String)>,
     ) -> Result<Self> {
         let at_startup = Variables::at_startup(settings)?;
-        let (interrupt, transaction, cursors, resumable) = Default::default();
+        let (interrupt, transaction, cursors, resumable, prepared, assignments) =
+            Default::default();
         let variables = at_startup.clone();
         Ok(Self {
             engine,
@@ -101,6 +113,8 @@ impl Session {
             transaction,
             cursors,
             resumable,
+            prepared,
+            assignments,
         })
     }
 
@@ -155,6 +169,10 @@ impl Session {
         let columns = match &statement.command {
             Command::Explain { .. } => Some(text_schema([PLAN_COLUMN])),
             Command::Show(name) => Some(self.show(name.as_deref())?.schema().clone()),
+            Command::Execute { name, arguments } => {
+                let (query, parameters) = self.prepared_query(name, arguments)?;
+                Some(self.describe_bound(&query, parameters).await?.1)
+            }
             Command::Fetch { name, .. } => Some(self.fetch(name, 0)?.schema().clone()),
             _ => schema,
         };
@@ -166,7 +184,9 @@ impl Session {
         statement: &Statement,
         parameters: Vec<Parameter>,
     ) -> Result<Outcome> {
-        self.run(statement, parameters).await.map_err(|error| error.shifted(statement.offset))
+        self.assignments = Arc::default();
+        let outcome = self.run(statement, parameters).await.map_err(|it| statement.locate(it))?;
+        self.apply_assignments().map(|()| outcome)
     }
 
     async fn run(&mut self, statement: &Statement, parameters: Vec<Parameter>) -> Result<Outcome> {
@@ -177,6 +197,18 @@ impl Session {
                 let answer = self.select(statement, &statement.text, parameters, self.resumable);
                 return answer.await.map(Outcome::Rows);
             }
+            Command::CopyOut { query, options } => {
+                let answer = self.query(&query, &statement.text, parameters).await;
+                return Ok(Outcome::Rows(answer.map_err(|it| query.locate(it))?.copied(options)));
+            }
+            Command::Execute { name, arguments } => {
+                let (query, parameters) = self.prepared_query(&name, &arguments)?;
+                let answer = self.query(&query, &query.text, parameters).await;
+                return answer.map(Outcome::Rows).map_err(|it| query.locate(it));
+            }
+            Command::Prepare { name, prepared } => self.prepare(name, *prepared).await?,
+            Command::CreateView(create) => self.create_view(*create).await?,
+            Command::DropViews { names, if_exists } => self.drop_views(names, if_exists).await?,
             Command::Explain { analyze, .. } => {
                 return self.explain(statement, analyze, parameters).await.map(Outcome::Rows);
             }
@@ -203,12 +235,14 @@ impl Session {
                 return done(self.end(commit, chain).await?, vec![Release::Answers]);
             }
             Command::Deallocate(name) => {
+                self.prepared.retain(|own, _| name.as_ref().is_some_and(|name| name != own));
                 let tag = if name.is_some() { "DEALLOCATE" } else { "DEALLOCATE ALL" };
                 return done(tag, vec![Release::Prepared(name)]);
             }
             Command::DiscardAll => {
                 self.close().await;
                 self.reset_all();
+                self.prepared.clear();
                 return done("DISCARD ALL", vec![Release::Prepared(None), Release::Answers]);
             }
             Command::Nothing(tag) => tag,

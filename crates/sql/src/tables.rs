@@ -72,8 +72,7 @@ struct Shared {
 
 impl Tables {
     /// `base` has the functions, rules and options. Fails if an allowed path cannot be resolved.
-    pub fn new(catalog: Catalog, mut base: SessionState, allow_paths: &[PathBuf]) -> Result<Self> {
-        base.config_mut().options_mut().catalog.information_schema = true;
+    pub fn new(catalog: Catalog, base: SessionState, allow_paths: &[PathBuf]) -> Result<Self> {
         let mut builder = SessionStateBuilder::new_from_existing(base);
         builder.table_functions().get_or_insert_default().extend([crate::generator::function()]);
         let mut base = builder.build();

@@ -1,4 +1,4 @@
-//! One client's conversation: the order of messages, the simple protocol, and sending rows.
+//! One client's conversation: the order of messages, and the simple protocol.
 
 use std::collections::HashMap;
 
@@ -11,10 +11,9 @@ use pivotwell_protocol::Result;
 use tokio::sync::mpsc;
 
 use super::extended::{Portal, Prepared};
-use super::rows::RowEncoder;
 use super::types::{Format, row_description};
 use super::wire::{Outbox, error_response, violation};
-use crate::session::{Answer, Outcome, Session};
+use crate::session::{Outcome, Session};
 
 pub struct Connection {
     pub(super) session: Session,
@@ -108,6 +107,9 @@ impl Connection {
             self.session.begin_statement();
             let tag = match self.session.execute(&statement, Vec::new()).await? {
                 Outcome::Done(done) => self.apply(done).await,
+                Outcome::Rows(mut answer) if let Some(options) = answer.copy_options() => {
+                    self.copy_out(&mut answer, &options).await?
+                }
                 Outcome::Rows(mut answer) => {
                     let formats = vec![Format::Text; answer.schema().fields().len()];
                     self.outbox.push(row_description(answer.schema(), &formats));
@@ -119,37 +121,5 @@ impl Connection {
             self.session.end_statement();
         }
         Ok(())
-    }
-
-    /// Sends `most` rows, or fewer if the answer ends, and returns how many.
-    pub(super) async fn send_rows(
-        &mut self,
-        answer: &mut Answer,
-        formats: &[Format],
-        most: u64,
-    ) -> Result<u64> {
-        let interrupt = self.session.interrupt();
-        let outbox = &mut self.outbox;
-        let sending = async {
-            let mut sent = 0;
-            while let Some(batch) = answer.next(most - sent).await? {
-                let encoder = RowEncoder::new(&batch, answer.schema(), formats)?;
-                for row in 0..batch.num_rows() {
-                    encoder.write(row, outbox.buffer());
-                    if outbox.is_full() || row + 1 == batch.num_rows() {
-                        interrupt.guard(outbox.flush()).await?;
-                        // Encoding for a fast client would otherwise keep this thread to itself.
-                        tokio::task::yield_now().await;
-                    }
-                }
-                sent += batch.num_rows() as u64;
-            }
-            Ok(sent)
-        };
-        let sent: Result<u64> = sending.await;
-        if let Err(error) = &sent {
-            answer.fail(error).await;
-        }
-        sent
     }
 }

@@ -170,6 +170,9 @@ impl Connection {
         let PortalState::Bound(statement, parameters) = &mut portal.state else { return Ok(()) };
         portal.state = match self.session.execute(statement, std::mem::take(parameters)).await? {
             Outcome::Done(done) => PortalState::Done(self.apply(done).await),
+            Outcome::Rows(mut answer) if let Some(options) = answer.copy_options() => {
+                PortalState::Done(self.copy_out(&mut answer, &options).await?)
+            }
             Outcome::Rows(mut answer) => {
                 let types = column_types(answer.schema());
                 if portal.promised.as_ref().is_some_and(|promised| *promised != types) {

@@ -27,12 +27,10 @@ fn from_text(postgres: &Type, text: &str) -> Option<Value> {
     if let Some(element) = array_element(postgres) {
         return Value::parse_list(text, |text| from_text(&element, text));
     }
-    let (&Type::BYTEA, Some(hex)) = (postgres, text.strip_prefix("\\x")) else {
-        return Some(Value::Text(text.into()));
-    };
-    let pairs = (0..hex.len()).step_by(2);
-    let bytes = pairs.map(|at| u8::from_str_radix(hex.get(at..at + 2)?, 16).ok());
-    bytes.collect::<Option<_>>().map(Value::Bytes)
+    match *postgres {
+        Type::BYTEA => pivotwell_dialect::read_bytea(text).map(Value::Bytes),
+        _ => Some(Value::Text(text.into())),
+    }
 }
 
 fn from_binary(postgres: &Type, mut bytes: &[u8]) -> Option<Value> {

@@ -32,15 +32,30 @@ impl RowEncoder {
         Ok(Self { columns: columns.collect::<Result<_>>()? })
     }
 
-    pub fn write(&self, row: usize, out: &mut Vec<u8>) {
-        out.push(MESSAGE_TYPE_BYTE_DATA_ROW);
-        let start = out.len();
-        out.put_i32(0);
-        out.put_u16(self.columns.len() as u16);
-        self.columns.iter().for_each(|column| column.write_field(row, out));
-        let length = (out.len() - start) as i32;
-        out[start..start + 4].copy_from_slice(&length.to_be_bytes());
+    pub fn columns(&self) -> &[Column] {
+        &self.columns
     }
+
+    pub fn write(&self, row: usize, out: &mut Vec<u8>) {
+        message(MESSAGE_TYPE_BYTE_DATA_ROW, out, |out| write_fields(&self.columns, row, out));
+    }
+}
+
+/// Writes a message of this kind around what `body` writes.
+#[inline]
+pub fn message(kind: u8, out: &mut Vec<u8>, body: impl FnOnce(&mut Vec<u8>)) {
+    out.extend_from_slice(&[kind, 0, 0, 0, 0]);
+    let start = out.len() - 4;
+    body(out);
+    let length = (out.len() - start) as i32;
+    out[start..start + 4].copy_from_slice(&length.to_be_bytes());
+}
+
+/// Writes how many values a row has, and each after its length.
+#[inline]
+pub fn write_fields(columns: &[Column], row: usize, out: &mut Vec<u8>) {
+    out.extend_from_slice(&(columns.len() as u16).to_be_bytes());
+    columns.iter().for_each(|column| column.write_field(row, out));
 }
 
 /// Each value as a PostgreSQL client would be sent it in text.
@@ -59,7 +74,7 @@ pub fn as_text(batch: &RecordBatch) -> Result<Vec<Vec<Option<String>>>> {
 /// Writes the value at a position, which is not NULL.
 type Writer = Box<dyn Fn(usize, &mut Vec<u8>) + Send + Sync>;
 
-struct Column {
+pub struct Column {
     nulls: Option<arrow::buffer::NullBuffer>,
     writer: Writer,
 }
@@ -73,13 +88,22 @@ impl Column {
         self.nulls.as_ref().is_some_and(|nulls| nulls.is_null(row))
     }
 
+    /// Returns whether there is one.
+    #[inline]
+    pub fn write_value(&self, row: usize, out: &mut Vec<u8>) -> bool {
+        let is_known = !self.is_null(row);
+        if is_known {
+            (self.writer)(row, out);
+        }
+        is_known
+    }
+
     /// Writes the value after its length.
     #[inline]
     fn write_field(&self, row: usize, out: &mut Vec<u8>) {
         out.extend_from_slice(&(-1i32).to_be_bytes());
-        if !self.is_null(row) {
-            let start = out.len();
-            (self.writer)(row, out);
+        let start = out.len();
+        if self.write_value(row, out) {
             let length = (out.len() - start) as i32;
             out[start - 4..start].copy_from_slice(&length.to_be_bytes());
         }

@@ -126,17 +126,26 @@ pub fn arrow_type(postgres: &Type) -> Option<DataType> {
     })
 }
 
+/// The bytes of each value, or -1 if they vary.
+pub fn type_size(postgres: &Type) -> i16 {
+    TYPES.iter().find(|(scalar, ..)| scalar == postgres).map_or(-1, |row| row.2)
+}
+
+/// The precision and scale of a decimal, as PostgreSQL packs them. Other types have -1.
+pub fn type_modifier(data_type: &DataType) -> i32 {
+    match *data_type {
+        DataType::Decimal128(precision, scale @ 0..)
+        | DataType::Decimal256(precision, scale @ 0..) => {
+            (i32::from(precision) << 16 | i32::from(scale)) + 4
+        }
+        _ => -1,
+    }
+}
+
 pub fn row_description(schema: &Schema, formats: &[Format]) -> RowDescription {
     let fields = schema.fields().iter().zip(formats).map(|(field, format)| {
         let postgres = postgres_type(field.data_type());
-        let size = TYPES.iter().find(|(scalar, ..)| *scalar == postgres).map_or(-1, |row| row.2);
-        let modifier = match *field.data_type() {
-            DataType::Decimal128(precision, scale @ 0..)
-            | DataType::Decimal256(precision, scale @ 0..) => {
-                (i32::from(precision) << 16 | i32::from(scale)) + 4
-            }
-            _ => -1,
-        };
+        let (size, modifier) = (type_size(&postgres), type_modifier(field.data_type()));
         let name = field.name().replace('\0', "");
         FieldDescription::new(name, 0, 0, postgres.oid(), size, modifier, *format as i16)
     });

@@ -10,7 +10,7 @@ use pivotwell_protocol::{Error, Result, SqlState};
 use tokio::io::{AsyncReadExt, AsyncWriteExt, ReadHalf, WriteHalf};
 
 const MAX_MESSAGE_BYTES: usize = 64 << 20;
-/// Rows are sent in pieces of about this size, so no more is ever held for a slow client.
+/// Replies are sent once there are this many, whether or not the client has asked for them.
 const FULL_BYTES: usize = 128 << 10;
 
 pub struct Inbox {
@@ -82,6 +82,14 @@ impl Outbox {
         &mut self.waiting
     }
 
+    /// Takes whole messages, and copies them only if others wait before them.
+    pub fn append(&mut self, messages: Vec<u8>) {
+        match self.waiting.is_empty() {
+            true => self.waiting = messages,
+            false => self.waiting.extend_from_slice(&messages),
+        }
+    }
+
     pub fn is_full(&self) -> bool {
         self.waiting.len() >= FULL_BYTES
     }
@@ -95,8 +103,7 @@ impl Outbox {
             }
         }
         self.sent = 0;
-        self.waiting.clear();
-        self.waiting.shrink_to(2 * FULL_BYTES);
+        self.waiting = Vec::new();
         self.socket.flush().await.map_err(|_| client_gone())
     }
 }

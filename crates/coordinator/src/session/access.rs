@@ -13,6 +13,7 @@ impl Command {
             || matches!(self, Set { .. } | ResetAll | Show(_))
             || matches!(self, Begin | End { .. } | Nothing(_))
             || matches!(self, Declare { .. } | Fetch { .. } | Close(_))
+            || matches!(self, CopyOut { .. } | Prepare { .. } | Execute { .. })
             || matches!(self, Deallocate(_) | DiscardAll)
     }
 }

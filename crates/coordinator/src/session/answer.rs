@@ -12,14 +12,15 @@ use futures::{FutureExt, StreamExt};
 use pivotwell_protocol::{Error, QueryId, Result, Totals};
 use tokio::sync::Mutex;
 
-use super::Interrupt;
 use super::history::{Record, abandoned};
+use super::{CopyOptions, Interrupt};
 use crate::driver::{Receipts, RunningQuery};
 
 pub struct Answer {
     schema: SchemaRef,
     verb: Verb,
     query: Option<QueryId>,
+    copy: Option<Arc<CopyOptions>>,
     reader: Arc<Mutex<Reader>>,
 }
 
@@ -60,7 +61,7 @@ impl Answer {
     ) -> Self {
         let query = record.as_ref().map(|record| record.id);
         let reader = Reader { interrupt, held: None, state: State::Open { source, record } };
-        Self { schema, verb, query, reader: Arc::new(Mutex::new(reader)) }
+        Self { schema, verb, query, copy: None, reader: Arc::new(Mutex::new(reader)) }
     }
 
     /// Columns of text, each with its name.
@@ -76,12 +77,27 @@ impl Answer {
     /// The next `count` rows.
     pub(super) fn fetch(&self, count: u64) -> Self {
         let verb = Verb::Fetch { remaining: count };
-        Self { schema: self.schema.clone(), verb, query: None, reader: self.reader.clone() }
+        Self {
+            schema: self.schema.clone(),
+            verb,
+            query: None,
+            copy: None,
+            reader: self.reader.clone(),
+        }
     }
 
     /// The query whose whole result this is.
     pub fn query(&self) -> Option<QueryId> {
         self.query
+    }
+
+    pub(super) fn copied(self, options: CopyOptions) -> Self {
+        Self { copy: Some(Arc::new(options)), ..self }
+    }
+
+    /// How `COPY` asked for the rows. A protocol that has no such thing sends them as any others.
+    pub fn copy_options(&self) -> Option<Arc<CopyOptions>> {
+        self.copy.clone()
     }
 
     pub fn schema(&self) -> &SchemaRef {

@@ -10,7 +10,6 @@ use pivotwell_protocol::{QueryId, Result, Totals};
 use pivotwell_sql::system::{self, WorkerRow};
 use pivotwell_sql::tables::Tables;
 
-use super::pg_catalog::PgCatalog;
 use super::threads::Threads;
 use crate::door::Doors;
 use crate::driver::Driver;
@@ -30,7 +29,6 @@ pub struct Engine {
     pub peers: Arc<Peers>,
     pub metrics: Metrics,
     pub(super) tables: Tables,
-    pub(super) pg_catalog: PgCatalog,
     pub(super) threads: Threads,
     pub(super) local_runtime: Arc<RuntimeEnv>,
 }
@@ -43,7 +41,6 @@ impl Engine {
             &tables,
             Arc::new(LiveCluster(driver.clone(), storage.clone(), peers.clone())),
         )?;
-        let pg_catalog = PgCatalog::new(&tables).map_err(to_error)?;
         let no_disk = DiskManagerBuilder::default().with_mode(DiskManagerMode::Disabled);
         let local_runtime = RuntimeEnvBuilder::new()
             .with_memory_limit(LOCAL_MEMORY_BYTES, 1.0)
@@ -52,18 +49,7 @@ impl Engine {
             .map_err(to_error)?;
         let (metrics, threads) = (Metrics::new(&driver), Threads::new()?);
         let logins = Logins;
-        Ok(Self {
-            doors,
-            logins,
-            driver,
-            storage,
-            peers,
-            metrics,
-            tables,
-            pg_catalog,
-            threads,
-            local_runtime,
-        })
+        Ok(Self { doors, logins, driver, storage, peers, metrics, tables, threads, local_runtime })
     }
 
     pub fn catalog(&self) -> &Catalog {

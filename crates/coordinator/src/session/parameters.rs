@@ -14,6 +14,8 @@ use datafusion::sql::sqlparser::dialect::GenericDialect;
 use datafusion::sql::sqlparser::parser::Parser;
 use pivotwell_protocol::{Error, Result, SqlState};
 
+use super::Statement;
+
 #[derive(Clone, Debug, PartialEq)]
 pub struct Parameter {
     /// `None` leaves the type to the query.
@@ -28,32 +30,22 @@ pub enum Value {
     Text(String),
     Bytes(Vec<u8>),
     List(Vec<Value>),
+    /// An argument of `EXECUTE`, in SQL.
+    Expression(String),
 }
 
 impl Value {
     /// Reads a list of one dimension, such as `{1,NULL,"a \"b\""}`.
     pub fn parse_list(text: &str, element: impl Fn(&str) -> Option<Self>) -> Option<Self> {
-        let inside = text.trim().strip_prefix('{')?.strip_suffix('}')?;
-        let mut characters = inside.chars().chain((!inside.trim().is_empty()).then_some(','));
-        let (mut values, mut item) = (Vec::new(), String::new());
-        let (mut in_quotes, mut was_quoted) = (false, false);
-        while let Some(character) = characters.next() {
-            match character {
-                '\\' => item.push(characters.next()?),
-                '"' => (in_quotes, was_quoted) = (!in_quotes, true),
-                _ if in_quotes => item.push(character),
-                '{' | '}' => return None,
-                ',' => {
-                    let text = if was_quoted { &item } else { item.trim_end() };
-                    let null = !was_quoted && text.eq_ignore_ascii_case("null");
-                    values.push(if null { Self::Null } else { element(text)? });
-                    (item, was_quoted) = (String::new(), false);
-                }
-                ' ' if item.is_empty() || was_quoted => {}
-                _ => item.push(character),
-            }
-        }
-        (!in_quotes).then_some(Self::List(values))
+        let items = pivotwell_dialect::array_items(text)?;
+        let values = items.iter().map(|item| item.as_deref().map_or(Some(Self::Null), &element));
+        values.collect::<Option<_>>().map(Self::List)
+    }
+}
+
+impl Parameter {
+    pub fn null(data_type: Option<DataType>) -> Self {
+        Self { data_type, value: Value::Null }
     }
 }
 
@@ -83,8 +75,10 @@ where
 {
     let mut lists = HashSet::new();
     rewrite(&mut query, |expr| {
-        if let Some(Parameter { data_type: Some(known), value }) = parameter(expr, parameters)? {
-            *expr = literal(value, Some(known))?;
+        if let Some(Parameter { data_type, value }) = parameter(expr, parameters)?
+            && (data_type.is_some() || matches!(value, Value::Expression(_)))
+        {
+            *expr = literal(value, data_type.as_ref())?;
         } else if let Expr::AnyOp { left, compare_op, right, .. }
         | Expr::AllOp { left, compare_op, right } = expr
             && let Some(index) = placeholder(right).and_then(index)
@@ -159,6 +153,7 @@ fn literal(value: &Value, data_type: Option<&DataType>) -> Result<Expr> {
         _ => None,
     };
     let bare = match value {
+        Value::Expression(sql) => return expression(sql),
         Value::Null => Expr::value(ast::Value::Null),
         Value::Text(text) if element.is_some() => {
             let list = Value::parse_list(text, |item| Some(Value::Text(item.into())));
@@ -193,6 +188,20 @@ fn literal(value: &Value, data_type: Option<&DataType>) -> Result<Expr> {
     let data_type = parsed.and_then(|mut name| name.parse_data_type()).map_err(Error::internal)?;
     let kind = ast::CastKind::Cast;
     Ok(Expr::Cast { kind, expr: Box::new(bare), data_type, array: false, format: None })
+}
+
+/// It may read no table, since nothing has checked that its user may.
+fn expression(sql: &str) -> Result<Expr> {
+    let query = Statement::parse_all(&format!("SELECT {sql}"))?.pop().map(|it| it.query());
+    let query = query
+        .transpose()?
+        .filter(|query| ast::visit_relations(query, |_| ControlFlow::Break(())).is_continue());
+    if let Some(ast::SetExpr::Select(mut select)) = query.map(|query| *query.body)
+        && let Some(ast::SelectItem::UnnamedExpr(expr)) = select.projection.pop()
+    {
+        return Ok(expr);
+    }
+    Err(Error::new(SqlState::SYNTAX_ERROR, format!("{sql} cannot be an argument of EXECUTE")))
 }
 
 /// The number without an exponent, and a type that holds all of its digits.
@@ -247,19 +256,4 @@ fn sql_type(data_type: &DataType) -> Option<String> {
         _ => return None,
     };
     Some(name.into())
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_quoted_null_is_text() {
-        let text = |item: &str| Value::Text(item.into());
-        let read = |list| Value::parse_list(list, |item| Some(text(item)));
-        let items = vec![text("a b"), Value::Null, text("NULL"), text(""), text("\",")];
-        assert_eq!(read(r#"{a b, NULL,"NULL","","\","}"#), Some(Value::List(items)));
-        assert_eq!(read("{}"), Some(Value::List(Vec::new())));
-        assert_eq!(read(r#"{"a}"#), None);
-    }
 }

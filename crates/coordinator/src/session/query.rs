@@ -9,7 +9,7 @@ use super::history::Record;
 use super::pg_catalog::Viewer;
 use super::request::Request;
 use super::statement::Place;
-use super::{Answer, Parameter, Session, Statement, Value};
+use super::{Answer, Parameter, Session, Statement};
 
 pub const PLAN_COLUMN: &str = "QUERY PLAN";
 
@@ -41,15 +41,21 @@ impl Session {
         statement: &Statement,
         declared: Vec<Option<DataType>>,
     ) -> Result<(Vec<DataType>, SchemaRef)> {
-        let null = |data_type| Parameter { data_type, value: Value::Null };
-        let request = self.request(statement, declared.into_iter().map(null).collect());
-        let described = self.off_thread(request.describe()).await;
+        self.describe_bound(statement, declared.into_iter().map(Parameter::null).collect()).await
+    }
+
+    pub(super) async fn describe_bound(
+        &self,
+        statement: &Statement,
+        parameters: Vec<Parameter>,
+    ) -> Result<(Vec<DataType>, SchemaRef)> {
+        let described = self.off_thread(self.request(statement, parameters).describe()).await;
         if let Err(error) = &described
             && let Some(record) = self.record(statement, &statement.text, false).await?
         {
             let _ = record.end(Totals::default(), Some(error)).await;
         }
-        described.map_err(|error| error.shifted(statement.offset))
+        described.map_err(|error| statement.locate(error))
     }
 
     pub(super) async fn explain(
@@ -130,13 +136,20 @@ impl Session {
     }
 
     pub(super) fn request(&self, statement: &Statement, parameters: Vec<Parameter>) -> Request {
-        let cursors = self.cursors.keys().cloned().collect();
+        let prepared = self.prepared.iter().map(|(name, it)| (name.clone(), it.query.text.clone()));
+        let viewer = Viewer {
+            identity: self.identity.clone(),
+            variables: self.variables.clone(),
+            cursors: self.cursors.keys().cloned().collect(),
+            prepared: prepared.collect(),
+            assignments: self.assignments.clone(),
+        };
         Request {
             engine: self.engine.clone(),
             statement: statement.clone(),
             parameters,
             settings: self.variables.settings.clone(),
-            viewer: Viewer { user: self.identity.name.clone(), cursors },
+            viewer,
         }
     }
 }

@@ -17,11 +17,11 @@ use pivotwell_protocol::{Error, QueryId, Result, Settings, SqlState};
 use pivotwell_sql::lower::lower;
 use tokio::sync::mpsc;
 
-use super::Engine;
 use super::answer::Source;
 use super::parameters::{self, Parameter};
-use super::pg_catalog::Viewer;
+use super::pg_catalog::{self, Viewer};
 use super::statement::{Place, Statement, as_statement};
+use super::{Engine, views};
 
 /// A query, with all that planning needs of its session.
 pub struct Request {
@@ -64,8 +64,12 @@ impl Request {
         let source = match id {
             Some(id) => {
                 let lowered = lower(&planned.plan, &planned.state).await?;
-                let running =
-                    self.engine.driver.submit(id, self.viewer.user, lowered, self.settings)?;
+                let running = self.engine.driver.submit(
+                    id,
+                    self.viewer.identity.name,
+                    lowered,
+                    self.settings,
+                )?;
                 Source::Cluster(Box::new(running))
             }
             None => Source::Coordinator(run_here(planned, &self.engine).boxed()),
@@ -90,16 +94,14 @@ impl Request {
     }
 
     /// Also finds the types of the parameters that have none.
-    async fn pin_query(&mut self, query: Box<ast::Query>) -> Result<Pinned> {
-        let state = match self.statement.place() {
-            Some(Place::PgCatalog) => {
-                self.engine.pg_catalog.state_for(&self.viewer).await.map_err(to_error)?
-            }
-            _ => self.engine.tables.state_for(&as_statement(query.clone())).await?,
-        };
+    async fn pin_query(&mut self, mut query: Box<ast::Query>) -> Result<Pinned> {
+        let tables = &self.engine.tables;
+        views::expand(&mut query, &*tables.catalog().views()?)?;
+        let named = pg_catalog::rewrite(&mut query);
+        let mut state = tables.state_for(&as_statement(query.clone())).await?;
+        pg_catalog::provide(&mut state, named, tables, &self.viewer).await?;
         if self.parameters.iter().any(|parameter| parameter.data_type.is_none()) {
-            let place = self.statement.place();
-            let plan = |query| resolve(place, &state, query);
+            let plan = |query| dialect::plan(&state, as_statement(query));
             parameters::infer(query.clone(), &mut self.parameters, plan).await?;
         }
         Ok(Pinned { query, state })
@@ -116,7 +118,7 @@ impl Request {
         Pinned { mut query, state }: Pinned,
     ) -> Result<(SessionState, LogicalPlan)> {
         parameters::bind(&mut query, &self.parameters)?;
-        let plan = resolve(self.statement.place(), &state, query).await?;
+        let plan = dialect::plan(&state, as_statement(query)).await?;
         if matches!(plan, LogicalPlan::Ddl(_) | LogicalPlan::Dml(_)) {
             let message = "a query cannot create or change a table";
             return Err(Error::new(SqlState::FEATURE_NOT_SUPPORTED, message));
@@ -126,27 +128,11 @@ impl Request {
 
     fn optimize(&self, state: SessionState, plan: LogicalPlan) -> Result<Planned> {
         let names = dialect::column_names(&plan);
-        let plan = match self.statement.place() {
-            Some(Place::PgCatalog) => state.optimize(&plan).map_err(to_error)?,
-            _ => dialect::optimize(&state, plan)?,
-        };
+        let plan = dialect::optimize(&state, plan)?;
         let fields = plan.schema().fields().iter().zip(names);
         let fields = fields.map(|(field, name)| (**field).clone().with_name(name));
         let schema = Arc::new(Schema::new(fields.collect::<Vec<_>>()));
         Ok(Planned { state, plan, schema })
-    }
-}
-
-async fn resolve(
-    place: Option<Place>,
-    state: &SessionState,
-    query: Box<ast::Query>,
-) -> Result<LogicalPlan> {
-    match place {
-        Some(Place::PgCatalog) => {
-            state.statement_to_plan(as_statement(query)).await.map_err(to_error)
-        }
-        _ => dialect::plan(state, as_statement(query)).await,
     }
 }
 

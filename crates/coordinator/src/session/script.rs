@@ -1,15 +1,33 @@
 //! Cuts a client's text into statements.
 
+use std::ops::Range;
+
 use datafusion::sql::sqlparser::tokenizer::Token;
 use pivotwell_protocol::Result;
 
-/// One statement, without the semicolon after it.
+/// One statement, or a part of one, without the semicolon after it.
 pub struct Piece<'a> {
     pub text: &'a str,
-    /// How many characters of the client's text come before it.
+    /// How many characters come before it, in the text that it was cut from.
     pub offset: u32,
     /// Without space and comments. Never empty.
     pub tokens: Vec<Token>,
+    /// The bytes of `text` that each token has.
+    extents: Vec<Range<usize>>,
+}
+
+impl<'a> Piece<'a> {
+    /// The piece that some of its tokens make, if there are any.
+    pub fn part(&self, tokens: Range<usize>) -> Option<Self> {
+        let extents = self.extents.get(tokens.clone())?;
+        let (start, end) = (extents.first()?.start, extents.last()?.end);
+        Some(Self {
+            text: self.text.get(start..end)?,
+            offset: self.text.get(..start)?.chars().count() as u32,
+            tokens: self.tokens[tokens].to_vec(),
+            extents: extents.iter().map(|it| it.start - start..it.end - start).collect(),
+        })
+    }
 }
 
 pub fn split(sql: &str) -> Result<Vec<Piece<'_>>> {
@@ -24,16 +42,24 @@ pub fn split(sql: &str) -> Result<Vec<Piece<'_>>> {
         let start = byte_at(column);
         let words = statement.iter();
         let words = words.filter(|it| !matches!(it.token, Token::Whitespace(_) | Token::SemiColon));
-        let tokens: Vec<_> = words.map(|it| it.token.clone()).collect();
+        let (tokens, extents): (Vec<_>, Vec<_>) = words
+            .map(|it| {
+                (it.token.clone(), byte_at(it.span.start.column)..byte_at(it.span.end.column))
+            })
+            .unzip();
         let semicolon = statement.last().filter(|last| last.token == Token::SemiColon);
         let end = semicolon.map_or(sql.len(), |last| byte_at(last.span.start.column));
         let text = sql[start..end].trim_start();
         let skipped = &sql[start..end - text.len()];
         if !tokens.is_empty() {
+            let from = start + skipped.len();
+            let within =
+                |it: Range<usize>| it.start.saturating_sub(from)..it.end.saturating_sub(from);
             pieces.push(Piece {
                 text: text.trim_end(),
                 offset: (column as usize - 1 + skipped.chars().count()) as u32,
                 tokens,
+                extents: extents.into_iter().map(within).collect(),
             });
         }
         column = semicolon.map_or(column, |last| last.span.end.column);
@@ -50,6 +76,7 @@ mod tests {
         let pieces = split("SELECT 'é;\n'; ; -- ;\nSELECT $$;$$ /* ; */; -- the end").unwrap();
         let texts: Vec<_> = pieces.iter().map(|piece| piece.text).collect();
         assert_eq!(texts, ["SELECT 'é;\n'", "-- ;\nSELECT $$;$$ /* ; */"]);
-        assert_eq!(pieces[1].offset, 16);
+        let part = pieces[1].part(1..2).unwrap();
+        assert_eq!((part.text, part.offset), ("$$;$$", 12));
     }
 }

@@ -12,19 +12,23 @@ use pivotwell_dialect::{self as dialect, to_error};
 use pivotwell_protocol::{Error, Result, SqlState};
 use pivotwell_sql::system::SYSTEM;
 
+use super::copy_out::CopyOptions;
+use super::prepared::Prepared;
 use super::script::{self, Piece};
 use super::upkeep::Upkeep;
+use super::views::CreateView;
 use super::{parameters, pg_catalog, utility};
 
 const SHOW_TABLES: &str = "SELECT table_schema, table_name FROM information_schema.tables
     WHERE table_schema IN ('public', 'system') ORDER BY table_schema, table_name";
 
 /// Holds no syntax tree of a query: see [`super::threads`].
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct Statement {
     pub(super) text: Arc<str>,
-    /// How many characters of the client's text come before it.
-    pub(super) offset: u32,
+    /// How many characters come before it, in the client's text or in the statement that holds it.
+    /// `None` if the client did not write it.
+    pub(super) offset: Option<u32>,
     pub(super) command: Command,
     parameter_count: usize,
 }
@@ -47,6 +51,23 @@ pub(super) enum Command {
         name: String,
         value: Option<String>,
         local: bool,
+    },
+    CopyOut {
+        query: Box<Statement>,
+        options: CopyOptions,
+    },
+    CreateView(Box<CreateView>),
+    DropViews {
+        names: Vec<String>,
+        if_exists: bool,
+    },
+    Prepare {
+        name: String,
+        prepared: Box<Prepared>,
+    },
+    Execute {
+        name: String,
+        arguments: Vec<String>,
     },
     ResetAll,
     Show(Option<String>),
@@ -77,8 +98,6 @@ pub(super) enum Command {
 pub(super) enum Place {
     /// It names system tables or none. It is left out of the history.
     Coordinator,
-    /// Also on the coordinator, and in the dialect of [`pg_catalog`].
-    PgCatalog,
     Cluster,
 }
 
@@ -91,23 +110,55 @@ impl Statement {
         script::split(sql)?.into_iter().map(located).collect()
     }
 
-    fn parse(piece: Piece) -> Result<Self> {
-        let is = |token: &Token, word: &str| token.to_string().eq_ignore_ascii_case(word);
-        if matches!(&piece.tokens[..], [verb, what] if is(verb, "SHOW") && is(what, "TABLES")) {
-            let command = Command::Query(Place::Coordinator);
-            return Ok(Self { text: SHOW_TABLES.into(), offset: 0, command, parameter_count: 0 });
+    /// A part of another statement, which must be a query.
+    pub(super) fn parse_query(piece: Piece) -> Result<Self> {
+        let command =
+            syntax(piece.text).and_then(classify).map_err(|it| it.shifted(piece.offset))?;
+        match command {
+            Some(command @ Command::Query(_)) => Ok(Self::new(&piece, command)),
+            _ => Err(Error::new(SqlState::FEATURE_NOT_SUPPORTED, "only a query is supported here")),
         }
+    }
+
+    fn new(piece: &Piece, command: Command) -> Self {
         let indexes = piece.tokens.iter().filter_map(|token| match token {
             Token::Placeholder(name) => parameters::index(name),
             _ => None,
         });
-        let parameter_count = indexes.max().map_or(0, |last| last + 1);
-        let command = match utility::parse(&piece.tokens)? {
+        let is_own = !matches!(command, Command::Prepare { .. });
+        let parameter_count = indexes.max().filter(|_| is_own).map_or(0, |last| last + 1);
+        Self { text: piece.text.into(), offset: Some(piece.offset), command, parameter_count }
+    }
+
+    /// For where the client did not write it.
+    pub(super) fn unlocated(self) -> Self {
+        Self { offset: None, ..self }
+    }
+
+    /// An error that points into this statement, as one that points into the text around it.
+    pub(super) fn locate(&self, error: Error) -> Error {
+        match self.offset {
+            Some(offset) => error.shifted(offset),
+            None => Error { position: None, ..error },
+        }
+    }
+
+    fn parse(piece: Piece) -> Result<Self> {
+        let is = |token: &Token, word: &str| token.to_string().eq_ignore_ascii_case(word);
+        if matches!(&piece.tokens[..], [verb, what] if is(verb, "SHOW") && is(what, "TABLES")) {
+            let command = Command::Query(Place::Coordinator);
+            return Ok(Self {
+                text: SHOW_TABLES.into(),
+                offset: None,
+                command,
+                parameter_count: 0,
+            });
+        }
+        let command = match utility::parse(&piece)? {
             Some(command) => command,
-            None if pg_catalog::answers(&piece) => Command::Query(Place::PgCatalog),
             None => classify(syntax(piece.text)?)?.ok_or_else(|| unsupported(&piece.tokens))?,
         };
-        Ok(Self { text: piece.text.into(), offset: piece.offset, command, parameter_count })
+        Ok(Self::new(&piece, command))
     }
 
     pub fn parameter_count(&self) -> usize {
@@ -117,6 +168,7 @@ impl Statement {
     pub fn has_rows(&self) -> bool {
         use Command::*;
         matches!(self.command, Query(_) | Explain { .. } | Show(_) | Fetch { skip: false, .. })
+            || matches!(self.command, Execute { .. })
     }
 
     /// `None` if it holds no query.
@@ -130,11 +182,7 @@ impl Statement {
 
     /// The query that it runs, explains or declares a cursor for.
     pub(super) fn query(&self) -> Result<Box<ast::Query>> {
-        let query = match self.place() {
-            Some(Place::PgCatalog) => pg_catalog::parse(&self.text),
-            _ => query_in(self.syntax()?),
-        };
-        query.ok_or_else(|| Error::internal("a query has disappeared"))
+        query_in(self.syntax()?).ok_or_else(|| Error::internal("a query has disappeared"))
     }
 
     pub(super) fn syntax(&self) -> Result<Parsed> {
@@ -147,7 +195,7 @@ pub(super) fn as_statement(query: Box<ast::Query>) -> Parsed {
 }
 
 pub(super) fn is_system_table(table: &TableReference) -> bool {
-    matches!(table.schema(), Some(SYSTEM | "information_schema"))
+    table.schema() == Some(SYSTEM) || pg_catalog::has(table)
 }
 
 /// A name as PostgreSQL reads it.
@@ -225,7 +273,9 @@ fn classify(parsed: Parsed) -> Result<Option<Command>> {
 fn place(parsed: Parsed) -> Result<Option<Place>> {
     let Some(query) = query_in(parsed) else { return Ok(None) };
     let (tables, _) = resolve_table_references(&as_statement(query), true).map_err(to_error)?;
-    let local = tables.iter().all(is_system_table);
+    let browses = tables.iter().any(pg_catalog::has);
+    let is_series = |it: &TableReference| matches!(it.table(), "generate_series" | "unnest");
+    let local = tables.iter().all(|table| is_system_table(table) || (browses && is_series(table)));
     Ok(Some(if local { Place::Coordinator } else { Place::Cluster }))
 }
 

@@ -6,7 +6,9 @@
 
 use pivotwell_protocol::{Error, Result};
 use tokio::runtime::{Builder, Handle, Runtime};
-use tokio::sync::oneshot;
+use tokio_util::sync::CancellationToken;
+
+use super::supervisor::{Supervisor, not_wanted};
 
 /// Address space, of which only what is used takes memory.
 const STACK_BYTES: usize = 128 << 20;
@@ -35,29 +37,39 @@ impl Threads {
         T: Send + 'static,
         F: Future<Output = Result<T>> + Send + 'static,
     {
-        let sockets = self.sockets.clone();
-        let task =
-            self.pool.as_ref().map(|pool| pool.spawn_blocking(move || sockets.block_on(work)));
-        async move {
-            let task = task.ok_or_else(|| Error::internal("the planning threads have stopped"))?;
-            task.await.map_err(Error::internal)?
-        }
+        self.spawn(work, None)
     }
 
-    /// Like [`Self::finish`], but `work` is dropped at its next wait once nobody wants its result.
+    /// Like [`Self::finish`], but `work` ends soon after nobody wants its result.
     pub async fn run<T: Send + 'static>(
         &self,
         work: impl Future<Output = Result<T>> + Send + 'static,
     ) -> Result<T> {
-        let (_wanted, unwanted) = oneshot::channel::<()>();
-        self.finish(async {
-            tokio::select! {
-                biased;
-                _ = unwanted => Err(Error::internal("nobody waits for this work")),
-                result = work => result,
-            }
-        })
-        .await
+        let unwanted = CancellationToken::new();
+        let (_wanted, stop) = (unwanted.clone().drop_guard(), unwanted.clone());
+        let work = async move { stop.run_until_cancelled(work).await.ok_or_else(not_wanted)? };
+        self.spawn(work, Some(unwanted)).await
+    }
+
+    fn spawn<T, F>(
+        &self,
+        work: F,
+        unwanted: Option<CancellationToken>,
+    ) -> impl Future<Output = Result<T>> + use<T, F>
+    where
+        T: Send + 'static,
+        F: Future<Output = Result<T>> + Send + 'static,
+    {
+        let sockets = self.sockets.clone();
+        let supervised = move || {
+            let mut supervisor = Supervisor::new(unwanted);
+            pivotwell_dialect::supervised(move || supervisor.check(), || sockets.block_on(work))
+        };
+        let task = self.pool.as_ref().map(|pool| pool.spawn_blocking(supervised));
+        async move {
+            let task = task.ok_or_else(|| Error::internal("the planning threads have stopped"))?;
+            task.await.map_err(Error::internal)?
+        }
     }
 }
 

@@ -2,6 +2,7 @@
 
 use pivotwell_protocol::{Error, Result, Rows, SqlState};
 
+use super::pg_catalog::Assignment;
 use super::variables::Variables;
 use super::{Answer, Session};
 
@@ -41,6 +42,17 @@ impl Session {
             _ => {}
         }
         self.variables.set(name, &value).map(|()| tag)
+    }
+
+    /// Outside a transaction, a local value ends with the statement that set it.
+    pub(super) fn apply_assignments(&mut self) -> Result<()> {
+        let assignments = std::mem::take(&mut *self.assignments.lock());
+        for Assignment { name, value, local } in assignments {
+            if !local || self.in_transaction() {
+                self.set(&name, value, local)?;
+            }
+        }
+        Ok(())
     }
 
     pub(super) fn reset_all(&mut self) -> &'static str {

@@ -1,5 +1,7 @@
 //! The session commands whose PostgreSQL spellings `sqlparser` does not all know.
 
+use std::ops::Range;
+
 use datafusion::sql::sqlparser::dialect::GenericDialect;
 use datafusion::sql::sqlparser::keywords::Keyword as K;
 use datafusion::sql::sqlparser::parser::{Parser, ParserError};
@@ -7,33 +9,62 @@ use datafusion::sql::sqlparser::tokenizer::Token;
 use pivotwell_dialect::to_error;
 use pivotwell_protocol::{Error, Result, SqlState};
 
-use super::statement::{Command, folded};
+use super::script::Piece;
+use super::statement::{Command, Statement, folded};
+use super::{copy_out, prepared, views};
 
 /// `None` if the statement is none of these.
-pub fn parse(tokens: &[Token]) -> Result<Option<Command>> {
-    if let Some(upkeep) = super::upkeep::Upkeep::parse(tokens)? {
+pub fn parse(piece: &Piece) -> Result<Option<Command>> {
+    if let Some(upkeep) = super::upkeep::Upkeep::parse(&piece.tokens)? {
         return Ok(Some(Command::Upkeep(upkeep)));
     }
-    let [Token::Word(verb), rest @ ..] = tokens else { return Ok(None) };
-    let rule: fn(&mut Parser) -> Result<Command> = match &*verb.value.to_uppercase() {
-        "SET" => set,
-        "RESET" => |parser| {
-            let reset = |name| Command::Set { name, value: None, local: false };
-            Ok(variable(parser)?.map_or(Command::ResetAll, reset))
-        },
-        "SHOW" => |parser| variable(parser).map(Command::Show),
-        "FETCH" => |parser| fetch(parser, false),
-        "MOVE" => |parser| fetch(parser, true),
-        "ABORT" => |parser| {
-            let _ = parser.parse_one_of_keywords(&[K::WORK, K::TRANSACTION]);
-            Ok(Command::End { commit: false, chain: false })
-        },
+    type Rule = fn(&mut Parser, &Piece) -> Result<Option<Command>>;
+    let [Token::Word(verb), ..] = &piece.tokens[..] else { return Ok(None) };
+    let rule: Rule = match &*verb.value.to_uppercase() {
+        "COPY" => copy_out::parse,
+        "CREATE" | "DROP" => views::parse,
+        "PREPARE" | "EXECUTE" => prepared::parse,
+        "SET" | "RESET" | "SHOW" | "FETCH" | "MOVE" | "ABORT" => {
+            |parser, _| simple(parser).map(Some)
+        }
         _ => return Ok(None),
     };
-    let mut parser = Parser::new(&GenericDialect).with_tokens(rest.to_vec());
-    let command = rule(&mut parser)?;
+    let mut parser = Parser::new(&GenericDialect).with_tokens(piece.tokens.clone());
+    let Some(command) = rule(&mut parser, piece)? else { return Ok(None) };
     parser.expect_token(&Token::EOF).map_err(syntax)?;
     Ok(Some(command))
+}
+
+/// The query that some of the tokens make. The parser moves on by as many.
+pub fn query_in(parser: &mut Parser, piece: &Piece, tokens: Range<usize>) -> Result<Statement> {
+    let Some(part) = piece.part(tokens.clone()) else {
+        return parser.expected("a query", parser.peek_token()).map_err(syntax);
+    };
+    tokens.for_each(|_| parser.advance_token());
+    Statement::parse_query(part)
+}
+
+/// `AS`, and the query that is all the rest.
+pub fn query_after(parser: &mut Parser, piece: &Piece) -> Result<Statement> {
+    parser.expect_keyword_is(K::AS).map_err(syntax)?;
+    query_in(parser, piece, parser.index()..piece.tokens.len())
+}
+
+fn simple(parser: &mut Parser) -> Result<Command> {
+    match &*parser.next_token().to_string().to_uppercase() {
+        "SET" => set(parser),
+        "RESET" => {
+            let reset = |name| Command::Set { name, value: None, local: false };
+            Ok(variable(parser)?.map_or(Command::ResetAll, reset))
+        }
+        "SHOW" => variable(parser).map(Command::Show),
+        "FETCH" => fetch(parser, false),
+        "MOVE" => fetch(parser, true),
+        _ => {
+            let _ = parser.parse_one_of_keywords(&[K::WORK, K::TRANSACTION]);
+            Ok(Command::End { commit: false, chain: false })
+        }
+    }
 }
 
 fn set(parser: &mut Parser) -> Result<Command> {
@@ -101,6 +132,6 @@ fn fetch(parser: &mut Parser, skip: bool) -> Result<Command> {
     Ok(Command::Fetch { name, count, skip })
 }
 
-fn syntax(error: ParserError) -> Error {
+pub fn syntax(error: ParserError) -> Error {
     to_error(error.into())
 }

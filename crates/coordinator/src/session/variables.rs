@@ -136,10 +136,13 @@ const VARIABLES: &[Variable] = &[
     fixed("bytea_output", "hex", &[]),
     fixed("client_encoding", "UTF8", &["utf-8", "unicode", "sql_ascii"]),
     fixed("DateStyle", "ISO, MDY", &["iso", "iso,mdy", "iso, ymd"]),
+    fixed("default_table_access_method", "heap", &[]),
+    fixed("default_tablespace", "", &[]),
     fixed("integer_datetimes", "on", &[]),
     fixed("IntervalStyle", "postgres", &[]),
     fixed("is_superuser", "on", &[]),
     fixed("max_identifier_length", "63", &[]),
+    fixed("max_index_keys", "32", &[]),
     fixed("server_encoding", "UTF8", &[]),
     fixed("server_version", SERVER_VERSION, &[]),
     fixed("server_version_num", "160000", &[]),
@@ -231,7 +234,7 @@ fn find(name: &str) -> Result<&'static Variable> {
     })
 }
 
-fn switch(text: &str) -> Option<bool> {
+pub fn switch(text: &str) -> Option<bool> {
     match text {
         "on" | "true" | "t" | "yes" | "y" | "1" => Some(true),
         "off" | "false" | "f" | "no" | "n" | "0" => Some(false),

@@ -37,9 +37,9 @@ async fn the_schemas_of_all_files_are_merged() {
     std::fs::write(site.path("data/t/notes.txt"), "not data").unwrap();
     site.create("T", "data/t").await.unwrap();
 
-    let columns = "SELECT column_name, data_type, is_nullable FROM information_schema.columns
-                   WHERE table_name = 't' ORDER BY ordinal_position";
-    assert_eq!(site.ask(columns).await, ["id,Int64,YES", "City,Utf8View,YES", "late,Boolean,YES"]);
+    let schema = site.tables.catalog().table("t").unwrap().definition.schema.clone();
+    let columns = schema.fields().iter().map(|it| format!("{},{}", it.name(), it.data_type()));
+    assert_eq!(columns.collect::<Vec<_>>(), ["id,Int64", "City,Utf8View", "late,Boolean"]);
     let table = site.pin("t").await.unwrap();
     assert_eq!(
         (rows_by_file(&site.files("t").await.unwrap()), table.catalog_statistics().rows),

@@ -1,0 +1,164 @@
+//! `COPY … TO STDOUT`: a query, and the form in which its client wants the rows.
+
+use datafusion::sql::sqlparser::keywords::Keyword as K;
+use datafusion::sql::sqlparser::parser::{IsOptional, Parser};
+use datafusion::sql::sqlparser::tokenizer::Token;
+use pivotwell_protocol::{Error, Result, SqlState};
+
+use super::Statement;
+use super::script::Piece;
+use super::statement::{Command, folded};
+use super::utility::{query_in, syntax};
+
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub enum CopyFormat {
+    #[default]
+    Text,
+    Csv,
+    Binary,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct CopyOptions {
+    pub format: CopyFormat,
+    pub header: bool,
+    pub delimiter: u8,
+    pub null: String,
+    pub quote: u8,
+    pub escape: u8,
+    /// The columns whose values are always quoted. `*` stands for all.
+    pub force_quote: Vec<String>,
+}
+
+/// `None` if the statement is no such `COPY`.
+pub fn parse(parser: &mut Parser, piece: &Piece) -> Result<Option<Command>> {
+    let is = |token: &Token, wanted| matches!(token, Token::Word(word) if word.keyword == wanted);
+    let to = || piece.tokens.windows(2).rposition(|it| is(&it[0], K::TO) && is(&it[1], K::STDOUT));
+    let Some(to) = is(&piece.tokens[0], K::COPY).then(to).flatten() else { return Ok(None) };
+    parser.advance_token();
+    let query = match &piece.tokens[1..to] {
+        [Token::LParen, .., Token::RParen] => query_in(parser, piece, 2..to - 1)?,
+        _ => {
+            let table = parser.parse_object_name(false).map_err(syntax)?;
+            let columns = parser.parse_parenthesized_column_list(IsOptional::Optional, false);
+            let columns: Vec<_> =
+                columns.map_err(syntax)?.iter().map(ToString::to_string).collect();
+            let list = if columns.is_empty() { "*".into() } else { columns.join(", ") };
+            let query = Statement::parse_all(&format!("SELECT {list} FROM {table}"))?.pop();
+            query.ok_or_else(|| Error::internal("COPY has no query"))?.unlocated()
+        }
+    };
+    if matches!(piece.tokens[1], Token::LParen) {
+        parser.advance_token();
+        parser.advance_token();
+    }
+    parser.expect_keywords(&[K::TO, K::STDOUT]).map_err(syntax)?;
+    Ok(Some(Command::CopyOut { query: Box::new(query), options: options(parser)? }))
+}
+
+/// Reads both the list in brackets and the older words without.
+fn options(parser: &mut Parser) -> Result<CopyOptions> {
+    let _ = parser.parse_keyword(K::WITH);
+    let is_list = parser.consume_token(&Token::LParen);
+    let (mut format, mut header, mut force_quote) = (CopyFormat::Text, false, Vec::new());
+    let [mut delimiter, mut null, mut quote, mut escape] = [const { None }; 4];
+    while !matches!(parser.peek_token().token, Token::EOF | Token::RParen) {
+        let name = folded(&parser.parse_identifier().map_err(syntax)?);
+        let _ = parser.parse_keyword(K::AS);
+        let has_value =
+            is_list && !matches!(parser.peek_token().token, Token::Comma | Token::RParen);
+        let mut value = || match parser.next_token().token {
+            Token::SingleQuotedString(text) | Token::EscapedStringLiteral(text) => text,
+            other => other.to_string(),
+        };
+        match &*name {
+            "format" => format = format_named(&value().trim_matches('"').to_lowercase())?,
+            "csv" | "binary" if !is_list => format = format_named(&name)?,
+            "header" if has_value => header = switch(&value())?,
+            "header" => header = true,
+            "delimiter" => delimiter = Some(value()),
+            "null" => null = Some(value()),
+            "quote" => quote = Some(value()),
+            "escape" => escape = Some(value()),
+            "encoding" if ["utf8", "utf-8"].contains(&&*value().to_lowercase()) => {}
+            "force_quote" | "force" => force_quote = columns(parser)?,
+            _ => {
+                return Err(invalid(format!(
+                    "COPY option \"{name}\" is not recognized, or not with that value"
+                )));
+            }
+        }
+        let _ = is_list && parser.consume_token(&Token::Comma);
+    }
+    if is_list {
+        parser.expect_token(&Token::RParen).map_err(syntax)?;
+    }
+    let is_csv = format == CopyFormat::Csv;
+    if !is_csv && (quote.is_some() || escape.is_some() || !force_quote.is_empty()) {
+        return Err(invalid("COPY quotes only in CSV format".into()));
+    }
+    if format == CopyFormat::Binary && (header || delimiter.is_some() || null.is_some()) {
+        return Err(invalid("COPY has no HEADER, DELIMITER or NULL in binary format".into()));
+    }
+    let delimiter = one_byte(delimiter, if is_csv { b',' } else { b'\t' })?;
+    let quote = one_byte(quote, b'"')?;
+    let null = null.unwrap_or_else(|| if is_csv { "" } else { "\\N" }.into());
+    let is_misread = if is_csv {
+        delimiter == quote
+    } else {
+        delimiter.is_ascii_alphanumeric() || b"\\.".contains(&delimiter)
+    };
+    if is_misread || null.bytes().any(|byte| byte == delimiter || b"\r\n".contains(&byte)) {
+        return Err(invalid(
+            "with this DELIMITER or NULL, COPY's rows could not be read back".into(),
+        ));
+    }
+    Ok(CopyOptions {
+        format,
+        header,
+        delimiter,
+        null,
+        quote,
+        escape: one_byte(escape, quote)?,
+        force_quote,
+    })
+}
+
+fn format_named(name: &str) -> Result<CopyFormat> {
+    match name {
+        "text" => Ok(CopyFormat::Text),
+        "csv" => Ok(CopyFormat::Csv),
+        "binary" => Ok(CopyFormat::Binary),
+        _ => Err(invalid(format!("COPY format \"{name}\" not recognized"))
+            .with_hint("A client can be sent text, csv or binary.")),
+    }
+}
+
+fn switch(value: &str) -> Result<bool> {
+    let known = super::variables::switch(&value.to_lowercase());
+    known.ok_or_else(|| invalid("HEADER requires a Boolean value".into()))
+}
+
+fn columns(parser: &mut Parser) -> Result<Vec<String>> {
+    let _ = parser.parse_keyword(K::QUOTE);
+    if parser.consume_token(&Token::Mul) {
+        return Ok(vec!["*".into()]);
+    }
+    let names = match parser.peek_token().token {
+        Token::LParen => parser.parse_parenthesized_column_list(IsOptional::Mandatory, false),
+        _ => parser.parse_comma_separated(Parser::parse_identifier),
+    };
+    Ok(names.map_err(syntax)?.iter().map(folded).collect())
+}
+
+fn one_byte(given: Option<String>, default: u8) -> Result<u8> {
+    match given.as_ref().map(String::as_bytes) {
+        None => Ok(default),
+        Some(&[byte]) if !b"\r\n".contains(&byte) => Ok(byte),
+        _ => Err(invalid("COPY's delimiter, quote and escape must each be a single byte".into())),
+    }
+}
+
+fn invalid(message: String) -> Error {
+    Error::new(SqlState::INVALID_PARAMETER_VALUE, message)
+}

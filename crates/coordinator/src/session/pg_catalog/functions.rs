@@ -1,0 +1,286 @@
+//! The functions that tell of the session and of the catalog.
+//!
+//! Only the coordinator knows them. Over constants they are folded before a query goes to workers.
+
+mod bound;
+
+use arrow::datatypes::DataType;
+use datafusion::common::ScalarValue;
+use pivotwell_dialect::{CATALOG, SCHEMA, quote_name};
+use pivotwell_protocol::{Error, Result, SqlState};
+
+use super::PG_CATALOG;
+use super::snapshot::{Assignment, NAMESPACES, Relation, Snapshot};
+use super::tables::{PROCEDURES, Procedure, types};
+use crate::postgres::postgres_type;
+use crate::session::variables::SERVER_VERSION;
+
+/// `(name or oid, 'regclass')`, and so for the other types of oids.
+pub const OID_OF: &str = "__oid_of";
+pub const NAME_OF: &str = "__name_of";
+const TYPE_OF: &str = "pg_typeof";
+
+/// The names that SQL has for types, after those in `pg_type`.
+const SQL_NAMES: [(&str, &str); 14] = [
+    ("bool", "boolean"),
+    ("int2", "smallint"),
+    ("int4", "integer"),
+    ("int4", "int"),
+    ("int8", "bigint"),
+    ("float4", "real"),
+    ("float8", "double precision"),
+    ("varchar", "character varying"),
+    ("bpchar", "character"),
+    ("time", "time without time zone"),
+    ("timetz", "time with time zone"),
+    ("timestamp", "timestamp without time zone"),
+    ("timestamptz", "timestamp with time zone"),
+    ("char", "\"char\""),
+];
+
+pub struct Function {
+    pub name: &'static str,
+    kernel: Kernel,
+}
+
+/// Computes one row.
+#[derive(Clone, Copy)]
+enum Kernel {
+    Text(fn(&Call) -> Result<Option<String>>),
+    Number(fn(&Call) -> Result<Option<i64>>),
+    Truth(fn(&Call) -> Option<bool>),
+    Texts(fn(&Call) -> Vec<&'static str>),
+}
+
+const fn text(name: &'static str, kernel: fn(&Call) -> Result<Option<String>>) -> Function {
+    Function { name, kernel: Kernel::Text(kernel) }
+}
+
+const fn number(name: &'static str, kernel: fn(&Call) -> Result<Option<i64>>) -> Function {
+    Function { name, kernel: Kernel::Number(kernel) }
+}
+
+const fn truth(name: &'static str, kernel: fn(&Call) -> Option<bool>) -> Function {
+    Function { name, kernel: Kernel::Truth(kernel) }
+}
+
+#[rustfmt::skip]
+static FUNCTIONS: &[Function] = &[
+    text("current_user", user),
+    text("current_role", user),
+    text("session_user", user),
+    text("user", user),
+    text("current_catalog", |_| Ok(Some(CATALOG.into()))),
+    text("current_database", |_| Ok(Some(CATALOG.into()))),
+    text("current_schema", |_| Ok(Some(SCHEMA.into()))),
+    Function { name: "current_schemas", kernel: Kernel::Texts(|call| {
+        if call.is_true(0) { vec![PG_CATALOG, SCHEMA] } else { vec![SCHEMA] }
+    }) },
+    text("version", |_| Ok(Some(format!("PostgreSQL {SERVER_VERSION}")))),
+    text("current_setting", current_setting),
+    text("set_config", set_config),
+    number("pg_backend_pid", |_| Ok(Some(std::process::id().into()))),
+    truth("pg_is_in_recovery", |_| Some(false)),
+    text("pg_client_encoding", |_| Ok(Some("UTF8".into()))),
+    text("pg_encoding_to_char", |_| Ok(Some("UTF8".into()))),
+
+    number(OID_OF, |call| call.existing_oid(&call.text(1).unwrap_or_default())),
+    text(NAME_OF, |call| call.name(&call.text(1).unwrap_or_default())),
+    number("to_regclass", |call| call.oid("regclass")),
+    number("to_regnamespace", |call| call.oid("regnamespace")),
+    number("to_regrole", |call| call.oid("regrole")),
+    number("to_regtype", |call| call.oid("regtype")),
+    text("pg_get_userbyid", |call| call.name("regrole")),
+    text("format_type", |call| call.number(0).map_or(Ok(None), |oid| type_name(oid, call.number(1)))),
+    text(TYPE_OF, |call| call.args.first().map_or(Ok(None), |value| name_of_type(&value.data_type()))),
+
+    truth("pg_table_is_visible", |call| call.relation(0).map(Relation::is_visible)),
+    truth("pg_type_is_visible", |_| Some(true)),
+    truth("pg_function_is_visible", |_| Some(true)),
+    truth("pg_collation_is_visible", |_| Some(true)),
+    truth("pg_relation_is_publishable", |_| Some(false)),
+    truth("has_table_privilege", |call| call.has_privilege(1)),
+    truth("has_any_column_privilege", |call| call.has_privilege(1)),
+    truth("has_column_privilege", |call| call.has_privilege(2)),
+    truth("has_schema_privilege", |_| Some(true)),
+    truth("has_database_privilege", |_| Some(true)),
+    truth("has_function_privilege", |_| Some(true)),
+    truth("pg_has_role", |call| Some(call.snapshot.viewer.identity.admin)),
+
+    text("pg_get_viewdef", |call| Ok(call.relation(0).and_then(|it| it.definition.clone()))),
+    number("pg_relation_size", size),
+    number("pg_table_size", size),
+    number("pg_total_relation_size", size),
+    number("pg_indexes_size", |_| Ok(Some(0))),
+    number("pg_database_size", |call| {
+        Ok(Some(call.snapshot.relations.values().map(|it| it.bytes as i64).sum()))
+    }),
+    text("pg_get_function_arguments", arguments),
+    text("pg_get_function_identity_arguments", arguments),
+    text("pg_get_function_result", |_| Ok(Some("any".into()))),
+    text("obj_description", |call| {
+        let described = call.procedure().filter(|_| call.text(1).is_none_or(|of| of == "pg_proc"));
+        Ok(described.and_then(|it| it.description.clone()))
+    }),
+
+    text("col_description", nothing),
+    text("shobj_description", nothing),
+    text("pg_get_constraintdef", nothing),
+    text("pg_get_expr", nothing),
+    text("pg_get_function_sqlbody", nothing),
+    text("pg_get_functiondef", nothing),
+    text("pg_get_indexdef", nothing),
+    text("pg_get_partkeydef", nothing),
+    text("pg_get_serial_sequence", nothing),
+    text("pg_tablespace_location", nothing),
+];
+
+pub fn find(name: &str) -> Option<&'static Function> {
+    FUNCTIONS.iter().find(|function| function.name == name)
+}
+
+pub fn names() -> impl Iterator<Item = &'static str> {
+    FUNCTIONS.iter().map(|function| function.name)
+}
+
+fn nothing(_: &Call) -> Result<Option<String>> {
+    Ok(None)
+}
+
+fn user(call: &Call) -> Result<Option<String>> {
+    Ok(Some(call.snapshot.viewer.identity.name.clone()))
+}
+
+fn size(call: &Call) -> Result<Option<i64>> {
+    Ok(call.relation(0).map(|relation| relation.bytes as i64))
+}
+
+fn arguments(call: &Call) -> Result<Option<String>> {
+    Ok(call.procedure().map(|procedure| procedure.arguments.clone()))
+}
+
+fn current_setting(call: &Call) -> Result<Option<String>> {
+    let Some(name) = call.text(0) else { return Ok(None) };
+    match call.snapshot.viewer.variables.show(&name) {
+        Err(_) if call.is_true(1) => Ok(None),
+        shown => shown.map(|(_, value)| Some(value)),
+    }
+}
+
+fn set_config(call: &Call) -> Result<Option<String>> {
+    if !call.is_constant {
+        let message = "the arguments of set_config must be constants";
+        return Err(Error::new(SqlState::FEATURE_NOT_SUPPORTED, message));
+    }
+    let (name, value) = (call.text(0).unwrap_or_default(), call.text(1));
+    let mut variables = call.snapshot.viewer.variables.clone();
+    value.iter().try_for_each(|value| variables.set(&name, value))?;
+    let (_, shown) = variables.show(&name)?;
+    let assignment = Assignment { name, value, local: call.is_true(2) };
+    call.snapshot.viewer.assignments.lock().push(assignment);
+    Ok(Some(shown))
+}
+
+fn name_of_type(data_type: &DataType) -> Result<Option<String>> {
+    type_name(postgres_type(data_type).oid().into(), None)
+}
+
+fn type_name(oid: i64, modifier: Option<i64>) -> Result<Option<String>> {
+    let Some((_, name, element)) = types()?.find(|(own, ..)| i64::from(*own) == oid) else {
+        return Ok(Some(if oid == 0 { "-" } else { "???" }.into()));
+    };
+    Ok(match (element, name, modifier) {
+        (Some(element), ..) => type_name(element.into(), modifier)?.map(|name| name + "[]"),
+        (_, "numeric", Some(size @ 4..)) => {
+            Some(format!("numeric({},{})", (size - 4) >> 16, (size - 4) & 0xffff))
+        }
+        _ => Some(SQL_NAMES.iter().find(|(own, _)| *own == name).map_or(name, |it| it.1).into()),
+    })
+}
+
+struct Call<'a> {
+    snapshot: &'a Snapshot,
+    args: Vec<ScalarValue>,
+    is_constant: bool,
+}
+
+impl Call<'_> {
+    fn text(&self, at: usize) -> Option<String> {
+        self.args.get(at).filter(|value| !value.is_null()).map(ToString::to_string)
+    }
+
+    fn number(&self, at: usize) -> Option<i64> {
+        match self.args.get(at)?.cast_to(&DataType::Int64) {
+            Ok(ScalarValue::Int64(number)) => number,
+            _ => None,
+        }
+    }
+
+    fn is_true(&self, at: usize) -> bool {
+        let value = self.args.get(at).and_then(|value| value.cast_to(&DataType::Boolean).ok());
+        value == Some(true.into())
+    }
+
+    fn relation(&self, at: usize) -> Option<&Relation> {
+        let oid = self.number(at).and_then(|oid| oid.try_into().ok());
+        self.snapshot.relations.get(&oid.or_else(|| self.snapshot.relation(&self.text(at)?))?)
+    }
+
+    fn procedure(&self) -> Option<&'static Procedure> {
+        PROCEDURES.get(usize::try_from(self.number(0)?).ok()?.checked_sub(1)?)
+    }
+
+    /// The table is followed by so many arguments, of which the last is the privilege.
+    fn has_privilege(&self, following: usize) -> Option<bool> {
+        let relation = self.relation(self.args.len().checked_sub(following + 1)?)?;
+        let reads = self.text(self.args.len() - 1)?.to_lowercase().contains("select");
+        Some(self.snapshot.viewer.identity.admin || (reads && relation.is_readable))
+    }
+
+    /// The oid that the first argument is or names.
+    fn oid(&self, kind: &str) -> Result<Option<i64>> {
+        let (None, Some(written)) = (self.number(0), self.text(0)) else {
+            return Ok(self.number(0));
+        };
+        let bare = written.trim_start_matches("pg_catalog.").trim_matches('"');
+        let found = match kind {
+            "regclass" => self.snapshot.relation(&written),
+            "regrole" => self.snapshot.role(bare),
+            "regnamespace" => NAMESPACES.iter().find(|it| it.1 == bare).map(|it| it.0),
+            _ => {
+                let bare = bare.to_lowercase();
+                let name = SQL_NAMES.iter().find(|it| it.1 == bare).map_or(&*bare, |it| it.0);
+                types()?.find(|(_, own, _)| *own == name).map(|(oid, ..)| oid)
+            }
+        };
+        Ok(found.map(i64::from))
+    }
+
+    fn existing_oid(&self, kind: &str) -> Result<Option<i64>> {
+        let (None, Some(name)) = (self.oid(kind)?, self.text(0)) else { return self.oid(kind) };
+        let (state, what) = match kind {
+            "regclass" => (SqlState::UNDEFINED_TABLE, "relation"),
+            _ => (SqlState::UNDEFINED_OBJECT, kind.trim_start_matches("reg")),
+        };
+        Err(Error::new(state, format!("{what} \"{name}\" does not exist")))
+    }
+
+    /// The name of the object that the first argument stands for, or else that argument.
+    fn name(&self, kind: &str) -> Result<Option<String>> {
+        let oid = self.number(0).and_then(|oid| i32::try_from(oid).ok());
+        let name = match (kind, oid) {
+            (_, None) => self.text(0).map(|name| name.trim_start_matches("pg_catalog.").into()),
+            ("regtype", Some(oid)) => type_name(oid.into(), None)?,
+            ("regrole", Some(oid)) => self.snapshot.roles.get(&oid).map(|(name, _)| name.clone()),
+            ("regnamespace", _) => {
+                NAMESPACES.iter().find(|it| Some(it.0) == oid).map(|it| it.1.into())
+            }
+            ("regclass", _) => self.relation(0).map(|it| match it.is_visible() {
+                true => quote_name(&it.name),
+                false => format!("{}.{}", it.namespace.1, quote_name(&it.name)),
+            }),
+            _ => None,
+        };
+        Ok(name.or_else(|| self.text(0)))
+    }
+}

@@ -1,0 +1,116 @@
+//! Finds what a query names of the catalog, and respells its casts to `regclass` and the like.
+//!
+//! A value of such a type is an oid. It turns into its object's name where it is cast to text, or
+//! reaches the client.
+
+use std::collections::BTreeSet;
+use std::convert::Infallible;
+use std::ops::ControlFlow;
+
+use datafusion::sql::sqlparser::ast::{
+    DataType, Expr, Ident, ObjectName, Query, SelectItem, SetExpr, TableFactor, Value, VisitMut,
+    VisitorMut, visit_relations,
+};
+use pivotwell_dialect::{assume_empty, call, item_name, table_name};
+
+use super::functions::{self, Function};
+use super::{PG_CATALOG, tables};
+use crate::session::statement::folded;
+
+const OID_TYPES: [&str; 6] =
+    ["regclass", "regtype", "regnamespace", "regrole", "regproc", "regprocedure"];
+
+#[derive(Default)]
+pub struct Named {
+    pub(super) tables: BTreeSet<String>,
+    pub(super) functions: Vec<&'static Function>,
+}
+
+pub fn rewrite(query: &mut Query) -> Named {
+    let is_empty = |name: &ObjectName| own_name(name).is_some_and(|name| tables::is_empty(&name));
+    let search = visit_relations(query, |name| match is_empty(name) {
+        true => ControlFlow::Break(()),
+        false => ControlFlow::Continue(()),
+    });
+    if search.is_break() {
+        assume_empty(query, &is_empty);
+    }
+    if let SetExpr::Select(select) = query.body.as_mut() {
+        select.projection.iter_mut().for_each(show_name);
+    }
+    let mut named = Named::default();
+    let _ = query.visit(&mut named);
+    named
+}
+
+fn own_name(name: &ObjectName) -> Option<String> {
+    let (schema, name) = table_name(name)?;
+    (schema.is_none_or(|schema| schema == PG_CATALOG) && tables::exists(&name)).then_some(name)
+}
+
+fn show_name(item: &mut SelectItem) {
+    if let SelectItem::UnnamedExpr(expr) | SelectItem::ExprWithAlias { expr, .. } = &*item
+        && let Some(expr) = as_name(expr)
+        && let Some(name) = item_name(item)
+    {
+        *item = SelectItem::ExprWithAlias { expr, alias: Ident::with_quote('"', name) };
+    }
+}
+
+/// The operand of a cast to one of the [`OID_TYPES`], and that type's name as a constant.
+fn oid_cast(expr: &Expr) -> Option<(&Expr, Expr)> {
+    let (operand, name) = match expr {
+        Expr::Nested(inner) => return oid_cast(inner),
+        Expr::Cast { expr, data_type: DataType::Regclass, .. } => (expr, "regclass".into()),
+        Expr::Cast { expr, data_type: DataType::Custom(name, _), .. } => {
+            (expr, folded(name.0.last()?.as_ident()?))
+        }
+        _ => return None,
+    };
+    OID_TYPES.contains(&&*name).then(|| (&**operand, Expr::value(Value::SingleQuotedString(name))))
+}
+
+fn as_name(expr: &Expr) -> Option<Expr> {
+    oid_cast(expr).map(|(_, kind)| call(functions::NAME_OF, vec![expr.clone(), kind]))
+}
+
+impl VisitorMut for Named {
+    type Break = Infallible;
+
+    fn pre_visit_table_factor(&mut self, table: &mut TableFactor) -> ControlFlow<Infallible> {
+        if let TableFactor::Table { name, args, .. } = table
+            && let Some(own) = own_name(name)
+        {
+            (*name, *args) = (vec![Ident::new(PG_CATALOG), Ident::new(&own)].into(), None);
+            self.tables.insert(own);
+        }
+        ControlFlow::Continue(())
+    }
+
+    fn pre_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<Infallible> {
+        if let Some((operand, kind)) = oid_cast(expr) {
+            *expr = match kind.to_string().contains("regproc") {
+                // The catalog refers to functions by their names.
+                true => call(functions::NAME_OF, vec![operand.clone(), kind]),
+                false => call(functions::OID_OF, vec![operand.clone(), kind]),
+            };
+        }
+        let called = match expr {
+            Expr::Cast {
+                expr: operand, data_type: DataType::Text | DataType::Varchar(_), ..
+            } => {
+                as_name(operand).into_iter().for_each(|name| **operand = name);
+                None
+            }
+            Expr::Function(call) => call.name.0.last().and_then(|part| part.as_ident()),
+            Expr::Identifier(name) if folded(name).starts_with("current_") => Some(&*name),
+            _ => None,
+        };
+        if let Some(function) = called.and_then(|name| functions::find(&folded(name)))
+            && self.functions.iter().all(|known| known.name != function.name)
+        {
+            self.functions.push(function);
+        }
+        ControlFlow::Continue(())
+    }
+}

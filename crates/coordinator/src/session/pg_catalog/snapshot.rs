@@ -1,0 +1,144 @@
+//! All that one statement sees of the catalog.
+//!
+//! An oid is a hash of its object's name, so that it is the same on every coordinator.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use arrow::datatypes::SchemaRef;
+use parking_lot::Mutex;
+use pivotwell_dialect::{CATALOG, SCHEMA, to_error};
+use pivotwell_protocol::{Error, Identity, Result};
+use pivotwell_sql::system::SYSTEM;
+use pivotwell_sql::tables::Tables;
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::{INFORMATION_SCHEMA, PG_CATALOG, tables};
+use crate::session::variables::Variables;
+
+pub const NAMESPACES: [(i32, &str); 4] =
+    [(11, PG_CATALOG), (2200, SCHEMA), (13_000, INFORMATION_SCHEMA), (13_001, SYSTEM)];
+/// The role that owns whatever no user is recorded for.
+pub const OWNER: i32 = 10;
+/// Lower oids are for PostgreSQL's own objects.
+const FIRST_OID: i32 = 16_384;
+
+/// What the catalog shows of the session that asks.
+#[derive(Clone)]
+pub struct Viewer {
+    pub identity: Identity,
+    pub variables: Variables,
+    pub cursors: Vec<String>,
+    /// The name and text of each prepared statement.
+    pub prepared: Vec<(String, Arc<str>)>,
+    /// Where `set_config` leaves what the session is to do.
+    pub assignments: Arc<Mutex<Vec<Assignment>>>,
+}
+
+pub struct Assignment {
+    pub name: String,
+    pub value: Option<String>,
+    pub local: bool,
+}
+
+pub struct Relation {
+    pub namespace: (i32, &'static str),
+    pub name: String,
+    pub schema: SchemaRef,
+    pub owner: i32,
+    /// A view's query.
+    pub definition: Option<String>,
+    pub rows: u64,
+    pub bytes: u64,
+    pub is_readable: bool,
+}
+
+pub struct Snapshot {
+    pub viewer: Viewer,
+    /// By their oids.
+    pub relations: BTreeMap<i32, Relation>,
+    /// By their oids, with whether each is an administrator.
+    pub roles: BTreeMap<i32, (String, bool)>,
+}
+
+impl Snapshot {
+    pub async fn take(tables: &Tables, viewer: &Viewer) -> Result<Self> {
+        let roles = BTreeMap::from([(OWNER, (CATALOG.to_owned(), true))]);
+        let mut snapshot = Self { viewer: viewer.clone(), relations: BTreeMap::new(), roles };
+        snapshot.add_role(&viewer.identity.name, viewer.identity.admin);
+        for (name, schema) in tables::layouts()? {
+            snapshot.add(NAMESPACES[0], name, schema.clone());
+        }
+        let system = tables.catalog_list().catalog(CATALOG).and_then(|all| all.schema(SYSTEM));
+        let system = system.ok_or_else(|| Error::internal("there are no system tables"))?;
+        for name in system.table_names() {
+            if let Some(table) = system.table(&name).await.map_err(to_error)? {
+                snapshot.add(NAMESPACES[3], &name, table.schema());
+            }
+        }
+        for table in tables.catalog().tables() {
+            let definition = &table.definition;
+            let added = snapshot.add(NAMESPACES[1], &definition.name, definition.schema.clone());
+            (added.rows, added.bytes) = (table.statistics.rows.0, table.statistics.bytes.0);
+        }
+        for view in tables.catalog().views()?.values() {
+            let owner = snapshot.add_role(&view.owner, true);
+            let added = snapshot.add(NAMESPACES[1], &view.name, view.schema.clone());
+            (added.owner, added.definition) = (owner, Some(view.definition.clone()));
+        }
+        Ok(snapshot)
+    }
+
+    fn add(
+        &mut self,
+        namespace: (i32, &'static str),
+        name: &str,
+        schema: SchemaRef,
+    ) -> &mut Relation {
+        let oid = free_oid(&format!("{}.{name}", namespace.1), &self.relations);
+        self.relations.entry(oid).or_insert(Relation {
+            namespace,
+            name: name.into(),
+            schema,
+            owner: OWNER,
+            definition: None,
+            rows: 0,
+            bytes: 0,
+            is_readable: true,
+        })
+    }
+
+    fn add_role(&mut self, name: &str, admin: bool) -> i32 {
+        self.role(name).unwrap_or_else(|| {
+            let oid = free_oid(name, &self.roles);
+            self.roles.insert(oid, (name.into(), admin));
+            oid
+        })
+    }
+
+    pub fn role(&self, name: &str) -> Option<i32> {
+        self.roles.iter().find(|(_, (own, _))| own == name).map(|(oid, _)| *oid)
+    }
+
+    /// The oid of a relation that is named as in SQL.
+    pub fn relation(&self, written: &str) -> Option<i32> {
+        let wanted = datafusion::common::TableReference::parse_str(written);
+        let within = |schema| {
+            let is_it = |it: &Relation| it.namespace.1 == schema && it.name == wanted.table();
+            self.relations.iter().find(|(_, relation)| is_it(relation)).map(|(oid, _)| *oid)
+        };
+        wanted.schema().map_or_else(|| within(PG_CATALOG).or_else(|| within(SCHEMA)), within)
+    }
+}
+
+impl Relation {
+    /// Whether its bare name finds it.
+    pub fn is_visible(&self) -> bool {
+        [PG_CATALOG, SCHEMA].contains(&self.namespace.1)
+    }
+}
+
+fn free_oid<T>(name: &str, taken: &BTreeMap<i32, T>) -> i32 {
+    let hashed = FIRST_OID + (xxh3_64(name.as_bytes()) >> 34) as i32;
+    (hashed..).find(|oid| !taken.contains_key(oid)).unwrap_or(hashed)
+}

@@ -1,0 +1,300 @@
+//! The tables of `pg_catalog`. Their columns, and the rows of the constant ones, are those of
+//! `datafusion-pg-catalog`.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::{Arc, LazyLock};
+
+use arrow::array::{
+    Array, ArrayRef, AsArray, BooleanArray, Int64Array, RecordBatch, StringArray, new_null_array,
+};
+use arrow::compute::{cast, concat_batches, filter_record_batch};
+use arrow::datatypes::{DataType, Field, Int32Type, Schema, SchemaRef};
+use datafusion::catalog::{CatalogProviderList, MemoryCatalogProviderList};
+use datafusion::common::ScalarValue;
+use datafusion_pg_catalog::pg_catalog::context::EmptyContextProvider;
+use datafusion_pg_catalog::pg_catalog::{
+    PG_CATALOG_TABLES, PgCatalogSchemaProvider, PgCatalogStaticTables, PgCatalogTable,
+};
+use pivotwell_dialect::{CATALOG, macro_names, session_state};
+use pivotwell_protocol::{Error, Result};
+
+use super::snapshot::{NAMESPACES, OWNER, Snapshot};
+use super::{functions, view};
+use crate::postgres::{postgres_type, type_modifier, type_size};
+
+/// Those that are the same in every PostgreSQL.
+const CONSTANT: [&str; 5] = ["pg_am", "pg_get_keywords", "pg_language", "pg_tablespace", "pg_type"];
+/// Those that are made for each statement.
+const LIVE: [&str; 9] = [
+    "pg_attribute",
+    "pg_class",
+    "pg_cursors",
+    "pg_database",
+    "pg_namespace",
+    "pg_prepared_statements",
+    "pg_proc",
+    "pg_roles",
+    "pg_settings",
+];
+const HEAP: i64 = 2;
+const UTF8: i64 = 6;
+const ANY_TYPE: i64 = 2276;
+
+/// Each table, with its rows if they are constant and otherwise with none.
+static TEMPLATES: LazyLock<Result<BTreeMap<&str, RecordBatch>>> =
+    LazyLock::new(|| templates().map_err(Error::internal));
+
+pub fn exists(name: &str) -> bool {
+    let is_known = || [PG_CATALOG_TABLES, &CONSTANT, &LIVE].iter().any(|it| it.contains(&name));
+    name.starts_with("pg_") && is_known() && view(None, name).is_none()
+}
+
+/// Whether a table that [`exists`] never has rows.
+pub fn is_empty(name: &str) -> bool {
+    !CONSTANT.contains(&name) && !LIVE.contains(&name)
+}
+
+pub fn layouts() -> Result<impl Iterator<Item = (&'static str, &'static SchemaRef)>> {
+    let all = TEMPLATES.as_ref().map_err(Error::clone)?;
+    Ok(all.iter().map(|(name, rows)| (*name, rows.schema_ref())))
+}
+
+fn template(name: &str) -> Result<&'static RecordBatch> {
+    let found = TEMPLATES.as_ref().map_err(Error::clone)?.get(name);
+    found.ok_or_else(|| Error::internal(format!("{name} has no layout")))
+}
+
+/// Each type's oid, its name, and the oid of its elements if it is an array.
+pub fn types() -> Result<impl Iterator<Item = (i32, &'static str, Option<i32>)>> {
+    let types = template("pg_type")?;
+    let (oids, names) =
+        (types["oid"].as_primitive::<Int32Type>(), types["typname"].as_string::<i32>());
+    let elements = types["typelem"].as_primitive::<Int32Type>();
+    Ok((0..types.num_rows()).map(move |row| {
+        let name = names.value(row);
+        (oids.value(row), name, name.starts_with('_').then(|| elements.value(row)))
+    }))
+}
+
+fn templates() -> datafusion::common::Result<BTreeMap<&'static str, RecordBatch>> {
+    let stock = Arc::new(PgCatalogStaticTables::try_new()?);
+    let nothing: Arc<dyn CatalogProviderList> = Arc::new(MemoryCatalogProviderList::new());
+    let provider = PgCatalogSchemaProvider::try_new(nothing, stock.clone(), EmptyContextProvider)?;
+    let texts = |names: &[&str]| {
+        let fields = names.iter().map(|name| Field::new(*name, DataType::Utf8, false));
+        Arc::new(Schema::new(fields.collect::<Vec<_>>()))
+    };
+    let names = [PG_CATALOG_TABLES, &CONSTANT, &LIVE].into_iter().flatten();
+    let mut all = BTreeMap::new();
+    for &name in names.filter(|name| exists(name)) {
+        let table = match name {
+            "pg_get_keywords" => Some(PgCatalogTable::Static(stock.pg_get_keywords.clone())),
+            _ => provider.build_table_by_name(name)?,
+        };
+        let rows = match table {
+            Some(PgCatalogTable::Static(table)) if CONSTANT.contains(&name) => {
+                let rows = concat_batches(&table.schema(), table.data())?;
+                if name == "pg_type" { plain_types(&rows)? } else { rows }
+            }
+            Some(table) => RecordBatch::new_empty(table.schema()),
+            None => RecordBatch::new_empty(texts(&["name", "statement"])),
+        };
+        all.insert(name, with_lists(name, &rows)?);
+    }
+    Ok(all)
+}
+
+/// Without the row types and domains of a real catalog.
+fn plain_types(rows: &RecordBatch) -> datafusion::common::Result<RecordBatch> {
+    let texts = |column: &str| rows[column].as_string::<i32>().iter().flatten();
+    let named = || texts("typname").zip(texts("typtype"));
+    let scalars = named().filter(|(name, kind)| !name.starts_with('_') && "bp".contains(kind));
+    let scalars: BTreeSet<&str> = scalars.map(|(name, _)| name).collect();
+    let kept = named().map(|(name, _)| Some(scalars.contains(name.trim_start_matches('_'))));
+    Ok(filter_record_batch(rows, &kept.collect::<BooleanArray>())?)
+}
+
+/// The stock layouts have text for arrays, or lack them. Those of rights and options are NULL here.
+fn with_lists(table: &str, rows: &RecordBatch) -> datafusion::common::Result<RecordBatch> {
+    let lists = new_null_array(&DataType::new_list(DataType::Utf8, true), rows.num_rows());
+    let columns = rows.schema_ref().fields().iter().zip(rows.columns()).map(|(field, values)| {
+        match ["acl", "options", "config"].iter().any(|end| field.name().ends_with(end)) {
+            true => (field.name().as_str(), lists.clone(), true),
+            false => (field.name().as_str(), values.clone(), field.is_nullable()),
+        }
+    });
+    let lacking = ["relacl", "reloptions"].into_iter().filter(|_| table == "pg_class");
+    let lacking = lacking.map(|name| (name, lists.clone(), true));
+    Ok(RecordBatch::try_from_iter_with_nullable(columns.chain(lacking))?)
+}
+
+type Columns = Vec<(&'static str, ArrayRef)>;
+
+pub fn read(name: &str, snapshot: &Snapshot) -> Result<RecordBatch> {
+    let viewer = &snapshot.viewer;
+    let columns = match name {
+        "pg_attribute" => attributes(snapshot),
+        "pg_class" => classes(snapshot),
+        "pg_cursors" => vec![("name", texts(&viewer.cursors))],
+        "pg_database" => database(),
+        "pg_namespace" => vec![
+            ("oid", numbers(NAMESPACES.map(|(oid, _)| oid))),
+            ("nspname", texts(NAMESPACES.map(|(_, name)| name))),
+            ("nspowner", numbers([OWNER])),
+        ],
+        "pg_prepared_statements" => vec![
+            ("name", texts(viewer.prepared.iter().map(|(name, _)| name))),
+            ("statement", texts(viewer.prepared.iter().map(|(_, text)| text))),
+        ],
+        "pg_proc" => procedures(),
+        "pg_roles" => vec![
+            ("oid", numbers(snapshot.roles.keys().copied())),
+            ("rolname", texts(snapshot.roles.values().map(|(name, _)| name))),
+            ("rolsuper", numbers(snapshot.roles.values().map(|(_, admin)| *admin))),
+            ("rolinherit", numbers([true])),
+            ("rolcanlogin", numbers([true])),
+            ("rolconnlimit", numbers([-1])),
+        ],
+        "pg_settings" => settings(snapshot),
+        _ => return template(name).cloned(),
+    };
+    fill(template(name)?.schema(), columns).map_err(Error::internal)
+}
+
+/// The first of the columns `given` has every row, and another may have one value for all. Those
+/// that are not given are NULL, or else zero, false or empty.
+fn fill(layout: SchemaRef, given: Columns) -> datafusion::common::Result<RecordBatch> {
+    let rows = given.first().map_or(0, |(_, values)| values.len());
+    let columns = layout.fields().iter().map(|field| {
+        let to = field.data_type();
+        match given.iter().find(|(name, _)| name == field.name()) {
+            Some((_, values)) if values.len() == rows => Ok(cast(values, to)?),
+            Some((_, one)) => {
+                ScalarValue::try_from_array(&cast(one, to)?, 0)?.to_array_of_size(rows)
+            }
+            None if field.is_nullable() && *to != DataType::Boolean => Ok(new_null_array(to, rows)),
+            None => ScalarValue::new_default(to)?.to_array_of_size(rows),
+        }
+    });
+    Ok(RecordBatch::try_new(
+        layout.clone(),
+        columns.collect::<Result<_, datafusion::common::DataFusionError>>()?,
+    )?)
+}
+
+fn numbers(values: impl IntoIterator<Item = impl Into<i64>>) -> ArrayRef {
+    Arc::new(Int64Array::from_iter_values(values.into_iter().map(Into::into)))
+}
+
+fn texts(values: impl IntoIterator<Item = impl AsRef<str>>) -> ArrayRef {
+    Arc::new(values.into_iter().map(Some).collect::<StringArray>())
+}
+
+fn database() -> Columns {
+    vec![
+        ("oid", numbers([1])),
+        ("datname", texts([CATALOG])),
+        ("datdba", numbers([OWNER])),
+        ("encoding", numbers([UTF8])),
+        ("datlocprovider", texts(["c"])),
+        ("datcollate", texts(["C"])),
+        ("datctype", texts(["C"])),
+        ("datallowconn", numbers([true])),
+        ("datconnlimit", numbers([-1])),
+        ("dattablespace", numbers([1663])),
+    ]
+}
+
+fn classes(snapshot: &Snapshot) -> Columns {
+    let all = || snapshot.relations.values();
+    vec![
+        ("oid", numbers(snapshot.relations.keys().copied())),
+        ("relname", texts(all().map(|it| &it.name))),
+        ("relnamespace", numbers(all().map(|it| it.namespace.0))),
+        ("relowner", numbers(all().map(|it| it.owner))),
+        ("relkind", texts(all().map(|it| if it.definition.is_some() { "v" } else { "r" }))),
+        ("relam", numbers(all().map(|it| if it.definition.is_some() { 0 } else { HEAP }))),
+        ("reltuples", numbers(all().map(|it| it.rows as i64))),
+        ("relnatts", numbers(all().map(|it| it.schema.fields().len() as i64))),
+        ("relpersistence", texts(["p"])),
+        ("relispopulated", numbers([true])),
+        ("relreplident", texts(["d"])),
+    ]
+}
+
+fn attributes(snapshot: &Snapshot) -> Columns {
+    let all = || {
+        let relations = snapshot.relations.iter();
+        relations.flat_map(|(oid, it)| it.schema.fields().iter().zip(1..).map(|it| (*oid, it)))
+    };
+    let types = || all().map(|(_, (field, _))| field.data_type());
+    vec![
+        ("attrelid", numbers(all().map(|(oid, _)| oid))),
+        ("attname", texts(all().map(|(_, (field, _))| field.name()))),
+        ("attnum", numbers(all().map(|(_, (_, number)): (_, (_, i64))| number))),
+        ("atttypid", numbers(types().map(|it| postgres_type(it).oid()))),
+        ("atttypmod", numbers(types().map(type_modifier))),
+        ("attlen", numbers(types().map(|it| type_size(&postgres_type(it))))),
+        ("attndims", numbers(types().map(|it| postgres_type(it).name().starts_with('_')))),
+        ("attstorage", texts(["p"])),
+        ("attislocal", numbers([true])),
+        ("attidentity", texts([""])),
+        ("attgenerated", texts([""])),
+        ("attcompression", texts([""])),
+    ]
+}
+
+fn settings(snapshot: &Snapshot) -> Columns {
+    let (names, values): (Vec<_>, Vec<_>) = snapshot.viewer.variables.all().unzip();
+    vec![
+        ("name", texts(names)),
+        ("setting", texts(&values)),
+        ("reset_val", texts(&values)),
+        ("vartype", texts(["string"])),
+        ("context", texts(["user"])),
+    ]
+}
+
+/// A function that queries can call. Its oid is its position among all, from 1.
+pub struct Procedure {
+    name: String,
+    /// As `prokind` has it.
+    kind: &'static str,
+    pub arguments: String,
+    pub description: Option<String>,
+}
+
+pub static PROCEDURES: LazyLock<Vec<Procedure>> = LazyLock::new(|| {
+    let state = session_state();
+    let scalars =
+        state.scalar_functions().iter().map(|(name, it)| (&**name, "f", it.documentation()));
+    let totals =
+        state.aggregate_functions().iter().map(|(name, it)| (&**name, "a", it.documentation()));
+    let windows =
+        state.window_functions().iter().map(|(name, it)| (&**name, "w", it.documentation()));
+    let others = macro_names().chain(functions::names()).map(|name| (name, "f", None));
+    let all = others.chain(scalars).chain(windows).chain(totals);
+    let by_name: BTreeMap<_, _> = all.map(|(name, kind, about)| (name, (kind, about))).collect();
+    let public = by_name.into_iter().filter(|(name, _)| !name.starts_with('_'));
+    let described = public.map(|(name, (kind, about))| {
+        let inside = about.and_then(|it| it.syntax_example.split_once('(')?.1.rsplit_once(')'));
+        Procedure {
+            name: name.into(),
+            kind,
+            arguments: inside.map_or("…", |(arguments, _)| arguments).into(),
+            description: about.map(|about| about.description.clone()),
+        }
+    });
+    described.collect()
+});
+
+fn procedures() -> Columns {
+    vec![
+        ("oid", numbers(1..=PROCEDURES.len() as i64)),
+        ("proname", texts(PROCEDURES.iter().map(|it| &it.name))),
+        ("prokind", texts(PROCEDURES.iter().map(|it| it.kind))),
+        ("pronamespace", numbers([NAMESPACES[0].0])),
+        ("proowner", numbers([OWNER])),
+        ("prorettype", numbers([ANY_TYPE])),
+    ]
+}

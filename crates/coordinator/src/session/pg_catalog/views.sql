@@ -1,0 +1,114 @@
+-- The views of `pg_catalog` and `information_schema`. Each begins with its name and AS.
+
+CREATE VIEW pg_catalog.pg_tables AS
+SELECT n.nspname AS schemaname, c.relname AS tablename, pg_get_userbyid(c.relowner) AS tableowner,
+       NULL::text AS tablespace, false AS hasindexes, false AS hasrules, false AS hastriggers,
+       false AS rowsecurity
+FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace
+WHERE c.relkind = 'r';
+
+CREATE VIEW pg_catalog.pg_views AS
+SELECT n.nspname AS schemaname, c.relname AS viewname, pg_get_userbyid(c.relowner) AS viewowner,
+       pg_get_viewdef(c.oid) AS definition
+FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace
+WHERE c.relkind = 'v';
+
+CREATE VIEW pg_catalog.pg_indexes AS
+SELECT '' AS schemaname, '' AS tablename, '' AS indexname, '' AS tablespace, '' AS indexdef
+WHERE false;
+
+CREATE VIEW pg_catalog.pg_stat_user_tables AS
+SELECT c.oid AS relid, n.nspname AS schemaname, c.relname, c.reltuples::bigint AS n_live_tup,
+       0 AS n_dead_tup
+FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace
+WHERE c.relkind = 'r' AND n.nspname = 'public';
+
+CREATE VIEW pg_catalog.pg_user AS
+SELECT rolname AS usename, oid AS usesysid, false AS usecreatedb, rolsuper AS usesuper,
+       false AS userepl, false AS usebypassrls, '********' AS passwd,
+       NULL::timestamptz AS valuntil, NULL::text[] AS useconfig
+FROM pg_roles;
+
+CREATE VIEW information_schema.schemata AS
+SELECT current_database() AS catalog_name, nspname AS schema_name,
+       pg_get_userbyid(nspowner) AS schema_owner, NULL::text AS default_character_set_catalog,
+       NULL::text AS default_character_set_schema, NULL::text AS default_character_set_name,
+       NULL::text AS sql_path
+FROM pg_namespace;
+
+CREATE VIEW information_schema.tables AS
+SELECT current_database() AS table_catalog, n.nspname AS table_schema, c.relname AS table_name,
+       CASE c.relkind WHEN 'v' THEN 'VIEW' ELSE 'BASE TABLE' END AS table_type,
+       NULL::text AS self_referencing_column_name, NULL::text AS reference_generation,
+       NULL::text AS user_defined_type_catalog, NULL::text AS user_defined_type_schema,
+       NULL::text AS user_defined_type_name, 'NO' AS is_insertable_into, 'NO' AS is_typed,
+       NULL::text AS commit_action
+FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace
+WHERE has_table_privilege(c.oid, 'SELECT');
+
+CREATE VIEW information_schema.views AS
+SELECT current_database() AS table_catalog, n.nspname AS table_schema, c.relname AS table_name,
+       pg_get_viewdef(c.oid) AS view_definition, 'NONE' AS check_option, 'NO' AS is_updatable,
+       'NO' AS is_insertable_into
+FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace
+WHERE c.relkind = 'v' AND has_table_privilege(c.oid, 'SELECT');
+
+CREATE VIEW information_schema.columns AS
+SELECT current_database() AS table_catalog, n.nspname AS table_schema, c.relname AS table_name,
+       a.attname AS column_name, a.attnum::int AS ordinal_position, NULL::text AS column_default,
+       CASE WHEN a.attnotnull THEN 'NO' ELSE 'YES' END AS is_nullable,
+       CASE WHEN a.attndims > 0 THEN 'ARRAY' ELSE format_type(t.oid, NULL) END AS data_type,
+       NULL::int AS character_maximum_length, NULL::int AS character_octet_length,
+       CASE t.typname WHEN 'int2' THEN 16 WHEN 'int4' THEN 32 WHEN 'int8' THEN 64
+            WHEN 'float4' THEN 24 WHEN 'float8' THEN 53
+            WHEN 'numeric' THEN nullif(a.atttypmod, -1) / 65536 END::int AS numeric_precision,
+       CASE WHEN t.typname = 'numeric' THEN 10
+            WHEN t.typcategory = 'N' THEN 2 END::int AS numeric_precision_radix,
+       CASE WHEN t.typname = 'numeric' THEN (nullif(a.atttypmod, -1) - 4) % 65536
+            WHEN t.typname IN ('int2', 'int4', 'int8') THEN 0 END::int AS numeric_scale,
+       CASE WHEN t.typname = 'date' THEN 0
+            WHEN t.typcategory IN ('D', 'T') THEN 6 END::int AS datetime_precision,
+       NULL::text AS interval_type, NULL::text AS character_set_name, NULL::text AS collation_name,
+       NULL::text AS domain_schema, NULL::text AS domain_name, current_database() AS udt_catalog,
+       'pg_catalog' AS udt_schema, t.typname AS udt_name, 'NO' AS is_identity,
+       NULL::text AS identity_generation, 'NEVER' AS is_generated,
+       NULL::text AS generation_expression, 'NO' AS is_updatable
+FROM pg_attribute a
+JOIN pg_class c ON c.oid = a.attrelid
+JOIN pg_namespace n ON n.oid = c.relnamespace
+JOIN pg_type t ON t.oid = a.atttypid
+WHERE has_table_privilege(c.oid, 'SELECT');
+
+CREATE VIEW information_schema.routines AS
+SELECT current_database() AS specific_catalog, 'pg_catalog' AS specific_schema,
+       proname AS specific_name, current_database() AS routine_catalog,
+       'pg_catalog' AS routine_schema, proname AS routine_name, 'FUNCTION' AS routine_type,
+       pg_get_function_result(oid) AS data_type, NULL::text AS routine_definition
+FROM pg_proc;
+
+CREATE VIEW information_schema.character_sets AS
+SELECT NULL::text AS character_set_catalog, NULL::text AS character_set_schema,
+       'UTF8' AS character_set_name, 'UCS' AS character_repertoire, 'UTF8' AS form_of_use;
+
+CREATE VIEW information_schema.table_constraints AS
+SELECT '' AS constraint_catalog, '' AS constraint_schema, '' AS constraint_name,
+       '' AS table_catalog, '' AS table_schema, '' AS table_name, '' AS constraint_type,
+       '' AS is_deferrable, '' AS initially_deferred, '' AS enforced
+WHERE false;
+
+CREATE VIEW information_schema.key_column_usage AS
+SELECT '' AS constraint_catalog, '' AS constraint_schema, '' AS constraint_name,
+       '' AS table_catalog, '' AS table_schema, '' AS table_name, '' AS column_name,
+       0 AS ordinal_position, 0 AS position_in_unique_constraint
+WHERE false;
+
+CREATE VIEW information_schema.constraint_column_usage AS
+SELECT '' AS table_catalog, '' AS table_schema, '' AS table_name, '' AS column_name,
+       '' AS constraint_catalog, '' AS constraint_schema, '' AS constraint_name
+WHERE false;
+
+CREATE VIEW information_schema.referential_constraints AS
+SELECT '' AS constraint_catalog, '' AS constraint_schema, '' AS constraint_name,
+       '' AS unique_constraint_catalog, '' AS unique_constraint_schema,
+       '' AS unique_constraint_name, '' AS match_option, '' AS update_rule, '' AS delete_rule
+WHERE false;
