@@ -41,7 +41,7 @@ class DataSet:
 def dataset(suite: str, scale: float) -> DataSet:
     """The tables of a suite at a scale."""
     make = _make_freight if suite == "freight" else lambda *args: _make_tpc(suite, *args)
-    return DataSet(_cached(f"{suite}-{scale:g}", lambda folder: make(scale, folder)))
+    return DataSet(cached(f"{suite}-{scale:g}", lambda folder: make(scale, folder)))
 
 
 def from_script(script: Path) -> DataSet:
@@ -54,7 +54,7 @@ def from_script(script: Path) -> DataSet:
             _export_all(db, folder, least_rows_per_file=4)
 
     digest = hashlib.sha256(sql.encode()).hexdigest()[:12]
-    return DataSet(_cached(f"{script.stem}-{digest}", make))
+    return DataSet(cached(f"{script.stem}-{digest}", make))
 
 
 def queries(suite: str) -> dict[str, str]:
@@ -67,7 +67,8 @@ def queries(suite: str) -> dict[str, str]:
     return {f"{number:02}": sql.strip().rstrip(";") for number, sql in numbered}
 
 
-def _cached(name: str, make: Callable[[Path], None]) -> Path:
+def cached(name: str, make: Callable[[Path], None]) -> Path:
+    """A folder of the data folder, which `make` fills if it is not there yet."""
     folder = paths.DATA / name
     paths.DATA.mkdir(parents=True, exist_ok=True)
     with open(paths.DATA / f".{name}.lock", "w") as lock:

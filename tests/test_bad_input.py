@@ -57,7 +57,7 @@ def error_of(connection: psycopg.Connection, sql: str) -> psycopg.errors.Diagnos
         ("ANALYZE nowhere", "42P01", "nowhere"),
         ("ALTER TABLE a SET (row_count = -1)", "22023", "row_count"),
         ("DELETE FROM a", "0A000", "DELETE"),
-        ("CREATE VIEW v AS SELECT 1", "0A000", "CREATE VIEW"),
+        ("CREATE SEQUENCE s", "0A000", "CREATE SEQUENCE"),
         ("SELECT * INTO copy FROM a", "0A000", "table"),
     ],
 )

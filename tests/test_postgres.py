@@ -3,7 +3,6 @@
 import json
 import socket
 import struct
-import subprocess
 import urllib.request
 from datetime import date, datetime, time, timedelta, timezone
 from decimal import Decimal
@@ -229,21 +228,6 @@ def test_a_plan_is_one_column_of_lines(connection, explain):
     lines = [line for (line,) in cursor]
     assert cursor.description[0].name == "QUERY PLAN"
     assert len(lines) > 1 and not any("\n" in line for line in lines)
-
-
-def test_psql(small):
-    command = ["psql", small.cluster.url, "-XAt", "-c", "SELECT * FROM types WHERE id = 2"]
-    assert subprocess.check_output(command, text=True).strip().split("|") == [
-        *["2", "f", "-32768", "9007199254740993", "-0.25", "1e+100", "-0.01", "São Paulo"],
-        *["1969-12-31", "1969-12-31 23:59:59", "2000-01-01 00:00:00+00", "\\x", "{}"],
-    ]
-
-
-def test_psql_lists_and_describes_tables(small):
-    command = ["psql", small.cluster.url, "-XAt", "-c", r"\dt", "-c", r"\d c"]
-    lines = [line.split("|") for line in subprocess.check_output(command, text=True).splitlines()]
-    assert ["public", "types", "table"] in [line[:3] for line in lines]
-    assert [line[:2] for line in lines[-2:]] == [["v", "integer"], ["s", "text"]]
 
 
 def test_a_cursor_that_cannot_be_declared_raises_the_reason(connection):

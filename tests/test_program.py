@@ -155,7 +155,7 @@ def test_the_prompt_goes_on_after_an_error(small, tmp_path):
     os.close(keyboard)
     os.close(terminal)
     assert shell.returncode == 0 and "ERROR 42703" in shell.stderr
-    assert "n\n42\n" in shell.stdout and "\nid,Int" in shell.stdout
+    assert "n\n42\n" in shell.stdout and "\nid,integer" in shell.stdout
 
 
 def test_the_demo_pivots_survives_and_cleans_up(tmp_path):

@@ -6,6 +6,7 @@ A query ends with a semicolon at the end of a line. A comment line before it may
     -- duckdb: SELECT …       DuckDB spells it differently, or departs from PostgreSQL.
 """
 
+import json
 import re
 from collections.abc import Iterator
 from pathlib import Path
@@ -43,3 +44,15 @@ def test_query(small, sql, notes, plan):
         assert raised.value.sqlstate == notes["error"], raised.value
     else:
         small.expect(notes.get("duckdb", sql)).check(small.client.run(sql, **PLANS[plan]).rows)
+
+
+def recorded() -> list[tuple[str, str]]:
+    """The pairs of `sql/functions.txt`, for what DuckDB lacks."""
+    lines = (Path(__file__).parent / "sql" / "functions.txt").read_text().splitlines()[2:]
+    return list(zip(lines[::2], map(json.loads, lines[1::2]), strict=True))
+
+
+@pytest.mark.parametrize(("expression", "text"), recorded())
+def test_function(connection, expression, text):
+    result = connection.execute(f"SELECT {expression} FROM a WHERE id = 1").pgresult
+    assert result.get_value(0, 0).decode() == text

@@ -1,0 +1,1 @@
+"""The real PostgreSQL clients, each doing what its users do."""
