@@ -24,6 +24,8 @@ type Key = BTreeSet<u64>;
 #[derive(Clone)]
 struct Relation {
     key: Key,
+    /// Tells it from inputs with the same key, as when a shared subplan is joined to itself.
+    depth: usize,
     /// What it does, whatever to.
     operation: u64,
     what: What,
@@ -36,6 +38,12 @@ struct Relation {
     filters: BTreeSet<(ColumnId, u64)>,
     /// It is fed by a union, each branch of which has a stage of its own.
     branches: bool,
+}
+
+impl Relation {
+    fn identity(&self) -> (&Key, usize) {
+        (&self.key, self.depth)
+    }
 }
 
 /// One stage's part in a relation.
@@ -79,7 +87,7 @@ impl<'a> Drawing<'a> {
         let (mut nodes, mut seen) = (Vec::new(), BTreeSet::new());
         let mut next: VecDeque<_> = self.shared.last().into_iter().collect();
         while let Some(relation) = next.pop_front().filter(|_| nodes.len() < MAX_NODES) {
-            if seen.insert(&relation.key) {
+            if seen.insert(relation.identity()) {
                 nodes.push(self.node(relation, version));
                 next.extend(&relation.inputs);
             }
@@ -138,15 +146,27 @@ impl<'a> Drawing<'a> {
             }
             what => hash(self.describe(what)),
         };
-        // A join or a union is known by its inputs alone, unless that would be one of them.
-        if inputs.len() < 2 || inputs.iter().any(|input| input.key == key) {
+        // A join or a union is known by its inputs alone.
+        if inputs.len() < 2 {
             let mut token = operation;
             while !key.insert(token) {
                 token = hash(token);
             }
         }
         let branches = matches!(what, What::Union) || inputs.first().is_some_and(|it| it.branches);
-        Rc::new(Relation { key, operation, what, inputs, estimate, stage, filters, branches })
+        let alike = inputs.iter().filter(|input| input.key == key);
+        let depth = alike.map(|input| input.depth + 1).max().unwrap_or(0);
+        Rc::new(Relation {
+            key,
+            depth,
+            operation,
+            what,
+            inputs,
+            estimate,
+            stage,
+            filters,
+            branches,
+        })
     }
 
     /// Branches with one key are parts of one relation, and the latest stands for it.
@@ -157,7 +177,9 @@ impl<'a> Drawing<'a> {
         });
         let mut distinct: Vec<Rc<Relation>> = Vec::new();
         for branch in flat {
-            let Some(known) = distinct.iter_mut().find(|known| known.key == branch.key) else {
+            let Some(known) =
+                distinct.iter_mut().find(|known| known.identity() == branch.identity())
+            else {
                 distinct.push(branch);
                 continue;
             };
@@ -188,7 +210,9 @@ impl<'a> Drawing<'a> {
                 && !relation.inputs.iter().any(|input| part.key.is_subset(&input.key))
         };
         let tallies = self.tallies.iter();
-        tallies.filter(|it| it.relation.key == relation.key || of_a_branch(&it.relation)).collect()
+        tallies
+            .filter(|it| it.relation.identity() == relation.identity() || of_a_branch(&it.relation))
+            .collect()
     }
 
     fn node(&self, relation: &Relation, version: &Version) -> PlanNode {
@@ -279,7 +303,7 @@ impl<'a> Drawing<'a> {
 }
 
 fn id_of(relation: &Relation) -> String {
-    format!("{:012x}", hash(&relation.key) >> 16)
+    format!("{:012x}", hash(relation.identity()) >> 16)
 }
 
 fn hash(value: impl Hash) -> u64 {
