@@ -84,10 +84,10 @@ impl Metrics {
     }
 
     /// In the OpenMetrics text format.
-    pub fn encode(&self, driver: &Driver) -> String {
+    pub fn encode(&self, driver: &Driver, workers: &[WorkerRow]) -> String {
         self.scheduler_lag_seconds.set(driver.lag(LONGEST_LAG).as_secs_f64());
         self.queries_queued.set(driver.queued() as i64);
-        self.observe_workers(&driver.workers());
+        self.observe_workers(workers);
         let mut text = String::new();
         let _ = prometheus_client::encoding::text::encode(&mut text, &self.registry);
         text

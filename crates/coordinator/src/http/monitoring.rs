@@ -45,7 +45,10 @@ fn examine(site: &Site, further: impl FnOnce(usize) -> Option<&'static str>) -> 
 }
 
 pub async fn metrics(State(site): State<Site>) -> Reply<impl IntoResponse> {
-    let text = site.blocking(|site| Ok(site.engine.metrics.encode(&site.engine.driver))).await?;
+    let text = site.blocking(|Site { engine, .. }| {
+        Ok(engine.metrics.encode(&engine.driver, &engine.storage.workers()))
+    });
+    let text = text.await?;
     Ok(([(CONTENT_TYPE, OPEN_METRICS)], text))
 }
 
