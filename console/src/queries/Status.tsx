@@ -10,8 +10,8 @@ export const State = ({ query }: { query: Query }) => (
   <span className={`state ${query.state}`}>{query.state}</span>
 );
 
-export function Slices({ query: { progress } }: { query: Query }) {
-  if (!progress || progress.slices_known === 0) return null;
+export function Slices({ query: { progress, state } }: { query: Query }) {
+  if (!progress || progress.slices_known === 0 || state === "queued") return null;
   return (
     <span className="slices">
       <Meter share={progress.slices_done / progress.slices_known} />
@@ -21,7 +21,11 @@ export function Slices({ query: { progress } }: { query: Query }) {
 }
 
 export const Waiting = ({ query }: { query: Query }) =>
-  query.waiting_for && <span className="waiting">Waiting for {query.waiting_for}</span>;
+  query.waiting_for && (
+    <span className="waiting line" title={query.waiting_for}>
+      Waiting for {query.waiting_for}
+    </span>
+  );
 
 export function CancelButton({ query }: { query: Query }) {
   const cancel = useCancel(query.id);
