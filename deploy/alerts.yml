@@ -1,0 +1,34 @@
+# Prometheus alerting rules. docs/deploying.md has the jobs that scrape the nodes.
+groups:
+  - name: pivotwell
+    rules:
+      - alert: PivotwellNodeDown
+        expr: up{job=~"pivotwell.*"} == 0
+        for: 2m
+        annotations:
+          summary: "{{ $labels.instance }} does not answer. Queries go on without it."
+      - alert: PivotwellWithoutWorkers
+        expr: pivotwell_workers{state="active"} == 0
+        for: 30s
+        annotations:
+          summary: "{{ $labels.instance }} has no active worker, so its queries will fail."
+      - alert: PivotwellQueueing
+        expr: pivotwell_queries_queued > 0
+        for: 15m
+        annotations:
+          summary: Queries have been waiting for admission for a while. Add workers.
+      - alert: PivotwellSchedulerBehind
+        expr: pivotwell_scheduler_lag_seconds > 0.5
+        for: 2m
+        annotations:
+          summary: "The scheduler of {{ $labels.instance }} cannot keep up. Add a coordinator."
+      - alert: PivotwellBrokenLink
+        expr: rate(pivotwell_worker_attempts_total{outcome="unreadable"}[5m]) > 0
+        for: 10m
+        annotations:
+          summary: "{{ $labels.instance }} keeps failing to read from other workers."
+      - alert: PivotwellDiskFilling
+        expr: pivotwell_worker_disk_used_bytes / pivotwell_worker_disk_budget_bytes > 0.85
+        for: 15m
+        annotations:
+          summary: "{{ $labels.instance }} has little room left for spills and stored tables."
