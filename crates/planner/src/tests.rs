@@ -2,6 +2,8 @@
 
 mod pictures;
 
+mod wide;
+
 use std::sync::Arc;
 
 use pivotwell_protocol::{

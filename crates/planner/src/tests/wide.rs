@@ -1,0 +1,125 @@
+//! What a thousand workers ask of each other.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use pivotwell_protocol::{Blocks, ExchangeId, Piece};
+
+use super::*;
+use crate::facts::selected_buckets;
+
+const WORKERS: u32 = 1000;
+const LARGE: u64 = 60_000_000_000;
+
+/// Runs each slice on the next worker in turn, and notes who reads from whom.
+#[derive(Default)]
+struct Traffic {
+    /// For each output, its holder and its bytes. Of a relay, these come in so many copies.
+    outputs: BTreeMap<ExchangeId, (Vec<(u32, f64)>, usize)>,
+    tasks: u32,
+    calls: usize,
+    connections: BTreeSet<(u32, u32)>,
+    bytes_sent: BTreeMap<u32, f64>,
+    /// The workers that have read the broadcast, which each does once.
+    have_table: BTreeSet<u32>,
+}
+
+impl Traffic {
+    /// Joins two tables, whose scans keep these shares of their rows.
+    fn of(tables: [(u64, f64); 2], join_strategy: JoinStrategy) -> Self {
+        let settings = Settings { adaptive: false, join_strategy, ..Settings::default() };
+        let settings = Settings { join_order: JoinOrder::Written, ..settings };
+        let capacity = Capacity { workers: WORKERS, slots: WORKERS, ..CLUSTER };
+        let query = star(&tables.map(|(rows, _)| ("table", rows, rows)));
+        let (mut planner, mut traffic) = (Planner::new(query, settings, capacity), Self::default());
+        let mut commands = VecDeque::from(planner.start());
+        while let Some(command) = commands.pop_front() {
+            let Command::Launch(stage) = command else { continue };
+            let (exchange, copies) =
+                (stage.fragment.sink.exchange, stage.relay.map(|it| it.copies));
+            for slice in 0..stage.slices.len() {
+                let (worker, mut bytes) = traffic.run(&stage, slice);
+                if let Source::Scan(scan) = &stage.fragment.source {
+                    let rows = planner.stages[stage.id.index()].portions[slice].rows;
+                    bytes = rows * tables[scan.table.index()].1 * ROW_BYTES as f64;
+                }
+                let written = traffic.outputs.entry(exchange).or_default();
+                written.0.push((worker, bytes));
+                written.1 = copies.unwrap_or(1);
+                if copies.is_none() {
+                    let size =
+                        Size { rows: Rows(bytes as u64 / ROW_BYTES), bytes: Bytes(bytes as u64) };
+                    let outputs = vec![Output { exchange, size, ..Output::default() }];
+                    let finished = Finished { outputs, ..Finished::default() };
+                    commands.extend(planner.commit(stage.id, slice, WorkerId(worker), &finished));
+                }
+            }
+        }
+        traffic
+    }
+
+    /// Returns the worker, and the bytes of the slice's source.
+    fn run(&mut self, stage: &Stage, slice: usize) -> (u32, f64) {
+        let (worker, slice) = (self.tasks % WORKERS, &stage.slices[slice].slice);
+        self.tasks += 1;
+        for join in stage.fragment.joins() {
+            if join.build.broadcast.is_none() || self.have_table.insert(worker) {
+                self.read(
+                    worker,
+                    join.build.side.iter().filter_map(|it| it.within(&slice.buckets)),
+                );
+            }
+        }
+        let source = slice.pieces.iter().filter_map(|piece| match piece {
+            Piece::Blocks(blocks) => Some(blocks.clone()),
+            Piece::Rows(_) => None,
+        });
+        (worker, self.read(worker, source))
+    }
+
+    fn read(&mut self, reader: u32, parts: impl Iterator<Item = Blocks>) -> f64 {
+        let (mut called, mut bytes) = (BTreeSet::new(), 0.0);
+        for part in parts {
+            let (outputs, copies) = &self.outputs[&part.exchange];
+            let copy = reader as usize % copies * (outputs.len() / copies);
+            let share = selected_buckets(&part.selection).len() as f64 / 4096.0;
+            for &(holder, size) in part.outputs.map(|at| &outputs[copy + at as usize]) {
+                called.insert(holder);
+                bytes += size * share;
+                *self.bytes_sent.entry(holder).or_default() += size * share;
+            }
+        }
+        self.calls += called.len();
+        self.connections.extend(called.into_iter().map(|holder| (reader, holder)));
+        bytes
+    }
+}
+
+#[test]
+fn a_small_side_from_every_worker_reaches_every_worker_through_few_connections() {
+    let traffic = Traffic::of([(LARGE, 1.0), (LARGE, 5e-7)], JoinStrategy::Broadcast);
+    assert_eq!(traffic.have_table.len(), 1000);
+    assert!(traffic.connections.len() < 10_000, "{}", traffic.connections.len());
+}
+
+#[test]
+fn no_worker_sends_a_large_broadcast_more_than_a_few_times() {
+    let (rows, widened) = (50_000, 200.0);
+    let traffic = Traffic::of([(LARGE, 1.0), (rows, widened)], JoinStrategy::Broadcast);
+    let most = traffic.bytes_sent.into_values().fold(0.0, f64::max);
+    let times = most / (rows as f64 * widened * ROW_BYTES as f64);
+    assert!(traffic.have_table.len() == 1000 && times < 5.0, "{times}");
+}
+
+#[test]
+fn a_shuffle_takes_two_levels_only_if_its_blocks_would_be_tiny() {
+    let tiny = Traffic::of([(LARGE, 0.001), (LARGE, 0.001)], JoinStrategy::Shuffle);
+    assert!(tiny.calls < 20_000, "{}", tiny.calls);
+    let large = Traffic::of([(LARGE, 1.0), (LARGE / 3, 1.0)], JoinStrategy::Shuffle);
+    assert_eq!(large.outputs.len(), 3, "only the two sides and the result are written");
+}
+
+#[test]
+fn a_small_query_leaves_most_workers_alone() {
+    let traffic = Traffic::of([(30_000_000, 1.0), (1000, 1.0)], JoinStrategy::Broadcast);
+    assert!(traffic.tasks < 100, "{}", traffic.tasks);
+}
