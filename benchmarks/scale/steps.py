@@ -64,7 +64,7 @@ def load(trial: Trial) -> None:
             table=name,
             rows=table.row_count,
             files=table.files,
-            stored_bytes=table.stored_bytes,
+            stored_bytes=table.file_bytes,
             seconds=round(created - began, 1),
             analyze_seconds=round(time.perf_counter() - created, 1),
         )
