@@ -19,7 +19,7 @@ use std::sync::Arc;
 
 use pivotwell_protocol::{
     ALL_BUCKETS, Blocks, ColumnId, ExchangeId, Fragment, Layout, Piece, Selection, Sink, Size,
-    Slice, Source, StageId, Step,
+    Slice, Source, StageId, Step, most_peers,
 };
 
 use crate::facts::in_buckets;
@@ -109,7 +109,8 @@ impl Planner {
         let waves = (buckets.len() as f64 / at_once).ceil();
         let copying = bytes / (groups * ranges.len() as f64) / BYTES_OF_A_CALL;
         let relayed = holders / groups + copying + CALLS_OF_A_STAGE + waves * groups;
-        if GAIN * relayed > waves * holders && !forced {
+        let too_many = holders as usize > most_peers(self.costs.capacity.worker_memory);
+        if GAIN * relayed > waves * holders && !too_many && !forced {
             return None;
         }
         let keys = match self.facts.parts_layout(parts) {

@@ -91,6 +91,7 @@ impl Story {
         for command in commands {
             match command {
                 Command::Record(pivot) => self.pivots.push(pivot),
+                Command::Launch(Stage { relay: Some(_), .. }) => {}
                 Command::Launch(stage) => {
                     assert_eq!(
                         stage.version.index(),

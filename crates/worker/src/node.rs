@@ -14,7 +14,7 @@ use pivotwell_operators::disk::Disk;
 use pivotwell_operators::exchange::{ExchangeReader, OutputStore};
 use pivotwell_operators::scan::Files;
 use pivotwell_operators::storage::{Buckets, Folders, Storage};
-use pivotwell_protocol::{Error, Hello, Holder, QueryId, Result, SqlState, Target};
+use pivotwell_protocol::{Error, Hello, Holder, QueryId, Result, SqlState, Target, most_peers};
 use pivotwell_sql::compile::Destinations;
 use pivotwell_transport::{control, flight};
 use tokio::runtime::{Builder, Handle, Runtime};
@@ -68,7 +68,7 @@ impl Node {
         empty(&spills)?;
         let mut state = pivotwell_dialect::session_state();
         state.config_mut().options_mut().execution.sort_spill_reservation_bytes = budget.batch();
-        let remote = flight::Client::new(network.handle.clone());
+        let remote = flight::Client::new(network.handle.clone()).keeping(most_peers(config.memory));
         let (peers, sockets) = (remote.clone(), network.handle.clone());
         let stored =
             FileStore::open(&config.dir, disk.clone(), peers, sockets, config.repair_rate)?;

@@ -17,6 +17,8 @@ struct Traffic {
     outputs: BTreeMap<ExchangeId, (Vec<(u32, f64)>, usize)>,
     tasks: u32,
     calls: usize,
+    /// The most holders that one read has called.
+    most_at_once: usize,
     connections: BTreeSet<(u32, u32)>,
     bytes_sent: BTreeMap<u32, f64>,
     /// The workers that have read the broadcast, which each does once.
@@ -26,9 +28,13 @@ struct Traffic {
 impl Traffic {
     /// Joins two tables, whose scans keep these shares of their rows.
     fn of(tables: [(u64, f64); 2], join_strategy: JoinStrategy) -> Self {
+        Self::within(CLUSTER.worker_memory, tables, join_strategy)
+    }
+
+    fn within(worker_memory: Bytes, tables: [(u64, f64); 2], join_strategy: JoinStrategy) -> Self {
         let settings = Settings { adaptive: false, join_strategy, ..Settings::default() };
         let settings = Settings { join_order: JoinOrder::Written, ..settings };
-        let capacity = Capacity { workers: WORKERS, slots: WORKERS, ..CLUSTER };
+        let capacity = Capacity { workers: WORKERS, slots: WORKERS, worker_memory };
         let query = star(&tables.map(|(rows, _)| ("table", rows, rows)));
         let (mut planner, mut traffic) = (Planner::new(query, settings, capacity), Self::default());
         let mut commands = VecDeque::from(planner.start());
@@ -89,6 +95,7 @@ impl Traffic {
             }
         }
         self.calls += called.len();
+        self.most_at_once = self.most_at_once.max(called.len());
         self.connections.extend(called.into_iter().map(|holder| (reader, holder)));
         bytes
     }
@@ -116,6 +123,13 @@ fn a_shuffle_takes_two_levels_only_if_its_blocks_would_be_tiny() {
     assert!(tiny.calls < 20_000, "{}", tiny.calls);
     let large = Traffic::of([(LARGE, 1.0), (LARGE / 3, 1.0)], JoinStrategy::Shuffle);
     assert_eq!(large.outputs.len(), 3, "only the two sides and the result are written");
+}
+
+#[test]
+fn workers_that_cannot_afford_a_connection_to_every_other_always_take_two_levels() {
+    let tables = [(LARGE, 1.0), (LARGE / 3, 1.0)];
+    let traffic = Traffic::within(Bytes::mib(256), tables, JoinStrategy::Shuffle);
+    assert!(traffic.most_at_once <= 40, "{}", traffic.most_at_once);
 }
 
 #[test]

@@ -38,6 +38,7 @@ type Connections = Mutex<HashMap<String, (Connection, Instant)>>;
 pub struct Client {
     sockets: Handle,
     connections: Arc<Connections>,
+    most_connections: usize,
 }
 
 impl Client {
@@ -45,7 +46,12 @@ impl Client {
     pub fn new(sockets: Handle) -> Self {
         let connections = Arc::default();
         sockets.spawn(close_idle(Arc::downgrade(&connections)));
-        Self { sockets, connections }
+        Self { sockets, connections, most_connections: usize::MAX }
+    }
+
+    /// Beyond this many, a new connection closes the one that has been idle for longest.
+    pub fn keeping(self, most_connections: usize) -> Self {
+        Self { most_connections, ..self }
     }
 
     pub(super) fn call(
@@ -70,6 +76,10 @@ impl Client {
         if let Some((connection, used_at)) = connections.get_mut(holder) {
             *used_at = Instant::now();
             return Ok((connection.clone(), true));
+        }
+        if connections.len() >= self.most_connections {
+            let oldest = connections.values().map(|(_, used_at)| *used_at).min();
+            connections.retain(|_, (_, used_at)| Some(*used_at) != oldest);
         }
         let _runtime = self.sockets.enter();
         let channel = socket::connect(holder).map_err(|error| error.message)?;
@@ -105,6 +115,7 @@ impl Remote for Client {
     }
 
     fn expect(&self, mut holders: Vec<String>) {
+        holders.truncate(self.most_connections);
         let known = self.connections.lock();
         holders.retain(|holder| !known.contains_key(holder));
         let client = self.clone();
