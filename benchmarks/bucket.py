@@ -1,0 +1,116 @@
+"""The freight joins on tables in a bucket, with and without a delay on every request.
+
+The store is `harness.folder_store`: a small S3 server on loopback, since `moto` is too slow to time
+against. It shares the machine with the cluster. Every answer is checked.
+"""
+
+import argparse
+import contextlib
+import sys
+import tempfile
+from collections import defaultdict
+from collections.abc import Iterator
+from pathlib import Path
+from random import Random
+from statistics import geometric_mean, median
+
+from tabulate import tabulate
+
+from benchmarks import local, measure, variants
+from benchmarks.results import Results
+from harness import datasets, paths, s3
+from harness.cluster import Cluster
+from harness.database import Database
+from harness.folder_store import FolderStore
+from harness.statistics import LIES
+
+PROMISED = 1.5
+
+
+@contextlib.contextmanager
+def freight(options: argparse.Namespace) -> Iterator[tuple[FolderStore, Database]]:
+    data = datasets.dataset("freight", options.scale)
+    size = (options.workers, options.slots, options.memory)
+    with (
+        FolderStore(data.folder) as store,
+        tempfile.TemporaryDirectory(prefix="pivotwell-bench-") as scratch,
+        Cluster(Path(scratch), [store.location], *size, environment=s3.environment(store.url)) as it,
+        Database(it, data, options.workers * options.slots, store.location) as database,
+    ):
+        yield store, database
+
+
+def time_delay(store: FolderStore, database: Database, queries: dict, options) -> str:
+    """The runs of one query are apart, with all other queries between them."""
+    rng, seconds, requests = Random(options.seed), defaultdict(list), 0
+    for repeat in range(options.repeats):
+        for delay in rng.sample([0, options.delay_ms], 2):
+            print(f"repeat {repeat + 1}, {delay} ms", file=sys.stderr)
+            store.delay_seconds.value, store.requests.value = delay / 1000, 0
+            for name, sql in queries.items():
+                seconds[name, delay].append(database.check(sql).seconds)
+            requests = store.requests.value
+    times = {name: [median(seconds[name, it]) for it in (0, options.delay_ms)] for name in queries}
+    ratios = {name: late / prompt for name, (prompt, late) in times.items()}
+    rows = [(name, *times[name], ratios[name]) for name in queries]
+    print(tabulate(rows, ["query", "0 ms", f"{options.delay_ms} ms", "ratio"], floatfmt=".3f"))
+    prompt, late = map(sum, zip(*times.values(), strict=True))
+    added = median(1000 * (late - prompt) for prompt, late in times.values())
+    return (
+        f"all {len(queries)} joins: {prompt:.2f} s, and {late:.2f} s with the delay: "
+        f"{late / prompt:.2f}x; {requests} requests; the median query takes {added:.0f} ms more\n"
+        f"each: {spread(ratios)}"
+    )
+
+
+def time_regret(store: FolderStore, database: Database, queries: dict, options) -> str:
+    store.delay_seconds.value = options.delay_ms / 1000
+    json = str(paths.TARGET / "benchmarks" / f"bucket-{options.scale:g}.json")
+    results = Results(vars(options) | {"json": json, "patience": 20})
+    misled = [it for it in variants.misled(options.lies, "on") if it.file_statistics == "on"]
+    measure.time_queries(database, queries, [variants.ADAPTIVE, variants.STATIC, *misled], results)
+
+    def regret(name: str) -> float:
+        best = min(results.seconds(name, it) for it in (variants.ADAPTIVE, variants.STATIC))
+        return max(results.seconds(name, it) for it in misled) / best
+
+    return (
+        f"regret with the delay, under the worst of {', '.join(options.lies)}: "
+        f"{spread({name: regret(name) for name in queries})}; {len(results.faults)} faults"
+    )
+
+
+def spread(ratios: dict[str, float]) -> str:
+    missed = sorted((name for name in ratios if ratios[name] > PROMISED), key=ratios.get)
+    worst = ", ".join(f"{name} {ratios[name]:.2f}" for name in missed[:-5:-1])
+    return (
+        f"geometric mean {geometric_mean(ratios.values()):.2f}, at most {max(ratios.values()):.2f}, "
+        f"{len(missed)} of {len(ratios)} over {PROMISED}" + (f" ({worst})" if missed else "")
+    )
+
+
+def main() -> None:
+    parts = {"delay": time_delay, "regret": time_regret}
+    parser = argparse.ArgumentParser("python -m benchmarks.bucket", description=__doc__)
+    parser.add_argument("--parts", nargs="+", choices=parts, default=["delay"])
+    parser.add_argument("--scale", type=float, default=10)
+    parser.add_argument("--delay-ms", type=int, default=30)
+    parser.add_argument("--queries", nargs="+", default=[""], metavar="PREFIX")
+    parser.add_argument("--lies", nargs="+", choices=LIES, default=["too_small", "too_large"])
+    parser.add_argument("--repeats", type=int, default=3)
+    parser.add_argument("--seed", type=int, default=1)
+    local.add_size_options(parser, workers=4, slots=3)
+    options = parser.parse_args()
+    suite = datasets.queries("freight").items()
+    queries = {name: sql for name, sql in suite if name.startswith(tuple(options.queries))}
+    with freight(options) as (store, database):
+        summaries = [parts[part](store, database, queries, options) for part in options.parts]
+    print(
+        "\nfreight at scale {scale:g} from harness.folder_store on loopback, {delay_ms} ms a "
+        "request, {workers} workers of {slots} cores, medians of {repeats}".format(**vars(options))
+    )
+    print(*summaries, sep="\n")
+
+
+if __name__ == "__main__":
+    main()
