@@ -5,8 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use pivotwell_protocol::{
-    ALL_BUCKETS, BUCKETS, Blocks, Bytes, FileRows, Fragment, Layout, Piece, Selection, Side, Size,
-    Slice, WorkerId,
+    ALL_BUCKETS, BUCKETS, Blocks, Bytes, FAR_TASKS_A_SLOT, FileRows, Fragment, Layout, Piece,
+    Selection, Side, Size, Slice, WorkerId,
 };
 
 use crate::cost::{self, Costs, LARGEST_TASK, SMALLEST_TASK};
@@ -28,6 +28,8 @@ const LARGEST_SCAN_SLICE: Bytes = Bytes::mib(192);
 const MOST_PARTS_OF_ROW_GROUPS: usize = 65_536;
 /// A row group is decoded from its start, so smaller parts of one mostly repeat each other's work.
 const SMALLEST_PART_OF_ROW_GROUP: f64 = 65_536.0;
+/// Opening so many files takes a while, however few rows they have.
+const EXTENTS_WORTH_A_SLICE: usize = 48;
 /// A result slice is held back until it is complete, so these are cut finer.
 const RESULT_WORK_FACTOR: f64 = 4.0;
 /// Small files are slow to write and to scan, so slices that become files are this much larger.
@@ -153,7 +155,11 @@ impl Slicer<'_> {
         let rows: f64 = extents.iter().map(|extent| extent.len() as f64).sum();
         let saved = (self.pipeline.input_rows - rows) * self.pipeline.reading(self.facts);
         let bytes: Bytes = extents.iter().map(|extent| extent.bytes).sum();
-        let mut count = self.count(-saved, SCAN_WAVES);
+        // Far slices that are all sent at once wait for the store once, and together.
+        let is_far = extents.first().is_some_and(|extent| extent.rows.file.is_far());
+        let waves = if is_far { FAR_TASKS_A_SLOT } else { SCAN_WAVES };
+        let by_files = (extents.len() / EXTENTS_WORTH_A_SLICE).min(self.costs.slots() * waves);
+        let mut count = self.count(-saved, waves).max(by_files);
         if self.pipeline.work < cost::scan(8.0, 50.0) {
             let parts = ((rows / SMALLEST_PART_OF_ROW_GROUP) as usize).min(2 * self.costs.slots());
             count = count.min(extents.len().max(parts).max(self.at_least));

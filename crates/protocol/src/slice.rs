@@ -27,6 +27,15 @@ pub struct Slice {
     pub buckets: Range<u16>,
 }
 
+impl Slice {
+    pub fn is_far(&self) -> bool {
+        matches!(self.pieces.first(), Some(Piece::Rows(piece)) if piece.file.is_far())
+    }
+}
+
+/// So many tasks that read far files are sent for each slot. The others fetch while one computes.
+pub const FAR_TASKS_A_SLOT: usize = 3;
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Piece {
     Rows(FileRows),
@@ -62,6 +71,11 @@ pub struct File {
 }
 
 impl File {
+    /// Whether every read of it waits for an object store.
+    pub fn is_far(&self) -> bool {
+        self.location.contains("://")
+    }
+
     /// What tells its bytes from those of any other file, and from its own at any other time.
     pub fn identity(&self) -> Self {
         let (nominal_rows, constants, deleted) = Default::default();

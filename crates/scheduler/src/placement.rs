@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use pivotwell_protocol::{Order, QueryId, StageId, Task, WorkerId};
+use pivotwell_protocol::{FAR_TASKS_A_SLOT, Order, QueryId, StageId, Task, WorkerId};
 
 use crate::admission::Wait;
 use crate::ledger::{Attempt, Slice, StageEntry};
@@ -105,7 +105,11 @@ impl Run {
         let extra = usize::from(entry.waiting.len() > cx.workers.slots() as usize);
         let due = |query: QueryId| (cx.shares.due(query, cx.workers.slots()), query);
         let own = due(self.id);
-        let has_room = |worker: &Worker| worker.has_room(extra, |query| due(query) > own);
+        let ahead = if entry.stage.slices[first].slice.is_far() { FAR_TASKS_A_SLOT - 1 } else { 0 };
+        let has_room = |worker: &Worker| {
+            let extra = extra.max(ahead * worker.hello.slots as usize);
+            worker.has_room(extra, |query| due(query) > own)
+        };
         let free = self.free_worker(cx, has_room, self.ledger.original_holder(entry, first))?;
         if let Some(slice) = lost_page {
             return Some((slice, free));
