@@ -1,5 +1,6 @@
 //! The physical operators that are our own: the join, the exchange, and what they share.
 
+pub mod csv;
 pub mod disk;
 pub mod exchange;
 pub mod failure;

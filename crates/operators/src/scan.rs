@@ -27,6 +27,7 @@ mod snappy;
 mod splitter;
 #[cfg(test)]
 mod tests;
+mod text;
 
 use std::collections::VecDeque;
 use std::fmt;
@@ -49,7 +50,7 @@ use datafusion::physical_plan::{
 };
 use futures::future::poll_fn;
 use futures::{Stream, stream};
-use pivotwell_protocol::FileRows;
+use pivotwell_protocol::{Csv, FileRows};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use self::ahead::Ahead;
@@ -59,6 +60,8 @@ use self::files::OpenFile;
 use self::prune::{Pruner, Wanted};
 use self::row_group::{Progress, RowGroupScan};
 use self::sieve::Sieve;
+use self::text::Text;
+use crate::csv::Decoder;
 use crate::failure::raise;
 use crate::pace::Pace;
 use crate::runtime_filter::KeyFilter;
@@ -86,6 +89,8 @@ pub enum Source {
     /// A scan of far files decodes only while it has one of the `turns`. So tasks that were sent
     /// early to fetch their bytes end one after another, and not all together.
     Parquet { files: Arc<Files>, stored: Arc<Stored>, turns: Arc<Semaphore> },
+    /// Each record has `width` fields, and the scan's are at `positions` among them.
+    Csv { files: Arc<Files>, csv: Csv, width: usize, positions: Vec<usize> },
     /// Makes the fields of any range of rows, or of the first few of them.
     Computed(Box<dyn Fn(Range<u64>) -> Result<RecordBatch> + Send + Sync>),
 }
@@ -176,6 +181,7 @@ struct Cursor {
 
 enum Input {
     Files(Box<Ahead>, Arc<Semaphore>),
+    Text(Box<Text>),
     Computed(VecDeque<FileRows>),
 }
 
@@ -209,6 +215,11 @@ impl Cursor {
                     pool_bytes,
                 );
                 Input::Files(Box::new(ahead), turns.clone())
+            }
+            Source::Csv { files, csv, width, positions } => {
+                let decoder = Decoder::new(csv.clone(), *width, positions, scan.fields.clone());
+                let (files, csv) = (files.clone(), csv.clone());
+                Input::Text(Box::new(Text { files, csv, decoder, pieces, reading: None }))
             }
             Source::Computed(_) => Input::Computed(pieces),
         };
@@ -247,6 +258,10 @@ impl Cursor {
     async fn step(&mut self) -> Result<Progress> {
         let (ahead, turns) = match &mut self.input {
             Input::Files(ahead, turns) => (ahead, turns),
+            Input::Text(text) => {
+                let batch = text.next(self.shape.batch_rows, &self.reservation).await?;
+                return batch.map_or(Ok(Progress::Done), |it| sift(it, &self.shape, &self.sieve));
+            }
             Input::Computed(pieces) => return compute(pieces, &self.shape, &self.sieve),
         };
         if let Some((file, reading)) = &mut self.reading {
@@ -312,6 +327,11 @@ fn compute(pieces: &mut VecDeque<FileRows>, shape: &Shape, sieve: &Sieve) -> Res
     if made < end {
         pieces.push_front(FileRows { rows: made..end, ..piece });
     }
+    sift(batch, shape, sieve)
+}
+
+/// `batch` has all of the scan's fields.
+fn sift(batch: RecordBatch, shape: &Shape, sieve: &Sieve) -> Result<Progress> {
     let columns = batch.columns().iter().cloned().map(Some).collect();
     let sifted = sieve.sift(columns, batch.num_rows())?;
     let (batch, _) = sifted.finish(&shape.scan.output, &shape.output)?;

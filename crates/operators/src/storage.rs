@@ -5,6 +5,8 @@
 
 mod bucket;
 mod credentials;
+mod drafts;
+mod export;
 mod folders;
 
 use std::ops::Range;
@@ -19,6 +21,8 @@ use parquet::file::metadata::{PageIndexPolicy, ParquetMetaData, ParquetMetaDataP
 use pivotwell_protocol::{Error, Failure, File, SqlState};
 
 pub use self::bucket::{Buckets, Object, is_in_bucket};
+pub use self::drafts::{LocalDraft, Upload};
+pub use self::export::Export;
 pub use self::folders::Folders;
 
 /// So much of the end of a far file is asked for at once, in the hope that the footer is in it.
@@ -102,8 +106,8 @@ fn changed(file: &File) -> Failure {
     Failure::Query(Error::new(SqlState::IO_ERROR, message).with_hint("Run the query again."))
 }
 
-fn vanished(file: &File) -> Failure {
-    let error = Error::new(SqlState::UNDEFINED_FILE, format!("{} does not exist", file.location))
+fn vanished(location: &str) -> Failure {
+    let error = Error::new(SqlState::UNDEFINED_FILE, format!("{location} does not exist"))
         .with_detail("It was there when the query started.")
         .with_hint("Run the query again, and check that every worker sees this folder.");
     Failure::Query(error)

@@ -1,4 +1,4 @@
-//! Writes a slice's rows as Parquet files, and yields one row for each file.
+//! Writes a slice's rows as Parquet or CSV files, and yields one row for each file.
 //!
 //! Those rows are the query's result. The ledger commits one attempt a slice and releases its rows
 //! once, so the files that the result names hold every row exactly once. Whatever other attempts
@@ -20,8 +20,9 @@ use parquet::basic::Compression;
 use parquet::errors::ParquetError;
 use parquet::file::metadata::{ColumnChunkMetaData, ParquetMetaData};
 use parquet::file::properties::WriterProperties;
-use pivotwell_protocol::{Bytes, Error, Failure, File, Rows, SqlState, WrittenFile};
+use pivotwell_protocol::{Bytes, Csv, Error, Failure, File, Rows, SqlState, WrittenFile};
 
+use crate::csv::{encode_header, encode_rows};
 use crate::disk::unwritable;
 use crate::failure::raise;
 use crate::pace::Pace;
@@ -40,6 +41,16 @@ const DICTIONARY_BYTES: usize = 128 << 10;
 pub trait Destination: Send + Sync {
     /// Begins a file under a name that no other attempt can have.
     fn create(&self) -> Result<Box<dyn Draft>>;
+
+    /// With none, its files are Parquet.
+    fn csv(&self) -> Option<&Csv> {
+        None
+    }
+
+    /// What a draft holds in memory.
+    fn draft_bytes(&self) -> usize {
+        0
+    }
 }
 
 /// A file that nobody can read yet. Dropping it leaves nothing behind. An error of its own that
@@ -60,23 +71,26 @@ pub async fn write_files(
 ) -> Result<RecordBatch> {
     let consumer = MemoryConsumer::new("writing a file").with_can_spill(true);
     let reservation = consumer.register(context.memory_pool());
+    let draft = MemoryConsumer::new("sending a file").register(context.memory_pool());
+    draft.try_grow(destination.draft_bytes())?;
+    let begin = || Writer::begin(destination.create()?, &schema, destination.csv());
     let (mut open, mut written, mut pace) = (None, Vec::new(), Pace::new());
     while let Some(batch) = batches.try_next().await? {
         if batch.num_rows() == 0 {
             continue;
         }
-        let mut writer = open.take().map_or_else(|| begin(&*destination, &schema), Ok)?;
-        append(&mut writer, &named(batch, &schema)?, &reservation)?;
+        let mut writer = open.take().map_or_else(begin, Ok)?;
+        writer.append(&named(batch, &schema)?, &reservation)?;
         if writer.bytes_written() < LARGEST_FILE_BYTES {
             open = Some(writer);
         } else {
-            written.push(finish(writer, &schema, &reservation).await?);
+            written.push(writer.finish(&reservation).await?);
         }
         pace.tick().await;
     }
     drop(batches);
     if let Some(writer) = open {
-        written.push(finish(writer, &schema, &reservation).await?);
+        written.push(writer.finish(&reservation).await?);
     }
     let encoded = written.iter().map(postcard::to_stdvec).collect::<Result<Vec<_>, _>>();
     let encoded = encoded.map_err(|cause| DataFusionError::Internal(cause.to_string()))?;
@@ -106,10 +120,62 @@ pub fn value_bytes(footer: &ParquetMetaData) -> Vec<Bytes> {
     bytes
 }
 
+/// One file that is being written.
+pub struct Writer(Encoder);
+
+enum Encoder {
+    Parquet(Box<Parquet>, SchemaRef),
+    Csv { draft: Box<dyn Draft>, csv: Csv, rows: Rows, bytes: usize },
+}
+
+impl Writer {
+    pub fn begin(mut draft: Box<dyn Draft>, schema: &SchemaRef, csv: Option<&Csv>) -> Result<Self> {
+        let Some(csv) = csv.cloned() else {
+            return Ok(Self(Encoder::Parquet(Box::new(begin(draft, schema)?), schema.clone())));
+        };
+        let mut header = Vec::new();
+        encode_header(schema, &csv, &mut header);
+        draft.write_all(&header).map_err(|cause| failed(cause.into()))?;
+        Ok(Self(Encoder::Csv { draft, csv, rows: Rows(0), bytes: header.len() }))
+    }
+
+    pub fn append(&mut self, batch: &RecordBatch, reservation: &MemoryReservation) -> Result<()> {
+        match &mut self.0 {
+            Encoder::Parquet(writer, _) => append(writer, batch, reservation),
+            Encoder::Csv { draft, csv, rows, bytes } => {
+                let mut text = Vec::new();
+                encode_rows(batch, csv, &mut text)?;
+                *rows += Rows(batch.num_rows() as u64);
+                *bytes += text.len();
+                draft.write_all(&text).map_err(|cause| failed(cause.into()))
+            }
+        }
+    }
+
+    fn bytes_written(&self) -> usize {
+        match &self.0 {
+            Encoder::Parquet(writer, _) => writer.bytes_written(),
+            Encoder::Csv { bytes, .. } => *bytes,
+        }
+    }
+
+    /// Publishes the file.
+    pub async fn finish(self, reservation: &MemoryReservation) -> Result<WrittenFile> {
+        match self.0 {
+            Encoder::Parquet(writer, schema) => finish(*writer, &schema, reservation).await,
+            Encoder::Csv { draft, rows, bytes, .. } => {
+                let (file, row_groups) =
+                    (draft.publish().await?, vec![(rows, Bytes(bytes as u64))]);
+                Ok(WrittenFile { file, row_groups, value_bytes: Vec::new(), zones: Default::default() })
+            }
+        }
+    }
+}
+
 /// The writer gives no way to take its file back together with the footer, so this lends it.
 struct Lent(Option<Box<dyn Draft>>);
 
-type Writer = ArrowWriter<Lent>;
+type Parquet = ArrowWriter<Lent>;
 
 impl Write for Lent {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
@@ -121,14 +187,13 @@ impl Write for Lent {
     }
 }
 
-fn begin(destination: &dyn Destination, schema: &SchemaRef) -> Result<Writer> {
+fn begin(draft: Box<dyn Draft>, schema: &SchemaRef) -> Result<Parquet> {
     let properties = WriterProperties::builder()
         .set_compression(Compression::SNAPPY)
         .set_max_row_group_row_count(Some(ROW_GROUP_ROWS))
         .set_dictionary_page_size_limit(DICTIONARY_BYTES)
         .build();
-    let draft = Lent(Some(destination.create()?));
-    ArrowWriter::try_new(draft, schema.clone(), Some(properties)).map_err(failed)
+    ArrowWriter::try_new(Lent(Some(draft)), schema.clone(), Some(properties)).map_err(failed)
 }
 
 fn named(batch: RecordBatch, schema: &SchemaRef) -> Result<RecordBatch> {
@@ -148,7 +213,11 @@ fn named(batch: RecordBatch, schema: &SchemaRef) -> Result<RecordBatch> {
 }
 
 /// A row group ends early when there is no memory for more of it.
-fn append(writer: &mut Writer, batch: &RecordBatch, reservation: &MemoryReservation) -> Result<()> {
+fn append(
+    writer: &mut Parquet,
+    batch: &RecordBatch,
+    reservation: &MemoryReservation,
+) -> Result<()> {
     writer.write(batch).map_err(failed)?;
     let held = writer.memory_size();
     if held > ROW_GROUP_BYTES || reservation.try_resize(held).is_err() {
@@ -158,11 +227,7 @@ fn append(writer: &mut Writer, batch: &RecordBatch, reservation: &MemoryReservat
     Ok(())
 }
 
-async fn finish(
-    mut writer: Writer,
-    schema: &SchemaRef,
-    reservation: &MemoryReservation,
-) -> Result<WrittenFile> {
+async fn finish(mut writer: Parquet, schema: &SchemaRef, reservation: &MemoryReservation) -> Result<WrittenFile> {
     let footer = writer.finish().map_err(failed)?;
     writer.sync().map_err(|cause| failed(cause.into()))?;
     let draft = writer.inner_mut().0.take();

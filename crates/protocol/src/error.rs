@@ -67,6 +67,7 @@ impl SqlState {
     pub const DIVISION_BY_ZERO: Self = Self(*b"22012");
     pub const INVALID_PARAMETER_VALUE: Self = Self(*b"22023");
     pub const INVALID_TEXT_REPRESENTATION: Self = Self(*b"22P02");
+    pub const BAD_COPY_FILE_FORMAT: Self = Self(*b"22P04");
     pub const NOT_NULL_VIOLATION: Self = Self(*b"23502");
     pub const NO_ACTIVE_TRANSACTION: Self = Self(*b"25P01");
     pub const INVALID_STATEMENT_NAME: Self = Self(*b"26000");
@@ -107,6 +108,7 @@ impl SqlState {
     pub const SYSTEM_ERROR: Self = Self(*b"58000");
     pub const IO_ERROR: Self = Self(*b"58030");
     pub const UNDEFINED_FILE: Self = Self(*b"58P01");
+    pub const DUPLICATE_FILE: Self = Self(*b"58P02");
     pub const INTERNAL_ERROR: Self = Self(*b"XX000");
     pub const DATA_CORRUPTED: Self = Self(*b"XX001");
 

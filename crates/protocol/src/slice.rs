@@ -68,6 +68,15 @@ pub struct File {
     pub constants: Arc<[(String, Option<String>)]>,
     /// The positions of its deleted rows, as a 64-bit Roaring bitmap. Empty if there are none.
     pub deleted: bytes::Bytes,
+    /// Of a large CSV file: the part that stands for all of it here.
+    pub part: Option<TextPart>,
+}
+
+/// Whole records.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct TextPart {
+    pub bytes: Range<u64>,
+    pub first_line: u64,
 }
 
 impl File {

@@ -12,7 +12,7 @@ use std::sync::Arc;
 use derive_more::Display;
 use serde::{Deserialize, Serialize};
 
-use crate::{Bytes, Error, File, Rows, Zone};
+use crate::{Bytes, Csv, Error, File, Rows, Zone};
 
 /// A worker's folder of stored files. It is drawn at random when the folder is made, so a worker
 /// whose disk was emptied has a new one.
@@ -82,6 +82,15 @@ pub struct Stored {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Target {
     Table(TableTarget),
+    Folder(FolderTarget),
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct FolderTarget {
+    /// It exists, and every worker sees it.
+    pub location: String,
+    /// With none, the files are Parquet.
+    pub csv: Option<Csv>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -165,6 +165,12 @@ impl Compiler<'_> {
                     turns: self.surroundings.turns.clone(),
                 }
             }
+            Table::Csv { schema, csv } => scan::Source::Csv {
+                files: self.surroundings.files.clone(),
+                csv: csv.clone(),
+                width: schema.fields().len(),
+                positions: stored,
+            },
             table => {
                 let table = table.clone();
                 scan::Source::Computed(Box::new(move |rows| {

@@ -29,7 +29,7 @@ use datafusion::physical_expr::{PhysicalExpr, create_physical_expr};
 use datafusion::physical_plan::WindowExpr;
 use datafusion::physical_planner::create_window_expr_with_name;
 use pivotwell_operators::write::WRITTEN_FILE;
-use pivotwell_protocol::{ColumnId, ExprId, TableId, Target};
+use pivotwell_protocol::{ColumnId, Csv, ExprId, TableId, Target};
 
 use crate::generator::Generated;
 
@@ -49,6 +49,10 @@ pub enum Table {
     Parquet {
         name: String,
         schema: SchemaRef,
+    },
+    Csv {
+        schema: SchemaRef,
+        csv: Csv,
     },
     /// Rows that travel in the program: `VALUES`, the row of a bare `SELECT`, a system table.
     Batch(RecordBatch),
@@ -73,7 +77,7 @@ pub struct Writing {
 impl Table {
     pub fn schema(&self) -> SchemaRef {
         match self {
-            Self::Parquet { schema, .. } => schema.clone(),
+            Self::Parquet { schema, .. } | Self::Csv { schema, .. } => schema.clone(),
             Self::Batch(batch) => batch.schema(),
             Self::Generated(generated) => generated.schema(),
             Self::Series { .. } => {

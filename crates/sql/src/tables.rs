@@ -7,7 +7,9 @@
 mod access;
 mod create;
 mod creation;
+mod csv;
 mod ddl;
+mod export;
 mod external;
 mod footer;
 mod hive;
@@ -44,11 +46,13 @@ use pivotwell_protocol::{Error, Format, Result, SqlState};
 
 use access::Places;
 pub use creation::Creation;
+pub use export::{Outlet, Staging};
 pub use external::ExternalTable;
 pub use insertion::Insertion;
 use listing::{Lister, Remembered};
 pub use listing::{Pruned, Selection};
 use namespace::{Namespace, Schemas};
+pub use options::Options;
 pub(crate) use schema::column_type;
 pub(crate) use schema::fits;
 use search::Search;

@@ -12,8 +12,9 @@ use parking_lot::Mutex;
 use pivotwell_filestore::FileStore;
 use pivotwell_operators::disk::Disk;
 use pivotwell_operators::exchange::{ExchangeReader, OutputStore};
+use pivotwell_operators::failure::raise;
 use pivotwell_operators::scan::Files;
-use pivotwell_operators::storage::{Buckets, Folders, Storage};
+use pivotwell_operators::storage::{Buckets, Export, Folders, Storage};
 use pivotwell_protocol::{Error, Hello, Holder, QueryId, Result, SqlState, Target, most_peers};
 use pivotwell_sql::compile::Destinations;
 use pivotwell_transport::{control, flight};
@@ -72,13 +73,18 @@ impl Node {
         let (peers, sockets) = (remote.clone(), network.handle.clone());
         let stored =
             FileStore::open(&config.dir, disk.clone(), peers, sockets, config.repair_rate)?;
-        let storages: Vec<Arc<dyn Storage>> = vec![
-            Arc::new(stored.clone()),
-            Arc::new(Folders::new(&config.allow_paths)),
-            Arc::new(Buckets::new(&config.allow_paths)?),
-        ];
+        let folders = Arc::new(Folders::new(&config.allow_paths));
+        let buckets = Arc::new(Buckets::new(&config.allow_paths)?);
+        let storages: Vec<Arc<dyn Storage>> =
+            vec![Arc::new(stored.clone()), folders.clone(), buckets.clone()];
         Ok(Self {
-            destinations: destinations(config, &address, stored.clone()),
+            destinations: destinations(
+                config,
+                &address,
+                stored.clone(),
+                (folders, buckets),
+                network,
+            ),
             engine: Engine::new(config, &state),
             files: Arc::new(Files::new(storages, network.handle.clone(), budget.footers())),
             reader: ExchangeReader::new(store.clone(), &address, Arc::new(remote)),
@@ -151,11 +157,21 @@ impl Node {
     }
 }
 
-fn destinations(config: &Config, address: &str, stored: FileStore) -> Arc<Destinations> {
+fn destinations(
+    config: &Config,
+    address: &str,
+    stored: FileStore,
+    (folders, buckets): (Arc<Folders>, Arc<Buckets>),
+    network: &Threads,
+) -> Arc<Destinations> {
+    let network = network.handle.clone();
     let own =
         Holder { disk: stored.mount().id, name: config.name.clone(), address: address.into() };
     Arc::new(move |target| match target {
         Target::Table(table) => Ok(stored.destination(table, own.clone())),
+        Target::Folder(folder) => {
+            Ok(Arc::new(Export::new(folder, &folders, &buckets, &network).map_err(raise)?))
+        }
     })
 }
 

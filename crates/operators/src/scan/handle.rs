@@ -95,6 +95,10 @@ impl Handle {
         self.opened.ranges.as_ref()
     }
 
+    pub fn shared_ranges(&self) -> Arc<dyn Ranges> {
+        self.opened.ranges.clone()
+    }
+
     /// The same file with these bytes at hand too, for as long as the new handle lives.
     pub fn holding(&self, more: impl IntoIterator<Item = (u64, Bytes)>) -> Self {
         let fetched = self.held.fetched.clone().into_iter().chain(more).collect();

@@ -101,6 +101,10 @@ impl Object {
         self.location_of(&self.key)
     }
 
+    pub fn child(&self, name: &str) -> Self {
+        Self { key: self.key.clone().join(name), ..self.clone() }
+    }
+
     /// Of another key in the same bucket.
     pub fn location_of(&self, key: &Path) -> String {
         format!("{}{}/{key}", SCHEMES[0], self.bucket)
@@ -159,7 +163,7 @@ impl Listed {
         match (cause, error.state) {
             (object_store::Error::Precondition { .. }, _) => changed(&self.file),
             _ if cause.to_string().contains("416 Range Not Satisfiable") => changed(&self.file),
-            (_, SqlState::UNDEFINED_FILE) => vanished(&self.file),
+            (_, SqlState::UNDEFINED_FILE) => vanished(&self.file.location),
             (_, SqlState::IO_ERROR) => Failure::Worker(error),
             _ => Failure::Query(error),
         }

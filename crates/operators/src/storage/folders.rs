@@ -26,6 +26,20 @@ impl Folders {
         let local = allowed.iter().filter(|path| !is_in_bucket(&path.to_string_lossy()));
         Self { allowed: local.cloned().collect() }
     }
+
+    /// Links are resolved first, so that none leads out of an allowed folder.
+    pub(super) fn resolve(&self, location: &str) -> Result<PathBuf, Failure> {
+        let path = std::fs::canonicalize(location).map_err(|e| unreadable(location, &e))?;
+        let allows = |folder: &PathBuf| {
+            path.starts_with(folder) || folder.canonicalize().is_ok_and(|f| path.starts_with(f))
+        };
+        if self.allowed.iter().any(allows) {
+            return Ok(path);
+        }
+        let message = format!("{location} is outside the paths that workers may read");
+        let error = Error::new(SqlState::INSUFFICIENT_PRIVILEGE, message);
+        Err(Failure::Query(error.with_hint("Start the workers with --allow-path.")))
+    }
 }
 
 impl Storage for Folders {
@@ -34,17 +48,8 @@ impl Storage for Folders {
     }
 
     fn open(&self, file: &Arc<File>) -> Result<Arc<dyn Ranges>, Failure> {
-        // Links are resolved first, so that none leads out of an allowed folder.
-        let path = std::fs::canonicalize(&file.location).map_err(|e| unreadable(file, &e))?;
-        let allows = |folder: &PathBuf| {
-            path.starts_with(folder) || folder.canonicalize().is_ok_and(|f| path.starts_with(f))
-        };
-        if !self.allowed.iter().any(allows) {
-            let message = format!("{} is outside the paths that workers may read", file.location);
-            let error = Error::new(SqlState::INSUFFICIENT_PRIVILEGE, message);
-            return Err(Failure::Query(error.with_hint("Start the workers with --allow-path.")));
-        }
-        let opened = std::fs::File::open(&path).map_err(|e| unreadable(file, &e))?;
+        let path = self.resolve(&file.location)?;
+        let opened = std::fs::File::open(&path).map_err(|e| unreadable(&file.location, &e))?;
         let opened = OnDisk { listed: file.clone(), opened };
         opened.verify_unchanged()?;
         Ok(Arc::new(opened))
@@ -67,7 +72,7 @@ impl OnDisk {
             match pread(&self.opened, spare_capacity(&mut bytes), position) {
                 Ok(0) => return Err(changed(&self.listed)),
                 Ok(_) | Err(Errno::INTR) => {}
-                Err(cause) => return Err(unreadable(&self.listed, &cause.into())),
+                Err(cause) => return Err(unreadable(&self.listed.location, &cause.into())),
             }
         }
         bytes.truncate(length);
@@ -86,7 +91,7 @@ impl Ranges for OnDisk {
 
     fn verify_unchanged(&self) -> Result<(), Failure> {
         let Self { listed, opened } = self;
-        let now = opened.metadata().map_err(|e| unreadable(listed, &e))?;
+        let now = opened.metadata().map_err(|e| unreadable(&listed.location, &e))?;
         let modified_ns = now.mtime().wrapping_mul(1_000_000_000).wrapping_add(now.mtime_nsec());
         match now.len() == listed.size.0 && [0, modified_ns].contains(&listed.modified_ns) {
             true => Ok(()),
@@ -95,10 +100,10 @@ impl Ranges for OnDisk {
     }
 }
 
-fn unreadable(file: &File, cause: &io::Error) -> Failure {
+fn unreadable(location: &str, cause: &io::Error) -> Failure {
     if cause.kind() == io::ErrorKind::NotFound {
-        return vanished(file);
+        return vanished(location);
     }
-    let message = format!("cannot read {}: {cause}", file.location);
+    let message = format!("cannot read {location}: {cause}");
     Failure::Query(Error::new(SqlState::IO_ERROR, message))
 }

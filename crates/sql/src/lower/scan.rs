@@ -205,7 +205,7 @@ impl Lowering {
             let profile = match &table {
                 Table::Batch(batch) => Profile::of_array(batch.column(position)),
                 Table::Series { start, step } => Profile::of_series(*start, *step, rows),
-                Table::Generated(_) | Table::Parquet { .. } => {
+                Table::Generated(_) | Table::Parquet { .. } | Table::Csv { .. } => {
                     let mut profile = Profile::of_type(own.data_type());
                     let seen = first.as_ref().map(|it| Profile::of_array(it.column(position)));
                     profile.width = seen.map_or(profile.width, |seen| seen.width);

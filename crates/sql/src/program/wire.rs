@@ -15,7 +15,7 @@ use datafusion::logical_expr::expr::Placeholder;
 use datafusion_proto::logical_plan::from_proto::parse_expr;
 use datafusion_proto::logical_plan::to_proto::serialize_expr;
 use datafusion_proto::protobuf;
-use pivotwell_protocol::{ColumnId, Target};
+use pivotwell_protocol::{ColumnId, Csv, Target};
 use prost::Message;
 use serde::{Deserialize, Serialize};
 
@@ -46,6 +46,7 @@ pub(super) struct EncodedExpr(Vec<Vec<u8>>);
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) enum EncodedTable {
     Parquet { name: String, schema: Vec<u8> },
+    Csv { schema: Vec<u8>, csv: Csv },
     Batch(bytes::Bytes),
     Series { start: i64, step: i64 },
     Generated(Generated),
@@ -122,6 +123,9 @@ pub(super) fn encode_table(table: &Table) -> Result<EncodedTable> {
         Table::Parquet { name, schema } => {
             EncodedTable::Parquet { name: name.clone(), schema: encode_schema(schema)? }
         }
+        Table::Csv { schema, csv } => {
+            EncodedTable::Csv { schema: encode_schema(schema)?, csv: csv.clone() }
+        }
         Table::Batch(batch) => {
             let mut writer = StreamWriter::try_new(Vec::new(), batch.schema_ref())?;
             writer.write(batch)?;
@@ -136,6 +140,9 @@ pub(super) fn decode_table(encoded: &EncodedTable) -> Result<Table> {
     Ok(match encoded {
         EncodedTable::Parquet { name, schema } => {
             Table::Parquet { name: name.clone(), schema: decode_schema(schema)? }
+        }
+        EncodedTable::Csv { schema, csv } => {
+            Table::Csv { schema: decode_schema(schema)?, csv: csv.clone() }
         }
         EncodedTable::Batch(bytes) => {
             let reader = StreamReader::try_new(bytes.as_ref(), None)?;

@@ -135,6 +135,14 @@ impl AllowList {
         }
     }
 
+    /// Where the absolute `path` would be, if that is allowed. It need not exist.
+    pub fn resolve_new(&self, path: &Path) -> Result<PathBuf> {
+        let real = Some(destination(path, MOST_LINKS)).filter(|real| self.contains(real));
+        // A chain of links that is too long to follow may lead anywhere.
+        let real = real.filter(|real| !real.ancestors().any(Path::is_symlink));
+        real.ok_or_else(|| self.refusal(&path.to_string_lossy()))
+    }
+
     fn contains(&self, real: &Path) -> bool {
         self.roots.iter().any(|root| real.starts_with(root))
     }

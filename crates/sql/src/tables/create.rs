@@ -14,7 +14,7 @@ use super::footer::{self, Density, Footer};
 use super::listing::Lister;
 use super::options::Options;
 use super::search::Search;
-use super::{Tables, hive, iceberg, schema};
+use super::{Tables, csv, hive, iceberg, schema};
 use crate::statistics;
 
 /// Of a table with more files, the columns are those of the newest and of a sample of the rest.
@@ -34,9 +34,12 @@ impl Tables {
         };
         let schema = Arc::clone(command.schema.inner());
         let mut table = TableDefinition { name, location, schema, declared: false, format };
-        let first = match table.format {
+        let first = match table.format.clone() {
             Format::Iceberg(_) => iceberg::define(&mut table, &lister).await?,
-            _ => define_parquet(&mut table, &command.table_partition_cols, &lister).await?,
+            Format::Csv(dialect) => csv::define(&mut table, &dialect, &lister).await?,
+            Format::Parquet { .. } => {
+                define_parquet(&mut table, &command.table_partition_cols, &lister).await?
+            }
         };
         let (or_replace, if_not_exists) = (command.or_replace, command.if_not_exists);
         self.off_the_runtime(move |shared| {
@@ -120,6 +123,7 @@ fn format_of(command: &CreateExternalTable) -> Result<Format> {
     let mut options = Options::new(command.options.clone());
     let format = match &*command.file_type.to_uppercase() {
         "PARQUET" => Format::default(),
+        "CSV" => Format::Csv(options.csv(true)?),
         "ICEBERG" => Format::Iceberg(options.iceberg()?),
         other => {
             return Err(unsupported(&format!("STORED AS {other}"))

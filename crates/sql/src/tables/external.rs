@@ -12,6 +12,7 @@ use datafusion::physical_plan::ExecutionPlan;
 use futures::future::try_join_all;
 use pivotwell_catalog::{Statistics, Table};
 use pivotwell_planner::query::ListedFile;
+use pivotwell_protocol::Format;
 
 use super::iceberg::Snapshot;
 use super::listing::{self, Lister, Selection};
@@ -84,6 +85,9 @@ impl ExternalTable {
     /// What a worker needs to know of it.
     pub fn for_program(&self) -> pivotwell_protocol::Result<program::Table> {
         let definition = &self.table.definition;
+        if let Format::Csv(csv) = &definition.format {
+            return Ok(program::Table::Csv { schema: self.schema(), csv: csv.clone() });
+        }
         let schema = match &self.files {
             Files::InSnapshot(snapshot, _) => snapshot.columns_with_ids()?,
             _ if definition.declared => {

@@ -11,12 +11,12 @@ use itertools::Itertools;
 use parking_lot::Mutex;
 use pivotwell_catalog::TableDefinition;
 use pivotwell_planner::query::ListedFile;
-use pivotwell_protocol::{Error, File, Result};
+use pivotwell_protocol::{Error, File, Format, Result};
 
 use super::access::{Place, Places};
 use super::footer::{Footer, Footers};
 use super::search::Search;
-use super::{iceberg, keys, schema, walk};
+use super::{csv, iceberg, keys, schema, walk};
 
 /// What one scan reads.
 #[derive(Clone, Debug, Default)]
@@ -58,6 +58,10 @@ impl Lister {
         table: &TableDefinition,
         scans: &[&[Expr]],
     ) -> Result<Vec<Selection>> {
+        if let Format::Csv(dialect) = &table.format {
+            let files = Arc::new(csv::list(table, dialect, self).await?);
+            return Ok(vec![Selection { files, pruned: Pruned::No }; scans.len()]);
+        }
         let search = Arc::new(Search::for_scans(table, scans));
         let files = self.find(&table.location, &search).await?;
         let check = |footer: &Footer| schema::check_fit(table, footer);

@@ -4,7 +4,7 @@
 
 use std::collections::BTreeMap;
 
-use pivotwell_protocol::{Error, Iceberg, Result, SqlState};
+use pivotwell_protocol::{Csv, Error, Iceberg, Result, SqlState};
 
 pub struct Options(BTreeMap<String, String>);
 
@@ -17,6 +17,33 @@ impl Options {
 
     pub fn take(&mut self, name: &str) -> Option<String> {
         self.0.remove(name)
+    }
+
+    /// Whether there is a `header` unless an option says.
+    pub fn csv(&mut self, header: bool) -> Result<Csv> {
+        let given = self.take("header").or_else(|| self.take("has_header"));
+        let header = given.map_or(Ok(header), |value| switch("header", &value))?;
+        if self.take("encoding").is_some_and(|it| !["utf8", "utf-8"].contains(&&*it.to_lowercase()))
+        {
+            return Err(invalid("the only encoding is UTF-8".into()));
+        }
+        let (delimiter, quote) = (self.byte("delimiter", b',')?, self.byte("quote", b'"')?);
+        let (escape, null) = (self.byte("escape", quote)?, self.take("null").unwrap_or_default());
+        if delimiter == quote
+            || null.bytes().any(|it| [delimiter, quote, b'\r', b'\n'].contains(&it))
+        {
+            return Err(invalid("the delimiter, the quote and the NULL text overlap".into()));
+        }
+        Ok(Csv { header, delimiter, quote, escape, null })
+    }
+
+    fn byte(&mut self, name: &str, default: u8) -> Result<u8> {
+        match self.take(name).as_ref().map(String::as_bytes) {
+            None => Ok(default),
+            Some(b"\\t") => Ok(b'\t'),
+            Some(&[byte]) if !b"\r\n".contains(&byte) => Ok(byte),
+            _ => Err(invalid(format!("the {name} must be a single byte"))),
+        }
     }
 
     pub fn iceberg(&mut self) -> Result<Iceberg> {
@@ -36,6 +63,14 @@ impl Options {
             "docs/lake.md lists the options. Credentials and endpoints are never among them: each \
              node takes those from its environment.",
         ))
+    }
+}
+
+pub fn switch(name: &str, value: &str) -> Result<bool> {
+    match &*value.to_lowercase() {
+        "true" | "on" | "1" => Ok(true),
+        "false" | "off" | "0" => Ok(false),
+        _ => Err(invalid(format!("{name} must be true or false"))),
     }
 }
 

@@ -1,0 +1,156 @@
+//! Turns records into a batch. A record that does not fit fails with the number of its line.
+
+use std::sync::Arc;
+
+use arrow::array::{
+    Array, ArrayRef, BinaryViewArray, RecordBatch, RecordBatchOptions, StringViewArray,
+    StringViewBuilder,
+};
+use arrow::compute::cast;
+use arrow::datatypes::{DataType, Field, SchemaRef};
+use memchr::memchr2;
+use pivotwell_protocol::{Csv, Error, File, Result, SqlState};
+
+use super::{Record, bad_line, closing_quote, is_escape};
+
+const SHOWN_CHARS: usize = 60;
+
+pub struct Decoder {
+    csv: Csv,
+    output: SchemaRef,
+    /// For each field of a record, its place in the output if it has one.
+    places: Vec<Option<usize>>,
+    texts: Vec<StringViewBuilder>,
+    /// The line of each row so far.
+    lines: Vec<u64>,
+    unquoted: Vec<u8>,
+}
+
+impl Decoder {
+    /// Records have `width` fields, of which those at `positions` are the columns of `output`.
+    pub fn new(csv: Csv, width: usize, positions: &[usize], output: SchemaRef) -> Self {
+        let places = (0..width).map(|field| positions.iter().position(|&at| at == field)).collect();
+        let texts = positions.iter().map(|_| StringViewBuilder::new()).collect();
+        Self { csv, output, places, texts, lines: Vec::new(), unquoted: Vec::new() }
+    }
+
+    pub fn rows(&self) -> usize {
+        self.lines.len()
+    }
+
+    /// The header is no row, and nor is an empty line unless it can be a lone NULL.
+    pub fn push(&mut self, record: &Record, file: &File) -> Result<()> {
+        let Self { csv, output, places, texts, unquoted, .. } = self;
+        if (csv.header && record.position == 0) || (record.text.is_empty() && places.len() > 1) {
+            return Ok(());
+        }
+        let (mut fields, mut is_text) = (0, true);
+        for_each_field(record.text, csv, unquoted, |value| {
+            if let Some(&Some(place)) = places.get(fields) {
+                let keeps_spaces = *output.field(place).data_type() == DataType::Utf8View;
+                let value = value.map(|it| if keeps_spaces { it } else { it.trim_ascii() });
+                let value = value.map(str::from_utf8).transpose();
+                is_text &= value.is_ok();
+                texts[place].append_option(value.unwrap_or_default());
+            }
+            fields += 1;
+        });
+        self.lines.push(record.line);
+        let what = match (fields, self.places.len()) {
+            (found, wanted) if found != wanted => {
+                format!("expected {wanted} fields, found {found}")
+            }
+            _ if !is_text => "the text is not UTF-8".to_owned(),
+            _ => return Ok(()),
+        };
+        Err(bad_line(SqlState::BAD_COPY_FILE_FORMAT, file, record.line, &what))
+    }
+
+    /// The rows since the last call.
+    pub fn finish(&mut self, file: &File) -> Result<RecordBatch> {
+        let lines = std::mem::take(&mut self.lines);
+        let columns = self.texts.iter_mut().zip(self.output.fields()).map(|(texts, column)| {
+            let texts = texts.finish();
+            let values = convert(&texts, column)?;
+            let lost = |row: &usize| values.is_null(*row) && texts.is_valid(*row);
+            match (values.null_count() > texts.null_count()).then(|| (0..lines.len()).find(lost)) {
+                Some(Some(row)) => Err(unfit(texts.value(row), column, file, lines[row])),
+                _ => Ok(values),
+            }
+        });
+        let columns = columns.collect::<Result<_>>()?;
+        let options = RecordBatchOptions::new().with_row_count(Some(lines.len()));
+        RecordBatch::try_new_with_options(self.output.clone(), columns, &options)
+            .map_err(Error::internal)
+    }
+}
+
+/// Shows `visit` the value of each field of a whole `record`. `unquoted` is room to work in.
+fn for_each_field(
+    mut record: &[u8],
+    csv: &Csv,
+    unquoted: &mut Vec<u8>,
+    mut visit: impl FnMut(Option<&[u8]>),
+) {
+    loop {
+        let mut was_quoted = false;
+        unquoted.clear();
+        let end = loop {
+            let end = memchr2(csv.delimiter, csv.quote, record).unwrap_or(record.len());
+            if record.get(end) != Some(&csv.quote) {
+                break end;
+            }
+            was_quoted = true;
+            unquoted.extend_from_slice(&record[..end]);
+            record = &record[end + 1..];
+            let length = closing_quote(record, csv).unwrap_or(record.len());
+            unescape(&record[..length], csv, unquoted);
+            record = record.get(length + 1..).unwrap_or_default();
+        };
+        if was_quoted {
+            unquoted.extend_from_slice(&record[..end]);
+            visit(Some(unquoted));
+        } else {
+            visit(Some(&record[..end]).filter(|text| *text != csv.null.as_bytes()));
+        }
+        let Some(rest) = record.get(end + 1..) else { return };
+        record = rest;
+    }
+}
+
+fn unescape(mut quoted: &[u8], csv: &Csv, into: &mut Vec<u8>) {
+    while let Some(at) = memchr::memchr(csv.escape, quoted) {
+        let skipped = usize::from(is_escape(&quoted[at..], csv));
+        into.extend_from_slice(&quoted[..at]);
+        into.push(quoted[at + skipped]);
+        quoted = &quoted[at + skipped + 1..];
+    }
+    into.extend_from_slice(quoted);
+}
+
+/// A text that is no value of the column's type becomes NULL.
+fn convert(texts: &StringViewArray, column: &Field) -> Result<ArrayRef> {
+    if *column.data_type() == DataType::BinaryView {
+        let values = texts.iter().map(|text| text.and_then(from_hex));
+        return Ok(Arc::new(values.collect::<BinaryViewArray>()));
+    }
+    cast(texts, column.data_type()).map_err(Error::internal)
+}
+
+/// Bytes are written as `\x` and two digits for each. Any other text stands for itself.
+fn from_hex(text: &str) -> Option<Vec<u8>> {
+    let Some(digits) = text.strip_prefix("\\x") else { return Some(text.into()) };
+    let byte = |at: usize| u8::from_str_radix(digits.get(at..at + 2)?, 16).ok();
+    (0..digits.len()).step_by(2).map(byte).collect()
+}
+
+fn unfit(text: &str, column: &Field, file: &File, line: u64) -> Error {
+    let shown: String = text.chars().take(SHOWN_CHARS).collect();
+    let what = format!("\"{shown}\" is not a value for column \"{}\"", column.name());
+    let error = bad_line(SqlState::INVALID_TEXT_REPRESENTATION, file, line, &what)
+        .with_detail(format!("Its type is {}.", column.data_type()));
+    match line {
+        1 => error.with_hint("If the first line names the columns, add the option HEADER."),
+        _ => error,
+    }
+}
