@@ -34,7 +34,9 @@ def freight(options: argparse.Namespace) -> Iterator[tuple[FolderStore, Database
     with (
         FolderStore(data.folder) as store,
         tempfile.TemporaryDirectory(prefix="pivotwell-bench-") as scratch,
-        Cluster(Path(scratch), [store.location], *size, environment=s3.environment(store.url)) as it,
+        Cluster(
+            Path(scratch), [store.location], *size, environment=s3.environment(store.url)
+        ) as it,
         Database(it, data, options.workers * options.slots, store.location) as database,
     ):
         yield store, database
@@ -84,7 +86,8 @@ def spread(ratios: dict[str, float]) -> str:
     missed = sorted((name for name in ratios if ratios[name] > PROMISED), key=ratios.get)
     worst = ", ".join(f"{name} {ratios[name]:.2f}" for name in missed[:-5:-1])
     return (
-        f"geometric mean {geometric_mean(ratios.values()):.2f}, at most {max(ratios.values()):.2f}, "
+        f"geometric mean {geometric_mean(ratios.values()):.2f}, "
+        f"at most {max(ratios.values()):.2f}, "
         f"{len(missed)} of {len(ratios)} over {PROMISED}" + (f" ({worst})" if missed else "")
     )
 

@@ -7,6 +7,7 @@
 
 mod backup;
 mod cached;
+mod counts;
 mod database;
 mod history;
 mod lease;
@@ -28,6 +29,7 @@ use pivotwell_protocol::Result;
 
 pub use backup::{back_up, restore};
 pub use cached::Cached;
+pub use counts::{Count, Health};
 pub use database::{Database, Durability, FromValue, Row, ToValue, Transaction, Value};
 pub use history::{
     AdaptationRecord, QueryFilter, QueryRecord, QueryState, Retention, SavedPicture, Shown,

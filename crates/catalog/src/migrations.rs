@@ -23,6 +23,7 @@ const MIGRATIONS: &[(&str, &str)] = &[
     migration!("table-formats"),
     migration!("storage"),
     migration!("ownership"),
+    migration!("counts"),
 ];
 
 /// The tables that the scripts make, in their order.

@@ -117,6 +117,10 @@ impl Catalog {
                     return Err(undefined(name));
                 }
             }
+            db.execute(
+                "DELETE FROM table_counts WHERE table_id NOT IN (SELECT id FROM tables)",
+                &[],
+            )?;
             Ok(())
         })
     }

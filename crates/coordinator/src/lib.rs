@@ -7,6 +7,7 @@
 //! ```
 
 mod driver;
+mod healing;
 mod housekeeping;
 mod http;
 mod logins;
@@ -56,6 +57,8 @@ pub struct Config {
     pub http: SocketAddr,
     pub console: ConsoleConfig,
     pub retention: Retention,
+    /// Whether a table that queries find to be wrong is analyzed, unless it says otherwise.
+    pub auto_analyze: bool,
     /// Holds results until their clients have read them. Nothing in it outlives the process.
     pub dir: PathBuf,
     /// A `postgres://` URL, or the path of a SQLite file.
@@ -78,10 +81,11 @@ pub async fn run(config: Config, shutdown: impl Future<Output = ()>) -> Result<(
     let base = pivotwell_dialect::session_state();
     let allowed: Vec<_> = config.allow_paths.iter().map(PathBuf::from).collect();
     let tables = Tables::new(catalog.clone(), base, &allowed)?;
+    tables.analyze_automatically(config.auto_analyze);
     let driver =
         Driver::start(catalog.clone(), id, config.limits, config.dir.join("spool"), workers)?;
     let storage = Storage::start(catalog.clone(), driver.clone(), config.repair_after)?;
-    let engine = Arc::new(Engine::new(tables, driver, storage, doors)?);
+    let engine = Arc::new(Engine::new(tables.clone(), driver, storage, doors)?);
     peers::start(engine.clone(), id)?;
     tokio::spawn(engine.clone().merge_small_files());
     tracing::info!(sql = %config.sql, workers = %config.workers, http = %config.http, "listening");
@@ -89,6 +93,7 @@ pub async fn run(config: Config, shutdown: impl Future<Output = ()>) -> Result<(
     let stopping = CancellationToken::new();
     let web = http::serve(http, engine.clone(), catalog.clone(), config.console);
     tokio::join!(
+        stopping.run_until_cancelled(healing::run(engine.clone(), tables)),
         housekeeping::run(engine.driver.clone(), catalog, config.retention, stopping.clone()),
         postgres::serve(sql, engine.clone(), stopping.clone()),
         stopping.run_until_cancelled(web),

@@ -166,7 +166,12 @@ impl Writer {
             Encoder::Csv { draft, rows, bytes, .. } => {
                 let (file, row_groups) =
                     (draft.publish().await?, vec![(rows, Bytes(bytes as u64))]);
-                Ok(WrittenFile { file, row_groups, value_bytes: Vec::new(), zones: Default::default() })
+                Ok(WrittenFile {
+                    file,
+                    row_groups,
+                    value_bytes: Vec::new(),
+                    zones: Default::default(),
+                })
             }
         }
     }
@@ -227,7 +232,11 @@ fn append(
     Ok(())
 }
 
-async fn finish(mut writer: Parquet, schema: &SchemaRef, reservation: &MemoryReservation) -> Result<WrittenFile> {
+async fn finish(
+    mut writer: Parquet,
+    schema: &SchemaRef,
+    reservation: &MemoryReservation,
+) -> Result<WrittenFile> {
     let footer = writer.finish().map_err(failed)?;
     writer.sync().map_err(|cause| failed(cause.into()))?;
     let draft = writer.inner_mut().0.take();

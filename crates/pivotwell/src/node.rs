@@ -156,6 +156,7 @@ pub async fn run_coordinator(flags: CoordinatorFlags) -> Result<()> {
         console: flags.operations.console(),
         repair_after: Duration::from_secs(flags.repair_after_seconds.into()),
         retention: flags.operations.retention(),
+        auto_analyze: flags.operations.auto_analyze,
         dir: flags.dir,
         catalog: flags.catalog,
         allow_paths: flags.allow_path.iter().map(|it| it.to_string_lossy().into()).collect(),

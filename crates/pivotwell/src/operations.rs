@@ -1,8 +1,9 @@
-//! The flags for the console, the history and admission, which a local cluster hands to its coordinators.
+//! The flags for the console, the history, admission and statistics, which a local cluster hands to
+//! its coordinators.
 
 use std::time::Duration;
 
-use clap::{Args, Parser};
+use clap::{ArgAction, Args, Parser};
 use pivotwell_coordinator::{ConsoleConfig, Limits, Retention};
 
 use crate::node::host_name;
@@ -33,6 +34,10 @@ pub struct OperationFlags {
     #[arg(long, env = "PIVOTWELL_MAX_QUEUED", value_name = "COUNT")]
     #[arg(default_value_t = Limits::default().queued)]
     max_queued: usize,
+    /// Analyze a table when queries find its statistics wrong, unless ALTER TABLE says otherwise.
+    #[arg(long, env = "PIVOTWELL_AUTO_ANALYZE", value_name = "BOOLEAN", action = ArgAction::Set)]
+    #[arg(num_args = 0..=1, default_value_t = false, default_missing_value = "true")]
+    pub auto_analyze: bool,
 }
 
 fn at_least_one(text: &str) -> Result<usize, std::num::ParseIntError> {
@@ -73,6 +78,7 @@ impl OperationFlags {
             ("--history-plans", self.history_plans.to_string()),
             ("--max-running", self.max_running.to_string()),
             ("--max-queued", self.max_queued.to_string()),
+            ("--auto-analyze", self.auto_analyze.to_string()),
         ])
     }
 }

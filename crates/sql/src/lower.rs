@@ -25,6 +25,7 @@ mod unnest;
 mod window;
 
 use std::collections::HashMap;
+use std::sync::Arc;
 
 use arrow::datatypes::SchemaRef;
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
@@ -34,7 +35,7 @@ use datafusion::logical_expr::utils::split_conjunction_owned;
 use datafusion::logical_expr::{Distinct, Expr, LogicalPlan, Projection, RecursiveQuery, Union};
 use itertools::Itertools;
 use pivotwell_planner::query::{Filing, Query, Relation};
-use pivotwell_protocol::{ColumnId, TableId, Target, Value};
+use pivotwell_protocol::{ColumnId, Rows, TableId, Target, Value};
 
 use self::definitions::Definitions;
 use crate::program::{self, Program};
@@ -45,6 +46,8 @@ pub struct Lowered {
     pub program: Program,
     /// The result's fields under their own names. All are nullable.
     pub schema: SchemaRef,
+    /// The tables of which all files were listed, with the rows in them.
+    pub counted: Vec<(Arc<pivotwell_catalog::Table>, Rows)>,
 }
 
 impl Lowered {
@@ -80,6 +83,7 @@ struct Lowering {
     listings: listings::Listings,
     names: scan::Names,
     stored_tables: HashMap<String, TableId>,
+    counted: Vec<(Arc<pivotwell_catalog::Table>, Rows)>,
     sharing: sharing::Sharing,
     /// The recursive queries whose steps are being lowered, with their columns.
     recursions: Vec<(String, Vec<ColumnId>)>,
@@ -117,6 +121,7 @@ impl Lowering {
             listings,
             names: scan::Names::of(plan)?,
             stored_tables: HashMap::new(),
+            counted: Vec::new(),
             sharing: sharing::Sharing::of(plan)?,
             recursions: Vec::new(),
         })
@@ -130,7 +135,7 @@ impl Lowering {
         let schema = SchemaRef::new(arrow::datatypes::Schema::new(fields.collect_vec()));
         let shared = self.sharing.into_relations();
         let query = Query { root, output, columns, exprs, tables, shared, filing: None };
-        Ok(Lowered { query, program, schema })
+        Ok(Lowered { query, program, schema, counted: self.counted })
     }
 
     #[recursive::recursive]

@@ -70,6 +70,7 @@ pub fn register(tables: &Tables, live: Arc<dyn Live>) -> Result<()> {
         ("workers", Kind::Workers, rows::workers(&[])?),
         ("coordinators", Kind::Coordinators, rows::coordinators(&[])?),
         ("tables", Kind::Tables, rows::tables(&[])?),
+        ("table_statistics", Kind::TableStatistics, rows::table_statistics(&[])?),
     ];
     for (name, kind, no_rows) in kinds {
         let (tables, live) = (tables.downgrade(), Arc::clone(&live));
@@ -87,6 +88,7 @@ enum Kind {
     Workers,
     Coordinators,
     Tables,
+    TableStatistics,
 }
 
 struct SystemTable {
@@ -106,6 +108,9 @@ impl SystemTable {
             Kind::Workers => return Ok(vec![rows::workers(&live.workers())?]),
             Kind::Coordinators => return Ok(vec![rows::coordinators(&live.coordinators())?]),
             Kind::Tables => return Ok(vec![read_tables(&tables).await?]),
+            Kind::TableStatistics => tokio::task::spawn_blocking(move || {
+                Ok(vec![rows::table_statistics(&tables.health()?)?])
+            }),
             Kind::Queries => {
                 tokio::task::spawn_blocking(move || read_queries(&catalog, &*live, filter))
             }

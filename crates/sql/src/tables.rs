@@ -12,6 +12,7 @@ mod ddl;
 mod export;
 mod external;
 mod footer;
+mod health;
 mod hive;
 mod iceberg;
 mod insertion;
@@ -48,6 +49,7 @@ use access::Places;
 pub use creation::Creation;
 pub use export::{Outlet, Staging};
 pub use external::ExternalTable;
+pub(crate) use health::rows_in;
 pub use insertion::Insertion;
 use listing::{Lister, Remembered};
 pub use listing::{Pruned, Selection};
@@ -70,6 +72,7 @@ struct Shared {
     places: Arc<Places>,
     other_schemas: Schemas,
     stored: OnceLock<Arc<dyn StoredFiles>>,
+    notes: health::Notes,
     /// By the table's id.
     remembered: Mutex<HashMap<i64, Arc<Remembered>>>,
 }
@@ -89,6 +92,7 @@ impl Tables {
             places,
             other_schemas,
             stored: OnceLock::new(),
+            notes: health::Notes::default(),
             remembered: Mutex::default(),
         })))
     }

@@ -64,6 +64,7 @@ impl Request {
         let source = match id {
             Some(id) => {
                 let lowered = lower(&planned.plan, &planned.state).await?;
+                self.engine.tables.note_counts(id, &lowered.counted);
                 let running = self.engine.driver.submit(
                     id,
                     self.viewer.identity.name,

@@ -24,7 +24,7 @@ use super::snapshot::Snapshot;
 use super::{Lowering, Node, address, resolve};
 use crate::program::{self, Table};
 use crate::selectivity::Profile;
-use crate::tables::{ExternalTable, Pruned, Selection};
+use crate::tables::{ExternalTable, Pruned, Selection, rows_in};
 
 const ROWS_FOR_WIDTHS: u64 = 64;
 
@@ -148,6 +148,7 @@ impl Lowering {
         let id = self.definitions.table(table, listing)?;
         if whole {
             self.stored_tables.insert(name, id);
+            self.counted.push((stored.table().clone(), rows_in(&files)));
         }
         Ok(id)
     }

@@ -2,9 +2,12 @@
 
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, Int64Array, RecordBatch, StringViewArray, TimestampMicrosecondArray};
+use arrow::array::{
+    ArrayRef, BooleanArray, Float64Array, Int64Array, RecordBatch, StringViewArray,
+    TimestampMicrosecondArray,
+};
 use chrono::{DateTime, Utc};
-use pivotwell_catalog::{AdaptationRecord, Coordinator, QueryRecord, Table};
+use pivotwell_catalog::{AdaptationRecord, Coordinator, Health, QueryRecord, Table};
 use pivotwell_protocol::{Error, Result};
 
 use super::{Live, WorkerRow};
@@ -94,6 +97,21 @@ pub fn tables(rows: &[(Arc<Table>, Option<FileCounts>)]) -> Result<RecordBatch> 
         .text("location", |(it, _)| Some(&it.definition.location).filter(|it| !it.is_empty()))
         .count("copies", |(_, counts)| counts.and_then(|it| it.copies))
         .count("file_bytes", |(_, counts)| counts.and_then(|it| Some(it.bytes?.0)))
+        .finish()
+}
+
+pub fn table_statistics(rows: &[(Arc<Table>, Health)]) -> Result<RecordBatch> {
+    let factors = rows.iter().map(|(table, it)| it.count.map(|count| count.error_factor(table)));
+    let heals = rows.iter().map(|(_, it)| it.auto_analyze);
+    Columns::of(rows)
+        .text("name", |(table, _)| Some(&table.definition.name))
+        .count("catalog_rows", |(table, _)| table.statistics.rows.0)
+        .count("counted_rows", |(_, it)| it.count.map(|count| count.rows.0))
+        .with("error_factor", Arc::new(factors.collect::<Float64Array>()))
+        .time("counted_at", |(_, it)| it.count.map(|count| count.at))
+        .count("query_id", |(_, it)| it.count.map(|count| count.query.0))
+        .time("analyzed_at", |(table, _)| table.analyzed_at)
+        .with("auto_analyze", Arc::new(heals.collect::<BooleanArray>()))
         .finish()
 }
 

@@ -103,7 +103,7 @@ fn listed(rows: Rows, file: File) -> ListedFile {
     let bytes = file.part.as_ref().map_or(file.size, |it| Bytes(it.bytes.end - it.bytes.start));
     let rows = rows.max(Rows(1));
     let file = Arc::new(File { nominal_rows: Some(rows), ..file });
-    ListedFile { file, row_groups: vec![(rows, bytes)] }
+    ListedFile { file, row_groups: vec![(rows, bytes)], zones: Arc::default() }
 }
 
 /// The same columns, in the types in which they are decoded.

@@ -10,6 +10,7 @@ use datafusion::sql::sqlparser::ast::{
 };
 use pivotwell_protocol::{Bytes, Error, Result, Rows, SqlState};
 
+use super::options::switch;
 use super::{PUBLIC, Shared, Tables, is_public};
 use crate::statistics;
 
@@ -32,19 +33,24 @@ impl Tables {
         .await
     }
 
-    /// `ALTER TABLE … SET (row_count = …, size_bytes = …)`.
+    /// `ALTER TABLE … SET (row_count = …, size_bytes = …, auto_analyze = …)`.
     pub async fn alter(&self, statement: &AlterTable) -> Result<()> {
-        let (mut rows, mut bytes) = (None, None);
+        let (mut rows, mut bytes, mut heals) = (None, None, None);
         for operation in &statement.operations {
             let AlterTableOperation::SetOptionsParens { options } = operation else {
-                return Err(unsupported(&format!("ALTER TABLE … {operation}"))
-                    .with_hint("ALTER TABLE can only SET (row_count = …, size_bytes = …)."));
+                return Err(unsupported(&format!("ALTER TABLE … {operation}")).with_hint(
+                    "ALTER TABLE can only SET row_count, size_bytes and auto_analyze.",
+                ));
             };
             for option in options {
                 match option {
                     SqlOption::KeyValue { key, value } => match &*key.value.to_lowercase() {
                         "row_count" => rows = Some(Rows(count("row_count", value)?)),
                         "size_bytes" => bytes = Some(Bytes(count("size_bytes", value)?)),
+                        "auto_analyze" => {
+                            let value = value.to_string();
+                            heals = Some(switch("auto_analyze", value.trim_matches('\''))?)
+                        }
                         _ => return Err(unknown_option(key)),
                     },
                     _ => return Err(unknown_option(option)),
@@ -56,7 +62,11 @@ impl Tables {
             found => found?,
         };
         self.off_the_runtime(move |shared| {
-            shared.catalog.revise_statistics(&table, |old| statistics::resize(old, rows, bytes))
+            if rows.is_some() || bytes.is_some() {
+                let resize = |old: &_| statistics::resize(old, rows, bytes);
+                shared.catalog.revise_statistics(&table, resize)?;
+            }
+            heals.map_or(Ok(()), |wanted| shared.catalog.set_auto_analyze(&table, wanted))
         })
         .await
     }
@@ -126,7 +136,7 @@ pub(super) fn count(option: &str, value: &Expr) -> Result<u64> {
 
 fn unknown_option(option: &dyn std::fmt::Display) -> Error {
     Error::new(SqlState::INVALID_PARAMETER_VALUE, format!("unrecognized parameter \"{option}\""))
-        .with_hint("A table has row_count and size_bytes.")
+        .with_hint("A table has row_count, size_bytes and auto_analyze.")
 }
 
 pub(super) fn unsupported(what: &str) -> Error {
