@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use pivotwell_protocol::{Blocks, ExchangeId, Piece};
+use pivotwell_protocol::{Blocks, ExchangeId, Piece, most_peers};
 
 use super::*;
 use crate::facts::selected_buckets;
@@ -129,7 +129,7 @@ fn a_shuffle_takes_two_levels_only_if_its_blocks_would_be_tiny() {
 fn workers_that_cannot_afford_a_connection_to_every_other_always_take_two_levels() {
     let tables = [(LARGE, 1.0), (LARGE / 3, 1.0)];
     let traffic = Traffic::within(Bytes::mib(256), tables, JoinStrategy::Shuffle);
-    assert!(traffic.most_at_once <= 40, "{}", traffic.most_at_once);
+    assert!(traffic.most_at_once <= most_peers(Bytes::mib(256)), "{}", traffic.most_at_once);
 }
 
 #[test]
