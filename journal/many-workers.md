@@ -1,0 +1,80 @@
+# What grows with the square of the workers
+
+## How we knew
+
+`scripts/python -m benchmarks.crowd --workers 16 250 --repeats 2` runs the thirty freight joins at
+scale 10 on one machine of 32 cores. The machine was busy with other work, so trust the counts more
+than the seconds.
+
+| | Workers | Seconds | Workers' processor | Coordinator's | Connections | Attempts retried |
+|---|---:|---:|---:|---:|---:|---:|
+| Before | 16 | 9.9 | 137 s | 3.2 s | 256 | 0 |
+| Before | 250 | 143.7 | 1,492 s | 25.7 s | 62,421 | 1,932 |
+| After | 16 | 16.1 | 120 s | 3.0 s | 256 | 0 |
+| After | 250 | 32.0 | 174 s | 7.7 s | 11,971 | 0 |
+
+Every worker had connected to every other, for a gigabyte of data. Each stage was cut for all slots,
+each task then called every holder, and the load made healthy workers look silent, which made more
+load. We did not try 1,000 before the changes. The changes went in together, in `dc74a02`, and were
+not timed apart.
+
+## Few workers for a small stage
+
+One more worker takes a share of the work, but whoever dispatches to all of them, or reads from all
+of them, does so one after another, at about 0.4 ms each (`cargo run --release --example exchange`).
+The sum is least at the square root of the work over that cost: 87 workers for three seconds of work,
+and 1,000 only from 400 seconds. That is `Costs::widest`. It is why the crowd of 1,000 does well at
+scale 10: most of them are never asked. The rest of this page is for data that does need them all.
+
+## Relays
+
+| Option | For | Against |
+|---|---|---|
+| Always two levels | 2 x 32 connections a worker | Every byte crosses the network twice, and on small machines bytes are the cost |
+| Proxies in the transport | No new stage | As many calls as before, and a dead proxy looks like a dead holder |
+| Pushing blocks to mergers, as Spark can | Overlaps with the writing | Rows arrive before their attempt has committed, and must be told apart |
+| Copying stages in the plan | The planner can cost them | Every pivot would have to see through them |
+| **Copying stages that the plan does not see** | Recovery, checksums and the simulator apply unchanged | One more barrier |
+
+Only the last was built. The trick that kept it small is that a relay's outputs have their places in
+the ledger before they are written. To the ledger a relay's first run is then a recomputation, which
+the planner is never told of, and its readers wait as they would for a lost output.
+
+A shuffle takes two levels if that promises half the time, which is so for blocks below about 32 kB.
+A broadcast is cut into stripes, and each stripe copied to the square root of the readers. In the
+planner's tests, with 1,000 workers, no worker sends a side of 160 MB even five times, where a lone
+holder sent it 1,000 times. `pivot_chaos` forces relays on a fifth of all stages, so the simulator and
+the fault tests cover them on small clusters too.
+
+A manifest still goes whole to a task that reads from every output: about 7 bytes for each output and
+an address for each holder. Other tasks get an excerpt. Sketches were a suspect, but grow only with
+the outputs. Empty ones are now sent as nothing.
+
+## Tried and dropped: longer runs
+
+Every reader visits every run of an output, so we guessed that with 2,000 readers, runs of 2 MiB would
+be the wall, and had them grow with the cluster. Milliseconds of processor for 100 MB, on a busy
+machine, from the `exchange` example of that commit:
+
+| Runs of | Integers: write | read by 2,048 tasks | Strings: write | read |
+|---|---:|---:|---:|---:|
+| 2 MiB | 74 | 137 | 95 | 103 |
+| 24 MiB | 164 | 37 | 186 | 39 |
+| 64 MiB | 326 | 27 | 221 | 30 |
+
+A long run is sorted outside the cache, which costs what the readers save. The cost is the call, at
+0.3 ms, and not the run. Built in `c401d41`, and removed in `f5702bf`.
+
+## Calm failure detection
+
+Beats slow down beyond 128 workers, so that the coordinator hears at most 2,560 a second. The limit on
+silence was a fixed 750 ms. We weighed a limit for each worker, from its own gaps, and chose one for
+the cluster: a worker's first long gap is the one that matters, and only the others can warn of it.
+It is three times the longest recent silence that ended by itself, within bounds. The upper bound
+grows with the root of the cluster's size, and is 750 ms up to eight workers. So a small cluster
+learns nothing from a pause of 30 s, and still loses under two seconds to the next one.
+
+## Skew is relative
+
+A bucket was reported as hot at a sixty-fourth of an output. With 1,000 workers, one just below that
+is fifteen times a worker's share. Large outputs now also report buckets of six times the usual size.
