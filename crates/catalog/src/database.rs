@@ -12,6 +12,7 @@
 //! thread at a time, so no read, however long, holds up a write.
 
 mod postgres;
+mod scribe;
 mod sqlite;
 mod tls;
 mod value;
@@ -21,8 +22,9 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use parking_lot::{Mutex, RwLock};
-use pivotwell_protocol::{Error, Result};
+use pivotwell_protocol::{Error, Result, SqlState};
 
+pub use scribe::{SCRIBE_COMMAND, serve_as_scribe};
 pub use value::{FromValue, Row, ToValue, Value};
 
 const IDLE_CONNECTIONS: usize = 8;
@@ -59,6 +61,9 @@ trait Backend: Send + Sync {
         durability: Durability,
         transaction: &mut dyn FnMut() -> Result<()>,
     ) -> Result<()>;
+
+    /// From now on other processes must not suffer if this one stalls.
+    fn share(&self) {}
 
     /// Where the database is, without any password.
     fn place(&self) -> String;
@@ -111,6 +116,12 @@ impl Database {
         self.0.backend.place()
     }
 
+    /// Says that other coordinators use the database too. This program must have the subcommand
+    /// [`SCRIBE_COMMAND`].
+    pub fn share(&self) {
+        self.0.backend.share();
+    }
+
     pub(crate) fn holder(&self) -> &str {
         &self.0.holder
     }
@@ -124,8 +135,6 @@ impl Database {
     /// in the whole cluster, so what `change` reads stays true until it commits: keep it short.
     ///
     /// After [`SqlState::TRANSACTION_RESOLUTION_UNKNOWN`] it may have committed.
-    ///
-    /// [`SqlState::TRANSACTION_RESOLUTION_UNKNOWN`]: pivotwell_protocol::SqlState
     pub fn write<T>(
         &self,
         durability: Durability,
@@ -264,6 +273,17 @@ impl Transaction {
 
     pub(crate) fn script(&self, sql: &str) -> Result<()> {
         self.connection.borrow_mut().script(sql)
+    }
+}
+
+/// What an error means if it came in place of the answer to a commit.
+fn unresolved(error: Error) -> Error {
+    match error.state {
+        SqlState::CANNOT_CONNECT_NOW => {
+            Error { state: SqlState::TRANSACTION_RESOLUTION_UNKNOWN, ..error }
+                .with_detail("It was committing, and may have done so.")
+        }
+        _ => error,
     }
 }
 

@@ -30,7 +30,10 @@ use pivotwell_protocol::Result;
 pub use backup::{back_up, restore};
 pub use cached::Cached;
 pub use counts::{Count, Health};
-pub use database::{Database, Durability, FromValue, Row, ToValue, Transaction, Value};
+pub use database::{
+    Database, Durability, FromValue, Row, SCRIBE_COMMAND, ToValue, Transaction, Value,
+    serve_as_scribe,
+};
 pub use history::{
     AdaptationRecord, QueryFilter, QueryRecord, QueryState, Retention, SavedPicture, Shown,
 };

@@ -25,8 +25,8 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-pub use pivotwell_catalog::Retention;
 use pivotwell_catalog::{Catalog, Member};
+pub use pivotwell_catalog::{Retention, SCRIBE_COMMAND, serve_as_scribe};
 use pivotwell_protocol::Result;
 pub use pivotwell_scheduler::Limits;
 use pivotwell_sql::tables::Tables;

@@ -41,6 +41,9 @@ enum Command {
     Sql(shell::Flags),
     /// Write the freight data set, whose skew and correlations mislead planners.
     Generate(generate::Flags),
+    /// Coordinators that share a SQLite file start this by themselves.
+    #[command(name = pivotwell_coordinator::SCRIBE_COMMAND, hide = true)]
+    Scribe { catalog: std::path::PathBuf },
     /// Copy the catalog into one file. Coordinators may go on running.
     Backup(backup::BackupFlags),
     /// Fill a new catalog from a backup, while no coordinator uses it.
@@ -66,6 +69,9 @@ fn run() -> anyhow::Result<()> {
         Command::Coordinator(flags) => block_on(None, node::run_coordinator(flags)),
         Command::Worker(flags) => block_on(Some(1), node::run_worker(flags)),
         Command::Certificates(flags) => certificates::run(flags),
+        Command::Scribe { catalog } => {
+            pivotwell_coordinator::serve_as_scribe(&catalog).map_err(Into::into)
+        }
         Command::Generate(flags) => generate::run(flags),
         Command::Backup(flags) => backup::back_up(flags),
         Command::Restore(flags) => backup::restore(flags),

@@ -197,13 +197,7 @@ impl Connection for Session {
     fn commit(&mut self) -> Result<()> {
         let committed = self.script("COMMIT");
         self.seat = None;
-        committed.map_err(|error| match error.state {
-            SqlState::CANNOT_CONNECT_NOW => {
-                Error { state: SqlState::TRANSACTION_RESOLUTION_UNKNOWN, ..error }
-                    .with_detail("It was committing, and may have done so.")
-            }
-            _ => error,
-        })
+        committed.map_err(super::unresolved)
     }
 }
 

@@ -2,6 +2,8 @@
 
 use std::fs::File;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
 use std::time::Duration;
 
@@ -10,6 +12,7 @@ use pivotwell_protocol::{Error, Result, SqlState};
 use rusqlite::types::{Assign, ValueRef};
 use rusqlite::{ErrorCode, params_from_iter};
 
+use super::scribe::Scribe;
 use super::{Access, Backend, Connection, Durability, Row, Value};
 
 /// How long a [`Durability::Soon`] write waits for others to share its sync.
@@ -24,9 +27,24 @@ pub struct DatabaseFile {
     /// The threads of one process queue here, rather than poll for the file's lock.
     turn: Mutex<()>,
     unsynced: SyncSender<()>,
+    sharing: Arc<Sharing>,
 }
 
-struct Handle {
+#[derive(Default)]
+struct Sharing {
+    shared: AtomicBool,
+    /// One is enough, since the threads take turns.
+    idle_scribe: Mutex<Option<Scribe>>,
+}
+
+/// Reads by itself. Once the file is shared, it has the scribe write.
+struct Desk {
+    own: Handle,
+    sharing: Arc<Sharing>,
+    scribe: Option<Scribe>,
+}
+
+pub struct Handle {
     path: PathBuf,
     connection: rusqlite::Connection,
 }
@@ -45,7 +63,7 @@ impl DatabaseFile {
             .map_err(|error| unusable(path, &error))?;
         let logged = connect(path).and_then(|it| it.pragma_update(None, "journal_mode", "WAL"));
         logged.map_err(|error| failed(path, &error))?;
-        Ok(Self { path: path.to_owned(), turn: Mutex::new(()), unsynced })
+        Ok(Self { path: path.to_owned(), turn: Mutex::new(()), unsynced, sharing: Arc::default() })
     }
 }
 
@@ -58,8 +76,8 @@ impl Backend for DatabaseFile {
         let mut connection = match idle {
             Some(idle) => idle,
             None => {
-                let connection = connect(&self.path).map_err(|it| failed(&self.path, &it))?;
-                Box::new(Handle { path: self.path.clone(), connection })
+                let (own, sharing) = (Handle::open(&self.path)?, self.sharing.clone());
+                Box::new(Desk { own, sharing, scribe: None })
             }
         };
         connection.begin(access)?;
@@ -86,12 +104,57 @@ impl Backend for DatabaseFile {
         }
     }
 
+    fn share(&self) {
+        self.sharing.shared.store(true, Relaxed);
+    }
+
     fn place(&self) -> String {
         self.path.display().to_string()
     }
 }
 
+impl Desk {
+    fn current(&mut self) -> &mut dyn Connection {
+        self.scribe.as_mut().map_or(&mut self.own, |scribe| scribe)
+    }
+}
+
+impl Connection for Desk {
+    fn begin(&mut self, access: Access) -> Result<()> {
+        if access != Access::Read && self.sharing.shared.load(Relaxed) {
+            let idle = self.sharing.idle_scribe.lock().take_if(Scribe::is_alive);
+            self.scribe = Some(idle.map_or_else(|| Scribe::start(&self.own.path), Ok)?);
+        }
+        self.current().begin(access)
+    }
+
+    fn script(&mut self, sql: &str) -> Result<()> {
+        self.current().script(sql)
+    }
+
+    fn rows(&mut self, sql: &str, parameters: &[Value]) -> Result<Vec<Row>> {
+        self.current().rows(sql, parameters)
+    }
+
+    fn execute(&mut self, sql: &str, each: &[&[Value]]) -> Result<Vec<u64>> {
+        self.current().execute(sql, each)
+    }
+
+    fn commit(&mut self) -> Result<()> {
+        self.current().commit()?;
+        if let Some(scribe) = self.scribe.take() {
+            *self.sharing.idle_scribe.lock() = Some(scribe);
+        }
+        Ok(())
+    }
+}
+
 impl Handle {
+    pub fn open(path: &Path) -> Result<Self> {
+        let connection = connect(path).map_err(|error| failed(path, &error))?;
+        Ok(Self { path: path.to_owned(), connection })
+    }
+
     fn prepared<T>(
         &self,
         sql: &str,
