@@ -6,6 +6,7 @@
 
 mod access;
 mod answer;
+mod cancel;
 mod copy_out;
 mod cursors;
 mod definitions;
@@ -225,6 +226,7 @@ impl Session {
             }
             Command::Close(name) => self.close_cursor(name).await?,
             Command::Write => &self.write(statement, parameters).await?,
+            Command::Cancel(query) => self.cancel(query).await?,
             Command::Upkeep(upkeep) => self.upkeep(upkeep).await?,
             Command::Define => self.define(statement).await?,
             Command::Analyze(analyze) => self.analyze(statement, &analyze).await?,

@@ -52,6 +52,7 @@ impl Scribe {
                 .arg0("pivotwell")
                 .arg(SCRIBE_COMMAND)
                 .arg(path)
+                .env_remove("PIVOTWELL_CONFIG")
                 .stdin(OwnedFd::from(theirs))
                 .stdout(Stdio::null())
                 .process_group(0)

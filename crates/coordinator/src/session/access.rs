@@ -14,7 +14,7 @@ impl Command {
             || matches!(self, Begin | End { .. } | Nothing(_))
             || matches!(self, Declare { .. } | Fetch { .. } | Close(_))
             || matches!(self, CopyOut { .. } | Prepare { .. } | Execute { .. })
-            || matches!(self, Deallocate(_) | DiscardAll)
+            || matches!(self, Deallocate(_) | DiscardAll | Cancel(_))
     }
 }
 

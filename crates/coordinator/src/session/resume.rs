@@ -14,6 +14,7 @@ use pivotwell_protocol::{Error, QueryId, Result, Rows, SqlState, Tenure, Totals}
 use pivotwell_scheduler::cannot_resume;
 
 use super::answer::{Source, Verb};
+use super::cancel::unknown;
 use super::history::Record;
 use super::{Answer, Engine, Session};
 use crate::driver::RunningQuery;
@@ -102,10 +103,6 @@ fn ending(ended: &QueryRecord, from: Rows) -> Result<()> {
             Err(Error::new(state, ended.error.clone().unwrap_or_default()))
         }
     }
-}
-
-fn unknown(query: QueryId) -> Error {
-    Error::new(SqlState::UNDEFINED_OBJECT, format!("you have no query with the id {}", query.0))
 }
 
 pub fn orphaned() -> Error {

@@ -9,7 +9,7 @@ use datafusion::sql::resolve::resolve_table_references;
 use datafusion::sql::sqlparser::ast::{self, Ident};
 use datafusion::sql::sqlparser::tokenizer::Token;
 use pivotwell_dialect::{self as dialect, to_error};
-use pivotwell_protocol::{Error, Result, SqlState};
+use pivotwell_protocol::{Error, QueryId, Result, SqlState};
 use pivotwell_sql::system::SYSTEM;
 
 use super::copy_out::CopyOptions;
@@ -45,6 +45,7 @@ pub(super) enum Command {
     /// Creates a stored table, or inserts into one.
     Write,
     Upkeep(Upkeep),
+    Cancel(QueryId),
     Analyze(ast::Analyze),
     /// With no value, it resets.
     Set {

@@ -21,6 +21,7 @@ pub fn parse(piece: &Piece) -> Result<Option<Command>> {
     type Rule = fn(&mut Parser, &Piece) -> Result<Option<Command>>;
     let [Token::Word(verb), ..] = &piece.tokens[..] else { return Ok(None) };
     let rule: Rule = match &*verb.value.to_uppercase() {
+        "CANCEL" => super::cancel::parse,
         "COPY" => copy_out::parse,
         "CREATE" | "DROP" => views::parse,
         "PREPARE" | "EXECUTE" => prepared::parse,
