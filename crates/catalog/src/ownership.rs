@@ -58,6 +58,14 @@ pub struct Roll {
     pub queries: Vec<Unfinished>,
 }
 
+impl Roll {
+    /// Whether any query has been taken over, or waits to be.
+    pub fn has_query_in_transit(&self) -> bool {
+        let alive = |id| self.coordinators.iter().any(|it| it.id == id && it.is_alive());
+        self.queries.iter().any(|it| it.lasting && (it.tenure.epoch > 0 || !alive(it.owner)))
+    }
+}
+
 impl Coordinator {
     pub fn is_alive(&self) -> bool {
         !self.gone && self.silence < LEASE

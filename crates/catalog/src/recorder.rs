@@ -124,11 +124,13 @@ const BEGIN: &str = "INSERT INTO queries
     VALUES ($1, $2, $3, $4, $5, $6, 'running', $7) ON CONFLICT DO NOTHING";
 
 /// Serves every other change, and locks the row against a takeover until the transaction ends. An
-/// end that has committed before passes again, by its time.
+/// end that has committed before passes again, by its time. A write that has committed is finished,
+/// whatever is said afterwards.
 const UPDATE: &str = "UPDATE queries SET
-        state = CASE WHEN finished_at IS NULL THEN coalesce($3, state) ELSE state END,
+        state = CASE WHEN state = 'finished' THEN state ELSE coalesce($3, state) END,
         finished_at = coalesce(finished_at, CASE WHEN submitted_at > $4 THEN submitted_at ELSE $4 END),
-        error = coalesce(error, $5), sqlstate = coalesce(sqlstate, $6),
+        error = CASE WHEN state <> 'finished' THEN coalesce(error, $5) END,
+        sqlstate = CASE WHEN state <> 'finished' THEN coalesce(sqlstate, $6) END,
         plan_version = CASE WHEN $7 > plan_version THEN $7 ELSE plan_version END,
         rows_streamed = CASE WHEN $8 > rows_streamed THEN $8 ELSE rows_streamed END,
         bytes_shuffled = coalesce($9, bytes_shuffled),
@@ -167,6 +169,22 @@ fn apply(db: &Transaction, batch: &[Pending]) -> Result<HashSet<usize>> {
     db.execute_each("INSERT INTO journals VALUES ($1, $2, $3) ON CONFLICT DO NOTHING", parts)?;
     db.execute_each("DELETE FROM journals WHERE query_id = $1", ended)?;
     Ok(fenced)
+}
+
+/// For the transaction in which a query changes a table. Fails unless `tenure` still stands, and
+/// makes the history agree with the table whatever becomes of the owner.
+pub(crate) fn finish_write(db: &Transaction, tenure: Tenure) -> Result<()> {
+    let finished = db.execute(
+        "UPDATE queries SET state = 'finished'
+         WHERE query_id = $1 AND epoch = $2 AND finished_at IS NULL",
+        &values![tenure.query, tenure.epoch],
+    )?;
+    if finished == 0 {
+        let message = "the write was cancelled, or given up while its coordinator was silent";
+        return Err(Error::new(SqlState::SERIALIZATION_FAILURE, message)
+            .with_hint("Nothing has changed. Run the statement again."));
+    }
+    Ok(())
 }
 
 fn begin(pending: &Pending) -> Option<[Value; 7]> {

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use pivotwell_protocol::{
-    DiskId, EpochId, Error, FileId, Holder, Result, SqlState, Stamp, WrittenFile,
+    DiskId, EpochId, Error, FileId, Holder, Result, SqlState, Stamp, Tenure, WrittenFile,
 };
 
 use super::{Description, KEPT_FROM, KEPT_UNTIL, Layout, REVISION, encode};
@@ -46,12 +46,14 @@ impl Catalog {
     pub fn commit_write(
         &self,
         epoch: EpochId,
+        tenure: Tenure,
         change: &Change,
         files: &[WrittenFile],
         grown: impl FnOnce(&Statistics) -> Statistics,
     ) -> Result<Stamp> {
         self.change_tables(|db, version| {
             let stamp = stamp(db, epoch)?;
+            crate::recorder::finish_write(db, tenure)?;
             let table = match change {
                 Change::Create { definition, layout, replace } => {
                     let statistics = grown(&Statistics::default());

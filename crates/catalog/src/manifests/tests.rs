@@ -20,7 +20,8 @@ fn commit(catalog: &Catalog, change: Change, parts: &[u64]) -> Result<()> {
         let file = File { stored: Some(stored), ..File::default() };
         WrittenFile { file, row_groups, zones, value_bytes }
     });
-    catalog.commit_write(EPOCH, &change, &files.collect::<Vec<_>>(), Clone::clone).map(drop)
+    let tenure = catalog.begin_query("", "", "")?;
+    catalog.commit_write(EPOCH, tenure, &change, &files.collect::<Vec<_>>(), Clone::clone).map(drop)
 }
 
 /// A catalog with the table `t`, of the files 1 and 2.

@@ -70,7 +70,7 @@ impl Writer {
             Ok(Some(writing)) => self.write(writing, &mut totals).await,
             other => other.map(|_| Rows(0)),
         };
-        // What has been committed stands, whatever the history can be told.
+        // The commit has itself told the history that the query finished.
         let _ = self
             .record
             .end(Totals { rows_streamed: Rows(0), ..totals }, outcome.as_ref().err())
@@ -90,7 +90,7 @@ impl Writer {
             self.interrupt.guard(write.secure(&mut files)).await?;
         }
         let rows = files.iter().map(WrittenFile::rows).sum();
-        match write.commit(change, files).await {
+        match write.commit(self.record.owned.tenure, change, files).await {
             Err(error) if if_not_exists && error.state == SqlState::DUPLICATE_TABLE => Ok(Rows(0)),
             committed => committed.map(|()| rows),
         }

@@ -32,6 +32,10 @@ impl Storage {
         if epochs.0.iter().any(|(&id, epoch)| id != own && !epoch.closed) {
             catalog.close_silent_epochs(own, SILENT_COORDINATOR)?;
         }
+        // Only a query's first owner pins its files.
+        if catalog.roll()?.has_query_in_transit() {
+            return Ok(manifests.revision);
+        }
         for (&table, manifest) in &manifests.tables {
             let oldest_read = epochs.oldest_read(table);
             let unread = |since: Option<u64>| since.is_some_and(|since| since <= oldest_read);

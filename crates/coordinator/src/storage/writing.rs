@@ -16,7 +16,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use pivotwell_catalog::Change;
 use pivotwell_protocol::{
     DiskId, Error, File, FileId, FileReply, FileRequest, Holder, Result, SqlState, Stored,
-    TableTarget, Target, Urgency, WriteId, WrittenFile,
+    TableTarget, Target, Tenure, Urgency, WriteId, WrittenFile,
 };
 use rand::seq::IndexedRandom;
 
@@ -105,7 +105,12 @@ impl Write {
     }
 
     /// Goes on to its end, whether or not anyone waits.
-    pub async fn commit(self, change: Change, files: Vec<WrittenFile>) -> Result<()> {
+    pub async fn commit(
+        self,
+        tenure: Tenure,
+        change: Change,
+        files: Vec<WrittenFile>,
+    ) -> Result<()> {
         let committing = tokio::spawn(async move {
             let (mut holders, epoch) = (by_holder(&files), self.target.write.epoch);
             // A new table has no files yet, and must be missed all the same.
@@ -117,7 +122,7 @@ impl Write {
             let committing = self.storage.blocking(move |storage| {
                 storage.check_catalog()?;
                 let grown = |before: &_| pivotwell_sql::tables::grown(before, &change, &files);
-                storage.0.catalog.commit_write(epoch, &change, &files, grown)
+                storage.0.catalog.commit_write(epoch, tenure, &change, &files, grown)
             });
             let told = FileRequest::Remember(committing.await?);
             join_all(holders.values().map(|(holder, _)| self.ask(holder, told.clone()))).await;
