@@ -209,7 +209,7 @@ impl Driver {
             memory_budget: worker.hello.memory_budget,
             memory_peak: worker.memory_peak,
             memory_resident: worker.memory_resident,
-            running_tasks: worker.running.len() as u32,
+            running_tasks: worker.running.len() as u32 + worker.running_for_others,
             disk: worker.hello.disk,
             ..WorkerRow::default()
         });

@@ -159,6 +159,8 @@ pub struct Heartbeat {
     pub memory_peak: Bytes,
     pub memory_resident: Bytes,
     pub running: Vec<(QueryId, AttemptId, Counts)>,
+    /// How many attempts it runs for other coordinators.
+    pub running_for_others: u32,
 }
 
 /// What an attempt has done so far.

@@ -174,7 +174,9 @@ impl Run {
                     cx.now - attempt.started_at > SHORTEST_STRAGGLER.max(usual * STRAGGLER_FACTOR)
                 })
         };
-        let idle = |worker: &Worker| worker.has_room(0, |_| false);
+        let idle = |worker: &Worker| {
+            worker.running.len() as u32 + worker.running_for_others < worker.hello.slots.max(1)
+        };
         for attempt in self.ledger.attempts.values().filter(slow).copied().collect::<Vec<_>>() {
             if let Some(worker) = self.free_worker(cx, idle, Some(attempt.worker)) {
                 self.dispatch(cx, attempt.stage, attempt.slice, worker);

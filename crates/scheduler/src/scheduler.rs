@@ -163,6 +163,7 @@ impl Scheduler {
             Report::Hello(hello) => self.add_worker(worker, hello, actions),
             Report::Heartbeat(heartbeat) => {
                 self.workers.update(worker, |worker| {
+                    worker.running_for_others = heartbeat.running_for_others;
                     worker.memory_peak = heartbeat.memory_peak;
                     worker.memory_resident = heartbeat.memory_resident;
                 });

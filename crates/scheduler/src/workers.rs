@@ -24,6 +24,8 @@ pub struct Worker {
     pub memory_resident: Bytes,
     /// Attempts that it has been sent and has not reported ended, cancelled ones too.
     pub running: BTreeSet<(QueryId, AttemptId)>,
+    /// As of its last heartbeat. They steer tasks elsewhere, and shut none out: the worker decides.
+    pub running_for_others: u32,
     heard_at: Duration,
     /// As it was last told.
     pace: Pace,
@@ -47,7 +49,8 @@ pub struct Workers {
 
 impl Worker {
     fn load(&self) -> u64 {
-        ((self.running.len() as u64) << 16) / u64::from(self.hello.slots.max(1))
+        ((self.running.len() as u64 + u64::from(self.running_for_others)) << 16)
+            / u64::from(self.hello.slots.max(1))
     }
 
     pub fn takes_work(&self) -> bool {
@@ -110,6 +113,7 @@ impl Workers {
                 memory_peak,
                 memory_resident: Bytes(0),
                 running,
+                running_for_others: 0,
                 heard_at: now,
                 pace: Pace::default(),
             },

@@ -11,6 +11,7 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use futures::{FutureExt, Stream, StreamExt};
 use pivotwell_protocol::{
@@ -196,6 +197,7 @@ impl Incarnation {
             cancelled: cancelled.clone(),
         };
         let handle = self.attempts.spawn_on(work.run(self.node.clone()), &self.node.compute);
+        self.node.attempts_running.fetch_add(1, Relaxed);
         self.running.insert(handle.id(), Running { query: id, attempt, progress, cancelled });
         Ok(())
     }
@@ -217,6 +219,7 @@ impl Incarnation {
         let Some(Running { query, attempt, cancelled, .. }) = self.running.remove(&id) else {
             return Ok(());
         };
+        self.node.attempts_running.fetch_sub(1, Relaxed);
         if cancelled.is_cancelled() {
             self.node.tidy(move |store| store.discard_attempt(query, attempt));
             outcome = Err(Failure::Cancelled);
@@ -231,7 +234,9 @@ impl Incarnation {
         }
         let running = self.running.values().map(|it| (it.query, it.attempt, it.progress.counts()));
         let (memory_resident, memory_peak) = memory::resident_and_peak();
+        let in_all = self.node.attempts_running.load(Relaxed);
         self.send(Report::Heartbeat(Heartbeat {
+            running_for_others: in_all.saturating_sub(self.running.len()) as u32,
             memory_peak,
             memory_resident,
             running: running.collect(),
@@ -249,6 +254,7 @@ impl Incarnation {
         drop(reports);
         queries.values().for_each(|query| query.closed.cancel());
         while attempts.join_next().await.is_some() {}
+        node.attempts_running.fetch_sub(running.len(), Relaxed);
         queries.values().for_each(|query| node.tenures.leave(query.tenure, false));
         let store = node.store.clone();
         let discard = move || {

@@ -4,6 +4,7 @@
 //! talks to coordinators, `network` moves outputs, and `compute` has one thread for each slot.
 
 use std::path::{Path, PathBuf};
+use std::sync::atomic::AtomicUsize;
 use std::sync::{Arc, Weak};
 
 use datafusion::execution::runtime_env::RuntimeEnv;
@@ -49,6 +50,8 @@ pub struct Node {
     pub compute: Handle,
     pub coordinators: Coordinators,
     pub tenures: Tenures,
+    /// For all coordinators together.
+    pub attempts_running: AtomicUsize,
     pub turns: Arc<Turns>,
     pub metrics: Metrics,
 }
@@ -106,6 +109,7 @@ impl Node {
             metrics: Metrics::default(),
             shelves: Mutex::default(),
             coordinators: Coordinators::new(&config.dir),
+            attempts_running: AtomicUsize::new(0),
             tenures: Tenures::default(),
             store,
         })
