@@ -86,6 +86,7 @@ fn keep_files(db: &Transaction, from: Option<u64>, until: Option<u64>) -> Result
 }
 
 fn copy(source: &Transaction, target: &Transaction) -> Result<()> {
+    source.take_time().and_then(|()| target.take_time())?;
     for table in migrations::tables() {
         target.execute(&format!("DELETE FROM {table}"), &[])?;
         // SQLite does not say which type a NULL has, so NULLs are written into the statement.

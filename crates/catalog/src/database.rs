@@ -11,6 +11,7 @@
 //! Calls block their thread, and none for longer than a few seconds. A connection is used by one
 //! thread at a time, so no read, however long, holds up a write.
 
+mod pool;
 mod postgres;
 mod scribe;
 mod sqlite;
@@ -20,6 +21,7 @@ mod value;
 use std::cell::RefCell;
 use std::collections::HashMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use parking_lot::{Mutex, RwLock};
 use pivotwell_protocol::{Error, Result, SqlState};
@@ -27,7 +29,8 @@ use pivotwell_protocol::{Error, Result, SqlState};
 pub use scribe::{SCRIBE_COMMAND, serve_as_scribe};
 pub use value::{FromValue, Row, ToValue, Value};
 
-const IDLE_CONNECTIONS: usize = 8;
+/// How long a caller waits for its turn, for a connection, or for a server to come back.
+const PATIENCE: Duration = Duration::from_secs(5);
 
 /// When a write reaches the disk. Either way it survives this process once it returns.
 #[derive(Clone, Copy, PartialEq)]
@@ -55,12 +58,11 @@ trait Backend: Send + Sync {
         access: Access,
     ) -> Result<Box<dyn Connection>>;
 
-    /// Runs `transaction`, which writes, and returns once that is as durable as asked.
-    fn writing(
-        &self,
-        durability: Durability,
-        transaction: &mut dyn FnMut() -> Result<()>,
-    ) -> Result<()>;
+    /// Whether all its writes are serial, whatever their access.
+    fn has_one_writer(&self) -> bool;
+
+    /// Returns once what has committed is as durable as asked.
+    fn sync(&self, durability: Durability) -> Result<()>;
 
     /// From now on other processes must not suffer if this one stalls.
     fn share(&self) {}
@@ -77,6 +79,11 @@ trait Connection: Send {
     /// Runs the statement once with each list of parameters. Returns how many rows each changed.
     fn execute(&mut self, sql: &str, each: &[&[Value]]) -> Result<Vec<u64>>;
     fn commit(&mut self) -> Result<()>;
+
+    /// Lifts the bounds on this transaction's time.
+    fn take_time(&mut self) -> Result<()> {
+        Ok(())
+    }
 }
 
 /// A handle on the database. Clones share it.
@@ -85,7 +92,10 @@ pub struct Database(Arc<Shared>);
 
 struct Shared {
     backend: Box<dyn Backend>,
-    idle: Mutex<Vec<Box<dyn Connection>>>,
+    pool: pool::Pool,
+    /// Serial writes queue here, so that the database's lock has one claimant from this process. If
+    /// the process stalls, the others then have only that one to wait out.
+    turn: Mutex<()>,
     /// The latest value of each counter that this process has seen committed.
     counters: RwLock<HashMap<String, u64>>,
     /// Tells this handle from those of all other processes.
@@ -104,9 +114,9 @@ impl Database {
             true => Box::new(postgres::Server::new(location)?),
             false => Box::new(sqlite::DatabaseFile::open(location.as_ref())?),
         };
-        let (idle, counters) = Default::default();
+        let (pool, turn, counters) = Default::default();
         let holder = uuid::Uuid::new_v4().to_string();
-        let database = Self(Arc::new(Shared { backend, idle, counters, holder }));
+        let database = Self(Arc::new(Shared { backend, pool, turn, counters, holder }));
         crate::migrations::apply(&database)?;
         database.observe()?;
         Ok(database)
@@ -179,12 +189,18 @@ impl Database {
         durability: Durability,
         change: impl FnOnce(&Transaction) -> Result<T>,
     ) -> Result<T> {
-        let (mut change, mut value) = (Some(change), None);
-        self.0.backend.writing(durability, &mut || {
-            value = change.take().map(|change| self.transact(access, change)).transpose()?;
-            Ok(())
-        })?;
-        value.ok_or_else(|| Error::internal("a write to the catalog was skipped"))
+        let value = if access == Access::Serial || self.0.backend.has_one_writer() {
+            let _turn = self.0.turn.try_lock_for(2 * PATIENCE).ok_or_else(|| self.crowded())?;
+            self.transact(access, change)?
+        } else {
+            self.transact(access, change)?
+        };
+        // With the turn given up, so that other writes do not wait for the disk too.
+        self.0.backend.sync(durability).map(|()| value)
+    }
+
+    fn crowded(&self) -> Error {
+        unavailable(&self.place(), "earlier calls are still waiting for it")
     }
 
     fn transact<T>(
@@ -192,17 +208,14 @@ impl Database {
         access: Access,
         body: impl FnOnce(&Transaction) -> Result<T>,
     ) -> Result<T> {
-        let idle = self.0.idle.lock().pop();
-        let connection = RefCell::new(self.0.backend.begin(idle, access)?);
+        let mut loan = self.0.pool.lend(access, PATIENCE).ok_or_else(|| self.crowded())?;
+        let connection = RefCell::new(self.0.backend.begin(loan.connection.take(), access)?);
         let transaction = Transaction { connection, advanced: RefCell::default() };
         let value = body(&transaction)?;
         let mut connection = transaction.connection.into_inner();
         connection.commit()?;
         self.saw(transaction.advanced.into_inner());
-        let mut idle = self.0.idle.lock();
-        if idle.len() < IDLE_CONNECTIONS {
-            idle.push(connection);
-        }
+        loan.connection = Some(connection);
         Ok(value)
     }
 }
@@ -271,9 +284,19 @@ impl Transaction {
         Ok(self.value(sql, &crate::values![counter])?.unwrap_or(0))
     }
 
+    /// For one that copies the whole catalog.
+    pub(crate) fn take_time(&self) -> Result<()> {
+        self.connection.borrow_mut().take_time()
+    }
+
     pub(crate) fn script(&self, sql: &str) -> Result<()> {
         self.connection.borrow_mut().script(sql)
     }
+}
+
+pub(crate) fn unavailable(place: &str, cause: &str) -> Error {
+    let message = format!("the catalog database at {place} is unavailable: {cause}");
+    Error::new(SqlState::CANNOT_CONNECT_NOW, message).with_hint("Try again once it is back.")
 }
 
 /// What an error means if it came in place of the answer to a commit.

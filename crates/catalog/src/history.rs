@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 use chrono::{DateTime, Utc};
 use derive_more::{Display, FromStr};
 use pivotwell_protocol::{
-    Adaptation, Error, JoinId, PlanVersion, QueryId, Result, Rows, Size, SqlState, Tenure, Totals,
+    Adaptation, Error, JoinId, PlanVersion, QueryId, Result, Rows, Size, Tenure, Totals,
 };
 
 use crate::{Catalog, Database, Durability, QueryChange, Row, Transaction, values};
@@ -142,10 +142,8 @@ impl Catalog {
 
     /// The error for one who has waited too long for a change to be recorded.
     pub fn away(&self) -> Error {
-        let message = format!("the catalog database at {} is unavailable", self.database().place());
-        Error::new(SqlState::CANNOT_CONNECT_NOW, message)
+        crate::database::unavailable(&self.database().place(), "it has not confirmed a write")
             .with_detail("No query begins, pivots or delivers rows unless that can be recorded.")
-            .with_hint("Try again once it is back.")
     }
 
     pub fn query(&self, query: QueryId) -> Result<Option<QueryRecord>> {

@@ -11,21 +11,18 @@ use std::time::{Duration, Instant};
 
 use futures::TryStreamExt;
 use futures::future::try_join_all;
-use parking_lot::{Condvar, Mutex};
 use pivotwell_protocol::{Error, Result, SqlState};
 use tokio::runtime::Runtime;
 use tokio_postgres::types::{IsNull, ToSql, Type, to_sql_checked};
 use tokio_postgres::{Client, Config, Statement};
 use tokio_postgres_rustls::MakeRustlsConnect;
 
-use super::{Access, Backend, Connection, Durability, Row, Value, tls};
+use super::{Access, Backend, Connection, Durability, PATIENCE, Row, Value, tls, unavailable};
 
-/// How long a caller waits for a server that is down to come back, or for a connection of its own.
-const TIME_TO_CONNECT: Duration = Duration::from_secs(5);
 const TIME_BETWEEN_TRIES: Duration = Duration::from_millis(100);
 const TIME_TO_ANSWER: Duration = Duration::from_secs(10);
-/// For each coordinator. A server allows 100 in all, unless it is told otherwise.
-const MAX_CONNECTIONS: usize = 16;
+/// How many statements are sent ahead of their answers.
+const PIPELINED: usize = 1024;
 const SESSION_SETTINGS: &str = "SET idle_in_transaction_session_timeout = '2s';
     SET statement_timeout = '9s'; SET client_min_messages = error; SET jit = off";
 
@@ -43,25 +40,14 @@ pub struct Server {
     config: Config,
     tls: MakeRustlsConnect,
     place: Arc<str>,
-    seats: Arc<Seats>,
 }
-
-/// Counts the transactions that are open.
-#[derive(Default)]
-struct Seats {
-    taken: Mutex<usize>,
-    freed: Condvar,
-}
-
-struct Seat(Arc<Seats>);
 
 struct Session {
     client: Client,
     socket: tokio::task::AbortHandle,
     place: Arc<str>,
     prepared: HashMap<(String, Vec<Type>), Statement>,
-    seats: Arc<Seats>,
-    seat: Option<Seat>,
+    time_to_answer: Duration,
 }
 
 impl Server {
@@ -71,13 +57,13 @@ impl Server {
             let message = format!("the catalog's URL is not valid: {}", explained(&error));
             Error::new(SqlState::INVALID_PARAMETER_VALUE, message)
         })?;
-        config.application_name("pivotwell").connect_timeout(TIME_TO_CONNECT);
+        config.application_name("pivotwell").connect_timeout(PATIENCE);
         if let (None, Ok(password)) = (config.get_password(), std::env::var("PGPASSWORD")) {
             config.password(password);
         }
         let address = url.split('?').next().and_then(|it| it.rsplit(['@']).next());
         let place = address.unwrap_or_default().rsplit("://").next().unwrap_or_default().into();
-        Ok(Self { config, tls, place, seats: Arc::default() })
+        Ok(Self { config, tls, place })
     }
 
     fn connect(&self, deadline: Instant) -> Result<Session> {
@@ -91,10 +77,11 @@ impl Server {
             connecting.await.map_or(Ok(None), |connected| connected.map(Some))
         });
         task.abort();
-        let (client, socket) = connected?.ok_or_else(|| down(&self.place, "connecting failed"))?;
-        let (place, seats) = (self.place.clone(), self.seats.clone());
+        let (client, socket) =
+            connected?.ok_or_else(|| unavailable(&self.place, "connecting failed"))?;
+        let (place, prepared) = (self.place.clone(), HashMap::new());
         let mut session =
-            Session { client, socket, place, prepared: HashMap::new(), seats, seat: None };
+            Session { client, socket, place, prepared, time_to_answer: TIME_TO_ANSWER };
         session.script(SESSION_SETTINGS)?;
         Ok(session)
     }
@@ -106,7 +93,7 @@ impl Backend for Server {
         mut idle: Option<Box<dyn Connection>>,
         access: Access,
     ) -> Result<Box<dyn Connection>> {
-        let deadline = Instant::now() + TIME_TO_CONNECT;
+        let deadline = Instant::now() + PATIENCE;
         loop {
             let connect = || Ok(Box::new(self.connect(deadline)?) as _);
             let begun = (idle.take().map_or_else(connect, Ok))
@@ -124,8 +111,12 @@ impl Backend for Server {
     }
 
     /// Every commit is synced: the server can crash alone, while those who relied on it live on.
-    fn writing(&self, _: Durability, transaction: &mut dyn FnMut() -> Result<()>) -> Result<()> {
-        transaction()
+    fn sync(&self, _: Durability) -> Result<()> {
+        Ok(())
+    }
+
+    fn has_one_writer(&self) -> bool {
+        false
     }
 
     fn place(&self) -> String {
@@ -135,7 +126,7 @@ impl Backend for Server {
 
 impl Session {
     fn wait<T>(&self, answer: impl Future<Output = Result<T, tokio_postgres::Error>>) -> Result<T> {
-        wait(&self.place, Instant::now() + TIME_TO_ANSWER, answer)
+        wait(&self.place, Instant::now() + self.time_to_answer, answer)
     }
 
     fn prepare(&mut self, sql: &str, parameters: &[Value]) -> Result<Statement> {
@@ -149,23 +140,11 @@ impl Session {
         self.prepared.insert(key, statement.clone());
         Ok(statement)
     }
-
-    fn take_seat(&mut self) -> Result<()> {
-        let mut taken = self.seats.taken.lock();
-        let full = |taken: &mut usize| *taken >= MAX_CONNECTIONS;
-        if self.seats.freed.wait_while_for(&mut taken, full, TIME_TO_CONNECT).timed_out() {
-            return Err(down(&self.place, "all connections to it are waiting for answers"));
-        }
-        *taken += 1;
-        drop(taken);
-        self.seat = Some(Seat(self.seats.clone()));
-        Ok(())
-    }
 }
 
 impl Connection for Session {
     fn begin(&mut self, access: Access) -> Result<()> {
-        self.take_seat()?;
+        self.time_to_answer = TIME_TO_ANSWER;
         self.script(match access {
             Access::Read => "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY",
             Access::Rows => "BEGIN ISOLATION LEVEL READ COMMITTED",
@@ -190,27 +169,29 @@ impl Connection for Session {
 
     fn execute(&mut self, sql: &str, each: &[&[Value]]) -> Result<Vec<u64>> {
         let statement = self.prepare(sql, each.first().copied().unwrap_or_default())?;
-        let pipelined = each.iter().map(|it| self.client.execute_raw(&statement, *it));
-        self.wait(try_join_all(pipelined))
+        let mut changed = Vec::new();
+        for some in each.chunks(PIPELINED) {
+            let answers = some.iter().map(|it| self.client.execute_raw(&statement, *it));
+            changed.extend(self.wait(try_join_all(answers))?);
+        }
+        Ok(changed)
     }
 
     fn commit(&mut self) -> Result<()> {
-        let committed = self.script("COMMIT");
-        self.seat = None;
-        committed.map_err(super::unresolved)
+        self.script("COMMIT").map_err(super::unresolved)
+    }
+
+    fn take_time(&mut self) -> Result<()> {
+        self.time_to_answer = Duration::from_secs(3600);
+        self.script(
+            "SET LOCAL idle_in_transaction_session_timeout = 0; SET LOCAL statement_timeout = 0",
+        )
     }
 }
 
 impl Drop for Session {
     fn drop(&mut self) {
         self.socket.abort();
-    }
-}
-
-impl Drop for Seat {
-    fn drop(&mut self) {
-        *self.0.taken.lock() -= 1;
-        self.0.freed.notify_one();
     }
 }
 
@@ -278,18 +259,13 @@ fn wait<T>(
         }
         match deadline.checked_duration_since(Instant::now()) {
             Some(left) => std::thread::park_timeout(left),
-            None => return Err(down(place, "it does not answer")),
+            None => return Err(unavailable(place, "it does not answer")),
         }
     }
 }
 
 fn explained(error: &tokio_postgres::Error) -> String {
     std::error::Error::source(error).map_or(error.to_string(), |cause| format!("{error}: {cause}"))
-}
-
-fn down(place: &str, cause: &str) -> Error {
-    let message = format!("the catalog database at {place} is unavailable: {cause}");
-    Error::new(SqlState::CANNOT_CONNECT_NOW, message).with_hint("Try again once it is back.")
 }
 
 fn failed(place: &str, error: &tokio_postgres::Error) -> Error {
@@ -299,9 +275,9 @@ fn failed(place: &str, error: &tokio_postgres::Error) -> Error {
         Some("53100") => SqlState::DISK_FULL,
         // Lost connections, a stalled transaction, a standby, conflicts, overload and shutdowns.
         Some(code) if ["08", "25", "40", "53", "57"].contains(&&code[..2]) => {
-            return down(place, &explained(error));
+            return unavailable(place, &explained(error));
         }
-        None if broken || cause.is_none() => return down(place, &explained(error)),
+        None if broken || cause.is_none() => return unavailable(place, &explained(error)),
         _ => SqlState::IO_ERROR,
     };
     Error::new(state, format!("the catalog database at {place} refused: {}", explained(error)))

@@ -24,8 +24,6 @@ const CACHED_STATEMENTS: usize = 128;
 
 pub struct DatabaseFile {
     path: PathBuf,
-    /// The threads of one process queue here, rather than poll for the file's lock.
-    turn: Mutex<()>,
     unsynced: SyncSender<()>,
     sharing: Arc<Sharing>,
 }
@@ -63,7 +61,7 @@ impl DatabaseFile {
             .map_err(|error| unusable(path, &error))?;
         let logged = connect(path).and_then(|it| it.pragma_update(None, "journal_mode", "WAL"));
         logged.map_err(|error| failed(path, &error))?;
-        Ok(Self { path: path.to_owned(), turn: Mutex::new(()), unsynced, sharing: Arc::default() })
+        Ok(Self { path: path.to_owned(), unsynced, sharing: Arc::default() })
     }
 }
 
@@ -84,17 +82,12 @@ impl Backend for DatabaseFile {
         Ok(connection)
     }
 
-    fn writing(
-        &self,
-        durability: Durability,
-        transaction: &mut dyn FnMut() -> Result<()>,
-    ) -> Result<()> {
-        {
-            let _turn = self.turn.lock();
-            transaction()?;
-        }
+    fn has_one_writer(&self) -> bool {
+        true
+    }
+
+    fn sync(&self, durability: Durability) -> Result<()> {
         match durability {
-            // With the turn given up, so that the history does not wait for the disk too.
             Durability::Now => sync_log(&self.path).map_err(|error| Error {
                 state: SqlState::TRANSACTION_RESOLUTION_UNKNOWN,
                 ..unusable(&self.path, &error)

@@ -1,4 +1,4 @@
-use pivotwell_protocol::{Bytes, PivotKind, Save, Strategy};
+use pivotwell_protocol::{Bytes, PivotKind, Save, SqlState, Strategy};
 
 use super::*;
 use crate::testing::on_each_backend;
