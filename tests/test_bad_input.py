@@ -102,7 +102,6 @@ def test_a_path_outside_the_allowed_ones(connection, tmp_path):
 
 def test_no_other_sql_reaches_a_file(connection, table, tmp_path):
     for sql in [
-        f"COPY a TO '{tmp_path}/out.parquet'",
         f"EXPLAIN ANALYZE COPY a TO '{tmp_path}/out.parquet'",
         f"WITH q AS (SELECT 1) INSERT INTO {table} SELECT * FROM q",
         f"SELECT * FROM '{tmp_path}/0.parquet'",

@@ -7,10 +7,12 @@
 mod access;
 mod answer;
 mod cancel;
+mod copy_files;
 mod copy_out;
 mod cursors;
 mod definitions;
 mod engine;
+mod exports;
 mod history;
 mod interrupt;
 mod merging;
@@ -227,6 +229,8 @@ impl Session {
             Command::Close(name) => self.close_cursor(name).await?,
             Command::Write => &self.write(statement, parameters).await?,
             Command::Cancel(query) => self.cancel(query).await?,
+            Command::Load(load) => &self.load(statement, *load).await?,
+            Command::Export(export) => &self.export(statement, *export).await?,
             Command::Upkeep(upkeep) => self.upkeep(upkeep).await?,
             Command::Define => self.define(statement).await?,
             Command::Analyze(analyze) => self.analyze(statement, &analyze).await?,

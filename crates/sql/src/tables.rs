@@ -18,6 +18,7 @@ mod iceberg;
 mod insertion;
 mod keys;
 mod listing;
+mod load;
 mod namespace;
 mod options;
 mod schema;

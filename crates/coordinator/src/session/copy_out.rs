@@ -5,10 +5,10 @@ use datafusion::sql::sqlparser::parser::{IsOptional, Parser};
 use datafusion::sql::sqlparser::tokenizer::Token;
 use pivotwell_protocol::{Error, Result, SqlState};
 
-use super::Statement;
 use super::script::Piece;
 use super::statement::{Command, folded};
 use super::utility::{query_in, syntax};
+use super::{Statement, copy_files};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub enum CopyFormat {
@@ -30,11 +30,18 @@ pub struct CopyOptions {
     pub force_quote: Vec<String>,
 }
 
-/// `None` if the statement is no such `COPY`.
+/// Any `COPY`. One that is not to the client is about [files](copy_files).
 pub fn parse(parser: &mut Parser, piece: &Piece) -> Result<Option<Command>> {
     let is = |token: &Token, wanted| matches!(token, Token::Word(word) if word.keyword == wanted);
     let to = || piece.tokens.windows(2).rposition(|it| is(&it[0], K::TO) && is(&it[1], K::STDOUT));
-    let Some(to) = is(&piece.tokens[0], K::COPY).then(to).flatten() else { return Ok(None) };
+    let Some(to) = to() else { return copy_files::parse(parser, piece).map(Some) };
+    let query = source(parser, piece, to)?;
+    parser.expect_keywords(&[K::TO, K::STDOUT]).map_err(syntax)?;
+    Ok(Some(Command::CopyOut { query: Box::new(query), options: options(parser)? }))
+}
+
+/// The query for what is copied. It reads up to the token `to`.
+pub fn source(parser: &mut Parser, piece: &Piece, to: usize) -> Result<Statement> {
     parser.advance_token();
     let query = match &piece.tokens[1..to] {
         [Token::LParen, .., Token::RParen] => query_in(parser, piece, 2..to - 1)?,
@@ -52,8 +59,7 @@ pub fn parse(parser: &mut Parser, piece: &Piece) -> Result<Option<Command>> {
         parser.advance_token();
         parser.advance_token();
     }
-    parser.expect_keywords(&[K::TO, K::STDOUT]).map_err(syntax)?;
-    Ok(Some(Command::CopyOut { query: Box::new(query), options: options(parser)? }))
+    Ok(query)
 }
 
 /// Reads both the list in brackets and the older words without.

@@ -12,6 +12,7 @@ use pivotwell_dialect::{self as dialect, to_error};
 use pivotwell_protocol::{Error, QueryId, Result, SqlState};
 use pivotwell_sql::system::SYSTEM;
 
+use super::copy_files::{Export, Load};
 use super::copy_out::CopyOptions;
 use super::prepared::Prepared;
 use super::script::{self, Piece};
@@ -57,6 +58,8 @@ pub(super) enum Command {
         query: Box<Statement>,
         options: CopyOptions,
     },
+    Export(Box<Export>),
+    Load(Box<Load>),
     CreateView(Box<CreateView>),
     DropViews {
         names: Vec<String>,
@@ -317,7 +320,7 @@ mod tests {
     #[test]
     fn nothing_that_writes_gets_through() {
         for sql in [
-            "COPY (SELECT 1) TO '/tmp/x.csv'",
+            "COPY (SELECT 1) TO PROGRAM 'cat'",
             "EXPLAIN ANALYZE COPY (SELECT 1) TO '/tmp/x.csv'",
             "EXPLAIN CREATE EXTERNAL TABLE t STORED AS CSV LOCATION '/etc/passwd'",
             "EXPLAIN ANALYZE INSERT INTO t VALUES (1)",

@@ -13,8 +13,10 @@ use pivotwell_protocol::{Result, Rows, Settings, SqlState, Totals, WrittenFile};
 use pivotwell_sql::lower::Lowered;
 use pivotwell_sql::tables::file_schema;
 
+use super::copy_files::Load;
 use super::history::Record;
 use super::{Engine, Interrupt, Parameter, Session, Statement};
+use crate::driver::RunningQuery;
 
 /// A write that has been planned.
 pub struct Writing {
@@ -51,6 +53,15 @@ impl Session {
         let rows = writer.run(planned).await?;
         self.note_write(rows);
         Ok(verb.map_or("CREATE TABLE".into(), |verb| format!("{verb} {rows}")))
+    }
+
+    /// `COPY table FROM`. Returns PostgreSQL's tag.
+    pub(super) async fn load(&mut self, statement: &Statement, load: Load) -> Result<String> {
+        let writer = self.writer(statement).await?;
+        let planned = self.off_thread(self.request(statement, Vec::new()).plan_load(load)).await;
+        let rows = writer.run(planned.map(Some)).await?;
+        self.note_write(rows);
+        Ok(format!("COPY {rows}"))
     }
 
     pub(super) async fn writer(&self, statement: &Statement) -> Result<Writer> {
@@ -96,12 +107,16 @@ impl Writer {
         }
     }
 
-    /// Runs a query that has a target, and returns the files of its committed slices.
-    pub async fn files_of(&self, rows: Lowered, totals: &mut Totals) -> Result<Vec<WrittenFile>> {
+    pub async fn submit(&self, rows: Lowered) -> Result<RunningQuery> {
         let (engine, id) = (self.engine.clone(), self.record.id);
         let (user, settings) = (self.user.clone(), self.settings.clone());
         let submitting = async move { engine.driver.submit(id, user, rows, settings) };
-        let mut running = self.interrupt.guard(self.engine.threads.run(submitting)).await?;
+        self.interrupt.guard(self.engine.threads.run(submitting)).await
+    }
+
+    /// Runs a query that has a target, and returns the files of its committed slices.
+    pub async fn files_of(&self, rows: Lowered, totals: &mut Totals) -> Result<Vec<WrittenFile>> {
+        let mut running = self.submit(rows).await?;
         let collecting = async {
             let mut files = Vec::new();
             while let Some(batch) = running.try_next().await? {

@@ -34,13 +34,7 @@ impl Tables {
         };
         let schema = Arc::clone(command.schema.inner());
         let mut table = TableDefinition { name, location, schema, declared: false, format };
-        let first = match table.format.clone() {
-            Format::Iceberg(_) => iceberg::define(&mut table, &lister).await?,
-            Format::Csv(dialect) => csv::define(&mut table, &dialect, &lister).await?,
-            Format::Parquet { .. } => {
-                define_parquet(&mut table, &command.table_partition_cols, &lister).await?
-            }
-        };
+        let first = define(&mut table, &command.table_partition_cols, &lister).await?;
         let (or_replace, if_not_exists) = (command.or_replace, command.if_not_exists);
         self.off_the_runtime(move |shared| {
             let table = match shared.catalog.create_table(table, first, or_replace) {
@@ -55,7 +49,19 @@ impl Tables {
     }
 }
 
-/// `table` comes with the columns that the statement gave, if any.
+/// Completes `table`, which comes with the columns that the statement gave, if any.
+pub async fn define(
+    table: &mut TableDefinition,
+    partitioned_by: &[String],
+    lister: &Lister,
+) -> Result<Statistics> {
+    match table.format.clone() {
+        Format::Iceberg(_) => iceberg::define(table, lister).await,
+        Format::Csv(dialect) => csv::define(table, &dialect, lister).await,
+        Format::Parquet { .. } => define_parquet(table, partitioned_by, lister).await,
+    }
+}
+
 async fn define_parquet(
     table: &mut TableDefinition,
     partitioned_by: &[String],

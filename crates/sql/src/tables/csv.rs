@@ -107,7 +107,7 @@ fn listed(rows: Rows, file: File) -> ListedFile {
 }
 
 /// The same columns, in the types in which they are decoded.
-pub fn readable(schema: &Schema) -> Result<SchemaRef> {
+fn readable(schema: &Schema) -> Result<SchemaRef> {
     let fields = schema.fields().iter().map(|field| match column_type(field.data_type()) {
         nested if nested.is_nested() => {
             Err(unsupported(&format!("the type of column \"{}\" in CSV", field.name())))

@@ -7,12 +7,12 @@
 
 use std::path::{Path, PathBuf};
 
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use object_store::{ObjectStore, ObjectStoreExt};
 use pivotwell_dialect::to_error;
 use pivotwell_operators::storage::{LocalDraft, Object, Upload};
 use pivotwell_operators::write::Draft;
-use pivotwell_protocol::{Error, File, Result, SqlState};
+use pivotwell_protocol::{Error, File, Result, SqlState, WrittenFile};
 
 use super::Tables;
 use super::access::Place;
@@ -71,7 +71,7 @@ impl Outlet {
         Err(other)
     }
 
-    fn child(&self, name: &str) -> Self {
+    pub fn child(&self, name: &str) -> Self {
         match self {
             Self::Local(path) => Self::Local(path.join(name)),
             Self::Bucket(object) => Self::Bucket(object.child(name)),
@@ -138,10 +138,10 @@ impl Staging {
     }
 
     /// Makes `files` the folder's, in this order. If that fails, it takes them out again.
-    pub async fn publish(&self, files: &[File], extension: &str) -> Result<()> {
+    pub async fn publish(&self, files: &[WrittenFile], extension: &str) -> Result<()> {
         let names = (0..files.len()).map(|number| format!("part-{number:05}.{extension}"));
         let names: Vec<_> = names.collect();
-        let moves = files.iter().zip(&names).map(|(file, name)| self.bring_out(file, name));
+        let moves = files.iter().zip(&names).map(|(file, name)| self.bring_out(&file.file, name));
         // Every move ends before any is undone.
         let moves = stream::iter(moves.collect::<Vec<_>>()).buffer_unordered(MOVES_AT_ONCE);
         let mut outcome = moves.collect::<Vec<_>>().await.into_iter().collect::<Result<()>>();
@@ -171,7 +171,10 @@ impl Staging {
 
     /// Deletes whatever is still staged. What cannot be deleted has a name that readers skip.
     pub async fn abandon(&self) {
-        if let Err(error) = self.outlet().remove().await {
+        let outlet = self.outlet();
+        // An attempt that has just been cancelled may yet have made a file.
+        let removing = outlet.remove().or_else(|_| outlet.remove()).or_else(|_| outlet.remove());
+        if let Err(error) = removing.await {
             tracing::warn!(%error, "a staging folder is left behind");
         }
     }

@@ -1,14 +1,17 @@
-//! From the text of `CREATE TABLE` or `INSERT` to the query that writes its files.
+//! From the text of `CREATE TABLE`, `INSERT` or `COPY` to the query that writes its files.
 
-use arrow::datatypes::DataType;
+use std::sync::Arc;
+
+use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
 use datafusion::sql::parser::Statement as Parsed;
 use datafusion::sql::sqlparser::ast;
 use pivotwell_catalog::{Change, duplicate_table};
 use pivotwell_protocol::{Error, Result};
-use pivotwell_sql::lower::lower;
+use pivotwell_sql::lower::{Lowered, lower};
 use pivotwell_sql::tables::{Creation, Insertion};
 
 use super::{Planned, Request};
+use crate::session::copy_files::Load;
 use crate::session::writes::Writing;
 
 enum Kind {
@@ -54,6 +57,31 @@ impl Request {
                 Writing { change, layout, rows, if_not_exists }
             }
         }))
+    }
+
+    pub async fn plan_load(self, load: Load) -> Result<Writing> {
+        let Load { table, columns, location, format } = load;
+        let tables = &self.engine.tables;
+        tables.catalog().refresh()?;
+        let (insertion, state, files) = tables.load(&table, &columns, &location, format).await?;
+        let assigned = insertion.assign(files, &state).await?;
+        let Planned { state, plan, .. } = self.optimize(state, assigned)?;
+        let (Insertion { table, layout, .. }, rows) = (insertion, lower(&plan, &state).await?);
+        Ok(Writing {
+            change: Change::Append(table),
+            layout,
+            rows: Some(rows),
+            if_not_exists: false,
+        })
+    }
+
+    /// A query for the cluster, whatever it reads, and the columns of a file of its rows.
+    pub async fn plan_rows(mut self) -> Result<(Lowered, SchemaRef)> {
+        let pinned = self.pin().await?;
+        let Planned { state, plan, schema } = self.plan(pinned).await?;
+        let fields =
+            schema.fields().iter().map(|it| Field::new(it.name(), it.data_type().clone(), true));
+        Ok((lower(&plan, &state).await?, Arc::new(Schema::new(fields.collect::<Vec<_>>()))))
     }
 
     fn kind(&self) -> Result<(Kind, Box<ast::Query>)> {

@@ -1,0 +1,132 @@
+//! `COPY` from and to files: the statement, in PostgreSQL's spelling or in DataFusion's.
+
+use datafusion::sql::sqlparser::ast::ObjectName;
+use datafusion::sql::sqlparser::keywords::Keyword as K;
+use datafusion::sql::sqlparser::parser::{IsOptional, Parser};
+use datafusion::sql::sqlparser::tokenizer::Token;
+use pivotwell_protocol::{Csv, Error, Format, Result, SqlState};
+use pivotwell_sql::tables::Options;
+
+use super::Statement;
+use super::copy_out::source;
+use super::script::Piece;
+use super::statement::{Command, folded};
+use super::utility::syntax;
+
+/// `COPY table FROM 'location'`.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Load {
+    pub table: ObjectName,
+    pub columns: Vec<String>,
+    pub location: String,
+    pub format: Format,
+}
+
+/// `COPY … TO 'location'`.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Export {
+    pub query: Statement,
+    pub location: String,
+    /// With none, it writes Parquet.
+    pub csv: Option<Csv>,
+}
+
+impl Export {
+    /// A location that ends in a slash, or whose name has no extension, is a folder.
+    pub fn is_one_file(&self) -> bool {
+        extension(&self.location).is_some()
+    }
+}
+
+pub fn parse(parser: &mut Parser, piece: &Piece) -> Result<Command> {
+    let is_to = |token: &Token| matches!(token, Token::Word(word) if word.keyword == K::TO);
+    let mut depth = 0;
+    let to = piece.tokens.iter().position(|token| {
+        depth += i32::from(*token == Token::LParen) - i32::from(*token == Token::RParen);
+        depth == 0 && is_to(token)
+    });
+    if let Some(to) = to {
+        let query = source(parser, piece, to)?;
+        parser.expect_keyword_is(K::TO).map_err(syntax)?;
+        let (location, format) = files(parser)?;
+        let csv = if let Format::Csv(csv) = format { Some(csv) } else { None };
+        return Ok(Command::Export(Box::new(Export { query, location, csv })));
+    }
+    parser.advance_token();
+    let table = parser.parse_object_name(false).map_err(syntax)?;
+    let columns = parser.parse_parenthesized_column_list(IsOptional::Optional, false);
+    let columns = columns.map_err(syntax)?.iter().map(folded).collect();
+    parser.expect_keyword_is(K::FROM).map_err(syntax)?;
+    let (location, format) = files(parser)?;
+    Ok(Command::Load(Box::new(Load { table, columns, location, format })))
+}
+
+/// Unless an option names the format, the location's extension does.
+fn files(parser: &mut Parser) -> Result<(String, Format)> {
+    let location = match parser.next_token().token {
+        Token::SingleQuotedString(text) | Token::EscapedStringLiteral(text) => text,
+        _ => {
+            let message = "this COPY needs a file or a folder, in single quotes";
+            return Err(Error::new(SqlState::FEATURE_NOT_SUPPORTED, message).with_hint(
+                "It runs no program and reads nothing from its client. Put the file under an \
+                 --allow-path that every node sees.",
+            ));
+        }
+    };
+    let stored_as = parser.parse_keywords(&[K::STORED, K::AS]).then(|| value(parser));
+    let mut options = Options::new(options(parser)?);
+    let has_header = stored_as.is_some();
+    let format = stored_as.or_else(|| options.take("format"));
+    let format = format.as_deref().or(extension(&location)).unwrap_or("parquet").to_lowercase();
+    let format = match &*format {
+        "csv" => Format::Csv(options.csv(has_header)?),
+        "parquet" | "parq" | "pq" => Format::default(),
+        other => {
+            let message = format!("COPY format \"{other}\" is not supported for files");
+            return Err(Error::new(SqlState::FEATURE_NOT_SUPPORTED, message)
+                .with_hint("Add (FORMAT csv) or (FORMAT parquet)."));
+        }
+    };
+    options.finish().map(|()| (location, format))
+}
+
+/// Names with their values, in brackets or as PostgreSQL's older words without.
+fn options(parser: &mut Parser) -> Result<Vec<(String, String)>> {
+    if parser.parse_keywords(&[K::PARTITIONED, K::BY]) {
+        let message = "COPY does not write partitions";
+        return Err(Error::new(SqlState::FEATURE_NOT_SUPPORTED, message)
+            .with_hint("Copy each partition to a folder of its own, such as 'scans/year=2026/'."));
+    }
+    let _ = parser.parse_one_of_keywords(&[K::WITH, K::OPTIONS]);
+    let (is_list, mut given) = (parser.consume_token(&Token::LParen), Vec::new());
+    let ends = |parser: &Parser| matches!(parser.peek_token().token, Token::EOF | Token::RParen);
+    while !ends(parser) {
+        let name = value(parser).to_lowercase();
+        let _ = parser.parse_keyword(K::AS);
+        let stands_alone = !is_list || ends(parser) || parser.peek_token() == Token::Comma;
+        given.push(match &*name {
+            "csv" if stands_alone => ("format".into(), name),
+            "header" if stands_alone => (name, "true".into()),
+            _ => (name, value(parser)),
+        });
+        let _ = is_list && parser.consume_token(&Token::Comma);
+    }
+    if is_list {
+        parser.expect_token(&Token::RParen).map_err(syntax)?;
+    }
+    Ok(given)
+}
+
+fn value(parser: &mut Parser) -> String {
+    match parser.next_token().token {
+        Token::SingleQuotedString(text) | Token::EscapedStringLiteral(text) => text,
+        Token::Word(word) => word.value,
+        other => other.to_string(),
+    }
+}
+
+fn extension(location: &str) -> Option<&str> {
+    let name = location.rsplit('/').next().filter(|name| !name.ends_with('.'))?;
+    let is_bucket = location.strip_suffix(name).is_some_and(|before| before.ends_with("://"));
+    name.rsplit_once('.').filter(|_| !is_bucket).map(|(_, extension)| extension)
+}

@@ -1,0 +1,124 @@
+//! Runs `COPY … TO` a file or a folder.
+//!
+//! A folder is written by the workers, a file for each slice. One file is written here, from the
+//! query's rows in their order. Either way only committed slices reach it, so every row is written
+//! once. It can be interrupted until it is published, and then leaves nothing behind.
+
+use std::sync::Arc;
+
+use arrow::datatypes::SchemaRef;
+use datafusion::execution::memory_pool::{MemoryConsumer, MemoryReservation};
+use futures::TryStreamExt;
+use itertools::Itertools;
+use pivotwell_dialect::to_error;
+use pivotwell_operators::write::Writer as FileWriter;
+use pivotwell_protocol::{
+    Error, FolderTarget, Result, Rows, SqlState, Target, Totals, WrittenFile,
+};
+use pivotwell_sql::lower::Lowered;
+use pivotwell_sql::tables::{Outlet, Staging};
+use tokio_util::sync::CancellationToken;
+
+use super::copy_files::Export;
+use super::history::abandoned;
+use super::writes::Writer;
+use super::{Session, Statement};
+
+struct Exporter {
+    writer: Writer,
+    export: Export,
+    /// That of the files.
+    schema: SchemaRef,
+    reservation: MemoryReservation,
+    /// Nobody waits for the statement any more.
+    unwanted: CancellationToken,
+}
+
+impl Session {
+    /// Returns PostgreSQL's tag.
+    pub(super) async fn export(&self, statement: &Statement, export: Export) -> Result<String> {
+        let outlet = self.engine.tables.outlet(&export.location)?;
+        let writer = self.writer(statement).await?;
+        let planned = self.off_thread(self.request(&export.query, Vec::new()).plan_rows()).await;
+        let (rows, schema) = match planned.map_err(|error| export.query.locate(error)) {
+            Ok(planned) => planned,
+            Err(error) => return writer.run(Err(error)).await.map(|_| String::new()),
+        };
+        let pool = Arc::clone(&self.engine.local_runtime.memory_pool);
+        let reservation = MemoryConsumer::new("COPY").register(&pool);
+        let unwanted = CancellationToken::new();
+        let _waiting = unwanted.clone().drop_guard();
+        let exporter = Exporter { writer, export, schema, reservation, unwanted };
+        let rows = self.engine.threads.finish(exporter.run(rows, outlet)).await?;
+        Ok(format!("COPY {rows}"))
+    }
+}
+
+impl Exporter {
+    async fn run(self, rows: Lowered, outlet: Outlet) -> Result<Rows> {
+        let mut totals = Totals::default();
+        let outcome = match self.check_names() {
+            Err(error) => Err(error),
+            Ok(()) if self.export.is_one_file() => self.one_file(rows, &outlet, &mut totals).await,
+            Ok(()) => self.folder(rows, outlet, &mut totals).await,
+        };
+        let totals = Totals { rows_streamed: Rows(0), ..totals };
+        // What has been published stands, whatever the history can be told.
+        let _ = self.writer.record.end(totals, outcome.as_ref().err()).await;
+        outcome
+    }
+
+    fn check_names(&self) -> Result<()> {
+        let mut twice = self.schema.fields().iter().map(|field| field.name()).duplicates();
+        twice.next().filter(|_| self.export.csv.is_none()).map_or(Ok(()), |name| {
+            let message = format!("column \"{name}\" specified more than once");
+            Err(Error::new(SqlState::DUPLICATE_COLUMN, message).with_hint("Rename one with AS."))
+        })
+    }
+
+    async fn one_file(&self, rows: Lowered, outlet: &Outlet, totals: &mut Totals) -> Result<Rows> {
+        let mut file = self.begin(outlet)?;
+        let mut running = self.writer.submit(rows).await?;
+        let writing = self.writer.interrupt.guard(async {
+            while let Some(batch) = running.try_next().await? {
+                file.append(&batch, &self.reservation).map_err(to_error)?;
+                tokio::task::yield_now().await;
+            }
+            Ok(())
+        });
+        let written = self.while_wanted(writing).await;
+        *totals = running.totals();
+        written?;
+        Ok(file.finish(&self.reservation).await.map_err(to_error)?.rows())
+    }
+
+    async fn folder(&self, rows: Lowered, outlet: Outlet, totals: &mut Totals) -> Result<Rows> {
+        let staging = outlet.stage().await?;
+        let outcome = self.fill(&staging, rows, totals).await;
+        staging.abandon().await;
+        outcome
+    }
+
+    async fn fill(&self, staging: &Staging, rows: Lowered, totals: &mut Totals) -> Result<Rows> {
+        let csv = self.export.csv.clone();
+        let extension = if csv.is_some() { "csv" } else { "parquet" };
+        let target = Target::Folder(FolderTarget { location: staging.outlet().location(), csv });
+        let rows = rows.writing(target, self.schema.clone())?;
+        let mut files = self.while_wanted(self.writer.files_of(rows, totals)).await?;
+        // Even with no rows, a reader must find the columns.
+        if files.is_empty() {
+            let empty = self.begin(&staging.outlet().child("empty.tmp"))?;
+            files.push(empty.finish(&self.reservation).await.map_err(to_error)?);
+        }
+        staging.publish(&files, extension).await?;
+        Ok(files.iter().map(WrittenFile::rows).sum())
+    }
+
+    fn begin(&self, outlet: &Outlet) -> Result<FileWriter> {
+        FileWriter::begin(outlet.draft()?, &self.schema, self.export.csv.as_ref()).map_err(to_error)
+    }
+
+    async fn while_wanted<T>(&self, work: impl Future<Output = Result<T>>) -> Result<T> {
+        self.unwanted.run_until_cancelled(work).await.unwrap_or_else(|| Err(abandoned()))
+    }
+}

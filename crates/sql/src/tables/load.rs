@@ -1,0 +1,47 @@
+//! `COPY table FROM`: an insertion, whose rows come from an external table that has no name.
+
+use std::sync::Arc;
+
+use arrow::datatypes::Schema;
+use datafusion::datasource::provider_as_source;
+use datafusion::execution::SessionState;
+use datafusion::logical_expr::{LogicalPlan, LogicalPlanBuilder};
+use datafusion::sql::sqlparser::ast::ObjectName;
+use pivotwell_catalog::{Table, TableDefinition};
+use pivotwell_dialect::to_error;
+use pivotwell_protocol::{Format, Result};
+
+use super::ddl::parse_name;
+use super::listing::Lister;
+use super::{ExternalTable, Insertion, Tables, create};
+
+impl Tables {
+    /// The insertion, and the plan of its rows as written. The files' columns are `columns`, or all
+    /// of the table's: by position in CSV, and by name in Parquet.
+    pub async fn load(
+        &self,
+        table: &ObjectName,
+        columns: &[String],
+        location: &str,
+        format: Format,
+    ) -> Result<(Insertion, SessionState, LogicalPlan)> {
+        let insertion = self.insertion_into(&parse_name(table)?, columns)?;
+        let TableDefinition { name, schema, .. } = &insertion.table.definition;
+        let schema = match columns {
+            [] => Arc::clone(schema),
+            _ => {
+                let fields = columns.iter().filter_map(|name| schema.field_with_name(name).ok());
+                Arc::new(Schema::new(fields.cloned().collect::<Vec<_>>()))
+            }
+        };
+        let lister = Lister { places: self.0.places.clone(), remembered: Arc::default() };
+        let location = lister.places.locate(location)?.to_string();
+        let name = format!("the files for {name}");
+        let mut definition = TableDefinition { name, location, schema, declared: true, format };
+        let statistics = create::define(&mut definition, &[], &lister).await?;
+        let files = Arc::new(Table { id: 0, definition, statistics, analyzed_at: None });
+        let files = provider_as_source(Arc::new(ExternalTable::in_folder(files, lister)));
+        let plan = LogicalPlanBuilder::scan("files", files, None).and_then(|it| it.build());
+        Ok((insertion, self.0.base.clone(), plan.map_err(to_error)?))
+    }
+}
