@@ -88,12 +88,12 @@ pub async fn run(config: Config, shutdown: impl Future<Output = ()>) -> Result<(
     let engine = Arc::new(Engine::new(tables.clone(), driver, storage, doors)?);
     peers::start(engine.clone(), id)?;
     tokio::spawn(engine.clone().merge_small_files());
+    tokio::spawn(healing::run(engine.clone(), tables));
     tracing::info!(sql = %config.sql, workers = %config.workers, http = %config.http, "listening");
 
     let stopping = CancellationToken::new();
     let web = http::serve(http, engine.clone(), catalog.clone(), config.console);
     tokio::join!(
-        stopping.run_until_cancelled(healing::run(engine.clone(), tables)),
         housekeeping::run(engine.driver.clone(), catalog, config.retention, stopping.clone()),
         postgres::serve(sql, engine.clone(), stopping.clone()),
         stopping.run_until_cancelled(web),
