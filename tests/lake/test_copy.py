@@ -155,9 +155,20 @@ def test_no_path_leads_out(lake, client, name, tmp_path, tmp_path_factory):
         (tmp_path / "inside/0.csv").symlink_to(outside / "secret.csv")
         client.execute(f"CREATE TABLE {name} (n INT)")
         climb = f"{tmp_path}/{'../' * 20}{outside}"
-        ways = [outside, climb, f"{tmp_path}/folder", f"{tmp_path}/new/../folder", f"file://{climb}"]
+        ways = [
+            outside,
+            climb,
+            f"{tmp_path}/folder",
+            f"{tmp_path}/new/../folder",
+            f"file://{climb}",
+        ]
         ways = [f"{way}/{end}" for way in ways for end in ("secret.csv", "new/")]
-        ways += [f"{tmp_path}/file.csv", f"{tmp_path}/dangling.csv", "secret.csv", "/proc/self/cwd/"]
+        ways += [
+            f"{tmp_path}/file.csv",
+            f"{tmp_path}/dangling.csv",
+            "secret.csv",
+            "/proc/self/cwd/",
+        ]
         for way in [*ways, "s3://lake/closed/x.csv", "s3://lake/open/../closed/", lake.store.url]:
             assert_fails(client, f"COPY {name} TO '{way}' (FORMAT csv)", "42501")
             assert_fails(client, f"COPY {name} FROM '{way}' (FORMAT csv)", "42501")
@@ -171,7 +182,9 @@ def test_no_path_leads_out(lake, client, name, tmp_path, tmp_path_factory):
             *(f"SELECT * FROM {f}('{outside}/secret.csv')" for f in ("read_csv", "read_parquet")),
             *(f"SELECT {f}('{outside}/secret.csv')" for f in ("pg_read_file", "pg_ls_dir")),
         ]:
-            with pytest.raises(Exception, match=r"not (supported|found|exist)|needs a file|Invalid"):
+            with pytest.raises(
+                Exception, match=r"not (supported|found|exist)|needs a file|Invalid"
+            ):
                 client.execute(sql)
         assert [(it.name, it.read_text()) for it in outside.iterdir()] == [("secret.csv", "1\n")]
     finally:

@@ -89,8 +89,8 @@ pub enum Source {
     /// A scan of far files decodes only while it has one of the `turns`. So tasks that were sent
     /// early to fetch their bytes end one after another, and not all together.
     Parquet { files: Arc<Files>, stored: Arc<Stored>, turns: Arc<Semaphore> },
-    /// Each record has `width` fields, and the scan's are at `positions` among them.
-    Csv { files: Arc<Files>, csv: Csv, width: usize, positions: Vec<usize> },
+    /// Each record has all of `columns`, and the scan's are at `positions` among them.
+    Csv { files: Arc<Files>, csv: Csv, columns: SchemaRef, positions: Vec<usize> },
     /// Makes the fields of any range of rows, or of the first few of them.
     Computed(Box<dyn Fn(Range<u64>) -> Result<RecordBatch> + Send + Sync>),
 }
@@ -216,8 +216,8 @@ impl Cursor {
                 );
                 Input::Files(Box::new(ahead), turns.clone())
             }
-            Source::Csv { files, csv, width, positions } => {
-                let decoder = Decoder::new(csv.clone(), *width, positions, scan.fields.clone());
+            Source::Csv { files, csv, columns, positions } => {
+                let decoder = Decoder::new(csv.clone(), columns, positions).map_err(files::fail)?;
                 let (files, csv) = (files.clone(), csv.clone());
                 Input::Text(Box::new(Text { files, csv, decoder, pieces, reading: None }))
             }

@@ -168,7 +168,7 @@ impl Compiler<'_> {
             Table::Csv { schema, csv } => scan::Source::Csv {
                 files: self.surroundings.files.clone(),
                 csv: csv.clone(),
-                width: schema.fields().len(),
+                columns: schema.clone(),
                 positions: stored,
             },
             table => {

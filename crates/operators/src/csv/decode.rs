@@ -7,7 +7,7 @@ use arrow::array::{
     StringViewBuilder,
 };
 use arrow::compute::cast;
-use arrow::datatypes::{DataType, Field, SchemaRef};
+use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
 use memchr::memchr2;
 use pivotwell_protocol::{Csv, Error, File, Result, SqlState};
 
@@ -27,11 +27,13 @@ pub struct Decoder {
 }
 
 impl Decoder {
-    /// Records have `width` fields, of which those at `positions` are the columns of `output`.
-    pub fn new(csv: Csv, width: usize, positions: &[usize], output: SchemaRef) -> Self {
+    /// Records have all of `columns`, and batches those at `positions`.
+    pub fn new(csv: Csv, columns: &Schema, positions: &[usize]) -> Result<Self> {
+        let output = Arc::new(columns.project(positions).map_err(Error::internal)?);
+        let width = columns.fields().len();
         let places = (0..width).map(|field| positions.iter().position(|&at| at == field)).collect();
         let texts = positions.iter().map(|_| StringViewBuilder::new()).collect();
-        Self { csv, output, places, texts, lines: Vec::new(), unquoted: Vec::new() }
+        Ok(Self { csv, output, places, texts, lines: Vec::new(), unquoted: Vec::new() })
     }
 
     pub fn rows(&self) -> usize {
