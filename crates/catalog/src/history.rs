@@ -69,11 +69,12 @@ pub struct QueryFilter {
     pub ids: Range<u64>,
     pub application_name: Option<String>,
     pub state: Option<QueryState>,
+    pub user_name: Option<String>,
 }
 
 impl Default for QueryFilter {
     fn default() -> Self {
-        Self { ids: 0..u64::MAX, application_name: None, state: None }
+        Self { ids: 0..u64::MAX, application_name: None, state: None, user_name: None }
     }
 }
 
@@ -159,8 +160,16 @@ impl Catalog {
                 &(select_queries("sql")
                     + " WHERE query_id >= $1 AND query_id < $2
                      AND ($3 IS NULL OR application_name = $3) AND ($4 IS NULL OR state = $4)
+                     AND ($6 IS NULL OR user_name = $6)
                  ORDER BY query_id LIMIT $5"),
-                &values![filter.ids.start, filter.ids.end, filter.application_name, state, limit],
+                &values![
+                    filter.ids.start,
+                    filter.ids.end,
+                    filter.application_name,
+                    state,
+                    limit,
+                    filter.user_name
+                ],
                 read_query,
             )
         })

@@ -19,6 +19,7 @@ mod statistics;
 mod tables;
 #[cfg(test)]
 mod testing;
+mod users;
 mod views;
 
 use std::ffi::OsStr;
@@ -42,6 +43,7 @@ pub use ownership::{Coordinator, LEASE, Member, Roll, Unfinished};
 pub use recorder::QueryChange;
 pub use statistics::{ColumnStatistics, Statistics};
 pub use tables::{Table, TableDefinition, duplicate_table};
+pub use users::{PUBLIC, Readable, User, UserChange, UserOptions, Users};
 pub use views::{View, Views};
 
 /// A handle on the catalog. Clones share it. Every call but [`Self::record`] blocks.
@@ -53,6 +55,7 @@ struct Shared {
     tables: tables::Registry,
     manifests: manifests::Mirror,
     views: Cached<Views>,
+    users: Cached<Users>,
     query_ids: Mutex<history::QueryIds>,
     recorder: recorder::Recorder,
     member: OnceLock<(u64, Member)>,
@@ -70,6 +73,7 @@ impl Catalog {
             tables,
             manifests: Default::default(),
             views: views::cache(),
+            users: Users::cache(),
             query_ids,
             recorder,
             member,

@@ -24,6 +24,7 @@ const MIGRATIONS: &[(&str, &str)] = &[
     migration!("storage"),
     migration!("ownership"),
     migration!("counts"),
+    migration!("users"),
 ];
 
 /// The tables that the scripts make, in their order.

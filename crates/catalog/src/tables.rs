@@ -116,6 +116,9 @@ impl Catalog {
                 if dropped == 0 && !if_exists {
                     return Err(undefined(name));
                 }
+                if dropped > 0 {
+                    crate::users::forget_grants(db, name)?;
+                }
             }
             db.execute(
                 "DELETE FROM table_counts WHERE table_id NOT IN (SELECT id FROM tables)",

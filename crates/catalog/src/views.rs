@@ -67,6 +67,9 @@ impl Catalog {
                     let message = format!("view \"{name}\" does not exist");
                     return Err(Error::new(SqlState::UNDEFINED_TABLE, message));
                 }
+                if dropped > 0 {
+                    crate::users::forget_grants(db, name)?;
+                }
             }
             db.advance(VERSION, 1).map(drop)
         })

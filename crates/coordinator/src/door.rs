@@ -29,14 +29,17 @@ const ACCEPT_BACKOFF: Duration = Duration::from_millis(100);
 const KEEP_ALIVE: Duration = Duration::from_secs(60);
 const BACKLOG: u32 = 4096;
 /// The first byte of every TLS connection.
-const TLS_HANDSHAKE: u8 = 0x16;
+pub const TLS_HANDSHAKE: u8 = 0x16;
 
 pub type Socket = Either<TcpStream, Box<TlsStream<TcpStream>>>;
 
-#[derive(Clone, Debug)]
+#[derive(Clone, derive_more::Debug)]
 pub struct DoorConfig {
     /// The files of the certificate that clients are shown, and of its key.
     pub tls: Option<(PathBuf, PathBuf)>,
+    /// The password that the user `admin` is given at the start.
+    #[debug(skip)]
+    pub admin_password: Option<String>,
     /// How many clients may be logged in at once.
     pub max_connections: usize,
 }
@@ -73,6 +76,11 @@ impl Doors {
 
     pub fn has_tls(&self) -> bool {
         self.tls.is_some()
+    }
+
+    /// What SCRAM ties a login to. `None` if the certificate's signature names no hash.
+    pub fn certificate_hash(&self) -> Option<&[u8]> {
+        self.tls.as_ref()?.certificate_hash.as_deref()
     }
 
     pub fn open(&self, address: SocketAddr) -> Result<TcpListener> {

@@ -1,9 +1,9 @@
 //! The coordinator: sockets and clocks around the scheduler.
 //!
 //! ```text
-//! client -> postgres -> session -> driver -> workers
-//!                          |         |
-//!                          +- catalog +
+//! client -> door -> postgres or flight -> session -> driver -> workers
+//!                           |                |         |
+//!                        logins --------- catalog -----+
 //! ```
 
 mod driver;
@@ -18,6 +18,7 @@ mod session;
 mod storage;
 
 pub mod door;
+pub mod flight;
 pub mod spool;
 
 use std::net::SocketAddr;
@@ -36,6 +37,8 @@ use tokio_util::sync::CancellationToken;
 use door::{DoorConfig, Doors};
 use driver::Driver;
 pub use http::{ConsoleConfig, ConsoleFile};
+use logins::Logins;
+pub use postgres::TextColumn;
 use session::Engine;
 use storage::Storage;
 
@@ -72,11 +75,13 @@ pub struct Config {
 /// Serves until `shutdown` completes.
 pub async fn run(config: Config, shutdown: impl Future<Output = ()>) -> Result<()> {
     let doors = Doors::new(&config.doors)?;
-    let (sql, _flight) = (doors.open(config.sql)?, doors.open(config.flight)?);
+    let (sql, flight) = (doors.open(config.sql)?, doors.open(config.flight)?);
     let http = doors.open(config.http)?;
     let workers = socket::listen(&config.workers.to_string()).await?;
 
     let catalog = Catalog::open(&config.catalog)?;
+    let logins = Logins::new(catalog.clone());
+    logins.prepare(&config.doors, &[config.sql, config.flight, config.http]).await?;
     let id = catalog.join(config.member())?;
     let base = pivotwell_dialect::session_state();
     let allowed: Vec<_> = config.allow_paths.iter().map(PathBuf::from).collect();
@@ -85,17 +90,19 @@ pub async fn run(config: Config, shutdown: impl Future<Output = ()>) -> Result<(
     let driver =
         Driver::start(catalog.clone(), id, config.limits, config.dir.join("spool"), workers)?;
     let storage = Storage::start(catalog.clone(), driver.clone(), config.repair_after)?;
-    let engine = Arc::new(Engine::new(tables.clone(), driver, storage, doors)?);
+    let engine = Arc::new(Engine::new(tables.clone(), driver, storage, doors, logins)?);
     peers::start(engine.clone(), id)?;
     tokio::spawn(engine.clone().merge_small_files());
     tokio::spawn(healing::run(engine.clone(), tables));
     tracing::info!(sql = %config.sql, workers = %config.workers, http = %config.http, "listening");
 
     let stopping = CancellationToken::new();
+    let flight_sql = flight::Server::new(engine.clone(), stopping.clone());
     let web = http::serve(http, engine.clone(), catalog.clone(), config.console);
     tokio::join!(
         housekeeping::run(engine.driver.clone(), catalog, config.retention, stopping.clone()),
-        postgres::serve(sql, engine.clone(), stopping.clone()),
+        postgres::serve(sql, engine.clone(), flight_sql.clone(), stopping.clone()),
+        flight_sql.serve(flight),
         stopping.run_until_cancelled(web),
         async {
             shutdown.await;

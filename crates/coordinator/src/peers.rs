@@ -81,6 +81,13 @@ impl Peers {
         alive
     }
 
+    /// Whether the roll knows of another coordinator, alive or not, that could take a query over.
+    pub fn has_others(&self) -> bool {
+        let view = self.view.read();
+        let mut names = view.coordinators.iter().map(|it| &it.0.member.name);
+        names.next().is_some_and(|first| names.any(|name| name != first))
+    }
+
     /// Of another coordinator's query: its totals, and what it waits for.
     pub fn news_of(&self, query: QueryId) -> Option<(Totals, Option<String>)> {
         let view = self.view.read();

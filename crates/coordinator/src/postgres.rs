@@ -8,6 +8,7 @@
 mod connection;
 mod copy;
 mod extended;
+mod login;
 mod numeric;
 mod parameters;
 mod rows;
@@ -24,18 +25,21 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use pgwire::messages::PgWireFrontendMessage;
 use pivotwell_protocol::{Error, SqlState};
-use tokio::net::{TcpListener, TcpStream};
+use tokio::net::TcpListener;
 use tokio::sync::mpsc;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
+use crate::door::Caller;
+use crate::flight;
 use crate::session::{Engine, Interrupt};
 use connection::Connection;
+pub use rows::TextColumn;
 pub use rows::as_text;
+use startup::Arrival;
 pub use types::{postgres_type, type_modifier, type_size};
 use wire::{Inbox, client_gone};
 
-const STARTUP_TIMEOUT: Duration = Duration::from_secs(60);
 /// How long clients get to take the news of a shutdown.
 const FAREWELL_TIMEOUT: Duration = Duration::from_secs(1);
 /// How far a client may send ahead before its socket is left unread.
@@ -46,24 +50,42 @@ const MESSAGES_AHEAD: usize = 64;
 struct CancelKeys(Mutex<HashMap<(i32, i32), Interrupt>>);
 
 /// Serves clients until `shutdown`, then ends their statements.
-pub async fn serve(listener: TcpListener, engine: Arc<Engine>, shutdown: CancellationToken) {
+pub async fn serve(
+    listener: TcpListener,
+    engine: Arc<Engine>,
+    flight: flight::Server,
+    shutdown: CancellationToken,
+) {
     let keys = Arc::new(CancelKeys::default());
     let clients = TaskTracker::new();
     while let Some(caller) = shutdown.run_until_cancelled(engine.doors.accept(&listener)).await {
-        clients.spawn(serve_client(caller.socket, engine.clone(), keys.clone(), shutdown.clone()));
+        clients.spawn(serve_client(
+            caller,
+            engine.clone(),
+            flight.clone(),
+            keys.clone(),
+            shutdown.clone(),
+        ));
     }
     clients.close();
     let _ = tokio::time::timeout(FAREWELL_TIMEOUT, clients.wait()).await;
 }
 
 async fn serve_client(
-    socket: TcpStream,
+    caller: Caller,
     engine: Arc<Engine>,
+    flight: flight::Server,
     keys: Arc<CancelKeys>,
     shutdown: CancellationToken,
 ) {
-    let greeting = tokio::time::timeout(STARTUP_TIMEOUT, startup::greet(socket, &engine, &keys));
-    let Some(Ok(Some(client))) = shutdown.run_until_cancelled(greeting).await else { return };
+    let greeting = shutdown.run_until_cancelled(startup::greet(caller, &engine, &keys));
+    let client = match greeting.await.flatten() {
+        Some(Arrival::Postgres(client)) => *client,
+        Some(Arrival::Flight(peer, socket, stranger)) => {
+            return drop(tokio::spawn(flight.converse(peer, socket, stranger)));
+        }
+        None => return,
+    };
     let interrupt = client.session.interrupt().clone();
     keys.0.lock().insert(client.key, interrupt.clone());
     engine.metrics.connections.inc();

@@ -6,6 +6,7 @@
 
 mod access;
 mod answer;
+mod apart;
 mod cancel;
 mod copy_files;
 mod copy_out;
@@ -28,6 +29,7 @@ mod supervisor;
 mod threads;
 mod transaction;
 mod upkeep;
+mod users;
 mod utility;
 mod variables;
 mod views;
@@ -42,6 +44,7 @@ use pivotwell_protocol::{Identity, Result};
 
 pub use answer::Answer;
 use answer::text_schema;
+pub use apart::LatestQuery;
 pub use copy_out::{CopyFormat, CopyOptions};
 use cursors::Cursor;
 pub use engine::Engine;
@@ -51,6 +54,7 @@ use pg_catalog::Assignment;
 use prepared::Prepared;
 use query::PLAN_COLUMN;
 pub use resume::{TIME_TO_RETURN, adopt, orphaned};
+pub use script::number_placeholders;
 use statement::Command;
 pub use statement::Statement;
 use transaction::Transaction;
@@ -60,6 +64,7 @@ pub struct Session {
     engine: Arc<Engine>,
     identity: Identity,
     interrupt: Interrupt,
+    latest_query: LatestQuery,
     variables: Variables,
     /// What `RESET` goes back to.
     at_startup: Variables,
@@ -103,14 +108,15 @@ impl Session {
         identity: Identity,
         settings: Vec<(String, String)>,
     ) -> Result<Self> {
-        let at_startup = Variables::at_startup(settings)?;
-        let (interrupt, transaction, cursors, resumable, prepared, assignments) =
+        let at_startup = Variables::at_startup(identity.admin, settings)?;
+        let (interrupt, latest_query, transaction, cursors, resumable, prepared, assignments) =
             Default::default();
         let variables = at_startup.clone();
         Ok(Self {
             engine,
             identity,
             interrupt,
+            latest_query,
             variables,
             at_startup,
             transaction,
@@ -162,7 +168,7 @@ impl Session {
             let (parameters, schema) = self.describe_query(statement, declared).await?;
             (parameters, Some(schema))
         } else if statement.command == Command::Write && !declared.is_empty() {
-            self.authorize(statement)?;
+            self.authorize(statement).await?;
             let null = |data_type| Parameter { data_type, value: Value::Null };
             let request = self.request(statement, declared.into_iter().map(null).collect());
             (self.off_thread(request.describe_write()).await?, None)
@@ -193,7 +199,7 @@ impl Session {
     }
 
     async fn run(&mut self, statement: &Statement, parameters: Vec<Parameter>) -> Result<Outcome> {
-        self.authorize(statement)?;
+        self.identity = self.authorize(statement).await?;
         let done = |tag: &str, releases| Ok(Outcome::Done(Done { tag: tag.into(), releases }));
         let tag = match statement.command.clone() {
             Command::Query(_) => {
@@ -235,6 +241,7 @@ impl Session {
             Command::Define => self.define(statement).await?,
             Command::Analyze(analyze) => self.analyze(statement, &analyze).await?,
             Command::Set { name, value, local } => self.set(&name, value, local)?,
+            Command::Users(command) => self.change_users(command).await?,
             Command::ResetAll => self.reset_all(),
             Command::Begin => self.begin(),
             Command::End { commit, chain } => {

@@ -35,6 +35,7 @@ use layout::Role;
 use ports::Ports;
 use process::Process;
 
+use crate::doors::DoorFlags;
 use crate::node::{LogFlags, LogFormat, allow_many_open_files};
 use crate::operations::OperationFlags;
 use crate::signals::stop_requested;
@@ -75,6 +76,11 @@ pub struct Flags {
     #[arg(long, env = "PIVOTWELL_ALLOW_PATH", value_name = "PATH", value_delimiter = ',')]
     #[arg(default_value = ".")]
     allow_path: Vec<PathBuf>,
+    /// Let clients connect from other machines too. It takes a certificate and a user.
+    #[arg(long, env = "PIVOTWELL_PUBLIC")]
+    public: bool,
+    #[command(flatten)]
+    doors: DoorFlags,
     #[command(flatten)]
     operations: OperationFlags,
     #[command(flatten)]
@@ -94,6 +100,8 @@ impl Flags {
             catalog: None,
             port: 0,
             allow_path: vec![data],
+            public: false,
+            doors: DoorFlags::default(),
             operations: OperationFlags::default(),
             log: LogFlags { log: "info".into(), log_format: LogFormat::Text },
         }

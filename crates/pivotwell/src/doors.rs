@@ -1,10 +1,12 @@
 //! The flags that say how clients come in.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use clap::Args;
 use pivotwell_coordinator::door::DoorConfig;
+
+const MAX_CONNECTIONS: usize = 10_000;
 
 #[derive(Args)]
 pub struct DoorFlags {
@@ -14,14 +16,47 @@ pub struct DoorFlags {
     /// Its key.
     #[arg(long, env = "PIVOTWELL_TLS_KEY", value_name = "FILE", requires = "tls_certificate")]
     tls_key: Option<PathBuf>,
+    /// A file with the password of the administrator `admin`, who is created or reset to match.
+    #[arg(long, env = "PIVOTWELL_ADMIN_PASSWORD_FILE", value_name = "FILE")]
+    admin_password_file: Option<PathBuf>,
     /// How many clients may be logged in at once, with PostgreSQL and Flight SQL together.
-    #[arg(long, env = "PIVOTWELL_MAX_CONNECTIONS", value_name = "COUNT", default_value_t = 10_000)]
+    #[arg(long, env = "PIVOTWELL_MAX_CONNECTIONS", value_name = "COUNT")]
+    #[arg(default_value_t = MAX_CONNECTIONS)]
     max_connections: usize,
 }
 
+impl Default for DoorFlags {
+    fn default() -> Self {
+        let (tls_certificate, tls_key, admin_password_file) = Default::default();
+        Self { tls_certificate, tls_key, admin_password_file, max_connections: MAX_CONNECTIONS }
+    }
+}
+
 impl DoorFlags {
+    /// As a coordinator's command names them.
+    pub fn spelled_out(&self) -> Result<Vec<(&str, String)>> {
+        let mut flags = vec![("--max-connections", self.max_connections.to_string())];
+        for (flag, file) in [
+            ("--tls-certificate", &self.tls_certificate),
+            ("--tls-key", &self.tls_key),
+            ("--admin-password-file", &self.admin_password_file),
+        ] {
+            let file = file.as_ref().map(std::path::absolute).transpose()?;
+            flags.extend(file.map(|file| (flag, file.display().to_string())));
+        }
+        Ok(flags)
+    }
+
     pub fn config(self) -> Result<DoorConfig> {
         let tls = self.tls_certificate.zip(self.tls_key);
-        Ok(DoorConfig { tls, max_connections: self.max_connections })
+        let admin_password = self.admin_password_file.as_deref().map(read_password).transpose()?;
+        Ok(DoorConfig { tls, admin_password, max_connections: self.max_connections })
     }
+}
+
+/// The file's first line.
+pub fn read_password(file: &Path) -> Result<String> {
+    let text = std::fs::read_to_string(file);
+    let text = text.with_context(|| format!("could not read {}", file.display()))?;
+    Ok(text.lines().next().unwrap_or_default().to_owned())
 }

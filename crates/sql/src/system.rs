@@ -1,6 +1,7 @@
 //! The schema `system`: what the cluster is doing and has done, as tables.
 //!
-//! A scan takes its rows when it is planned, from the catalog and from the running cluster.
+//! A scan takes its rows when it is planned, from the catalog and from the running cluster. It
+//! shows the [`Identity`] in the statement's configuration only what they may see, and fails without one.
 
 mod filter;
 mod rows;
@@ -18,8 +19,8 @@ use datafusion::error::DataFusionError;
 use datafusion::logical_expr::{Expr, TableProviderFilterPushDown, TableType};
 use datafusion::physical_plan::ExecutionPlan;
 use futures::StreamExt;
-use pivotwell_catalog::{Catalog, Coordinator, QueryFilter};
-use pivotwell_protocol::{Bytes, Error, Mount, QueryId, Result, Totals};
+use pivotwell_catalog::{Catalog, Coordinator, PUBLIC, QueryFilter};
+use pivotwell_protocol::{Bytes, Error, Identity, Mount, QueryId, Result, Totals};
 
 use crate::tables::Tables;
 
@@ -69,6 +70,8 @@ pub fn register(tables: &Tables, live: Arc<dyn Live>) -> Result<()> {
         ("adaptations", Kind::Adaptations, rows::adaptations(&[])?),
         ("workers", Kind::Workers, rows::workers(&[])?),
         ("coordinators", Kind::Coordinators, rows::coordinators(&[])?),
+        ("users", Kind::Users, rows::users(&[])?),
+        ("grants", Kind::Grants, rows::grants(&[])?),
         ("tables", Kind::Tables, rows::tables(&[])?),
         ("table_statistics", Kind::TableStatistics, rows::table_statistics(&[])?),
     ];
@@ -87,6 +90,8 @@ enum Kind {
     Adaptations,
     Workers,
     Coordinators,
+    Users,
+    Grants,
     Tables,
     TableStatistics,
 }
@@ -100,10 +105,18 @@ struct SystemTable {
 }
 
 impl SystemTable {
-    async fn read(&self, filters: &[Expr]) -> Result<Vec<RecordBatch>> {
+    async fn read(
+        &self,
+        filters: &[Expr],
+        reader: Option<Arc<Identity>>,
+    ) -> Result<Vec<RecordBatch>> {
         let tables = self.tables.upgrade()?;
         let (catalog, live) = (tables.catalog().clone(), Arc::clone(&self.live));
-        let filter = filter::narrowest(filters);
+        let reader = || reader.ok_or_else(|| Error::internal("a system table has no reader"));
+        let narrowed = |reader: Arc<Identity>| {
+            let user_name = (!reader.admin).then(|| reader.name.clone());
+            QueryFilter { user_name, ..filter::narrowest(filters) }
+        };
         let reading = match self.kind {
             Kind::Workers => return Ok(vec![rows::workers(&live.workers())?]),
             Kind::Coordinators => return Ok(vec![rows::coordinators(&live.coordinators())?]),
@@ -111,10 +124,16 @@ impl SystemTable {
             Kind::TableStatistics => tokio::task::spawn_blocking(move || {
                 Ok(vec![rows::table_statistics(&tables.health()?)?])
             }),
+            kind @ (Kind::Users | Kind::Grants) => {
+                let reader = reader()?;
+                tokio::task::spawn_blocking(move || read_users(&catalog, kind, &reader))
+            }
             Kind::Queries => {
+                let filter = narrowed(reader()?);
                 tokio::task::spawn_blocking(move || read_queries(&catalog, &*live, filter))
             }
             Kind::Adaptations => {
+                let filter = narrowed(reader()?);
                 tokio::task::spawn_blocking(move || read_adaptations(&catalog, filter))
             }
         };
@@ -145,11 +164,26 @@ fn read_queries(
 fn read_adaptations(catalog: &Catalog, filter: QueryFilter) -> Result<Vec<RecordBatch>> {
     let (mut ids, mut batches) = (filter.ids, Vec::new());
     loop {
-        let records = catalog.adaptations(ids.clone(), QUERIES_A_BATCH)?;
+        let mut records = catalog.adaptations(ids.clone(), QUERIES_A_BATCH)?;
         let Some(last) = records.last() else { return Ok(batches) };
-        ids.start = last.query.0 + 1;
+        let read = ids.start..last.query.0 + 1;
+        ids.start = read.end;
+        if let Some(user_name) = filter.user_name.clone() {
+            let own = QueryFilter { ids: read, user_name: Some(user_name), ..Default::default() };
+            let own = catalog.queries(&own, u32::MAX as usize)?;
+            records.retain(|record| own.binary_search_by_key(&record.query, |it| it.id).is_ok());
+        }
         batches.push(rows::adaptations(&records)?);
     }
+}
+
+fn read_users(catalog: &Catalog, kind: Kind, reader: &Identity) -> Result<Vec<RecordBatch>> {
+    let users = catalog.users()?;
+    let is_shown = |name: &str| name == PUBLIC || reader.may_see(name);
+    Ok(vec![match kind {
+        Kind::Users => rows::users(&Vec::from_iter(users.all().filter(|it| is_shown(&it.name))))?,
+        _ => rows::grants(&Vec::from_iter(users.grants().into_iter().filter(|it| is_shown(it.1))))?,
+    }])
 }
 
 /// A table that cannot be listed is shown all the same, with no count of files.
@@ -186,12 +220,12 @@ impl TableProvider for SystemTable {
 
     async fn scan(
         &self,
-        _state: &dyn Session,
+        state: &dyn Session,
         projection: Option<&Vec<usize>>,
         filters: &[Expr],
         _limit: Option<usize>,
     ) -> Result<Arc<dyn ExecutionPlan>, DataFusionError> {
-        let read = self.read(filters).await;
+        let read = self.read(filters, state.config().get_extension()).await;
         let batches = read.map_err(|error| DataFusionError::External(Box::new(error)))?;
         Ok(MemorySourceConfig::try_new_exec(&[batches], self.schema(), projection.cloned())?)
     }

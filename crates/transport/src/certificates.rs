@@ -36,6 +36,9 @@ const AUTHORITIES: &str = "ca.crt";
 const CERTIFICATE: &str = "tls.crt";
 const KEY: &str = "tls.key";
 
+/// What clients trust, what coordinators show them, and its key.
+pub const FOR_CLIENTS: [&str; 3] = ["root.crt", "server.crt", "server.key"];
+
 type Cause = Box<dyn std::error::Error>;
 
 /// What a node needs to prove that it is a member, and to ask the same of others.
@@ -133,17 +136,34 @@ pub fn exist(dir: &Path) -> bool {
 /// Founds a cluster: makes an authority, and one certificate for all the nodes. The authority's
 /// key is never stored, so nobody can issue another. No file is overwritten.
 pub fn create(dir: &Path) -> Result<()> {
+    use ExtendedKeyUsagePurpose::{ClientAuth, ServerAuth};
+    create_files(dir, [AUTHORITIES, CERTIFICATE, KEY], &[MEMBER.into()], &[ServerAuth, ClientAuth])
+}
+
+/// Makes [`FOR_CLIENTS`] in the same way, for coordinators that are reached as one of `hosts`.
+pub fn create_for_clients(dir: &Path, hosts: &[String]) -> Result<()> {
+    create_files(dir, FOR_CLIENTS, hosts, &[ExtendedKeyUsagePurpose::ServerAuth])
+}
+
+fn create_files(
+    dir: &Path,
+    files: [&str; 3],
+    names: &[String],
+    purposes: &[ExtendedKeyUsagePurpose],
+) -> Result<()> {
     let failed = |cause: Cause| {
         let message = format!("cannot make certificates in {}: {cause}", dir.display());
         Error::new(SqlState::IO_ERROR, message).with_hint("Give a new folder that you may write.")
     };
-    if let Some(file) = [AUTHORITIES, CERTIFICATE, KEY].iter().find(|it| dir.join(it).exists()) {
+    if let Some(file) = files.iter().find(|it| dir.join(it).exists()) {
         return Err(failed(format!("it already has a {file}").into()));
     }
-    issue().and_then(|files| write(dir, &files)).map_err(failed)
+    let texts = issue(names, purposes).map_err(failed)?;
+    write(dir, &Vec::from_iter(files.into_iter().zip(texts))).map_err(failed)
 }
 
-fn issue() -> Result<[(&'static str, String); 3], Cause> {
+/// A new authority, a certificate of its for `names`, and that one's key.
+fn issue(names: &[String], purposes: &[ExtendedKeyUsagePurpose]) -> Result<[String; 3], Cause> {
     let authority_key = KeyPair::generate()?;
     let mut authority = CertificateParams::default();
     // Named after its key, so that two authorities can be told apart.
@@ -155,14 +175,13 @@ fn issue() -> Result<[(&'static str, String); 3], Cause> {
     let authority = CertifiedIssuer::self_signed(authority, authority_key)?;
 
     let key = KeyPair::generate()?;
-    let mut node = CertificateParams::new([MEMBER.to_owned()])?;
-    node.distinguished_name.push(DnType::CommonName, MEMBER);
+    let mut node = CertificateParams::new(names)?;
+    node.distinguished_name.push(DnType::CommonName, names.first().ok_or("it has no name")?);
     node.use_authority_key_identifier_extension = true;
     node.key_usages = vec![KeyUsagePurpose::DigitalSignature];
-    node.extended_key_usages =
-        vec![ExtendedKeyUsagePurpose::ServerAuth, ExtendedKeyUsagePurpose::ClientAuth];
+    node.extended_key_usages = purposes.into();
     let node = node.signed_by(&key, &authority)?;
-    Ok([(AUTHORITIES, authority.pem()), (CERTIFICATE, node.pem()), (KEY, key.serialize_pem())])
+    Ok([authority.pem(), node.pem(), key.serialize_pem()])
 }
 
 fn write(dir: &Path, files: &[(&str, String)]) -> Result<(), Cause> {

@@ -87,6 +87,7 @@ fn a_filter_narrows_the_history() {
             ids: begun[1].query.0..u64::MAX,
             application_name: Some("a".into()),
             state: Some(QueryState::Running),
+            user_name: None,
         };
         let found = catalog.queries(&filter, 10).unwrap();
         assert_eq!(found.iter().map(|it| it.id).collect::<Vec<_>>(), [begun[3].query]);

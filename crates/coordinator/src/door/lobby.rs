@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use pivotwell_protocol::{Error, SqlState};
+use pivotwell_protocol::{Error, Result, SqlState};
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
@@ -55,6 +55,15 @@ impl Stranger {
                 Err(_) => (SqlState::QUERY_CANCELED, "canceling authentication due to timeout"),
             };
         Error::new(state, message)
+    }
+
+    /// Drops `step` if it is still waiting when the caller is turned away.
+    pub async fn in_time<T>(&self, step: impl Future<Output = Result<T>>) -> Result<T> {
+        tokio::select! {
+            biased;
+            outcome = step => outcome,
+            reason = self.turned_away() => Err(reason),
+        }
     }
 }
 

@@ -11,23 +11,24 @@ use tokio_rustls::TlsAcceptor;
 use tokio_rustls::rustls::ServerConfig;
 use tokio_rustls::rustls::pki_types::pem::PemObject;
 use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use x509_certificate::{DigestAlgorithm, X509Certificate};
 
 pub struct Tls {
     config: ServerConfig,
+    pub certificate_hash: Option<Vec<u8>>,
 }
 
 impl Tls {
     pub fn load(certificate: &Path, key: &Path) -> Result<Self> {
         let chain = CertificateDer::pem_file_iter(certificate).and_then(Iterator::collect);
         let chain: Vec<_> = chain.map_err(|cause| unusable(certificate, cause))?;
-        if chain.is_empty() {
-            return Err(unusable(certificate, "it holds no certificate"));
-        }
+        let own = chain.first().ok_or_else(|| unusable(certificate, "it holds no certificate"))?;
+        let certificate_hash = hash(own);
         let secret = PrivateKeyDer::from_pem_file(key).map_err(|cause| unusable(key, cause))?;
         let config = ServerConfig::builder_with_provider(crypto_for_clients())
             .with_safe_default_protocol_versions()
             .and_then(|config| config.with_no_client_auth().with_single_cert(chain, secret));
-        Ok(Self { config: config.map_err(|cause| unusable(key, cause))? })
+        Ok(Self { config: config.map_err(|cause| unusable(key, cause))?, certificate_hash })
     }
 
     pub fn acceptor(&self, protocols: &[&[u8]]) -> TlsAcceptor {
@@ -35,6 +36,16 @@ impl Tls {
         config.alpn_protocols = protocols.iter().map(|name| name.to_vec()).collect();
         Arc::new(config).into()
     }
+}
+
+/// `tls-server-end-point`, of RFC 5929.
+fn hash(certificate: &[u8]) -> Option<Vec<u8>> {
+    let signature = X509Certificate::from_der(certificate).ok()?.signature_algorithm()?;
+    let algorithm = match signature.digest_algorithm()? {
+        DigestAlgorithm::Sha1 => DigestAlgorithm::Sha256,
+        stronger => stronger,
+    };
+    Some(algorithm.digest_data(certificate))
 }
 
 fn unusable(file: &Path, cause: impl Display) -> Error {

@@ -58,17 +58,32 @@ pub fn write_fields(columns: &[Column], row: usize, out: &mut Vec<u8>) {
     columns.iter().for_each(|column| column.write_field(row, out));
 }
 
+/// One column's values in PostgreSQL's text form, for those who show them by other means.
+pub struct TextColumn(Column);
+
+impl TextColumn {
+    pub fn new(array: &ArrayRef) -> Result<Self> {
+        Column::new(array, Format::Text).map(Self)
+    }
+
+    /// Writes nothing, and returns false, if the value is NULL.
+    pub fn write(&self, row: usize, out: &mut Vec<u8>) -> bool {
+        let is_value = !self.0.is_null(row);
+        if is_value {
+            (self.0.writer)(row, out);
+        }
+        is_value
+    }
+}
+
 /// Each value as a PostgreSQL client would be sent it in text.
 pub fn as_text(batch: &RecordBatch) -> Result<Vec<Vec<Option<String>>>> {
-    let formats = vec![Format::Text; batch.num_columns()];
-    let columns = RowEncoder::new(batch, batch.schema_ref(), &formats)?.columns;
-    let text = |column: &Column, row| {
+    let columns: Vec<_> = batch.columns().iter().map(TextColumn::new).collect::<Result<_>>()?;
+    let text = |column: &TextColumn, row| {
         let mut out = Vec::new();
-        (column.writer)(row, &mut out);
-        String::from_utf8_lossy(&out).into_owned()
+        column.write(row, &mut out).then(|| String::from_utf8_lossy(&out).into_owned())
     };
-    let row = |row| columns.iter().map(|it| (!it.is_null(row)).then(|| text(it, row))).collect();
-    Ok((0..batch.num_rows()).map(row).collect())
+    Ok((0..batch.num_rows()).map(|row| columns.iter().map(|it| text(it, row)).collect()).collect())
 }
 
 /// Writes the value at a position, which is not NULL.

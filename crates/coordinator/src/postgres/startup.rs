@@ -1,81 +1,161 @@
-//! From a new socket to a session: who may connect, and with which settings.
+//! From a new socket to a session: TLS, the startup packet, the login, and the settings.
+//!
+//! Its first bytes tell a Flight SQL client from a PostgreSQL one, so this port serves both.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use futures::StreamExt;
-use pgwire::messages::PgWireFrontendMessage;
+use bytes::{Buf, BytesMut};
 use pgwire::messages::startup::{
     Authentication, BackendKeyData, NegotiateProtocolVersion, SecretKey, Startup,
 };
-use pgwire::tokio::server::negotiate_tls;
 use pivotwell_dialect::CATALOG;
 use pivotwell_protocol::{Error, Result, SqlState};
-use tokio::net::TcpStream;
+use tokio::io::AsyncWriteExt;
+use tokio_util::either::Either;
 
 use super::CancelKeys;
-use super::wire::{Inbox, Outbox, error_response, violation};
-use crate::door::Peer;
+use super::login::{log_in, read_packet};
+use super::wire::{Inbox, Outbox, client_gone, error_response, violation};
+use crate::door::{Caller, Doors, Peer, Seat, Socket, Stranger, TLS_HANDSHAKE, first_byte};
+use crate::flight;
 use crate::session::{Engine, Session};
+
+const ALPN: &[u8] = b"postgresql";
+/// The first byte of an HTTP/2 connection, and of no startup packet.
+const HTTP2_PREFACE: u8 = b'P';
+
+/// What stands in the place of a major version in the packets that begin no session.
+const REQUEST: u16 = 1234;
+const CANCEL: u16 = 5678;
+const SSL: u16 = 5679;
+const GSS: u16 = 5680;
+
+pub enum Arrival {
+    Postgres(Box<Client>),
+    Flight(Peer, Socket, Stranger),
+}
 
 pub struct Client {
     pub session: Session,
     pub key: (i32, i32),
     pub inbox: Inbox,
     pub outbox: Outbox,
+    pub _seat: Seat,
+}
+
+enum Opening {
+    Tls,
+    Http2,
+    Cancel((i32, i32)),
+    Startup { minor_version: u16, parameters: BTreeMap<String, String> },
 }
 
 /// `None` if the client was refused, has gone, or came only to cancel a statement.
-pub async fn greet(socket: TcpStream, engine: &Arc<Engine>, keys: &CancelKeys) -> Option<Client> {
-    let peer = socket.peer_addr().ok()?.ip();
-    socket.set_nodelay(true).ok()?;
-    let mut socket = negotiate_tls::<()>(socket, None).await.ok()??;
-    let first = socket.next().await?;
-    let parts = socket.into_parts();
-    let (reader, writer) = tokio::io::split(parts.io);
-    let mut outbox = Outbox::new(writer);
-
-    let session = match first {
-        Ok(PgWireFrontendMessage::CancelRequest(request)) => {
-            keys.0.lock().get(&(request.pid, request.secret_key.as_i32()?))?.cancel();
-            return None;
+pub async fn greet(caller: Caller, engine: &Arc<Engine>, keys: &CancelKeys) -> Option<Arrival> {
+    let (Caller { socket, ip, stranger }, doors) = (caller, &engine.doors);
+    let mut socket = Either::Left(socket);
+    let startup = loop {
+        match (stranger.in_time(opening(&mut socket, doors)).await, socket) {
+            (Ok(Opening::Tls), Either::Left(plain)) => {
+                let securing = async { Ok(doors.secure(plain, &[ALPN, flight::ALPN]).await) };
+                socket = stranger.in_time(securing).await.ok()?.ok()?;
+            }
+            (Ok(Opening::Tls | Opening::Http2), socket) => {
+                return Some(Arrival::Flight(Peer::new(ip, &socket), socket, stranger));
+            }
+            (Ok(Opening::Cancel(key)), _) => {
+                keys.0.lock().get(&key)?.cancel();
+                return None;
+            }
+            (Ok(Opening::Startup { minor_version, parameters }), same) => {
+                socket = same;
+                break Ok((minor_version, parameters));
+            }
+            (Err(error), same) => {
+                socket = same;
+                break Err(error);
+            }
         }
-        Ok(PgWireFrontendMessage::Startup(startup)) => {
-            negotiate_version(&startup, &mut outbox);
-            let admitting = async {
-                let peer = Peer { ip: peer, encrypted: false };
-                let identity = engine.logins.check(peer, user(&startup.parameters)?, "").await?;
-                Session::new(engine.clone(), identity, settings(&startup.parameters)?)
-            };
-            admitting.await
-        }
-        _ => Err(violation("invalid startup packet")),
     };
-    match session {
-        Ok(session) => {
+    let peer = Peer::new(ip, &socket);
+    let (mut reader, writer) = tokio::io::split(socket);
+    let mut outbox = Outbox::new(writer);
+    let admitting = async {
+        let (minor_version, parameters) = startup?;
+        negotiate_version(minor_version, &parameters, &mut outbox);
+        let logging_in = log_in(engine, peer, user(&parameters)?, &mut reader, &mut outbox);
+        let identity = stranger.in_time(logging_in).await?;
+        Ok((doors.seat()?, Session::new(engine.clone(), identity, settings(&parameters)?)?))
+    };
+    let admitted: Result<_> = admitting.await;
+    match admitted {
+        Ok((_seat, session)) => {
             let key = (rand::random_range(1..i32::MAX), rand::random());
             outbox.push(Authentication::Ok);
             outbox.push(BackendKeyData::new(key.0, SecretKey::I32(key.1)));
-            Some(Client { session, key, inbox: Inbox::new(reader, parts.read_buf), outbox })
+            let inbox = Inbox::new(reader, BytesMut::new());
+            Some(Arrival::Postgres(Box::new(Client { session, key, inbox, outbox, _seat })))
         }
         Err(error) => {
-            tracing::info!(%peer, %error, "refused a client");
+            tracing::debug!(peer = %ip, sqlstate = error.state.as_str(), "refused a client");
             outbox.push(error_response("FATAL", &error));
-            let _ = outbox.flush().await;
+            let _ = stranger.in_time(outbox.flush()).await;
             None
         }
     }
 }
 
+/// Answers the client's requests for encryption, until it says something else.
+async fn opening(socket: &mut Socket, doors: &Doors) -> Result<Opening> {
+    let invalid = || violation("invalid startup packet");
+    loop {
+        match socket {
+            Either::Left(plain) => match first_byte(plain).await.map_err(|_| client_gone())? {
+                TLS_HANDSHAKE => return Ok(Opening::Tls),
+                HTTP2_PREFACE => return Ok(Opening::Http2),
+                _ => {}
+            },
+            Either::Right(tls) if tls.get_ref().1.alpn_protocol() == Some(flight::ALPN) => {
+                return Ok(Opening::Http2);
+            }
+            Either::Right(_) => {}
+        }
+        let packet = read_packet(socket).await?;
+        let (version, mut rest) = packet.split_at_checked(4).ok_or_else(invalid)?;
+        let verdict = match [&version[..2], &version[2..]].map(|mut half| half.get_u16()) {
+            [REQUEST, SSL] if doors.has_tls() && matches!(socket, Either::Left(_)) => b"S",
+            [REQUEST, SSL | GSS] => b"N",
+            [REQUEST, CANCEL] if rest.len() == 8 => {
+                return Ok(Opening::Cancel((rest.get_i32(), rest.get_i32())));
+            }
+            [3, minor_version] => {
+                let parameters = pairs(rest).ok_or_else(invalid)?;
+                return Ok(Opening::Startup { minor_version, parameters });
+            }
+            _ => return Err(invalid()),
+        };
+        socket.write_all(verdict).await.map_err(|_| client_gone())?;
+    }
+}
+
+fn pairs(packet: &[u8]) -> Option<BTreeMap<String, String>> {
+    let texts = str::from_utf8(packet).ok()?.strip_suffix('\0')?.split_terminator('\0');
+    let texts: Vec<_> = texts.collect();
+    let (pairs, []) = texts.as_chunks() else { return None };
+    Some(pairs.iter().map(|&[name, value]| (name.into(), value.into())).collect())
+}
+
 /// Tells a client that asks for more that we speak version 3.0, with no extensions.
-fn negotiate_version(startup: &Startup, outbox: &mut Outbox) {
-    let names = startup.parameters.keys();
+fn negotiate_version(minor: u16, parameters: &BTreeMap<String, String>, outbox: &mut Outbox) {
+    let names = parameters.keys();
     let extensions: Vec<_> = names.filter(|name| name.starts_with("_pq_.")).cloned().collect();
-    if startup.protocol_number_minor > 0 || !extensions.is_empty() {
+    if minor > 0 || !extensions.is_empty() {
         outbox.push(NegotiateProtocolVersion::new(Startup::PROTOCOL_VERSION_3_0, extensions));
     }
 }
 
+/// The name that the client gives, if it asks for the one database.
 fn user(parameters: &BTreeMap<String, String>) -> Result<&str> {
     let refusal = |message: &str| Error::new(SqlState::INVALID_AUTHORIZATION, message);
     let user = parameters.get("user").ok_or_else(|| refusal("no user name was given"))?;

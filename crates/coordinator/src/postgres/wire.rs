@@ -5,21 +5,22 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use bytes::{Buf, BytesMut};
 use pgwire::messages::response::ErrorResponse;
 use pgwire::messages::{DecodeContext, Message, PgWireFrontendMessage};
-use pgwire::tokio::server::MaybeTls;
 use pivotwell_protocol::{Error, Result, SqlState};
 use tokio::io::{AsyncReadExt, AsyncWriteExt, ReadHalf, WriteHalf};
+
+use crate::door::Socket;
 
 const MAX_MESSAGE_BYTES: usize = 64 << 20;
 /// Replies are sent once there are this many, whether or not the client has asked for them.
 const FULL_BYTES: usize = 128 << 10;
 
 pub struct Inbox {
-    socket: ReadHalf<MaybeTls>,
+    socket: ReadHalf<Socket>,
     received: BytesMut,
 }
 
 impl Inbox {
-    pub fn new(socket: ReadHalf<MaybeTls>, received: BytesMut) -> Self {
+    pub fn new(socket: ReadHalf<Socket>, received: BytesMut) -> Self {
         Self { socket, received }
     }
 
@@ -59,13 +60,13 @@ pub fn violation(message: impl Into<String>) -> Error {
 
 /// Whole messages that wait to be sent.
 pub struct Outbox {
-    socket: WriteHalf<MaybeTls>,
+    socket: WriteHalf<Socket>,
     waiting: Vec<u8>,
     sent: usize,
 }
 
 impl Outbox {
-    pub fn new(socket: WriteHalf<MaybeTls>) -> Self {
+    pub fn new(socket: WriteHalf<Socket>) -> Self {
         Self { socket, waiting: Vec::new(), sent: 0 }
     }
 

@@ -1,9 +1,21 @@
 //! What a user may do. Whatever is not listed here is for administrators.
+//!
+//! Rights are looked up for each statement, so a change to them holds for open sessions too.
 
-use pivotwell_protocol::Result;
+use std::sync::Arc;
 
-use super::statement::Command;
-use super::{Session, Statement};
+use datafusion::execution::SessionState;
+use datafusion::sql::resolve::resolve_table_references;
+use datafusion::sql::sqlparser::ast;
+use pivotwell_catalog::Catalog;
+use pivotwell_dialect::{SCHEMA, to_error};
+use pivotwell_protocol::{Error, Identity, Result, SqlState};
+
+use super::statement::{Command, as_statement};
+use super::{Parameter, Session, Statement, parameters};
+
+/// The table functions that read nothing.
+const GENERATORS: [&str; 4] = ["generate_series", "range", "unnest", "freight"];
 
 impl Command {
     /// Whether it changes nothing beyond its own session, and writes no file.
@@ -19,10 +31,60 @@ impl Command {
 }
 
 impl Session {
-    pub(super) fn authorize(&self, statement: &Statement) -> Result<()> {
-        match statement.command.is_for_everyone() {
-            true => Ok(()),
-            false => self.identity().require_admin("define, change or copy tables"),
+    /// Returns the user as they are now.
+    pub(super) async fn authorize(&self, statement: &Statement) -> Result<Identity> {
+        let identity = self.engine.logins.current(&self.identity).await?;
+        match &statement.command {
+            command if command.is_for_everyone() => {}
+            Command::Users(it) if it.only_sets_password_of(&identity.name) => {}
+            Command::Users(_) => identity.require_admin("change users and grants")?,
+            _ => identity.require_admin("define, change or copy tables")?,
+        }
+        Ok(identity)
+    }
+}
+
+/// Checks the names that `query` is written with. So a view is read with its author's rights.
+pub fn check_reads(
+    catalog: &Catalog,
+    reader: &Identity,
+    query: &ast::Query,
+    parameters: &[Parameter],
+) -> Result<()> {
+    if reader.admin {
+        return Ok(());
+    }
+    // An argument of `EXECUTE` may be a subquery.
+    let mut bound = Box::new(query.clone());
+    parameters::bind(&mut bound, parameters)?;
+    let (users, statement) = (catalog.users()?, as_statement(bound));
+    let (named, _) = resolve_table_references(&statement, true).map_err(to_error)?;
+    let named = named.iter().filter(|it| it.schema().is_none_or(|schema| schema == SCHEMA));
+    for name in named.map(|it| it.table()).filter(|name| !users.may_read(reader, name)) {
+        if catalog.grantable()?.iter().any(|relation| relation == name) {
+            let message = format!("permission denied for table {name}");
+            let hint = format!("An administrator can GRANT SELECT ON {name} TO {}.", reader.name);
+            return Err(Error::new(SqlState::INSUFFICIENT_PRIVILEGE, message).with_hint(hint));
+        } else if !is_built_in(name) {
+            let message = format!("relation \"{name}\" does not exist");
+            return Err(Error::new(SqlState::UNDEFINED_TABLE, message));
         }
     }
+    Ok(())
+}
+
+fn is_built_in(name: &str) -> bool {
+    GENERATORS.contains(&name) || name.starts_with("pg_")
+}
+
+/// Tells the system tables whose rows to show, and takes away the functions that read files.
+pub fn confine(mut state: SessionState, reader: &Identity) -> Result<SessionState> {
+    state.config_mut().set_extension(Arc::new(reader.clone()));
+    if !reader.admin {
+        let names = state.table_functions().keys().filter(|name| !is_built_in(name));
+        for name in names.cloned().collect::<Vec<_>>() {
+            state.deregister_udtf(&name).map_err(to_error)?;
+        }
+    }
+    Ok(state)
 }

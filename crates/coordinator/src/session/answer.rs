@@ -106,7 +106,6 @@ impl Answer {
 
     /// From now on the caller says which rows the client has, and the end comes only when that is
     /// all. `None` if nobody needs to know.
-    #[allow(dead_code, reason = "Flight SQL is its only caller")]
     pub async fn receipts(&mut self) -> Option<Receipts> {
         match &mut self.reader.lock().await.state {
             State::Open { source: Source::Cluster(running), .. } => Some(running.receipts()),

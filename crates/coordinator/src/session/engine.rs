@@ -34,7 +34,13 @@ pub struct Engine {
 }
 
 impl Engine {
-    pub fn new(tables: Tables, driver: Driver, storage: Storage, doors: Doors) -> Result<Self> {
+    pub fn new(
+        tables: Tables,
+        driver: Driver,
+        storage: Storage,
+        doors: Doors,
+        logins: Logins,
+    ) -> Result<Self> {
         tables.find_stored_files_with(Arc::new(storage.clone()));
         let peers = Arc::<Peers>::default();
         system::register(
@@ -48,7 +54,6 @@ impl Engine {
             .build_arc()
             .map_err(to_error)?;
         let (metrics, threads) = (Metrics::new(&driver), Threads::new()?);
-        let logins = Logins;
         Ok(Self { doors, logins, driver, storage, peers, metrics, tables, threads, local_runtime })
     }
 

@@ -132,7 +132,10 @@ impl Session {
             return Ok(None);
         }
         let application = self.variables.application_name();
-        Record::begin(&self.engine, application, &self.identity.name, text, lasting).await.map(Some)
+        let record =
+            Record::begin(&self.engine, application, &self.identity.name, text, lasting).await?;
+        self.latest_query.set(record.id);
+        Ok(Some(record))
     }
 
     pub(super) fn request(&self, statement: &Statement, parameters: Vec<Parameter>) -> Request {

@@ -21,7 +21,7 @@ use super::answer::Source;
 use super::parameters::{self, Parameter};
 use super::pg_catalog::{self, Viewer};
 use super::statement::{Place, Statement, as_statement};
-use super::{Engine, views};
+use super::{Engine, access, views};
 
 /// A query, with all that planning needs of its session.
 pub struct Request {
@@ -97,9 +97,11 @@ impl Request {
     /// Also finds the types of the parameters that have none.
     async fn pin_query(&mut self, mut query: Box<ast::Query>) -> Result<Pinned> {
         let tables = &self.engine.tables;
+        access::check_reads(tables.catalog(), &self.viewer.identity, &query, &self.parameters)?;
         views::expand(&mut query, &*tables.catalog().views()?)?;
         let named = pg_catalog::rewrite(&mut query);
-        let mut state = tables.state_for(&as_statement(query.clone())).await?;
+        let state = tables.state_for(&as_statement(query.clone())).await?;
+        let mut state = access::confine(state, &self.viewer.identity)?;
         pg_catalog::provide(&mut state, named, tables, &self.viewer).await?;
         if self.parameters.iter().any(|parameter| parameter.data_type.is_none()) {
             let plan = |query| dialect::plan(&state, as_statement(query));

@@ -22,7 +22,6 @@ use crate::driver::RunningQuery;
 /// How long an adopted query waits for its client.
 pub const TIME_TO_RETURN: Duration = Duration::from_secs(30);
 
-#[allow(dead_code, reason = "Flight SQL is its only caller")]
 impl Session {
     /// From now on its queries can be taken over, and its client must be able to follow them.
     pub fn make_resumable(&mut self) {

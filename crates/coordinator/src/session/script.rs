@@ -67,6 +67,22 @@ pub fn split(sql: &str) -> Result<Vec<Piece<'_>>> {
     Ok(pieces)
 }
 
+/// Writes each `?` as `$1`, `$2` and so on. Text that cannot be read is left for the parser.
+pub fn number_placeholders(sql: &str) -> String {
+    let tokens = sql.contains('?').then(|| pivotwell_dialect::tokenize(sql).ok()).flatten();
+    let is_mark = |token: &Token| matches!(token, Token::Placeholder(name) if name == "?");
+    let marks = tokens.iter().flatten().filter(|it| is_mark(&it.token));
+    let mut marks = marks.map(|it| it.span.start.column).zip(1..).peekable();
+    let mut numbered = String::with_capacity(sql.len());
+    for (character, column) in sql.chars().zip(1..) {
+        match marks.next_if(|(at, _)| *at == column) {
+            Some((_, number)) => numbered += &format!("${number}"),
+            None => numbered.push(character),
+        }
+    }
+    numbered
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -78,5 +94,10 @@ mod tests {
         assert_eq!(texts, ["SELECT 'é;\n'", "-- ;\nSELECT $$;$$ /* ; */"]);
         let part = pieces[1].part(1..2).unwrap();
         assert_eq!((part.text, part.offset), ("$$;$$", 12));
+    }
+
+    #[test]
+    fn only_a_bare_question_mark_is_a_placeholder() {
+        assert_eq!(number_placeholders("SELECT 'é?',\n?, ? -- ?"), "SELECT 'é?',\n$1, $2 -- ?");
     }
 }

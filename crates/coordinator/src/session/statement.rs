@@ -18,7 +18,7 @@ use super::prepared::Prepared;
 use super::script::{self, Piece};
 use super::upkeep::Upkeep;
 use super::views::CreateView;
-use super::{parameters, pg_catalog, utility};
+use super::{parameters, pg_catalog, users, utility};
 
 const SHOW_TABLES: &str = "SELECT table_schema, table_name FROM information_schema.tables
     WHERE table_schema IN ('public', 'system') ORDER BY table_schema, table_name";
@@ -48,6 +48,7 @@ pub(super) enum Command {
     Upkeep(Upkeep),
     Cancel(QueryId),
     Analyze(ast::Analyze),
+    Users(users::UserCommand),
     /// With no value, it resets.
     Set {
         name: String,
@@ -157,6 +158,11 @@ impl Statement {
                 command,
                 parameter_count: 0,
             });
+        }
+        if let Some(command) = users::parse(&piece.tokens)? {
+            // Its text may hold a password.
+            let (text, command) = (command.tag().into(), Command::Users(command));
+            return Ok(Self { text, offset: None, command, parameter_count: 0 });
         }
         let command = match utility::parse(&piece)? {
             Some(command) => command,

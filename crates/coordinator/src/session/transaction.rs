@@ -28,12 +28,7 @@ impl Session {
         Ok(Answer::of_text("SHOW", columns))
     }
 
-    pub(super) fn set(
-        &mut self,
-        name: &str,
-        value: Option<String>,
-        local: bool,
-    ) -> Result<&'static str> {
+    pub fn set(&mut self, name: &str, value: Option<String>, local: bool) -> Result<&'static str> {
         let tag = if value.is_some() { "SET" } else { "RESET" };
         let value = value.map_or_else(|| self.at_startup.show(name).map(|(_, value)| value), Ok)?;
         match (&mut self.transaction, local) {

@@ -16,6 +16,8 @@ pub const SERVER_VERSION: &str = concat!("16.0 (Pivotwell ", env!("CARGO_PKG_VER
 pub struct Variables {
     pub settings: Settings,
     pub statement_timeout: Option<Duration>,
+    /// As of the login.
+    admin: bool,
     remembered: BTreeMap<&'static str, String>,
 }
 
@@ -121,6 +123,12 @@ const VARIABLES: &[Variable] = &[
         |all, text| duration(text).map(|to| all.statement_timeout = (!to.is_zero()).then_some(to)),
         |all| all.statement_timeout.map_or("0".into(), show_duration),
     ),
+    typed(
+        "is_superuser",
+        "only the value that it has",
+        |all, text| (switch(text)? == all.admin).then_some(()),
+        |all| show_switch(all.admin),
+    ),
     remembered("application_name", ""),
     remembered("client_min_messages", "notice"),
     remembered("default_transaction_isolation", "read committed"),
@@ -140,7 +148,6 @@ const VARIABLES: &[Variable] = &[
     fixed("default_tablespace", "", &[]),
     fixed("integer_datetimes", "on", &[]),
     fixed("IntervalStyle", "postgres", &[]),
-    fixed("is_superuser", "on", &[]),
     fixed("max_identifier_length", "63", &[]),
     fixed("max_index_keys", "32", &[]),
     fixed("server_encoding", "UTF8", &[]),
@@ -167,8 +174,8 @@ const REPORTED: [&str; 10] = [
 impl Variables {
     /// A driver that sends its own time zone or date style learns ours from the report, and can
     /// still connect.
-    pub fn at_startup(settings: Vec<(String, String)>) -> Result<Self> {
-        let mut variables = Self::default();
+    pub fn at_startup(admin: bool, settings: Vec<(String, String)>) -> Result<Self> {
+        let mut variables = Self { admin, ..Self::default() };
         for (name, value) in settings {
             if !matches!(find(&name)?.kind, Kind::Fixed { .. }) {
                 variables.set(&name, &value)?;

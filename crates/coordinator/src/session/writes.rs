@@ -68,6 +68,7 @@ impl Session {
         let (engine, user) = (self.engine.clone(), self.identity.name.clone());
         let application = self.variables.application_name();
         let record = Record::begin(&engine, application, &user, &statement.text, false).await?;
+        self.latest_query.set(record.id);
         let (settings, interrupt) = (self.variables.settings.clone(), self.interrupt.clone());
         Ok(Writer { engine, record, user, settings, interrupt })
     }

@@ -64,6 +64,11 @@ impl Description {
         serde_json::from_str(&text).with_context(|| format!("{} is damaged", path.display()))
     }
 
+    /// Of every coordinator.
+    pub fn flight_addresses(&self) -> Vec<String> {
+        self.nodes.iter().filter_map(|node| Some(node.doors.as_ref()?.flight.clone())).collect()
+    }
+
     pub(super) fn publish(&self, dir: &Path) -> Result<()> {
         let (draft, path) = (dir.join(".cluster.json.new"), dir.join(FILE_NAME));
         std::fs::write(&draft, serde_json::to_string_pretty(self)? + "\n")
@@ -122,10 +127,10 @@ fn coordinator(flags: &Flags, dir: &Path, number: usize, ports: &mut Ports) -> R
     let for_workers = ports.reserve(0).context("no port is free")?;
     let own = [
         ("--name", name(Role::Coordinator, number)),
-        ("--sql", sql.clone()),
-        ("--flight", flight.clone()),
+        ("--sql", for_clients(flags, &sql)),
+        ("--flight", for_clients(flags, &flight)),
         ("--listen", for_workers.to_string()),
-        ("--http", http.clone()),
+        ("--http", for_clients(flags, &http)),
         ("--catalog", flags.catalog.clone().map_or_else(|| text(&dir.join("catalog.db")), Ok)?),
     ];
     let node = node(flags, dir, Role::Coordinator, number, for_workers, &own)?;
@@ -145,6 +150,7 @@ fn node(
     std::fs::create_dir_all(&dir).with_context(|| format!("could not make {}", dir.display()))?;
     let mut all_flags = own_flags.to_vec();
     if role == Role::Coordinator {
+        all_flags.extend(flags.doors.spelled_out()?);
         all_flags.extend(flags.operations.spelled_out());
     }
     all_flags.push(("--dir", text(&dir)?));
@@ -159,6 +165,10 @@ fn node(
     let mut command = vec![text(&std::env::current_exe()?)?, role.to_string()];
     command.extend(all_flags.into_iter().flat_map(|(flag, value)| [flag.to_owned(), value]));
     Ok(Node { name, role, pid: 0, address: address.to_string(), dir, command, doors: None })
+}
+
+fn for_clients(flags: &Flags, address: &str) -> String {
+    if flags.public { address.replace("127.0.0.1", "0.0.0.0") } else { address.into() }
 }
 
 fn name(role: Role, number: usize) -> String {

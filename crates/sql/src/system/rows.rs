@@ -7,7 +7,7 @@ use arrow::array::{
     TimestampMicrosecondArray,
 };
 use chrono::{DateTime, Utc};
-use pivotwell_catalog::{AdaptationRecord, Coordinator, Health, QueryRecord, Table};
+use pivotwell_catalog::{AdaptationRecord, Coordinator, Health, QueryRecord, Table, User};
 use pivotwell_protocol::{Error, Result};
 
 use super::{Live, WorkerRow};
@@ -84,6 +84,22 @@ pub fn workers(rows: &[WorkerRow]) -> Result<RecordBatch> {
         .finish()
 }
 
+pub fn users(rows: &[&User]) -> Result<RecordBatch> {
+    Columns::of(rows)
+        .text("name", |it| Some(&it.name))
+        .flag("is_admin", |it| it.admin)
+        .flag("reads_all_tables", |it| it.reads_all)
+        .flag("has_password", |it| it.verifier.is_some())
+        .finish()
+}
+
+pub fn grants(rows: &[(&str, &str)]) -> Result<RecordBatch> {
+    Columns::of(rows)
+        .text("table_name", |it| Some(it.0))
+        .text("user_name", |it| Some(it.1))
+        .finish()
+}
+
 /// Each table comes with the counts of its files.
 pub fn tables(rows: &[(Arc<Table>, Option<FileCounts>)]) -> Result<RecordBatch> {
     Columns::of(rows)
@@ -134,6 +150,11 @@ impl<'a, Row> Columns<'a, Row> {
 
     fn text<T: AsRef<str>>(self, name: &'static str, get: impl Fn(&'a Row) -> Option<T>) -> Self {
         let values: StringViewArray = self.rows.iter().map(get).collect();
+        self.with(name, Arc::new(values))
+    }
+
+    fn flag(self, name: &'static str, get: impl Fn(&Row) -> bool) -> Self {
+        let values: BooleanArray = self.rows.iter().map(get).collect();
         self.with(name, Arc::new(values))
     }
 

@@ -28,7 +28,10 @@ impl Site {
     pub fn new() -> Self {
         let root = tempfile::tempdir().unwrap();
         let catalog = Catalog::open(root.path().join("catalog.db")).unwrap();
-        let tables = Tables::new(catalog, session_state(), &[root.path().join("data")]).unwrap();
+        let mut base = session_state();
+        let tester = pivotwell_protocol::Identity::trusted("tester");
+        base.config_mut().set_extension(std::sync::Arc::new(tester));
+        let tables = Tables::new(catalog, base, &[root.path().join("data")]).unwrap();
         Self { tables, root }
     }
 

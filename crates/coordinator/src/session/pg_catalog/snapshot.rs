@@ -66,6 +66,10 @@ impl Snapshot {
         let roles = BTreeMap::from([(OWNER, (CATALOG.to_owned(), true))]);
         let mut snapshot = Self { viewer: viewer.clone(), relations: BTreeMap::new(), roles };
         snapshot.add_role(&viewer.identity.name, viewer.identity.admin);
+        let users = tables.catalog().users()?;
+        for user in users.all().filter(|user| viewer.identity.may_see(&user.name)) {
+            snapshot.add_role(&user.name, user.admin);
+        }
         for (name, schema) in tables::layouts()? {
             snapshot.add(NAMESPACES[0], name, schema.clone());
         }
@@ -85,6 +89,9 @@ impl Snapshot {
             let owner = snapshot.add_role(&view.owner, true);
             let added = snapshot.add(NAMESPACES[1], &view.name, view.schema.clone());
             (added.owner, added.definition) = (owner, Some(view.definition.clone()));
+        }
+        for relation in snapshot.relations.values_mut().filter(|it| it.namespace == NAMESPACES[1]) {
+            relation.is_readable = users.may_read(&viewer.identity, &relation.name);
         }
         Ok(snapshot)
     }

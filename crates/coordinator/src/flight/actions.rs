@@ -1,0 +1,107 @@
+//! `DoAction`: the calls that have one small reply.
+
+use std::sync::Arc;
+
+use arrow_flight::sql::{
+    ActionBeginTransactionResult, ActionCancelQueryRequest, ActionCancelQueryResult,
+    ActionCreatePreparedStatementRequest, ActionEndTransactionRequest, Any, EndTransaction,
+    ProstMessageExt,
+};
+use arrow_flight::{
+    Action, CancelFlightInfoRequest, CancelFlightInfoResult, CancelStatus, FlightInfo,
+};
+use bytes::Bytes;
+use pivotwell_protocol::{Error, Result};
+use prost::Message;
+
+use super::contract::{INTERRUPT, PROGRESS, Position, malformed};
+use super::guest::Guest;
+use super::options;
+use super::prepared::Prepared;
+use super::service::{Service, unsupported};
+
+pub const ACTIONS: [(&str, &str); 11] = [
+    ("CreatePreparedStatement", "Prepares a statement. Its parameters are $1, $2, or ?."),
+    ("ClosePreparedStatement", "Has nothing to free."),
+    ("BeginTransaction", "Runs BEGIN."),
+    ("EndTransaction", "Runs COMMIT or ROLLBACK."),
+    ("CancelFlightInfo", "Cancels a query."),
+    ("CancelQuery", "Cancels a query, for older clients."),
+    ("SetSessionOptions", "Sets or resets variables."),
+    ("GetSessionOptions", "Lists the variables."),
+    ("CloseSession", "Runs DISCARD ALL."),
+    (INTERRUPT, "Cancels this connection's latest statement."),
+    (PROGRESS, "Tells how far this connection's latest statement is, and its pivots."),
+];
+
+impl Service {
+    pub(super) async fn act(&self, Action { r#type, body }: Action) -> Result<Option<Vec<u8>>> {
+        let guest = &self.guest;
+        Ok(Some(match &*r#type {
+            "CreatePreparedStatement" => {
+                let request: ActionCreatePreparedStatementRequest = unpack(body)?;
+                pack(&Prepared::new(&request.query).created(guest).await?)
+            }
+            "ClosePreparedStatement" => return Ok(None),
+            "BeginTransaction" => {
+                run(guest, "BEGIN").await?;
+                pack(&ActionBeginTransactionResult { transaction_id: "this session's".into() })
+            }
+            "EndTransaction" => {
+                let request: ActionEndTransactionRequest = unpack(body)?;
+                let commit = request.action() == EndTransaction::Commit;
+                return run(guest, if commit { "COMMIT" } else { "ROLLBACK" }).await.map(|()| None);
+            }
+            "CancelFlightInfo" => {
+                let request = CancelFlightInfoRequest::decode(body).map_err(malformed)?;
+                let status = self.cancel(&request.info.unwrap_or_default()).await?;
+                CancelFlightInfoResult::new(status).encode_to_vec()
+            }
+            "CancelQuery" => {
+                let request: ActionCancelQueryRequest = unpack(body)?;
+                let info = FlightInfo::decode(request.info).map_err(malformed)?;
+                // The two actions number their outcomes alike.
+                pack(&ActionCancelQueryResult { result: self.cancel(&info).await? as i32 })
+            }
+            "SetSessionOptions" => {
+                let given = Message::decode(body).map_err(malformed)?;
+                guest.with_session(|session| options::set(session, given)).await.encode_to_vec()
+            }
+            "GetSessionOptions" => guest.with_session(options::get).await.encode_to_vec(),
+            "CloseSession" => {
+                run(guest, "ROLLBACK; DISCARD ALL").await?;
+                options::closed().encode_to_vec()
+            }
+            INTERRUPT => {
+                guest.interrupt();
+                return Ok(None);
+            }
+            PROGRESS => serde_json::to_vec(&guest.progress().await?).map_err(Error::internal)?,
+            other => return Err(unsupported(&format!("the action \"{other}\""))),
+        }))
+    }
+
+    async fn cancel(&self, info: &FlightInfo) -> Result<CancelStatus> {
+        let position = Position::of_ticket(&info.app_metadata)?;
+        Ok(match self.server.results.find(&self.guest.identity, position.result) {
+            Some(delivery) => {
+                delivery.interrupt.cancel();
+                CancelStatus::Cancelled
+            }
+            None => CancelStatus::NotCancellable,
+        })
+    }
+}
+
+async fn run(guest: &Arc<Guest>, sql: &str) -> Result<()> {
+    guest.update(sql.into(), Vec::new()).await.map(drop)
+}
+
+fn unpack<M: ProstMessageExt>(body: Bytes) -> Result<M> {
+    let message = Any::decode(body).map_err(malformed)?.unpack().map_err(malformed)?;
+    message.ok_or_else(|| malformed(format!("the action takes {}", M::type_url())))
+}
+
+fn pack(message: &impl ProstMessageExt) -> Vec<u8> {
+    message.as_any().encode_to_vec()
+}

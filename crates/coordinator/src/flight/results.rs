@@ -1,0 +1,201 @@
+//! The answers that wait for a reader or have one, by their tickets.
+//!
+//! An answer has at most one reader, and a new one displaces the last. One that has none for too
+//! long is cancelled. A stream ends without an error only after the answer's last row.
+
+mod reading;
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use arrow::datatypes::SchemaRef;
+use arrow_flight::FlightData;
+use futures::stream::BoxStream;
+use futures::{StreamExt, stream};
+use parking_lot::Mutex;
+use pivotwell_protocol::{Error, Identity, Result, SqlState};
+use tokio::sync::{mpsc, watch};
+use tokio_util::sync::CancellationToken;
+use tokio_util::task::TaskTracker;
+
+use super::contract::ResultId;
+use super::pages::{Page, client_schema, paginate};
+use crate::driver::Receipts;
+use crate::session::{Answer, Interrupt};
+use reading::Backlog;
+pub use reading::Confirmations;
+
+/// How long a new ticket may go unused.
+const TIME_TO_CLAIM: Duration = Duration::from_secs(60);
+/// How long a client has to come back after its connection broke.
+const TIME_TO_RETURN: Duration = Duration::from_secs(10);
+/// How long the history gets to take the news of a shutdown.
+const FAREWELL_TIMEOUT: Duration = Duration::from_secs(1);
+
+#[derive(Clone)]
+pub struct Results {
+    open: Arc<Mutex<HashMap<ResultId, Arc<Delivery>>>>,
+    pumps: TaskTracker,
+    shutdown: CancellationToken,
+}
+
+/// One answer on its way to its client.
+pub struct Delivery {
+    pub id: ResultId,
+    pub schema: SchemaRef,
+    pub interrupt: Interrupt,
+    /// Cancelled once there is something to read: a page, the end or an error.
+    pub begun: CancellationToken,
+    owner: String,
+    /// Whoever has it now, a reader or the timer, lets go when this is cancelled.
+    turn: Mutex<CancellationToken>,
+    backlog: tokio::sync::Mutex<Backlog>,
+    confirmed: watch::Sender<u64>,
+    /// The workers keep the rows until they are confirmed here, for another coordinator.
+    receipts: Option<Receipts>,
+}
+
+/// What follows: a page, or with `None` the end.
+type Next = Result<Option<Page>>;
+
+impl Results {
+    pub fn new(shutdown: CancellationToken) -> Self {
+        Self { open: Arc::default(), pumps: TaskTracker::new(), shutdown }
+    }
+
+    /// `answer` begins after the first `rows` rows of its query's.
+    pub async fn add(
+        &self,
+        owner: &Identity,
+        mut answer: Answer,
+        interrupt: Interrupt,
+        rows: u64,
+        left: &CancellationToken,
+    ) -> Arc<Delivery> {
+        let (pages, coming) = mpsc::channel(2);
+        let delivery = Arc::new(Delivery {
+            id: answer.query().map_or_else(|| ResultId::Local(rand::random()), ResultId::Query),
+            schema: client_schema(answer.schema()),
+            interrupt,
+            begun: CancellationToken::new(),
+            owner: owner.name.clone(),
+            turn: Mutex::default(),
+            backlog: Backlog::new(coming, rows).into(),
+            confirmed: watch::Sender::new(rows),
+            receipts: answer.receipts().await,
+        });
+        self.pumps.spawn(delivery.pump(answer, pages, self.shutdown.clone()));
+        self.open.lock().insert(delivery.id, delivery.clone());
+        self.renew(&delivery, left);
+        delivery
+    }
+
+    /// Not even an administrator reads another's rows, which their owner would then miss.
+    pub fn find(&self, reader: &Identity, id: ResultId) -> Option<Arc<Delivery>> {
+        self.open.lock().get(&id).filter(|it| it.owner == reader.name).cloned()
+    }
+
+    /// Waits for a reader. `left` is cancelled when the connection that has the ticket closes.
+    pub fn renew(&self, delivery: &Arc<Delivery>, left: &CancellationToken) {
+        let left = left.clone();
+        let patience = async move {
+            let _ = tokio::time::timeout(TIME_TO_CLAIM - TIME_TO_RETURN, left.cancelled()).await;
+            tokio::time::sleep(TIME_TO_RETURN).await;
+        };
+        tokio::spawn(self.clone().expire(delivery.clone(), delivery.take_turn(), patience));
+    }
+
+    /// The answer's messages, after its first `rows` rows. Without `confirmations`, a row counts
+    /// as delivered when it is sent, and a reader that goes away cancels the query.
+    pub fn read(
+        &self,
+        delivery: Arc<Delivery>,
+        rows: u64,
+        confirmations: Option<Confirmations>,
+    ) -> BoxStream<'static, Result<FlightData>> {
+        let (results, turn) = (self.clone(), delivery.take_turn());
+        let (out, mut messages) = mpsc::channel(1);
+        let (verdict, outcome) = tokio::sync::oneshot::channel();
+        tokio::spawn(async move {
+            let may_return = confirmations.is_some();
+            let reading = turn.run_until_cancelled(delivery.read(rows, confirmations, out));
+            let Some(ending) = reading.await else { return };
+            let failed = matches!(ending, Some(Err(_)));
+            ending.map(|ending| verdict.send(ending));
+            let patience = if may_return && !failed { TIME_TO_RETURN } else { Duration::ZERO };
+            results.expire(delivery, turn, tokio::time::sleep(patience)).await;
+        });
+        let displaced = || Error::new(SqlState::OBJECT_IN_USE, "the answer has another reader now");
+        let end = stream::once(outcome)
+            .filter_map(move |end| async move { end.unwrap_or_else(|_| Err(displaced())).err() });
+        stream::poll_fn(move |cx| messages.poll_recv(cx)).map(Ok).chain(end.map(Err)).boxed()
+    }
+
+    /// After the shutdown, waits for the queries to end.
+    pub async fn ended(&self) {
+        self.pumps.close();
+        let _ = tokio::time::timeout(FAREWELL_TIMEOUT, self.pumps.wait()).await;
+    }
+
+    async fn expire(self, delivery: Arc<Delivery>, turn: CancellationToken, patience: impl Future) {
+        if turn.run_until_cancelled(patience).await.is_some() {
+            let mut open = self.open.lock();
+            if open.get(&delivery.id).is_some_and(|it| Arc::ptr_eq(it, &delivery)) {
+                open.remove(&delivery.id);
+            }
+            delivery.interrupt.close(unread());
+        }
+    }
+}
+
+impl Delivery {
+    fn take_turn(&self) -> CancellationToken {
+        let turn = CancellationToken::new();
+        std::mem::replace(&mut *self.turn.lock(), turn.clone()).cancel();
+        turn
+    }
+
+    /// Moves the answer's rows into `pages`. It holds no reference to the delivery, and notices an
+    /// interrupt also while nobody takes them.
+    fn pump(
+        &self,
+        mut answer: Answer,
+        pages: mpsc::Sender<Next>,
+        shutdown: CancellationToken,
+    ) -> impl Future<Output = ()> + use<> {
+        let (schema, interrupt) = (self.schema.clone(), self.interrupt.clone());
+        let begun = self.begun.clone();
+        async move {
+            let moving = async {
+                while let Some(batch) = answer.next(u64::MAX).await? {
+                    begun.cancel();
+                    for page in paginate(&batch, &schema)? {
+                        let room = async { Ok(pages.reserve().await) };
+                        interrupt.guard(room).await?.map_err(|_| unread())?.send(Ok(Some(page)));
+                    }
+                }
+                Ok(())
+            };
+            let stopping = async {
+                shutdown.cancelled().await;
+                let message = "the coordinator is shutting down";
+                interrupt.close(Error::new(SqlState::ADMIN_SHUTDOWN, message));
+                std::future::pending().await
+            };
+            let ending: Result<()> = tokio::select! {
+                ending = moving => ending,
+                ending = stopping => ending,
+            };
+            if let Err(error) = &ending {
+                answer.fail(error).await;
+            }
+            begun.cancel();
+            let _ = pages.send(ending.map(|()| None)).await;
+        }
+    }
+}
+
+fn unread() -> Error {
+    Error::new(SqlState::QUERY_CANCELED, "canceling statement because nobody reads its answer")
+}

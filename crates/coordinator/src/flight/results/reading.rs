@@ -1,0 +1,179 @@
+//! One reader's turn at an answer.
+//!
+//! A page is kept from when it is made until its rows are confirmed, so a reader may begin at any
+//! row in between, and at no other. A turn may be dropped at any moment without losing a page.
+
+use std::collections::VecDeque;
+use std::future::pending;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+
+use arrow::array::RecordBatch;
+use arrow_flight::FlightData;
+use futures::StreamExt;
+use futures::stream::BoxStream;
+use pivotwell_protocol::{Error, Result, Rows, SqlState};
+use tokio::sync::mpsc;
+
+use super::{Delivery, Next};
+use crate::flight::contract::malformed;
+use crate::flight::pages::{Page, message, schema_message};
+
+/// No more is sent while this much is unconfirmed.
+const WINDOW_BYTES: usize = 8 << 20;
+
+/// How many rows of the answer the client has, each time that it says. It ends if the client goes.
+pub type Confirmations = BoxStream<'static, Result<u64>>;
+
+pub struct Backlog {
+    coming: mpsc::Receiver<Next>,
+    kept: VecDeque<Page>,
+    /// How many of the answer's rows come before the kept pages.
+    forgotten: u64,
+    ending: Option<Result<()>>,
+}
+
+impl Backlog {
+    pub fn new(coming: mpsc::Receiver<Next>, forgotten: u64) -> Self {
+        Self { coming, kept: VecDeque::new(), forgotten, ending: None }
+    }
+
+    fn made(&self) -> u64 {
+        self.forgotten + self.kept.iter().map(rows).sum::<u64>()
+    }
+
+    fn forget(&mut self, confirmed: u64) {
+        while let Some(page) = self.kept.pop_front_if(|it| self.forgotten + rows(it) <= confirmed) {
+            self.forgotten += rows(&page);
+        }
+    }
+
+    /// The rest of the page that the row after `sent` is in.
+    fn after(&self, sent: u64) -> Option<RecordBatch> {
+        let mut skip = sent.checked_sub(self.forgotten)?;
+        for page in &self.kept {
+            match skip.checked_sub(rows(page)) {
+                Some(rest) => skip = rest,
+                None => return Some(page.batch.slice(skip as usize, (rows(page) - skip) as usize)),
+            }
+        }
+        None
+    }
+
+    fn is_full(&self) -> bool {
+        self.kept.iter().map(|page| page.bytes).sum::<usize>() >= WINDOW_BYTES
+    }
+
+    async fn receive(&mut self) {
+        let lost = || Err(Error::internal("the rest of an answer went missing"));
+        match self.coming.recv().await.unwrap_or_else(lost) {
+            Ok(Some(page)) => self.kept.push_back(page),
+            ending => self.ending = Some(ending.map(drop)),
+        }
+    }
+}
+
+fn rows(page: &Page) -> u64 {
+    page.batch.num_rows() as u64
+}
+
+impl Delivery {
+    /// How the answer ended, or `None` if the reader went first.
+    pub(super) async fn read(
+        &self,
+        from: u64,
+        confirmations: Option<Confirmations>,
+        out: mpsc::Sender<FlightData>,
+    ) -> Option<Result<()>> {
+        let (sent, is_trusting) = (AtomicU64::new(from), confirmations.is_none());
+        let listening = async {
+            let Some(mut confirmations) = confirmations else { return pending().await };
+            loop {
+                match confirmations.next().await? {
+                    Ok(rows) if rows <= sent.load(Relaxed) => self.confirm(rows),
+                    Ok(_) => return Some(Err(malformed("it confirms rows that were not sent"))),
+                    Err(error) => return Some(Err(error)),
+                }
+            }
+        };
+        tokio::select! {
+            () = out.closed() => None,
+            ending = listening => ending,
+            ending = self.send(&sent, is_trusting, &out) => Some(ending),
+        }
+    }
+
+    fn confirm(&self, rows: u64) {
+        self.confirmed.send_modify(|confirmed| *confirmed = rows.max(*confirmed));
+        self.receipts.iter().for_each(|receipts| receipts.confirm(Rows(rows)));
+    }
+
+    async fn send(
+        &self,
+        sent: &AtomicU64,
+        is_trusting: bool,
+        out: &mpsc::Sender<FlightData>,
+    ) -> Result<()> {
+        let (backlog, mut at) = (&mut *self.backlog.lock().await, sent.load(Relaxed));
+        if at > backlog.made() {
+            // Only another coordinator can have sent those rows.
+            return Err(Error::taken_over());
+        } else if at < backlog.forgotten {
+            let message = format!("the answer cannot be read on from row {at}");
+            return Err(Error::new(SqlState::NOT_IN_PREREQUISITE_STATE, message)
+                .with_detail(format!("{} of its rows have been delivered.", backlog.forgotten))
+                .with_hint("Run the query again."));
+        }
+        self.confirm(at);
+        let mut confirmed = self.confirmed.subscribe();
+        let mut next = Some(schema_message(&self.schema));
+        loop {
+            if let Some(message) = next.take()
+                && out.send(message).await.is_err()
+            {
+                return pending().await;
+            }
+            backlog.forget(at.min(*confirmed.borrow_and_update()));
+            if let Some(batch) = backlog.after(at) {
+                next = Some(message(&batch)?);
+                at += batch.num_rows() as u64;
+                sent.store(at, Relaxed);
+                if is_trusting {
+                    self.confirm(at);
+                }
+                continue;
+            }
+            match &backlog.ending {
+                Some(ending) if ending.is_err() || backlog.kept.is_empty() => {
+                    return ending.clone();
+                }
+                None if !backlog.is_full() => backlog.receive().await,
+                _ => drop(confirmed.changed().await),
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use arrow::array::{ArrayRef, AsArray, UInt64Array};
+    use arrow::datatypes::UInt64Type;
+
+    use super::*;
+
+    #[test]
+    fn a_half_confirmed_page_goes_on_at_its_next_row() {
+        let mut backlog = Backlog::new(mpsc::channel(1).1, 100);
+        for numbers in [100..110, 110..120] {
+            let column = Arc::new(UInt64Array::from_iter_values(numbers)) as ArrayRef;
+            let batch = RecordBatch::try_from_iter([("n", column)]).unwrap();
+            backlog.kept.push_back(Page { batch, bytes: 80 });
+        }
+        backlog.forget(117);
+        let rest = backlog.after(117).unwrap();
+        assert_eq!(rest.column(0).as_primitive::<UInt64Type>().values(), &[117, 118, 119]);
+        assert!(backlog.after(109).is_none() && backlog.after(120).is_none());
+    }
+}

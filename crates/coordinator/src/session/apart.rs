@@ -1,0 +1,85 @@
+//! For protocols whose clients read several answers at once, and watch a statement from outside.
+
+use std::sync::Arc;
+
+use arrow::datatypes::SchemaRef;
+use datafusion::logical_expr::TableType;
+use parking_lot::Mutex;
+use pivotwell_dialect::{CATALOG, to_error};
+use pivotwell_protocol::{Adaptation, Error, QueryId, Result};
+
+use super::{Engine, Interrupt, Session};
+
+/// The last query that a statement has sent to the cluster. Clones share it.
+#[derive(Clone, Default)]
+pub struct LatestQuery(Arc<Mutex<Option<QueryId>>>);
+
+/// A table or a view.
+pub struct Relation {
+    pub schema: String,
+    pub name: String,
+    pub is_view: bool,
+    pub columns: SchemaRef,
+}
+
+impl LatestQuery {
+    pub fn get(&self) -> Option<QueryId> {
+        *self.0.lock()
+    }
+
+    pub fn set(&self, query: QueryId) {
+        *self.0.lock() = Some(query);
+    }
+}
+
+impl Session {
+    /// Begins a statement whose cancellation and timeout touch no other.
+    pub fn begin_apart(&mut self) -> (Interrupt, LatestQuery) {
+        (self.interrupt, self.latest_query) = Default::default();
+        self.begin_statement();
+        (self.interrupt.clone(), self.latest_query.clone())
+    }
+
+    pub fn all_variables(&self) -> impl Iterator<Item = (&'static str, String)> {
+        self.variables.all()
+    }
+
+    /// Those that differ from what the session began with.
+    pub fn changed_variables(&self) -> Vec<(String, String)> {
+        let pairs = self.variables.all().zip(self.at_startup.all());
+        let changed = pairs.filter(|(now, before)| now != before);
+        changed.map(|((name, value), _)| (name.into(), value)).collect()
+    }
+}
+
+impl Engine {
+    /// A query's entries in the adaptation log, as they occurred.
+    pub async fn pivots(&self, query: QueryId) -> Result<Vec<Adaptation>> {
+        let catalog = self.tables.catalog().clone();
+        let reading = async move { catalog.adaptations(query.0..query.0 + 1, 1) };
+        Ok(self.threads.run(reading).await?.into_iter().map(|it| it.adaptation).collect())
+    }
+
+    pub async fn relations(&self) -> Result<Vec<Relation>> {
+        let tables = self.tables.clone();
+        let listing = async move {
+            tables.catalog().refresh()?;
+            let database = tables.catalog_list().catalog(CATALOG);
+            let database = database.ok_or_else(|| Error::internal("there is no database"))?;
+            let mut relations = Vec::new();
+            for schema in database.schema_names() {
+                let Some(provider) = database.schema(&schema) else { continue };
+                for name in provider.table_names() {
+                    let Some(table) = provider.table(&name).await.map_err(to_error)? else {
+                        continue;
+                    };
+                    let (is_view, columns) =
+                        (table.table_type() == TableType::View, table.schema());
+                    relations.push(Relation { schema: schema.clone(), name, is_view, columns });
+                }
+            }
+            Ok(relations)
+        };
+        self.threads.run(listing).await
+    }
+}
