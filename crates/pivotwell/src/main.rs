@@ -98,6 +98,9 @@ fn block_on(
 
 /// Says on stderr what happened and what to do about it.
 fn report(error: &anyhow::Error) {
+    if let Some(complaint) = error.downcast_ref::<shell::Complaint>() {
+        return eprintln!("{complaint}");
+    }
     let from_server = error.downcast_ref().and_then(tokio_postgres::Error::as_db_error);
     let (detail, hint) = if let Some(error) = from_server {
         eprintln!("ERROR {}: {}", error.code().code(), error.message());

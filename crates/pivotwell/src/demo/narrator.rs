@@ -5,15 +5,15 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use comfy_table::ContentArrangement;
-use tokio_postgres::SimpleQueryMessage;
+use tokio_postgres::{Client, NoTls, SimpleQueryMessage};
 
-use crate::shell::{Connection, table};
+use crate::shell::table;
 
 const PAGE_WIDTH: u16 = 100;
 const BOLD: &str = "1";
 const CYAN: &str = "36";
 
-pub struct Analyst(Connection);
+pub struct Analyst(Client);
 
 pub struct Answer {
     names: Vec<String>,
@@ -23,12 +23,15 @@ pub struct Answer {
 
 impl Analyst {
     pub async fn connect(server: &str) -> Result<Self> {
-        Connection::open(&[server.to_owned()], "demo").await.map(Self)
+        let url = format!("postgresql://demo@{server}/pivotwell");
+        let (client, socket) = tokio_postgres::connect(&url, NoTls).await?;
+        tokio::spawn(socket);
+        Ok(Self(client))
     }
 
     pub async fn ask(&self, sql: &str) -> Result<Answer> {
         let started = Instant::now();
-        let messages = self.0.client.simple_query(sql).await?;
+        let messages = self.0.simple_query(sql).await?;
         let mut answer = Answer { names: Vec::new(), rows: Vec::new(), took: started.elapsed() };
         for message in messages {
             match message {

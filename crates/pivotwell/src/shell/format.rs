@@ -1,11 +1,17 @@
 //! The three forms of an answer. Each takes constant memory, and a table's count of rows and JSON's
 //! closing bracket are written only once the whole answer has arrived.
+//!
+//! A value is spelled as a PostgreSQL client would be sent it.
 
-use std::io::{Result, Write};
+use std::io::Write;
 
+use anyhow::Result;
 use clap::ValueEnum;
-use comfy_table::{Cell, CellAlignment, Table, presets};
-use tokio_postgres::types::Type;
+use datafusion::arrow::array::RecordBatch;
+use datafusion::arrow::datatypes::{DataType, SchemaRef};
+use pivotwell_coordinator::TextColumn;
+
+use super::table::{Row, fitted, is_number, table};
 
 /// A longer answer is drawn as several tables.
 const ROWS_A_TABLE: usize = 10_000;
@@ -23,48 +29,81 @@ pub enum Format {
 /// Writes one statement's answer.
 pub struct Printer<W> {
     format: Format,
+    /// Of the terminal, if `out` is one.
+    width: Option<u16>,
     out: W,
     /// `None` for a statement that returns no rows.
-    names: Option<Vec<String>>,
-    types: Vec<Type>,
+    columns: Option<SchemaRef>,
     rows: u64,
-    undrawn: Vec<Vec<Option<String>>>,
+    undrawn: Vec<Row>,
+}
+
+/// A batch, read one value at a time.
+pub struct Cells {
+    columns: Vec<TextColumn>,
+    text: Vec<u8>,
+}
+
+impl Cells {
+    pub fn new(batch: &RecordBatch) -> Result<Self> {
+        let columns = batch.columns().iter().map(TextColumn::new).collect::<Result<_, _>>()?;
+        Ok(Self { columns, text: Vec::new() })
+    }
+
+    pub fn row(&mut self, row: usize) -> Row {
+        (0..self.columns.len()).map(|column| self.get(row, column).map(Into::into)).collect()
+    }
+
+    fn get(&mut self, row: usize, column: usize) -> Option<&str> {
+        self.text.clear();
+        let is_value = self.columns[column].write(row, &mut self.text);
+        is_value.then(|| str::from_utf8(&self.text).unwrap_or("\u{fffd}"))
+    }
 }
 
 impl<W: Write> Printer<W> {
-    pub fn new(format: Format, types: Vec<Type>, out: W) -> Self {
-        Self { format, out, names: None, types, rows: 0, undrawn: Vec::new() }
+    pub fn new(format: Format, width: Option<u16>, out: W) -> Self {
+        Self { format, width, out, columns: None, rows: 0, undrawn: Vec::new() }
     }
 
-    pub fn begin(&mut self, names: Vec<String>) -> Result<()> {
-        match self.format {
-            Format::Table => {}
-            Format::Csv => write_csv(&mut self.out, names.iter().map(|it| Some(it.as_str())))?,
-            Format::Json => self.out.write_all(b"[")?,
-        }
-        self.names = Some(names);
-        Ok(())
-    }
-
-    pub fn row(&mut self, values: &[Option<&str>]) -> Result<()> {
-        self.rows += 1;
-        match self.format {
-            Format::Csv => write_csv(&mut self.out, values.iter().copied()),
-            Format::Json => self.write_object(values),
-            Format::Table => {
-                self.undrawn.push(values.iter().map(|it| it.map(str::to_owned)).collect());
-                if self.undrawn.len() == ROWS_A_TABLE { self.draw() } else { Ok(()) }
+    pub fn write(&mut self, batch: &RecordBatch) -> Result<()> {
+        if self.columns.replace(batch.schema()).is_none() {
+            match self.format {
+                Format::Table => {}
+                Format::Json => self.out.write_all(b"[")?,
+                Format::Csv => {
+                    for (at, name) in self.names().iter().enumerate() {
+                        write_field(&mut self.out, at, Some(name))?;
+                    }
+                    self.out.write_all(b"\n")?;
+                }
             }
         }
-    }
-
-    pub fn flush(&mut self) -> Result<()> {
-        self.out.flush()
+        let mut cells = Cells::new(batch)?;
+        for row in 0..batch.num_rows() {
+            self.rows += 1;
+            match self.format {
+                Format::Csv => {
+                    for at in 0..batch.num_columns() {
+                        write_field(&mut self.out, at, cells.get(row, at))?;
+                    }
+                    self.out.write_all(b"\n")?;
+                }
+                Format::Json => self.write_object(batch.schema_ref(), &mut cells, row)?,
+                Format::Table => {
+                    self.undrawn.push(cells.row(row));
+                    if self.undrawn.len() == ROWS_A_TABLE {
+                        self.draw()?;
+                    }
+                }
+            }
+        }
+        Ok(self.out.flush()?)
     }
 
     /// The answer is whole.
     pub fn finish(mut self) -> Result<()> {
-        match (self.format, &self.names) {
+        match (self.format, &self.columns) {
             (Format::Table, None) => writeln!(self.out, "OK")?,
             (Format::Table, Some(_)) => {
                 if self.rows == 0 || !self.undrawn.is_empty() {
@@ -75,7 +114,7 @@ impl<W: Write> Printer<W> {
             (Format::Json, Some(_)) => self.out.write_all(b"\n]\n")?,
             (Format::Json | Format::Csv, _) => {}
         }
-        self.flush()
+        Ok(self.out.flush()?)
     }
 
     /// The rest of the answer will not come.
@@ -83,97 +122,81 @@ impl<W: Write> Printer<W> {
         if !self.undrawn.is_empty() {
             self.draw()?;
         }
-        if self.format == Format::Json && self.names.is_some() {
+        if self.format == Format::Json && self.columns.is_some() {
             writeln!(self.out)?;
         }
-        self.flush()
+        Ok(self.out.flush()?)
+    }
+
+    fn names(&self) -> Vec<String> {
+        self.columns.iter().flat_map(|it| it.fields()).map(|it| it.name().clone()).collect()
     }
 
     fn draw(&mut self) -> Result<()> {
-        let table = table(self.names.as_deref().unwrap_or_default(), &self.undrawn);
-        self.undrawn.clear();
-        writeln!(self.out, "{table}")
+        let (names, rows) = (self.names(), std::mem::take(&mut self.undrawn));
+        let drawn = match self.width {
+            Some(width) => fitted(&names, &rows, self.rows - rows.len() as u64, width),
+            None => table(&names, &rows).to_string(),
+        };
+        Ok(writeln!(self.out, "{drawn}")?)
     }
 
-    fn write_object(&mut self, values: &[Option<&str>]) -> Result<()> {
+    fn write_object(&mut self, columns: &SchemaRef, cells: &mut Cells, row: usize) -> Result<()> {
         let out = &mut self.out;
         out.write_all(if self.rows == 1 { b"\n{" } else { b",\n{" })?;
-        for (at, (name, value)) in self.names.iter().flatten().zip(values).enumerate() {
+        for (at, column) in columns.fields().iter().enumerate() {
             out.write_all(if at == 0 { b"" } else { b"," })?;
-            serde_json::to_writer(&mut *out, name)?;
+            serde_json::to_writer(&mut *out, column.name())?;
             out.write_all(b":")?;
-            match (self.types.get(at).unwrap_or(&Type::TEXT), value) {
-                (&Type::BOOL, Some(text)) => write!(out, "{}", text.starts_with('t'))?,
-                // The digits go out as they came, so that none is lost. NaN becomes a string.
-                (kind, Some(text)) if is_numeric(kind) && is_number(text) => write!(out, "{text}")?,
-                _ => serde_json::to_writer(&mut *out, value)?,
+            match (column.data_type(), cells.get(row, at)) {
+                (DataType::Boolean, Some(text)) => write!(out, "{}", text.starts_with('t'))?,
+                // The digits go out as they are, so that none is lost. NaN becomes a string.
+                (kind, Some(text)) if kind.is_numeric() && is_number(text) => {
+                    write!(out, "{text}")?
+                }
+                (_, value) => serde_json::to_writer(&mut *out, &value)?,
             }
         }
-        out.write_all(b"}")
+        Ok(out.write_all(b"}")?)
     }
-}
-
-/// Columns that hold only numbers are aligned to the right.
-pub fn table(names: &[String], rows: &[Vec<Option<String>>]) -> Table {
-    let mut table = Table::new();
-    table.load_style(presets::UTF8_FULL_CONDENSED).set_header(names);
-    for row in rows {
-        table.add_row(row.iter().map(|value| Cell::new(value.as_deref().unwrap_or("NULL"))));
-    }
-    for (at, column) in table.column_iter_mut().enumerate() {
-        if rows.iter().filter_map(|row| row.get(at)?.as_deref()).all(is_number) {
-            column.set_cell_alignment(CellAlignment::Right);
-        }
-    }
-    table
-}
-
-fn is_numeric(kind: &Type) -> bool {
-    [Type::INT2, Type::INT4, Type::INT8, Type::OID, Type::FLOAT4, Type::FLOAT8, Type::NUMERIC]
-        .contains(kind)
-}
-
-fn is_number(text: &str) -> bool {
-    text.parse::<serde_json::Number>().is_ok()
 }
 
 /// As PostgreSQL's `COPY` writes it, which unlike most writers tells NULL from an empty string.
-fn write_csv<'a>(
-    out: &mut impl Write,
-    values: impl Iterator<Item = Option<&'a str>>,
-) -> Result<()> {
-    for (at, value) in values.enumerate() {
-        out.write_all(if at == 0 { b"" } else { b"," })?;
-        match value {
-            Some(text) if text.is_empty() || text.contains([',', '"', '\n', '\r']) => {
-                write!(out, "\"{}\"", text.replace('"', "\"\""))?;
-            }
-            Some(text) => out.write_all(text.as_bytes())?,
-            None => {}
+fn write_field(out: &mut impl Write, at: usize, value: Option<&str>) -> std::io::Result<()> {
+    let is_special = |byte| matches!(byte, b',' | b'"' | b'\n' | b'\r');
+    out.write_all(if at == 0 { b"" } else { b"," })?;
+    match value {
+        Some(text) if text.is_empty() || text.bytes().any(is_special) => {
+            write!(out, "\"{}\"", text.replace('"', "\"\""))
         }
+        Some(text) => out.write_all(text.as_bytes()),
+        None => Ok(()),
     }
-    out.write_all(b"\n")
 }
 
 #[cfg(test)]
 mod tests {
+    use std::sync::Arc;
+
+    use datafusion::arrow::array::{ArrayRef, BooleanArray, Float64Array, StringArray};
+
     use super::*;
 
     fn printed(format: Format, whole: bool) -> String {
+        let kg: ArrayRef = Arc::new(Float64Array::from(vec![Some(1.5), Some(f64::NAN), None]));
+        let note: ArrayRef = Arc::new(StringArray::from(vec!["007", "", "say \"hi\"\n"]));
+        let late: ArrayRef = Arc::new(BooleanArray::from(vec![Some(true), None, Some(false)]));
+        let columns = [("kg", kg), ("note, if any", note), ("late", late)];
         let mut out = Vec::new();
-        let mut printer =
-            Printer::new(format, vec![Type::FLOAT8, Type::TEXT, Type::BOOL], &mut out);
-        printer.begin(["kg", "note, if any", "late"].map(String::from).into()).unwrap();
-        printer.row(&[Some("1.50"), Some("007"), Some("t")]).unwrap();
-        printer.row(&[Some("NaN"), Some(""), None]).unwrap();
-        printer.row(&[None, Some("say \"hi\"\n"), Some("f")]).unwrap();
+        let mut printer = Printer::new(format, None, &mut out);
+        printer.write(&RecordBatch::try_from_iter(columns).unwrap()).unwrap();
         if whole { printer.finish() } else { printer.abandon() }.unwrap();
         String::from_utf8(out).unwrap()
     }
 
     #[test]
     fn csv_tells_null_from_an_empty_string() {
-        let expected = "kg,\"note, if any\",late\n1.50,007,t\nNaN,\"\",\n,\"say \"\"hi\"\"\n\",f\n";
+        let expected = "kg,\"note, if any\",late\n1.5,007,t\nNaN,\"\",\n,\"say \"\"hi\"\"\n\",f\n";
         assert_eq!(printed(Format::Csv, true), expected);
     }
 

@@ -5,53 +5,62 @@ use std::time::Instant;
 
 use anyhow::Result;
 use clap::ValueEnum;
-use rustyline::DefaultEditor;
+use console::style;
 use rustyline::error::ReadlineError;
+use rustyline::history::FileHistory;
+use rustyline::{CompletionType, Config};
 
-use super::{Connection, Format, run_script, script};
+use super::assistant::Assistant;
+use super::{Format, Shell, script};
 
-const HELP: &str = r"End a statement with a semicolon. Ctrl-C cancels it.
+const HELP: &str = r"End a statement with a semicolon. Tab completes, Ctrl-R searches, Ctrl-C cancels.
 
   \d                       list the tables
   \d TABLE                 list a table's columns
+  \du                      list the users
   \format table|csv|json   choose how answers are written
   \q                       quit";
+const HISTORY_ENTRIES: usize = 5000;
 
-pub async fn converse(servers: &[String], user: &str, mut format: Format) -> Result<()> {
-    let mut connection = Connection::open(servers, user).await?;
-    let mut editor = DefaultEditor::new()?;
-    // The shell works as well without a history.
+type Editor = rustyline::Editor<Assistant, FileHistory>;
+
+pub async fn converse(mut shell: Shell) -> Result<()> {
+    let config = Config::builder().completion_type(CompletionType::List);
+    let mut editor = Editor::with_config(config.max_history_size(HISTORY_ENTRIES)?.build())?;
+    editor.set_helper(Some(Assistant::default()));
+    // The shell works as well without a history, and without names to complete.
     let history = history_file().unwrap_or_default();
     let _ = editor.load_history(&history);
     eprintln!("Pivotwell {}. Type \\? for help.", env!("CARGO_PKG_VERSION"));
-    while let Some(entry) = read_entry(&mut editor)? {
-        let _ = editor.add_history_entry(&entry).and_then(|_| editor.append_history(&history));
-        let sql = match interpret(&entry) {
-            Request::Quit => break,
-            Request::Run(sql) => sql,
-            Request::Use(chosen) => {
-                format = chosen;
-                continue;
+    let mut names_changed = true;
+    loop {
+        if let Some(assistant) = editor.helper_mut().filter(|_| names_changed) {
+            let _ = assistant.learn(&mut shell.client).await;
+            names_changed = false;
+        }
+        let Some(entry) = read_entry(&mut editor)? else { return Ok(()) };
+        if !entry.to_lowercase().contains("password") {
+            let _ = editor.add_history_entry(&entry).and_then(|_| editor.append_history(&history));
+        }
+        match interpret(&entry) {
+            Request::Quit => return Ok(()),
+            Request::Use(format) => shell.format = format,
+            Request::Help => eprintln!("{HELP}"),
+            Request::Run(sql) => {
+                let started = Instant::now();
+                match shell.run_script(&sql).await {
+                    Ok(()) => {
+                        let took = format!("Time: {:.1?}", started.elapsed());
+                        eprintln!("{}", style(took).dim().for_stderr());
+                        let statements = script::split(&sql).statements;
+                        names_changed = !statements.into_iter().all(script::is_repeatable);
+                    }
+                    Err(error) => crate::report(&error),
+                }
+                eprintln!();
             }
-            Request::Help => {
-                eprintln!("{HELP}");
-                continue;
-            }
-        };
-        let started = Instant::now();
-        let outcome = async {
-            if connection.client.is_closed() {
-                connection = Connection::open(servers, user).await?;
-                eprintln!("Connected again. Settings are back at their defaults.");
-            }
-            run_script(&connection, &sql, format).await
-        };
-        match outcome.await {
-            Ok(()) => eprintln!("Time: {:.1?}\n", started.elapsed()),
-            Err(error) => crate::report(&error),
         }
     }
-    Ok(())
 }
 
 enum Request {
@@ -66,6 +75,7 @@ fn interpret(entry: &str) -> Request {
     match words[..] {
         ["\\q" | "quit" | "exit"] => Request::Quit,
         ["\\d" | "\\dt"] => Request::Run("SELECT * FROM system.tables ORDER BY name".into()),
+        ["\\du"] => Request::Run("SELECT * FROM system.users ORDER BY name".into()),
         ["\\d", table] => Request::Run(columns_of(table)),
         ["\\format", name] => Format::from_str(name, true).map_or(Request::Help, Request::Use),
         _ if is_command(entry) => Request::Help,
@@ -90,9 +100,10 @@ fn is_command(entry: &str) -> bool {
 }
 
 /// Reads lines until they make a command or whole statements. `None` is the end of the input.
-fn read_entry(editor: &mut DefaultEditor) -> Result<Option<String>> {
+fn read_entry(editor: &mut Editor) -> Result<Option<String>> {
     let mut entry = String::new();
     loop {
+        editor.helper_mut().into_iter().for_each(|assistant| assistant.earlier.clone_from(&entry));
         match editor.readline(if entry.is_empty() { "pivotwell> " } else { "        -> " }) {
             Ok(line) => entry = entry + &line + "\n",
             Err(ReadlineError::Interrupted) => entry.clear(),

@@ -40,6 +40,20 @@ pub fn split(text: &str) -> Script<'_> {
     Script { statements, is_open }
 }
 
+/// Whether running the statement twice is sure to do no more than running it once.
+pub fn is_repeatable(statement: &str) -> bool {
+    const VERBS: [&str; 8] =
+        ["SELECT", "WITH", "VALUES", "TABLE", "EXPLAIN", "SHOW", "SET", "RESET"];
+    const WRITING: [&str; 4] = ["INTO", "INSERT", "CREATE", "COPY"];
+    let tokens = Tokenizer::new(&PostgreSqlDialect {}, statement).tokenize().unwrap_or_default();
+    let mut words = tokens.into_iter().filter_map(|token| match token {
+        Token::Word(word) if word.quote_style.is_none() => Some(word.value.to_uppercase()),
+        _ => None,
+    });
+    words.next().is_some_and(|verb| VERBS.contains(&&*verb))
+        && !words.any(|word| WRITING.contains(&&*word))
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -49,6 +63,14 @@ mod tests {
         let script = split("SELECT 'ä;', $$;$$;;\n/* ; */ SELECT \"a;b\" -- ;\n; -- the end");
         assert_eq!(script.statements, ["SELECT 'ä;', $$;$$", "/* ; */ SELECT \"a;b\" -- ;"]);
         assert!(!script.is_open);
+    }
+
+    #[test]
+    fn what_may_write_is_not_repeatable() {
+        assert!(is_repeatable("-- insert\n(SELECT 'into' FROM t)"));
+        for sql in ["WITH q AS (SELECT 1) INSERT INTO t TABLE q", "DROP TABLE t", "FETCH 1 IN c"] {
+            assert!(!is_repeatable(sql), "{sql}");
+        }
     }
 
     #[test]

@@ -1,0 +1,287 @@
+//! One statement's way to its last row, through as many coordinators as that takes.
+//!
+//! Each row is passed on once: after a break, the answer is asked for from the count of rows that
+//! have been. A statement is sent a second time only if it changes nothing and no row has come.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, anyhow};
+use arrow_flight::utils::flight_data_to_arrow_batch;
+use datafusion::arrow::array::RecordBatch;
+use datafusion::arrow::datatypes::Schema;
+use pivotwell_coordinator::flight::contract::{INTERRUPT, Position, ResultId, error_in};
+use pivotwell_protocol::{Error, SqlState};
+use tokio::signal::unix::{SignalKind, signal};
+use tokio::sync::watch;
+use tokio_util::sync::CancellationToken;
+use tokio_util::task::AbortOnDropHandle;
+use tonic::{Code, Status};
+
+use super::link::{Link, Login, Pass};
+use super::script;
+
+/// How long a ping may go unanswered if there is another coordinator to turn to, and if not.
+const SILENCE: Duration = Duration::from_secs(2);
+const SILENCE_OF_THE_ONLY: Duration = Duration::from_secs(60);
+/// How long a statement may get nowhere: while some coordinator listens, and while none does.
+const PATIENCE: Duration = Duration::from_secs(60);
+const PATIENCE_WITH_NOBODY: Duration = Duration::from_secs(5);
+/// A try that lasts this long was being served, even if no row came.
+const WORKING: Duration = Duration::from_secs(15);
+const TIME_BETWEEN_TRIES: Duration = Duration::from_millis(100);
+/// The status with which shells report a program that Ctrl-C ended.
+const INTERRUPTED: i32 = 130;
+
+pub struct Client {
+    servers: Vec<String>,
+    /// Which of them has the link, or is the next to try.
+    current: usize,
+    login: Login,
+    pass: Pass,
+    link: watch::Sender<Option<Link>>,
+}
+
+/// Takes an answer's batches. If the statement has columns, at least an empty one comes.
+pub type Sink<'a> = dyn FnMut(&RecordBatch) -> Result<()> + 'a;
+
+/// How far a statement has come.
+#[derive(Default)]
+struct Journey {
+    sent: bool,
+    /// Whether this try has got as far as the stream of rows.
+    reading: bool,
+    result: Option<ResultId>,
+    rows: u64,
+}
+
+enum Trouble {
+    /// Nobody listens there.
+    Absent(anyhow::Error),
+    /// Another try, or another coordinator, may do.
+    Passing(anyhow::Error),
+    Final(anyhow::Error),
+}
+
+impl From<Status> for Trouble {
+    fn from(status: Status) -> Self {
+        match (error_in(&status), status.code()) {
+            (Some(error), Code::Unavailable) => Self::Passing(error.into()),
+            (Some(error), _) => Self::Final(error.into()),
+            (None, Code::OutOfRange) => Self::Final(anyhow!("{}", status.message())),
+            (None, _) => Self::Passing(innermost(&status)),
+        }
+    }
+}
+
+impl Client {
+    /// Logs in at the first of `servers` that answers.
+    pub async fn connect(servers: Vec<String>, login: Login) -> Result<Self> {
+        let (pass, link) = Default::default();
+        let mut client = Self { servers, current: 0, login, pass, link };
+        let mut failure = anyhow!("no server was given");
+        for _ in 0..client.servers.len() {
+            match client.linked(&|_| {}).await {
+                Ok(_) => return Ok(client),
+                Err(Trouble::Final(error)) => return Err(error),
+                Err(Trouble::Absent(error) | Trouble::Passing(error)) => failure = error,
+            }
+            client.move_on();
+        }
+        Err(failure.context(format!("could not connect to {}", client.servers.join(" or "))))
+    }
+
+    /// The link of the moment, for those who ask about a statement while it runs.
+    pub fn links(&self) -> watch::Receiver<Option<Link>> {
+        self.link.subscribe()
+    }
+
+    /// Succeeds only if `sink` has had the whole answer. `say` is told of each change of coordinator.
+    pub async fn run(&mut self, sql: &str, sink: &mut Sink<'_>, say: &dyn Fn(&str)) -> Result<()> {
+        let interrupted = CancellationToken::new();
+        let _canceller = cancel_on_interrupt(self.links(), interrupted.clone())?;
+        let mut journey = Journey::default();
+        let (mut stuck_since, mut last_heard) = (None::<Instant>, Instant::now());
+        loop {
+            let (began, rows) = (Instant::now(), journey.rows);
+            let Err(trouble) = self.travel(sql, &mut journey, sink, say).await else {
+                return Ok(());
+            };
+            if journey.rows > rows || (journey.reading && began.elapsed() > WORKING) {
+                stuck_since = None;
+            }
+            if !matches!(trouble, Trouble::Absent(_)) {
+                last_heard = Instant::now();
+            }
+            let cause = journey.way_on(sql, trouble, stuck_since.is_some())?;
+            if interrupted.is_cancelled() {
+                let message = "canceling statement due to user request";
+                return Err(Error::new(SqlState::QUERY_CANCELED, message).into());
+            }
+            if stuck_since.is_none() {
+                let server = &self.servers[self.current];
+                say(&format!("lost {server} after {} rows, going on: {cause:#}", journey.rows));
+            }
+            self.move_on();
+            if stuck_since.get_or_insert_with(Instant::now).elapsed() > PATIENCE
+                || last_heard.elapsed() > PATIENCE_WITH_NOBODY
+            {
+                let message = "the answer is incomplete: no coordinator goes on with it";
+                return Err(broken(message, &cause));
+            }
+            tokio::time::sleep(TIME_BETWEEN_TRIES).await;
+        }
+    }
+
+    /// Goes on from where the journey is, for as long as one coordinator lasts.
+    async fn travel(
+        &mut self,
+        sql: &str,
+        journey: &mut Journey,
+        sink: &mut Sink<'_>,
+        say: &dyn Fn(&str),
+    ) -> Result<(), Trouble> {
+        journey.reading = false;
+        let link = self.linked(say).await?;
+        if journey.result.is_none() {
+            journey.start(&link, sql, sink).await?;
+        }
+        let Some(result) = journey.result else { return Ok(()) };
+        let (received, confirmations) = watch::channel(journey.rows);
+        let position = Position { result, rows: journey.rows };
+        let mut messages = link.read(position, confirmations).await?;
+        let first = messages.message().await?.unwrap_or_default();
+        let columns = Arc::new(Schema::try_from(&first).map_err(fatal)?);
+        journey.reading = true;
+        while let Some(message) = messages.message().await? {
+            let batch = flight_data_to_arrow_batch(&message, columns.clone(), &HashMap::new());
+            let batch = batch.map_err(fatal)?;
+            journey.rows += batch.num_rows() as u64;
+            received.send_replace(journey.rows);
+            pass_on(&batch, sink, &link).await?;
+        }
+        Ok(())
+    }
+
+    async fn linked(&mut self, say: &dyn Fn(&str)) -> Result<Link, Trouble> {
+        if let Some(link) = self.link.borrow().clone() {
+            return Ok(link);
+        }
+        let patience = if self.servers.len() > 1 { SILENCE } else { SILENCE_OF_THE_ONLY };
+        let link =
+            Link::dial(&self.servers[self.current], &self.login, self.pass.clone(), patience);
+        let link = link.await.map_err(|error| Trouble::Absent(innermost(&*error)))?;
+        match link.greet().await {
+            Err(status) if status.code() == Code::Unauthenticated && self.pass.forget() => {
+                link.greet().await?;
+                say("logged in again: the settings are back at their defaults");
+            }
+            greeted => greeted?,
+        }
+        self.link.send_replace(Some(link.clone()));
+        Ok(link)
+    }
+
+    fn move_on(&mut self) {
+        self.link.send_replace(None);
+        self.current = (self.current + 1) % self.servers.len();
+    }
+}
+
+impl Journey {
+    /// Sends the statement. If it has rows, `result` then names them.
+    async fn start(&mut self, link: &Link, sql: &str, sink: &mut Sink<'_>) -> Result<(), Trouble> {
+        if !script::is_repeatable(sql) {
+            // It has one try, which a link that broke while idle would waste.
+            link.greet().await?;
+        }
+        self.sent = true;
+        let info = link.start(sql).await?;
+        let Some(ticket) = info.endpoint.iter().find_map(|it| it.ticket.as_ref()) else {
+            return Ok(());
+        };
+        self.result = Some(Position::of_ticket(&ticket.ticket).map_err(fatal)?.result);
+        let columns = Arc::new(info.try_decode_schema().map_err(fatal)?);
+        pass_on(&RecordBatch::new_empty(columns), sink, link).await
+    }
+
+    /// Fails if the statement must, and otherwise returns why this try did.
+    fn way_on(&mut self, sql: &str, trouble: Trouble, is_resumed: bool) -> Result<anyhow::Error> {
+        let may_repeat = self.rows == 0 && script::is_repeatable(sql);
+        let is_lost = |error: &anyhow::Error| {
+            let state = error.downcast_ref::<Error>().map(|error| error.state);
+            let lost = [
+                SqlState::INVALID_CURSOR_NAME,
+                SqlState::UNDEFINED_OBJECT,
+                SqlState::SERIALIZATION_FAILURE,
+            ];
+            is_resumed && self.result.is_some() && state.is_some_and(|it| lost.contains(&it))
+        };
+        match trouble {
+            // It went with its coordinator, and no other can go on with it.
+            Trouble::Final(error) if is_lost(&error) => {
+                self.result = None;
+                if may_repeat { Ok(error) } else { Err(error) }
+            }
+            Trouble::Final(error) => Err(error),
+            Trouble::Passing(cause) if self.sent && self.result.is_none() && !may_repeat => {
+                let message = "the connection broke, and the statement may have taken effect";
+                Err(if cause.is::<Error>() { cause } else { broken(message, &cause) })
+            }
+            Trouble::Passing(cause) | Trouble::Absent(cause) => Ok(cause),
+        }
+    }
+}
+
+/// Cancels the statement if its rows cannot be taken.
+async fn pass_on(batch: &RecordBatch, sink: &mut Sink<'_>, link: &Link) -> Result<(), Trouble> {
+    let Err(error) = sink(batch) else { return Ok(()) };
+    let _ = tokio::time::timeout(SILENCE, link.act(INTERRUPT)).await;
+    Err(Trouble::Final(error))
+}
+
+/// Until the handle is dropped, Ctrl-C cancels the statement, and a second one ends the program.
+fn cancel_on_interrupt(
+    links: watch::Receiver<Option<Link>>,
+    interrupted: CancellationToken,
+) -> Result<AbortOnDropHandle<()>> {
+    let mut interrupts = signal(SignalKind::interrupt())?;
+    // A request that overtakes its statement cancels nothing.
+    let insist = async move {
+        loop {
+            let link = links.borrow().clone();
+            if let Some(link) = link {
+                let _ = link.act(INTERRUPT).await;
+            }
+            tokio::time::sleep(TIME_BETWEEN_TRIES).await;
+        }
+    };
+    Ok(AbortOnDropHandle::new(tokio::spawn(async move {
+        interrupts.recv().await;
+        interrupted.cancel();
+        tokio::select! {
+            _ = interrupts.recv() => std::process::exit(INTERRUPTED),
+            () = insist => {}
+        }
+    })))
+}
+
+fn fatal(error: impl Into<anyhow::Error>) -> Trouble {
+    Trouble::Final(error.into())
+}
+
+fn broken(message: &str, cause: &anyhow::Error) -> anyhow::Error {
+    Error::new(SqlState::CONNECTION_FAILURE, message).with_detail(format!("{cause:#}")).into()
+}
+
+/// The layers of gRPC around it say nothing more.
+fn innermost(error: &(dyn std::error::Error + 'static)) -> anyhow::Error {
+    let causes = std::iter::successors(Some(error), |cause| cause.source());
+    match causes.last().unwrap_or(error) {
+        cause if let Some(status) = cause.downcast_ref::<Status>() => {
+            anyhow!("{}", status.message())
+        }
+        cause => anyhow!("{cause}"),
+    }
+}

@@ -1,0 +1,172 @@
+//! A connection to one coordinator.
+
+use std::io;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use arrow_flight::flight_service_client::FlightServiceClient;
+use arrow_flight::sql::{CommandStatementQuery, ProstMessageExt};
+use arrow_flight::{Action, FlightData, FlightDescriptor, FlightInfo};
+use base64::Engine as _;
+use base64::engine::general_purpose::STANDARD as BASE64;
+use bytes::Bytes;
+use futures::{StreamExt, stream};
+use hyper_util::rt::TokioIo;
+use parking_lot::Mutex;
+use pivotwell_coordinator::door::is_local;
+use pivotwell_coordinator::flight::ALPN;
+use pivotwell_coordinator::flight::contract::{Position, USER_HEADER};
+use pivotwell_transport::certificates::crypto_for_clients;
+use prost::Message;
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::net::TcpStream;
+use tokio::sync::watch;
+use tokio_rustls::TlsConnector;
+use tokio_rustls::rustls::pki_types::pem::PemObject;
+use tokio_rustls::rustls::pki_types::{CertificateDer, ServerName};
+use tokio_rustls::rustls::{ClientConfig, RootCertStore};
+use tokio_stream::wrappers::WatchStream;
+use tokio_util::either::Either;
+use tonic::metadata::{AsciiMetadataValue, MetadataValue};
+use tonic::transport::{Channel, Endpoint};
+use tonic::{Request, Response, Status, Streaming};
+
+use crate::cluster::DEFAULT_PORT;
+
+const AUTHORIZATION: &str = "authorization";
+/// A coordinator that has sent nothing for this long is asked whether it is there.
+const PING_AFTER: Duration = Duration::from_secs(1);
+const STREAM_WINDOW_BYTES: u32 = 4 << 20;
+/// Larger than a stream's, so that an answer which is not being read does not hold up its cancelling.
+const CONNECTION_WINDOW_BYTES: u32 = 16 << 20;
+
+#[derive(Clone)]
+pub struct Login {
+    pub user: String,
+    pub password: Option<String>,
+    pub authority: Option<PathBuf>,
+}
+
+/// The coordinators' latest word on who we are and what we have `SET`. Clones share it.
+#[derive(Clone, Default)]
+pub struct Pass(Arc<Mutex<Option<AsciiMetadataValue>>>);
+
+#[derive(Clone)]
+pub struct Link {
+    calls: FlightServiceClient<Channel>,
+    login: Arc<Login>,
+    pass: Pass,
+}
+
+impl Pass {
+    /// Returns whether there was one.
+    pub fn forget(&self) -> bool {
+        self.0.lock().take().is_some()
+    }
+}
+
+impl Link {
+    /// Any call fails if the coordinator leaves a ping unanswered for `patience`.
+    pub async fn dial(server: &str, login: &Login, pass: Pass, patience: Duration) -> Result<Self> {
+        let (host, port) = match server.rsplit_once(':') {
+            Some((host, port)) => (host, port.parse().context("the port is not a number")?),
+            None => (server, DEFAULT_PORT),
+        };
+        let (host, authority) = (host.trim_matches(['[', ']']).to_owned(), login.authority.clone());
+        let connector = tower::service_fn(move |_| open(host.clone(), port, authority.clone()));
+        let endpoint = Endpoint::from_shared(format!("http://{server}"))?
+            .connect_timeout(patience.min(Duration::from_secs(10)))
+            .http2_keep_alive_interval(PING_AFTER)
+            .keep_alive_timeout(patience)
+            .initial_stream_window_size(STREAM_WINDOW_BYTES)
+            .initial_connection_window_size(CONNECTION_WINDOW_BYTES);
+        let channel = endpoint.connect_with_connector(connector).await?;
+        let calls = FlightServiceClient::new(channel).max_decoding_message_size(usize::MAX);
+        Ok(Self { calls, login: Arc::new(login.clone()), pass })
+    }
+
+    pub async fn greet(&self) -> Result<(), Status> {
+        let reply = self.calls.clone().handshake(self.request(stream::empty())).await?;
+        self.keep_pass(reply).message().await.map(drop)
+    }
+
+    pub async fn start(&self, sql: &str) -> Result<FlightInfo, Status> {
+        let command = CommandStatementQuery { query: sql.into(), transaction_id: None };
+        let request = self.request(FlightDescriptor::new_cmd(command.as_any().encode_to_vec()));
+        Ok(self.keep_pass(self.calls.clone().get_flight_info(request).await?))
+    }
+
+    /// The messages from `position` on. Each count that `received` holds is confirmed.
+    pub async fn read(
+        &self,
+        position: Position,
+        received: watch::Receiver<u64>,
+    ) -> Result<Streaming<FlightData>, Status> {
+        let ticket =
+            FlightData::new().with_descriptor(FlightDescriptor::new_cmd(position.ticket()));
+        let confirmation = |rows: u64| FlightData::new().with_app_metadata(rows.to_string());
+        let confirmations = WatchStream::from_changes(received).map(confirmation);
+        let request = self.request(stream::iter([ticket]).chain(confirmations));
+        Ok(self.calls.clone().do_exchange(request).await?.into_inner())
+    }
+
+    pub async fn act(&self, action: &str) -> Result<Bytes, Status> {
+        let replies = self.calls.clone().do_action(self.request(Action::new(action, ""))).await?;
+        Ok(replies.into_inner().message().await?.unwrap_or_default().body)
+    }
+
+    fn request<T>(&self, message: T) -> Request<T> {
+        let (mut request, Login { user, password, .. }) = (Request::new(message), &*self.login);
+        let basic = |it| format!("Basic {}", BASE64.encode(format!("{user}:{it}"))).parse().ok();
+        let proof = self.pass.0.lock().clone().or_else(|| password.as_ref().and_then(basic));
+        let headers = request.metadata_mut();
+        proof.map(|proof| headers.insert(AUTHORIZATION, proof));
+        MetadataValue::try_from(user.as_bytes()).ok().map(|user| headers.insert(USER_HEADER, user));
+        headers.insert("application_name", MetadataValue::from_static("pivotwell sql"));
+        request
+    }
+
+    fn keep_pass<T>(&self, reply: Response<T>) -> T {
+        if let Some(pass) = reply.metadata().get(AUTHORIZATION) {
+            *self.pass.0.lock() = Some(pass.clone());
+        }
+        reply.into_inner()
+    }
+}
+
+/// A password never leaves this machine unencrypted, nor goes to a server that is not verified.
+async fn open(
+    host: String,
+    port: u16,
+    authority: Option<PathBuf>,
+) -> io::Result<TokioIo<impl AsyncRead + AsyncWrite + Unpin>> {
+    let socket = TcpStream::connect((&*host, port)).await?;
+    socket.set_nodelay(true)?;
+    if authority.is_none() && is_local(socket.peer_addr()?.ip()) {
+        return Ok(TokioIo::new(Either::Left(socket)));
+    }
+    let name = ServerName::try_from(host).map_err(io::Error::other)?;
+    let connector = connector(authority.as_deref()).map_err(io::Error::other)?;
+    let secured = connector.connect(name, socket).await;
+    let secured = secured.map_err(|cause| io::Error::other(format!("TLS failed: {cause}")))?;
+    Ok(TokioIo::new(Either::Right(secured)))
+}
+
+fn connector(authority: Option<&Path>) -> Result<TlsConnector> {
+    let trusted = match authority {
+        Some(file) => CertificateDer::pem_file_iter(file)
+            .and_then(Iterator::collect)
+            .map_err(|cause| anyhow::anyhow!("could not read {}: {cause}", file.display()))?,
+        None => rustls_native_certs::load_native_certs().certs,
+    };
+    let mut roots = RootCertStore::empty();
+    roots.add_parsable_certificates(trusted);
+    let mut config = ClientConfig::builder_with_provider(crypto_for_clients())
+        .with_safe_default_protocol_versions()?
+        .with_root_certificates(roots)
+        .with_no_client_auth();
+    config.alpn_protocols = vec![ALPN.into()];
+    Ok(Arc::new(config).into())
+}

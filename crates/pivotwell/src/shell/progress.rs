@@ -1,0 +1,122 @@
+//! What the shell says on stderr while a statement runs: a bar, and a line for each pivot.
+//!
+//! It asks on a task of its own, so it goes on while nobody reads the rows.
+
+use std::io::IsTerminal;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::{Duration, Instant};
+
+use console::style;
+use datafusion::arrow::array::RecordBatch;
+use indicatif::{HumanCount, ProgressBar, ProgressDrawTarget, ProgressStyle};
+use pivotwell_coordinator::flight::contract::{PROGRESS, Progress};
+use pivotwell_protocol::{Adaptation, PivotKind, QueryId};
+use tokio::sync::watch;
+use tokio_util::sync::CancellationToken;
+use tokio_util::task::AbortOnDropHandle;
+
+use super::link::Link;
+
+const TIME_BETWEEN_LOOKS: Duration = Duration::from_millis(100);
+/// Work that is shorter has no bar.
+const LONG: Duration = Duration::from_millis(300);
+const TIME_FOR_LAST_LOOK: Duration = Duration::from_secs(1);
+const BAR: &str = "{spinner:.cyan} {bar:30.cyan/dim} {elapsed:>3}  {wide_msg}";
+
+/// Says nothing if it is not wanted.
+pub struct Reporter(Option<Watching>);
+
+struct Watching {
+    bar: ProgressBar,
+    rows: Arc<AtomicU64>,
+    ended: CancellationToken,
+    task: AbortOnDropHandle<()>,
+}
+
+impl Reporter {
+    pub fn start(wanted: bool, links: watch::Receiver<Option<Link>>) -> Self {
+        Self(wanted.then(|| {
+            let look = ProgressStyle::with_template(BAR).map(|it| it.progress_chars("━╸─"));
+            let bar =
+                ProgressBar::hidden().with_style(look.unwrap_or(ProgressStyle::default_bar()));
+            let (rows, ended) = (Arc::<AtomicU64>::default(), CancellationToken::new());
+            let task = tokio::spawn(watch(links, bar.clone(), rows.clone(), ended.clone()));
+            Watching { bar, rows, ended, task: AbortOnDropHandle::new(task) }
+        }))
+    }
+
+    pub fn say(&self, line: &str) {
+        self.0.iter().for_each(|it| say(&it.bar, line));
+    }
+
+    /// Keeps the bar out of the way of `write`.
+    pub fn beside_rows<T>(&self, batch: &RecordBatch, write: impl FnOnce() -> T) -> T {
+        let Some(Watching { bar, rows, .. }) = &self.0 else { return write() };
+        rows.fetch_add(batch.num_rows() as u64, Ordering::Relaxed);
+        if std::io::stdout().is_terminal() { bar.suspend(write) } else { write() }
+    }
+
+    /// Tells of the last pivots, and takes the bar away.
+    pub async fn finish(self) {
+        if let Some(Watching { bar, ended, task, .. }) = self.0 {
+            ended.cancel();
+            let _ = tokio::time::timeout(TIME_FOR_LAST_LOOK, task).await;
+            bar.finish_and_clear();
+        }
+    }
+}
+
+async fn watch(
+    links: watch::Receiver<Option<Link>>,
+    bar: ProgressBar,
+    rows: Arc<AtomicU64>,
+    ended: CancellationToken,
+) {
+    let (began, mut told) = (Instant::now(), (None::<QueryId>, 0));
+    loop {
+        let is_last = ended.run_until_cancelled(tokio::time::sleep(TIME_BETWEEN_LOOKS)).await;
+        let link = links.borrow().clone();
+        let reply = async { serde_json::from_slice(&link?.act(PROGRESS).await.ok()?).ok() };
+        let progress: Progress = reply.await.unwrap_or_default();
+        if progress.query.is_some() {
+            let seen = if told.0 == progress.query { told.1 } else { 0 };
+            progress.pivots.iter().skip(seen).for_each(|pivot| say(&bar, &line(pivot)));
+            told = (progress.query, progress.pivots.len());
+        }
+        if is_last.is_none() {
+            return;
+        }
+        if progress.slices_known > 0 {
+            bar.set_length(progress.slices_known);
+            bar.set_position(progress.slices_done);
+        }
+        bar.set_message(message(&progress, rows.load(Ordering::Relaxed)));
+        if began.elapsed() > LONG && bar.is_hidden() {
+            bar.set_draw_target(ProgressDrawTarget::stderr());
+        }
+        bar.tick();
+    }
+}
+
+fn say(bar: &ProgressBar, line: &str) {
+    let line = format!("{}\n", style(line).yellow().for_stderr());
+    // The answer is still wanted if nobody reads this.
+    let _ = bar.suspend(|| std::io::Write::write_all(&mut std::io::stderr(), line.as_bytes()));
+}
+
+fn line(Adaptation { version, kind, reason, .. }: &Adaptation) -> String {
+    match kind {
+        PivotKind::Spill => format!("pivot in plan {}, {kind}: {reason}", version.0),
+        _ => format!("pivot to plan {}, {kind}: {reason}", version.0),
+    }
+}
+
+fn message(progress: &Progress, rows: u64) -> String {
+    let Progress { slices_done, slices_known, waiting_for, .. } = progress;
+    let (done, known) = (HumanCount(*slices_done), HumanCount(*slices_known));
+    let slices = (*slices_known > 0).then(|| format!("{done} of {known} slices"));
+    let rows = (rows > 0).then(|| format!("{} rows", HumanCount(rows)));
+    let waiting = waiting_for.as_ref().map(|what| format!("waiting for {what}"));
+    [slices, rows, waiting].into_iter().flatten().collect::<Vec<_>>().join(", ")
+}
