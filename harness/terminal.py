@@ -1,4 +1,4 @@
-"""A program at a terminal: keys go in through a pseudo-terminal, and an emulator keeps the screen."""
+"""A program at a terminal: keys go in by a pseudo-terminal, and an emulator keeps the screen."""
 
 import fcntl
 import os
