@@ -9,7 +9,7 @@ The parts:
     speed     time with true statistics, and its ratio to DuckDB's on as many threads
     regret    time under each lie, with file_statistics on and off, over the better of the
               adaptive and the non-adaptive time with true statistics
-    static    the same for adaptive = off
+    static    the same for adaptive = off, with one run under each lie
     overhead  adaptive over non-adaptive time, where no estimate had to be corrected
     forced    time with true statistics, over that of the best plan that settings can force
     latency   a join of two tiny tables

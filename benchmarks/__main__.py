@@ -32,7 +32,12 @@ def parse_options() -> argparse.Namespace:
     add("--json", help="where to write every run; default: under target/benchmarks")
     add("--csv", help="where to write the medians, as SUITE-SCALE-PART.csv")
     add("--plot", metavar="SVG", help="where to draw the regret")
-    add("--show", nargs="+", metavar="JSON", help="report earlier results, and run nothing")
+    add(
+        "--show",
+        nargs="+",
+        metavar="JSON",
+        help="merge and report earlier results, and run nothing",
+    )
     return parser.parse_args()
 
 
@@ -68,7 +73,8 @@ def commit() -> str:
 
 def main() -> int:
     options = parse_options()
-    suites = [Results.load(Path(path)) for path in options.show] if options.show else [run(options)]
+    earlier = [Results.load(Path(path)) for path in options.show or []]
+    suites = Results.merged(earlier or [run(options)])
     for results in suites:
         print(report.table(results), report.summary(results), sep="\n\n")
     for smaller, larger in itertools.pairwise(suites):

@@ -1,5 +1,7 @@
-"""Runs the queries. Each repeat goes through every variant, in an order of its own, so that a
-machine that drifts hurts them all alike.
+"""Runs the queries, in passes over all of them under one state of the catalog.
+
+Undoing a lie takes an `ANALYZE`, so the passes of a lie are consecutive. Those with true statistics
+are spread between the lies, so that a machine that drifts hurts both alike.
 """
 
 import argparse
@@ -29,16 +31,23 @@ def time_queries(
 ) -> None:
     setup, rng = results.setup, Random(0)
     limits = _warm_up(database, queries, setup["patience"])
-    for repeat in range(setup["repeats"]):
-        for statistics in _shuffled(rng, {variant.statistics for variant in variants}):
-            print(f"repeat {repeat + 1}, {statistics} statistics", file=sys.stderr)
-            database.set_statistics(LIES.get(statistics))
-            for name, sql in queries.items():
-                for variant in _shuffled(rng, {v for v in variants if v.statistics == statistics}):
-                    if not _hopeless(results.runs_of(name, variant), variant):
-                        results.add(_run(database, name, sql, variant, limits[name]))
-                if statistics == TRUE and "speed" in setup["parts"]:
-                    results.duckdb_seconds.setdefault(name, []).append(database.oracle.seconds(sql))
+    lies = _shuffled(rng, {variant.statistics for variant in variants} - {TRUE})
+    for statistics in passes(lies, setup["repeats"]):
+        print(f"a pass with {statistics} statistics", file=sys.stderr)
+        database.set_statistics(LIES.get(statistics))
+        for name, sql in queries.items():
+            for variant in _shuffled(rng, {v for v in variants if v.statistics == statistics}):
+                if not _known(results.runs_of(name, variant), variant):
+                    results.add(_run(database, name, sql, variant, limits[name]))
+            if statistics == TRUE and "speed" in setup["parts"]:
+                results.duckdb_seconds.setdefault(name, []).append(database.oracle.seconds(sql))
+
+
+def passes(lies: list[str], repeats: int) -> list[str]:
+    """The statistics of each pass."""
+    true = [(repeat * len(lies) / repeats, TRUE) for repeat in range(repeats)]
+    false = [(place + 0.5, lie) for place, lie in enumerate(lies)] * repeats
+    return [statistics for _, statistics in sorted(true + false)]
 
 
 def time_tiny_join(size: argparse.Namespace, repeats: int = 200) -> list[float]:
@@ -64,9 +73,11 @@ def _warm_up(database: Database, queries: dict[str, str], patience: float) -> di
     return limits
 
 
-def _hopeless(earlier: list[Run], variant: Variant) -> bool:
-    """A plan that cannot change, and has timed out once, would only do so again."""
-    return variant.adaptive == "off" and any(run.outcome == "timed out" for run in earlier)
+def _known(earlier: list[Run], variant: Variant) -> bool:
+    """A plan that cannot change is not run again if it was misled, or has timed out."""
+    return variant.adaptive == "off" and any(
+        variant.statistics != TRUE or run.outcome == "timed out" for run in earlier
+    )
 
 
 def _run(database: Database, name: str, sql: str, variant: Variant, limit: float) -> Run:

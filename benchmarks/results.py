@@ -66,6 +66,18 @@ class Results:
         runs = [Run(**run | {"variant": Variant(**run["variant"])}) for run in plain["runs"]]
         return Results(**plain | {"runs": runs})
 
+    @staticmethod
+    def merged(shares: list["Results"]) -> list["Results"]:
+        """Joins the results of commands that differed only in their `--queries`."""
+        wholes: dict[str, Results] = {}
+        for share in shares:
+            setup = {k: v for k, v in share.setup.items() if k not in ("queries", "json")}
+            whole = wholes.setdefault(json.dumps(setup), Results(setup))
+            whole.runs += share.runs
+            whole.duckdb_seconds |= share.duckdb_seconds
+            whole.latency_seconds += share.latency_seconds
+        return list(wholes.values())
+
     @property
     def queries(self) -> list[str]:
         return sorted({run.query for run in self.runs})
