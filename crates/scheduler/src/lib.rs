@@ -13,6 +13,7 @@ mod locality;
 mod manifests;
 mod patience;
 mod placement;
+mod quarantine;
 mod recovery;
 mod release;
 mod run;

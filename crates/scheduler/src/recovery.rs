@@ -40,6 +40,17 @@ pub struct Suspicions {
 }
 
 impl Suspicions {
+    pub fn shunning(workers: impl Iterator<Item = WorkerId>) -> Self {
+        let mut suspicions = Self::default();
+        workers.for_each(|worker| suspicions.add(worker, worker));
+        suspicions
+    }
+
+    /// The workers that it shuns for their links to others.
+    pub fn cut_off(&self) -> impl Iterator<Item = WorkerId> {
+        self.shunned.iter().copied().filter(|&worker| !self.broken.contains(&(worker, worker)))
+    }
+
     pub fn favours(&self, worker: WorkerId, now: Duration) -> bool {
         !self.shunned.contains(&worker) && self.slow.get(&worker).is_none_or(|&until| until <= now)
     }

@@ -319,6 +319,7 @@ impl Run {
         let outcome =
             self.outcome.unwrap_or_else(|| Err(Error::internal("a query was closed while it ran")));
         self.trace.close(cx.now);
+        self.suspicions.cut_off().for_each(|worker| cx.workers.note_cut_off(worker, cx.now));
         let Self { totals, planner, trace, .. } = self;
         cx.actions.push(Action::End { query, outcome, totals, planner, trace });
     }

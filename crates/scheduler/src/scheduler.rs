@@ -16,6 +16,7 @@ use crate::admission::{Admission, Elsewhere, Limits, Wait};
 use crate::event::{Action, Event};
 use crate::journal::Entry;
 use crate::placement::WORKERS_CONSIDERED;
+use crate::recovery::Suspicions;
 use crate::run::{Context, Run};
 use crate::shares::Shares;
 use crate::workers::{Worker, Workers};
@@ -145,7 +146,8 @@ impl Scheduler {
 
     fn submit(&mut self, run: Run, user: Arc<str>, actions: &mut Vec<Action>) {
         let query = run.id;
-        self.running.insert(query, Run { trial: Some(self.limits.trial), ..run });
+        let suspicions = Suspicions::shunning(self.workers.set_aside(self.now));
+        self.running.insert(query, Run { trial: Some(self.limits.trial), suspicions, ..run });
         self.shares.open(query, user.clone());
         self.admission.enqueue(query, user);
         self.admit(actions);

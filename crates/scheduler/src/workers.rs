@@ -8,6 +8,7 @@ use pivotwell_planner::Capacity;
 use pivotwell_protocol::{AttemptId, Bytes, DiskId, Hello, Pace, QueryId, WorkerId};
 
 use crate::patience::{self, Patience};
+use crate::quarantine::Quarantine;
 
 /// After this long a worker's stream is ended, and what it holds is given up for good.
 const DEAD_AFTER: Duration = Duration::from_secs(60);
@@ -45,6 +46,7 @@ pub struct Workers {
     by_disk: BTreeMap<DiskId, WorkerId>,
     slots: u32,
     patience: Patience,
+    quarantine: Quarantine,
 }
 
 impl Worker {
@@ -152,6 +154,18 @@ impl Workers {
     /// Does not hold against the workers a time during which the coordinator was not listening.
     pub fn forgive(&mut self, lapse: Duration) {
         self.all.values_mut().for_each(|worker| worker.heard_at += lapse);
+    }
+
+    /// The workers that a new query should do without.
+    pub fn set_aside(&self, now: Duration) -> impl Iterator<Item = WorkerId> {
+        self.quarantine.members(now)
+    }
+
+    /// Its peers could not reach it. That is news only if the coordinator still can.
+    pub fn note_cut_off(&mut self, id: WorkerId, now: Duration) {
+        if self.get(id).is_some_and(Worker::takes_work) {
+            self.quarantine.add(id, self.all.len(), now);
+        }
     }
 
     /// The workers that must be told of a new pace, which they are then taken to keep.
