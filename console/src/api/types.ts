@@ -17,6 +17,7 @@ export interface Query {
   id: number;
   user: string;
   application: string;
+  coordinator: string;
   sql: string;
   state: QueryState;
   waiting_for: string | null;

@@ -53,7 +53,9 @@ function Heading({ query }: { query: Query }) {
       <h1>Query {query.id}</h1>
       <State query={query} />
       <div className="about grow">
-        {[query.user, query.application, moment(query.submitted_at)].filter(Boolean).join(" · ")}
+        {[query.user, query.application, query.coordinator, moment(query.submitted_at)]
+          .filter(Boolean)
+          .join(" · ")}
         <Slices query={query} />
         <Waiting query={query} />
       </div>

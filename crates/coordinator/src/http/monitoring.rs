@@ -29,7 +29,8 @@ pub async fn ready(State(site): State<Site>) -> Reply<Verdict> {
     let verdict = site.blocking(|site| {
         Ok(examine(site, |workers| match site.catalog.refresh() {
             Err(_) => Some("the catalog cannot be read"),
-            Ok(()) => (workers == 0).then_some("no worker is active"),
+            Ok(()) if workers == 0 => Some("no worker is active"),
+            Ok(()) => site.engine.peers.check_fitness().err().map(|_| "it is cut off from workers"),
         }))
     });
     Ok(verdict.await?)

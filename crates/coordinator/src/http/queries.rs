@@ -7,6 +7,7 @@ use axum::extract::{Path, Query, State};
 use chrono::{DateTime, Utc};
 use pivotwell_catalog::{AdaptationRecord, QueryFilter, QueryRecord, Shown};
 use pivotwell_protocol::{Error, Identity, QueryId, Result, SqlState, Totals};
+use pivotwell_sql::system::Live;
 use serde::Deserialize;
 use serde_json::{Value, json};
 
@@ -76,18 +77,19 @@ fn find(site: &Site, identity: &Identity, id: QueryId) -> Result<QueryRecord> {
 }
 
 fn describe(site: &Site, record: &QueryRecord) -> Value {
-    let driver = record.finished_at.is_none().then_some(&site.engine.driver);
-    let totals = driver.and_then(|driver| driver.totals(record.id)).unwrap_or(record.totals);
+    let live = record.finished_at.is_none().then(|| site.engine.live());
+    let totals = live.as_ref().and_then(|live| live.totals(record.id)).unwrap_or(record.totals);
     let Totals { bytes_shuffled, bytes_broadcast, bytes_spilled, .. } = totals;
     let taken = record.finished_at.unwrap_or_else(Utc::now) - record.submitted_at;
     json!({
         "id": record.id,
         "user": record.user_name,
         "application": record.application_name,
+        "coordinator": record.coordinator,
         "sql": record.sql,
         "state": record.state.to_string(),
-        "waiting_for": driver.and_then(|driver| driver.wait(record.id)).map(|it| it.to_string()),
-        "progress": driver.and_then(|driver| driver.progress(record.id)),
+        "waiting_for": live.as_ref().and_then(|live| live.waiting_for(record.id)),
+        "progress": live.and_then(|_| site.engine.driver.progress(record.id)),
         "submitted_at": milliseconds(record.submitted_at),
         "seconds": taken.as_seconds_f64().max(0.0),
         "plan_version": totals.plan_version,

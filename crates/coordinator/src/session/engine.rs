@@ -60,6 +60,11 @@ impl Engine {
     pub fn catalog(&self) -> &Catalog {
         self.tables.catalog()
     }
+
+    /// What the system tables know besides the catalog.
+    pub fn live(&self) -> impl system::Live {
+        LiveCluster(self.driver.clone(), self.storage.clone(), self.peers.clone())
+    }
 }
 
 struct LiveCluster(Driver, Storage, Arc<Peers>);
