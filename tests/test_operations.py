@@ -4,7 +4,6 @@ import contextlib
 import json
 import os
 import re
-import shutil
 import socket
 import ssl
 import subprocess
@@ -35,13 +34,14 @@ class Deployment:
         self.root, self.stack = root, stack
         self.ports = {str(port): self._reserve() for port in [*range(5433, 5437), 7001, 7002]}
         etc = root / "etc/pivotwell"
-        certificates = [paths.PROGRAM, "certificates", "--dir", etc / "nodes"]
-        subprocess.run(certificates, check=True, capture_output=True)
-        shutil.copytree(etc / "nodes", etc / "clients")
+        for flags in [[etc / "nodes"], [etc / "clients", "--host", "pivotwell.example.com"]]:
+            command = [paths.PROGRAM, "certificates", "--dir", *flags]
+            subprocess.run(command, check=True, capture_output=True)
         (etc / "admin-password").write_text("secret\n")
         (etc / "pivotwell.toml").write_text(self._moved("pivotwell.toml"))
         (root / "data").mkdir()
         self.tls = ssl.create_default_context(cafile=etc / "nodes/ca.crt")
+        self.tls.load_verify_locations(etc / "clients/root.crt")
         self.tls.check_hostname = False
         self.tls.verify_flags &= ~ssl.VERIFY_X509_STRICT
 
