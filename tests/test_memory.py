@@ -40,7 +40,8 @@ def small_workers(folder: Path, data: DataSet, budget=BUDGET, **options) -> Iter
 
 
 def files_of(cluster: Cluster) -> list[Path]:
-    return [file for worker in cluster.workers for file in worker.dir.glob("*/*")]
+    folders = [worker.dir / name for worker in cluster.workers for name in ("outputs", "spills")]
+    return [file for folder in folders for file in folder.iterdir()]
 
 
 @pytest.fixture

@@ -107,6 +107,7 @@ def test_a_folder_in_use_is_refused_and_left_alone(small):
 
 @pytest.mark.parametrize(
     ("flag", "value", "says"),
+    [("--worker-memory", "1MiB", "at least")],
 )
 def test_a_cluster_that_cannot_start_says_why(tmp_path, flag, value, says):
     cluster = pivotwell("cluster", "--dir", tmp_path, "--port", "0", flag, value)
