@@ -2,13 +2,15 @@ use arrow::array::{Int64Array, ListArray, RecordBatch, StringViewArray};
 use arrow::datatypes::{DataType, Int64Type};
 use arrow::util::display::array_value_to_string;
 use datafusion::datasource::memory::MemorySourceConfig;
+use datafusion::execution::TaskContext;
+use datafusion::execution::runtime_env::RuntimeEnvBuilder;
 use datafusion::functions_aggregate::expr_fn::{array_agg, count, count_distinct, sum};
 use datafusion::functions_aggregate::string_agg::string_agg;
 use datafusion::functions_aggregate::sum::sum_udaf;
 use datafusion::functions_window::expr_fn::row_number;
 use datafusion::logical_expr::expr::WindowFunction;
 use datafusion::physical_plan::collect;
-use datafusion::prelude::{Expr, ExprFunctionExt, lit};
+use datafusion::prelude::{Expr, ExprFunctionExt, SessionConfig, lit};
 use itertools::Itertools;
 use pivotwell_protocol::{AggregateCall, ExprId, GroupingSets, SortKey, UnnestList, Value, Window};
 
@@ -202,4 +204,28 @@ async fn unnest_puts_elements_in_their_lists_place() {
         vec![UnnestList { list: LIST, depth: 1, element: fixture.column(&DataType::Int64) }];
     let unnest = Operator::Unnest { lists, preserve_nulls: false };
     assert_eq!(fixture.run(&[keep(&[LIST, VALUE]), unnest]).await, ["7|3", "8|3", "9|3"]);
+}
+
+#[tokio::test]
+async fn a_frugal_top_k_spills_where_a_heap_would_run_out_of_memory() {
+    let fixture = Fixture::new();
+    let schema = fixture.program.schema(&[KEY, VALUE]).unwrap();
+    let batch = |first: i64| {
+        let values = Int64Array::from_iter_values(first..first + 100);
+        let keys = StringViewArray::from_iter_values(vec!["x".repeat(1000); 100]);
+        RecordBatch::try_new(schema.clone(), vec![Arc::new(keys), Arc::new(values)]).unwrap()
+    };
+    let keys = vec![SortKey { column: VALUE, descending: true, nulls_first: true }];
+    let top = Operator::Sort { keys, fetch: Some(10_000) };
+    let rows_of = async |frugal| {
+        let input = fixture.plan((0..200).map(|n| batch(n * 100)).collect(), &[]);
+        let plan = operator::apply(&fixture.program, &top, input, 8192, frugal).unwrap();
+        let runtime = RuntimeEnvBuilder::new().with_memory_limit(8 << 20, 1.0).build_arc().unwrap();
+        let options = SessionConfig::new().with_batch_size(100);
+        let options = options.with_sort_spill_reservation_bytes(1 << 20);
+        let context = TaskContext::default().with_runtime(runtime).with_session_config(options);
+        let batches = collect(plan, Arc::new(context)).await.ok()?;
+        Some(batches.iter().map(RecordBatch::num_rows).sum::<usize>())
+    };
+    assert_eq!((rows_of(false).await, rows_of(true).await), (None, Some(10_000)));
 }
