@@ -285,6 +285,7 @@ impl Planner {
             version: self.version,
             fragment: fragment.clone(),
             slices: portions.iter().map(Portion::planned).collect(),
+            usual: pipeline.usual_time(&portions, &self.facts),
             ordered: pipeline.cut == Cut::Keys,
             repeatable: pipeline.repeatable && !volatile_scan,
             relay: None,

@@ -3,6 +3,8 @@
 //! It knows how its rows are distributed, so that a step whose rows already meet needs no exchange,
 //! and what that step then demands of the way that the source is cut.
 
+use std::time::Duration;
+
 use pivotwell_protocol::{
     self as protocol, ColumnId, ExprId, Fragment, JoinKind, Layout, Operator, Side, Sink, Step,
     Value,
@@ -10,7 +12,8 @@ use pivotwell_protocol::{
 
 use crate::cost;
 use crate::facts::Facts;
-use crate::plan::{Columns, Origin, Source};
+use crate::plan::{Columns, Extent, Origin, Source};
+use crate::slicing::Portion;
 
 /// A source of up to this many rows may as well be one task.
 const FEW_ROWS: f64 = 16_384.0;
@@ -95,6 +98,13 @@ impl Pipeline {
     /// The part of [`Self::work`] that is spent on every input row, whether or not it passes.
     pub fn reading(&self, facts: &Facts) -> f64 {
         cost::scan(1.0, facts.width(&self.source_columns))
+    }
+
+    /// The estimated time of one of the `portions` that its source is cut into.
+    pub fn usual_time(&self, portions: &[Portion], facts: &Facts) -> Duration {
+        let skipped: u64 = portions.iter().flat_map(|it| &it.skipped).map(Extent::len).sum();
+        let work = self.input_rows * self.work - skipped as f64 * self.reading(facts);
+        Duration::from_nanos((work / portions.len() as f64).min(cost::LARGEST_TASK) as u64)
     }
 
     /// Whether it only reads sealed blocks.

@@ -16,6 +16,7 @@
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use pivotwell_protocol::{
     ALL_BUCKETS, Blocks, ColumnId, ExchangeId, Fragment, Layout, Piece, Selection, Sink, Size,
@@ -207,6 +208,7 @@ impl Planner {
         let slices = inputs.iter().cycle().take(copies * inputs.len());
         self.commands.push(Command::Launch(Stage {
             id: StageId(FIRST_STAGE + exchange.0),
+            usual: Duration::ZERO,
             version: self.version,
             fragment: Arc::new(Fragment { source, steps: Vec::new(), sink }),
             slices: slices.map(|blocks| slice_of(blocks.clone(), ALL_BUCKETS)).collect(),

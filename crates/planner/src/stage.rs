@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use pivotwell_protocol::{
     Counts, Fragment, Join, JoinCounts, JoinId, PlanVersion, Rows, Slice, StageId, WorkerId,
@@ -18,6 +19,8 @@ pub struct Stage {
     pub fragment: Arc<Fragment>,
     /// Disjoint, covering the source, and in the order in which they should run.
     pub slices: Vec<PlannedSlice>,
+    /// The estimated slot time of one slice.
+    pub usual: Duration,
     /// The result is the slices' outputs in this order.
     pub ordered: bool,
     /// Two attempts at a slice give outputs that mean the same.

@@ -5,6 +5,7 @@
 //! lost, the copy takes the output's place, and is copied in turn.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use pivotwell_planner::{PlannedSlice, Stage};
 use pivotwell_protocol::{
@@ -71,6 +72,7 @@ impl Ledger {
         });
         let stage = Stage {
             id: copier_of(exchange),
+            usual: Duration::ZERO,
             version: self.stages[&reader].stage.version,
             fragment: Arc::new(Fragment { source, steps: Vec::new(), sink }),
             slices: slices.collect(),

@@ -14,11 +14,8 @@ use crate::workers::Worker;
 pub const LOOKAHEAD: usize = 64;
 /// How many of the least loaded workers to look at for tasks that would give way.
 pub const WORKERS_CONSIDERED: usize = 16;
-/// What a slice is taken to need until one of its stage has finished. A scan that skips nearly all
-/// of a large table must not be held to be long.
-const UNTRIED_SLICE: Duration = Duration::from_micros(200);
-/// A query claims no more of the cluster's time in advance than this. Its client may stop reading,
-/// and it could otherwise save up a claim that shuts the others out for long.
+/// A query claims no more of the cluster's time in advance than this, so long ones advance side by
+/// side, and a wrong estimate earns little.
 const LONGEST_CLAIM: Duration = Duration::from_secs(2);
 const ATTEMPTS_ON_TRIAL: usize = 4;
 /// An attempt is a straggler once it has taken this many times its stage's average, and this long.
@@ -26,14 +23,20 @@ const STRAGGLER_FACTOR: u32 = 3;
 const SHORTEST_STRAGGLER: Duration = Duration::from_millis(100);
 
 impl Run {
-    /// The slot time that it has had, and that the stages it has launched still want.
+    /// The slot time that it has had, and that the stages it has launched still want. While it is
+    /// held up it wants none, and so saves up no claim.
     pub fn need(&self, slots: u32) -> Duration {
-        let waiting = self.ledger.wanting.iter().map(|stage| {
+        if self.trial.is_some_and(|trial| self.service >= trial) || self.is_ahead_of_client() {
+            return self.service;
+        }
+        let usual = |stage: &StageId| {
             let entry = &self.ledger.stages[stage];
-            let usual = entry.busy.checked_div(entry.timing.1).unwrap_or(UNTRIED_SLICE);
-            usual * entry.waiting.len() as u32
-        });
-        let running = self.last_task.max(UNTRIED_SLICE) * self.ledger.attempts.len() as u32;
+            entry.busy.checked_div(entry.timing.1).unwrap_or(entry.stage.usual)
+        };
+        let waiting = (self.ledger.wanting.iter())
+            .map(|stage| usual(stage) * self.ledger.stages[stage].waiting.len() as u32);
+        let newest = self.ledger.attempts.values().next_back().map(|it| usual(&it.stage));
+        let running = newest.unwrap_or_default() * self.ledger.attempts.len() as u32;
         self.service + (waiting.sum::<Duration>() + running).min(LONGEST_CLAIM * slots)
     }
 
@@ -45,8 +48,11 @@ impl Run {
         !self.ledger.wanting.is_empty() && !held && self.trial.is_none_or(allowed)
     }
 
-    /// Why an admitted query has no attempt running.
+    /// What holds an admitted query up.
     pub fn wait(&self, now: Duration) -> Option<Wait> {
+        if self.is_ahead_of_client() {
+            return Some(Wait::Client);
+        }
         if !self.ledger.attempts.is_empty() {
             return None;
         }
@@ -57,10 +63,14 @@ impl Run {
             return self.ending.as_ref().map(|_| Wait::Client);
         };
         Some(match &self.ledger.stages[stage] {
-            entry if self.awaits_client(entry) => Wait::Client,
             entry if entry.not_before > now => Wait::Retry,
             _ => Wait::Slots,
         })
+    }
+
+    fn is_ahead_of_client(&self) -> bool {
+        let wanting = &self.ledger.wanting;
+        !wanting.is_empty() && wanting.iter().all(|it| self.awaits_client(&self.ledger.stages[it]))
     }
 
     fn awaits_client(&self, entry: &StageEntry) -> bool {

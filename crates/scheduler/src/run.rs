@@ -58,8 +58,6 @@ pub struct Run {
     pub collecting: BTreeMap<AttemptId, Finished>,
     /// The slot time that it has had.
     pub service: Duration,
-    /// The slot time of the attempt that finished last.
-    pub last_task: Duration,
     /// Until it is admitted: the slot time that it may have.
     pub trial: Option<Duration>,
     /// How often it has been begun.
@@ -92,7 +90,6 @@ impl Run {
             opened: BTreeSet::new(),
             collecting: BTreeMap::new(),
             service: Duration::ZERO,
-            last_task: Duration::ZERO,
             trial: None,
             starts: 1,
             ending: None,
@@ -204,9 +201,9 @@ impl Run {
             Ok(finished) => finished,
             Err(failure) => return self.failed(cx, id, failure),
         };
-        self.last_task = finished.counts.busy;
-        self.service += self.last_task;
-        self.ledger.stages.entry(attempt.stage).and_modify(|stage| stage.busy += self.last_task);
+        let busy = finished.counts.busy;
+        self.service += busy;
+        self.ledger.stages.entry(attempt.stage).and_modify(|stage| stage.busy += busy);
         let fragment = &self.ledger.stages[&attempt.stage].stage.fragment;
         let marks = fragment.joins().filter_map(|join| Some(join.marks.as_ref()?.exchange));
         if !finished

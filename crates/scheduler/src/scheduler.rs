@@ -51,7 +51,6 @@ impl Scheduler {
         if lapse > OWN_LAPSE {
             self.workers.forgive(lapse);
         }
-        self.shares.advance(now, self.workers.slots());
         let mut actions = Vec::new();
         let quiet = matches!(&event, Event::Reported { report: Report::Heartbeat(beat), .. } if beat.running.is_empty());
         self.handle(event, &mut actions);
@@ -177,7 +176,9 @@ impl Scheduler {
                 if self.workers.update(worker, |worker| worker.running.remove(&(query, attempt)))
                     == Some(true)
                 {
+                    let used = outcome.as_ref().map(|it| it.counts.busy).unwrap_or_default();
                     self.with_run(query, actions, |run, cx| run.ended(cx, attempt, outcome));
+                    self.shares.divide(used);
                 }
             }
             Report::Holding { tenure, attempts } => {

@@ -8,6 +8,9 @@
 //! The division is followed with one clock for each user, which shows the slot time that each of
 //! their queries would have had. A query that has really ended keeps its part until it would have
 //! ended there too: that is how it pays for having gone first.
+//!
+//! What is divided is the slot time that was really used. Were idle slots counted too, a long query
+//! would be owed more than it could take, and would then shut every other out.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -15,14 +18,10 @@ use std::time::Duration;
 
 use pivotwell_protocol::QueryId;
 
-/// The clocks are moved no more often than this.
-const RESOLUTION: Duration = Duration::from_millis(1);
-
 #[derive(Debug, Default)]
 pub struct Shares {
     users: BTreeMap<Arc<str>, User>,
     accounts: BTreeMap<QueryId, Account>,
-    now: Duration,
 }
 
 /// A user is forgotten once none of their queries is owed anything.
@@ -69,14 +68,9 @@ impl Shares {
         }
     }
 
-    /// Divides the slot time that has passed.
-    pub fn advance(&mut self, now: Duration, slots: u32) {
-        let passed = now.saturating_sub(self.now);
-        if passed < RESOLUTION {
-            return;
-        }
-        self.now = now;
-        let part = passed * slots / self.users.len().max(1) as u32;
+    /// Divides slot time that some query has used.
+    pub fn divide(&mut self, used: Duration) {
+        let part = used / self.users.len().max(1) as u32;
         self.users.retain(|_, user| {
             for query in user.spend(part) {
                 self.accounts.entry(query).and_modify(|account| account.finish = None);
@@ -124,13 +118,13 @@ mod tests {
         let (mut shares, mut left) = (Shares::default(), BTreeMap::new());
         let mut ends = vec![0; queries.len()];
         for now in 0.. {
-            shares.advance(STEP * now as u32, 1);
             for (id, &(user, _, length)) in (0..).zip(queries).filter(|(_, it)| it.1 == now) {
                 shares.open(QueryId(id), user.into());
                 shares.revise(QueryId(id), STEP * length as u32);
                 left.insert(QueryId(id), length);
             }
             let Some(&next) = left.keys().min_by_key(|&&query| shares.due(query, 1)) else { break };
+            shares.divide(STEP);
             left.entry(next).and_modify(|left| *left -= 1);
             if left[&next] == 0 {
                 left.remove(&next);
