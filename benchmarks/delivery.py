@@ -14,6 +14,7 @@ from pathlib import Path
 from statistics import median
 
 from benchmarks import local
+from harness import flight, paths
 from harness.cluster import Cluster
 
 _JOIN = "FROM lineitem JOIN supplier ON s_suppkey = l_suppkey WHERE l_orderkey <= {last_order}"
@@ -41,8 +42,23 @@ def libpq(binary: bool) -> Callable[[Cluster, str], int]:
     return read
 
 
+def arrow(cluster: Cluster, sql: str) -> tuple[int, int]:
+    """The rows and the bytes of the Arrow batches that ADBC hands to Python."""
+    with flight.connect(cluster) as connection, connection.cursor() as cursor:
+        cursor.execute(sql)
+        sizes = [(batch.num_rows, batch.nbytes) for batch in cursor.fetch_record_batch()]
+    return tuple(map(sum, zip(*sizes, strict=True)))
+
+
+def shell_csv(cluster: Cluster, sql: str) -> int:
+    command = [paths.PROGRAM, "sql", "--cluster", cluster.folder, "--format", "csv", "-c", sql]
+    with subprocess.Popen(command, stdout=subprocess.PIPE) as shell:
+        return int(subprocess.check_output(["wc", "-l"], stdin=shell.stdout)) - 1
+
+
 #: Each reads all rows of a query, and returns how many there were.
 READERS = {"libpq text": libpq(False), "libpq binary": libpq(True), "psql COPY csv": psql_copy}
+READERS |= {"ADBC": lambda cluster, sql: arrow(cluster, sql)[0], "shell csv": shell_csv}
 
 
 def measure(cluster: Cluster, read: Callable[[], None]) -> tuple[float, list[float]]:
@@ -90,9 +106,13 @@ def main() -> None:
                     *(measure(cluster, read) for _ in range(options.repeats)), strict=True
                 )
                 first, second = map(max, zip(*peaks, strict=True))
+                speed = ""
+                if name == "ADBC":
+                    size = arrow(cluster, f"SELECT {columns} {join}")[1] / 1e6
+                    speed = f"{size / median(times):.0f} ({size / max(times):.0f}) MB/s, "
                 print(
                     f"{name}, {width} columns: {rows / median(times) / 1e6:.2f} "
-                    f"({rows / max(times) / 1e6:.2f}) million rows/s, "
+                    f"({rows / max(times) / 1e6:.2f}) million rows/s, {speed}"
                     f"{first:.0f} and {second:.0f} MB",
                     flush=True,
                 )

@@ -182,6 +182,8 @@ def test_no_port_opens_beyond_loopback_without_a_user(keys, tmp_path):
         "SELECT * FROM secret, pg_catalog.pg_class",
         "DECLARE c CURSOR WITH HOLD FOR SELECT * FROM secret",
         "COPY secret TO STDOUT",
+        "COPY open TO '/tmp/mine.csv'",
+        "COPY open FROM '/tmp/mine.csv'",
         "CREATE TABLE mine AS SELECT 1",
         "INSERT INTO open VALUES (1)",
         "CREATE VIEW mine AS SELECT 1",
@@ -286,6 +288,9 @@ def test_an_analyst_sees_and_cancels_only_their_own_queries(cluster, new_user):
         client.do_get(info.endpoints[0].ticket, as_bob).read_chunk()
     cancel = flight.Action("CancelFlightInfo", wire.field(1, info.serialize()))
     assert [it.body for it in client.do_action(cancel, as_bob)] == [b"\x08\x03"]
+    ((query_id,),) = run(cluster, ada, "SELECT max(query_id) FROM system.queries")
+    with pytest.raises(psycopg.errors.UndefinedObject):
+        run(cluster, bob, f"CANCEL QUERY {query_id}")
     reader = client.do_get(info.endpoints[0].ticket, as_ada)
     assert all(reader.read_chunk().data.num_rows for _ in range(100))
     reader.cancel()
