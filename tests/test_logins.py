@@ -258,6 +258,8 @@ def test_a_view_shows_what_it_selects_and_opens_nothing_else(cluster, new_user):
         ]:
             with pytest.raises(psycopg.Error):
                 session.execute(sql)
+        own = "WITH secret AS (SELECT 7 AS m) SELECT max(m) FROM few, secret"
+        assert session.execute(own).fetchall() == [(7,)]
         run(cluster, ADMIN, "DROP VIEW few; CREATE VIEW few AS SELECT * FROM secret")
         with pytest.raises(psycopg.errors.InsufficientPrivilege):
             session.execute("SELECT * FROM few")

@@ -43,7 +43,7 @@ pub use optimize::optimize;
 pub use parse::parse;
 pub use plan::plan;
 pub use session::{CATALOG, SCHEMA, session_state};
-pub use syntax::{array_items, call, macro_names};
+pub use syntax::{array_items, call, macro_names, name_with_queries_in};
 pub use tokens::tokenize;
 pub use views::{expand_views, table_name};
 pub use with::computed_once;

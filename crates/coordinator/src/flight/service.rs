@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use arrow::array::RecordBatch;
 use arrow_flight::flight_service_server::FlightService;
 use arrow_flight::sql::{Any, Command, DoPutPreparedStatementResult, DoPutUpdateResult};
 use arrow_flight::{
@@ -56,7 +57,7 @@ impl Service {
             return self.find(Position::of_ticket(&descriptor.cmd)?).await.map(Started::Rows);
         }
         let Some(prepared) = statement(&command)? else {
-            let batch = metadata::answer(&self.server.engine, command).await?;
+            let batch = self.browse(command).await?;
             let endpoint = FlightEndpoint::new().with_ticket(Ticket::new(descriptor.cmd.clone()));
             return complete(schema_bytes(batch.schema_ref())?, vec![endpoint]);
         };
@@ -68,6 +69,11 @@ impl Service {
             }
             (Outcome::Done(_), _) => complete(schema_bytes(&no_columns())?, Vec::new()),
         }
+    }
+
+    async fn browse(&self, command: Command) -> Result<RecordBatch> {
+        self.server.engine.logins.current(&self.guest.identity).await?;
+        metadata::answer(&self.server.engine, command).await
     }
 
     async fn find(&self, position: Position) -> Result<Arc<Delivery>> {
@@ -140,9 +146,7 @@ impl Service {
     async fn schema(&self, descriptor: FlightDescriptor) -> Result<Bytes> {
         let command = command(descriptor.cmd)?;
         let Some(prepared) = statement(&command)? else {
-            return schema_bytes(
-                metadata::answer(&self.server.engine, command).await?.schema_ref(),
-            );
+            return schema_bytes(self.browse(command).await?.schema_ref());
         };
         let columns = prepared.describe(&self.guest).await?.columns;
         schema_bytes(&client_schema(&columns.unwrap_or(no_columns())))
@@ -152,7 +156,7 @@ impl Service {
         match command(ticket.clone())? {
             Command::TicketStatementQuery(_) => self.read(&ticket, None).await,
             command => {
-                let batch = metadata::answer(&self.server.engine, command).await?;
+                let batch = self.browse(command).await?;
                 Ok(all([schema_message(batch.schema_ref()), message(&batch)?]))
             }
         }
@@ -180,7 +184,7 @@ impl Service {
         let descriptor = values.first_mut().and_then(|first| first.flight_descriptor.take());
         let command = command(descriptor.ok_or_else(|| malformed("it has no descriptor"))?.cmd)?;
         let Some(prepared) = statement(&command)? else {
-            metadata::answer(&self.server.engine, command).await?;
+            self.browse(command).await?;
             return Err(malformed("that command takes no values"));
         };
         let prepared = Prepared { values, ..prepared };

@@ -8,7 +8,7 @@ use datafusion::execution::SessionState;
 use datafusion::sql::resolve::resolve_table_references;
 use datafusion::sql::sqlparser::ast;
 use pivotwell_catalog::Catalog;
-use pivotwell_dialect::{SCHEMA, to_error};
+use pivotwell_dialect::{SCHEMA, name_with_queries_in, to_error};
 use pivotwell_protocol::{Error, Identity, Result, SqlState};
 
 use super::statement::{Command, as_statement};
@@ -57,6 +57,8 @@ pub fn check_reads(
     // An argument of `EXECUTE` may be a subquery.
     let mut bound = Box::new(query.clone());
     parameters::bind(&mut bound, parameters)?;
+    // DataFusion takes some tables for `WITH` queries of the same name, and would not list them.
+    name_with_queries_in(&mut bound)?;
     let (users, statement) = (catalog.users()?, as_statement(bound));
     let (named, _) = resolve_table_references(&statement, true).map_err(to_error)?;
     let named = named.iter().filter(|it| it.schema().is_none_or(|schema| schema == SCHEMA));
