@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
-use console::style;
+use console::{Term, style, truncate_str};
 use datafusion::arrow::array::RecordBatch;
 use indicatif::{HumanCount, ProgressBar, ProgressDrawTarget, ProgressStyle};
 use pivotwell_coordinator::flight::contract::{PROGRESS, Progress};
@@ -22,7 +22,9 @@ const TIME_BETWEEN_LOOKS: Duration = Duration::from_millis(100);
 /// Work that is shorter has no bar.
 const LONG: Duration = Duration::from_millis(300);
 const TIME_FOR_LAST_LOOK: Duration = Duration::from_secs(1);
-const BAR: &str = "{spinner:.cyan} {bar:30.cyan/dim} {elapsed:>3}  {wide_msg}";
+const BAR: &str = "{spinner:.cyan} {bar:30.cyan/dim} {elapsed:>3}  {msg}";
+/// The bar before its message, and room after it for the terminal's echo of Ctrl-C.
+const BAR_COLUMNS: usize = 42;
 
 /// Says nothing if it is not wanted.
 pub struct Reporter(Option<Watching>);
@@ -91,7 +93,9 @@ async fn watch(
             bar.set_length(progress.slices_known);
             bar.set_position(progress.slices_done);
         }
-        bar.set_message(message(&progress, rows.load(Ordering::Relaxed)));
+        let room = usize::from(Term::stderr().size().1).saturating_sub(BAR_COLUMNS);
+        let message = message(&progress, rows.load(Ordering::Relaxed));
+        bar.set_message(truncate_str(&message, room, "…").into_owned());
         if began.elapsed() > LONG && bar.is_hidden() {
             bar.set_draw_target(ProgressDrawTarget::stderr());
         }
@@ -100,9 +104,14 @@ async fn watch(
 }
 
 fn say(bar: &ProgressBar, line: &str) {
-    let line = format!("{}\n", style(line).yellow().for_stderr());
+    let line = style(line).yellow().for_stderr().to_string();
     // The answer is still wanted if nobody reads this.
-    let _ = bar.suspend(|| std::io::Write::write_all(&mut std::io::stderr(), line.as_bytes()));
+    let _ = bar.suspend(|| wipe_echo().and_then(|()| Term::stderr().write_line(&line)));
+}
+
+/// Of the keys that were pressed meanwhile.
+fn wipe_echo() -> std::io::Result<()> {
+    if Term::stderr().is_term() { Term::stderr().clear_line() } else { Ok(()) }
 }
 
 fn line(Adaptation { version, kind, reason, .. }: &Adaptation) -> String {
