@@ -9,8 +9,8 @@ use std::sync::{Arc, LazyLock};
 use std::task::{Context, Poll, Wake, Waker};
 use std::time::{Duration, Instant};
 
-use futures::TryStreamExt;
 use futures::future::try_join_all;
+use futures::{FutureExt, TryStreamExt};
 use pivotwell_protocol::{Error, Result, SqlState};
 use tokio::runtime::Runtime;
 use tokio_postgres::types::{IsNull, ToSql, Type, to_sql_checked};
@@ -21,6 +21,8 @@ use super::{Access, Backend, Connection, Durability, PATIENCE, Row, Value, tls, 
 
 const TIME_BETWEEN_TRIES: Duration = Duration::from_millis(100);
 const TIME_TO_ANSWER: Duration = Duration::from_secs(10);
+/// A connection that has answered within this time is not tried before it is used.
+const FRESH: Duration = Duration::from_millis(500);
 /// How many statements are sent ahead of their answers.
 const PIPELINED: usize = 1024;
 const SESSION_SETTINGS: &str = "SET idle_in_transaction_session_timeout = '2s';
@@ -48,6 +50,8 @@ struct Session {
     place: Arc<str>,
     prepared: HashMap<(String, Vec<Type>), Statement>,
     time_to_answer: Duration,
+    access: Access,
+    committed_at: Instant,
 }
 
 impl Server {
@@ -79,9 +83,15 @@ impl Server {
         task.abort();
         let (client, socket) =
             connected?.ok_or_else(|| unavailable(&self.place, "connecting failed"))?;
-        let (place, prepared) = (self.place.clone(), HashMap::new());
-        let mut session =
-            Session { client, socket, place, prepared, time_to_answer: TIME_TO_ANSWER };
+        let mut session = Session {
+            client,
+            socket,
+            place: self.place.clone(),
+            prepared: HashMap::new(),
+            time_to_answer: TIME_TO_ANSWER,
+            access: Access::Read,
+            committed_at: Instant::now(),
+        };
         session.script(SESSION_SETTINGS)?;
         Ok(session)
     }
@@ -129,6 +139,12 @@ impl Session {
         wait(&self.place, Instant::now() + self.time_to_answer, answer)
     }
 
+    /// Sends a statement that fails only if all after it do, and saves its round trip.
+    fn send_ahead(&self, sql: &str) -> Result<()> {
+        let sent = self.client.batch_execute(sql).now_or_never();
+        sent.unwrap_or(Ok(())).map_err(|error| failed(&self.place, &error))
+    }
+
     fn prepare(&mut self, sql: &str, parameters: &[Value]) -> Result<Statement> {
         let key = (sql.to_owned(), parameters.iter().map(type_of).collect());
         if let Some(statement) = self.prepared.get(&key) {
@@ -144,15 +160,19 @@ impl Session {
 
 impl Connection for Session {
     fn begin(&mut self, access: Access) -> Result<()> {
-        self.time_to_answer = TIME_TO_ANSWER;
-        self.script(match access {
+        (self.access, self.time_to_answer) = (access, TIME_TO_ANSWER);
+        let sql = match access {
             Access::Read => "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY",
             Access::Rows => "BEGIN ISOLATION LEVEL READ COMMITTED",
             Access::Serial => {
                 "BEGIN ISOLATION LEVEL READ COMMITTED;
                  SELECT pg_advisory_xact_lock(hashtext('pivotwell'), hashtext(current_schema()))"
             }
-        })
+        };
+        match access != Access::Serial && self.committed_at.elapsed() < FRESH {
+            true => self.send_ahead(sql),
+            false => self.script(sql),
+        }
     }
 
     fn script(&mut self, sql: &str) -> Result<()> {
@@ -178,7 +198,11 @@ impl Connection for Session {
     }
 
     fn commit(&mut self) -> Result<()> {
-        self.script("COMMIT").map_err(super::unresolved)
+        self.committed_at = Instant::now();
+        match self.access {
+            Access::Read => self.send_ahead("COMMIT"),
+            Access::Serial | Access::Rows => self.script("COMMIT").map_err(super::unresolved),
+        }
     }
 
     fn take_time(&mut self) -> Result<()> {
