@@ -72,6 +72,10 @@ struct Rounds {
 }
 
 impl Peers {
+    pub fn own_id(&self) -> u64 {
+        self.view.read().own_id
+    }
+
     /// Those that hold their lease, this one first.
     pub fn alive(&self) -> Vec<Coordinator> {
         let view = self.view.read();

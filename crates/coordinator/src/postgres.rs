@@ -11,6 +11,7 @@ mod extended;
 mod login;
 mod numeric;
 mod parameters;
+mod relay;
 mod rows;
 mod send;
 mod startup;

@@ -14,9 +14,9 @@ use pivotwell_protocol::{Error, Result, SqlState};
 use tokio::io::AsyncWriteExt;
 use tokio_util::either::Either;
 
-use super::CancelKeys;
 use super::login::{log_in, read_packet};
 use super::wire::{Inbox, Outbox, client_gone, error_response, violation};
+use super::{CancelKeys, relay};
 use crate::door::{Caller, Doors, Peer, Seat, Socket, Stranger, TLS_HANDSHAKE, first_byte};
 use crate::flight;
 use crate::session::{Engine, Session};
@@ -65,7 +65,9 @@ pub async fn greet(caller: Caller, engine: &Arc<Engine>, keys: &CancelKeys) -> O
                 return Some(Arrival::Flight(Peer::new(ip, &socket), socket, stranger));
             }
             (Ok(Opening::Cancel(key)), _) => {
-                keys.0.lock().get(&key)?.cancel();
+                keys.0.lock().get(&key).inspect(|session| session.cancel());
+                let _ =
+                    stranger.in_time(async { Ok(relay::pass_on(&engine.peers, key).await) }).await;
                 return None;
             }
             (Ok(Opening::Startup { minor_version, parameters }), same) => {
@@ -91,7 +93,7 @@ pub async fn greet(caller: Caller, engine: &Arc<Engine>, keys: &CancelKeys) -> O
     let admitted: Result<_> = admitting.await;
     match admitted {
         Ok((_seat, session)) => {
-            let key = (rand::random_range(1..i32::MAX), rand::random());
+            let key = relay::new_key(&engine.peers);
             outbox.push(Authentication::Ok);
             outbox.push(BackendKeyData::new(key.0, SecretKey::I32(key.1)));
             let inbox = Inbox::new(reader, BytesMut::new());
