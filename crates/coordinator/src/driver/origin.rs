@@ -6,7 +6,8 @@
 use std::sync::Arc;
 
 use arrow::datatypes::{Schema, SchemaRef};
-use arrow::ipc::convert::{IpcSchemaEncoder, try_schema_from_flatbuffer_bytes};
+use arrow::ipc::convert::{IpcSchemaEncoder, fb_to_schema};
+use arrow::ipc::root_as_schema;
 use arrow::ipc::writer::DictionaryTracker;
 use pivotwell_planner::query::Query;
 use pivotwell_planner::{Capacity, Planner};
@@ -40,7 +41,8 @@ impl Origin {
                 .with_hint("Run the query again."));
         }
         let (schema, origin): (Vec<u8>, _) = postcard::from_bytes(rest).map_err(Error::internal)?;
-        Ok((origin, Arc::new(try_schema_from_flatbuffer_bytes(&schema).map_err(Error::internal)?)))
+        let schema = fb_to_schema(root_as_schema(&schema).map_err(Error::internal)?);
+        Ok((origin, Arc::new(schema)))
     }
 
     /// Plan version 1, and the program.
