@@ -137,7 +137,7 @@ impl Scheduler {
                 self.with_run(query, actions, |run, cx| run.collected(cx, attempt, outcome))
             }
             Event::Consumed { query, rows } => {
-                self.with_run(query, actions, |run, cx| run.enter(cx, &Entry::Consumed(rows)))
+                self.with_run(query, actions, |run, cx| run.confirmed(cx, rows))
             }
             Event::Tick => self.tick(actions),
         }

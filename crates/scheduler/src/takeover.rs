@@ -43,7 +43,8 @@ pub struct Takeover {
     began: Duration,
     /// Whether the time to claim is over, and work goes on.
     settled: bool,
-    /// How many rows the client has. Unknown while it has not come.
+    /// How many rows the client had when it began to read here. The request that brought the query
+    /// is no proof of that: it may be one that the client gave up while this coordinator stalled.
     client: Option<Rows>,
     failed_fetches: u32,
     /// The worker that an earlier owner knew by another id, for each attempt that it committed.
@@ -83,7 +84,7 @@ impl Replayed {
         run.releases.all_saved();
         run.forget_pages();
         run.ledger.next_attempt = run.ledger.next_attempt.max(tenure.first_attempt());
-        let (began, settled, failed_fetches, aliases) = Default::default();
+        let (began, settled, client, failed_fetches, aliases) = Default::default();
         run.takeover = Some(Takeover { began, settled, client, failed_fetches, known_as, aliases });
         Ok(Self(run))
     }
@@ -136,6 +137,15 @@ impl Run {
             self.enter(cx, &Entry::Started);
         }
         self.tend_takeover(cx);
+    }
+
+    /// The client has this many rows.
+    pub fn confirmed(&mut self, cx: &mut Context<'_>, rows: Rows) {
+        self.enter(cx, &Entry::Consumed(rows));
+        if let Some(takeover) = self.takeover.as_mut().filter(|it| it.client.is_none()) {
+            takeover.client = Some(rows);
+            self.tend_takeover(cx);
+        }
     }
 
     pub fn awaits_claims(&self) -> bool {

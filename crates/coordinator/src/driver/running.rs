@@ -35,11 +35,26 @@ pub enum Delivery {
 
 /// Tells a query how many rows of its answer the client has.
 #[derive(Clone)]
-pub struct Receipts(Driver, Tenure);
+pub struct Receipts {
+    driver: Driver,
+    owned: Arc<Owned>,
+}
 
 impl Receipts {
     pub fn confirm(&self, rows: Rows) {
-        self.0.tell_as(self.1, Event::Consumed { query: self.1.query, rows });
+        let tenure = self.owned.tenure;
+        self.driver.tell_as(tenure, Event::Consumed { query: tenure.query, rows });
+    }
+
+    /// Whether the query has been taken over. If so, rows that were read under this tenure must not
+    /// go to a new reader, since the next owner may have made their page anew, in another order.
+    pub async fn are_outdated(&self) -> Result<bool> {
+        if !self.owned.lasting {
+            return Ok(false);
+        }
+        let (catalog, Tenure { query, epoch }) = (self.driver.catalog.clone(), self.owned.tenure);
+        let record = tokio::task::spawn_blocking(move || catalog.query(query));
+        Ok(record.await.map_err(Error::internal)??.is_none_or(|it| it.takeovers != epoch))
     }
 }
 
@@ -96,7 +111,7 @@ impl RunningQuery {
     /// all are confirmed.
     pub fn receipts(&mut self) -> Receipts {
         self.confirms_itself = false;
-        Receipts(self.driver.clone(), self.owned.tenure)
+        Receipts { driver: self.driver.clone(), owned: self.owned.clone() }
     }
 
     pub fn totals(&self) -> Totals {
@@ -144,7 +159,8 @@ impl RunningQuery {
                     continue;
                 }
                 if self.confirms_itself {
-                    Receipts(self.driver.clone(), self.owned.tenure).confirm(*before);
+                    let (tenure, rows) = (self.owned.tenure, *before);
+                    self.driver.tell_as(tenure, Event::Consumed { query: tenure.query, rows });
                 }
                 self.reading = None;
             }

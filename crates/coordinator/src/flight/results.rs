@@ -53,7 +53,7 @@ pub struct Delivery {
     backlog: tokio::sync::Mutex<Backlog>,
     confirmed: watch::Sender<u64>,
     /// The workers keep the rows until they are confirmed here, for another coordinator.
-    receipts: Option<Receipts>,
+    pub receipts: Option<Receipts>,
 }
 
 /// What follows: a page, or with `None` the end.

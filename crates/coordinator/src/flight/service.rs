@@ -78,8 +78,13 @@ impl Service {
 
     async fn find(&self, position: Position) -> Result<Arc<Delivery>> {
         let results = &self.server.results;
-        let delivery = match (results.find(&self.guest.identity, position.result), position.result)
+        let mut here = results.find(&self.guest.identity, position.result);
+        if let Some(receipts) = here.as_ref().and_then(|delivery| delivery.receipts.as_ref())
+            && receipts.are_outdated().await?
         {
+            here = None;
+        }
+        let delivery = match (here, position.result) {
             (Some(delivery), _) => delivery,
             (None, ResultId::Query(query)) => {
                 self.guest.resume(results, query, position.rows).await?

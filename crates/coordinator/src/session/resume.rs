@@ -84,6 +84,11 @@ async fn take_over(
     let record = Record::of(engine, tenure, true);
     match engine.driver.replay(record.owned.clone(), user, &journal, client) {
         Ok(running) => Ok((running, record)),
+        // The request may be a stale one, whose client has read on elsewhere and will ask again.
+        Err(error) if client.is_some_and(|rows| error == cannot_resume(rows)) => {
+            let _ = record.end(Totals::default(), Some(&Error::taken_over())).await;
+            Err(error)
+        }
         Err(error) => record.end(Totals::default(), Some(&error)).await.and(Err(error)),
     }
 }

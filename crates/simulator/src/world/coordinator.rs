@@ -228,6 +228,10 @@ impl World {
         });
         self.step(at, Event::Stopped { query, error: Error::taken_over() })?;
         self.coordinators[at].tenures.insert(query, tenure.epoch);
+        if let Some(rows) = client {
+            let event = Event::Consumed { query, rows };
+            self.at(self.now, Happening::For { at, tenure, event, pivots: 0 });
+        }
         self.step(at, Event::TakenOver { user, query: replayed })
     }
 
