@@ -11,16 +11,20 @@ import signal
 import subprocess
 import threading
 import time
+import urllib.request
 from collections.abc import Callable, Iterable, Iterator
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from pathlib import Path
 
 import psycopg
 
 from harness import paths
+from harness.postgres import Postgres
 
 _PATIENCE_SECONDS = 60
 _SLOWED_TURN_SECONDS = 0.01
+#: With `postgres`, every cluster that is not told otherwise gets a server for its catalog.
+_CATALOG = os.environ.get("PIVOTWELL_TEST_CATALOG", "sqlite")
 
 
 def wait_until(condition: Callable[[], object], what: str, seconds: float = _PATIENCE_SECONDS):
@@ -45,6 +49,8 @@ class Node:
     command: list[str]
     #: The group id that it is restarted under, by which a firewall can know its connections.
     group: int | None = None
+    #: Of a coordinator: its `sql`, `flight` and `http` addresses.
+    doors: dict[str, str] = field(default_factory=dict)
 
     def kill(self) -> None:
         os.kill(self.pid, signal.SIGKILL)
@@ -121,6 +127,9 @@ class Cluster:
         memory: str = "4GiB",
         disk: str | None = None,
         environment: dict[str, str] | None = None,
+        coordinators: int = 1,
+        catalog: str = _CATALOG,
+        flags: Iterable[str] = (),
     ):
         self.folder = folder
         self.log = folder / "cluster.log"
@@ -129,6 +138,10 @@ class Cluster:
         self._command = [paths.PROGRAM, "cluster", "--dir", folder, "--port", "0"]
         self._command += ["--workers", str(workers), "--worker-slots", str(slots)]
         self._command += ["--worker-memory", memory] + (["--worker-disk", disk] if disk else [])
+        self._command += ["--coordinators", str(coordinators), *flags]
+        self.postgres = Postgres() if catalog == "postgres" else None
+        if self.postgres:
+            self._command += ["--catalog", self.postgres.url]
         for path in allow:
             self._command += ["--allow-path", path]
         self._environment = os.environ | (environment or {})
@@ -140,6 +153,8 @@ class Cluster:
 
     def __exit__(self, *_) -> None:
         self.stop()
+        if self.postgres:
+            self.postgres.close()
 
     def start(self) -> None:
         manifest = self.folder / "cluster.json"
@@ -154,10 +169,11 @@ class Cluster:
             self.stop()
             raise
         described = json.loads(manifest.read_text())
-        self.nodes = [
-            Node(n["name"], n["role"], n["pid"], n["address"], Path(n["dir"]), n["command"])
-            for n in described.pop("nodes")
-        ]
+        self.nodes = []
+        for n in described.pop("nodes"):
+            node = Node(n["name"], n["role"], n["pid"], n["address"], Path(n["dir"]), n["command"])
+            node.doors = {door: n[door] for door in described if door in n}
+            self.nodes.append(node)
         self.addresses = described
 
     def stop(self) -> None:
@@ -192,6 +208,19 @@ class Cluster:
         return self.nodes[0]
 
     @property
+    def coordinators(self) -> list[Node]:
+        return [node for node in self.nodes if node.role == "coordinator"]
+
+    def active_workers(self, coordinator: Node | None = None) -> int | None:
+        """As its `/health` counts them, if it answers."""
+        address = (coordinator.doors if coordinator else self.addresses)["http"]
+        try:
+            with urllib.request.urlopen(f"http://{address}/health", timeout=1) as health:
+                return json.load(health)["active_workers"]
+        except OSError:
+            return None
+
+    @property
     def workers(self) -> list[Node]:
         return [node for node in self.nodes if node.role == "worker"]
 
@@ -200,8 +229,10 @@ class Cluster:
         """For `psql` and other libpq clients."""
         return f"postgresql://analyst@{self.addresses['sql']}/pivotwell"
 
-    def connect(self, **options) -> psycopg.Connection:
-        return psycopg.connect(self.url, **{"autocommit": True, **options})
+    def connect(self, coordinator: Node | None = None, **options) -> psycopg.Connection:
+        address = (coordinator.doors if coordinator else self.addresses)["sql"]
+        url = f"postgresql://analyst@{address}/pivotwell"
+        return psycopg.connect(url, **{"autocommit": True, **options})
 
     def _spawn(self, command: list, group: int | None = None) -> subprocess.Popen:
         with self.log.open("a") as log:

@@ -1,0 +1,224 @@
+"""A query outlives its coordinator, and `pivotwell sql` prints one unbroken answer."""
+
+import contextlib
+import itertools
+import os
+import shutil
+import signal
+import time
+
+import psycopg
+import pytest
+
+from harness import datasets, paths
+from harness.client import Client
+from harness.cluster import Cluster, wait_until
+from harness.database import Database
+from harness.shell import Shell
+from tests.checker import network
+
+# Far more bytes than the pipe, the sockets and the coordinator hold, so it waits for its reader.
+JOIN = """
+    SELECT l_orderkey, l_linenumber, l_comment, o_comment, c_comment
+    FROM lineitem JOIN orders ON l_orderkey = o_orderkey JOIN customer ON c_custkey = o_custkey
+"""
+COLUMNS = (int, int, str, str, str)
+CATALOGS = ["sqlite", "postgres"]
+
+
+@contextlib.contextmanager
+def tpch(folder, catalog="sqlite", location=None):
+    """Its own client is at the second coordinator, since the tests strike the first."""
+    data = datasets.dataset("tpch", 0.1)
+    allow = [paths.DATA, folder]
+    with Cluster(folder / "cluster", allow, workers=3, coordinators=3, catalog=catalog) as cluster:
+        cluster.addresses = cluster.coordinators[1].doors
+        with Database(cluster, data, location=location) as database:
+            yield database
+
+
+def record_of(client: Client, tag: str):
+    found = client.records(f"SELECT * FROM system.queries WHERE application_name = '{tag}'")
+    assert len(found) <= 1, "the query was run again"
+    return next(iter(found), None)
+
+
+def log_of(client: Client, tag: str) -> list:
+    return client.records(
+        "SELECT a.* FROM system.adaptations a JOIN system.queries USING (query_id) "
+        f"WHERE application_name = '{tag}' ORDER BY a.plan_version, occurred_at"
+    )
+
+
+def check_taken_over(database: Database, shell: Shell, rows: list, log_before: list) -> None:
+    record, log = record_of(database.client, shell.tag), log_of(database.client, shell.tag)
+    assert (record.state, record.rows_streamed) == ("finished", len(rows))
+    assert record.takeovers > 0
+    assert log[: len(log_before)] == log_before
+    assert {row.plan_version for row in log} | {1} == set(range(1, record.plan_version + 1))
+
+
+def stream_through(database: Database, fault, sql: str = JOIN, **settings) -> Shell:
+    """`fault` is entered in mid-page, and left when the whole answer has come."""
+    with Shell(database.cluster.coordinators, sql, **settings) as shell:
+        stream = shell.rows(*COLUMNS)
+        rows = list(itertools.islice(stream, 30_001))
+        log = log_of(database.client, shell.tag)
+        assert record_of(database.client, shell.tag).state == "running", "the fault came too late"
+        with fault:
+            rows += stream
+            database.expect(sql).check(rows)
+            check_taken_over(database, shell, rows, log)
+    return shell
+
+
+@contextlib.contextmanager
+def signalled(node, number):
+    os.kill(node.pid, number)
+    yield
+
+
+@pytest.mark.parametrize("catalog", CATALOGS)
+@pytest.mark.parametrize("how", [signal.SIGKILL, signal.SIGTERM], ids=lambda how: how.name)
+def test_a_stream_goes_on_from_the_middle_of_a_page(tmp_path, catalog, how):
+    with tpch(tmp_path, catalog) as database:
+        stream_through(database, signalled(database.cluster.coordinator, how), pivot_chaos=1)
+
+
+def test_an_ordered_answer_outlives_two_coordinators_in_turn(tmp_path):
+    sql = JOIN + " ORDER BY l_comment, l_orderkey, l_linenumber"
+    with tpch(tmp_path) as database:
+        first, own, third = database.cluster.coordinators
+        with Shell([first, third, own], sql, pivot_chaos=2) as shell:
+            stream, rows = shell.rows(*COLUMNS), []
+            for owner in (first, third):
+                while True:
+                    rows += itertools.islice(stream, 10_001)
+                    if record_of(database.client, shell.tag).coordinator == owner.name:
+                        break
+                owner.kill()
+            rows += stream
+        database.expect(sql).check(rows)
+        assert record_of(database.client, shell.tag).takeovers >= 2
+
+
+def test_what_the_workers_hold_is_not_computed_again(tmp_path):
+    """Once a shuffle's inputs are sealed, their files are taken away."""
+    files = shutil.copytree(datasets.dataset("tpch", 0.1).folder, tmp_path / "files")
+
+    @contextlib.contextmanager
+    def fault():
+        shutil.rmtree(files)
+        database.cluster.coordinator.kill()
+        yield
+
+    with tpch(tmp_path, location=files) as database:
+        stream_through(database, fault(), join_strategy="shuffle", adaptive="off")
+
+
+@pytest.mark.parametrize("catalog", CATALOGS)
+def test_a_coordinator_is_killed_between_pivots_before_any_row(tmp_path, catalog):
+    sql = """
+        SELECT a.l_linenumber, count(*), sum(b.l_linenumber)
+        FROM lineitem a JOIN lineitem b ON a.l_partkey = b.l_partkey
+        JOIN orders ON o_orderkey = b.l_orderkey WHERE a.l_comment < b.l_comment GROUP BY 1
+    """
+    with tpch(tmp_path, catalog) as database:
+        owner = database.cluster.coordinator
+        with Shell(database.cluster.coordinators, sql, pivot_chaos=3) as shell:
+            with database.cluster.workers[0].slowed(4), database.cluster.workers[1].slowed(4):
+                log = wait_until(lambda: log_of(database.client, shell.tag), "a pivot")
+                owner.kill()
+                assert record_of(database.client, shell.tag).rows_streamed == 0, "too late"
+            rows = list(shell.rows(int, int, int))
+        database.expect(sql).check(rows)
+        check_taken_over(database, shell, rows, log)
+
+
+@pytest.mark.parametrize("catalog", CATALOGS)
+def test_a_coordinator_that_sleeps_for_30_s_wakes_to_no_effect(tmp_path, catalog):
+    """It has three queries: one that is taken over, a PostgreSQL client's, and a write."""
+    with tpch(tmp_path, catalog) as database, contextlib.ExitStack() as stack:
+        cluster, client = database.cluster, database.client
+        sleeper = cluster.coordinator
+        reader = stack.enter_context(cluster.connect(sleeper, application_name="reader"))
+        reading = reader.cursor().stream(JOIN)
+        next(reading)
+        writer = stack.enter_context(cluster.connect(sleeper, application_name="writer"))
+        stack.callback(sleeper.resume)
+
+        @contextlib.contextmanager
+        def sleep():
+            writer.pgconn.send_query(
+                b"CREATE TABLE pairs AS SELECT a.l_linenumber, count(*) FROM lineitem a "
+                b"JOIN lineitem b ON a.l_partkey = b.l_partkey GROUP BY 1"
+            )
+            wait_until(lambda: record_of(client, "writer"), "the write to begin")
+            sleeper.pause()
+            wakes_at = time.monotonic() + 30
+            yield
+            time.sleep(max(0, wakes_at - time.monotonic()))
+
+        shell = stream_through(database, sleep(), pivot_chaos=4)
+        tags = [shell.tag, "reader", "writer"]
+        before = [(record_of(client, tag), log_of(client, tag)) for tag in tags]
+        assert [record.state for record, _ in before] == ["finished", "failed", "failed"]
+
+        sleeper.resume()
+        with pytest.raises(psycopg.errors.ObjectInUse):
+            list(reading)
+        assert writer.pgconn.get_result().status == psycopg.pq.ExecStatus.FATAL_ERROR
+        assert writer.pgconn.get_result() is None
+        reader.execute("SET application_name = afterwards")
+        assert reader.execute("SELECT count(*) FROM nation").fetchone() == (25,)
+        assert [(record_of(client, tag), log_of(client, tag)) for tag in tags] == before
+        assert not client.records("SELECT 1 FROM system.tables WHERE name = 'pairs'")
+
+
+@pytest.mark.skipif(bool(network.obstacle()), reason=str(network.obstacle()))
+def test_a_coordinator_that_is_cut_off_from_the_workers_lets_its_query_go(tmp_path):
+    allow, data = [paths.DATA], datasets.dataset("tpch", 0.1)
+    with network.private(), Cluster(tmp_path, allow, workers=3, coordinators=2) as cluster:
+        network.tell_apart(cluster)
+        for node in cluster.coordinators:
+            wait_until(lambda node=node: cluster.active_workers(node) == 3, "the workers")
+        owner, cluster.addresses = cluster.coordinator, cluster.coordinators[1].doors
+        links = [link for node in cluster.workers for link in [(owner, node), (node, owner)]]
+        with Database(cluster, data) as database:
+            stream_through(database, network.cut(links), pivot_chaos=5)
+
+
+def test_a_query_is_adopted_before_its_client_comes(tmp_path):
+    @contextlib.contextmanager
+    def fault():
+        database.cluster.coordinator.kill()
+        owned = "SELECT 1 FROM system.queries WHERE state = 'running' AND takeovers = 1"
+        wait_until(lambda: database.client.records(owned), "an adoption", seconds=20)
+        yield
+
+    with tpch(tmp_path) as database:
+        shell = stream_through(database, fault(), pivot_chaos=6)
+        assert record_of(database.client, shell.tag).takeovers == 2
+
+
+def test_queries_wait_or_are_refused_while_the_database_is_down(tmp_path):
+    with tpch(tmp_path, "postgres") as database:
+        cluster = database.cluster
+        with Shell(cluster.coordinators, JOIN, pivot_chaos=7) as shell:
+            stream = shell.rows(*COLUMNS)
+            rows = [next(stream)]
+            log = log_of(database.client, shell.tag)
+            cluster.postgres.crash()
+            with pytest.raises(psycopg.errors.CannotConnectNow, match="catalog database"):
+                database.client.execute("SELECT count(*) FROM nation")
+            rows += itertools.islice(stream, 1000)
+            cluster.postgres.start()
+            rows += stream
+        database.expect(JOIN).check(rows)
+        record, after = record_of(database.client, shell.tag), log_of(database.client, shell.tag)
+        assert (record.state, record.takeovers) == ("finished", 0), "nobody is to blame"
+        assert after[: len(log)] == log
+        assert {row.plan_version for row in after} | {1} == set(range(1, record.plan_version + 1))
+        database.check(datasets.queries("tpch")["05"])
+        unfinished = "SELECT 1 FROM system.queries WHERE finished_at IS NULL"
+        assert not database.client.records(unfinished)
