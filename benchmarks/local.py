@@ -18,20 +18,20 @@ def add_size_options(parser: argparse.ArgumentParser, workers: int, slots: int) 
 
 
 @contextlib.contextmanager
-def cluster(data: Path, size: argparse.Namespace) -> Iterator[Cluster]:
+def cluster(data: Path, size: argparse.Namespace, **shape) -> Iterator[Cluster]:
     with (
         tempfile.TemporaryDirectory(prefix="pivotwell-bench-") as scratch,
-        Cluster(Path(scratch), [data], size.workers, size.slots, size.memory) as started,
+        Cluster(Path(scratch), [data], size.workers, size.slots, size.memory, **shape) as started,
     ):
         yield started
 
 
 @contextlib.contextmanager
-def database(suite: str, scale: float, size: argparse.Namespace) -> Iterator[Database]:
+def database(suite: str, scale: float, size: argparse.Namespace, **shape) -> Iterator[Database]:
     """DuckDB gets as many threads as the workers have cores."""
     data = datasets.dataset(suite, scale)
     with (
-        cluster(data.folder, size) as started,
+        cluster(data.folder, size, **shape) as started,
         Database(started, data, size.workers * size.slots) as loaded,
     ):
         yield loaded

@@ -1,0 +1,1 @@
+"""What several coordinators give and cost: a takeover's delay, more queries, and a journal."""
