@@ -10,6 +10,7 @@ import sys
 import tempfile
 from collections import defaultdict
 from collections.abc import Iterator
+from functools import partial
 from pathlib import Path
 from random import Random
 from statistics import geometric_mean, median
@@ -42,14 +43,15 @@ def freight(options: argparse.Namespace) -> Iterator[tuple[FolderStore, Database
         yield store, database
 
 
-def time_delay(store: FolderStore, database: Database, queries: dict, options) -> str:
-    """The runs of one query are apart, with all other queries between them."""
+def time_delay(store: FolderStore, database: Database, queries: dict, options, cold=False) -> str:
+    """If `cold`, every object is new to each query, so that no cached footer or byte is of use."""
     rng, seconds, requests = Random(options.seed), defaultdict(list), 0
     for repeat in range(options.repeats):
         for delay in rng.sample([0, options.delay_ms], 2):
             print(f"repeat {repeat + 1}, {delay} ms", file=sys.stderr)
             store.delay_seconds.value, store.requests.value = delay / 1000, 0
             for name, sql in queries.items():
+                store.version.value += cold
                 seconds[name, delay].append(database.check(sql).seconds)
             requests = store.requests.value
     times = {name: [median(seconds[name, it]) for it in (0, options.delay_ms)] for name in queries}
@@ -59,7 +61,7 @@ def time_delay(store: FolderStore, database: Database, queries: dict, options) -
     prompt, late = map(sum, zip(*times.values(), strict=True))
     added = median(1000 * (late - prompt) for prompt, late in times.values())
     return (
-        f"all {len(queries)} joins: {prompt:.2f} s, and {late:.2f} s with the delay: "
+        f"{'cold' if cold else 'warm'}, all {len(queries)} joins: {prompt:.2f} s, and {late:.2f} s with the delay: "
         f"{late / prompt:.2f}x; {requests} requests; the median query takes {added:.0f} ms more\n"
         f"each: {spread(ratios)}"
     )
@@ -93,9 +95,9 @@ def spread(ratios: dict[str, float]) -> str:
 
 
 def main() -> None:
-    parts = {"delay": time_delay, "regret": time_regret}
+    parts = {"warm": time_delay, "cold": partial(time_delay, cold=True), "regret": time_regret}
     parser = argparse.ArgumentParser("python -m benchmarks.bucket", description=__doc__)
-    parser.add_argument("--parts", nargs="+", choices=parts, default=["delay"])
+    parser.add_argument("--parts", nargs="+", choices=parts, default=["warm", "cold"])
     parser.add_argument("--scale", type=float, default=10)
     parser.add_argument("--delay-ms", type=int, default=30)
     parser.add_argument("--queries", nargs="+", default=[""], metavar="PREFIX")
@@ -107,6 +109,8 @@ def main() -> None:
     suite = datasets.queries("freight").items()
     queries = {name: sql for name, sql in suite if name.startswith(tuple(options.queries))}
     with freight(options) as (store, database):
+        for sql in queries.values():
+            database.check(sql)
         summaries = [parts[part](store, database, queries, options) for part in options.parts]
     print(
         "\nfreight at scale {scale:g} from harness.folder_store on loopback, {delay_ms} ms a "

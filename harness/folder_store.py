@@ -16,7 +16,7 @@ from urllib.parse import parse_qsl, unquote
 from xml.sax.saxutils import escape
 
 _PAGE_KEYS = 1000
-_TAG_AND_TIME = 'ETag: "1"\r\nLast-Modified: Thu, 01 Jan 2026 00:00:00 GMT\r\n'
+_TIME = "Last-Modified: Thu, 01 Jan 2026 00:00:00 GMT"
 _PAST_EVERY_KEY = "\U0010ffff"
 
 
@@ -38,6 +38,8 @@ class FolderStore:
         forking = multiprocessing.get_context("fork")
         #: Every request waits this long for its answer.
         self.delay_seconds = forking.Value("d", 0, lock=False)
+        #: Every object's ETag. Raising it between queries makes all that was cached useless.
+        self.version = forking.Value("q", 1, lock=False)
         self.requests = forking.Value("q", 0)
         self._servers = [forking.Process(target=self._serve, daemon=True) for _ in range(processes)]
 
@@ -87,8 +89,8 @@ class FolderStore:
             start, last = map(int, wanted.split("-"))
             status = f"206 Partial Content\r\nContent-Range: bytes {start}-{last}/{end}"
             end = last + 1
-        head = f"HTTP/1.1 {status}\r\n{_TAG_AND_TIME}Content-Length: {end - start}\r\n\r\n"
-        peer.sendall(head.encode())
+        headers = f'ETag: "{self.version.value}"\r\n{_TIME}\r\nContent-Length: {end - start}'
+        peer.sendall(f"HTTP/1.1 {status}\r\n{headers}\r\n\r\n".encode())
         with open(f"{self._folder}/{key}", "rb", buffering=0) as file:
             while method == "GET" and start < end:
                 start += os.sendfile(peer.fileno(), file.fileno(), start, end - start)
@@ -108,7 +110,8 @@ class FolderStore:
                 at = bisect.bisect_left(keys, folder + _PAST_EVERY_KEY)
                 continue
             entries.append(
-                f'<Contents><Key>{escape(key)}</Key><Size>{self._sizes[key]}</Size><ETag>"1"</ETag>'
+                f"<Contents><Key>{escape(key)}</Key><Size>{self._sizes[key]}</Size>"
+                f'<ETag>"{self.version.value}"</ETag>'
                 "<LastModified>2026-01-01T00:00:00Z</LastModified></Contents>"
             )
             at += 1

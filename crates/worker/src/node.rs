@@ -7,6 +7,7 @@ use std::path::{Path, PathBuf};
 use std::sync::atomic::AtomicUsize;
 use std::sync::{Arc, Weak};
 
+use datafusion::execution::memory_pool::MemoryConsumer;
 use datafusion::execution::runtime_env::RuntimeEnv;
 use datafusion::execution::{DiskManager, SessionState, TaskContext};
 use parking_lot::Mutex;
@@ -14,7 +15,7 @@ use pivotwell_filestore::FileStore;
 use pivotwell_operators::disk::Disk;
 use pivotwell_operators::exchange::{ExchangeReader, OutputStore};
 use pivotwell_operators::failure::raise;
-use pivotwell_operators::scan::Files;
+use pivotwell_operators::scan::{Files, Kept};
 use pivotwell_operators::storage::{Buckets, Export, Folders, Storage};
 use pivotwell_protocol::{Error, Hello, Holder, QueryId, Result, SqlState, Target, most_peers};
 use pivotwell_sql::compile::Destinations;
@@ -78,6 +79,8 @@ impl Node {
             FileStore::open(&config.dir, disk.clone(), peers, sockets, config.repair_rate)?;
         let folders = Arc::new(Folders::new(&config.allow_paths));
         let buckets = Arc::new(Buckets::new(&config.allow_paths)?);
+        let kept = MemoryConsumer::new("kept bytes").register(&(pool.clone() as _));
+        let kept = Kept::new(kept, budget.kept());
         let storages: Vec<Arc<dyn Storage>> =
             vec![Arc::new(stored.clone()), folders.clone(), buckets.clone()];
         Ok(Self {
@@ -89,7 +92,7 @@ impl Node {
                 network,
             ),
             engine: Engine::new(config, &state),
-            files: Arc::new(Files::new(storages, network.handle.clone(), budget.footers())),
+            files: Arc::new(Files::new(storages, network.handle.clone(), budget.footers(), kept)),
             reader: ExchangeReader::new(store.clone(), &address, Arc::new(remote)),
             compute: compute.handle.clone(),
             turns: Turns::new(config.slots),
@@ -147,9 +150,9 @@ impl Node {
         shelf
     }
 
-    /// Drops what is kept only to save work: footers, and broadcasts that no task is using.
+    /// Drops what is kept only to save work: footers, bytes from buckets, and idle broadcasts.
     pub fn drop_caches(&self) {
-        self.files.forget_footers();
+        self.files.forget();
         let shelves: Vec<_> = self.shelves.lock().iter().filter_map(Weak::upgrade).collect();
         shelves.iter().for_each(|shelf| shelf.clear());
     }

@@ -24,7 +24,7 @@ use pivotwell_protocol::{Failure, FileRows};
 use super::binding::Stored;
 use super::files::{Files, OpenFile};
 use super::prune::{Pruner, Wanted};
-use super::requests;
+use super::{kept, requests};
 use crate::failure::raise;
 
 /// How many far files may be open before their turn.
@@ -48,6 +48,7 @@ pub(super) struct Ahead {
     opening: VecDeque<(Range<u64>, Pending<Result<OpenFile>>)>,
     groups: VecDeque<Group>,
     last_was_near: bool,
+    keeps: bool,
     /// For all groups, and for the one that was given out last.
     reservation: MemoryReservation,
     given_bytes: usize,
@@ -57,6 +58,7 @@ pub(super) struct Ahead {
 struct Group {
     file: OpenFile,
     wanted: Wanted,
+    needed: Vec<Range<u64>>,
     requests: Vec<Range<u64>>,
     /// Set once the bytes are reserved and asked for.
     answers: Option<Pending<Result<Vec<Bytes>, Failure>>>,
@@ -79,6 +81,7 @@ impl Ahead {
     ) -> Self {
         let (opening, groups, last_was_near, given_bytes) = Default::default();
         Self {
+            keeps: kept::is_worth_keeping(pieces.iter()),
             files,
             stored,
             pruner,
@@ -112,9 +115,15 @@ impl Ahead {
             fetched = take(answers).transpose().map_err(raise)?.unwrap_or_default();
             self.given_bytes = next.bytes();
         }
-        Poll::Ready(Ok(self.groups.pop_front().map(|Group { file, wanted, requests, .. }| {
-            (file.holding(requests.iter().map(|range| range.start).zip(fetched)), wanted)
-        })))
+        Poll::Ready(Ok(self.groups.pop_front().map(
+            |Group { file, wanted, needed, requests, .. }| {
+                let file = file.holding(requests.iter().map(|range| range.start).zip(fetched));
+                if self.keeps {
+                    self.files.kept.put(&file.handle, &needed);
+                }
+                (file, wanted)
+            },
+        )))
     }
 
     /// Whether [`Self::advance`] may find something to do before the next row group is taken.
@@ -141,13 +150,12 @@ impl Ahead {
             && let Some(file) = take(open).transpose()?
         {
             for wanted in self.pruner.wanted(&file, rows.clone())? {
-                let requests = requests::of(&file, &wanted, &self.used);
-                self.groups.push_back(Group {
-                    file: file.clone(),
-                    wanted,
-                    requests,
-                    answers: None,
-                });
+                let needed = requests::needed(&file, &wanted, &self.used);
+                let looks = self.keeps && !file.handle.has_any();
+                let kept = looks.then(|| self.files.kept.get(file.handle.file(), &needed));
+                let file = file.holding(kept.flatten().unwrap_or_default());
+                let requests = requests::to_get(&needed, &file);
+                self.groups.push_back(Group { file, wanted, needed, requests, answers: None });
             }
             self.opening.pop_front();
         }

@@ -14,6 +14,7 @@ use pivotwell_protocol::{Error, Failure, File};
 
 use super::binding::{Binding, Stored};
 use super::handle::Handle;
+use super::kept::Kept;
 use crate::failure::raise;
 use crate::storage::{self, FooterError, Storage};
 
@@ -22,6 +23,7 @@ pub struct Files {
     storages: Vec<Arc<dyn Storage>>,
     network: tokio::runtime::Handle,
     footers: Mutex<Footers>,
+    pub(super) kept: Kept,
 }
 
 impl Files {
@@ -30,12 +32,15 @@ impl Files {
         storages: Vec<Arc<dyn Storage>>,
         network: tokio::runtime::Handle,
         footer_cache_bytes: usize,
+        kept: Kept,
     ) -> Self {
         let footers = Footers { recent: LruQueue::new(), bytes: 0, limit: footer_cache_bytes };
-        Self { storages, network, footers: Mutex::new(footers) }
+        Self { storages, network, footers: Mutex::new(footers), kept }
     }
 
-    pub fn forget_footers(&self) {
+    /// Drops all that it keeps to save work.
+    pub fn forget(&self) {
+        self.kept.forget();
         let mut footers = self.footers.lock();
         footers.recent.clear();
         footers.bytes = 0;

@@ -17,7 +17,8 @@ const LONGEST_REQUEST_BYTES: u64 = 4 << 20;
 /// A column chunk with larger pages is fetched whole, so that their headers can be looked at.
 pub(super) const ORDINARY_PAGE_BYTES: usize = 2 << 20;
 
-pub(super) fn of(file: &OpenFile, wanted: &Wanted, fields: &[usize]) -> Vec<Range<u64>> {
+/// The ranges that the decoder will read.
+pub(super) fn needed(file: &OpenFile, wanted: &Wanted, fields: &[usize]) -> Vec<Range<u64>> {
     if file.handle.ranges().is_near() {
         return Vec::new();
     }
@@ -34,8 +35,12 @@ pub(super) fn of(file: &OpenFile, wanted: &Wanted, fields: &[usize]) -> Vec<Rang
         }
     }
     // Ranges that make no sense are for the decoder to report.
-    ranges.retain(|range| range.end <= size && !file.handle.has(range.clone()));
-    coalesce(ranges)
+    ranges.retain(|range| range.end <= size && !range.is_empty());
+    ranges
+}
+
+pub(super) fn to_get(needed: &[Range<u64>], file: &OpenFile) -> Vec<Range<u64>> {
+    coalesce(needed.iter().filter(|&range| !file.handle.has(range.clone())).cloned().collect())
 }
 
 pub(super) fn whole(chunk: &ColumnChunkMetaData) -> Range<u64> {

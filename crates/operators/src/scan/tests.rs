@@ -98,7 +98,9 @@ impl Table {
 /// Far reads go on a thread of their own, since a test's may be waiting for one.
 fn files(storage: impl Storage + 'static) -> Arc<Files> {
     static NETWORK: LazyLock<Runtime> = LazyLock::new(|| Runtime::new().unwrap());
-    Arc::new(Files::new(vec![Arc::new(storage)], NETWORK.handle().clone(), 1 << 20))
+    let pool = TaskContext::default().memory_pool().clone();
+    let kept = Kept::new(MemoryConsumer::new("kept").register(&pool), 64 << 20);
+    Arc::new(Files::new(vec![Arc::new(storage)], NETWORK.handle().clone(), 1 << 20, kept))
 }
 
 fn listed(path: &Path) -> Arc<File> {

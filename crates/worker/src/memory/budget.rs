@@ -76,6 +76,11 @@ impl Budget {
         self.pool / 25
     }
 
+    /// What short slices have fetched from buckets.
+    pub fn kept(&self) -> usize {
+        self.pool / 20
+    }
+
     /// The most that a batch of several rows may weigh.
     pub fn batch(&self) -> usize {
         (self.pool / self.slots / 20).clamp(2 * MIB, 32 * MIB)

@@ -29,7 +29,9 @@ impl Storage for Slow {
     }
 
     fn open(&self, file: &Arc<File>) -> Result<Arc<dyn Ranges>, Failure> {
-        Ok(Arc::new(SlowFile(self.0.open(file)?, self.1.clone())))
+        let location = file.location.trim_start_matches("slow://").to_owned();
+        let file = Arc::new(File { location, ..File::clone(file) });
+        Ok(Arc::new(SlowFile(self.0.open(&file)?, self.1.clone())))
     }
 }
 
@@ -134,4 +136,23 @@ async fn a_constant_is_filled_in_and_rules_out_its_file() {
     let table = relisted(table, |file| file.constants = constants.into());
     let filters = [col("label").not_eq(lit("")), col("added").eq(lit(7i64))];
     assert_eq!(run(table.scan(0..50_000, &filters, &[2])).await.unwrap().num_rows(), 0);
+}
+
+#[tokio::test]
+async fn a_short_slice_is_fetched_once_for_each_version_of_its_file() {
+    let table = Table::new();
+    let (first, traffic) = from_afar(&table, table.scan(0..0, &[], &[]));
+    let Source::Parquet { files: shared, .. } = first.source else { unreachable!() };
+    let mut requests = Vec::new();
+    for (tag, copies) in [("a", 1), ("a", 1), ("b", 1), ("c", 3), ("c", 3)] {
+        let mut scan = table.scan(0..50_000, &[], &[0]);
+        let file = Arc::make_mut(&mut scan.pieces[0].file);
+        (file.location, file.tag) = (format!("slow://{}", file.location), Some(tag.into()));
+        scan.pieces = vec![scan.pieces[0].clone(); copies];
+        let Source::Parquet { files, .. } = &mut scan.source else { unreachable!() };
+        *files = shared.clone();
+        assert_eq!(integers(&run(scan).await.unwrap(), 0)[49_999], 49_999);
+        requests.push(std::mem::take(&mut traffic.lock().requests));
+    }
+    assert_eq!(requests, [4, 0, 4, 12, 9]);
 }
