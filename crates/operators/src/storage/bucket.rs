@@ -34,8 +34,8 @@ const RETRIES: RetryConfig = RetryConfig {
     retry_timeout: Duration::from_secs(40),
     backoff: BackoffConfig {
         init_backoff: Duration::from_millis(20),
-        max_backoff: Duration::from_secs(2),
-        base: 3.0,
+        max_backoff: Duration::from_millis(1500),
+        base: 4.5,
     },
 };
 
