@@ -64,7 +64,7 @@ pub struct CoordinatorFlags {
         default_value_t = 10
     )]
     repair_after_seconds: u32,
-    /// A folder that SQL may read. May repeat. With none, SQL reads no file.
+    /// A folder, an s3://bucket/prefix or an Iceberg catalog that SQL may reach. May repeat.
     #[arg(long, env = "PIVOTWELL_ALLOW_PATH", value_name = "PATH", value_delimiter = ',')]
     allow_path: Vec<PathBuf>,
     #[command(flatten)]
@@ -106,7 +106,7 @@ pub struct WorkerFlags {
     /// How much it repairs and checks in a second while it has queries to run.
     #[arg(long, env = "PIVOTWELL_REPAIR_RATE", value_name = "SIZE", default_value = "32MiB")]
     repair_rate: Bytes,
-    /// A folder that SQL may read. May repeat. With none, SQL reads no file.
+    /// A folder, an s3://bucket/prefix or an Iceberg catalog that SQL may reach. May repeat.
     #[arg(long, env = "PIVOTWELL_ALLOW_PATH", value_name = "PATH", value_delimiter = ',')]
     allow_path: Vec<PathBuf>,
     /// How long it may go on after SIGTERM, for the queries that need it.
