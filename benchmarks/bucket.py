@@ -61,7 +61,8 @@ def time_delay(store: FolderStore, database: Database, queries: dict, options, c
     prompt, late = map(sum, zip(*times.values(), strict=True))
     added = median(1000 * (late - prompt) for prompt, late in times.values())
     return (
-        f"{'cold' if cold else 'warm'}, all {len(queries)} joins: {prompt:.2f} s, and {late:.2f} s with the delay: "
+        f"{'cold' if cold else 'warm'}, all {len(queries)} joins: {prompt:.2f} s, "
+        f"and {late:.2f} s with the delay: "
         f"{late / prompt:.2f}x; {requests} requests; the median query takes {added:.0f} ms more\n"
         f"each: {spread(ratios)}"
     )
@@ -71,16 +72,11 @@ def time_regret(store: FolderStore, database: Database, queries: dict, options) 
     store.delay_seconds.value = options.delay_ms / 1000
     json = str(paths.TARGET / "benchmarks" / f"bucket-{options.scale:g}.json")
     results = Results(vars(options) | {"json": json, "patience": 20})
-    misled = [it for it in variants.misled(options.lies, "on") if it.file_statistics == "on"]
-    measure.time_queries(database, queries, [variants.ADAPTIVE, variants.STATIC, *misled], results)
-
-    def regret(name: str) -> float:
-        best = min(results.seconds(name, it) for it in (variants.ADAPTIVE, variants.STATIC))
-        return max(results.seconds(name, it) for it in misled) / best
-
+    measure.time_queries(database, queries, variants.needed(["regret"], options.lies), results)
+    regrets = {name: max(results.regrets(name, "on")).value for name in queries}
     return (
-        f"regret with the delay, under the worst of {', '.join(options.lies)}: "
-        f"{spread({name: regret(name) for name in queries})}; {len(results.faults)} faults"
+        f"regret with the delay, under {' or '.join(options.lies)}, with file statistics or "
+        f"without: {spread(regrets)}; {len(results.faults)} faults"
     )
 
 
@@ -101,7 +97,7 @@ def main() -> None:
     parser.add_argument("--scale", type=float, default=10)
     parser.add_argument("--delay-ms", type=int, default=30)
     parser.add_argument("--queries", nargs="+", default=[""], metavar="PREFIX")
-    parser.add_argument("--lies", nargs="+", choices=LIES, default=["too_small", "too_large"])
+    parser.add_argument("--lies", nargs="+", choices=LIES, default=["too_small"])
     parser.add_argument("--repeats", type=int, default=3)
     parser.add_argument("--seed", type=int, default=1)
     local.add_size_options(parser, workers=4, slots=3)

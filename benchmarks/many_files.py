@@ -73,8 +73,8 @@ def main() -> None:
             files = options.files if condition == "true" else _FILES_A_DAY
             assert result.rows == [(files * _ROWS_A_FILE, _ROWS_A_FILE - 1)]
             print(
-                f"{'folder' if place == data else 'bucket'}, {layout} WHERE {condition}: created in "
-                f"{created:.2f} s, planned in {waited:.2f} s ({requests} requests), "
+                f"{'folder' if place == data else 'bucket'}, {layout} WHERE {condition}: "
+                f"created in {created:.2f} s, planned in {waited:.2f} s ({requests} requests), "
                 f"answered in {result.seconds:.2f} s"
             )
 
