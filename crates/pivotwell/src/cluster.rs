@@ -72,7 +72,7 @@ pub struct Flags {
     /// The PostgreSQL port. 0 picks a free one.
     #[arg(long, env = "PIVOTWELL_PORT", default_value_t = DEFAULT_PORT)]
     port: u16,
-    /// A folder that SQL may read. May repeat.
+    /// A folder, an s3://bucket/prefix or an Iceberg catalog that SQL may reach. May repeat.
     #[arg(long, env = "PIVOTWELL_ALLOW_PATH", value_name = "PATH", value_delimiter = ',')]
     #[arg(default_value = ".")]
     allow_path: Vec<PathBuf>,

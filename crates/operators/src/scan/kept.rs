@@ -23,9 +23,11 @@ const ROW_GROUPS_IN_ROOM: usize = 16;
 /// What an entry takes besides its bytes.
 const ENTRY_BYTES: usize = 512;
 
+type Key = (Arc<File>, Range<u64>);
+
 pub struct Kept {
     most_bytes: usize,
-    entries: Mutex<LruQueue<(Arc<File>, Range<u64>), Bytes>>,
+    entries: Mutex<LruQueue<Key, Bytes>>,
     reservation: MemoryReservation,
 }
 
