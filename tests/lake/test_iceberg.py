@@ -60,6 +60,10 @@ def test_filters_rule_out_partitions_and_files(lake, client, table):
     with table.update_spec() as spec:
         spec.remove_field("kind").add_field("depot", BucketTransform(3))
     table.append(parcels(9000, 12000))
+    with lake.store.under() as seen:
+        check(client, table, "SELECT sum(price) FROM {t} WHERE id >= 9000 AND depot = 7")
+    read = {request.path for request, _ in seen if request.path.endswith(".parquet")}
+    assert 0 < len(read) <= 4
     for condition in [
         "true",
         "sent >= '2026-03-02 12:00' AND sent < '2026-03-04'",
@@ -69,10 +73,6 @@ def test_filters_rule_out_partitions_and_files(lake, client, table):
         "id < 0",
     ]:
         check(client, table, f"SELECT * FROM {{t}} WHERE {condition}")
-    with lake.store.under() as seen:
-        check(client, table, "SELECT sum(price) FROM {t} WHERE id >= 9000 AND depot = 7")
-    read = {request.path for request, _ in seen if request.path.endswith(".parquet")}
-    assert 0 < len(read) <= 4
 
 
 def test_columns_are_followed_by_their_ids(client, name, table):
