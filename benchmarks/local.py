@@ -21,7 +21,9 @@ def add_size_options(parser: argparse.ArgumentParser, workers: int, slots: int) 
 def cluster(data: Path, size: argparse.Namespace, **shape) -> Iterator[Cluster]:
     with (
         tempfile.TemporaryDirectory(prefix="pivotwell-bench-") as scratch,
-        Cluster(Path(scratch), [data], size.workers, size.slots, size.memory, **shape) as started,
+        Cluster(
+            Path(scratch), [data, scratch], size.workers, size.slots, size.memory, **shape
+        ) as started,
     ):
         yield started
 
