@@ -64,7 +64,8 @@ def load(cluster: Cluster, client: Client, scale: float, copies: int) -> str:
     )
     return (
         f"load, copies={copies}: {rows / 1e6:.0f}M rows, {size / 1e6:.0f} MB, {files} files, "
-        f"{seconds:.1f} s: {size / 1e6 / seconds:.0f} MB/s, {rows / 1e6 / spent:.2f}M rows a core-second"
+        f"{seconds:.1f} s: {size / 1e6 / seconds:.0f} MB/s, "
+        f"{rows / 1e6 / spent:.2f}M rows a core-second"
     )
 
 

@@ -27,7 +27,7 @@ use pivotwell_transport::flight::Client;
 use tokio::sync::{Notify, watch};
 
 use self::reading::Listings;
-use self::roster::Roster;
+use self::roster::{Member, Roster};
 use crate::driver::Driver;
 
 const REPORT_INTERVAL: Duration = Duration::from_secs(1);
@@ -108,7 +108,8 @@ impl Storage {
         loop {
             let leased = self.blocking(|storage| {
                 storage.report()?;
-                storage.0.catalog.lease(LEASE.0, LEASE.1)
+                let reaches_disks = storage.0.roster.borrow().members.values().any(Member::serves);
+                Ok(reaches_disks && storage.0.catalog.lease(LEASE.0, LEASE.1)?)
             });
             self.0.has_lease.store(leased.await.unwrap_or(false), Relaxed);
             tokio::time::sleep(REPORT_INTERVAL).await;

@@ -15,7 +15,7 @@ use crate::Shared;
 /// Reads a third of a terabyte a day.
 const ROUTINE_BYTES_A_SECOND: f64 = (4 << 20) as f64;
 const SHORTEST_CYCLE: Duration = Duration::from_secs(20);
-const REST: Duration = Duration::from_millis(100);
+const REST: Duration = Duration::from_millis(250);
 
 pub fn start(shared: Weak<Shared>) -> io::Result<()> {
     let mut scrub = Scrub { unverified: None, routine: None, began: Instant::now(), owed: 0.0 };

@@ -110,7 +110,8 @@ impl Disk {
         self.check(query)?;
         let mut usage = self.usage.lock();
         let total = usage.total + bytes;
-        if total > self.limit.0 - self.limit.0 / 100 * KEPT_FROM_LARGEST_PERCENT {
+        let for_queries = self.limit.0.saturating_sub(usage.kept);
+        if total > self.limit.0 - for_queries / 100 * KEPT_FROM_LARGEST_PERCENT {
             let own = usage.queries.get(&query).map_or(0, |holding| holding.bytes) + bytes;
             match usage.queries.values_mut().max_by_key(|holding| holding.bytes) {
                 Some(largest) if largest.bytes > own => largest.must_go = true,
@@ -283,6 +284,17 @@ mod tests {
         assert!(matches!(find(&small.grow(100).unwrap_err()), Some(Failure::Worker(_))));
         drop(large);
         small.grow(700).unwrap();
+    }
+
+    #[test]
+    fn tables_leave_room_for_queries() {
+        let disk = Disk::new(Bytes(10_000));
+        let mut table = disk.keep(Bytes(8000));
+        table.grow(500).unwrap();
+        assert!(matches!(find(&table.grow(1).unwrap_err()), Some(Failure::Worker(_))));
+        disk.claim(QueryId(1)).grow(1300).unwrap();
+        drop(table);
+        assert_eq!(disk.room_to_keep(), Bytes(8500));
     }
 
     #[test]

@@ -178,6 +178,6 @@ pub struct ListedFile {
     pub file: Arc<File>,
     /// The rows of each row group, and its uncompressed size.
     pub row_groups: Vec<(Rows, Bytes)>,
-    /// One for each row group, or none at all.
+    /// One for each row group, one for them all, or none.
     pub zones: Arc<[Zone]>,
 }

@@ -19,7 +19,7 @@ impl Facts {
             |(column, span): (ColumnId, _)| Some((self.columns[column.index()].zone?, span));
         let wanted: Vec<(ZoneKey, Span)> = written.chain(learned).filter_map(keyed).collect();
         scan.extents.iter().cloned().partition(|extent| {
-            let zone = extent.zones.get(extent.row_group);
+            let zone = extent.zones.get(extent.row_group).or(extent.zones.first());
             !zone.is_some_and(|zone| wanted.iter().any(|&(key, span)| zone.excludes(key, span)))
         })
     }

@@ -33,6 +33,15 @@ impl Span {
 }
 
 impl Zone {
+    /// A zone that holds all of these.
+    pub fn around(zones: &[Self]) -> Self {
+        let span_in = |zone: &Self, key| zone.0.iter().find(|it| it.0 == key).map(|it| it.1);
+        let spans = zones.iter().take(1).flat_map(|first| &first.0).filter_map(|&(key, first)| {
+            Some((key, zones.iter().try_fold(first, |all, it| Some(all.and(span_in(it, key)?)))?))
+        });
+        Self(spans.collect())
+    }
+
     /// Whether the column certainly has no value in `wanted`.
     pub fn excludes(&self, key: ZoneKey, wanted: Span) -> bool {
         self.0.iter().any(|&(own, span)| own == key && !span.meets(wanted))

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use futures::TryStreamExt;
 use pivotwell_catalog::{Change, Layout};
 use pivotwell_operators::write::written_files;
-use pivotwell_protocol::{Result, Rows, Settings, SqlState, Totals, WrittenFile};
+use pivotwell_protocol::{Result, Rows, Settings, SqlState, Totals, WrittenFile, Zone};
 use pivotwell_sql::lower::Lowered;
 use pivotwell_sql::tables::file_schema;
 
@@ -17,6 +17,10 @@ use super::copy_files::Load;
 use super::history::Record;
 use super::{Engine, Interrupt, Parameter, Session, Statement};
 use crate::driver::RunningQuery;
+
+/// Every coordinator holds every zone. So beyond this many, a write's files have one each, and not
+/// one for each row group.
+const FILES_WITH_FINE_ZONES: usize = 64;
 
 /// A write that has been planned.
 pub struct Writing {
@@ -121,7 +125,12 @@ impl Writer {
         let collecting = async {
             let mut files = Vec::new();
             while let Some(batch) = running.try_next().await? {
-                files.extend(written_files(&batch)?);
+                for mut written in written_files(&batch)? {
+                    if files.len() >= FILES_WITH_FINE_ZONES {
+                        written.zones = [Zone::around(&written.zones)].into();
+                    }
+                    files.push(written);
+                }
             }
             Ok(files)
         };

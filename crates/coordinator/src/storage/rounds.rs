@@ -39,6 +39,8 @@ struct Pause {
 struct Asked {
     keeper: bool,
     revision: u64,
+    /// Any other transfer had ended before the disks were asked.
+    underway: BTreeSet<Transfer>,
     members: BTreeMap<DiskId, Member>,
     inventories: BTreeMap<DiskId, Inventory>,
 }
@@ -83,6 +85,7 @@ impl Storage {
         let keeper = self.is_keeper();
         let revision = self.blocking(move |storage| storage.prepare_round(keeper)).await?;
         let members = self.0.roster.borrow().members.clone();
+        let underway = self.0.underway.lock().clone();
         let asking = members.iter().filter(|(_, member)| member.live).map(
             async |(&disk, member)| match self
                 .0
@@ -95,7 +98,7 @@ impl Storage {
             },
         );
         let inventories = join_all(asking).await.into_iter().flatten().collect();
-        let asked = Asked { keeper, revision, members, inventories };
+        let asked = Asked { keeper, revision, underway, members, inventories };
         let began = Instant::now();
         let Errands { stamp, calls, transfers, more } =
             self.blocking(|it| it.decide(asked)).await?;
@@ -113,7 +116,6 @@ impl Storage {
 
     fn decide(&self, mut asked: Asked) -> Result<Errands> {
         let catalog = &self.0.catalog;
-        let underway = self.0.underway.lock().clone();
         let epochs = catalog.epochs()?;
         catalog.refresh()?;
         let manifests = catalog.manifests()?;
@@ -126,8 +128,11 @@ impl Storage {
         let disks = self.disk_states(&mut asked, &manifests);
         let (entries, files): (Vec<_>, Vec<_>) =
             file_states(&manifests, &epochs, asked.revision).unzip();
-        let plan =
-            pivotwell_keeper::plan(&Survey { disks: &disks, files: &files, underway: &underway });
+        let plan = pivotwell_keeper::plan(&Survey {
+            disks: &disks,
+            files: &files,
+            underway: &asked.underway,
+        });
         self.record(&plan, &entries, &asked, &manifests)?;
         self.note_reconciled(&asked, &*catalog.manifests()?);
         errands.more = !plan.relistings.is_empty();
@@ -280,7 +285,9 @@ impl Storage {
     async fn transfer(self, transfer: Transfer, target: Arc<Holder>, file: Arc<File>) {
         let request = FileRequest::Keep { file: file.clone(), urgency: Urgency::Background };
         let (file, worker) = (&file.location, &target.name);
-        match self.0.workers.ask(&target, request).await {
+        let outcome = self.0.workers.ask(&target, request).await;
+        self.0.underway.lock().remove(&transfer);
+        match outcome {
             Ok(_) => {
                 tracing::debug!(file, worker, "made a copy");
                 self.0.round_wanted.notify_one();
@@ -293,7 +300,6 @@ impl Storage {
                 });
             }
         }
-        self.0.underway.lock().remove(&transfer);
     }
 }
 
