@@ -125,10 +125,9 @@ impl Freight {
             .finish()
     }
 
-    fn scan(&self, id: u64) -> Scan {
+    fn scan(&self, id: u64, shipment: &Shipment) -> Scan {
         let mut dice = self.dice(Table::Scans, id);
-        let shipment = self.shipment((id - 1) / SCANS_EACH + 1);
-        let Shipment { booked, transit_days, ref lane, .. } = shipment;
+        let Shipment { booked, transit_days, ref lane, .. } = *shipment;
         if self.progress(Table::Scans, id) >= LATE && dice.chance(0.7) {
             let stuck = Some(self.id_at(Table::Shipments, LATE));
             return Scan {
@@ -152,7 +151,13 @@ impl Freight {
     }
 
     pub(crate) fn scans(&self, ids: impl Iterator<Item = u64>) -> RecordBatch {
-        Columns::of(ids.map(|id| self.scan(id)))
+        let mut last: Option<Shipment> = None;
+        let scans = ids.map(|id| {
+            let wanted = (id - 1) / SCANS_EACH + 1;
+            last.take_if(|shipment| shipment.id != wanted);
+            self.scan(id, last.get_or_insert_with(|| self.shipment(wanted)))
+        });
+        Columns::of(scans)
             .with("scan_id", |it| it.id)
             .with("shipment_id", |it| it.shipment)
             .with("depot_id", |it| it.depot)
