@@ -117,6 +117,9 @@ def test_the_forms_of_create_table(db):
     db.execute("CREATE OR REPLACE TABLE t WITH (copies = 3) AS SELECT column1 * 2 AS x FROM t")
     db.execute("INSERT INTO t SELECT x + 1 FROM t")
     assert rows(db, "SELECT x FROM t ORDER BY x") == [(2,), (3,), (4,), (5,)]
+    db.execute("CREATE TABLE typed (a INT, b TEXT) AS VALUES ('1', 2), (2.6, DATE '2024-01-01')")
+    assert rows(db, "SELECT * FROM typed ORDER BY a") == [(1, "2"), (3, "2024-01-01")]
+    db.execute("DROP TABLE typed")
     db.execute("CREATE TABLE empty AS SELECT * FROM t WHERE x < 0")
     assert rows(db, "SELECT count(*), max(x) FROM empty") == [(0, None)]
     listed = "SELECT name, kind, row_count, files, copies FROM system.tables ORDER BY name"

@@ -47,7 +47,7 @@ pub use pivotwell_dialect::{CATALOG as DATABASE, SCHEMA as PUBLIC};
 use pivotwell_protocol::{Error, Format, Result, SqlState};
 
 use access::Places;
-pub use creation::Creation;
+pub use creation::{Creation, Source};
 pub use export::{Outlet, Staging};
 pub use external::ExternalTable;
 pub(crate) use health::rows_in;

@@ -1,4 +1,4 @@
-//! `CREATE TABLE`, with columns or with a query. Either way a query says what the columns are.
+//! `CREATE TABLE`, with columns, a query or both. Either way a query says what the columns are.
 
 use std::ops::ControlFlow;
 use std::sync::Arc;
@@ -23,15 +23,23 @@ pub struct Creation {
     pub name: String,
     pub if_not_exists: bool,
     pub replace: bool,
-    /// Otherwise the query is only there for its columns.
-    pub has_rows: bool,
     pub copies: usize,
-    /// Those that the statement lists. The query names the rest.
+    /// Those that the statement lists, if it does.
     columns: Vec<(String, ColumnRule)>,
 }
 
+/// Where a new table's columns and rows come from.
+pub enum Source {
+    Query(Box<ast::Query>),
+    /// `columns` is there only for its types. The `rows` are converted to them.
+    Listed {
+        columns: Box<ast::Query>,
+        rows: Option<Box<ast::Query>>,
+    },
+}
+
 impl Creation {
-    pub fn of(mut create: CreateTable) -> Result<(Self, Box<ast::Query>)> {
+    pub fn of(mut create: CreateTable) -> Result<(Self, Source)> {
         check_clauses(&create)?;
         let keys: Vec<_> = create.constraints.iter().map(required_by).flatten_ok().try_collect()?;
         let columns = create.columns.iter().map(|column| {
@@ -43,30 +51,20 @@ impl Creation {
             name: parse_name(&create.name)?,
             if_not_exists: create.if_not_exists,
             replace: create.or_replace,
-            has_rows: create.query.is_some(),
             copies: copies(&create.table_options)?,
             columns: columns.collect::<Result<_>>()?,
         };
-        let is_typed = |column: &ColumnDef| column.data_type != ast::DataType::Unspecified;
-        let query = match create.query.take() {
-            Some(_) if create.columns.iter().any(is_typed) => {
-                return Err(unsupported("CREATE TABLE … AS with the columns' types")
-                    .with_hint("Cast the values in the query."));
-            }
-            Some(query) => query,
-            None if create.columns.is_empty() => {
-                return Err(unsupported("a table without columns"));
-            }
-            None => no_rows(&create.columns)?,
+        let listed = Some(&create.columns).filter(|columns| !columns.is_empty());
+        let source = match (listed.map(|it| no_rows(it)).transpose()?, create.query.take()) {
+            (Some(columns), rows) => Source::Listed { columns, rows },
+            (None, Some(rows)) => Source::Query(rows),
+            (None, None) => return Err(unsupported("a table without columns")),
         };
-        Ok((creation, query))
+        Ok((creation, source))
     }
 
     /// `query` has the names and the types of the query's columns.
     pub fn define(&self, query: &Schema) -> Result<(TableDefinition, Layout)> {
-        if self.columns.len() > query.fields().len() {
-            return Err(Error::new(SqlState::SYNTAX_ERROR, "too many column names were specified"));
-        }
         let (mut fields, mut rules) = (Vec::new(), Vec::new());
         for (position, field) in query.fields().iter().enumerate() {
             let unlisted = || (field.name().clone(), ColumnRule::default());

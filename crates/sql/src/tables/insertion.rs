@@ -13,7 +13,7 @@ use datafusion::sql::sqlparser::ast::{self, Insert, SetExpr, TableObject, Value}
 use datafusion::sql::sqlparser::dialect::GenericDialect;
 use datafusion::sql::sqlparser::parser::Parser;
 use itertools::Itertools;
-use pivotwell_catalog::{Layout, Table};
+use pivotwell_catalog::{Layout, Table, TableDefinition};
 use pivotwell_dialect::to_error;
 use pivotwell_protocol::{Error, Result, SqlState};
 
@@ -77,6 +77,13 @@ impl Tables {
 }
 
 impl Insertion {
+    /// Into all columns of a table that is being created.
+    pub fn into_new(definition: TableDefinition, layout: Layout) -> Self {
+        let positions = (0..definition.schema.fields().len()).collect();
+        let table = Table { id: 0, definition, statistics: Default::default(), analyzed_at: None };
+        Self { table: Arc::new(table), layout, positions, are_listed: true }
+    }
+
     fn field(&self, position: usize) -> &Field {
         self.table.definition.schema.field(position)
     }
@@ -87,7 +94,7 @@ impl Insertion {
 
     /// Casts each literal and parameter in `VALUES` to its column's type, so that the rows need
     /// not agree among themselves.
-    fn type_values(&self, source: &mut ast::Query) -> Result<()> {
+    pub fn type_values(&self, source: &mut ast::Query) -> Result<()> {
         let SetExpr::Values(values) = source.body.as_mut() else { return Ok(()) };
         for (at, &position) in self.positions.iter().enumerate() {
             let wanted = self.field(position).data_type();
@@ -160,10 +167,11 @@ fn column_name(name: &ast::ObjectName) -> Result<String> {
 /// Whether a cell has no type of its own yet that would forbid this one.
 fn is_open_to(cell: &ast::Expr, wanted: &DataType) -> bool {
     match cell {
+        _ if wanted.is_string() => true,
         ast::Expr::UnaryOp { expr, .. } | ast::Expr::Nested(expr) => is_open_to(expr, wanted),
         ast::Expr::Value(literal) => match literal.value {
-            Value::Number(..) => wanted.is_numeric() || wanted.is_string(),
-            Value::Boolean(_) => wanted.is_string(),
+            Value::Number(..) => wanted.is_numeric(),
+            Value::Boolean(_) => false,
             _ => true,
         },
         _ => false,

@@ -8,55 +8,43 @@ use datafusion::sql::sqlparser::ast;
 use pivotwell_catalog::{Change, duplicate_table};
 use pivotwell_protocol::{Error, Result};
 use pivotwell_sql::lower::{Lowered, lower};
-use pivotwell_sql::tables::{Creation, Insertion};
+use pivotwell_sql::tables::{Creation, Insertion, Source};
 
 use super::{Planned, Request};
 use crate::session::copy_files::Load;
 use crate::session::writes::Writing;
 
 enum Kind {
-    Create(Creation),
-    Insert(Insertion),
+    Create(Creation, Source),
+    Insert(Insertion, Box<ast::Query>),
 }
 
 impl Request {
     /// The types of its parameters.
     pub async fn describe_write(mut self) -> Result<Vec<DataType>> {
-        let (_, query) = self.kind()?;
+        let query = match self.kind()? {
+            Kind::Create(_, Source::Listed { columns, rows }) => rows.unwrap_or(columns),
+            Kind::Create(_, Source::Query(query)) | Kind::Insert(_, query) => query,
+        };
         self.pin_query(query).await?;
         Ok(self.parameters.into_iter().map(|it| it.data_type.unwrap_or(DataType::Utf8)).collect())
     }
 
     /// `None` if the table exists, and the statement is content with that.
     pub async fn plan_write(mut self) -> Result<Option<Writing>> {
-        let (kind, query) = self.kind()?;
-        if let Kind::Create(creation) = &kind
-            && !creation.replace
-            && self.engine.tables.catalog().table(&creation.name).is_some()
-        {
-            return creation.if_not_exists.then_some(None).ok_or(duplicate_table(&creation.name));
-        }
-        let pinned = self.pin_query(query).await?;
-        let (state, mut plan) = self.bind(pinned).await?;
-        if let Kind::Insert(insertion) = &kind {
-            plan = insertion.assign(plan, &state).await?;
-        }
-        let Planned { state, plan, schema } = self.optimize(state, plan)?;
-        let rows = match &kind {
-            Kind::Create(creation) if !creation.has_rows => None,
-            _ => Some(lower(&plan, &state).await?),
-        };
-        Ok(Some(match kind {
-            Kind::Insert(Insertion { table, layout, .. }) => {
-                Writing { change: Change::Append(table), layout, rows, if_not_exists: false }
+        match self.kind()? {
+            Kind::Create(creation, source) => self.plan_creation(creation, source).await,
+            Kind::Insert(insertion, query) => {
+                let rows = Some(self.assigned(&insertion, query).await?);
+                let Insertion { table, layout, .. } = insertion;
+                Ok(Some(Writing {
+                    change: Change::Append(table),
+                    layout,
+                    rows,
+                    if_not_exists: false,
+                }))
             }
-            Kind::Create(creation) => {
-                let (definition, layout) = creation.define(&schema)?;
-                let (replace, if_not_exists) = (creation.replace, creation.if_not_exists);
-                let change = Change::Create { definition, layout: layout.clone(), replace };
-                Writing { change, layout, rows, if_not_exists }
-            }
-        }))
+        }
     }
 
     pub async fn plan_load(self, load: Load) -> Result<Writing> {
@@ -84,16 +72,50 @@ impl Request {
         Ok((lower(&plan, &state).await?, Arc::new(Schema::new(fields.collect::<Vec<_>>()))))
     }
 
-    fn kind(&self) -> Result<(Kind, Box<ast::Query>)> {
+    async fn plan_creation(
+        mut self,
+        creation: Creation,
+        source: Source,
+    ) -> Result<Option<Writing>> {
+        let Creation { ref name, replace, if_not_exists, .. } = creation;
+        if !replace && self.engine.tables.catalog().table(name).is_some() {
+            return if_not_exists.then_some(None).ok_or(duplicate_table(name));
+        }
+        let (Source::Query(query) | Source::Listed { columns: query, .. }) = &source;
+        let pinned = self.pin_query(query.clone()).await?;
+        let Planned { state, plan, schema } = self.plan(pinned).await?;
+        let (definition, layout) = creation.define(&schema)?;
+        let rows = match source {
+            Source::Query(_) => Some(lower(&plan, &state).await?),
+            Source::Listed { rows: None, .. } => None,
+            Source::Listed { rows: Some(mut rows), .. } => {
+                let insertion = Insertion::into_new(definition.clone(), layout.clone());
+                insertion.type_values(&mut rows)?;
+                Some(self.assigned(&insertion, rows).await?)
+            }
+        };
+        let change = Change::Create { definition, layout: layout.clone(), replace };
+        Ok(Some(Writing { change, layout, rows, if_not_exists }))
+    }
+
+    async fn assigned(&mut self, insertion: &Insertion, query: Box<ast::Query>) -> Result<Lowered> {
+        let pinned = self.pin_query(query).await?;
+        let (state, plan) = self.bind(pinned).await?;
+        let plan = insertion.assign(plan, &state).await?;
+        let Planned { state, plan, .. } = self.optimize(state, plan)?;
+        lower(&plan, &state).await
+    }
+
+    fn kind(&self) -> Result<Kind> {
         self.engine.tables.catalog().refresh()?;
         let no_write = || Error::internal("a statement writes no table");
         let Parsed::Statement(statement) = self.statement.syntax()? else { return Err(no_write()) };
         match *statement {
             ast::Statement::CreateTable(create) => {
-                Creation::of(create).map(|(it, query)| (Kind::Create(it), query))
+                Creation::of(create).map(|(it, source)| Kind::Create(it, source))
             }
             ast::Statement::Insert(insert) => {
-                self.engine.tables.insertion(insert).map(|(it, query)| (Kind::Insert(it), query))
+                self.engine.tables.insertion(insert).map(|(it, query)| Kind::Insert(it, query))
             }
             _ => Err(no_write()),
         }
