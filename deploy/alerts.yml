@@ -27,6 +27,15 @@ groups:
         for: 10m
         annotations:
           summary: "{{ $labels.instance }} keeps failing to read from other workers."
+      - alert: PivotwellUnderReplicated
+        expr: pivotwell_files_under_replicated > 0
+        for: 1h
+        annotations:
+          summary: Repair has not caught up. Look for full disks, or too few workers.
+      - alert: PivotwellCatalogBehind
+        expr: pivotwell_workers{state="ahead of the catalog"} > 0
+        annotations:
+          summary: The catalog is older than the stored files, so none are served.
       - alert: PivotwellDiskFilling
         expr: pivotwell_worker_disk_used_bytes / pivotwell_worker_disk_budget_bytes > 0.85
         for: 15m

@@ -16,6 +16,8 @@ use crate::driver::Driver;
 pub type Labelled<M = Counter> = Family<[(&'static str, String); 1], M>;
 type Fraction = Gauge<f64, std::sync::atomic::AtomicU64>;
 
+const WORKER_STATES: [&str; 7] =
+    ["joining", "active", "draining", "silent", "retiring", "retired", "ahead of the catalog"];
 const LONGEST_LAG: Duration = Duration::from_secs(5);
 
 pub struct Metrics {
@@ -32,6 +34,7 @@ pub struct Metrics {
     tasks_running: Gauge,
     fullest_worker_memory_ratio: Fraction,
     scheduler_lag_seconds: Fraction,
+    pub files_under_replicated: Gauge,
     registry: Registry,
 }
 
@@ -60,6 +63,7 @@ impl Metrics {
             tasks_running: Gauge::default(), "Attempts that workers have been sent and not ended";
             fullest_worker_memory_ratio: Fraction::default(), "The largest share of its budget that a worker has resident";
             scheduler_lag_seconds: Fraction::default(), "Time since the scheduler began its last step";
+            files_under_replicated: Gauge::default(), "Stored files with too few copies that can be reached";
         };
         // A series that appears only with its first event hides that event from `rate`.
         for state in ["finished", "failed", "cancelled"] {
@@ -95,7 +99,7 @@ impl Metrics {
 
     fn observe_workers(&self, workers: &[WorkerRow]) {
         let in_state = |state| workers.iter().filter(move |worker| worker.state == state);
-        for state in ["joining", "active", "draining", "silent"] {
+        for state in WORKER_STATES {
             let count = in_state(state).count() as i64;
             self.workers.get_or_create(&[("state", state.into())]).set(count);
         }

@@ -47,6 +47,7 @@ fn examine(site: &Site, further: impl FnOnce(usize) -> Option<&'static str>) -> 
 
 pub async fn metrics(State(site): State<Site>) -> Reply<impl IntoResponse> {
     let text = site.blocking(|Site { engine, .. }| {
+        engine.metrics.files_under_replicated.set(engine.storage.under_replicated() as i64);
         Ok(engine.metrics.encode(&engine.driver, &engine.storage.workers()))
     });
     let text = text.await?;

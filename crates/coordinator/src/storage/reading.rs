@@ -52,7 +52,6 @@ impl StoredFiles for Storage {
     }
 
     fn count(&self, table: &Table) -> Result<FileCounts> {
-        self.look_at_workers();
         let manifests = self.0.catalog.manifests()?;
         let manifest = manifest_of(&manifests, table)?;
         let (copies, roster) = (manifest.layout.copies, self.0.roster.borrow());
@@ -68,6 +67,12 @@ impl StoredFiles for Storage {
 }
 
 impl Storage {
+    /// Of all tables, as far as the catalog can be read.
+    pub fn under_replicated(&self) -> u64 {
+        let tables = self.0.catalog.tables().into_iter().filter(|it| it.definition.is_stored());
+        tables.filter_map(|table| self.count(&table).ok()).map(|it| it.under_replicated).sum()
+    }
+
     /// Returns once enough disks have spoken for the catalog to be believed.
     pub(super) async fn await_disks(&self) -> Result<()> {
         let heard = |roster: &Roster, disk| roster.members.get(&disk).is_some_and(Member::is_heard);
