@@ -109,6 +109,9 @@ impl Folder {
     }
 
     pub fn remember(&self, stamp: Stamp) -> io::Result<()> {
+        if !self.path.join(IDENTITY).exists() {
+            self.lay_out()?;
+        }
         let mut latest = self.stamp.lock();
         if latest.is_none_or(|latest| latest.revision < stamp.revision) {
             self.overwrite(STAMP, &stamp_line(stamp))?;
@@ -229,10 +232,7 @@ impl Folder {
             *serial = serial.wrapping_add(fence.into());
             *serial
         };
-        if !self.path.join(IDENTITY).exists() {
-            self.lay_out()?;
-        }
-        let found: BTreeMap<_, _> = list(&self.path)?.into_iter().collect();
+        let found: BTreeMap<_, _> = absent_is_fine(list(&self.path))?.into_iter().collect();
         let doubtful: BTreeSet<FileId> = {
             let copies = self.copies.lock();
             let differs = |id: &&FileId| copies.get(id).map(|it| &it.seen) != found.get(id);
@@ -241,7 +241,8 @@ impl Folder {
         doubtful.into_iter().for_each(|id| drop(self.look_at(id)));
         let describe = |(id, copy): (&FileId, &Copy)| (*id, Bytes(copy.seen.size), copy.health);
         let copies = self.copies.lock().iter().map(describe).collect();
-        let free = rustix::fs::statvfs(&self.path).map(|disk| disk.f_bavail * disk.f_frsize)?;
+        let disk = self.path.ancestors().find_map(|folder| rustix::fs::statvfs(folder).ok());
+        let free = disk.map_or(u64::MAX, |disk| disk.f_bavail * disk.f_frsize);
         let room = self.budget.room_to_keep().min(Bytes(free));
         Ok(Inventory { serial, stamp: *self.stamp.lock(), room, copies })
     }

@@ -72,6 +72,10 @@ impl Draft for TableDraft {
     fn publish(self: Box<Self>) -> BoxFuture<'static, Raised<File>> {
         self.table.publish(self.incoming).map_err(|error| raise(Failure::Worker(error))).boxed()
     }
+
+    fn is_for_scans(&self) -> bool {
+        true
+    }
 }
 
 impl Table {
