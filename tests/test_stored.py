@@ -12,6 +12,7 @@ import pytest
 from harness import datasets, disks
 from harness.client import Client
 from harness.cluster import Cluster, wait_until
+from harness.database import Database
 
 JOIN = """
     SELECT s.shipment_id, s.price, c.name, i.invoice_id
@@ -143,6 +144,32 @@ def test_the_table_function_gives_the_rows_that_generate_writes(db):
         db.execute("DROP TABLE files, stored")
 
 
+def test_the_freight_joins_have_the_same_answers_on_stored_tables(cluster):
+    with Database(cluster, datasets.dataset("freight", 0.1)) as database:
+        for table in database.tables:
+            database.client.execute(f"CREATE OR REPLACE TABLE {table} AS SELECT * FROM {table}")
+        for number, sql in enumerate(datasets.queries("freight").values()):
+            database.check(sql, pivot_chaos=number % 2 * number)
+
+
+def test_integers_of_any_spread_are_found_again(db):
+    scattered = "(value * 2654435761 % 4294967296 - 2147483648)"
+    made = f"""(SELECT value AS n, {scattered}::int AS small, nullif(value / 5000, 7) AS steps,
+                       {scattered} * 4294967296 + value % 2 * 4294967295 AS large
+                FROM generate_series(1, 300000))"""
+    db.execute(f"CREATE TABLE t AS SELECT * FROM {made}")
+    for condition in ["true", "n % 997 = 0", "n BETWEEN 123456 AND 123460", "small > 2147000000"]:
+        assert not differences(db, *(f"SELECT * FROM {it} WHERE {condition}" for it in ("t", made)))
+
+
+def test_a_write_keeps_the_memory_budget(tmp_path):
+    with Cluster(tmp_path, workers=2, memory="192MiB") as cluster, cluster.connect() as db:
+        db.execute("CREATE TABLE wide AS SELECT * FROM freight('documents', 30)")
+        db.execute("CREATE TABLE sorted AS SELECT * FROM freight('shipments', 1) ORDER BY price")
+        assert rows(db, "SELECT count(*) FROM sorted") == [(1_000_000,)]
+        assert all(worker.peak_memory_bytes <= 192 << 20 for worker in cluster.workers)
+
+
 def test_a_write_happens_once_whatever_pivots_it_meets(cluster, db):
     client = Client(cluster)
     for seed in range(1, 7):
@@ -223,13 +250,13 @@ def test_small_inserts_are_merged_while_readers_see_each_whole_and_once(cluster,
 def test_a_dropped_table_is_deleted_only_when_its_last_reader_ends(cluster, db):
     db.execute("CREATE TABLE t AS SELECT * FROM freight('shipments', 0.3)")
     disks.wait_until_whole(cluster)
-    files = disks.copy_counts(cluster.workers)
+    files = set(disks.copy_counts(cluster.workers))
     with cluster.connect() as reader:
         reader.execute("BEGIN; SET pivotwell.pivot_chaos = 1")
         reader.execute("DECLARE c CURSOR FOR SELECT repeat(tracking_number, 60) FROM t")
         assert len(rows(reader, "FETCH 1 FROM c")) == 1
         # By the time that the second table is gone from the disks, the first would be too.
         db.execute("DROP TABLE t; CREATE TABLE later AS SELECT 1; DROP TABLE later")
-        wait_until(lambda: disks.copy_counts(cluster.workers) == files, "the later table to go")
+        wait_until(lambda: set(disks.copy_counts(cluster.workers)) == files, "the later to go")
         assert reader.execute("MOVE ALL FROM c").statusmessage == "MOVE 299999"
     wait_until(lambda: not disks.copy_counts(cluster.workers), "the files to be deleted")

@@ -242,7 +242,8 @@ def test_a_full_disk_fails_the_write_and_changes_nothing(tmp_path):
     with Cluster(tmp_path / "cluster", workers=2, disk="24MiB") as cluster:
         run(cluster, f"CREATE TABLE t AS {SERIES} WHERE value <= 1000")
         files = disks.copy_counts(cluster.workers)
-        error = error_of(cluster, f"INSERT INTO t {SERIES} UNION ALL {SERIES}")
+        noise = f"SELECT n, (random() * 9e18)::bigint FROM ({SERIES})"
+        error = error_of(cluster, f"INSERT INTO t {noise} UNION ALL {noise}")
         assert (error.sqlstate, "disk is full" in error.message_primary) == ("53100", True)
         assert run(cluster, "SELECT count(*) FROM t") == [(1000,)]
         wait_until(lambda: disks.copy_counts(cluster.workers) == files, "the room to come back")
@@ -293,6 +294,12 @@ def test_a_wrong_catalog_serves_nothing_and_deletes_nothing(loaded, tmp_path, ca
     move_catalog(loaded.folder, tmp_path / "latest")
     if catalog == "old":
         catalog_command(loaded, "restore", "--from", tmp_path / "backup.db")
+    else:
+        with pytest.raises(RuntimeError, match="belongs to another cluster"):
+            loaded.start()
+        # Even workers that have forgotten their cluster keep their files.
+        for worker in loaded.workers:
+            (worker.dir / "cluster").unlink()
     loaded.start()
     assert set(disks.worker_states(loaded).values()) == {"ahead of the catalog"}
     assert error_of(loaded, "CREATE TABLE u AS SELECT 1").sqlstate == "55000"
@@ -304,6 +311,9 @@ def test_a_wrong_catalog_serves_nothing_and_deletes_nothing(loaded, tmp_path, ca
     loaded.stop()
     move_catalog(loaded.folder, tmp_path / "wrong")
     move_catalog(tmp_path / "latest", loaded.folder)
+    if catalog == "empty":
+        for worker in loaded.workers:
+            (worker.dir / "cluster").unlink()
     loaded.start()
     check(loaded, times=2)
     check(loaded, "later")

@@ -15,11 +15,11 @@ use datafusion::execution::memory_pool::{MemoryConsumer, MemoryReservation};
 use datafusion::execution::{SendableRecordBatchStream, TaskContext};
 use futures::TryStreamExt;
 use futures::future::BoxFuture;
-use parquet::arrow::ArrowWriter;
-use parquet::basic::Compression;
+use parquet::arrow::{ArrowSchemaConverter, ArrowWriter};
+use parquet::basic::{Compression, Encoding, Type};
 use parquet::errors::ParquetError;
 use parquet::file::metadata::{ColumnChunkMetaData, ParquetMetaData};
-use parquet::file::properties::WriterProperties;
+use parquet::file::properties::{WriterProperties, WriterPropertiesBuilder};
 use pivotwell_protocol::{Bytes, Csv, Error, Failure, File, Rows, SqlState, WrittenFile};
 
 use crate::csv::{encode_header, encode_rows};
@@ -36,6 +36,7 @@ const ROW_GROUP_ROWS: usize = 1 << 18;
 /// A row group is held in memory until it is complete.
 const ROW_GROUP_BYTES: usize = 32 << 20;
 const DICTIONARY_BYTES: usize = 128 << 10;
+const INTEGER_DICTIONARY_BYTES: usize = 16 << 10;
 
 /// Where files are made.
 pub trait Destination: Send + Sync {
@@ -58,6 +59,11 @@ pub trait Destination: Send + Sync {
 pub trait Draft: Write + Send {
     /// Completes when the file will outlast a crash.
     fn publish(self: Box<Self>) -> BoxFuture<'static, Result<File>>;
+
+    /// Whether it may use encodings that the older readers of other systems lack.
+    fn is_for_scans(&self) -> bool {
+        false
+    }
 }
 
 /// Writes all of `batches`, whose columns are those of `schema` by position. With no rows, there
@@ -193,12 +199,28 @@ impl Write for Lent {
 }
 
 fn begin(draft: Box<dyn Draft>, schema: &SchemaRef) -> Result<Parquet> {
-    let properties = WriterProperties::builder()
+    let portable = WriterProperties::builder()
         .set_compression(Compression::SNAPPY)
         .set_max_row_group_row_count(Some(ROW_GROUP_ROWS))
-        .set_dictionary_page_size_limit(DICTIONARY_BYTES)
-        .build();
-    ArrowWriter::try_new(Lent(Some(draft)), schema.clone(), Some(properties)).map_err(failed)
+        .set_dictionary_page_size_limit(DICTIONARY_BYTES);
+    let properties = if draft.is_for_scans() { for_scans(portable, schema)? } else { portable };
+    ArrowWriter::try_new(Lent(Some(draft)), schema.clone(), Some(properties.build()))
+        .map_err(failed)
+}
+
+/// Integers of many values are smaller and quicker to decode as differences. Those of 32 bits are
+/// left alone: the reader cannot skip differences whose sum passes that width.
+fn for_scans(
+    portable: WriterPropertiesBuilder,
+    schema: &SchemaRef,
+) -> Result<WriterPropertiesBuilder> {
+    let leaves = ArrowSchemaConverter::new().convert(schema).map_err(failed)?;
+    let integers = leaves.columns().iter().filter(|it| it.physical_type() == Type::INT64);
+    Ok(integers.fold(portable.set_compression(Compression::LZ4_RAW), |properties, leaf| {
+        properties
+            .set_column_encoding(leaf.path().clone(), Encoding::DELTA_BINARY_PACKED)
+            .set_column_dictionary_page_size_limit(leaf.path().clone(), INTEGER_DICTIONARY_BYTES)
+    }))
 }
 
 fn named(batch: RecordBatch, schema: &SchemaRef) -> Result<RecordBatch> {
