@@ -20,9 +20,9 @@ from pathlib import Path
 import psycopg
 
 from harness import disks
-from harness.cluster import Cluster, Node, RemoteCluster, wait_until
+from harness.cluster import Cluster, Node, wait_until
 
-SETTINGS = {"PIVOTWELL_COORDINATORS": "2", "PIVOTWELL_REPAIR_AFTER_SECONDS": "1"}
+SETTINGS = {"PIVOTWELL_REPAIR_AFTER_SECONDS": "1"}
 SIZES = [1, 1, 1, 50, 3_000, 100_000]
 BATCHES = "SELECT batch, size, count(*), sum(n) FROM t GROUP BY batch, size"
 FAULTS = ["kill", "pause", "empty", "roll back", "kill a coordinator", "pause a coordinator"]
@@ -30,15 +30,14 @@ FAULTS = ["kill", "pause", "empty", "roll back", "kill a coordinator", "pause a 
 
 class Load:
     def __init__(self, cluster: Cluster):
-        self.coordinators = [node for node in cluster.nodes if node.role == "coordinator"]
+        self.cluster = cluster
         self.stopped = threading.Event()
         self.batches = itertools.count()
         self.confirmed, self.refused = set(), set()
         self.counts = Counter()
 
     def connect(self, dice: random.Random) -> psycopg.Connection:
-        command = dice.choice(self.coordinators).command
-        return RemoteCluster(command[command.index("--sql") + 1]).connect(connect_timeout=30)
+        return self.cluster.connect(dice.choice(self.cluster.coordinators), connect_timeout=30)
 
     def write(self, dice: random.Random) -> None:
         batch, size = next(self.batches), dice.choice(SIZES)
@@ -85,16 +84,14 @@ def await_copies(cluster: Cluster) -> None:
                       (SELECT sum(files_under_replicated) FROM system.tables)"""
 
     def is_ready(node: Node) -> bool:
-        address = node.command[node.command.index("--sql") + 1]
-        with contextlib.suppress(psycopg.OperationalError), RemoteCluster(address).connect() as db:
+        with contextlib.suppress(psycopg.OperationalError), cluster.connect(node) as db:
             return db.execute(ready).fetchone() == (len(cluster.workers), 0)
 
-    coordinators = [node for node in cluster.nodes if node.role == "coordinator"]
-    wait_until(lambda: all(map(is_ready, coordinators)), "every file to have its copies")
+    wait_until(lambda: all(map(is_ready, cluster.coordinators)), "every file to have its copies")
 
 
-def strike(cluster: Cluster, load: Load, fault: str, dice: random.Random) -> None:
-    node = dice.choice(load.coordinators if "coordinator" in fault else cluster.workers)
+def strike(cluster: Cluster, fault: str, dice: random.Random) -> None:
+    node = dice.choice(cluster.coordinators if "coordinator" in fault else cluster.workers)
     tables, earlier = node.dir / "tables", cluster.folder / f"{node.name}-earlier"
     if fault.startswith("pause"):
         node.pause()
@@ -114,7 +111,7 @@ def strike(cluster: Cluster, load: Load, fault: str, dice: random.Random) -> Non
 
 def run(folder: Path, seed: int, seconds: float) -> Counter:
     dice = random.Random(seed)
-    with Cluster(folder, workers=5, slots=1, environment=SETTINGS) as cluster:
+    with Cluster(folder, workers=5, slots=1, coordinators=2, environment=SETTINGS) as cluster:
         load = Load(cluster)
         with cluster.connect() as connection:
             connection.execute("CREATE TABLE t (batch INT, size INT, n BIGINT)")
@@ -127,7 +124,7 @@ def run(folder: Path, seed: int, seconds: float) -> Counter:
                     faults = faults or dice.sample(FAULTS, len(FAULTS))
                     await_copies(cluster)
                     load.counts[faults[-1]] += 1
-                    strike(cluster, load, faults.pop(), dice)
+                    strike(cluster, faults.pop(), dice)
             finally:
                 load.stopped.set()
             for client in clients:
