@@ -4,6 +4,7 @@ import contextlib
 import itertools
 import threading
 import time
+from collections.abc import Callable
 from pathlib import Path
 
 import psycopg
@@ -36,7 +37,7 @@ class Clients:
             if number % _QUERIES_PER_NEW_TABLE == 0:
                 self._create_table(f"saved_{number}")
             query = workload.draw(self._seed, number)
-            self._ask(query)
+            ask(self._cluster, query, self.streaming.set, self._known)
             with contextlib.suppress(psycopg.OperationalError):
                 query.entries_at_end = history.entries(self._cluster, query.tag)[query.tag]
             self._record.queries.append(query)
@@ -52,18 +53,28 @@ class Clients:
             line.execute(sql)
             self._record.tables_confirmed.add(name)
 
-    def _ask(self, query: Query) -> None:
-        settings = [f"SET pivotwell.{name} = '{value}'" for name, value in query.settings.items()]
-        query.sent_at = time.time()
-        try:
-            with history.connect(self._cluster, application_name=query.tag) as connection:
-                connection.execute("; ".join(settings))
-                for row in connection.cursor().stream(query.sql, size=_ROWS_PER_CHUNK):
-                    if not query.rows:
-                        query.first_row_at = time.time()
-                        self.streaming.set()
-                    query.rows.append(self._known.get(row, row))
-        except psycopg.Error as error:
-            query.error = Error(error.sqlstate, " ".join(str(error).split()))
-            query.hung = isinstance(error, history.Hung | psycopg.errors.ConnectionTimeout)
-        query.ended_at = time.time()
+
+def ask(cluster: Cluster, query: Query, on_first_row: Callable[[], None], known: dict) -> None:
+    """Sends a query on a PostgreSQL connection of its own. `known` has rows to share."""
+
+    def read(connection: psycopg.Connection) -> None:
+        for row in connection.cursor().stream(query.sql, size=_ROWS_PER_CHUNK):
+            if not query.rows:
+                query.first_row_at = time.time()
+                on_first_row()
+            query.rows.append(known.get(row, row))
+
+    attempt(cluster, query, read)
+
+
+def attempt(cluster: Cluster, query: Query, send: Callable[[psycopg.Connection], object]) -> None:
+    """Has `send` use a connection with the query's settings, and notes when and how it ended."""
+    query.sent_at = time.time()
+    try:
+        with history.connect(cluster, application_name=query.tag) as connection:
+            connection.execute(query.preamble)
+            send(connection)
+    except psycopg.Error as error:
+        query.error = Error(error.sqlstate, " ".join(str(error).split()))
+        query.hung = isinstance(error, history.Hung | psycopg.errors.ConnectionTimeout)
+    query.ended_at = time.time()

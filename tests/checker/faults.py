@@ -41,16 +41,20 @@ class Kind:
     #: Its longest duration, as a share of the run's longest.
     length: float = 0.1
     partition: bool = False
+    #: Its shortest duration, as such a share, if that is over a second.
+    least: float = 0
+    #: Whether it takes copies of stored files for good.
+    destroys: bool = False
 
 
 def _crash(blow: Blow) -> None:
     blow.node.kill()
-    _restart_later(blow)
+    restart_later(blow)
 
 
 def _crash_and_empty(blow: Blow) -> None:
     blow.node.kill()
-    _restart_later(blow, empty_disk=True)
+    restart_later(blow, empty_disk=True)
 
 
 def _crash_and_roll_back(blow: Blow) -> None:
@@ -63,7 +67,7 @@ def _crash_and_roll_back(blow: Blow) -> None:
     if older:
         shutil.rmtree(blow.node.dir)
         shutil.copytree(older[-1], blow.node.dir)
-    _restart_later(blow)
+    restart_later(blow)
 
 
 def _terminate(blow: Blow) -> None:
@@ -71,10 +75,10 @@ def _terminate(blow: Blow) -> None:
     try:
         wait_until(lambda: not blow.node.alive, "SIGTERM to take effect", history.PATIENCE_SECONDS)
     finally:
-        _restart_later(blow)
+        restart_later(blow)
 
 
-def _restart_later(blow: Blow, empty_disk: bool = False) -> None:
+def restart_later(blow: Blow, empty_disk: bool = False) -> None:
     # Half come back at once, before anyone has missed them.
     time.sleep(blow.rng.choice([0, blow.seconds]))
     blow.cluster.restart(blow.node, empty_disk)
@@ -108,7 +112,7 @@ def _truncate(file: Path, rng: random.Random) -> None:
     os.truncate(file, int(rng.random() * file.stat().st_size))
 
 
-def _flip_a_bit(file: Path, rng: random.Random) -> None:
+def flip_a_bit(file: Path, rng: random.Random) -> None:
     with file.open("r+b", buffering=0) as opened:
         position = rng.randrange(os.fstat(opened.fileno()).st_size)
         (byte,) = os.pread(opened.fileno(), 1, position)
@@ -124,7 +128,7 @@ def _cut(blow: Blow, others: list[Node]) -> None:
         time.sleep(blow.seconds)
 
 
-def _partition(others: Callable[[Blow], list[Node]], workers: int = 1) -> Kind:
+def partition(others: Callable[[Blow], list[Node]], workers: int = 1) -> Kind:
     return Kind(lambda blow: _cut(blow, others(blow)), 2, workers, length=0.5, partition=True)
 
 
@@ -136,11 +140,11 @@ KINDS = {
     "pause": Kind(_pause, 4, length=1),
     "slow": Kind(_slow, 2, length=0.3),
     "truncate": Kind(lambda blow: _damage(blow, _truncate), 2, length=0.2),
-    "corrupt": Kind(lambda blow: _damage(blow, _flip_a_bit), 2, length=0.2),
-    "cut_from_all": _partition(lambda blow: blow.cluster.nodes),
-    "cut_from_coordinator": _partition(lambda blow: [blow.cluster.coordinator]),
-    "cut_from_workers": _partition(lambda blow: blow.cluster.workers),
-    "cut_one_link": _partition(lambda blow: blow.nodes, workers=2),
+    "corrupt": Kind(lambda blow: _damage(blow, flip_a_bit), 2, length=0.2),
+    "cut_from_all": partition(lambda blow: blow.cluster.nodes),
+    "cut_from_coordinator": partition(lambda blow: blow.cluster.coordinators),
+    "cut_from_workers": partition(lambda blow: blow.cluster.workers),
+    "cut_one_link": partition(lambda blow: blow.nodes, workers=2),
     "kill_coordinator": Kind(_crash, 1, workers=0),
     "kill_and_empty_coordinator": Kind(_crash_and_empty, 1, workers=0),
     "terminate_coordinator": Kind(_terminate, 1, workers=0),

@@ -72,7 +72,7 @@ def entries(cluster: Cluster, tag: str | None = None) -> dict[str, list[Entry]]:
     rows = select(
         cluster,
         f"SELECT application_name, {', '.join(_ENTRY_COLUMNS)} FROM system.queries "
-        f"WHERE application_name {named} AND sql LIKE 'SELECT %'",
+        f"WHERE application_name {named} AND sql NOT LIKE 'SET %'",
     )
     by_tag, by_id = defaultdict(list), {}
     for row in rows:

@@ -15,6 +15,8 @@ _UNREPEATABLE_ROWS_LOST = "40001"
 _COORDINATOR_GONE = ("08", "57P")
 _ROWS_SHOWN = 3
 
+Check = Callable[[Record], Iterator[str]]
+
 
 def exact_answers(record: Record) -> Iterator[str]:
     """A completed query returns exactly the right multiset, in order if it asks for one."""
@@ -34,14 +36,14 @@ def true_partial_answers(record: Record) -> Iterator[str]:
 def no_needless_failure(record: Record) -> Iterator[str]:
     """A query fails only with its coordinator, or with rows that cannot be computed again."""
     for query in record.queries:
-        if query.error and not query.hung and not _excused(query, record):
-            yield f"{query} failed with {query.error}, under {_faults_during(query, record)}"
+        if query.error and not query.hung and not excused(query, record):
+            yield f"{query} failed with {query.error}, under {named_faults(query, record)}"
 
 
 def no_hang(record: Record) -> Iterator[str]:
     for query in record.queries:
         if query.hung:
-            faults = _faults_during(query, record)
+            faults = named_faults(query, record)
             yield f"{query} hung after {len(query.rows)} rows, under {faults}"
 
 
@@ -63,7 +65,7 @@ def whole_log(record: Record) -> Iterator[str]:
 def true_history(record: Record) -> Iterator[str]:
     """`system.queries` agrees with the client, from the moment that the query ends."""
     for query in record.queries:
-        if not query.hung and (flaw := _history_flaw(query, _lost_coordinator(query, record))):
+        if not query.hung and (flaw := history_flaw(query, died_with_coordinator(query, record))):
             yield f"{query} ended with {query.error} after {len(query.rows)} rows, but {flaw}"
 
 
@@ -95,7 +97,7 @@ def faults_hit(record: Record) -> Iterator[str]:
         yield "no query pivoted"
 
 
-CHECKS: list[Callable[[Record], Iterator[str]]] = [
+CHECKS: list[Check] = [
     exact_answers,
     true_partial_answers,
     no_needless_failure,
@@ -110,9 +112,9 @@ CHECKS: list[Callable[[Record], Iterator[str]]] = [
 ]
 
 
-def judge(record: Record) -> dict[str, list[str]]:
+def judge(record: Record, checks: list[Check] = CHECKS) -> dict[str, list[str]]:
     """The violations of each check that has any."""
-    return {check.__name__: found for check in CHECKS if (found := list(check(record)))}
+    return {check.__name__: found for check in checks if (found := list(check(record)))}
 
 
 def _surplus(query: Query, answer: Answer) -> str | None:
@@ -134,23 +136,25 @@ def _shortfall(query: Query, answer: Answer) -> str | None:
     return f"has {len(query.rows)} rows of {answer.count}, and lacks {missing}"
 
 
-def _faults_during(query: Query, record: Record) -> list[str]:
-    return [str(fault) for fault in record.faults if fault.overlaps(query)]
+def named_faults(query: Query, record: Record) -> list[str]:
+    return [str(fault) for fault in record.faults_during(query)]
 
 
-def _lost_coordinator(query: Query, record: Record) -> bool:
+def died_with_coordinator(query: Query, record: Record) -> bool:
     """Whether the query ended as one does whose coordinator dies, and one did."""
     if query.error is None or not (query.error.sqlstate or "08").startswith(_COORDINATOR_GONE):
         return False
-    return any(f.kind in COORDINATOR_DEATHS and f.overlaps(query) for f in record.faults)
+    return any(
+        fault.kind in COORDINATOR_DEATHS and query.coordinator in (None, *fault.nodes)
+        for fault in record.faults_during(query)
+    )
 
 
-def _excused(query: Query, record: Record) -> bool:
+def excused(query: Query, record: Record) -> bool:
     if query.error.sqlstate == _UNREPEATABLE_ROWS_LOST:
         # Such rows have two copies, so trouble with one worker cannot lose them.
-        struck = {node for fault in record.faults if fault.overlaps(query) for node in fault.nodes}
-        return query.unrepeatable and sum(node.startswith("worker") for node in struck) >= 2
-    return _lost_coordinator(query, record)
+        return query.unrepeatable and record.workers_struck_during(query) >= 2
+    return died_with_coordinator(query, record)
 
 
 def _log_flaws(query: Query, entry: Entry) -> Iterator[str]:
@@ -171,7 +175,7 @@ def _log_flaws(query: Query, entry: Entry) -> Iterator[str]:
             yield f"logged {pivot} outside its own lifetime"
 
 
-def _history_flaw(query: Query, lost_coordinator: bool) -> str | None:
+def history_flaw(query: Query, lost_coordinator: bool) -> str | None:
     if not query.entries and lost_coordinator and not query.rows:
         return None
     if len(query.entries) != 1:

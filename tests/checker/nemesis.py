@@ -6,6 +6,7 @@ until the coordinator calls it active again, so no query ever has the excuse of 
 
 import contextlib
 import random
+import threading
 import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
@@ -24,25 +25,29 @@ _SHORTEST_SECONDS = 1
 
 
 class Nemesis:
+    KINDS = KINDS
+
     def __init__(self, cluster: Cluster, record: Record, clients: Clients, longest_seconds: float):
         self._cluster, self._record, self._clients = cluster, record, clients
         self._longest_seconds = longest_seconds
         self._struck: set[str] = set()
+        #: Whom it asks about pivots.
+        self._witness = cluster
         self._newest_query_id = 0
 
     def rage(self, seed: int, kinds: list[str], count: int, due: Callable[[int], bool]) -> None:
         """Inflicts `count` faults, each once it is `due`, and returns when all have ended."""
         blows: list[Future] = []
         with ThreadPoolExecutor(len(self._cluster.nodes)) as threads:
-            for number, name in zip(range(count), _deal(seed, kinds), strict=False):
+            for number, name in zip(range(count), self._deal(seed, kinds), strict=False):
                 while not due(number) and not self._clients.stop.wait(0.05):
                     self.revive_the_dead()
                 if self._clients.stop.is_set():
                     break
                 rng = random.Random(f"{seed} fault {number}")
-                blow = self._prepare(KINDS[name], rng)
+                blow = self._prepare(self.KINDS[name], rng)
                 fault = Fault(name, [node.name for node in blow.nodes], rng.choice(_AIMS))
-                self._aim(fault.aim, rng)
+                self._aim(fault, rng)
                 blows.append(threads.submit(self._strike, fault, blow))
         for blow in blows:
             blow.result()
@@ -53,36 +58,51 @@ class Nemesis:
                 self._record.incidents.append(f"{node.name} died unprovoked by {time.time():.1f}")
                 self._cluster.restart(node)
 
+    def _deal(self, seed: int, kinds: list[str]) -> Iterator[str]:
+        """Each kind once, so that a short run has them all, and then by weight."""
+        rng = random.Random(f"{seed} kinds")
+        yield from rng.sample(kinds, len(kinds))
+        while kinds:
+            yield from rng.choices(kinds, [self.KINDS[name].weight for name in kinds])
+
     def _prepare(self, kind: Kind, rng: random.Random) -> Blow:
         """Waits until the fault can have its victims."""
+        shortest = max(_SHORTEST_SECONDS, self._longest_seconds * kind.least)
         longest = max(_SHORTEST_SECONDS, self._longest_seconds * kind.length)
-        seconds = _SHORTEST_SECONDS * (longest / _SHORTEST_SECONDS) ** rng.random()
+        seconds = shortest * (longest / shortest) ** rng.random()
         order = rng.sample(self._cluster.workers, len(self._cluster.workers))
 
         def victims() -> list[Node]:
             self.revive_the_dead()
-            if not kind.workers:
-                return [n for n in [self._cluster.coordinator] if n.name not in self._struck]
-            free = [node for node in order if node.name not in self._struck]
-            return free[: kind.workers] if len(free) > kind.workers else []
+            return self._victims(kind, [node for node in order if node.name not in self._struck])
 
         nodes = wait_until(victims, "a node to recover", 3 * history.PATIENCE_SECONDS)
         self._struck.update(node.name for node in nodes)
         return Blow(self._cluster, nodes, seconds, random.Random(rng.random()))
 
-    def _aim(self, aim: str, rng: random.Random) -> None:
-        if aim == "stream":
-            self._clients.streaming.clear()
-            self._clients.streaming.wait(_AIMING_SECONDS)
-        elif aim == "pivot":
+    def _victims(self, kind: Kind, free: list[Node]) -> list[Node]:
+        """`free` has the workers that are well, in a random order."""
+        if not kind.workers:
+            return [node for node in self._cluster.coordinators if node.name not in self._struck]
+        return free[: kind.workers] if len(free) > kind.workers else []
+
+    def _aim(self, fault: Fault, rng: random.Random) -> None:
+        if fault.aim == "stream":
+            streaming = self._streaming(fault)
+            streaming.clear()
+            streaming.wait(_AIMING_SECONDS)
+        elif fault.aim == "pivot":
             with contextlib.suppress(TimeoutError, psycopg.OperationalError):
-                self._sees_new_pivot()
-                wait_until(self._sees_new_pivot, "a pivot", _AIMING_SECONDS)
+                self._sees_new_pivot(fault)
+                wait_until(lambda: self._sees_new_pivot(fault), "a pivot", _AIMING_SECONDS)
         else:
             time.sleep(rng.random() / 2)
 
-    def _sees_new_pivot(self) -> bool:
-        seen = set(history.pivots(self._cluster, f"query_id >= {self._newest_query_id}"))
+    def _streaming(self, fault: Fault) -> threading.Event:
+        return self._clients.streaming
+
+    def _sees_new_pivot(self, fault: Fault) -> bool:
+        seen = set(history.pivots(self._witness, f"query_id >= {self._newest_query_id}"))
         new = seen - self._record.pivots_seen
         self._record.pivots_seen |= new
         self._newest_query_id = max([self._newest_query_id, *(id for id, _ in new)])
@@ -94,7 +114,7 @@ class Nemesis:
             note_memory(self._record, self._cluster)
             fault.began_at = time.time()
             try:
-                KINDS[fault.kind].inflict(blow)
+                self.KINDS[fault.kind].inflict(blow)
             finally:
                 fault.ended_at, fault.detail = time.time(), blow.detail
             wait_until(lambda: self._recovered(blow.nodes), "recovery", history.PATIENCE_SECONDS)
@@ -119,11 +139,3 @@ def note_memory(record: Record, cluster: Cluster) -> None:
             if (peak := worker.peak_memory_bytes) > record.memory_peak_bytes.get(worker.name, 0):
                 record.memory_peak_bytes[worker.name] = peak
                 record.memory_peak_at[worker.name] = time.time()
-
-
-def _deal(seed: int, kinds: list[str]) -> Iterator[str]:
-    """Each kind once, so that a short run has them all, and then by weight."""
-    rng = random.Random(f"{seed} kinds")
-    yield from rng.sample(kinds, len(kinds))
-    while kinds:
-        yield from rng.choices(kinds, [KINDS[name].weight for name in kinds])

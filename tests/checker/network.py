@@ -68,6 +68,24 @@ def cut(links: Iterable[tuple[Node, Node]]) -> Iterator[None]:
             (receiver, sender, "reply"),
         ]
     ]
+    with _dropping(rules):
+        yield
+
+
+def cut_from_port(node: Node, port: int) -> contextlib.AbstractContextManager:
+    """Drops all packets of the node's connections to a server that is no node."""
+    return _dropping([f"ct mark {node.group} meta l4proto tcp ct original proto-dst {port} drop"])
+
+
+def isolated(node: Node) -> contextlib.AbstractContextManager:
+    """Drops all that the node sends or is sent, by clients too."""
+    ports = ", ".join(it.rpartition(":")[2] for it in [node.address, *node.doors.values()])
+    inward = f"meta l4proto tcp ct original proto-dst {{ {ports} }} drop"
+    return _dropping([f"ct mark {node.group} drop", inward])
+
+
+@contextlib.contextmanager
+def _dropping(rules: list[str]) -> Iterator[None]:
     table = f"cut_{os.urandom(4).hex()}"
     # They are dropped on arrival, as a sender would be told of a drop on its own side.
     _add_table(table, "input", rules)

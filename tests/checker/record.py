@@ -45,6 +45,7 @@ class Entry:
     rows_streamed: int = 0
     attempts_retried: int = 0
     error: str | None = None
+    takeovers: int = 0
     pivots: list[Pivot] = field(default_factory=list)
 
 
@@ -65,6 +66,8 @@ class Query:
     settings: dict[str, object] = field(default_factory=dict)
     #: Whether a part of it can answer differently twice.
     unrepeatable: bool = False
+    #: The coordinator that it was sent to, where there is a choice.
+    coordinator: str | None = None
     sent_at: float = 0
     first_row_at: float | None = None
     ended_at: float = 0
@@ -76,6 +79,10 @@ class Query:
     entries_at_end: list[Entry] | None = None
     #: Its history when the run was over.
     entries: list[Entry] = field(default_factory=list)
+
+    @property
+    def preamble(self) -> str:
+        return "; ".join(f"SET pivotwell.{name} = '{it}'" for name, it in self.settings.items())
 
     def __str__(self) -> str:
         return f"{self.tag} ({self.case}, {self.settings})"
@@ -92,12 +99,16 @@ class Fault:
     ended_at: float = 0
     detail: str = ""
 
+    @property
+    def seconds(self) -> float:
+        return self.ended_at - self.began_at
+
     def overlaps(self, query: Query) -> bool:
         return self.began_at <= query.ended_at and query.sent_at <= self.ended_at
 
     def __str__(self) -> str:
         what = " ".join(filter(None, [self.kind, *self.nodes, self.detail]))
-        return f"{what} for {self.ended_at - self.began_at:.1f} s"
+        return f"{what} for {self.seconds:.1f} s"
 
 
 @dataclass
@@ -118,3 +129,10 @@ class Record:
     incidents: list[str] = field(default_factory=list)
     #: The files and tasks that remained once the cluster had been idle for a while.
     leftovers: list[str] = field(default_factory=list)
+
+    def faults_during(self, query: Query) -> list[Fault]:
+        return [fault for fault in self.faults if fault.overlaps(query)]
+
+    def workers_struck_during(self, query: Query) -> int:
+        struck = {node for fault in self.faults_during(query) for node in fault.nodes}
+        return sum(node.startswith("worker") for node in struck)

@@ -2,16 +2,17 @@
 
 import contextlib
 import time
+from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, field
 from pathlib import Path
 
 from harness import datasets, paths
 from harness.client import Client
-from harness.cluster import Cluster, wait_until
+from harness.cluster import Cluster, RemoteCluster, wait_until
 from tests.checker import history, network, workload
 from tests.checker.clients import Clients
-from tests.checker.faults import KINDS
+from tests.checker.faults import KINDS, Kind
 from tests.checker.nemesis import Nemesis, note_memory
 from tests.checker.record import Record
 
@@ -40,29 +41,40 @@ class Plan:
 def run(plan: Plan, folder: Path) -> Record:
     data = datasets.from_script(TABLES)
     record = Record(workload.answers(data), plan.memory_mib << 20)
-    partitions = any(KINDS[name].partition for name in plan.kinds)
-    with (
-        network.private() if partitions else contextlib.nullcontext(),
-        Cluster(
-            folder, [data.folder], plan.workers, plan.slots, f"{plan.memory_mib}MiB"
-        ) as cluster,
-    ):
-        if partitions:
-            network.tell_apart(cluster)
-        wait_until(lambda: len(history.workers(cluster)) == plan.workers, "the workers")
+    with stage(plan, KINDS, folder, allow=[data.folder]) as cluster:
         with contextlib.closing(Client(cluster)) as client:
             workload.create_tables(client, data)
-        own_files = _files(cluster)
+        own_files = files(cluster)
         clients = Clients(cluster, record, plan.seed, data.tables["depots"])
-        _play(plan, cluster, record, clients)
-        _look_for_leftovers(cluster, record, own_files)
-        _read_history(cluster, record)
-        note_memory(record, cluster)
+        play(plan, cluster, record, clients, Nemesis)
+        look_for_leftovers(cluster, record, lambda: files(cluster) - own_files)
+        read_history(cluster, record)
     return record
 
 
-def _play(plan: Plan, cluster: Cluster, record: Record, clients: Clients) -> None:
-    nemesis = Nemesis(cluster, record, clients, plan.longest_fault_seconds)
+@contextlib.contextmanager
+def stage(plan: Plan, kinds: dict[str, Kind], folder: Path, **options) -> Iterator[Cluster]:
+    """A cluster whose workers have all joined, and which the plan's faults can strike."""
+    partitions = any(kinds[name].partition for name in plan.kinds)
+    options |= {"workers": plan.workers, "slots": plan.slots, "memory": f"{plan.memory_mib}MiB"}
+    with (
+        network.private() if partitions else contextlib.nullcontext(),
+        Cluster(folder, **options) as cluster,
+    ):
+        if partitions:
+            network.tell_apart(cluster)
+        await_workers(cluster)
+        yield cluster
+
+
+def await_workers(cluster: Cluster) -> None:
+    doors = [RemoteCluster(node.doors["sql"]) for node in cluster.coordinators]
+    count = len(cluster.workers)
+    wait_until(lambda: all(len(history.workers(door)) == count for door in doors), "the workers")
+
+
+def play(plan: Plan, cluster: Cluster, record: Record, clients, foe: type[Nemesis]) -> None:
+    nemesis = foe(cluster, record, clients, plan.longest_fault_seconds)
 
     def due(fault: int) -> bool:
         return len(record.queries) * plan.faults >= fault * plan.queries
@@ -86,14 +98,14 @@ def _play(plan: Plan, cluster: Cluster, record: Record, clients: Clients) -> Non
     nemesis.revive_the_dead()
 
 
-def _files(cluster: Cluster) -> set[Path]:
+def files(cluster: Cluster) -> set[Path]:
     return {path for node in cluster.nodes for path in node.dir.rglob("*") if path.is_file()}
 
 
-def _look_for_leftovers(cluster: Cluster, record: Record, own_files: set[Path]) -> None:
+def look_for_leftovers(cluster: Cluster, record: Record, strays: Callable[[], set[Path]]) -> None:
     def leftovers() -> list[str]:
         tasks = history.workers(cluster)
-        return [f"{file} is still there" for file in _files(cluster) - own_files] + [
+        return [f"{file} is still there" for file in strays()] + [
             f"{worker.name} has {tasks.get(worker.name, 'no place for')} tasks"
             for worker in cluster.workers
             if tasks.get(worker.name) != 0
@@ -105,10 +117,11 @@ def _look_for_leftovers(cluster: Cluster, record: Record, own_files: set[Path]) 
     record.leftovers = found
 
 
-def _read_history(cluster: Cluster, record: Record) -> None:
+def read_history(cluster: Cluster, record: Record) -> None:
     entries = history.entries(cluster)
     for query in record.queries:
         query.entries = entries[query.tag]
     record.pivots_kept = set(history.pivots(cluster))
     tables = history.select(cluster, "SELECT name FROM system.tables")
     record.tables_kept = {row["name"] for row in tables}
+    note_memory(record, cluster)
