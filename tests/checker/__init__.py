@@ -10,6 +10,11 @@ record    all that was seen in one run
 judge     holds a record against each promise
 report    says what a run did
 run       puts these together
+command   gives a scenario its command line
+several   what changes with several coordinators
+
+Two more scenarios stand on these: `writes` for stored tables, and `takeover` for coordinators.
+`everything` runs all three at length.
 
 A seed fixes the queries and the faults, but not how they interleave.
 """

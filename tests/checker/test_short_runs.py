@@ -8,6 +8,8 @@ from tests.checker import history, network, report
 from tests.checker.faults import KINDS
 from tests.checker.judge import judge
 from tests.checker.run import Plan, run
+from tests.checker.takeover import run as takeover
+from tests.checker.writes import run as writes
 
 PARTITIONS = [name for name, kind in KINDS.items() if kind.partition]
 
@@ -32,6 +34,19 @@ def test_the_promises_hold_while_nodes_fail(tmp_path):
 
 def test_the_promises_hold_while_nodes_are_cut_off(tmp_path, may_partition):
     check(Plan(50, 10, kinds=PARTITIONS, longest_fault_seconds=8), tmp_path)
+
+
+def test_writes_are_whole_and_kept_while_nodes_and_disks_fail(tmp_path):
+    plan = writes.Plan(200, len(writes.KINDS), longest_fault_seconds=6)
+    held, text = writes.SCENARIO.check(plan, tmp_path)
+    assert held, f"{text}\nin {tmp_path}"
+
+
+@pytest.mark.parametrize("catalog", ["sqlite", "postgres"])
+def test_answers_are_unbroken_while_coordinators_fail(tmp_path, catalog):
+    plan = takeover.Plan(40, len(takeover.KINDS), longest_fault_seconds=6, catalog=catalog)
+    held, text = takeover.SCENARIO.check(plan, tmp_path)
+    assert held, f"{text}\nin {tmp_path}"
 
 
 @pytest.mark.parametrize("way", [1, -1], ids=["outward", "inward"])

@@ -1,0 +1,37 @@
+"""Runs the long checks side by side, and exits with 1 unless every promise held in all of them."""
+
+import argparse
+import subprocess
+import sys
+import time
+from concurrent.futures import ThreadPoolExecutor, as_completed
+
+from harness import paths
+
+RUNS = [
+    ["tests.checker"],
+    ["tests.checker.writes"],
+    ["tests.checker.writes", "--coordinators", "1", "--catalog", "postgres"],
+    ["tests.checker.takeover"],
+    ["tests.checker.takeover", "--catalog", "postgres"],
+]
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser("python -m tests.checker.everything", description=__doc__)
+    parser.add_argument("--seed", type=int, default=1)
+    seed, started = str(parser.parse_args().seed), time.monotonic()
+    options = {"cwd": paths.ROOT, "stdout": subprocess.PIPE, "stderr": subprocess.STDOUT}
+    commands = [[sys.executable, "-m", *run, "--seed", seed] for run in RUNS]
+    with ThreadPoolExecutor(len(RUNS)) as threads:
+        jobs = [threads.submit(subprocess.run, it, text=True, **options) for it in commands]
+        for job in as_completed(jobs):
+            print(f"== {' '.join(job.result().args[2:])}\n{job.result().stdout}", flush=True)
+    for job in jobs:
+        print("FAILED" if job.result().returncode else "held  ", *job.result().args[2:])
+    print(f"in {time.monotonic() - started:.0f} s")
+    return int(any(job.result().returncode for job in jobs))
+
+
+if __name__ == "__main__":
+    sys.exit(main())
