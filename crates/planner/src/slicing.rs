@@ -1,16 +1,18 @@
 //! Cuts a pipeline's source into slices: enough to keep every slot busy, and none too small to be
 //! worth its messages. The sizes are true ones, so a plan never fixes a width beforehand.
 
-use std::collections::{BTreeMap, BTreeSet};
+mod shuffle;
+
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use pivotwell_protocol::{
-    ALL_BUCKETS, BUCKETS, Blocks, Bytes, FAR_TASKS_A_SLOT, FileRows, Fragment, Layout, Piece,
-    Selection, Side, Size, Slice, WorkerId,
+    ALL_BUCKETS, Blocks, Bytes, FAR_TASKS_A_SLOT, FileRows, Fragment, Layout, Piece, Selection,
+    Size, Slice, WorkerId,
 };
 
 use crate::cost::{self, Costs, LARGEST_TASK, SMALLEST_TASK};
-use crate::facts::{Facts, in_buckets, selected_buckets};
+use crate::facts::{Facts, selected_buckets};
 use crate::pipeline::{Cut, Pipeline};
 use crate::plan::{Extent, Origin};
 use crate::query::Filing;
@@ -38,10 +40,6 @@ const FILE_WAVES: usize = 2;
 const MOST_SLICES_FOR_FAN_OUT: usize = 50_000;
 /// Up to this many workers each get a slice for what they hold, however little that is.
 const MOST_SLICES_FOR_LOCALITY: usize = 16;
-/// A shuffle has more slices than slots only while each still reads this much from each holder.
-const SMALLEST_BLOCK: Bytes = Bytes::kib(256);
-/// Calls on so few holders cost a slice nothing worth counting.
-const FEW_HOLDERS: u64 = 16;
 const SHARES: u32 = 4096;
 
 /// A slice, in the planner's terms.
@@ -204,107 +202,6 @@ impl Slicer<'_> {
         });
         let portion = |(holder, blocks)| Portion { near: Some(holder), ..of_blocks(blocks) };
         spread(slices.map(portion).collect())
-    }
-
-    fn partitioned_builds(&self) -> Vec<Blocks> {
-        let joins = self.fragment.joins().filter(|join| join.build.broadcast.is_none());
-        joins.flat_map(|join| join.build.side.clone()).collect()
-    }
-
-    fn by_buckets(&self, parts: &[Blocks]) -> Vec<Portion> {
-        let builds = self.partitioned_builds();
-        let built = self.facts.parts_size(&builds);
-        let all = [parts, &builds].concat();
-        let memory = self.costs.capacity.worker_memory.0 * u64::from(self.costs.capacity.workers)
-            / self.costs.slots() as u64;
-        let blocks = self.holders(&all).saturating_sub(FEW_HOLDERS) * SMALLEST_BLOCK.0;
-        let largest = LARGEST_BUCKET_SLICE.0.max(blocks).min(memory / 8).max(1);
-        let worth_calls = self.facts.parts_size(&all).bytes.0.checked_div(blocks);
-        let most = worth_calls.map_or(usize::MAX, |most| self.costs.slots().max(most as usize));
-        let held = if builds.is_empty() { self.facts.parts_size(parts).bytes } else { built.bytes };
-        let count = self
-            .count(built.rows.0 as f64 * 15.0 + built.bytes.0 as f64, SHUFFLE_WAVES)
-            .min(most)
-            .max((held.0 / largest) as usize);
-        if count == 1 {
-            return vec![Portion::of_blocks(parts.to_vec(), ALL_BUCKETS, self.facts)];
-        }
-        let weights = self.bucket_weights(&all);
-        let target = (weights.iter().sum::<f64>() / count as f64).max(1.0);
-        let ranges =
-            pack((0..BUCKETS).map(|bucket| (weights[usize::from(bucket)], bucket)), target);
-        let decides_build = self
-            .fragment
-            .joins()
-            .any(|join| join.kind.preserves(Side::Build) && join.marks.is_none());
-        let mut portions: Vec<_> = ranges
-            .iter()
-            .map(|buckets| buckets[0]..buckets[buckets.len() - 1] + 1)
-            .map(|buckets| {
-                Portion::of_blocks(in_buckets(parts, buckets.clone()), buckets, self.facts)
-            })
-            .filter(|portion| decides_build || !portion.blocks.is_empty())
-            .collect();
-        // The heaviest first, so that a hot bucket does not run on alone at the end.
-        portions.sort_by_key(|portion| {
-            std::cmp::Reverse(
-                (2.0 * portion.rows * count as f64 / self.pipeline.input_rows.max(1.0)) as u64 / 3,
-            )
-        });
-        portions
-    }
-
-    /// How many calls it takes to read some of each of `parts`.
-    fn holders(&self, parts: &[Blocks]) -> u64 {
-        let exchanges: BTreeSet<_> = parts.iter().map(|part| part.exchange).collect();
-        let holders = exchanges.into_iter().flat_map(|id| {
-            self.facts.exchange(id).outputs.iter().map(move |output| (id, output.holder))
-        });
-        holders.collect::<BTreeSet<_>>().len() as u64
-    }
-
-    fn bucket_weights(&self, parts: &[Blocks]) -> Vec<f64> {
-        let weight = |size: Size| size.bytes.0 as f64 + 16.0 * size.rows.0 as f64;
-        let mut weights = vec![0.0; usize::from(BUCKETS)];
-        for part in parts {
-            let (buckets, part) = (selected_buckets(&part.selection), std::slice::from_ref(part));
-            let mut ordinary = weight(self.facts.parts_size(part));
-            for (bucket, size) in self.facts.hot_buckets(part) {
-                weights[usize::from(bucket)] += weight(size);
-                ordinary -= weight(size);
-            }
-            let even = ordinary.max(0.0) / buckets.len() as f64;
-            buckets.for_each(|bucket| weights[usize::from(bucket)] += even);
-        }
-        weights
-    }
-
-    /// Every slice of a hot bucket builds that bucket's table again, which bounds their number.
-    fn within_buckets(&self, parts: &[Blocks]) -> Vec<Portion> {
-        let builds = self.partitioned_builds();
-        let hot: BTreeSet<u16> =
-            parts.iter().flat_map(|part| selected_buckets(&part.selection)).collect();
-        let sizes = hot.into_iter().map(|bucket| {
-            let rows =
-                |parts| self.facts.parts_size(&in_buckets(parts, bucket..bucket + 1)).rows.0 as f64;
-            let built = rows(&builds);
-            (bucket, built, rows(parts) * self.pipeline.work.max(built.min(1e6)))
-        });
-        let sizes: Vec<_> = sizes.collect();
-        let all_work = sizes.iter().map(|size| size.2).sum::<f64>().max(1.0);
-        let busy = (self.costs.slots() * SHUFFLE_WAVES).min(self.costs.widest(all_work));
-        let most = self.count(0.0, SHUFFLE_WAVES).max(busy);
-        let mut portions = Vec::new();
-        for (bucket, built, work) in sizes {
-            let share_of = |count: usize| (count as f64 * work / all_work) as usize;
-            let worthwhile = (work / SMALLEST_TASK.max(built * 30.0)) as usize;
-            let ways = worthwhile.min(share_of(most)).max(share_of(self.at_least)).max(2);
-            let probe = in_buckets(parts, bucket..bucket + 1);
-            portions.extend(self.where_they_lie(&probe, bucket..bucket + 1, ways));
-        }
-        // A hot bucket is too much for the one worker that wrote most of it.
-        portions.iter_mut().for_each(|portion| portion.near = None);
-        portions
     }
 
     fn by_keys(&self, parts: &[Blocks]) -> Vec<Portion> {

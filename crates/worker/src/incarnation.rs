@@ -121,6 +121,9 @@ impl Incarnation {
             Order::Pace(pace) => {
                 self.heartbeats = heartbeats(pace);
                 socket::set_patience(pace.patience);
+                if pace != Pace::default() {
+                    crate::courtesy::ask_for();
+                }
             }
             Order::Coordinators(listed) => self.node.coordinators.list(listed),
             Order::Run(task) => return self.start(task),

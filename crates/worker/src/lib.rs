@@ -11,6 +11,7 @@
 mod attempt;
 mod broadcast;
 mod coordinators;
+mod courtesy;
 mod engine;
 mod incarnation;
 mod memory;

@@ -25,6 +25,7 @@ use tokio::runtime::{Builder, Handle, Runtime};
 use crate::Config;
 use crate::broadcast::Shelf;
 use crate::coordinators::Coordinators;
+use crate::courtesy;
 use crate::engine::Engine;
 use crate::memory::{Budget, Governor, Pool, Seat};
 use crate::metrics::Metrics;
@@ -202,6 +203,7 @@ impl Threads {
     pub fn compute(slots: usize) -> Result<Self> {
         let mut builder = Builder::new_multi_thread();
         builder.thread_name("compute").worker_threads(slots).thread_stack_size(COMPUTE_STACK_BYTES);
+        builder.on_thread_unpark(courtesy::observe);
         // A poll here takes milliseconds, so new attempts and deadlines are looked for after each.
         Self::start(builder.global_queue_interval(2).event_interval(1))
     }
