@@ -47,13 +47,25 @@ impl Scheduler {
     /// `now` is the time since any fixed moment. It must not go back, and a [`Event::Tick`] is
     /// expected every 100 ms at least.
     pub fn step(&mut self, now: Duration, event: Event) -> Vec<Action> {
+        self.step_all(now, [event])
+    }
+
+    /// Takes events that have queued up, and shares out the slots once for all of them. That is most
+    /// of a step's cost, so the further behind a caller is, the faster it catches up.
+    pub fn step_all(
+        &mut self,
+        now: Duration,
+        events: impl IntoIterator<Item = Event>,
+    ) -> Vec<Action> {
         let lapse = now.saturating_sub(std::mem::replace(&mut self.now, now));
         if lapse > OWN_LAPSE {
             self.workers.forgive(lapse);
         }
-        let mut actions = Vec::new();
-        let quiet = matches!(&event, Event::Reported { report: Report::Heartbeat(beat), .. } if beat.running.is_empty());
-        self.handle(event, &mut actions);
+        let (mut actions, mut quiet) = (Vec::new(), true);
+        for event in events {
+            quiet &= matches!(&event, Event::Reported { report: Report::Heartbeat(beat), .. } if beat.running.is_empty());
+            self.handle(event, &mut actions);
+        }
         if !quiet {
             self.admit_and_place(&mut actions);
         }

@@ -17,6 +17,9 @@ use super::running::Delivery;
 use super::{Driver, Owned, TIME_TO_RECORD};
 use crate::spool::{Collected, Spool};
 
+/// The slots that these set free stand idle until the last of them has been taken up.
+const MOST_REPORTS_A_STEP: usize = 128;
+
 /// The channels in here are unbounded in type only: the scheduler bounds the tasks that a worker
 /// has, and the result that waits for a client.
 pub enum Message {
@@ -73,8 +76,12 @@ impl Actor {
     }
 
     pub fn run(mut self, messages: &mpsc::Receiver<Message>) {
-        for message in messages {
+        let mut next = None;
+        while let Some(message) = next.take().or_else(|| messages.recv().ok()) {
             match message {
+                Message::Event(report @ Event::Reported { .. }) => {
+                    next = self.step_reports(report, messages)
+                }
                 Message::Event(Event::Tick) => self.tick(),
                 Message::Event(event) => self.step(event),
                 Message::Link { worker, orders, hang_up } => {
@@ -142,8 +149,31 @@ impl Actor {
         self.step(Event::Tick);
     }
 
+    /// Steps `first` together with the reports that wait right behind it. Returns the message that
+    /// came after them, if it has taken one.
+    fn step_reports(
+        &mut self,
+        first: Event,
+        messages: &mpsc::Receiver<Message>,
+    ) -> Option<Message> {
+        let (mut reports, mut other) = (vec![first], None);
+        while other.is_none() && reports.len() < MOST_REPORTS_A_STEP {
+            match messages.try_recv() {
+                Ok(Message::Event(report @ Event::Reported { .. })) => reports.push(report),
+                Ok(message) => other = Some(message),
+                Err(_) => break,
+            }
+        }
+        self.step_all(reports);
+        other
+    }
+
     fn step(&mut self, event: Event) {
-        let actions = self.driver.scheduler.lock().step(self.started.elapsed(), event);
+        self.step_all([event]);
+    }
+
+    fn step_all(&mut self, events: impl IntoIterator<Item = Event>) {
+        let actions = self.driver.scheduler.lock().step_all(self.started.elapsed(), events);
         actions.into_iter().for_each(|action| self.carry_out(action));
     }
 

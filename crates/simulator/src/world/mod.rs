@@ -23,6 +23,7 @@ use crate::faults::Strike;
 use crate::queries::{Builder, Case};
 
 const TICK: Duration = Duration::from_millis(100);
+const CLOSE_TOGETHER: Duration = Duration::from_millis(1);
 /// Every fault is over long before this.
 const HANG: Duration = Duration::from_secs(1200);
 const MEMORY: Bytes = Bytes::mib(4096);
@@ -299,15 +300,36 @@ impl World {
     }
 
     fn step(&mut self, at: usize, event: Event) -> Verdict {
-        if let Event::Reported { worker, report: Report::Draining } = event {
-            self.draining.insert(worker);
+        let mut events = vec![event];
+        while matches!(events[0], Event::Reported { .. })
+            && let Some(report) = self.take_close_report(at)
+        {
+            events.push(report);
         }
-        let actions = self.coordinators[at].scheduler.step(self.now, event);
+        for event in &events {
+            if let Event::Reported { worker, report: Report::Draining } = event {
+                self.draining.insert(*worker);
+            }
+        }
+        let actions = self.coordinators[at].scheduler.step_all(self.now, events);
         // A crash may come between any two actions.
         actions.into_iter().try_for_each(|action| match self.coordinators[at].alive {
             true => self.carry_out(at, action),
             false => Ok(()),
         })
+    }
+
+    /// A coordinator takes reports that come close together in one step.
+    fn take_close_report(&mut self, at: usize) -> Option<Event> {
+        let next = self.agenda.first_entry().filter(|it| it.key().0 < self.now + CLOSE_TOGETHER)?;
+        let is_report = matches!(
+            next.get(),
+            Happening::ToScheduler { at: to, event: Event::Reported { .. } } if *to == at
+        );
+        match is_report.then(|| next.remove())? {
+            Happening::ToScheduler { event, .. } => Some(event),
+            _ => None,
+        }
     }
 
     fn carry_out(&mut self, at: usize, action: Action) -> Verdict {
