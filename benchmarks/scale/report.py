@@ -1,0 +1,75 @@
+"""Tables and a plot from the scale benchmark's files of results, one for each size of cluster.
+
+python -m benchmarks.scale.report benchmarks/results/scale-*.jsonl --plot scaling.svg
+"""
+
+import argparse
+import json
+import statistics
+from pathlib import Path
+
+from matplotlib.figure import Figure
+from tabulate import tabulate
+
+from benchmarks.scale.steps import JOINS
+
+#: The least efficiency that each size of cluster should keep.
+_TARGETS = {240: 0.7, 1000: 0.5}
+
+
+def seconds(lines: list[dict], query: str, truthful: bool) -> float:
+    """The median of the adaptive runs. One that was not right counts as endless."""
+    runs = [it for it in lines if it.get("query") == query and it["variant"] != "reference"]
+    runs = [it for it in runs if (it["variant"] == "true") == truthful]
+    times = [it["seconds"] if it["outcome"] == "right" else float("inf") for it in runs]
+    return statistics.median(times) if times else float("nan")
+
+
+def table(sizes: dict[int, list[dict]]) -> str:
+    rows = []
+    for query in (*JOINS, "wrong_way", "reverse"):
+        times = [(seconds(it, query, True), seconds(it, query, False)) for it in sizes.values()]
+        rows.append([query, *(f"{true:.1f} s, {false / true:.2f}x" for true, false in times)])
+    rows.append(["efficiency", *(f"{each:.0%}" for each in efficiency(sizes, JOINS))])
+    return tabulate(rows, ["", *(f"{workers} workers" for workers in sizes)], tablefmt="github")
+
+
+def efficiency(sizes: dict[int, list[dict]], queries: tuple[str, ...]) -> list[float]:
+    """The time on the smallest cluster over the time on each, with true statistics."""
+    totals = [sum(seconds(lines, query, True) for query in queries) for lines in sizes.values()]
+    return [totals[0] / total for total in totals]
+
+
+def plot(sizes: dict[int, list[dict]], file: Path) -> None:
+    figure = Figure(figsize=(7, 3.8), layout="constrained")
+    axes, workers = figure.subplots(), list(sizes)
+    for query in JOINS:
+        axes.plot(workers, efficiency(sizes, (query,)), ".-", linewidth=0.8, label=query)
+    axes.plot(
+        workers, efficiency(sizes, JOINS), "o-", color="black", linewidth=2.5, label="all five"
+    )
+    axes.plot(*zip(*_TARGETS.items(), strict=True), "x", color="black", label="targets")
+    axes.set(xscale="log", ylim=(0, 1.15), xlabel="one-core workers, 2.1 GB of Parquet each")
+    axes.set(ylabel=f"efficiency, against {workers[0]} workers")
+    ticks = sorted({*workers, *_TARGETS})
+    axes.set_xticks(ticks, map(str, ticks))
+    axes.minorticks_off()
+    axes.yaxis.set_major_formatter("{x:.0%}")
+    axes.legend(fontsize="small", frameon=False, loc="lower left", ncols=2)
+    figure.savefig(file, metadata={"Date": None} if file.suffix == ".svg" else None)
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("files", type=Path, nargs="+")
+    parser.add_argument("--plot", type=Path)
+    options = parser.parse_args()
+    runs = [list(map(json.loads, file.read_text().splitlines())) for file in options.files]
+    sizes = dict(sorted((lines[0]["workers"], lines) for lines in runs))
+    print(table(sizes))
+    if options.plot:
+        plot(sizes, options.plot)
+
+
+if __name__ == "__main__":
+    main()
