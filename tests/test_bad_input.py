@@ -1,5 +1,7 @@
 """Bad input gets a clear error. The cluster goes on, and no partial answer looks complete."""
 
+import contextlib
+import resource
 import socket
 import subprocess
 import uuid
@@ -11,6 +13,7 @@ import pyarrow.parquet as pq
 import pytest
 
 from harness import paths
+from tests.fuzz import hostile
 
 
 @pytest.fixture(autouse=True)
@@ -67,18 +70,44 @@ def test_bad_sql(connection, sql, sqlstate, mentions):
     assert mentions in error.message_primary
 
 
-@pytest.mark.parametrize(
-    "sql",
-    [
-        "SELECT " + "(" * 100_000 + "1" + ")" * 100_000,
-        "SELECT id" + " + id" * 100_000 + " FROM a",
-        "SELECT id FROM a" + " UNION ALL SELECT id FROM a" * 100_000,
-        "SELECT 1 FROM a" + ", a" * 100_000,
-    ],
-    ids=["brackets", "operators", "unions", "tables"],
-)
-def test_sql_that_is_too_deep(connection, sql):
-    assert error_of(connection, sql).sqlstate == "54001"
+def nested(template: str, innermost: str, depth: int = 28) -> str:
+    return template.format(nested(template, innermost, depth - 1)) if depth else innermost
+
+
+def listed(template: str, count: int, separator: str = ", ") -> str:
+    return separator.join(map(template.format, range(count)))
+
+
+TOO_COMPLEX = {
+    "brackets": "SELECT " + "(" * 100_000 + "1" + ")" * 100_000,
+    "operators": "SELECT id" + " + id" * 100_000 + " FROM a",
+    "unions": "SELECT id FROM a" + " UNION ALL SELECT id FROM a" * 100_000,
+    "tables": "SELECT 1 FROM a" + ", a" * 100_000,
+    "text": f"SELECT '{'x' * 20_000_000}'",
+    "dimensions": "SELECT NULL::int" + "[]" * 100_000,
+    "fields": "SELECT NULL::" + "STRUCT<a " * 20_000 + "int" + "> " * 20_000,
+    "items": "SELECT " + listed("{}", 70_000),
+    "windows": f"SELECT {listed('sum(v) OVER (ORDER BY id + {})', 1500)} FROM a",
+    "joins": f"SELECT 1 FROM a {listed('JOIN a t{0} ON t{0}.id = a.id', 300, ' ')}",
+    # Each of these is short, and doubles at every level in the parser, the plan or the operands.
+    "casts": "SELECT " + "CAST(" * 40,
+    "cube": f"SELECT 1 FROM a GROUP BY CUBE ({listed('id + {}', 40)})",
+    "rollups": f"SELECT 1 FROM a GROUP BY {listed('ROLLUP (id + {})', 40)}",
+    "not in": nested("SELECT id FROM a WHERE k NOT IN ({})", "SELECT id FROM a"),
+    "coalesce": f"SELECT {nested('coalesce({} + 1, k)', 'id')} FROM a",
+    "between": f"SELECT {nested('({} BETWEEN 1 AND 2)::int', 'id')} FROM a",
+    "rows": f"SELECT {nested('(({}, 1) < (2, 3))::int', 'id')} FROM a",
+}
+
+
+@pytest.mark.parametrize("name", TOO_COMPLEX)
+def test_sql_that_is_too_complex(connection, name):
+    assert error_of(connection, TOO_COMPLEX[name]).sqlstate == "54001"
+
+
+def test_sql_that_is_only_long(connection):
+    for condition in [f"id IN ({listed('{}', 50_000)})", f"{nested('coalesce({}, k)', 'id')} > 0"]:
+        assert connection.execute(f"SELECT count(*) FROM a WHERE {condition}").fetchone() == (10,)
 
 
 @pytest.mark.parametrize(
@@ -137,6 +166,31 @@ def test_a_client_of_another_protocol(small):
     with socket.create_connection((host, int(port)), timeout=30) as client:
         client.sendall(b"GET / HTTP/1.1\r\n\r\n")
         assert b"08P01" in client.makefile("rb").read()
+
+
+def test_mutated_sql(small):
+    findings, states = hostile.fuzz_statements(small.cluster, seed=1, count=1500)
+    assert not findings
+    assert states["00000"] > 50 and len(states) > 8
+
+
+def test_mutated_messages(small):
+    findings, states = hostile.fuzz_messages(small.cluster, seed=1, count=400)
+    assert not findings
+    assert states["00000"] and states["08P01"] and states["22P02"]
+
+
+def test_a_thousand_idle_sessions_cost_little(own_cluster):
+    most_files = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
+    resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
+    with contextlib.ExitStack() as stack:
+        first = stack.enter_context(own_cluster.connect())
+        first.execute("SELECT 1")
+        before = own_cluster.coordinator.peak_memory_bytes
+        for _ in range(1000):
+            stack.enter_context(own_cluster.connect()).execute("SELECT 1")
+        assert first.execute("SELECT count(*) FROM generate_series(1, 9)").fetchone() == (9,)
+        assert own_cluster.coordinator.peak_memory_bytes - before < 200 << 20
 
 
 def test_a_taken_port(small, tmp_path):

@@ -61,3 +61,7 @@ WITH RECURSIVE r(n) AS (SELECT 7 UNION SELECT k FROM a WHERE id IN (SELECT n FRO
 WITH RECURSIVE r(n, x, y) AS (
     SELECT 1, 100.0, 1::numeric UNION ALL SELECT n + 1, x * 1.05, y * 2 FROM r WHERE n < 9
 ) SELECT * FROM r;
+
+-- A window in the order of a span of time.
+SELECT id, rank() OVER (ORDER BY k * INTERVAL '1 day'), count(*) OVER (ORDER BY k * INTERVAL '1 hour') FROM a;
+SELECT id, count(*) OVER (ORDER BY moment - TIMESTAMP '2000-01-01') FROM types;

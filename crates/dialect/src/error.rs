@@ -57,7 +57,14 @@ fn translate(error: &DataFusionError) -> Error {
         E::ParquetError(cause) => Error::new(SqlState::DATA_CORRUPTED, cause.to_string()),
         E::ObjectStore(cause) => Error::new(SqlState::IO_ERROR, cause.to_string()),
         E::IoError(cause) => from_io(cause),
-        E::Internal(message) => Error::internal(message),
+        E::Internal(message) => match message.split_once(" failed to match any signature") {
+            Some((function, _)) => {
+                let message = format!("{} takes no such arguments", function.to_lowercase());
+                Error::new(SqlState::UNDEFINED_FUNCTION, message)
+                    .with_hint("Check their number, or add casts.")
+            }
+            None => Error::internal(message),
+        },
         other => Error::internal(other),
     }
 }

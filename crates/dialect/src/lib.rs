@@ -3,7 +3,7 @@
 //!
 //! | Step         | Modules, in order                                         | Yields              |
 //! |--------------|-----------------------------------------------------------|---------------------|
-//! | [`parse`]    | `tokens`, `parse`, `limits`                               | statements          |
+//! | [`parse`]    | `parse`, `limits`                                         | statements          |
 //! | [`plan`]     | `syntax`, DataFusion's SQL planner, `with`                | the plan as written |
 //! | [`optimize`] | `typing`, `subquery`, `simplify`, `pushdown`, `grouping`  | a plan to lower     |
 //!
@@ -28,7 +28,6 @@ mod subquery;
 mod syntax;
 #[cfg(test)]
 mod tests;
-mod tokens;
 mod typing;
 mod views;
 mod with;
@@ -40,10 +39,9 @@ pub use functions::{operator_of, quote_name, read_bytea};
 pub use limits::supervised;
 pub use names::{column_names, of_item as item_name};
 pub use optimize::optimize;
-pub use parse::parse;
+pub use parse::{parse, tokenize};
 pub use plan::plan;
 pub use session::{CATALOG, SCHEMA, session_state};
 pub use syntax::{array_items, call, macro_names, name_with_queries_in};
-pub use tokens::tokenize;
 pub use views::{expand_views, table_name};
 pub use with::computed_once;

@@ -1,16 +1,27 @@
 //! Bounds on a statement's size, so that no text can exhaust a stack or plan for ever.
 
+mod plan;
+
 use std::cell::RefCell;
 use std::collections::HashMap;
 use std::ops::ControlFlow;
 
-use datafusion::sql::sqlparser::ast::{Expr, Query, SetExpr, TableFactor, Visit, Visitor};
+use datafusion::sql::sqlparser::ast::{
+    Expr, GroupByExpr, Query, Select, SetExpr, TableFactor, Visit, Visitor,
+};
+use datafusion::sql::sqlparser::keywords::Keyword;
+use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan};
 use pivotwell_protocol::{Error, Result, SqlState};
+
+pub use self::plan::{check_plan, check_repeats};
 
 /// Of expressions and queries within each other. Chains of `AND` and `OR` are balanced first.
 pub const DEEPEST_NESTING: usize = 128;
 /// Of tables and `SELECT`s, counting those of a `WITH` query once for each use.
 const MOST_RELATIONS: usize = 2_000;
+/// Of the items that are written in one select list or `GROUP BY`.
+const MOST_ITEMS: usize = 4_096;
+const MOST_WINDOW_CALLS: usize = 256;
 /// Of the text. Its tokens and its tree take up to some hundred times as much.
 const MOST_BYTES: usize = 4 << 20;
 const STACK_BYTES: usize = 64 << 20;
@@ -84,9 +95,33 @@ pub fn too_deep() -> Error {
 }
 
 fn too_large() -> Error {
-    Error::new(SqlState::STATEMENT_TOO_COMPLEX, "statement is too complex").with_hint(format!(
-        "It can have {MOST_RELATIONS} tables and SELECTs, counting each use of a WITH query."
-    ))
+    too_many(MOST_RELATIONS, "tables and SELECTs, counting each use of a WITH query or a view")
+}
+
+pub fn too_many(most: usize, what: &str) -> Error {
+    Error::new(SqlState::STATEMENT_TOO_COMPLEX, "statement is too complex")
+        .with_hint(format!("It can have {most} {what}."))
+}
+
+/// The parser does not bound how deeply types nest, as in `int[][]` or `ARRAY<ARRAY<int>>`.
+pub fn check_types(tokens: &[TokenWithSpan]) -> Result<()> {
+    let (mut brackets, mut dimensions, mut angles) = (0_usize, 0, 0);
+    for pair in tokens.windows(2) {
+        match (&pair[0].token, &pair[1].token) {
+            (Token::RBracket, Token::LBracket) => dimensions += 1,
+            (_, Token::LBracket) => dimensions = 0,
+            (Token::Word(word), Token::Lt) => {
+                angles += usize::from(matches!(word.keyword, Keyword::ARRAY | Keyword::STRUCT));
+            }
+            (_, Token::LParen) => brackets += 1,
+            (_, Token::RParen) => brackets = brackets.saturating_sub(1),
+            _ => {}
+        }
+        if dimensions.max(angles).max(brackets / 2) > DEEPEST_NESTING {
+            return Err(too_deep());
+        }
+    }
+    Ok(())
 }
 
 pub fn check(statement: &impl Visit) -> Result<()> {
@@ -97,6 +132,7 @@ pub fn check(statement: &impl Visit) -> Result<()> {
 struct Measure {
     depth: usize,
     relations: usize,
+    window_calls: usize,
     /// For each query being visited: the `relations` before it.
     starts: Vec<usize>,
     /// The name of each `WITH` query, by its address.
@@ -160,7 +196,23 @@ impl Visitor for Measure {
         self.count(name.and_then(|name| self.relations_by_name.get(&name).copied()).unwrap_or(1))
     }
 
-    fn pre_visit_expr(&mut self, _: &Expr) -> ControlFlow<Error> {
+    fn pre_visit_select(&mut self, select: &Select) -> ControlFlow<Error> {
+        let groups = match &select.group_by {
+            GroupByExpr::Expressions(keys, _) => keys.len(),
+            GroupByExpr::All(_) => 0,
+        };
+        match select.projection.len().max(groups) > MOST_ITEMS {
+            true => ControlFlow::Break(too_many(MOST_ITEMS, "items in a select list or GROUP BY")),
+            false => ControlFlow::Continue(()),
+        }
+    }
+
+    fn pre_visit_expr(&mut self, expr: &Expr) -> ControlFlow<Error> {
+        self.window_calls +=
+            usize::from(matches!(expr, Expr::Function(call) if call.over.is_some()));
+        if self.window_calls > MOST_WINDOW_CALLS {
+            return ControlFlow::Break(too_many(MOST_WINDOW_CALLS, "calls of window functions"));
+        }
         self.descend()
     }
 

@@ -4,7 +4,7 @@ use datafusion::execution::SessionState;
 use datafusion::logical_expr::LogicalPlan;
 use pivotwell_protocol::Result;
 
-use crate::limits::with_deep_stack;
+use crate::limits::{check_plan, with_deep_stack};
 use crate::simplify::Simplifier;
 use crate::{grouping, pushdown, subquery, to_error, typing};
 
@@ -17,6 +17,7 @@ pub fn optimize(state: &SessionState, plan: LogicalPlan) -> Result<LogicalPlan> 
     let plan = with_deep_stack(|| {
         typing::resolve(plan, &simplifier)
             .and_then(subquery::unnest)
+            .and_then(|plan| check_plan(&plan).map(|()| plan))
             .and_then(|plan| simplifier.plan(plan))
             .and_then(|plan| pushdown::push_down(plan, &simplifier))
             .and_then(grouping::improve)

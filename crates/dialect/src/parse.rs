@@ -3,6 +3,9 @@
 //! The parser lets `IS DISTINCT FROM` swallow everything to its right, and binds `^` and `||`
 //! differently. Parentheses are nodes of their own, so the tree can be rotated into shape.
 
+mod steps;
+mod tokens;
+
 use std::convert::Infallible;
 use std::mem;
 use std::ops::ControlFlow;
@@ -14,11 +17,13 @@ use datafusion::sql::sqlparser::ast::{
 use datafusion::sql::sqlparser::tokenizer::TokenWithSpan;
 use pivotwell_protocol::{Error, Result};
 
+use self::steps::Counted;
+use self::tokens::respell;
+pub use self::tokens::tokenize;
 use crate::algebra::balanced;
 use crate::error::position;
 use crate::limits::{self, DEEPEST_NESTING};
 use crate::to_error;
-use crate::tokens::{respell, tokenize};
 
 /// Parses any number of statements, separated by semicolons.
 pub fn parse(sql: &str) -> Result<Vec<Statement>> {
@@ -36,10 +41,18 @@ pub fn parse_unlocated(sql: &str) -> Result<Vec<Statement>> {
 }
 
 fn parse_tokens(tokens: Vec<TokenWithSpan>) -> Result<Vec<Statement>> {
-    let parser =
-        DFParserBuilder::new(respell(tokens)?).with_recursion_limit(DEEPEST_NESTING).build();
-    let mut statements =
-        parser.and_then(|mut parser| parser.parse_statements()).map_err(to_error)?;
+    let tokens = respell(tokens)?;
+    limits::check_types(&tokens)?;
+    let dialect = Counted::new(tokens.len());
+    let parser = DFParserBuilder::new(tokens).with_dialect(&dialect);
+    let parsed = parser
+        .with_recursion_limit(DEEPEST_NESTING)
+        .build()
+        .and_then(|mut it| it.parse_statements());
+    if dialect.is_spent() {
+        return Err(limits::too_deep());
+    }
+    let mut statements = parsed.map_err(to_error)?;
     for statement in statements.iter_mut().filter_map(standard_part) {
         let _ = statement.visit(&mut Precedence);
         let _ = statement.visit(&mut Balance);

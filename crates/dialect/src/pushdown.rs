@@ -6,6 +6,8 @@
 mod join;
 mod predicate;
 
+use std::collections::HashSet;
+
 use datafusion::common::{DFSchema, Result, ScalarValue};
 use datafusion::logical_expr::{
     EmptyRelation, Expr, FetchType, LogicalPlan, Projection, SkipType, Sort,
@@ -112,13 +114,14 @@ const LARGEST_GROWTH: usize = 200;
 
 /// The conjuncts without repeats and without `true`, or `None` if one can never hold.
 fn satisfiable(conjuncts: Vec<Expr>) -> Option<Vec<Expr>> {
+    let mut seen = HashSet::new();
+    let is_new: Vec<bool> = conjuncts.iter().map(|conjunct| seen.insert(conjunct)).collect();
     let mut kept = Vec::with_capacity(conjuncts.len());
-    for conjunct in conjuncts {
+    for (conjunct, is_new) in conjuncts.into_iter().zip(is_new) {
         match conjunct {
             Expr::Literal(ScalarValue::Boolean(Some(true)), _) => {}
             Expr::Literal(..) => return None,
-            repeated if kept.contains(&repeated) => {}
-            new => kept.push(new),
+            other => kept.extend(is_new.then_some(other)),
         }
     }
     Some(kept)

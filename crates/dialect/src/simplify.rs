@@ -39,6 +39,7 @@ impl Simplifier {
     /// only one operand at a time.
     #[recursive::recursive]
     pub fn expr(&self, expr: Expr, schema: &DFSchemaRef) -> Result<Expr> {
+        crate::limits::go_on()?;
         match expr {
             Expr::BinaryExpr(pair) if pair.op.is_logic_operator() => Ok(connect(
                 self.expr(*pair.left, schema)?,
@@ -63,6 +64,7 @@ impl Simplifier {
         if !contains(&expr, may_simplify) {
             return Ok(expr);
         }
+        crate::limits::check_repeats(&expr)?;
         let context = SimplifyContext::builder()
             .with_schema(schema.clone())
             .with_config_options(self.options.clone())

@@ -19,6 +19,7 @@ use crate::algebra::{
     any_node, balanced, columns, contains, filter, join, map_exprs, map_inputs, mentions, narrow,
     project, reads_only, refresh, replace, take,
 };
+use crate::limits::check_plan;
 
 /// Leaves a typed plan with no subquery and no outer reference.
 pub fn unnest(plan: LogicalPlan) -> Result<LogicalPlan> {
@@ -122,7 +123,7 @@ impl Unnester {
         self.depth += 1;
         let plan = self.plan(take(subquery.subquery));
         self.depth -= 1;
-        plan
+        plan.and_then(|plan| check_plan(&plan).map(|()| plan))
     }
 
     /// Joins the subqueries of a node's expressions to its only input.

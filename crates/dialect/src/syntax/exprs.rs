@@ -209,6 +209,14 @@ fn convert(value: Expr, data_type: DataType) -> Expr {
         {
             quoted_number(&value).unwrap_or_else(|| call(TO_NUMERIC.name(), vec![value]))
         }
+        // DataFusion cannot compare a decimal whose scale is negative.
+        DataType::Numeric(ExactNumberInfo::PrecisionAndScale(digits, scale @ ..0))
+        | DataType::Decimal(ExactNumberInfo::PrecisionAndScale(digits, scale @ ..0)) => {
+            let places = Expr::value(Value::Number(scale.to_string(), false));
+            let rounded = call("round", vec![call(TO_NUMERIC.name(), vec![value]), places]);
+            let digits = digits.saturating_add(scale.unsigned_abs());
+            cast(rounded, DataType::Numeric(ExactNumberInfo::PrecisionAndScale(digits, 0)))
+        }
         DataType::Varchar(Some(CharacterLength::IntegerLength { length, .. }))
         | DataType::CharacterVarying(Some(CharacterLength::IntegerLength { length, .. }))
         | DataType::Char(Some(CharacterLength::IntegerLength { length, .. })) => {

@@ -1,25 +1,61 @@
 //! Spells out the grouping sets that the planner lacks: nested ones, and those over several keys.
 
 use datafusion::sql::sqlparser::ast::{Expr, FunctionArguments, SelectItem};
+use pivotwell_protocol::Result;
 
 use super::exprs::unnamed;
 use super::select_list::resolve_position;
+use crate::limits::too_many;
 
 /// PostgreSQL's limit.
-const WIDEST_CUBE: usize = 12;
+const MOST_SETS: usize = 4096;
+/// The planner gives each key a bit.
+const WIDEST_ROLLUP: usize = 64;
 
 type Sets = Vec<Vec<Expr>>;
 
-pub fn spell_out(key: &mut Expr, items: &[SelectItem]) {
+pub fn spell_out(keys: &mut [Expr], items: &[SelectItem]) -> Result<()> {
+    if keys.iter_mut().map(count).fold(1, usize::saturating_mul) > MOST_SETS {
+        return Err(too_many(MOST_SETS, "grouping sets"));
+    }
+    keys.iter_mut().for_each(|key| spell_out_key(key, items));
+    Ok(())
+}
+
+/// How many sets a key stands for.
+fn count(key: &mut Expr) -> usize {
+    let of = |kind: &str, parts: usize| match kind {
+        _ if parts > WIDEST_ROLLUP => usize::MAX,
+        "cube" => 2_usize.saturating_pow(parts as u32),
+        _ => parts + 1,
+    };
+    match key {
+        Expr::Rollup(parts) => of("rollup", parts.len()),
+        Expr::Cube(parts) => of("cube", parts.len()),
+        Expr::GroupingSets(sets) => {
+            let counts = sets
+                .iter_mut()
+                .map(|set| nested(set).map_or(1, |(kind, parts)| of(&kind, parts.len())));
+            counts.fold(0, usize::saturating_add)
+        }
+        _ => 1,
+    }
+}
+
+fn spell_out_key(key: &mut Expr, items: &[SelectItem]) {
     let is_composite = |parts: &Sets| parts.iter().any(|part| part.len() != 1);
     match key {
         Expr::Tuple(keys) => *key = Expr::GroupingSets(vec![std::mem::take(keys)]),
         Expr::Rollup(parts) if is_composite(parts) => *key = Expr::GroupingSets(rollup(parts)),
-        Expr::Cube(parts) if is_composite(parts) && parts.len() <= WIDEST_CUBE => {
+        Expr::Cube(parts) if is_composite(parts) => {
             *key = Expr::GroupingSets(cube(parts));
         }
         Expr::GroupingSets(sets) => {
-            let expanded = |mut set: Vec<Expr>| nested(&mut set).unwrap_or_else(|| vec![set]);
+            let expanded = |mut set: Vec<Expr>| match nested(&mut set) {
+                Some((kind, parts)) if kind == "cube" => cube(&parts),
+                Some((_, parts)) => rollup(&parts),
+                None => vec![set],
+            };
             *sets = std::mem::take(sets).into_iter().flat_map(expanded).collect();
         }
         _ => {}
@@ -30,18 +66,15 @@ pub fn spell_out(key: &mut Expr, items: &[SelectItem]) {
 }
 
 /// Inside `GROUPING SETS`, the parser takes `ROLLUP` and `CUBE` for functions.
-fn nested(set: &mut [Expr]) -> Option<Sets> {
+fn nested(set: &mut [Expr]) -> Option<(String, Sets)> {
     let [Expr::Function(call)] = set else { return None };
     let FunctionArguments::List(list) = &mut call.args else { return None };
     let parts = list.args.iter_mut().filter_map(unnamed).map(|part| match part {
         Expr::Tuple(keys) => keys.clone(),
         key => vec![key.clone()],
     });
-    match (call.name.to_string().to_lowercase().as_str(), parts.collect::<Sets>()) {
-        ("rollup", parts) => Some(rollup(&parts)),
-        ("cube", parts) if parts.len() <= WIDEST_CUBE => Some(cube(&parts)),
-        _ => None,
-    }
+    let kind = call.name.to_string().to_lowercase();
+    matches!(&*kind, "rollup" | "cube").then(|| (kind, parts.collect()))
 }
 
 fn rollup(parts: &[Vec<Expr>]) -> Sets {

@@ -115,15 +115,16 @@ fn as_json(name: &str) -> String {
 fn fill(body: &str, args: &[Expr]) -> Result<Expr> {
     let parser = Parser::new(&GenericDialect).try_with_sql(&format!("({body})"));
     let mut expr = parser.and_then(|mut parser| parser.parse_expr()).map_err(Error::internal)?;
-    let _ = visit_expressions_mut(&mut expr, |part| {
+    let filled = visit_expressions_mut(&mut expr, |part| {
         if let Expr::Value(constant) = part
             && let Value::Placeholder(name) = &constant.value
             && let Some(arg) = name[1..].parse().ok().and_then(|at: usize| args.get(at - 1))
         {
             *part = arg.clone();
         }
-        ControlFlow::<()>::Continue(())
+        super::flow(checkpoint())
     });
+    filled.break_value().map_or(Ok(()), Err)?;
     let Expr::Nested(mut inner) = expr else { return Ok(expr) };
     // The planner finds `unnest` only where it is not in brackets, and a tree needs none.
     Ok(take(&mut inner))

@@ -54,7 +54,7 @@ pub fn name(
         keys.iter_mut().for_each(|key| resolve_position(key, &select.projection));
     }
     if let GroupByExpr::Expressions(keys, _) = &mut select.group_by {
-        keys.iter_mut().for_each(|key| super::grouping_sets::spell_out(key, &select.projection));
+        super::grouping_sets::spell_out(keys, &select.projection)?;
         drop_repeats(keys);
     }
     for item in &mut select.projection {

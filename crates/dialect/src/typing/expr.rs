@@ -2,7 +2,7 @@
 
 use datafusion::arrow::datatypes::DataType;
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRewriter};
-use datafusion::common::{DFSchema, Result, ScalarValue, plan_err};
+use datafusion::common::{DFSchema, Result, ScalarValue, not_impl_err, plan_err};
 use datafusion::logical_expr::binary::BinaryTypeCoercer;
 use datafusion::logical_expr::expr::{Between, Case, InList, ScalarFunction, WindowFunctionParams};
 use datafusion::logical_expr::{
@@ -107,10 +107,19 @@ fn window_keys(window: &mut WindowFunctionParams, schema: &DFSchema) -> Result<(
     for key in window.order_by.iter_mut().map(|key| &mut key.expr) {
         let from = key.get_type(schema)?;
         let is_narrow = from.is_integer() && from.primitive_width() < Some(8);
-        let is_time = matches!(from, DataType::Time32(_) | DataType::Time64(_));
+        let is_time = matches!(
+            from,
+            DataType::Time32(_)
+                | DataType::Time64(_)
+                | DataType::Interval(_)
+                | DataType::Duration(_)
+        );
         match (frame.units, has_no_offset) {
             (WindowFrameUnits::Range, false) if is_narrow => {
                 *key = cast(std::mem::take(key), DataType::Int64);
+            }
+            (WindowFrameUnits::Range, false) if matches!(from, DataType::Interval(_)) => {
+                return not_impl_err!("a RANGE of intervals cannot have an offset");
             }
             (WindowFrameUnits::Range, true) if is_time || from.is_binary() || from.is_nested() => {
                 frame.units = WindowFrameUnits::Groups;
@@ -271,6 +280,14 @@ fn function(mut call: ScalarFunction, schema: &DFSchema) -> Result<Expr> {
             Result::<()>::Ok(())
         })
     };
+    // Simplifying repeats each operand but the last, so nested calls would double at each level.
+    if call.func.name() == "coalesce" {
+        let operands = std::mem::take(&mut call.args).into_iter().flat_map(|arg| match arg {
+            Expr::ScalarFunction(inner) if inner.func == call.func => inner.args,
+            other => vec![other],
+        });
+        call.args = operands.collect();
+    }
     match call.func.name() {
         "coalesce" | "nullif" | "nvl" | "greatest" | "least" | "make_array" => {
             unify(call.args.iter_mut().collect(), schema)?;
