@@ -60,3 +60,7 @@ SELECT id::text, id::float FROM a ORDER BY id;
 SELECT min(MAP {'k': id}) FROM a;
 -- duckdb: SELECT id, (SELECT b.v FROM b WHERE b.id = a.id) FROM a
 SELECT id, (SELECT MAP {'k': b.v} FROM b WHERE b.id = a.id)['k'] FROM a;
+
+-- A series' column is `value`, or is called by its alias.
+-- duckdb: SELECT * FROM range(2, 4)
+SELECT * FROM generate_series(1, 3) x JOIN generate_series(2, 5) y USING (value);

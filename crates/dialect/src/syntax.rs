@@ -11,6 +11,7 @@ mod using;
 mod windows;
 mod with_names;
 
+use std::collections::HashSet;
 use std::ops::ControlFlow;
 
 use datafusion::sql::parser::Statement;
@@ -33,20 +34,20 @@ pub enum Naming {
     /// Only the names that are known to clash carry their position.
     Plain,
     /// The outermost select list is numbered, casts show in names, and a series' one column is
-    /// always named by its alias.
+    /// named by its alias.
     Numbered,
 }
 
 pub fn rewrite(statement: &mut Statement, naming: Naming) -> Result<()> {
     let Some(statement) = crate::parse::standard_part(statement) else { return Ok(()) };
-    let value_is_wanted = naming == Naming::Plain && tables::mentions_value(&*statement);
-    let mut rewriter = Rewriter { naming, value_is_wanted, depth: 0, aliases_given: 0 };
+    let columns_read = tables::columns_read(&*statement);
+    let mut rewriter = Rewriter { naming, columns_read, depth: 0, aliases_given: 0 };
     statement.visit(&mut rewriter).break_value().map_or(Ok(()), Err)
 }
 
 struct Rewriter {
     naming: Naming,
-    value_is_wanted: bool,
+    columns_read: HashSet<String>,
     /// How many queries enclose the node at hand.
     depth: usize,
     aliases_given: usize,
@@ -88,7 +89,10 @@ impl VisitorMut for Rewriter {
     }
 
     fn post_visit_table_factor(&mut self, table: &mut TableFactor) -> ControlFlow<Error> {
-        tables::name_only_column(table, self.value_is_wanted);
+        tables::name_only_column(table, |alias| {
+            !self.columns_read.contains("value")
+                && (self.naming == Naming::Numbered || self.columns_read.contains(alias))
+        });
         match table {
             // Unqualified columns would clash with any other table's of the same name.
             TableFactor::Derived { alias: missing @ None, .. } => {

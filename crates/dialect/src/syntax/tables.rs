@@ -60,32 +60,37 @@ pub fn as_unnest(table: &mut TableFactor) {
 }
 
 /// In PostgreSQL the alias of a function names its one column too. DataFusion calls that of a
-/// series `value`, which stays if it is wanted.
-pub fn name_only_column(table: &mut TableFactor, value_is_wanted: bool) {
+/// series `value`, which stays unless the statement `reads` it by the alias.
+pub fn name_only_column(table: &mut TableFactor, reads: impl Fn(&str) -> bool) {
     let alias = match table {
-        TableFactor::UNNEST { alias, array_exprs, .. } if array_exprs.len() == 1 => alias,
-        TableFactor::Table { name, args: Some(_), alias, .. }
-            if !value_is_wanted
-                && matches!(last_part(name).as_deref(), Some("generate_series" | "range")) =>
+        TableFactor::UNNEST { alias: Some(alias), array_exprs, .. } if array_exprs.len() == 1 => {
+            alias
+        }
+        TableFactor::Table { name, args: Some(_), alias: Some(alias), .. }
+            if matches!(last_part(name).as_deref(), Some("generate_series" | "range"))
+                && reads(&folded(&alias.name)) =>
         {
             alias
         }
         _ => return,
     };
-    if let Some(alias) = alias.as_mut().filter(|alias| alias.columns.is_empty()) {
+    if alias.columns.is_empty() {
         alias.columns.push(TableAliasColumnDef { name: alias.name.clone(), data_type: None });
     }
 }
 
-pub fn mentions_value(statement: &impl Visit) -> bool {
-    let search = visit_expressions(statement, |expr| match expr {
-        Expr::Identifier(name) if folded(name) == "value" => ControlFlow::Break(()),
-        Expr::CompoundIdentifier(parts) if parts.iter().any(|name| folded(name) == "value") => {
-            ControlFlow::Break(())
+/// The names of the columns that a statement's expressions read.
+pub fn columns_read(statement: &impl Visit) -> HashSet<String> {
+    let mut names = HashSet::new();
+    let _ = visit_expressions(statement, |expr| {
+        match expr {
+            Expr::Identifier(name) => names.extend([folded(name)]),
+            Expr::CompoundIdentifier(parts) => names.extend(parts.last().map(folded)),
+            _ => {}
         }
-        _ => ControlFlow::Continue(()),
+        ControlFlow::<()>::Continue(())
     });
-    search.is_break()
+    names
 }
 
 /// Whether the planner took `t.x` for a field of a column `t`, though a table has that name.
