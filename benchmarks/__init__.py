@@ -13,6 +13,7 @@ The parts:
     overhead  adaptive over non-adaptive time, where no estimate had to be corrected
     forced    time with true statistics, over that of the best plan that settings can force
     latency   a join of two tiny tables
+    gain      the time of the program that --baseline names, in turns with this one
     spark     Spark's time with true statistics, on executors like the workers
     spark_regret  Spark's time under each lie, once, over its time with true statistics
 

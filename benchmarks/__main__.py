@@ -1,10 +1,12 @@
 """The benchmark's command line. It exits with 1 if any answer was wrong or missing."""
 
 import argparse
+import contextlib
 import itertools
 import os
 import subprocess
 import sys
+from functools import partial
 from pathlib import Path
 
 import benchmarks
@@ -29,6 +31,7 @@ def parse_options() -> argparse.Namespace:
     add("--repeats", type=int, default=3)
     add("--patience", type=float, default=10, help="give up at this multiple of the usual time")
     local.add_size_options(parser, workers=4, slots=3)
+    add("--baseline", metavar="PROGRAM", default=str(paths.PROGRAM), help="default: this one")
     add("--json", help="where to write every run; default: under target/benchmarks")
     add("--csv", help="where to write the medians, as SUITE-SCALE-PART.csv")
     add("--plot", metavar="SVG", help="where to draw the regret")
@@ -54,9 +57,15 @@ def run(options: argparse.Namespace) -> Results:
     needed = variants.needed(options.parts, options.lies)
     sparks = [variant for variant in needed if variant.engine == variants.SPARK.engine]
     if ours := [variant for variant in needed if variant not in sparks]:
-        with local.database(options.suite, options.scale, options) as database:
-            measure.time_queries(database, queries, ours, results)
-            answers = {name: (sql, database.expect(sql)) for name, sql in queries.items()}
+        programs = {variants.ADAPTIVE.engine: paths.PROGRAM}
+        if variants.BASELINE in ours:
+            programs[variants.BASELINE.engine] = options.baseline
+        load = partial(local.database, options.suite, options.scale, options)
+        with contextlib.ExitStack() as stack:
+            engines = {name: stack.enter_context(load(program=p)) for name, p in programs.items()}
+            measure.time_queries(engines, queries, ours, results)
+            expect = engines[variants.ADAPTIVE.engine].expect
+            answers = {name: (sql, expect(sql)) for name, sql in queries.items()}
     if sparks:
         # Imported here because only these parts need its packages.
         from benchmarks import spark

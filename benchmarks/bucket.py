@@ -72,7 +72,8 @@ def time_regret(store: FolderStore, database: Database, queries: dict, options) 
     store.delay_seconds.value = options.delay_ms / 1000
     json = str(paths.TARGET / "benchmarks" / f"bucket-{options.scale:g}.json")
     results = Results(vars(options) | {"json": json, "patience": 20})
-    measure.time_queries(database, queries, variants.needed(["regret"], options.lies), results)
+    engines = {variants.ADAPTIVE.engine: database}
+    measure.time_queries(engines, queries, variants.needed(["regret"], options.lies), results)
     regrets = {name: max(results.regrets(name, "on")).value for name in queries}
     return (
         f"regret with the delay, under {' or '.join(options.lies)}, with file statistics or "

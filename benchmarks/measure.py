@@ -27,10 +27,11 @@ _TINY_JOIN = "SELECT count(*), sum(a.v + b.v) FROM tiny_a a JOIN tiny_b b ON a.k
 
 
 def time_queries(
-    database: Database, queries: dict[str, str], variants: list[Variant], results: Results
+    engines: dict[str, Database], queries: dict[str, str], variants: list[Variant], results: Results
 ) -> None:
-    setup, rng = results.setup, Random(0)
-    limits = _warm_up(database, queries, setup["patience"])
+    """`engines` has a cluster for each engine among the variants."""
+    setup, rng, database = results.setup, Random(0), engines[ADAPTIVE.engine]
+    limits = _warm_up(engines, queries, setup["patience"])
     lies = _shuffled(rng, {variant.statistics for variant in variants} - {TRUE})
     for statistics in passes(lies, setup["repeats"]):
         print(f"a pass with {statistics} statistics", file=sys.stderr)
@@ -38,7 +39,7 @@ def time_queries(
         for name, sql in queries.items():
             for variant in _shuffled(rng, {v for v in variants if v.statistics == statistics}):
                 if not _known(results.runs_of(name, variant), variant):
-                    results.add(_run(database, name, sql, variant, limits[name]))
+                    results.add(_run(engines, name, sql, variant, limits[name]))
             if statistics == TRUE and "speed" in setup["parts"]:
                 results.duckdb_seconds.setdefault(name, []).append(database.oracle.seconds(sql))
 
@@ -62,13 +63,17 @@ def time_tiny_join(size: argparse.Namespace, repeats: int = 200) -> list[float]:
             return [database.check(_TINY_JOIN).seconds for _ in range(repeats)]
 
 
-def _warm_up(database: Database, queries: dict[str, str], patience: float) -> dict[str, float]:
-    """Fills the caches of both engines, and returns the time limit of each query."""
+def _warm_up(
+    engines: dict[str, Database], queries: dict[str, str], patience: float
+) -> dict[str, float]:
+    """Fills the caches of the engines and of DuckDB, and returns the time limit of each query."""
     print("warming up", file=sys.stderr)
     limits = {}
     for name, sql in queries.items():
-        run = _run(database, name, sql, ADAPTIVE, _WARM_UP_LIMIT_SECONDS)
-        usual_seconds = run.seconds if run.outcome == "right" else 0
+        runs = [
+            _run(engines, name, sql, Variant(engine=e), _WARM_UP_LIMIT_SECONDS) for e in engines
+        ]
+        usual_seconds = max(run.seconds if run.outcome == "right" else 0 for run in runs)
         limits[name] = max(_LEAST_LIMIT_SECONDS, patience * usual_seconds)
     return limits
 
@@ -80,8 +85,8 @@ def _known(earlier: list[Run], variant: Variant) -> bool:
     )
 
 
-def _run(database: Database, name: str, sql: str, variant: Variant, limit: float) -> Run:
-    expected = database.expect(sql)
+def _run(engines: dict[str, Database], name: str, sql: str, variant: Variant, limit: float) -> Run:
+    database, expected = engines[variant.engine], engines[ADAPTIVE.engine].expect(sql)
     try:
         result = database.client.run(sql, timeout_seconds=limit, **variant.settings)
     except psycopg.Error as error:

@@ -7,7 +7,7 @@ from statistics import median, quantiles
 from tabulate import tabulate
 
 from benchmarks.results import Ratio, Results
-from benchmarks.variants import ADAPTIVE, SPARK, STATIC, Variant
+from benchmarks.variants import ADAPTIVE, BASELINE, SPARK, STATIC, Variant
 
 PROMISED_REGRET = 1.5
 _FAULTS_SHOWN = 3
@@ -24,6 +24,8 @@ def _row(results: Results, query: str) -> dict[str, str]:
     if "speed" in parts:
         row["DuckDB"] = f"{results.duckdb(query):.3f}"
         row["ratio"] = f"{seconds / results.duckdb(query):.1f}"
+    if "gain" in parts:
+        row["baseline"] = f"{results.seconds(query, BASELINE):.3f}"
     if "spark" in parts:
         row["Spark"] = f"{results.seconds(query, SPARK):.2f}"
     if "spark_regret" in parts:
@@ -53,13 +55,14 @@ def summary(results: Results) -> str:
         "overhead": _overhead,
         "forced": _forced,
         "latency": _latency,
-        "spark": _spark,
+        "gain": lambda results: _peer(results, "baseline", BASELINE),
+        "spark": lambda results: _peer(results, "Spark", SPARK),
         "spark_regret": _spark_regret,
     }
     lines += [section(results) for part, section in sections.items() if part in setup["parts"]]
-    for engine, whose in ((ADAPTIVE.engine, "answers"), (SPARK.engine, "Spark's answers")):
-        if outcomes := Counter(r.outcome for r in results.runs if r.variant.engine == engine):
-            lines.append(f"{whose}: {', '.join(f'{n} {what}' for what, n in outcomes.items())}")
+    for engine in sorted({run.variant.engine for run in results.runs}):
+        outcomes = Counter(run.outcome for run in results.runs if run.variant.engine == engine)
+        lines.append(f"{engine} answers: {', '.join(f'{n} {o}' for o, n in outcomes.items())}")
     for run in results.faults[:_FAULTS_SHOWN]:
         lines.append(f"FAULT in {run.query} ({run.variant}): {run.error.splitlines()[0][:100]}")
     return "\n".join(lines)
@@ -85,12 +88,12 @@ def _speed(results: Results) -> str:
     )
 
 
-def _spark(results: Results) -> str:
+def _peer(results: Results, name: str, peer: Variant) -> str:
     ours = sum(map(results.seconds, results.queries))
-    theirs = sum(results.seconds(query, SPARK) for query in results.queries)
-    least, query = min((results.seconds(q, SPARK) / results.seconds(q), q) for q in results.queries)
+    theirs = sum(results.seconds(query, peer) for query in results.queries)
+    least, query = min((results.seconds(q, peer) / results.seconds(q), q) for q in results.queries)
     return (
-        f"Spark: {theirs:.2f} s {_repeats(results, SPARK)}, {theirs / ours:.2f}x ours, "
+        f"{name}: {theirs:.2f} s {_repeats(results, peer)}, {theirs / ours:.2f}x ours, "
         f"least {least:.2f}x ({query})"
     )
 

@@ -3,7 +3,17 @@
 from itertools import product
 from typing import NamedTuple
 
-PARTS = ("speed", "regret", "static", "overhead", "forced", "latency", "spark", "spark_regret")
+PARTS = (
+    "gain",
+    "speed",
+    "regret",
+    "static",
+    "overhead",
+    "forced",
+    "latency",
+    "spark",
+    "spark_regret",
+)
 TRUE = "true"
 
 
@@ -34,6 +44,7 @@ class Variant(NamedTuple):
 ADAPTIVE = Variant()
 STATIC = Variant(adaptive="off")
 SPARK = Variant(engine="spark")
+BASELINE = Variant(engine="baseline")
 FORCED = [
     Variant(adaptive="off", join_strategy=strategy, join_order=order)
     for strategy, order in product(("auto", "broadcast", "shuffle"), ("auto", "written"))
@@ -54,6 +65,7 @@ def needed(parts: list[str], lies: list[str]) -> list[Variant]:
         "overhead": [ADAPTIVE, STATIC],
         "forced": [ADAPTIVE, *FORCED],
         "latency": [],
+        "gain": [ADAPTIVE, BASELINE],
         "spark": [ADAPTIVE, SPARK],
         "spark_regret": [ADAPTIVE, SPARK, *(SPARK._replace(statistics=lie) for lie in lies)],
     }

@@ -130,12 +130,13 @@ class Cluster:
         coordinators: int = 1,
         catalog: str = _CATALOG,
         flags: Iterable[str] = (),
+        program: Path | str = paths.PROGRAM,
     ):
         self.folder = folder
         self.log = folder / "cluster.log"
         self.nodes: list[Node] = []
         self.addresses: dict[str, str] = {}
-        self._command = [paths.PROGRAM, "cluster", "--dir", folder, "--port", "0"]
+        self._command = [program, "cluster", "--dir", folder, "--port", "0"]
         self._command += ["--workers", str(workers), "--worker-slots", str(slots)]
         self._command += ["--worker-memory", memory] + (["--worker-disk", disk] if disk else [])
         self._command += ["--coordinators", str(coordinators), *flags]
