@@ -12,8 +12,8 @@ use pivotwell_protocol::{
 
 use crate::cost;
 use crate::facts::Facts;
-use crate::plan::{Columns, Extent, Origin, Source};
-use crate::slicing::Portion;
+use crate::plan::{Columns, Origin, Source};
+use crate::slicing::{Portion, rows_of};
 
 /// A source of up to this many rows may as well be one task.
 const FEW_ROWS: f64 = 16_384.0;
@@ -102,8 +102,12 @@ impl Pipeline {
 
     /// The estimated time of one of the `portions` that its source is cut into.
     pub fn usual_time(&self, portions: &[Portion], facts: &Facts) -> Duration {
-        let skipped: u64 = portions.iter().flat_map(|it| &it.skipped).map(Extent::len).sum();
-        let work = self.input_rows * self.work - skipped as f64 * self.reading(facts);
+        let rows: f64 = portions.iter().map(|it| it.rows).sum();
+        let read = match self.source.origin {
+            Origin::Table(_) => rows_of(portions.iter().flat_map(|it| &it.extents)) as f64,
+            Origin::Sealed { .. } => rows,
+        };
+        let work = rows * self.work - (rows - read) * self.reading(facts);
         Duration::from_nanos((work / portions.len() as f64).min(cost::LARGEST_TASK) as u64)
     }
 

@@ -9,7 +9,7 @@ use pivotwell_protocol::{Layout, Sink, Size, StageId};
 use crate::pipeline::Pipeline;
 use crate::plan::{Extent, Origin, Plan, Scan, Source};
 use crate::planner::Planner;
-use crate::slicing::{Portion, part_of};
+use crate::slicing::{Portion, part_of, rows_of};
 
 const ROWS_AT_A_PLACE: u64 = 16_384;
 const PLACES: usize = 8;
@@ -29,7 +29,7 @@ impl Planner {
             });
         }
         let joins = self.plans.iter().any(|plan| !plan.joins().is_empty());
-        if !joins || scans.iter().all(|scan| rows_of(&scan.extents) <= WORTH_SCOUTING) {
+        if !joins || scans.iter().all(|scan| rows_of(&*scan.extents) <= WORTH_SCOUTING) {
             return;
         }
         for scan in scans {
@@ -47,7 +47,16 @@ impl Planner {
             .map(|field| field.1)
             .filter(|column| self.join_keys.contains(column))
             .collect();
-        let portions = places(&scan.extents).into_iter().map(Portion::of_extents).collect();
+        // Only the row groups that can hold a match are tried, and they stand for all.
+        let (wanted, _) = self.facts.sift(&scan);
+        let (all, left) = (rows_of(&*scan.extents) as f64, rows_of(&wanted) as f64);
+        let facts = &mut self.facts.scans[scan.id.0];
+        facts.selectivity = facts.selectivity.min(left / all);
+        let portions = places(&wanted).into_iter().map(Portion::of_extents).map(|it| Portion {
+            rows: if left == it.rows { all } else { it.rows / left * all },
+            ..it
+        });
+        let portions = portions.collect();
         let source = Source { origin: Origin::Table(scan), stage: None, fans_out: false };
         let pipeline = Pipeline::new(&source, &keys.iter().copied().collect(), &self.facts);
         let exchange = self.facts.add_exchange(Layout::Discarded, Size::default());
@@ -87,10 +96,6 @@ impl Planner {
         });
         self.observe_keys(exchange);
     }
-}
-
-fn rows_of(extents: &[Extent]) -> u64 {
-    extents.iter().map(Extent::len).sum()
 }
 
 /// The starts of evenly spaced row groups, a slice each.

@@ -37,6 +37,7 @@ const RESULT_WORK_FACTOR: f64 = 4.0;
 /// Small files are slow to write and to scan, so slices that become files are this much larger.
 const FILE_WORK: Range<f64> = 20.0 * SMALLEST_TASK..8.0 * LARGEST_TASK;
 const FILE_WAVES: usize = 2;
+const FIRST_ROWS: u64 = 16_384;
 const MOST_SLICES_FOR_FAN_OUT: usize = 50_000;
 /// Up to this many workers each get a slice for what they hold, however little that is.
 const MOST_SLICES_FOR_LOCALITY: usize = 16;
@@ -109,6 +110,9 @@ impl Slicer<'_> {
                     _ => spread(self.by_rows(&wanted)),
                 };
                 skipping::deal(&mut portions, skipped);
+                if self.fragment.sink.layout == Layout::Result && self.facts.filing.is_none() {
+                    hasten_first_rows(&mut portions);
+                }
                 portions
             }
             (Origin::Sealed { parts, .. }, cut) => match cut {
@@ -150,7 +154,7 @@ impl Slicer<'_> {
     }
 
     fn by_rows(&self, extents: &[Extent]) -> Vec<Portion> {
-        let rows: f64 = extents.iter().map(|extent| extent.len() as f64).sum();
+        let rows = rows_of(extents) as f64;
         let saved = (self.pipeline.input_rows - rows) * self.pipeline.reading(self.facts);
         let bytes: Bytes = extents.iter().map(|extent| extent.bytes).sum();
         // Far slices that are all sent at once wait for the store once, and together.
@@ -280,6 +284,23 @@ fn split(facts: &Facts, blocks: Blocks, size: Size, ways: u64) -> Vec<Blocks> {
         _ => by_shares(0..SHARES).collect(),
     };
     selections.into_iter().map(|selection| Blocks { selection, ..blocks.clone() }).collect()
+}
+
+pub fn rows_of<'a>(extents: impl IntoIterator<Item = &'a Extent>) -> u64 {
+    extents.into_iter().map(Extent::len).sum()
+}
+
+/// Cuts a small slice off the front of a long result, for the client to begin with.
+fn hasten_first_rows(portions: &mut Vec<Portion>) {
+    let [first, _, ..] = &mut portions[..] else { return };
+    if rows_of(&first.extents) < 4 * FIRST_ROWS {
+        return;
+    }
+    let whole = first.extents.remove(0);
+    let end = whole.len().min(FIRST_ROWS);
+    first.extents.splice(..0, (end < whole.len()).then(|| part_of(&whole, end..whole.len())));
+    first.rows -= end as f64;
+    portions.insert(0, Portion::of_extents(vec![part_of(&whole, 0..end)]));
 }
 
 /// Rows `part` of an extent, counted from its start.
