@@ -69,14 +69,17 @@ impl Shares {
     }
 
     /// Divides slot time that some query has used.
-    pub fn divide(&mut self, used: Duration) {
-        let part = used / self.users.len().max(1) as u32;
-        self.users.retain(|_, user| {
-            for query in user.spend(part) {
-                self.accounts.entry(query).and_modify(|account| account.finish = None);
-            }
-            !user.unfinished.is_empty()
-        });
+    pub fn divide(&mut self, mut used: Duration) {
+        // What a user has no need of goes round again.
+        while !used.is_zero() && !self.users.is_empty() {
+            let part = std::mem::take(&mut used) / self.users.len() as u32;
+            self.users.retain(|_, user| {
+                used += user.spend(part, |query| {
+                    self.accounts.entry(query).and_modify(|account| account.finish = None);
+                });
+                !user.unfinished.is_empty()
+            });
+        }
     }
 
     /// How long the query would still take with its fair share, if nothing else changed.
@@ -90,20 +93,19 @@ impl Shares {
 }
 
 impl User {
-    /// Divides `slot_time` among the unfinished queries, and returns those that it finishes.
-    fn spend(&mut self, mut slot_time: Duration) -> Vec<QueryId> {
-        let mut finished = Vec::new();
+    /// Divides `slot_time` among the unfinished queries. Returns what is left once all are finished.
+    fn spend(&mut self, mut slot_time: Duration, mut finished: impl FnMut(QueryId)) -> Duration {
         while let Some(&(finish, query)) = self.unfinished.first() {
             let sharers = self.unfinished.len() as u32;
             let Some(rest) = slot_time.checked_sub((finish - self.clock) * sharers) else {
                 self.clock += slot_time / sharers;
-                break;
+                return Duration::ZERO;
             };
             (self.clock, slot_time) = (finish, rest);
             self.unfinished.pop_first();
-            finished.push(query);
+            finished(query);
         }
-        finished
+        slot_time
     }
 }
 
