@@ -58,14 +58,19 @@ impl Shares {
         };
         let user = self.users.entry(account.user.clone()).or_default();
         let before = account.finish.take().filter(|&at| user.unfinished.remove(&(at, query)));
-        let finish = (before.unwrap_or(user.clock) + need).saturating_sub(account.need);
+        let had = account.need - before.map_or(Duration::ZERO, |at| at - user.clock);
         account.need = need;
-        if finish > user.clock {
+        if need > had {
+            let finish = user.clock + (need - had);
             account.finish = Some(finish);
             user.unfinished.insert((finish, query));
-        } else if user.unfinished.is_empty() {
+            return;
+        }
+        if user.unfinished.is_empty() {
             self.users.remove(&account.user);
         }
+        // It was given more than it turns out to need.
+        self.divide(had - need);
     }
 
     /// Divides slot time that some query has used.
@@ -140,6 +145,23 @@ mod tests {
     #[test]
     fn a_short_query_goes_ahead_of_a_long_one() {
         assert_eq!(serve(&[("ann", 0, 1000), ("ann", 100, 10)]), [1010, 110]);
+    }
+
+    #[test]
+    fn nothing_is_owed_once_all_have_ended_however_wrong_their_estimates() {
+        let mut shares = Shares::default();
+        let queries = [("ann", 900, 10), ("bob", 5, 300), ("bob", 40, 40)];
+        for (id, (user, estimate, _)) in (0..).map(QueryId).zip(queries) {
+            shares.open(id, user.into());
+            shares.revise(id, STEP * estimate);
+        }
+        for (id, (_, _, used)) in [1, 2, 0].map(|at| (QueryId(at), queries[at as usize])) {
+            shares.revise(id, shares.accounts[&id].need.max(STEP * used));
+            shares.divide(STEP * used);
+            shares.close(id, STEP * used);
+        }
+        shares.divide(Duration::from_micros(1));
+        assert!(shares.users.is_empty(), "{shares:?}");
     }
 
     #[test]
