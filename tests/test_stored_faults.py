@@ -148,6 +148,20 @@ def test_a_write_that_meets_a_fault_is_whole_and_has_all_its_copies(cluster, fau
     check(cluster)
 
 
+def test_a_write_waits_for_workers_that_are_all_silent_for_a_while(cluster):
+    run(cluster, "CREATE TABLE t (n BIGINT, m BIGINT)")
+    for worker in cluster.workers:
+        worker.pause()
+    wait_until(lambda: set(disks.worker_states(cluster).values()) == {"silent"}, "the silence")
+    with concurrent.futures.ThreadPoolExecutor() as pool:
+        writing = pool.submit(run, cluster, f"INSERT INTO t {SERIES}")
+        concurrent.futures.wait([writing], timeout=4)
+        for worker in cluster.workers:
+            worker.resume()
+        writing.result()
+    check(cluster)
+
+
 def test_the_coordinator_dies_in_mid_write(loaded):
     files = disks.copy_counts(loaded.workers)
     with in_mid_write(loaded, f"INSERT INTO t {SLOW_SERIES}") as writing:

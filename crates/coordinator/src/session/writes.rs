@@ -103,7 +103,7 @@ impl Writer {
         if let Some(rows) = rows {
             let rows = rows.writing(write.target(), file_schema(&table.schema, &layout))?;
             files = self.files_of(rows, totals).await?;
-            self.interrupt.guard(write.secure(&mut files)).await?;
+            files = self.interrupt.guard(write.secure(&files)).await?;
         }
         let rows = files.iter().map(WrittenFile::rows).sum();
         match write.commit(self.record.owned.tenure, change, files).await {

@@ -9,7 +9,7 @@
 
 use std::collections::{BTreeMap, HashSet};
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -21,9 +21,14 @@ use pivotwell_protocol::{
 use rand::seq::IndexedRandom;
 
 use super::Storage;
+use super::roster::{Member, Roster};
 
-/// A worker that restarts is back within this time.
-const FOR_ENOUGH_WORKERS: Duration = Duration::from_secs(3);
+/// A write waits this long for a worker that it cannot do without, and this long if there is none.
+const FOR_A_WORKER: Duration = Duration::from_secs(15);
+const FOR_ANY_WORKER: Duration = Duration::from_secs(45);
+/// When most workers are missed at once, the first to return must not be given all of a write.
+const FOR_MOST_WORKERS: Duration = Duration::from_secs(2);
+const BETWEEN_TRIES: Duration = Duration::from_millis(100);
 const COPIES_AT_ONCE: usize = 32;
 /// How many disks are asked to take a copy before the write gives up.
 const DISKS_TRIED: usize = 8;
@@ -38,7 +43,10 @@ impl Storage {
     /// Fails if there are too few workers for `copies`.
     pub async fn begin_write(&self, table: &str, copies: usize) -> Result<Write> {
         self.await_disks().await?;
-        self.await_roster(FOR_ENOUGH_WORKERS, |roster| roster.writable().len() >= copies).await;
+        let began = Instant::now();
+        while self.0.roster.borrow().is_worth_a_wait(copies, began.elapsed()) {
+            tokio::time::sleep(BETWEEN_TRIES).await;
+        }
         let disks = self.0.roster.borrow().writable();
         if disks.len() < copies {
             return Err(too_few_workers(table, copies, disks.len()));
@@ -52,13 +60,41 @@ impl Storage {
     }
 }
 
+impl Roster {
+    /// Whether a write that has `waited` so long had better not begin yet.
+    fn is_worth_a_wait(&self, copies: usize, waited: Duration) -> bool {
+        let is_expected =
+            |it: &&Member| it.missed_since.is_none_or(|at| at.elapsed() < FOR_A_WORKER);
+        let expected = self.members.values().filter(|it| !it.retiring).filter(is_expected).count();
+        match self.writable().len() {
+            0 => waited < FOR_ANY_WORKER,
+            few if few < copies && expected >= copies => waited < FOR_A_WORKER,
+            some => (some < copies || 2 * some < expected) && waited < FOR_MOST_WORKERS,
+        }
+    }
+}
+
 impl Write {
     pub fn target(&self) -> Target {
         Target::Table(self.target.clone())
     }
 
     /// Makes sure that each file has its copies now. It changes no table, so it may be interrupted.
-    pub async fn secure(&self, files: &mut [WrittenFile]) -> Result<()> {
+    pub async fn secure(&self, files: &[WrittenFile]) -> Result<Vec<WrittenFile>> {
+        let began = Instant::now();
+        loop {
+            let mut secured = files.to_vec();
+            let Err(error) = self.try_to_secure(&mut secured).await else { return Ok(secured) };
+            let is_alone = self.storage.0.roster.borrow().writable().is_empty();
+            let is_final = [SqlState::DISK_FULL, SqlState::DATA_CORRUPTED].contains(&error.state);
+            if is_final || began.elapsed() > if is_alone { FOR_ANY_WORKER } else { FOR_A_WORKER } {
+                return Err(error);
+            }
+            tokio::time::sleep(BETWEEN_TRIES).await;
+        }
+    }
+
+    async fn try_to_secure(&self, files: &mut [WrittenFile]) -> Result<()> {
         let asking = by_holder(files).into_values().map(async |(holder, ids)| {
             let live = self.storage.0.roster.borrow().members.get(&holder.disk).cloned();
             let lacking = match live.filter(|member| member.live) {
