@@ -4,6 +4,7 @@ import concurrent.futures
 import contextlib
 import os
 import shutil
+import signal
 import subprocess
 from pathlib import Path
 
@@ -171,6 +172,30 @@ def test_the_coordinator_dies_in_mid_write(loaded):
     check(loaded)
     wait_until(lambda: disks.copy_counts(loaded.workers) == files, "the orphans to go", 40)
     check(loaded)
+
+
+@pytest.mark.parametrize("prepare", [False, True])
+def test_a_coordinator_that_is_stopped_never_denies_a_write_that_happened(cluster, prepare):
+    def write(writer: int) -> tuple[int, bool]:
+        """Returns how many rows were confirmed, and whether one more may be there."""
+        with cluster.connect() as connection:
+            for n in range(10_000):
+                try:
+                    connection.execute(f"INSERT INTO t VALUES ({writer})", prepare=prepare)
+                except psycopg.Error as error:
+                    return n, error.sqlstate in (None, "08007")
+
+    run(cluster, "CREATE TABLE t (writer INT)")
+    with concurrent.futures.ThreadPoolExecutor(12) as pool:
+        outcomes = pool.map(write, range(12))
+        writers = "SELECT count(DISTINCT writer) FROM t"
+        wait_until(lambda: run(cluster, writers) == [(12,)], "all writers to be at work")
+        os.kill(cluster.coordinator.pid, signal.SIGTERM)
+    wait_until(lambda: not cluster.coordinator.alive, "the coordinator to stop")
+    revive(cluster, cluster.coordinator)
+    found = dict(run(cluster, "SELECT writer, count(*) FROM t GROUP BY writer"))
+    for writer, (confirmed, in_doubt) in enumerate(outcomes):
+        assert confirmed <= found[writer] <= confirmed + in_doubt
 
 
 def test_an_emptied_disk_and_a_rolled_back_one_are_refilled(loaded, tmp_path):

@@ -40,7 +40,7 @@ use std::sync::Arc;
 
 use arrow::datatypes::{DataType, SchemaRef};
 use parking_lot::Mutex;
-use pivotwell_protocol::{Identity, Result};
+use pivotwell_protocol::{Identity, Result, SqlState};
 
 pub use answer::Answer;
 use answer::text_schema;
@@ -65,6 +65,8 @@ pub struct Session {
     identity: Identity,
     interrupt: Interrupt,
     latest_query: LatestQuery,
+    /// A statement has changed something beyond the session, or may have.
+    has_effects: bool,
     variables: Variables,
     /// What `RESET` goes back to.
     at_startup: Variables,
@@ -117,6 +119,7 @@ impl Session {
             identity,
             interrupt,
             latest_query,
+            has_effects: false,
             variables,
             at_startup,
             transaction,
@@ -194,8 +197,17 @@ impl Session {
         parameters: Vec<Parameter>,
     ) -> Result<Outcome> {
         self.assignments = Arc::default();
-        let outcome = self.run(statement, parameters).await.map_err(|it| statement.locate(it))?;
-        self.apply_assignments().map(|()| outcome)
+        let outcome = self.run(statement, parameters).await.map_err(|it| statement.locate(it));
+        self.has_effects |= match &outcome {
+            Ok(_) => !statement.command.is_for_everyone(),
+            Err(error) => error.state == SqlState::TRANSACTION_RESOLUTION_UNKNOWN,
+        };
+        outcome.and_then(|outcome| self.apply_assignments().map(|()| outcome))
+    }
+
+    /// Whether any statement since the last call may have changed a table, a user or a file.
+    pub fn take_effects(&mut self) -> bool {
+        std::mem::take(&mut self.has_effects)
     }
 
     async fn run(&mut self, statement: &Statement, parameters: Vec<Parameter>) -> Result<Outcome> {

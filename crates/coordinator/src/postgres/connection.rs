@@ -7,7 +7,7 @@ use pgwire::messages::response::{
     CommandComplete, EmptyQueryResponse, ReadyForQuery, TransactionStatus,
 };
 use pgwire::messages::startup::ParameterStatus;
-use pivotwell_protocol::Result;
+use pivotwell_protocol::{Result, SqlState};
 use tokio::sync::mpsc;
 
 use super::extended::{Portal, Prepared};
@@ -42,7 +42,13 @@ impl Connection {
         }
         self.close_portals().await;
         self.session.close().await;
-        if let Some(reason) = self.session.interrupt().closed() {
+        if let Some(mut reason) = self.session.interrupt().closed() {
+            // The client will take this for the outcome of all that it sent since it was last ready.
+            if self.session.take_effects() {
+                reason.state = SqlState::TRANSACTION_RESOLUTION_UNKNOWN;
+                reason =
+                    reason.with_detail("A statement that was sent before may have taken effect.");
+            }
             self.outbox.push(error_response("FATAL", &reason));
             let _ = self.outbox.flush().await;
         }
@@ -77,7 +83,7 @@ impl Connection {
     }
 
     async fn ready(&mut self) {
-        self.skipping = false;
+        let failed = std::mem::take(&mut self.skipping);
         self.session.end_statement();
         let status = if self.session.in_transaction() {
             TransactionStatus::Transaction
@@ -85,9 +91,10 @@ impl Connection {
             self.close_portals().await;
             TransactionStatus::Idle
         };
-        if self.session.interrupt().closed().is_some() {
+        if failed && self.session.interrupt().closed().is_some() {
             return;
         }
+        self.session.take_effects();
         for (name, value) in self.session.reported_variables() {
             if self.reported.insert(name, value.clone()).as_ref() != Some(&value) {
                 self.outbox.push(ParameterStatus::new(name.into(), value));

@@ -19,7 +19,7 @@ const GENERATORS: [&str; 4] = ["generate_series", "range", "unnest", "freight"];
 
 impl Command {
     /// Whether it changes nothing beyond its own session, and writes no file.
-    fn is_for_everyone(&self) -> bool {
+    pub(super) fn is_for_everyone(&self) -> bool {
         use Command::*;
         matches!(self, Query(_) | Explain { .. })
             || matches!(self, Set { .. } | ResetAll | Show(_))
