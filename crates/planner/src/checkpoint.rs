@@ -63,6 +63,10 @@ impl Planner {
                     planner.facts.tables[table.index()].name
                 )
             });
+            let mut files = self.facts.tables[table.index()].files.iter().map(|it| &it.file);
+            if files.any(|file| file.nominal_rows.is_some() || !file.deleted.is_empty()) {
+                continue;
+            }
             for scan in
                 self.facts.scans.iter_mut().filter(|scan| scan.table == table && !scan.filtered)
             {
