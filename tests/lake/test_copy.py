@@ -68,6 +68,7 @@ def test_one_file_keeps_the_order_and_is_replaced_whole(client, tmp_path):
     assert (os.listdir(tmp_path), file.read_text().splitlines()) == (["out.csv"], expected)
     client.execute(f"COPY (SELECT 1 AS a, 'b' AS b WHERE false) TO '{file}' STORED AS CSV")
     assert file.read_text() == "a,b\n"
+    assert_fails(client, f"COPY (SELECT 1) TO '{tmp_path}/.bashrc' (FORMAT csv)", "22023")
 
 
 def test_a_folder_is_written_only_if_it_is_empty(lake, client, name, tmp_path):

@@ -13,6 +13,8 @@ use super::script::Piece;
 use super::statement::{Command, folded};
 use super::utility::syntax;
 
+const DATA_EXTENSIONS: [&str; 7] = ["csv", "tsv", "txt", "tbl", "parquet", "parq", "pq"];
+
 /// `COPY table FROM 'location'`.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Load {
@@ -35,6 +37,18 @@ impl Export {
     /// A location that ends in a slash, or whose name has no extension, is a folder.
     pub fn is_one_file(&self) -> bool {
         extension(&self.location).is_some()
+    }
+
+    /// A file is replaced, so it must be named as data is, and not as a key or a script.
+    pub fn check_extension(&self) -> Result<()> {
+        let is_data = |own: &&str| DATA_EXTENSIONS.iter().any(|it| own.eq_ignore_ascii_case(it));
+        let Some(other) = extension(&self.location).filter(|it| !is_data(it)) else {
+            return Ok(());
+        };
+        let hint =
+            format!("End a file's name in .{}, or a folder's in /.", DATA_EXTENSIONS.join(", ."));
+        let message = format!("COPY writes no file that ends in .{other}");
+        Err(Error::new(SqlState::INVALID_PARAMETER_VALUE, message).with_hint(hint))
     }
 }
 

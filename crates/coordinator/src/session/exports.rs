@@ -38,6 +38,7 @@ impl Session {
     /// Returns PostgreSQL's tag.
     pub(super) async fn export(&self, statement: &Statement, export: Export) -> Result<String> {
         let outlet = self.engine.tables.outlet(&export.location)?;
+        export.check_extension()?;
         let writer = self.writer(statement).await?;
         let planned = self.off_thread(self.request(&export.query, Vec::new()).plan_rows()).await;
         let (rows, schema) = match planned.map_err(|error| export.query.locate(error)) {
