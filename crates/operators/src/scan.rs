@@ -88,9 +88,9 @@ pub struct Scan {
 }
 
 pub enum Source {
-    /// A scan of far files decodes only while it has one of the `turns`. So tasks that were sent
+    /// A scan of far files decodes only while it has one of the `decoders`. So tasks that were sent
     /// early to fetch their bytes end one after another, and not all together.
-    Parquet { files: Arc<Files>, stored: Arc<Stored>, turns: Arc<Semaphore> },
+    Parquet { files: Arc<Files>, stored: Arc<Stored>, decoders: Arc<Semaphore> },
     /// Each record has all of `columns`, and the scan's are at `positions` among them.
     Csv { files: Arc<Files>, csv: Csv, columns: SchemaRef, positions: Vec<usize> },
     /// Makes the fields of any range of rows, or of the first few of them.
@@ -178,7 +178,7 @@ struct Cursor {
     reservation: MemoryReservation,
     input: Input,
     reading: Option<(OpenFile, RowGroupScan)>,
-    turn: Option<OwnedSemaphorePermit>,
+    decoder: Option<OwnedSemaphorePermit>,
 }
 
 enum Input {
@@ -206,7 +206,7 @@ impl Cursor {
         let (sieve, pieces) = (Sieve::new(&scan.fields, &filters)?, pieces.cloned().collect());
         let reservation = |name| MemoryConsumer::new(name).register(context.memory_pool());
         let input = match &scan.source {
-            Source::Parquet { files, stored, turns } => {
+            Source::Parquet { files, stored, decoders } => {
                 let used = |field: &usize| sieve.reads(*field) || scan.output.contains(field);
                 let ahead = Ahead::new(
                     (files.clone(), stored.clone()),
@@ -216,7 +216,7 @@ impl Cursor {
                     reservation("read-ahead"),
                     pool_bytes,
                 );
-                Input::Files(Box::new(ahead), turns.clone())
+                Input::Files(Box::new(ahead), decoders.clone())
             }
             Source::Csv { files, csv, columns, positions } => {
                 let decoder = Decoder::new(csv.clone(), columns, positions).map_err(files::fail)?;
@@ -230,7 +230,7 @@ impl Cursor {
             reservation: reservation("scan"),
             input,
             reading: None,
-            turn: None,
+            decoder: None,
             shape: Shape {
                 scan,
                 output,
@@ -258,8 +258,8 @@ impl Cursor {
 
     /// Does about one batch's worth of work.
     async fn step(&mut self) -> Result<Progress> {
-        let (ahead, turns) = match &mut self.input {
-            Input::Files(ahead, turns) => (ahead, turns),
+        let (ahead, decoders) = match &mut self.input {
+            Input::Files(ahead, decoders) => (ahead, decoders),
             Input::Text(text) => {
                 let batch = text.next(self.shape.batch_rows, &self.reservation).await?;
                 return batch.map_or(Ok(Progress::Done), |it| sift(it, &self.shape, &self.sieve));
@@ -279,7 +279,7 @@ impl Cursor {
         let next = poll_fn(|cx| {
             let next = ahead.poll_next(cx);
             if !matches!(next, Poll::Ready(Ok(Some(_)))) {
-                self.turn = None;
+                self.decoder = None;
             }
             next
         });
@@ -287,8 +287,8 @@ impl Cursor {
             self.reservation.free();
             return Ok(Progress::Done);
         };
-        if self.turn.is_none() && !file.handle.ranges().is_near() {
-            self.turn = turns.clone().acquire_owned().await.ok();
+        if self.decoder.is_none() && !file.handle.ranges().is_near() {
+            self.decoder = decoders.clone().acquire_owned().await.ok();
         }
         self.begin(file, wanted)?;
         Ok(Progress::Working)

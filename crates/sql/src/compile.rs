@@ -54,7 +54,7 @@ pub struct Surroundings {
     pub manifests: Arc<HashMap<ExchangeId, Arc<Manifest>>>,
     pub files: Arc<Files>,
     /// One for each slot, for the query's scans of far files.
-    pub turns: Arc<Semaphore>,
+    pub decoders: Arc<Semaphore>,
     pub destinations: Arc<Destinations>,
     pub store: OutputStore,
     pub reader: ExchangeReader,
@@ -162,7 +162,7 @@ impl Compiler<'_> {
                 scan::Source::Parquet {
                     files: self.surroundings.files.clone(),
                     stored: Arc::new(scan::Stored { columns, fits: crate::tables::fits }),
-                    turns: self.surroundings.turns.clone(),
+                    decoders: self.surroundings.decoders.clone(),
                 }
             }
             Table::Csv { schema, csv } => scan::Source::Csv {

@@ -33,7 +33,7 @@ pub struct OpenQuery {
     program: OnceLock<Result<(Arc<Program>, usize), Failure>>,
     pub shelf: Arc<Shelf>,
     due: Arc<Due>,
-    turns: Arc<Semaphore>,
+    decoders: Arc<Semaphore>,
     /// Of the stages whose rows have proved too wide for full batches.
     batch_rows: Mutex<HashMap<StageId, usize>>,
 }
@@ -45,7 +45,7 @@ impl OpenQuery {
             program: OnceLock::new(),
             shelf: node.new_shelf(),
             due: Arc::default(),
-            turns: Arc::new(Semaphore::new(node.hello.slots as usize)),
+            decoders: Arc::new(Semaphore::new(node.hello.slots as usize)),
             batch_rows: Mutex::default(),
         }
     }
@@ -142,7 +142,7 @@ impl Attempt {
             program,
             manifests: self.manifests.clone(),
             files: node.files.clone(),
-            turns: self.query.turns.clone(),
+            decoders: self.query.decoders.clone(),
             destinations: node.destinations.clone(),
             store: node.store.clone(),
             reader: node.reader.clone(),

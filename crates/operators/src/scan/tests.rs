@@ -76,7 +76,7 @@ impl Table {
             source: Source::Parquet {
                 files: files(Folders::new(&[self.dir.path().into()])),
                 stored: Arc::new(Stored { columns: fields.clone(), fits: |_, _| true }),
-                turns: Arc::new(Semaphore::new(1)),
+                decoders: Arc::new(Semaphore::new(1)),
             },
             fields,
             pieces: vec![FileRows { file: self.file.clone(), rows }],
