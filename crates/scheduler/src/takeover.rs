@@ -38,7 +38,7 @@ const MAX_FAILED_FETCHES: u32 = 200;
 #[derive(Debug)]
 pub struct Replayed(pub(crate) Run);
 
-#[derive(Debug)]
+#[derive(Debug, Default)]
 pub struct Takeover {
     began: Duration,
     /// Whether the time to claim is over, and work goes on.
@@ -46,6 +46,7 @@ pub struct Takeover {
     /// How many rows the client had when it began to read here. The request that brought the query
     /// is no proof of that: it may be one that the client gave up while this coordinator stalled.
     client: Option<Rows>,
+    answered: BTreeSet<WorkerId>,
     failed_fetches: u32,
     /// The worker that an earlier owner knew by another id, for each attempt that it committed.
     known_as: BTreeMap<AttemptId, WorkerId>,
@@ -84,8 +85,7 @@ impl Replayed {
         run.releases.all_saved();
         run.forget_pages();
         run.ledger.next_attempt = run.ledger.next_attempt.max(tenure.first_attempt());
-        let (began, settled, client, failed_fetches, aliases) = Default::default();
-        run.takeover = Some(Takeover { began, settled, client, failed_fetches, known_as, aliases });
+        run.takeover = Some(Takeover { known_as, ..Takeover::default() });
         Ok(Self(run))
     }
 }
@@ -157,6 +157,7 @@ impl Run {
         let (Some(takeover), Some(claimant)) = (&mut self.takeover, cx.workers.get(worker)) else {
             return;
         };
+        takeover.answered.insert(worker);
         let held: BTreeSet<_> = attempts.iter().copied().collect();
         let mut needless = held.clone();
         for (attempt, holder, address) in self.ledger.locations().filter(|it| held.contains(&it.0))
@@ -183,7 +184,9 @@ impl Run {
         let (waited, client) = (cx.now - takeover.began, takeover.client);
         if !takeover.settled {
             let unclaimed = self.ledger.relies_on(NOBODY) || self.releases.has_page_on(NOBODY);
-            if unclaimed && waited < TIME_TO_CLAIM {
+            // Workers are still joining a coordinator that has just started.
+            let all_answered = cx.now > TIME_TO_CLAIM && takeover.answered == self.opened;
+            if unclaimed && !all_answered && waited < TIME_TO_CLAIM {
                 return;
             }
             takeover.settled = true;
