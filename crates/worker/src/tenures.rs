@@ -14,9 +14,10 @@ use tokio_util::sync::CancellationToken;
 
 use crate::node::Node;
 
-/// Longer than any coordinator waits for a client, or any client looks for a coordinator.
-const TIME_TO_CLAIM: Duration = Duration::from_secs(90);
-const TIME_BETWEEN_SWEEPS: Duration = Duration::from_secs(5);
+/// A new owner comes within seconds, unless the catalog is down. This is as long as queries wait
+/// for the catalog.
+const TIME_TO_CLAIM: Duration = Duration::from_secs(45);
+const TIME_BETWEEN_SWEEPS: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 pub struct Tenures(Mutex<HashMap<QueryId, (Tenure, Standing)>>);
@@ -49,8 +50,8 @@ impl Tenures {
         Ok(())
     }
 
-    /// `ended` if there is nothing to keep. The fence stays up for as long as an earlier owner may
-    /// wake.
+    /// `ended` if there is nothing to keep. The fence stays up a while longer. An owner that wakes
+    /// after that can only make outputs that nobody reads.
     pub fn leave(&self, tenure: Tenure, ended: bool) {
         let mut all = self.0.lock();
         let Some((_, standing)) = all.get_mut(&tenure.query).filter(|it| it.0 == tenure) else {

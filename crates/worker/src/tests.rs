@@ -46,7 +46,7 @@ impl Coordinator {
         };
         let (sender, mut links) = mpsc::unbounded_channel();
         tokio::spawn(
-            control::accept(listener, Default::default())
+            control::accept(listener, control::Host { name: "old".into(), cluster: "test".into() })
                 .map(move |link| sender.send(link).is_ok())
                 .count(),
         );
@@ -57,17 +57,17 @@ impl Coordinator {
     }
 
     fn open(&self) {
+        self.open_as(Tenure::first(QUERY), false);
+    }
+
+    fn open_as(&self, tenure: Tenure, lasting: bool) {
         let mut program = Program::default();
         program.add_table(Table::Series { start: 0, step: 1 }).unwrap();
         program.add_column(DataType::Int64).unwrap();
         program.add_column(DataType::Int64).unwrap();
         let expr = (lit(1i64) / program::column(PROBE)).eq(lit(1i64));
         program.add_expr(&expr, &pivotwell_dialect::session_state().task_ctx()).unwrap();
-        self.order(Order::Open {
-            tenure: Tenure::first(QUERY),
-            program: program.encode(),
-            lasting: false,
-        });
+        self.order(Order::Open { tenure, program: program.encode(), lasting });
     }
 
     fn order(&self, order: Order) {
@@ -89,6 +89,16 @@ impl Coordinator {
     async fn report(&mut self) -> Report {
         let next = tokio::time::timeout(Duration::from_secs(60), self.link.reports.next());
         next.await.unwrap().unwrap()
+    }
+
+    /// The next report that is no heartbeat.
+    async fn news(&mut self) -> Report {
+        loop {
+            match self.report().await {
+                Report::Heartbeat(_) => {}
+                news => return news,
+            }
+        }
     }
 
     async fn ended(&mut self) -> (u32, Result<Finished, Failure>) {
@@ -251,4 +261,34 @@ async fn after_a_broken_stream_the_worker_returns_holding_nothing() {
     coordinator.seal_build_side();
     coordinator.run(2, broadcast_join(Bytes(80)), 100);
     assert!(matches!(coordinator.ended().await, (2, Err(Failure::Unreadable { .. }))));
+}
+
+#[tokio::test]
+async fn a_later_owner_finds_the_outputs_and_an_earlier_one_cannot_touch_them() {
+    let mut old = Coordinator::start().await;
+    let [first, second, third] = [0, 1, 2].map(|epoch| Tenure { query: QUERY, epoch });
+    old.open_as(first, true);
+    old.write_build_side().await;
+    old.run(1, series(PROBE, Vec::new(), Layout::Hashed(vec![PROBE])), FOR_EVER);
+
+    let listener = socket::listen("127.0.0.1:0").await.unwrap();
+    let listed = [("new".to_owned(), listener.local_addr().unwrap().to_string())];
+    let (sender, mut links) = mpsc::unbounded_channel();
+    let host = control::Host { name: "new".into(), cluster: "test".into() };
+    tokio::spawn(control::accept(listener, host).map(move |it| sender.send(it).is_ok()).count());
+    old.order(Order::Coordinators(listed.into()));
+    let mut new =
+        Coordinator { link: links.recv().await.unwrap(), links, _dir: TempDir::new().unwrap() };
+    let holding = |tenure| Report::Holding { tenure, attempts: vec![AttemptId(0)] };
+    new.open_as(second, true);
+    assert_eq!(new.news().await, holding(second));
+    assert_eq!(old.news().await, Report::Taken(second));
+    assert_eq!(old.ended().await, (1, Err(Failure::Cancelled)));
+
+    old.order(Order::Cancel { query: QUERY, attempt: AttemptId(0) });
+    old.order(Order::Close { query: QUERY });
+    old.open_as(first, true);
+    assert_eq!(old.news().await, Report::Taken(second));
+    new.open_as(third, true);
+    assert_eq!(new.news().await, holding(third));
 }
