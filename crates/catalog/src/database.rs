@@ -190,7 +190,8 @@ impl Database {
         change: impl FnOnce(&Transaction) -> Result<T>,
     ) -> Result<T> {
         let value = if access == Access::Serial || self.0.backend.has_one_writer() {
-            let _turn = self.0.turn.try_lock_for(2 * PATIENCE).ok_or_else(|| self.crowded())?;
+            let turn = patiently(2 * PATIENCE, |time| self.0.turn.try_lock_for(time));
+            let _turn = turn.ok_or_else(|| self.crowded())?;
             self.transact(access, change)?
         } else {
             self.transact(access, change)?
@@ -208,7 +209,8 @@ impl Database {
         access: Access,
         body: impl FnOnce(&Transaction) -> Result<T>,
     ) -> Result<T> {
-        let mut loan = self.0.pool.lend(access, PATIENCE).ok_or_else(|| self.crowded())?;
+        let loan = patiently(PATIENCE, |time| self.0.pool.lend(access, time));
+        let mut loan = loan.ok_or_else(|| self.crowded())?;
         let connection = RefCell::new(self.0.backend.begin(loan.connection.take(), access)?);
         let transaction = Transaction { connection, advanced: RefCell::default() };
         let value = body(&transaction)?;
@@ -292,6 +294,13 @@ impl Transaction {
     pub(crate) fn script(&self, sql: &str) -> Result<()> {
         self.connection.borrow_mut().script(sql)
     }
+}
+
+/// Lets `wait` wait for `total` in short turns. A turn counts as no longer than it was meant to be,
+/// so the database is not blamed for a time in which this process stood still.
+pub fn patiently<T>(total: Duration, mut wait: impl FnMut(Duration) -> Option<T>) -> Option<T> {
+    const TURN: Duration = Duration::from_millis(250);
+    (0..total.as_millis().div_ceil(TURN.as_millis())).find_map(|_| wait(TURN))
 }
 
 pub(crate) fn unavailable(place: &str, cause: &str) -> Error {

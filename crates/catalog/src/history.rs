@@ -15,7 +15,7 @@ use pivotwell_protocol::{
     Adaptation, Error, JoinId, PlanVersion, QueryId, Result, Rows, Size, Tenure, Totals,
 };
 
-use crate::{Catalog, Database, Durability, QueryChange, Row, Transaction, values};
+use crate::{Catalog, Database, Durability, QueryChange, Row, Transaction, patiently, values};
 pub use recent::Shown;
 pub use retention::{Retention, SavedPicture};
 
@@ -114,8 +114,8 @@ impl Catalog {
 
     fn next_query_id(&self) -> Result<QueryId> {
         loop {
-            let mut ids =
-                self.0.query_ids.try_lock_for(TIME_TO_RECORD).ok_or_else(|| self.away())?;
+            let ids = patiently(TIME_TO_RECORD, |time| self.0.query_ids.try_lock_for(time));
+            let mut ids = ids.ok_or_else(|| self.away())?;
             match ids.take(self.database()) {
                 Some(id) => return Ok(id),
                 None => *ids = QueryIds::reserve(self.database())?,
@@ -138,7 +138,8 @@ impl Catalog {
     pub fn record_now(&self, tenure: Tenure, change: QueryChange) -> Result<()> {
         let (done, outcome) = std::sync::mpsc::channel();
         self.record(tenure, change, move |outcome| drop(done.send(outcome)));
-        outcome.recv_timeout(TIME_TO_RECORD).unwrap_or_else(|_| Err(self.away()))
+        patiently(TIME_TO_RECORD, |time| outcome.recv_timeout(time).ok())
+            .ok_or_else(|| self.away())?
     }
 
     /// The error for one who has waited too long for a change to be recorded.

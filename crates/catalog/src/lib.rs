@@ -32,7 +32,7 @@ pub use backup::{back_up, restore};
 pub use cached::Cached;
 pub use counts::{Count, Health};
 pub use database::{
-    Database, Durability, FromValue, Row, SCRIBE_COMMAND, ToValue, Transaction, Value,
+    Database, Durability, FromValue, Row, SCRIBE_COMMAND, ToValue, Transaction, Value, patiently,
     serve_as_scribe,
 };
 pub use history::{

@@ -23,7 +23,7 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::stream::BoxStream;
 use parking_lot::Mutex;
-use pivotwell_catalog::{Catalog, QueryChange};
+use pivotwell_catalog::{Catalog, QueryChange, patiently};
 use pivotwell_planner::query::Query;
 use pivotwell_planner::{Capacity, Planner};
 use pivotwell_protocol::{
@@ -126,7 +126,8 @@ impl Driver {
         let event = Event::Submitted { query, user, planner: Box::new(planner), program, lasting };
         self.post(Message::Submit { owned, event, deliveries });
         if lasting {
-            saving.recv_timeout(TIME_TO_RECORD).unwrap_or_else(|_| Err(self.catalog.away()))?;
+            let saved = patiently(TIME_TO_RECORD, |time| saving.recv_timeout(time).ok());
+            saved.ok_or_else(|| self.catalog.away())??;
         }
         Ok(running)
     }

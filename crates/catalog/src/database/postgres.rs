@@ -17,7 +17,9 @@ use tokio_postgres::types::{IsNull, ToSql, Type, to_sql_checked};
 use tokio_postgres::{Client, Config, Statement};
 use tokio_postgres_rustls::MakeRustlsConnect;
 
-use super::{Access, Backend, Connection, Durability, PATIENCE, Row, Value, tls, unavailable};
+use super::{
+    Access, Backend, Connection, Durability, PATIENCE, Row, Value, patiently, tls, unavailable,
+};
 
 const TIME_BETWEEN_TRIES: Duration = Duration::from_millis(100);
 const TIME_TO_ANSWER: Duration = Duration::from_secs(10);
@@ -70,14 +72,14 @@ impl Server {
         Ok(Self { config, tls, place })
     }
 
-    fn connect(&self, deadline: Instant) -> Result<Session> {
+    fn connect(&self) -> Result<Session> {
         let (config, tls) = (self.config.clone(), self.tls.clone());
         let connecting = SOCKETS.as_ref().map_err(Error::internal)?.spawn(async move {
             let (client, socket) = config.connect(tls).await?;
             Ok((client, tokio::spawn(socket).abort_handle()))
         });
         let task = connecting.abort_handle();
-        let connected = wait(&self.place, deadline, async {
+        let connected = wait(&self.place, PATIENCE, async {
             connecting.await.map_or(Ok(None), |connected| connected.map(Some))
         });
         task.abort();
@@ -105,7 +107,7 @@ impl Backend for Server {
     ) -> Result<Box<dyn Connection>> {
         let deadline = Instant::now() + PATIENCE;
         loop {
-            let connect = || Ok(Box::new(self.connect(deadline)?) as _);
+            let connect = || Ok(Box::new(self.connect()?) as _);
             let begun = (idle.take().map_or_else(connect, Ok))
                 .and_then(|mut connection| connection.begin(access).map(|()| connection));
             match begun {
@@ -136,7 +138,7 @@ impl Backend for Server {
 
 impl Session {
     fn wait<T>(&self, answer: impl Future<Output = Result<T, tokio_postgres::Error>>) -> Result<T> {
-        wait(&self.place, Instant::now() + self.time_to_answer, answer)
+        wait(&self.place, self.time_to_answer, answer)
     }
 
     /// Sends a statement that fails only if all after it do, and saves its round trip.
@@ -162,7 +164,11 @@ impl Connection for Session {
     fn begin(&mut self, access: Access) -> Result<()> {
         (self.access, self.time_to_answer) = (access, TIME_TO_ANSWER);
         let sql = match access {
-            Access::Read => "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY",
+            // It holds up nobody, so it may outlast a stall.
+            Access::Read => {
+                "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY;
+                 SET LOCAL idle_in_transaction_session_timeout = '10min'"
+            }
             Access::Rows => "BEGIN ISOLATION LEVEL READ COMMITTED",
             Access::Serial => {
                 "BEGIN ISOLATION LEVEL READ COMMITTED;
@@ -266,7 +272,7 @@ fn read(row: &tokio_postgres::Row) -> Result<Row, tokio_postgres::Error> {
 /// Blocks this thread for an answer, without a runtime or an executor that it may already be in.
 fn wait<T>(
     place: &str,
-    deadline: Instant,
+    patience: Duration,
     answer: impl Future<Output = Result<T, tokio_postgres::Error>>,
 ) -> Result<T> {
     struct Unpark(std::thread::Thread);
@@ -277,15 +283,17 @@ fn wait<T>(
     }
     let waker = Waker::from(Arc::new(Unpark(std::thread::current())));
     let mut answer = pin!(tokio::task::unconstrained(answer));
-    loop {
-        if let Poll::Ready(answer) = answer.as_mut().poll(&mut Context::from_waker(&waker)) {
-            return answer.map_err(|error| failed(place, &error));
+    let answered = patiently(patience, |time| {
+        let deadline = Instant::now() + time;
+        loop {
+            if let Poll::Ready(answer) = answer.as_mut().poll(&mut Context::from_waker(&waker)) {
+                return Some(answer);
+            }
+            std::thread::park_timeout(deadline.checked_duration_since(Instant::now())?);
         }
-        match deadline.checked_duration_since(Instant::now()) {
-            Some(left) => std::thread::park_timeout(left),
-            None => return Err(unavailable(place, "it does not answer")),
-        }
-    }
+    });
+    let answer = answered.ok_or_else(|| unavailable(place, "it does not answer"))?;
+    answer.map_err(|error| failed(place, &error))
 }
 
 fn explained(error: &tokio_postgres::Error) -> String {

@@ -1,6 +1,6 @@
 //! The one thread that steps the scheduler and carries out its actions, in order.
 
-use std::collections::{BTreeMap, HashMap, VecDeque};
+use std::collections::{BTreeMap, HashMap};
 use std::sync::{Arc, mpsc};
 use std::time::Instant;
 
@@ -14,7 +14,7 @@ use pivotwell_scheduler::{Action, Event};
 use tokio::sync::mpsc::UnboundedSender;
 
 use super::running::Delivery;
-use super::{Driver, Owned, TIME_TO_RECORD};
+use super::{Driver, Owned, TICK, TIME_TO_RECORD};
 use crate::spool::{Collected, Spool};
 
 /// The slots that these set free stand idle until the last of them has been taken up.
@@ -64,8 +64,8 @@ struct Client {
     /// Slices that have been fetched, and not yet released.
     collected: HashMap<AttemptId, Collected>,
     queued: bool,
-    /// When each of the saves that are not durable yet was asked for.
-    saving: VecDeque<Instant>,
+    /// How many of its saves are not durable yet, and for how many ticks none has become so.
+    saving: (usize, u32),
 }
 
 impl Actor {
@@ -99,7 +99,7 @@ impl Actor {
                 Message::For { tenure, event } => {
                     let Some(client) = self.client(tenure) else { continue };
                     if matches!(event, Event::Saved { .. }) {
-                        client.saving.pop_front();
+                        client.saving = (client.saving.0 - 1, 0);
                     }
                     self.step(event);
                 }
@@ -140,10 +140,12 @@ impl Actor {
     }
 
     fn tick(&mut self) {
-        let is_stuck =
-            |it: &Client| it.saving.front().is_some_and(|at| at.elapsed() > TIME_TO_RECORD);
-        let stuck = self.clients.iter().filter(|(_, client)| is_stuck(client));
-        for query in stuck.map(|(&query, _)| query).collect::<Vec<_>>() {
+        let saving = self.clients.iter_mut().filter(|(_, client)| client.saving.0 > 0);
+        let stuck = saving.filter_map(|(&query, client)| {
+            client.saving.1 += 1;
+            (TICK * client.saving.1 > TIME_TO_RECORD).then_some(query)
+        });
+        for query in stuck.collect::<Vec<_>>() {
             self.step(Event::Stopped { query, error: self.driver.catalog.away() });
         }
         self.step(Event::Tick);
@@ -234,7 +236,7 @@ impl Actor {
             tracing::info!(%query, %version, %kind, reason, "pivot");
             self.driver.pivots.get_or_create(&[("kind", kind.to_string())]).inc();
         }
-        client.saving.push_back(Instant::now());
+        client.saving.0 += 1;
         let (driver, tenure) = (self.driver.clone(), client.owned.tenure);
         self.driver.catalog.record(tenure, QueryChange::Save(save), move |outcome| {
             let stopped = |error| Event::Stopped { query, error };
