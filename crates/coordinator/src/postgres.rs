@@ -25,7 +25,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use pgwire::messages::PgWireFrontendMessage;
-use pivotwell_protocol::{Error, SqlState};
+use pivotwell_protocol::Error;
 use tokio::net::TcpListener;
 use tokio::sync::mpsc;
 use tokio_util::sync::CancellationToken;
@@ -94,9 +94,7 @@ async fn serve_client(
     let (messages, received) = mpsc::channel(MESSAGES_AHEAD);
     let watch = async {
         let read = shutdown.run_until_cancelled(read_messages(client.inbox, messages)).await;
-        interrupt.close(read.unwrap_or_else(|| {
-            Error::new(SqlState::ADMIN_SHUTDOWN, "the coordinator is shutting down")
-        }));
+        interrupt.close(read.unwrap_or_else(Error::shutting_down));
         std::future::pending().await
     };
     tokio::select! {

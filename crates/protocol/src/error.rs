@@ -27,6 +27,10 @@ impl Error {
             .with_hint("This is a bug in Pivotwell. Please report it with the query.")
     }
 
+    pub fn shutting_down() -> Self {
+        Self::new(SqlState::ADMIN_SHUTDOWN, "the coordinator is shutting down")
+    }
+
     /// Whether the catalog's database could not be reached, so that trying again may help.
     pub fn is_catalog_away(&self) -> bool {
         [SqlState::CANNOT_CONNECT_NOW, SqlState::TRANSACTION_RESOLUTION_UNKNOWN]

@@ -100,12 +100,17 @@ impl Guest {
         *self.latest.lock() = (interrupt.clone(), query);
         let (unwanted, work) = (self.shutdown.child_token(), work(session));
         let _wanted = unwanted.clone().drop_guard();
+        let shutdown = self.shutdown.clone();
         let running = tokio::spawn(async move {
             let mut work = std::pin::pin!(work);
             if let Some(outcome) = unwanted.run_until_cancelled(&mut work).await {
                 return outcome.map(|outcome| (outcome, interrupt));
             }
-            interrupt.cancel();
+            // A client may try again elsewhere after a shutdown, and never after a cancellation.
+            match shutdown.is_cancelled() {
+                true => interrupt.close(Error::shutting_down()),
+                false => interrupt.cancel(),
+            }
             work.await.map(|outcome| (outcome, interrupt))
         });
         let outcome = running.await.map_err(Error::internal)?;

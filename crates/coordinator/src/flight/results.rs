@@ -179,8 +179,7 @@ impl Delivery {
             };
             let stopping = async {
                 shutdown.cancelled().await;
-                let message = "the coordinator is shutting down";
-                interrupt.close(Error::new(SqlState::ADMIN_SHUTDOWN, message));
+                interrupt.close(Error::shutting_down());
                 std::future::pending().await
             };
             let ending: Result<()> = tokio::select! {
