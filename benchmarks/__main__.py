@@ -1,12 +1,10 @@
 """The benchmark's command line. It exits with 1 if any answer was wrong or missing."""
 
 import argparse
-import contextlib
 import itertools
 import os
 import subprocess
 import sys
-from functools import partial
 from pathlib import Path
 
 import benchmarks
@@ -57,15 +55,16 @@ def run(options: argparse.Namespace) -> Results:
     needed = variants.needed(options.parts, options.lies)
     sparks = [variant for variant in needed if variant.engine == variants.SPARK.engine]
     if ours := [variant for variant in needed if variant not in sparks]:
-        programs = {variants.ADAPTIVE.engine: paths.PROGRAM}
-        if variants.BASELINE in ours:
-            programs[variants.BASELINE.engine] = options.baseline
-        load = partial(local.database, options.suite, options.scale, options)
-        with contextlib.ExitStack() as stack:
-            engines = {name: stack.enter_context(load(program=p)) for name, p in programs.items()}
-            measure.time_queries(engines, queries, ours, results)
-            expect = engines[variants.ADAPTIVE.engine].expect
-            answers = {name: (sql, expect(sql)) for name, sql in queries.items()}
+        programs = {
+            variants.ADAPTIVE.engine: paths.PROGRAM,
+            variants.BASELINE.engine: options.baseline,
+        }
+
+        def start(engine: str):
+            return local.database(options.suite, options.scale, options, program=programs[engine])
+
+        expected = measure.time_queries(start, queries, ours, results)
+        answers = {name: (sql, expected[name]) for name, sql in queries.items()}
     if sparks:
         # Imported here because only these parts need its packages.
         from benchmarks import spark

@@ -31,16 +31,22 @@ PROMISED = 1.5
 @contextlib.contextmanager
 def freight(options: argparse.Namespace) -> Iterator[tuple[FolderStore, Database]]:
     data = datasets.dataset("freight", options.scale)
+    with FolderStore(data.folder) as store, on_store(store, options) as database:
+        yield store, database
+
+
+@contextlib.contextmanager
+def on_store(store: FolderStore, options: argparse.Namespace) -> Iterator[Database]:
+    data = datasets.dataset("freight", options.scale)
     size = (options.workers, options.slots, options.memory)
     with (
-        FolderStore(data.folder) as store,
         tempfile.TemporaryDirectory(prefix="pivotwell-bench-") as scratch,
         Cluster(
             Path(scratch), [store.location], *size, environment=s3.environment(store.url)
         ) as it,
         Database(it, data, options.workers * options.slots, store.location) as database,
     ):
-        yield store, database
+        yield database
 
 
 def time_delay(store: FolderStore, database: Database, queries: dict, options, cold=False) -> str:
@@ -72,8 +78,8 @@ def time_regret(store: FolderStore, database: Database, queries: dict, options) 
     store.delay_seconds.value = options.delay_ms / 1000
     json = str(paths.TARGET / "benchmarks" / f"bucket-{options.scale:g}.json")
     results = Results(vars(options) | {"json": json, "patience": 20})
-    engines = {variants.ADAPTIVE.engine: database}
-    measure.time_queries(engines, queries, variants.needed(["regret"], options.lies), results)
+    needed = variants.needed(["regret"], options.lies)
+    measure.time_queries(lambda _: on_store(store, options), queries, needed, results)
     regrets = {name: max(results.regrets(name, "on")).value for name in queries}
     return (
         f"regret with the delay, under {' or '.join(options.lies)}, with file statistics or "

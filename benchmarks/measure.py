@@ -1,12 +1,13 @@
-"""Runs the queries, in passes over all of them under one state of the catalog.
-
-Undoing a lie takes an `ANALYZE`, so the passes of a lie are consecutive. Those with true statistics
-are spread between the lies, so that a machine that drifts hurts both alike.
+"""Runs the queries. All variants of a query run one after another, in a random order, so that a
+machine that drifts hurts them alike. Undoing a lie would take an `ANALYZE` each time, so every
+state of the catalog has a cluster of its own, and all but one are idle.
 """
 
 import argparse
+import contextlib
 import sys
 import tempfile
+from collections.abc import Callable
 from pathlib import Path
 from random import Random
 
@@ -16,7 +17,7 @@ import psycopg
 from benchmarks import faults, local
 from benchmarks.results import Results, Run
 from benchmarks.variants import ADAPTIVE, TRUE, Variant
-from harness.answers import WrongAnswer
+from harness.answers import Expected, WrongAnswer
 from harness.database import Database
 from harness.datasets import DataSet
 from harness.statistics import LIES
@@ -26,29 +27,37 @@ _LEAST_LIMIT_SECONDS = 5
 _TINY_JOIN = "SELECT count(*), sum(a.v + b.v) FROM tiny_a a JOIN tiny_b b ON a.k = b.k"
 
 
+#: A cluster for each engine and state of the catalog.
+_Databases = dict[tuple[str, str], Database]
+
+
 def time_queries(
-    engines: dict[str, Database], queries: dict[str, str], variants: list[Variant], results: Results
-) -> None:
-    """`engines` has a cluster for each engine among the variants."""
-    setup, rng, database = results.setup, Random(0), engines[ADAPTIVE.engine]
-    limits = _warm_up(engines, queries, setup["patience"])
-    lies = _shuffled(rng, {variant.statistics for variant in variants} - {TRUE})
-    for statistics in passes(lies, setup["repeats"]):
-        print(f"a pass with {statistics} statistics", file=sys.stderr)
-        database.set_statistics(LIES.get(statistics))
-        for name, sql in queries.items():
-            for variant in _shuffled(rng, {v for v in variants if v.statistics == statistics}):
-                if not _known(results.runs_of(name, variant), variant):
-                    results.add(_run(engines, name, sql, variant, limits[name]))
-            if statistics == TRUE and "speed" in setup["parts"]:
-                results.duckdb_seconds.setdefault(name, []).append(database.oracle.seconds(sql))
+    start: Callable[[str], contextlib.AbstractContextManager[Database]],
+    queries: dict[str, str],
+    variants: list[Variant],
+    results: Results,
+) -> dict[str, Expected]:
+    """`start` makes a cluster of the engine that it is given. Returns the right answers."""
+    setup, rng = results.setup, Random(0)
+    with contextlib.ExitStack() as stack:
+        databases: _Databases = {}
+        for engine, statistics in dict.fromkeys((v.engine, v.statistics) for v in variants):
+            databases[engine, statistics] = stack.enter_context(start(engine))
+            databases[engine, statistics].set_statistics(LIES.get(statistics))
+        judge, limits = _judge(databases), _warm_up(databases, queries, setup["patience"])
+        for repeat in range(setup["repeats"]):
+            print(f"repeat {repeat + 1}", file=sys.stderr)
+            for name, sql in queries.items():
+                for variant in rng.sample(variants, len(variants)):
+                    if not _known(results.runs_of(name, variant), variant):
+                        results.add(_run(databases, name, sql, variant, limits[name]))
+                if "speed" in setup["parts"]:
+                    results.duckdb_seconds.setdefault(name, []).append(judge.oracle.seconds(sql))
+        return {name: judge.expect(sql) for name, sql in queries.items()}
 
 
-def passes(lies: list[str], repeats: int) -> list[str]:
-    """The statistics of each pass."""
-    true = [(repeat * len(lies) / repeats, TRUE) for repeat in range(repeats)]
-    false = [(place + 0.5, lie) for place, lie in enumerate(lies)] * repeats
-    return [statistics for _, statistics in sorted(true + false)]
+def _judge(databases: _Databases) -> Database:
+    return databases[ADAPTIVE.engine, TRUE]
 
 
 def time_tiny_join(size: argparse.Namespace, repeats: int = 200) -> list[float]:
@@ -63,16 +72,13 @@ def time_tiny_join(size: argparse.Namespace, repeats: int = 200) -> list[float]:
             return [database.check(_TINY_JOIN).seconds for _ in range(repeats)]
 
 
-def _warm_up(
-    engines: dict[str, Database], queries: dict[str, str], patience: float
-) -> dict[str, float]:
+def _warm_up(databases: _Databases, queries: dict[str, str], patience: float) -> dict[str, float]:
     """Fills the caches of the engines and of DuckDB, and returns the time limit of each query."""
     print("warming up", file=sys.stderr)
+    usual = [Variant(engine=engine) for engine, statistics in databases if statistics == TRUE]
     limits = {}
     for name, sql in queries.items():
-        runs = [
-            _run(engines, name, sql, Variant(engine=e), _WARM_UP_LIMIT_SECONDS) for e in engines
-        ]
+        runs = [_run(databases, name, sql, variant, _WARM_UP_LIMIT_SECONDS) for variant in usual]
         usual_seconds = max(run.seconds if run.outcome == "right" else 0 for run in runs)
         limits[name] = max(_LEAST_LIMIT_SECONDS, patience * usual_seconds)
     return limits
@@ -85,8 +91,9 @@ def _known(earlier: list[Run], variant: Variant) -> bool:
     )
 
 
-def _run(engines: dict[str, Database], name: str, sql: str, variant: Variant, limit: float) -> Run:
-    database, expected = engines[variant.engine], engines[ADAPTIVE.engine].expect(sql)
+def _run(databases: _Databases, name: str, sql: str, variant: Variant, limit: float) -> Run:
+    database = databases[variant.engine, variant.statistics]
+    expected = _judge(databases).expect(sql)
     try:
         result = database.client.run(sql, timeout_seconds=limit, **variant.settings)
     except psycopg.Error as error:
@@ -102,7 +109,3 @@ def _run(engines: dict[str, Database], name: str, sql: str, variant: Variant, li
     except WrongAnswer as wrong:
         run.outcome, run.error = "wrong", str(wrong)
     return run
-
-
-def _shuffled(rng: Random, items: set) -> list:
-    return rng.sample(sorted(items), len(items))

@@ -12,7 +12,6 @@ import pytest
 from benchmarks import medians
 from benchmarks.load.mix import zipf
 from benchmarks.load.summary import percentile
-from benchmarks.measure import passes
 from benchmarks.results import Results, Run
 from benchmarks.variants import ADAPTIVE, PARTS, STATIC, Variant
 from harness import paths
@@ -81,8 +80,3 @@ def test_the_peak_hour_plays_every_scenario():
     played = re.findall(r"^(\w+): \d+ queries", printed, re.MULTILINE)
     assert played == ["capacity", "steady", "kill", "pause", "overload"]
     assert "ERRORS" not in printed
-
-
-def test_true_statistics_are_timed_between_the_lies():
-    assert passes([], 2) == ["true", "true"]
-    assert passes(["a", "b"], 2) == ["true", "a", "a", "true", "b", "b"]
