@@ -59,7 +59,7 @@ class Scenario:
             if option.name != "kinds":
                 flag = "--" + option.name.replace("_", "-")
                 add(flag, type=option.type, default=option.default, help="%(default)s")
-        add("--kinds", nargs="+", choices=self.kinds, default=list(self.kinds), help="all")
+        add("--kinds", nargs="+", choices=self.kinds, default=argparse.SUPPRESS)
         add("--keep", action="store_true", help="keeps the logs of a run that passed")
         return parser
 

@@ -7,11 +7,14 @@ import time
 from concurrent.futures import ThreadPoolExecutor, as_completed
 
 from harness import paths
+from tests.checker.writes.faults import DATABASE_KINDS
 
+_OF_CATALOG = [*DATABASE_KINDS, "kill_and_empty"]
 RUNS = [
     ["tests.checker"],
     ["tests.checker.writes"],
     ["tests.checker.writes", "--coordinators", "1", "--catalog", "postgres"],
+    ["tests.checker.writes", "--catalog", "postgres", "--faults", "50", "--kinds", *_OF_CATALOG],
     ["tests.checker.takeover"],
     ["tests.checker.takeover", "--catalog", "postgres"],
 ]

@@ -45,6 +45,8 @@ class Kind:
     least: float = 0
     #: Whether it takes copies of stored files for good.
     destroys: bool = False
+    #: Whether it takes the catalog's server, and no node.
+    database: bool = False
 
 
 def _crash(blow: Blow) -> None:

@@ -30,6 +30,12 @@ _CUT_THAT_FENCES_SECONDS = 4
 _SETTLING_SECONDS = 60
 
 
+class _Database:
+    """Stands among a fault's nodes."""
+
+    name, role, alive = DATABASE, DATABASE, True
+
+
 class Doors:
     """The coordinators' PostgreSQL ports, by name. As a cluster, it is any that is well."""
 
@@ -67,6 +73,8 @@ class NemesisOfSeveral(Nemesis):
         self._struck = self._doors.struck
 
     def _victims(self, kind: Kind, free: list[Node]) -> list[Node]:
+        if kind.database:
+            return [] if DATABASE in self._struck else [_Database()]
         if kind.workers:
             return super()._victims(kind, free)
         well = super()._victims(kind, free)

@@ -37,7 +37,7 @@ def test_the_promises_hold_while_nodes_are_cut_off(tmp_path, may_partition):
 
 
 def test_writes_are_whole_and_kept_while_nodes_and_disks_fail(tmp_path):
-    plan = writes.Plan(200, len(writes.KINDS), longest_fault_seconds=6)
+    plan = writes.Plan(200, len(writes.USUAL_KINDS), longest_fault_seconds=6)
     held, text = writes.SCENARIO.check(plan, tmp_path)
     assert held, f"{text}\nin {tmp_path}"
 

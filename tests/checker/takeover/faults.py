@@ -4,10 +4,9 @@ import time
 import urllib.parse
 from dataclasses import replace
 
-from harness.cluster import Node
 from tests.checker import faults, network
 from tests.checker.faults import Blow, Kind
-from tests.checker.several import DATABASE, NemesisOfSeveral
+from tests.checker.several import NemesisOfSeveral
 
 
 def _isolate(blow: Blow) -> None:
@@ -38,7 +37,7 @@ KINDS = {
     "cut_coordinator_from_all": Kind(_isolate, 2, workers=0, length=0.7, partition=True),
     "cut_coordinator_from_workers": _CUT_FROM_WORKERS,
     "cut_coordinator_from_database": Kind(_cut_from_database, 2, 0, length=0.7, partition=True),
-    "restart_database": Kind(_restart_database, 2, workers=0, length=0.5),
+    "restart_database": Kind(_restart_database, 2, workers=0, length=0.5, database=True),
     "kill": replace(_FIRST["kill"], weight=2),
     "pause": replace(_FIRST["pause"], weight=1, length=0.3),
 }
@@ -47,16 +46,5 @@ KINDS = {
 NEED_POSTGRES = {"cut_coordinator_from_database", "restart_database"}
 
 
-class _Database:
-    """Stands among a fault's nodes."""
-
-    name, role, alive = DATABASE, DATABASE, True
-
-
 class Nemesis(NemesisOfSeveral):
     KINDS = KINDS
-
-    def _victims(self, kind: Kind, free: list[Node]) -> list[Node]:
-        if kind is KINDS["restart_database"]:
-            return [] if DATABASE in self._struck else [_Database()]
-        return super()._victims(kind, free)

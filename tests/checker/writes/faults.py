@@ -77,6 +77,11 @@ KINDS = {name: faults.KINDS[name] for name in _UNCHANGED} | {
     "pause_coordinator": replace(faults.KINDS["pause_coordinator"], weight=2, length=1),
     "cut_coordinator_from_workers": of_coordinators.KINDS["cut_coordinator_from_workers"],
 }
+USUAL_KINDS = list(KINDS)
+
+#: These need `--catalog postgres`, and strike only if they are asked for.
+DATABASE_KINDS = ["restart_database", "cut_coordinator_from_database", "cut_coordinator_from_all"]
+KINDS |= {name: of_coordinators.KINDS[name] for name in DATABASE_KINDS}
 
 
 class Nemesis(NemesisOfSeveral):

@@ -15,7 +15,7 @@ from tests.checker.clients import ask
 from tests.checker.command import Scenario
 from tests.checker.several import Doors, await_every_end
 from tests.checker.writes.clients import LEDGERS, Clients, create_tables, make_read
-from tests.checker.writes.faults import KINDS, Nemesis, keep_old_disks
+from tests.checker.writes.faults import KINDS, USUAL_KINDS, Nemesis, keep_old_disks
 from tests.checker.writes.judge import CHECKS
 from tests.checker.writes.record import UNDEFINED_TABLE, Loss, Record
 
@@ -24,7 +24,7 @@ from tests.checker.writes.record import UNDEFINED_TABLE, Loss, Record
 class Plan(first.Plan):
     queries: int = 3000
     faults: int = 100
-    kinds: list[str] = field(default_factory=lambda: list(KINDS))
+    kinds: list[str] = field(default_factory=lambda: list(USUAL_KINDS))
     longest_fault_seconds: float = 25
     memory_mib: int = 256
     coordinators: int = 2
