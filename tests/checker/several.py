@@ -141,7 +141,10 @@ def lost_its_coordinator(query: Query, record: Record) -> bool:
 
 def met_no_database(query: Query, record: Record) -> bool:
     down = any(DATABASE in fault.nodes for fault in record.faults_during(query))
-    return down and query.error.sqlstate in _DATABASE_DOWN
+    # A refused login has its message, but libpq drops its SQLSTATE.
+    state, message = query.error
+    at_login = message.startswith("connection failed") and "FATAL: the catalog database" in message
+    return down and (state in _DATABASE_DOWN or at_login)
 
 
 def await_every_end(cluster: Cluster) -> None:
