@@ -48,6 +48,8 @@ WITH RECURSIVE t (n, id) AS (SELECT 1::bigint, 0::bigint UNION ALL SELECT n + 1,
 WITH RECURSIVE t (n, id) AS (SELECT 1::bigint, 0::bigint UNION ALL SELECT n + 1, id FROM (SELECT n, b.id, row_number() OVER (ORDER BY n) AS r FROM t, b WHERE n < 5) s WHERE r = 1 AND (SELECT count(*) FROM b u WHERE u.id >= s.id) > 0) SELECT n FROM t;
 -- error: 0A000
 WITH RECURSIVE t (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM (SELECT n, random() AS r FROM t WHERE n < 5) s WHERE (SELECT count(*) FROM b WHERE b.id > s.r) > 0) SELECT n FROM t;
+-- duckdb: VALUES (10)
+SELECT id FROM a WHERE 0 NOT IN (SELECT CASE WHEN random() < 0.5 THEN 0 END FROM b WHERE b.id = a.id);
 
 -- A sort key that several items are called after.
 -- duckdb: SELECT DISTINCT t::date, t FROM (SELECT TIMESTAMP '2024-01-01' + (id * 7 % 11) * INTERVAL '5 hours' AS t FROM a) s ORDER BY 1, 2 DESC

@@ -40,7 +40,8 @@ struct Unnester {
     names_given: usize,
     /// How many subqueries enclose the node at hand.
     depth: usize,
-    /// Outer rows that the node at hand reads twice, and that could come out differently.
+    /// Rows that the node at hand reads twice, and that could come out differently. None contains one
+    /// that follows it.
     repeated: Vec<LogicalPlan>,
 }
 
@@ -76,15 +77,21 @@ impl Unnester {
         Column::from_name(format!("__{kind}{}", self.names_given))
     }
 
-    /// Runs one step, and makes the copies of outer rows in its result agree.
+    fn read_twice(&mut self, rows: &LogicalPlan) {
+        if crate::with::can_vary(rows) && !self.repeated.contains(rows) {
+            self.repeated.push(rows.clone());
+        }
+    }
+
+    /// Runs one step, and makes the copies of rows in its result agree.
     fn reconciled(
         &mut self,
         step: impl FnOnce(&mut Self) -> Result<LogicalPlan>,
     ) -> Result<LogicalPlan> {
         let enclosing = mem::take(&mut self.repeated);
         let mut plan = step(self)?;
-        for original in mem::replace(&mut self.repeated, enclosing) {
-            plan = crate::with::reconcile(plan, &original, &self.name("outer").name)?;
+        for original in mem::replace(&mut self.repeated, enclosing).into_iter().rev() {
+            plan = crate::with::reconcile(plan, &original, &self.name("repeated").name)?;
         }
         Ok(plan)
     }

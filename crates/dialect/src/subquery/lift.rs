@@ -23,7 +23,7 @@ use crate::algebra::{
     aggregate, columns, contains, extend, filter, inline, join, map_exprs, map_inputs, mentions,
     named, number_rows, project, replace, take, union,
 };
-use crate::with::{can_vary, computed_once, repeatable};
+use crate::with::{computed_once, repeatable};
 
 /// For each outer row, the subquery's rows are those of `plan` that meet the `conditions`.
 #[derive(Clone)]
@@ -201,9 +201,7 @@ impl<'a> Lifter<'a> {
 
     /// The distinct values of the outer references.
     fn domain(&mut self) -> Result<(LogicalPlan, Vec<Expr>)> {
-        if can_vary(self.outer) && !self.unnester.repeated.contains(self.outer) {
-            self.unnester.repeated.push(self.outer.clone());
-        }
+        self.unnester.read_twice(self.outer);
         let used = self.references.iter().filter_map(|r| reference_to(r, self.outer.schema()));
         let groups = used.map(|column| named(column.clone().into(), &self.unnester.name("outer")));
         let plan = aggregate(self.outer.clone(), groups.collect(), vec![])?;

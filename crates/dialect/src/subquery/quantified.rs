@@ -165,6 +165,9 @@ impl Unnester {
                 left.nullable(outer.plan.schema())? || right.nullable(test.rows.plan.schema())?;
             if may_be_null { nullable.push(pair) } else { certain.push(pair) }
         }
+        if !nullable.is_empty() {
+            self.read_twice(&test.rows.plan);
+        }
         if nullable.len() > MOST_NULLABLE_COLUMNS {
             return Ok(vec![any_unknown(test, &nullable, &certain)]);
         }
