@@ -4,6 +4,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::{Buf, BytesMut};
 use pgwire::messages::startup::{
@@ -21,6 +22,7 @@ use crate::door::{Caller, Doors, Peer, Seat, Socket, Stranger, TLS_HANDSHAKE, fi
 use crate::flight;
 use crate::session::{Engine, Session};
 
+const LINGER: Duration = Duration::from_millis(200);
 const ALPN: &[u8] = b"postgresql";
 /// The first byte of an HTTP/2 connection, and of no startup packet.
 const HTTP2_PREFACE: u8 = b'P';
@@ -102,7 +104,10 @@ pub async fn greet(caller: Caller, engine: &Arc<Engine>, keys: &CancelKeys) -> O
         Err(error) => {
             tracing::debug!(peer = %ip, sqlstate = error.state.as_str(), "refused a client");
             outbox.push(error_response("FATAL", &error));
-            let _ = stranger.in_time(outbox.flush()).await;
+            let _ = stranger.in_time(outbox.close()).await;
+            // Closing with bytes unread would reset the connection, and the client lose the error.
+            let mut nowhere = tokio::io::sink();
+            let _ = tokio::time::timeout(LINGER, tokio::io::copy(&mut reader, &mut nowhere)).await;
             None
         }
     }

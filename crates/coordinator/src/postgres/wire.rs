@@ -107,6 +107,12 @@ impl Outbox {
         self.waiting = Vec::new();
         self.socket.flush().await.map_err(|_| client_gone())
     }
+
+    /// Sends what waits, and tells the client that nothing follows.
+    pub async fn close(&mut self) -> Result<()> {
+        self.flush().await?;
+        self.socket.shutdown().await.map_err(|_| client_gone())
+    }
 }
 
 pub fn client_gone() -> Error {
