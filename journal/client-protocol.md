@@ -26,6 +26,25 @@ crates at `opt-level = 1`, on a machine with twice as many busy threads as cores
 | `SELECT a.l_orderkey, b.l_comment FROM lineitem a JOIN lineitem b USING (l_partkey) WHERE a.l_linenumber = 1` | 4,653,122 | 1.6 to 2.0 |
 | `SELECT * FROM lineitem` (16 columns) | 600,572 | 1.2 to 1.4 |
 
+## Encoding on several threads
+
+Ten million rows of a join, to libpq in chunks, by `scripts/python -m benchmarks.delivery`. These are
+release builds on a machine with a load of 20 to 45 on 32 cores, the median (and slowest) of three.
+The builds are an hour of other work apart, so not all of the gain need be the encoding's.
+
+| Million rows a second | 4 columns, text | 16 columns, text | 16 columns, binary | Coordinator's peak |
+|---|---|---|---|---|
+| On the connection's task (`12644a5`) | 2.26 (2.19) | 0.59 (0.56) | 0.59 (0.50) | 444 MB |
+| **Four batches ahead, on other threads** (from `d571032`) | 6.73 (6.65) | 1.08 (0.85) | 1.02 (0.99) | 514 MB |
+
+Memory was the same in both halves of each run. A batch is encoded ahead only up to 2 MiB, and the rest
+as it is sent, because a batch of string views can stand for far more bytes than it holds.
+
+The guess was that encoding was the only limit. At a load of up to 90, the 16 columns took 14 s, and
+`EXPLAIN ANALYZE` of the same query, which encodes nothing, still took 6.9 s. The likely cause, not
+confirmed, is that a result's slices are larger than the release window, so that workers and client
+take turns.
+
 ## Parameters
 
 | Option | Why not, or why |

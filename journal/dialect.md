@@ -49,3 +49,28 @@ sums, took 337 ms against 468 ms. Both include the scan, and are noisy.
   and a NaN made the answer depend on the order of the rows.
 - That DataFusion's operators were a sound place to test plans. Of 2,398 random queries with nested
   subqueries, four failed there, and those four matched DuckDB on the cluster.
+
+## Statements that take for ever
+
+The limits on nesting were thought to bound planning. Nesting 24 kinds of expression 28 deep, and
+trying two dozen other shapes on a lightly optimized build, showed that they did not:
+
+| Statement | Was | Because |
+|---|---|---|
+| `CAST(` 40 times, and five like it | Never ended, even when cancelled | The parser tries a word as syntax and then as a name |
+| `coalesce(x + 1, k)` 28 deep | 6.7 GB after 8 s, and growing | Simplifying repeats each operand |
+| `NOT IN` 30 deep | Never ended | Its subquery is read twice |
+| `CUBE` of 40 keys, `int[][]…` | Killed the coordinator | |
+| A join of 400 tables | 7.4 s | |
+
+| Option | For | Against |
+|---|---|---|
+| Plan in a process of its own, and kill it | Catches everything | Plans and pinned tables would cross a process for each query. Not built |
+| A timeout for the client | One line | The thread goes on, with its memory |
+| **Ask a supervisor in every pass** | Needs no list of shapes, and also frees a cancelled statement's thread | Blind inside a library's call |
+| **Count before such a call** | Fails at once | One count for each shape |
+
+Both of the last two are in use. The supervisor reads the planning thread's own processor time and
+jemalloc's counters for that thread, so load does not fail a statement. A shape that doubles inside
+DataFusion and that nobody has counted would still get through. So does a chain of 200 `EXCEPT ALL`,
+which keeps the join planner busy for about 10 s.
