@@ -99,3 +99,10 @@ SELECT id, millis < '2024-01-01 00:00:00.0005', millis IN (timestamp '2024-01-01
 SELECT id FROM types WHERE moment::timestamp(9) < '9999-12-31';
 SELECT id, single::integer, single::numeric(6, 2) FROM types;
 SELECT id FROM types WHERE price::numeric(10, 1) = 20.0;
+
+-- Arguments at their edges.
+SELECT id, lpad('a', v, '-'), rpad('ab', -1, '-') FROM a;
+-- duckdb: SELECT NULL
+SELECT percentile_cont(0.5) WITHIN GROUP (ORDER BY NULL) FROM a;
+-- error: 42601
+SELECT (SELECT FROM b);

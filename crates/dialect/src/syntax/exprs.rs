@@ -56,6 +56,11 @@ pub fn respell(expr: &mut Expr) -> Result<()> {
         Expr::InList { expr: row, list, negated } if matches!(*row, Expr::Tuple(_)) => {
             row_in_list(&row, list, negated)?
         }
+        Expr::Subquery(subquery) | Expr::InSubquery { subquery, .. }
+            if subquery.body.as_select().is_some_and(|select| select.projection.is_empty()) =>
+        {
+            return Err(Error::new(SqlState::SYNTAX_ERROR, "subquery has too few columns"));
+        }
         Expr::InSubquery { expr: row, subquery, negated } => in_subquery(*row, subquery, negated)?,
         Expr::AnyOp { left, compare_op: BinaryOperator::Eq, right, .. }
             if is_written_out(&left, &right) =>

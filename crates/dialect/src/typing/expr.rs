@@ -7,7 +7,7 @@ use datafusion::logical_expr::binary::BinaryTypeCoercer;
 use datafusion::logical_expr::expr::{Between, Case, InList, ScalarFunction, WindowFunctionParams};
 use datafusion::logical_expr::{
     BinaryExpr, Expr, ExprSchemable, Operator, WindowFrameBound, WindowFrameUnits,
-    WindowFunctionDefinition, binary_expr, cast, lit,
+    WindowFunctionDefinition, binary_expr, cast, lit, when,
 };
 use datafusion::optimizer::analyzer::type_coercion::TypeCoercionRewriter;
 
@@ -65,6 +65,14 @@ pub fn typed(expr: Expr, schema: &DFSchema) -> Result<Expr> {
         Expr::AggregateFunction(call) => match call.func.name() {
             "count" if call.params.distinct => {
                 call.params.args.iter_mut().try_for_each(|arg| unsign_zero(arg, schema))?
+            }
+            "percentile_cont" | "median"
+                if matches!(
+                    call.params.args.first(),
+                    Some(Expr::Literal(ScalarValue::Null, _))
+                ) =>
+            {
+                call.params.args[0] = lit(ScalarValue::Float64(None));
             }
             "sum" | "avg" if !call.params.distinct => {
                 call.params.args.iter_mut().for_each(allow_any_nan)
@@ -302,6 +310,13 @@ fn function(mut call: ScalarFunction, schema: &DFSchema) -> Result<Expr> {
             DataType::Int8 => cast(arg, DataType::Int16),
             _ => arg,
         })?,
+        // DataFusion takes a negative length for a huge one.
+        "lpad" | "rpad"
+            if call.args.len() > 1 && call.args[1].get_type(schema)?.is_signed_integer() =>
+        {
+            let length = cast(std::mem::take(&mut call.args[1]), DataType::Int64);
+            call.args[1] = when(length.clone().lt(lit(0_i64)), lit(0_i64)).otherwise(length)?;
+        }
         "date_part" => return date_part(call, schema),
         _ => {}
     }
