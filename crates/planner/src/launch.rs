@@ -290,6 +290,7 @@ impl Planner {
             repeatable: pipeline.repeatable && !volatile_scan,
             relay: None,
         };
+        self.facts.exchange_mut(fragment.sink.exchange).repeatable &= stage.repeatable;
         self.relay_inputs(&mut stage, pipeline);
         self.commands.push(Command::Launch(stage));
         self.stages.push(Launched {

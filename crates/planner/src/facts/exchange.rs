@@ -27,6 +27,8 @@ pub struct Exchange {
     pub enough: Option<Rows>,
     /// Its plan still describes all of it, so what was committed could be thrown away.
     pub intact: bool,
+    /// An output that is lost before anyone has read it comes back with the same values.
+    pub repeatable: bool,
 }
 
 #[derive(Clone, Debug)]
@@ -49,6 +51,7 @@ impl Exchange {
             samples: Vec::new(),
             enough: None,
             intact: true,
+            repeatable: true,
         }
     }
 
@@ -73,9 +76,9 @@ impl Exchange {
         }
     }
 
-    /// Unlike the rest of a sketch this is relied on, so it must have seen every row.
+    /// Unlike the rest of a sketch this is relied on, so it must have seen every row for good.
     pub fn span(&self, column: ColumnId) -> Span {
-        let whole = self.sketched.get(&column) == Some(&self.size.rows);
+        let whole = self.repeatable && self.sketched.get(&column) == Some(&self.size.rows);
         let sketch = self.sketches.iter().find(|sketch| sketch.column == column && whole);
         sketch.map_or(Span::ALL, |sketch| sketch.span)
     }
