@@ -219,6 +219,10 @@ impl Run {
         let lost: Vec<_> = exchanges
             .flat_map(|entry| entry.lost.iter().map(|&position| entry.outputs[position].clone()))
             .collect();
+        // Only a real reader needs an output back. The query may be done with it.
+        if self.ledger.stages[&stage].copying.is_some() && !lost.is_empty() {
+            return false;
+        }
         let starts = self.starts;
         for output in &lost {
             if self.starts == starts
@@ -269,9 +273,9 @@ impl Run {
                     .values()
                     .filter(|reader| reader.copying.is_none() && reads_it(&reader.reads))
             };
-            let relied_on = readers()
-                .flat_map(|reader| &reader.slices)
-                .any(|slice| matches!(slice.state, Slice::Committed { .. }));
+            // A slice whose own output is lost too still counts: what was made from that may stand.
+            let relied_on =
+                readers().flat_map(|reader| &reader.slices).any(|slice| slice.places.is_some());
             if relied_on || entry.is_result() {
                 // Rows that the client has can be continued only from the very same output. While its
                 // holder may yet answer, it is waited for.
