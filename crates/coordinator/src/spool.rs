@@ -6,6 +6,7 @@
 
 use std::collections::VecDeque;
 use std::fmt::Display;
+use std::io::{Read, Seek, SeekFrom};
 use std::path::{Path, PathBuf};
 use std::pin::Pin;
 use std::sync::Arc;
@@ -21,8 +22,11 @@ use pivotwell_protocol::{
 use pivotwell_transport::flight;
 use tempfile::{NamedTempFile, TempPath};
 use tokio::fs::File;
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::io::AsyncWriteExt;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::task::JoinHandle;
+
+const FRAMES_A_READ: usize = 8;
 
 /// Cheap to clone.
 #[derive(Clone)]
@@ -127,11 +131,14 @@ fn batches(kept: Kept, decoder: ResultDecoder) -> BoxStream<'static, Result<Reco
 #[derive(Default)]
 struct Kept {
     in_memory: VecDeque<(bytes::Bytes, OwnedSemaphorePermit)>,
-    /// The length of each frame in the file.
+    /// The length of each frame in the file, from `read_to` on.
     on_disk: VecDeque<usize>,
     path: Option<TempPath>,
-    /// Closed between writing and reading, since any number of slices may wait for a slow client.
+    /// Closed after writing, since any number of slices may wait for a slow client.
     file: Option<File>,
+    read_to: u64,
+    read_back: VecDeque<bytes::Bytes>,
+    reading: Option<JoinHandle<std::io::Result<VecDeque<bytes::Bytes>>>>,
 }
 
 impl Kept {
@@ -168,16 +175,29 @@ impl Kept {
         if let Some((bytes, _)) = self.in_memory.pop_front() {
             return Ok(bytes);
         }
-        let (Some(length), Some(path)) = (self.on_disk.pop_front(), &self.path) else {
-            return Err(std::io::ErrorKind::UnexpectedEof.into());
-        };
-        let file = match &mut self.file {
-            Some(file) => file,
-            None => self.file.insert(File::open(path).await?),
-        };
-        let mut bytes = vec![0; length];
-        file.read_exact(&mut bytes).await?;
-        Ok(bytes.into())
+        if self.read_back.is_empty() {
+            let reading = self.reading.take().or_else(|| self.read_ahead());
+            self.read_back = reading.ok_or(std::io::ErrorKind::UnexpectedEof)?.await??;
+            self.reading = self.read_ahead();
+        }
+        self.read_back.pop_front().ok_or_else(|| std::io::ErrorKind::UnexpectedEof.into())
+    }
+
+    /// Starts to read the file's next few frames, if it has any.
+    fn read_ahead(&mut self) -> Option<JoinHandle<std::io::Result<VecDeque<bytes::Bytes>>>> {
+        let path = self.path.as_ref().filter(|_| !self.on_disk.is_empty())?.to_path_buf();
+        let count = self.on_disk.len().min(FRAMES_A_READ);
+        let (lengths, start): (Vec<_>, _) = (self.on_disk.drain(..count).collect(), self.read_to);
+        self.read_to += lengths.iter().sum::<usize>() as u64;
+        Some(tokio::task::spawn_blocking(move || {
+            let mut file = std::fs::File::open(path)?;
+            file.seek(SeekFrom::Start(start))?;
+            let read = |length: usize| {
+                let mut frame = Vec::with_capacity(length);
+                (&mut file).take(length as u64).read_to_end(&mut frame).map(|_| frame.into())
+            };
+            lengths.into_iter().map(read).collect()
+        }))
     }
 }
 

@@ -3,6 +3,7 @@
 //! Views and dictionaries become plain arrays, which every Arrow library reads, and which carry no
 //! bytes of rows that are not sent.
 
+use std::collections::HashMap;
 use std::sync::Arc;
 
 use arrow::array::{Array, RecordBatch, RecordBatchOptions};
@@ -10,6 +11,7 @@ use arrow::compute::{CastOptions, cast_with_options};
 use arrow::datatypes::{DataType, Field, FieldRef, Schema, SchemaRef};
 use arrow::error::ArrowError;
 use arrow::ipc::writer::{DictionaryTracker, IpcDataGenerator, IpcWriteContext, IpcWriteOptions};
+use arrow_flight::utils::flight_data_to_arrow_batch;
 use arrow_flight::{FlightData, IpcMessage, SchemaAsIpc};
 use bytes::Bytes;
 use pivotwell_protocol::{Error, Result};
@@ -17,10 +19,24 @@ use pivotwell_protocol::{Error, Result};
 /// gRPC clients take 4 MiB unless they are told otherwise.
 const MAX_PAGE_BYTES: usize = 2 << 20;
 
-/// Some rows of an answer, which go out as one message.
+/// Less than this is encoded sooner than another thread could be woken for it.
+const SMALL_BYTES: usize = 64 << 10;
+
+/// Some rows of an answer, as one message.
 pub struct Page {
-    pub batch: RecordBatch,
-    pub bytes: usize,
+    pub message: FlightData,
+    pub rows: u64,
+}
+
+impl Page {
+    /// The message without its first `skip` rows.
+    pub fn after(&self, skip: u64, schema: &SchemaRef) -> Result<FlightData> {
+        if skip == 0 {
+            return Ok(self.message.clone());
+        }
+        let batch = flight_data_to_arrow_batch(&self.message, schema.clone(), &HashMap::new());
+        message(&batch.map_err(Error::internal)?.slice(skip as usize, (self.rows - skip) as usize))
+    }
 }
 
 /// The columns as the client gets them.
@@ -46,28 +62,39 @@ fn plain(data_type: &DataType) -> DataType {
     }
 }
 
-/// The rows of `batch`, in order, with the columns of `schema`.
-pub fn paginate(batch: &RecordBatch, schema: &SchemaRef) -> Result<Vec<Page>> {
+/// The rows of `batches`, in order, with the columns of `schema`. Several calls may run at once.
+pub async fn paginate(batches: Vec<RecordBatch>, schema: SchemaRef) -> Result<Vec<Page>> {
+    let bytes: usize = batches.iter().map(RecordBatch::get_array_memory_size).sum();
+    let encode = move || {
+        let mut pages = Vec::new();
+        for batch in batches {
+            halve(&conform(&batch, &schema).map_err(Error::internal)?, &mut pages)?;
+        }
+        Ok(pages)
+    };
+    match bytes < SMALL_BYTES {
+        true => encode(),
+        false => tokio::task::spawn_blocking(encode).await.map_err(Error::internal)?,
+    }
+}
+
+fn conform(batch: &RecordBatch, schema: &SchemaRef) -> Result<RecordBatch, ArrowError> {
     let exact = CastOptions { safe: false, ..CastOptions::default() };
     let columns = batch.columns().iter().zip(schema.fields());
     let columns = columns.map(|(array, to)| cast_with_options(array, to.data_type(), &exact));
-    let columns = columns.collect::<Result<_, _>>().map_err(Error::internal)?;
     let rows = RecordBatchOptions::new().with_row_count(Some(batch.num_rows()));
-    let batch = RecordBatch::try_new_with_options(schema.clone(), columns, &rows);
-    let mut pages = Vec::new();
-    batch.and_then(|batch| halve(batch, &mut pages)).map_err(Error::internal)?;
-    Ok(pages)
+    RecordBatch::try_new_with_options(schema.clone(), columns.collect::<Result<_, _>>()?, &rows)
 }
 
-fn halve(batch: RecordBatch, pages: &mut Vec<Page>) -> Result<(), ArrowError> {
-    let bytes = batch.columns().iter().map(|array| sent_bytes(array)).sum::<Result<_, _>>()?;
+fn halve(batch: &RecordBatch, pages: &mut Vec<Page>) -> Result<()> {
+    let bytes = batch.columns().iter().map(|array| sent_bytes(array)).sum::<Result<usize, _>>();
     let (rows, half) = (batch.num_rows(), batch.num_rows() / 2);
-    if bytes <= MAX_PAGE_BYTES || rows == 1 {
-        pages.push(Page { batch, bytes });
+    if bytes.map_err(Error::internal)? <= MAX_PAGE_BYTES || rows == 1 {
+        pages.push(Page { message: message(batch)?, rows: rows as u64 });
         return Ok(());
     }
-    halve(batch.slice(0, half), pages)?;
-    halve(batch.slice(half, rows - half), pages)
+    halve(&batch.slice(0, half), pages)?;
+    halve(&batch.slice(half, rows - half), pages)
 }
 
 /// Arrow counts all the elements under a slice of a list, and sends only the slice's own.
@@ -118,17 +145,16 @@ mod tests {
 
     use super::*;
 
-    #[test]
-    fn pages_of_lists_of_views_are_plain_and_neither_too_large_nor_tiny() {
+    #[tokio::test]
+    async fn pages_of_lists_of_views_are_plain_and_neither_too_large_nor_tiny() {
         let texts = StringViewArray::from_iter_values((0..10_000).map(|n| format!("{n:1000}")));
         let element = Arc::new(Field::new_list_field(DataType::Utf8View, false));
         let lists =
             ListArray::new(element, OffsetBuffer::from_lengths([2; 5000]), Arc::new(texts), None);
         let batch = RecordBatch::try_from_iter([("a", Arc::new(lists) as ArrayRef)]).unwrap();
-        let pages = paginate(&batch, &client_schema(&batch.schema())).unwrap();
-        assert_eq!(pages.iter().map(|page| page.batch.num_rows()).collect::<Vec<_>>(), [625; 8]);
-        assert!(
-            pages.iter().all(|it| message(&it.batch).unwrap().data_body.len() < MAX_PAGE_BYTES)
-        );
+        let schema = client_schema(&batch.schema());
+        let pages = paginate(vec![batch], schema).await.unwrap();
+        assert_eq!(pages.iter().map(|page| page.rows).collect::<Vec<_>>(), [625; 8]);
+        assert!(pages.iter().all(|page| page.message.data_body.len() < MAX_PAGE_BYTES));
     }
 }

@@ -6,13 +6,14 @@
 mod reading;
 
 use std::collections::HashMap;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use arrow::datatypes::SchemaRef;
 use arrow_flight::FlightData;
 use futures::stream::BoxStream;
-use futures::{StreamExt, stream};
+use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use pivotwell_protocol::{Error, Identity, Result, SqlState};
 use tokio::sync::{mpsc, watch};
@@ -30,6 +31,9 @@ pub use reading::Confirmations;
 const TIME_TO_CLAIM: Duration = Duration::from_secs(60);
 /// How long a client has to come back after its connection broke.
 const TIME_TO_RETURN: Duration = Duration::from_secs(10);
+/// How far encoding runs ahead of the socket.
+const BATCHES_A_TASK: usize = 4;
+const TASKS_AT_ONCE: usize = 3;
 /// How long the history gets to take the news of a shutdown.
 const FAREWELL_TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -73,7 +77,7 @@ impl Results {
         rows: u64,
         left: &CancellationToken,
     ) -> Arc<Delivery> {
-        let (pages, coming) = mpsc::channel(2);
+        let (pages, coming) = mpsc::channel(BATCHES_A_TASK);
         let delivery = Arc::new(Delivery {
             id: answer.query().map_or_else(|| ResultId::Local(rand::random()), ResultId::Query),
             schema: client_schema(answer.schema()),
@@ -168,9 +172,15 @@ impl Delivery {
         let begun = self.begun.clone();
         async move {
             let moving = async {
-                while let Some(batch) = answer.next(u64::MAX).await? {
+                let batches = stream::try_unfold(&mut answer, |answer| async {
+                    Ok::<_, Error>(answer.next(u64::MAX).await?.map(|batch| (batch, answer)))
+                });
+                let groups = batches.boxed().try_ready_chunks(BATCHES_A_TASK).map_err(|it| it.1);
+                let encoding = groups.map_ok(|group| paginate(group, schema.clone()));
+                let mut encoded = pin!(encoding.try_buffered(TASKS_AT_ONCE));
+                while let Some(group) = encoded.try_next().await? {
                     begun.cancel();
-                    for page in paginate(&batch, &schema)? {
+                    for page in group {
                         let room = async { Ok(pages.reserve().await) };
                         interrupt.guard(room).await?.map_err(|_| unread())?.send(Ok(Some(page)));
                     }

@@ -8,7 +8,6 @@ use std::future::pending;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
-use arrow::array::RecordBatch;
 use arrow_flight::FlightData;
 use futures::StreamExt;
 use futures::stream::BoxStream;
@@ -17,7 +16,7 @@ use tokio::sync::mpsc;
 
 use super::{Delivery, Next};
 use crate::flight::contract::malformed;
-use crate::flight::pages::{Page, message, schema_message};
+use crate::flight::pages::{Page, schema_message};
 
 /// No more is sent while this much is unconfirmed.
 const WINDOW_BYTES: usize = 8 << 20;
@@ -39,29 +38,29 @@ impl Backlog {
     }
 
     fn made(&self) -> u64 {
-        self.forgotten + self.kept.iter().map(rows).sum::<u64>()
+        self.forgotten + self.kept.iter().map(|page| page.rows).sum::<u64>()
     }
 
     fn forget(&mut self, confirmed: u64) {
-        while let Some(page) = self.kept.pop_front_if(|it| self.forgotten + rows(it) <= confirmed) {
-            self.forgotten += rows(&page);
+        while let Some(page) = self.kept.pop_front_if(|it| self.forgotten + it.rows <= confirmed) {
+            self.forgotten += page.rows;
         }
     }
 
-    /// The rest of the page that the row after `sent` is in.
-    fn after(&self, sent: u64) -> Option<RecordBatch> {
+    /// The page that the row after `sent` is in, and how many of its rows come before that.
+    fn page_after(&self, sent: u64) -> Option<(&Page, u64)> {
         let mut skip = sent.checked_sub(self.forgotten)?;
         for page in &self.kept {
-            match skip.checked_sub(rows(page)) {
+            match skip.checked_sub(page.rows) {
                 Some(rest) => skip = rest,
-                None => return Some(page.batch.slice(skip as usize, (rows(page) - skip) as usize)),
+                None => return Some((page, skip)),
             }
         }
         None
     }
 
     fn is_full(&self) -> bool {
-        self.kept.iter().map(|page| page.bytes).sum::<usize>() >= WINDOW_BYTES
+        self.kept.iter().map(|page| page.message.data_body.len()).sum::<usize>() >= WINDOW_BYTES
     }
 
     async fn receive(&mut self) {
@@ -71,10 +70,6 @@ impl Backlog {
             ending => self.ending = Some(ending.map(drop)),
         }
     }
-}
-
-fn rows(page: &Page) -> u64 {
-    page.batch.num_rows() as u64
 }
 
 impl Delivery {
@@ -134,9 +129,9 @@ impl Delivery {
                 return pending().await;
             }
             backlog.forget(at.min(*confirmed.borrow_and_update()));
-            if let Some(batch) = backlog.after(at) {
-                next = Some(message(&batch)?);
-                at += batch.num_rows() as u64;
+            if let Some((page, skip)) = backlog.page_after(at) {
+                next = Some(page.after(skip, &self.schema)?);
+                at += page.rows - skip;
                 sent.store(at, Relaxed);
                 if is_trusting {
                     self.confirm(at);
@@ -156,24 +151,14 @@ impl Delivery {
 
 #[cfg(test)]
 mod tests {
-    use std::sync::Arc;
-
-    use arrow::array::{ArrayRef, AsArray, UInt64Array};
-    use arrow::datatypes::UInt64Type;
-
     use super::*;
 
     #[test]
-    fn a_half_confirmed_page_goes_on_at_its_next_row() {
+    fn a_half_confirmed_page_is_kept_and_goes_on_at_its_next_row() {
         let mut backlog = Backlog::new(mpsc::channel(1).1, 100);
-        for numbers in [100..110, 110..120] {
-            let column = Arc::new(UInt64Array::from_iter_values(numbers)) as ArrayRef;
-            let batch = RecordBatch::try_from_iter([("n", column)]).unwrap();
-            backlog.kept.push_back(Page { batch, bytes: 80 });
-        }
+        backlog.kept.extend([10, 20].map(|rows| Page { message: FlightData::default(), rows }));
         backlog.forget(117);
-        let rest = backlog.after(117).unwrap();
-        assert_eq!(rest.column(0).as_primitive::<UInt64Type>().values(), &[117, 118, 119]);
-        assert!(backlog.after(109).is_none() && backlog.after(120).is_none());
+        let found = |sent| backlog.page_after(sent).map(|(page, skip)| (page.rows, skip));
+        assert_eq!([109, 117, 130].map(found), [None, Some((20, 7)), None]);
     }
 }
