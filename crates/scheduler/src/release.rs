@@ -14,6 +14,9 @@ use crate::run::{Context, Run};
 
 /// No more of a result is begun while this much of it waits for the client.
 const WINDOW: Bytes = Bytes::mib(32);
+/// A client that runs out of rows reads faster than a slice is made, so the window widens by what
+/// it has read, up to this.
+const WIDEST_WINDOW: Bytes = Bytes::mib(256);
 
 #[derive(Clone, Copy, Debug)]
 pub struct Page {
@@ -51,6 +54,8 @@ pub struct Releases {
     unconsumed: VecDeque<Released>,
     /// The rows of the pages that are gone, because the client has them.
     pub consumed: Rows,
+    consumed_bytes: Bytes,
+    window: Option<Bytes>,
 }
 
 impl Releases {
@@ -113,7 +118,8 @@ impl Releases {
     pub fn admits(&self, slice: usize, collecting: Bytes) -> bool {
         let unconsumed: Bytes = self.unconsumed.iter().map(|it| it.page.size.bytes).sum();
         let early = || self.early.values().map(|page| page.size.bytes).sum::<Bytes>();
-        collecting + unconsumed < WINDOW && (slice <= self.due || early() < WINDOW)
+        collecting + unconsumed < self.window.unwrap_or(WINDOW)
+            && (slice <= self.due || early() < WINDOW)
     }
 }
 
@@ -147,7 +153,12 @@ impl Run {
         let marked =
             results.flat_map(|entry| entry.stage.fragment.joins()).any(|join| join.marks.is_some());
         while let Some(had) = self.releases.unconsumed.pop_front_if(|it| it.through <= rows) {
-            self.releases.consumed = had.through;
+            let releases = &mut self.releases;
+            releases.consumed = had.through;
+            releases.consumed_bytes += had.page.size.bytes;
+            if releases.unconsumed.is_empty() {
+                releases.window = Some(WIDEST_WINDOW.min(WINDOW + releases.consumed_bytes));
+            }
             if !marked {
                 let attempt = had.page.attempt;
                 cx.send(had.page.holder, Order::Cancel { query: self.id, attempt });
