@@ -20,8 +20,6 @@ use crate::session::{Done, Engine, Interrupt, LatestQuery, Outcome, Parameter, S
 pub struct Guest {
     /// As it was at the login.
     pub identity: Identity,
-    /// Cancelled when the session ends.
-    pub left: CancellationToken,
     engine: Arc<Engine>,
     shutdown: CancellationToken,
     session: Arc<tokio::sync::Mutex<Session>>,
@@ -52,7 +50,6 @@ impl Guest {
         engine.metrics.connections.inc();
         Ok(Self {
             identity,
-            left: CancellationToken::new(),
             engine,
             shutdown,
             session,
@@ -170,11 +167,10 @@ impl Guest {
         rows: u64,
     ) -> Result<Arc<Delivery>> {
         let (mut session, results) = (self.session.clone().lock_owned().await, results.clone());
-        let left = self.left.clone();
         let resuming = tokio::spawn(async move {
             let (interrupt, _) = session.begin_apart();
             let answer = session.resume(query, Rows(rows)).await?;
-            Ok(results.add(session.identity(), answer, interrupt, rows, &left).await)
+            Ok(results.add(session.identity(), answer, interrupt, rows).await)
         });
         resuming.await.map_err(Error::internal)?
     }
@@ -202,7 +198,6 @@ impl Guest {
 
 impl Drop for Guest {
     fn drop(&mut self) {
-        self.left.cancel();
         self.engine.metrics.connections.dec();
     }
 }

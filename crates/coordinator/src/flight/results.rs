@@ -27,8 +27,8 @@ use crate::session::{Answer, Interrupt};
 use reading::Backlog;
 pub use reading::Confirmations;
 
-/// How long a new ticket may go unused.
-const TIME_TO_CLAIM: Duration = Duration::from_secs(60);
+/// How long a new ticket may go unused. A driver that cancels just before it reads says nothing.
+const TIME_TO_CLAIM: Duration = Duration::from_secs(15);
 /// How long a client has to come back after its connection broke.
 const TIME_TO_RETURN: Duration = Duration::from_secs(10);
 /// How far encoding runs ahead of the socket.
@@ -75,7 +75,6 @@ impl Results {
         mut answer: Answer,
         interrupt: Interrupt,
         rows: u64,
-        left: &CancellationToken,
     ) -> Arc<Delivery> {
         let (pages, coming) = mpsc::channel(BATCHES_A_TASK);
         let delivery = Arc::new(Delivery {
@@ -91,7 +90,7 @@ impl Results {
         });
         self.pumps.spawn(delivery.pump(answer, pages, self.shutdown.clone()));
         self.open.lock().insert(delivery.id, delivery.clone());
-        self.renew(&delivery, left);
+        self.renew(&delivery);
         delivery
     }
 
@@ -100,14 +99,9 @@ impl Results {
         self.open.lock().get(&id).filter(|it| it.owner == reader.name).cloned()
     }
 
-    /// Waits for a reader. `left` is cancelled when the connection that has the ticket closes.
-    pub fn renew(&self, delivery: &Arc<Delivery>, left: &CancellationToken) {
-        let left = left.clone();
-        let patience = async move {
-            let _ = tokio::time::timeout(TIME_TO_CLAIM - TIME_TO_RETURN, left.cancelled()).await;
-            tokio::time::sleep(TIME_TO_RETURN).await;
-        };
-        tokio::spawn(self.clone().expire(delivery.clone(), delivery.take_turn(), patience));
+    /// Waits for a reader.
+    pub fn renew(&self, delivery: &Arc<Delivery>) {
+        tokio::spawn(self.clone().expire(delivery.clone(), delivery.take_turn(), TIME_TO_CLAIM));
     }
 
     /// The answer's messages, after its first `rows` rows. Without `confirmations`, a row counts
@@ -128,7 +122,7 @@ impl Results {
             let failed = matches!(ending, Some(Err(_)));
             ending.map(|ending| verdict.send(ending));
             let patience = if may_return && !failed { TIME_TO_RETURN } else { Duration::ZERO };
-            results.expire(delivery, turn, tokio::time::sleep(patience)).await;
+            results.expire(delivery, turn, patience).await;
         });
         let displaced = || Error::new(SqlState::OBJECT_IN_USE, "the answer has another reader now");
         let end = stream::once(outcome)
@@ -142,8 +136,8 @@ impl Results {
         let _ = tokio::time::timeout(FAREWELL_TIMEOUT, self.pumps.wait()).await;
     }
 
-    async fn expire(self, delivery: Arc<Delivery>, turn: CancellationToken, patience: impl Future) {
-        if turn.run_until_cancelled(patience).await.is_some() {
+    async fn expire(self, delivery: Arc<Delivery>, turn: CancellationToken, after: Duration) {
+        if turn.run_until_cancelled(tokio::time::sleep(after)).await.is_some() {
             let mut open = self.open.lock();
             if open.get(&delivery.id).is_some_and(|it| Arc::ptr_eq(it, &delivery)) {
                 open.remove(&delivery.id);

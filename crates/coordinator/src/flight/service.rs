@@ -64,8 +64,8 @@ impl Service {
         let values = prepared.only_run().await?;
         match self.guest.run(prepared.sql, values).await? {
             (Outcome::Rows(answer), interrupt) => {
-                let (results, Guest { identity, left, .. }) = (&self.server.results, &*self.guest);
-                Ok(Started::Rows(results.add(identity, answer, interrupt, 0, left).await))
+                let (results, identity) = (&self.server.results, &self.guest.identity);
+                Ok(Started::Rows(results.add(identity, answer, interrupt, 0).await))
             }
             (Outcome::Done(_), _) => complete(schema_bytes(&no_columns())?, Vec::new()),
         }
@@ -136,7 +136,7 @@ impl Service {
             Started::Complete(info) => return Ok(PollInfo::new().with_info(*info)),
             Started::Rows(delivery) => delivery,
         };
-        self.server.results.renew(&delivery, &self.guest.left);
+        self.server.results.renew(&delivery);
         let mut info = self.info(&delivery, descriptor)?;
         if tokio::time::timeout(POLL_WAIT, delivery.begun.cancelled()).await.is_ok() {
             return Ok(PollInfo { progress: Some(1.0), ..PollInfo::new().with_info(info) });
