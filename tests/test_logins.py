@@ -3,6 +3,8 @@
 import concurrent.futures
 import contextlib
 import fcntl
+import random
+import re
 import resource
 import socket
 import struct
@@ -22,6 +24,7 @@ from harness.cluster import Cluster, wait_until
 from harness.terminal import Terminal
 
 ADMIN = ("admin", "the keeper's pässword")
+AUTHENTICATED = b"R" + struct.pack(">II", 8, 0)
 ENDLESS = "SELECT value FROM generate_series(1, 1000000000000)"
 
 
@@ -312,6 +315,24 @@ def test_a_new_password_ends_the_old_one_and_its_passes(cluster, new_user):
         wire.bare(cluster).get_flight_info(wire.query("SELECT 1"), options)
 
 
+def test_a_pass_and_a_change_of_rights_hold_at_every_coordinator(tmp_path):
+    with Cluster(tmp_path, workers=1, coordinators=2) as cluster, cluster.connect() as founder:
+        other = flight.connect(f"grpc://{cluster.coordinators[1].doors['flight']}")
+        founder.execute("CREATE USER ada SUPERUSER PASSWORD 'a'; CREATE USER bob PASSWORD 'b'")
+        founder.execute("CREATE VIEW v AS SELECT 1")
+        bobs = [wire.bare(cluster).authenticate_basic_token("bob", "b")]
+        for change, refusal in [
+            ("SELECT 1", "42501"),
+            ("GRANT SELECT ON v TO bob", None),
+            ("REVOKE SELECT ON v FROM bob", "42501"),
+            ("DROP USER bob", "28000"),
+        ]:
+            founder.execute(change)
+            with pytest.raises(Exception, match=refusal) if refusal else contextlib.nullcontext():
+                options = flight.FlightCallOptions(headers=bobs)
+                other.get_flight_info(wire.query("SELECT * FROM v"), options)
+
+
 def test_a_password_is_written_nowhere(cluster, tmp_path):
     secret = uuid.uuid4().hex
     command = [paths.PROGRAM, "sql", "--cluster", cluster.folder, "-U", "admin"]
@@ -335,17 +356,45 @@ def test_a_password_is_written_nowhere(cluster, tmp_path):
         assert not file.is_file() or secret.encode() not in file.read_bytes(), file
 
 
-def first_challenge(cluster: Cluster, name: str) -> list[bytes]:
-    """The salt and the iterations that the coordinator asks `name` to use."""
-    host, port = cluster.addresses["sql"].split(":")
+def scram_packets(name: str) -> list[bytes]:
+    """A login whose last message is well formed, and proves nothing."""
     startup = struct.pack(">I", 3 << 16) + f"user\0{name}\0database\0pivotwell\0\0".encode()
     first = b"n,,n=,r=abc"
     first = b"SCRAM-SHA-256\0" + struct.pack(">I", len(first)) + first
-    with socket.create_connection((host, int(port))) as peer:
-        for kind, body in ((b"", startup), (b"p", first)):
-            peer.sendall(kind + struct.pack(">I", len(body) + 4) + body)
-            reply = peer.recv(1000)
-    return reply.split(b",")[-2:]
+    bodies = [(b"", startup), (b"p", first), (b"p", b"c=biws,r=abc,p=" + b"A" * 43 + b"=")]
+    return [kind + struct.pack(">I", len(body) + 4) + body for kind, body in bodies]
+
+
+def replies_to(cluster: Cluster, sent: bytes) -> bytes:
+    host, port = cluster.addresses["sql"].split(":")
+    with socket.create_connection((host, int(port)), 30) as peer:
+        peer.sendall(sent)
+        with contextlib.suppress(OSError):
+            peer.shutdown(socket.SHUT_WR)
+        with contextlib.suppress(ConnectionError):
+            return peer.makefile("rb").read()
+    return b""
+
+
+def first_challenge(cluster: Cluster, name: str) -> tuple[bytes, ...]:
+    """The salt and the iterations that the coordinator asks `name` to use."""
+    replies = replies_to(cluster, b"".join(scram_packets(name)[:2]))
+    return re.search(rb",s=(.*),i=(\d+)", replies).groups()
+
+
+def test_no_damaged_login_gets_in_or_does_harm(cluster):
+    noise, login, refused = random.Random(1), b"".join(scram_packets("admin")), 0
+    for _ in range(3000):
+        damaged = bytearray(login)
+        for _ in range(noise.randrange(1, 4)):
+            damaged[noise.randrange(len(login))] = noise.choice(
+                [*b"\0,=\xff", noise.randrange(256)]
+            )
+        replies = replies_to(cluster, damaged)
+        assert AUTHENTICATED not in replies and b"XX000" not in replies, damaged
+        refused += b"SFATAL" in replies
+    assert refused > 500 and "panic" not in cluster.log_of(cluster.coordinator)
+    assert run(cluster, ADMIN, "SELECT 1") == [(1,)]
 
 
 def test_a_refusal_does_not_tell_whether_the_user_exists(cluster, new_user):

@@ -154,6 +154,18 @@ def test_an_answer_is_unbroken_though_its_connection_is_not(small, silently, aft
     assert "application_name,cut" in lines[rows:]
 
 
+def test_a_write_is_never_sent_twice(own_cluster):
+    sql = f"CREATE TABLE once AS {SILENT}"
+    command = [paths.PROGRAM, "sql", "--cluster", own_cluster.folder, "-c", sql]
+    sent = f"SELECT count(*) FROM system.queries WHERE sql = '{sql}'"
+    with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as shell:
+        with own_cluster.connect() as watcher:
+            wait_until(lambda: watcher.execute(sent).fetchone()[0], "the write to begin")
+        own_cluster.restart(own_cluster.coordinator)
+        assert "may have taken effect" in shell.communicate(timeout=30)[1]
+    assert shell.returncode == 1
+
+
 def test_the_query_of_a_killed_shell_is_cancelled(small):
     sql = f"{SILENT} AS forsaken"
     state = f"SELECT 1 FROM system.queries WHERE sql = '{sql}' AND state = "

@@ -9,19 +9,17 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use pivotwell_protocol::{Error, Identity, QueryId, Result, Rows};
 use tokio::sync::OwnedMutexGuard;
-use tokio_util::sync::CancellationToken;
 
 use super::Server;
 use super::contract::{Progress, malformed};
-use super::results::{Delivery, Results};
+use super::results::Delivery;
 use crate::door::Seat;
-use crate::session::{Done, Engine, Interrupt, LatestQuery, Outcome, Parameter, Session};
+use crate::session::{Done, Interrupt, LatestQuery, Outcome, Parameter, Session};
 
 pub struct Guest {
     /// As it was at the login.
     pub identity: Identity,
-    engine: Arc<Engine>,
-    shutdown: CancellationToken,
+    server: Server,
     session: Arc<tokio::sync::Mutex<Session>>,
     /// What other calls ask of the session while a statement holds it.
     latest: Mutex<(Interrupt, LatestQuery)>,
@@ -39,7 +37,7 @@ impl Guest {
         at_startup: Vec<(String, String)>,
         changed: Vec<(String, String)>,
     ) -> Result<Self> {
-        let (engine, shutdown) = (server.engine.clone(), server.shutdown.clone());
+        let engine = &server.engine;
         let _seat = engine.doors.seat()?;
         let mut session = Session::new(engine.clone(), identity.clone(), at_startup)?;
         for (name, value) in changed {
@@ -50,8 +48,7 @@ impl Guest {
         engine.metrics.connections.inc();
         Ok(Self {
             identity,
-            engine,
-            shutdown,
+            server: server.clone(),
             session,
             latest: Mutex::default(),
             settings,
@@ -90,15 +87,15 @@ impl Guest {
         Work: Future<Output = Result<T>> + Send + 'static,
     {
         let mut session = self.session.clone().lock_owned().await;
-        if self.engine.peers.has_others() {
+        if self.server.engine.peers.has_others() {
             session.make_resumable();
         }
         let (interrupt, query) = session.begin_apart();
         *self.latest.lock() = (interrupt.clone(), query);
-        let (unwanted, work) = (self.shutdown.child_token(), work(session));
+        let (unwanted, work) = (self.server.shutdown.child_token(), work(session));
         let _wanted = unwanted.clone().drop_guard();
-        let shutdown = self.shutdown.clone();
-        let running = tokio::spawn(async move {
+        let shutdown = self.server.shutdown.clone();
+        let running = self.server.results.tasks.spawn(async move {
             let mut work = std::pin::pin!(work);
             if let Some(outcome) = unwanted.run_until_cancelled(&mut work).await {
                 return outcome.map(|outcome| (outcome, interrupt));
@@ -160,13 +157,9 @@ impl Guest {
 
     /// Takes a query from another coordinator. A caller that goes away does not cancel it, and may
     /// come for it again.
-    pub async fn resume(
-        &self,
-        results: &Results,
-        query: QueryId,
-        rows: u64,
-    ) -> Result<Arc<Delivery>> {
-        let (mut session, results) = (self.session.clone().lock_owned().await, results.clone());
+    pub async fn resume(&self, query: QueryId, rows: u64) -> Result<Arc<Delivery>> {
+        let (mut session, results) =
+            (self.session.clone().lock_owned().await, self.server.results.clone());
         let resuming = tokio::spawn(async move {
             let (interrupt, _) = session.begin_apart();
             let answer = session.resume(query, Rows(rows)).await?;
@@ -187,18 +180,18 @@ impl Guest {
     pub async fn progress(&self) -> Result<Progress> {
         let query = self.latest.lock().1.get();
         let Some(query) = query else { return Ok(Progress::default()) };
-        let pivots = self.engine.pivots(query).await?;
-        let slices = self.engine.driver.progress(query);
+        let pivots = self.server.engine.pivots(query).await?;
+        let slices = self.server.engine.driver.progress(query);
         let (slices_done, slices_known) =
             slices.map_or((0, 0), |it| (it.slices_done, it.slices_known));
-        let waiting_for = self.engine.driver.wait(query).map(|wait| wait.to_string());
+        let waiting_for = self.server.engine.driver.wait(query).map(|wait| wait.to_string());
         Ok(Progress { query: Some(query), waiting_for, slices_done, slices_known, pivots })
     }
 }
 
 impl Drop for Guest {
     fn drop(&mut self) {
-        self.engine.metrics.connections.dec();
+        self.server.engine.metrics.connections.dec();
     }
 }
 

@@ -40,7 +40,8 @@ const FAREWELL_TIMEOUT: Duration = Duration::from_secs(1);
 #[derive(Clone)]
 pub struct Results {
     open: Arc<Mutex<HashMap<ResultId, Arc<Delivery>>>>,
-    pumps: TaskTracker,
+    /// Those whose ends the history must hear of.
+    pub tasks: TaskTracker,
     shutdown: CancellationToken,
 }
 
@@ -65,7 +66,7 @@ type Next = Result<Option<Page>>;
 
 impl Results {
     pub fn new(shutdown: CancellationToken) -> Self {
-        Self { open: Arc::default(), pumps: TaskTracker::new(), shutdown }
+        Self { open: Arc::default(), tasks: TaskTracker::new(), shutdown }
     }
 
     /// `answer` begins after the first `rows` rows of its query's.
@@ -88,7 +89,7 @@ impl Results {
             confirmed: watch::Sender::new(rows),
             receipts: answer.receipts().await,
         });
-        self.pumps.spawn(delivery.pump(answer, pages, self.shutdown.clone()));
+        self.tasks.spawn(delivery.pump(answer, pages, self.shutdown.clone()));
         self.open.lock().insert(delivery.id, delivery.clone());
         self.renew(&delivery);
         delivery
@@ -132,8 +133,8 @@ impl Results {
 
     /// After the shutdown, waits for the queries to end.
     pub async fn ended(&self) {
-        self.pumps.close();
-        let _ = tokio::time::timeout(FAREWELL_TIMEOUT, self.pumps.wait()).await;
+        self.tasks.close();
+        let _ = tokio::time::timeout(FAREWELL_TIMEOUT, self.tasks.wait()).await;
     }
 
     async fn expire(self, delivery: Arc<Delivery>, turn: CancellationToken, after: Duration) {

@@ -29,10 +29,11 @@ use crate::session::{LatestQuery, Outcome};
 
 /// How long a poll waits for the first rows before it answers with the progress.
 const POLL_WAIT: Duration = Duration::from_secs(1);
-const THIS_CONNECTION: &str = "arrow-flight-reuse-connection://?";
 
 pub struct Service {
     pub peer: Peer,
+    /// The address that the client called.
+    pub reached_as: String,
     pub server: Server,
     pub guest: Arc<Guest>,
 }
@@ -86,9 +87,7 @@ impl Service {
         }
         let delivery = match (here, position.result) {
             (Some(delivery), _) => delivery,
-            (None, ResultId::Query(query)) => {
-                self.guest.resume(results, query, position.rows).await?
-            }
+            (None, ResultId::Query(query)) => self.guest.resume(query, position.rows).await?,
             (None, ResultId::Local(_)) => {
                 let detail = "It was read, was left unread, or was made by another coordinator.";
                 let message = "the ticket's answer is not here";
@@ -117,17 +116,19 @@ impl Service {
         })
     }
 
-    /// Where a driver may try for the rows, in order. None means here.
+    /// Where a driver may try for the rows, in order. With none, it uses its connection. So must a
+    /// client that came through a proxy, since it may reach no coordinator by that one's address.
     fn locations(&self, delivery: &Delivery) -> Vec<String> {
         let alive = self.server.engine.peers.alive();
-        let (ResultId::Query(_), [_, others @ ..]) = (delivery.id, &alive[..]) else {
+        let (ResultId::Query(_), [own, _, ..]) = (delivery.id, &alive[..]) else {
             return Vec::new();
         };
+        if ![&own.member.flight, &own.member.sql].contains(&&self.reached_as) {
+            return Vec::new();
+        }
         let scheme = if self.peer.encrypted { "grpc+tls" } else { "grpc+tcp" };
-        let here = others.first().map(|_| THIS_CONNECTION.to_owned());
-        here.into_iter()
-            .chain(others.iter().map(|it| format!("{scheme}://{}", it.member.flight)))
-            .collect()
+        let others = alive[1..].iter().map(|other| &other.member.flight);
+        [&self.reached_as].into_iter().chain(others).map(|at| format!("{scheme}://{at}")).collect()
     }
 
     /// Polling ends when the first rows are ready, since the rest is made only as they are read.

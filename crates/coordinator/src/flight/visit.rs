@@ -59,8 +59,13 @@ impl Visit {
             Ok(admitted) => admitted,
             Err(error) => return Ok(status(error).into_http()),
         };
-        let service =
-            Service { peer: self.peer, server: self.server.clone(), guest: guest.clone() };
+        let reached_as = request.uri().authority().map(ToString::to_string).unwrap_or_default();
+        let service = Service {
+            peer: self.peer,
+            reached_as,
+            server: self.server.clone(),
+            guest: guest.clone(),
+        };
         let service = FlightServiceServer::new(service);
         let mut response =
             service.max_decoding_message_size(MAX_REQUEST_BYTES).call(request).await?;
