@@ -252,16 +252,17 @@ def test_a_dying_coordinator_never_leaves_a_short_answer(own_cluster):
 
 def test_a_driver_follows_its_endpoint_to_another_coordinator(tmp_path):
     rows = 20_000_000
+    sql = f"SELECT value FROM generate_series(1, {rows})"
+    begun = f"SELECT 1 FROM system.queries WHERE sql = '{sql}' AND rows_streamed > 0"
     with Cluster(tmp_path, workers=2, coordinators=2) as cluster, wire.connect(cluster) as driver:
         alive = "SELECT count(*) FROM system.coordinators"
         wait_until(lambda: fetch(driver, alive) == [(2,)], "the coordinators to meet")
         assert fetch(driver, "SELECT count(*) FROM generate_series(1, 9)") == [(9,)]
         assert fetch(driver, "SELECT max(takeovers) FROM system.queries") == [(0,)]
         with driver.cursor() as cursor:
-            sql = f"SELECT value FROM generate_series(1, {rows})"
             (partition,), _ = cursor.adbc_execute_partitions(sql)
-            begun = f"SELECT 1 FROM system.queries WHERE sql = '{sql}' AND rows_streamed > 0"
-            wait_until(lambda: fetch(driver, begun), "the first rows to be released")
+        wait_until(lambda: fetch(driver, begun), "the first rows to be released")
+        with driver.cursor() as cursor:
             cluster.coordinator.kill()
             cursor.adbc_read_partition(partition)
             values = polars.from_arrow(cursor.fetch_arrow_table())["value"]
