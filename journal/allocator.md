@@ -24,3 +24,14 @@ We took half the faults and 4% less CPU for 15% more memory. That 4% is close to
   in one run and 54.5 s in the next, against 13.9 and 15.5 s without. We did not find out why.
 - **One arena** has the lowest peak, and is the thing to try if a worker comes near its budget:
   `_RJEM_MALLOC_CONF=narenas:1`. Nothing here was measured near a budget.
+
+## Zeroed blocks
+
+Later, a query that had run twenty times still spent 8% of its samples in page faults and 3% in
+`madvise`. We were looking for the cost of adaptation, and blamed the sketches, which were 2%. The cause
+was `calloc`: jemalloc zeroes a large used block by giving its pages back, so each faults in again, and
+every other core is interrupted to forget it. The allocator now fills such blocks (`e11172b`).
+
+The thirty freight joins at scale 10 went from 62.3 to 47.6 s of CPU, and four of them to about half
+(medians of three, in turns, on a busy machine). That comparison also holds a cheaper sketch, the
+worker's turns, and fewer slices for a guessed fan-out; we did not take them apart.

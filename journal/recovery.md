@@ -30,6 +30,8 @@ It runs the real planner and scheduler against workers that execute fragments on
 | Needless failures, in 6 of them | A committed slice is recomputed under its old fragment, and so asked again for a broadcast that was being refused | Each task builds that side for itself, where it can spill |
 | A needless failure, in 1 of them | The only place for a second copy was a worker that could read from nobody | Copies are made among trusted workers only |
 | A needless failure, in 1 of 505,000 | The blame for a broken link fell on the reader, and then the holder drained | The only worker left recomputes what it cannot read |
+| **Missing rows**, in 1 of 4,000 seeds once the order of service had changed | An unrepeatable output was recomputed if no reader's slice stood committed. But the readers had been lost too, and an empty output of the stage after them stood, made from the old rows | The query starts over if any reader has *ever* committed (`2038958`) |
+| A needless 40001, at the same time | A finished query was still making second copies, and lost their source | Only a real reader has an output recomputed |
 
 ## Can the checks fail?
 
