@@ -317,3 +317,38 @@ fn absent_is_fine<T: Default>(outcome: io::Result<T>) -> io::Result<T> {
         outcome => outcome,
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn open(dir: &Path) -> Folder {
+        Folder::open(dir, Disk::new(Bytes::mib(1))).unwrap()
+    }
+
+    #[test]
+    fn only_the_keeper_that_asked_last_may_delete() {
+        let (dir, id) = (tempfile::tempdir().unwrap(), FileId::default());
+        let folder = open(dir.path());
+        folder.admit(folder.incoming().unwrap(), id).unwrap();
+        let [earlier, later] = [true; 2].map(|fence| folder.inventory(fence).unwrap().serial);
+        folder.remove(earlier, &[id], &[]).unwrap();
+        assert_eq!(folder.inventory(false).unwrap().copies.len(), 1);
+        folder.remove(later, &[id], &[]).unwrap();
+        assert_eq!(folder.inventory(false).unwrap().copies, []);
+    }
+
+    #[test]
+    fn a_restart_keeps_the_id_and_the_latest_stamp_and_believes_no_copy() {
+        let (dir, id) = (tempfile::tempdir().unwrap(), FileId::default());
+        let before = open(dir.path());
+        before.vouch_for(id, &before.admit(before.incoming().unwrap(), id).unwrap()).unwrap();
+        let stamp = |revision| Stamp { revision, epoch: EpochId(u64::MAX) };
+        [7, 3].into_iter().for_each(|revision| before.remember(stamp(revision)).unwrap());
+
+        let after = open(dir.path());
+        let found = after.inventory(false).unwrap();
+        assert_eq!((after.disk, found.stamp), (before.disk, Some(stamp(7))));
+        assert_eq!(found.copies, [(id, Bytes(0), Health::Unverified)]);
+    }
+}
