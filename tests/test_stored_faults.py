@@ -120,6 +120,27 @@ def test_workers_are_lost_one_after_another_and_repair_keeps_up(loaded):
     check(loaded)
 
 
+def test_a_query_outlives_all_the_holders_that_it_began_with(tmp_path):
+    """The small table is one slice, which waits for the client. No later holder has all of it."""
+    late = """SELECT repeat(value::text, 20) FROM generate_series(1, 2000000)
+              UNION ALL SELECT x FROM t"""
+    with Cluster(tmp_path, workers=6, slots=1) as cluster, cluster.connect() as reader:
+        first, later = cluster.workers[:2], cluster.workers[2:]
+        run(cluster, "; ".join(f"ALTER WORKER '{worker.name}' RETIRE" for worker in later))
+        run(cluster, "CREATE TABLE t (x TEXT)" + "; INSERT INTO t VALUES ('x')" * 7)
+        reader.execute(f"BEGIN; DECLARE c CURSOR FOR {late}")
+        assert reader.execute("FETCH 1 FROM c").rowcount == 1
+        run(cluster, "; ".join(f"ALTER WORKER '{worker.name}' RESUME" for worker in later))
+        run(cluster, "; ".join(f"ALTER WORKER '{worker.name}' RETIRE" for worker in first))
+        wait_until(
+            lambda: list(disks.worker_states(cluster).values()).count("retired") == 2,
+            "both to retire",
+        )
+        for worker in first:
+            worker.kill()
+        assert reader.execute("MOVE ALL FROM c").statusmessage == "MOVE 2000006"
+
+
 def test_a_scan_and_a_write_go_round_a_paused_holder(loaded):
     worker = fullest(loaded)
     worker.pause()

@@ -14,6 +14,7 @@ mod album;
 mod origin;
 mod running;
 mod tenures;
+mod whereabouts;
 
 use std::collections::BTreeMap;
 use std::path::PathBuf;
@@ -59,6 +60,7 @@ const SMALLEST_CLUSTER: Capacity =
 #[derive(Clone)]
 pub struct Driver {
     pub tenures: Arc<Tenures>,
+    pub whereabouts: Arc<whereabouts::Whereabouts>,
     catalog: Catalog,
     scheduler: Arc<Mutex<Scheduler>>,
     mailbox: mpsc::Sender<Message>,
@@ -81,6 +83,7 @@ impl Driver {
             control::accept(workers, Host { name: catalog.name(), cluster: catalog.cluster_id()? });
         let driver = Self {
             tenures: Arc::default(),
+            whereabouts: Arc::default(),
             catalog,
             scheduler: Arc::new(Mutex::new(Scheduler::new(limits))),
             mailbox,

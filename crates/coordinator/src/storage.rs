@@ -121,6 +121,7 @@ impl Storage {
         let _in_turn = self.0.reporting.lock();
         self.0.catalog.refresh()?;
         let (horizon, pinned) = self.pins()?;
+        self.publish_moves(&pinned)?;
         let (epoch, next_write, open) = {
             let writes = self.0.writes.lock();
             (writes.epoch, writes.next, writes.open.clone())

@@ -218,7 +218,10 @@ impl Actor {
         }
     }
 
-    fn send(&self, worker: WorkerId, order: Order) {
+    fn send(&self, worker: WorkerId, mut order: Order) {
+        if let Order::Run(task) = &mut order {
+            self.driver.whereabouts.tell(task);
+        }
         if let Order::Pace(pace) = &order {
             // The coordinator fetches results from the same workers.
             pivotwell_transport::socket::set_patience(pace.patience);

@@ -123,6 +123,19 @@ impl Storage {
         }
         Ok((manifests.revision, pinned))
     }
+
+    /// Has running queries told of each file whose holders have changed since it was `pinned`.
+    pub(super) fn publish_moves(&self, pinned: &BTreeMap<i64, u64>) -> Result<()> {
+        let (manifests, mut moved) = (self.0.catalog.manifests()?, HashMap::new());
+        let roster = self.0.roster.borrow();
+        for (table, &revision) in pinned {
+            let entries = manifests.tables.get(table).into_iter().flat_map(|it| it.entries());
+            let changed = entries.filter(|entry| entry.changed > revision);
+            moved.extend(changed.map(|entry| (entry.id, holders_of(entry, &manifests, &roster))));
+        }
+        self.0.driver.whereabouts.replace(moved);
+        Ok(())
+    }
 }
 
 pub(super) fn manifest_of<'a>(manifests: &'a Manifests, table: &Table) -> Result<&'a Manifest> {
@@ -155,7 +168,7 @@ fn list(table: &str, manifest: &Manifest, all: &Manifests, roster: &Roster) -> V
     listed.collect()
 }
 
-pub(super) fn file_of(table: &str, entry: &Entry, all: &Manifests, roster: &Roster) -> File {
+fn holders_of(entry: &Entry, all: &Manifests, roster: &Roster) -> Vec<Arc<Holder>> {
     let holder = |&disk: &DiskId| match (roster.members.get(&disk), all.disks.get(&disk)) {
         (Some(member), _) => member.holder.clone(),
         (None, Some(known)) => known.holder.clone(),
@@ -163,7 +176,11 @@ pub(super) fn file_of(table: &str, entry: &Entry, all: &Manifests, roster: &Rost
             Arc::new(Holder { disk, name: format!("disk {disk}"), ..Holder::default() })
         }
     };
-    let holders = entry.holders.iter().map(holder).collect();
+    entry.holders.iter().map(holder).collect()
+}
+
+pub(super) fn file_of(table: &str, entry: &Entry, all: &Manifests, roster: &Roster) -> File {
+    let holders = holders_of(entry, all, roster);
     File {
         location: entry.id.location(table),
         size: entry.description.size,
