@@ -8,7 +8,7 @@ use std::time::Duration;
 use pivotwell_planner::Stage;
 use pivotwell_protocol::{DiskId, Piece, Slice, WorkerId};
 
-use crate::ledger::StageEntry;
+use crate::ledger::{Attempt, StageEntry};
 use crate::placement::LOOKAHEAD;
 use crate::run::{Context, Run};
 use crate::workers::Worker;
@@ -65,6 +65,20 @@ impl Locality {
 }
 
 impl Run {
+    /// An `idle` worker with another copy of what `attempt` scans. Any other would read the files
+    /// from the very worker that is slow.
+    pub fn other_holder(
+        &self,
+        cx: &Context<'_>,
+        attempt: &Attempt,
+        idle: impl Fn(&Worker) -> bool,
+    ) -> Option<WorkerId> {
+        let disks = self.ledger.stages[&attempt.stage].locality.disks.get(attempt.slice)?;
+        let mut holders = disks.iter().filter_map(|&disk| cx.workers.with_disk(disk));
+        let trusted = |id| id != attempt.worker && self.suspicions.favours(id, cx.now);
+        Some(holders.find(|(id, it)| trusted(*id) && it.takes_work() && idle(it))?.0)
+    }
+
     /// `free` is the worker that would be chosen if it did not matter where the files are.
     pub fn choose_holder(
         &self,
@@ -76,8 +90,11 @@ impl Run {
         let locality = &entry.locality;
         let trusted = |id| self.suspicions.favours(id, cx.now);
         let least_loaded = cx.workers.by_load().take(LOOKAHEAD);
-        for (id, worker) in least_loaded.filter(|(id, worker)| trusted(*id) && has_room(worker)) {
-            if let Some(slice) = locality.waiting_on(worker) {
+        for (id, worker) in least_loaded {
+            if let Some(slice) = locality.waiting_on(worker)
+                && trusted(id)
+                && has_room(worker)
+            {
                 return Some((slice, id));
             }
         }

@@ -188,7 +188,10 @@ impl Run {
             worker.running.len() as u32 + worker.running_for_others < worker.hello.slots.max(1)
         };
         for attempt in self.ledger.attempts.values().filter(slow).copied().collect::<Vec<_>>() {
-            if let Some(worker) = self.free_worker(cx, idle, Some(attempt.worker)) {
+            let holder = self.other_holder(cx, &attempt, idle);
+            if let Some(worker) =
+                holder.or_else(|| self.free_worker(cx, idle, Some(attempt.worker)))
+            {
                 self.dispatch(cx, attempt.stage, attempt.slice, worker);
             }
         }

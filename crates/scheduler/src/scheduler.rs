@@ -23,6 +23,8 @@ use crate::workers::{Worker, Workers};
 
 /// A gap between two steps that means the coordinator itself stood still.
 const OWN_LAPSE: Duration = Duration::from_millis(300);
+/// Few queries can use the room beside full slots, so only the soonest due are offered it.
+const OFFERS_OF_WAITING_ROOM: usize = 8;
 
 #[derive(Debug, Default)]
 pub struct Scheduler {
@@ -283,12 +285,19 @@ impl Scheduler {
         let slots = self.workers.slots();
         let due = |&query: &QueryId| Reverse((self.shares.due(query, slots), query));
         let mut order: BinaryHeap<_> = self.wanting.iter().map(due).collect();
+        let mut offers = 0;
         while let Some(Reverse(own)) = order.pop() {
             // Where one query finds no room, none that is due later does.
             let gives_way = |query| (self.shares.due(query, slots), query) > own;
-            let has_room = |(_, worker): (_, &Worker)| worker.has_room(1, gives_way);
-            if slots > 0 && !self.workers.by_load().take(WORKERS_CONSIDERED).any(has_room) {
-                break;
+            let has_room = |extra| {
+                let mut considered = self.workers.by_load().take(WORKERS_CONSIDERED);
+                slots == 0 || considered.any(|(_, worker)| worker.has_room(extra, gives_way))
+            };
+            if !has_room(0) {
+                offers += 1;
+                if offers > OFFERS_OF_WAITING_ROOM || !has_room(1) {
+                    break;
+                }
             }
             self.with_run(
                 own.1,
