@@ -56,7 +56,7 @@ impl Catalog {
                  ON CONFLICT (table_id) DO UPDATE
                  SET counted_rows = $2, believed_rows = $3, counted_at = $4, query_id = $5
                  WHERE coalesce(table_counts.counted_at, 0) <= $4",
-                rows,
+                rows.clone(),
             )
             .map(drop)
         })

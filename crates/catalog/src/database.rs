@@ -137,18 +137,19 @@ impl Database {
     }
 
     /// Runs `query` on one snapshot.
-    pub fn read<T>(&self, query: impl FnOnce(&Transaction) -> Result<T>) -> Result<T> {
+    pub fn read<T>(&self, query: impl FnMut(&Transaction) -> Result<T>) -> Result<T> {
         self.transact(Access::Read, query)
     }
 
     /// Runs `change` as one transaction, which an error rolls back. Such writes run one at a time
     /// in the whole cluster, so what `change` reads stays true until it commits: keep it short.
+    /// It may be called twice, so it must have no other effect.
     ///
     /// After [`SqlState::TRANSACTION_RESOLUTION_UNKNOWN`] it may have committed.
     pub fn write<T>(
         &self,
         durability: Durability,
-        change: impl FnOnce(&Transaction) -> Result<T>,
+        change: impl FnMut(&Transaction) -> Result<T>,
     ) -> Result<T> {
         self.write_with(Access::Serial, durability, change)
     }
@@ -157,7 +158,7 @@ impl Database {
     pub fn write_rows<T>(
         &self,
         durability: Durability,
-        change: impl FnOnce(&Transaction) -> Result<T>,
+        change: impl FnMut(&Transaction) -> Result<T>,
     ) -> Result<T> {
         self.write_with(Access::Rows, durability, change)
     }
@@ -187,7 +188,7 @@ impl Database {
         &self,
         access: Access,
         durability: Durability,
-        change: impl FnOnce(&Transaction) -> Result<T>,
+        change: impl FnMut(&Transaction) -> Result<T>,
     ) -> Result<T> {
         let value = if access == Access::Serial || self.0.backend.has_one_writer() {
             let turn = patiently(2 * PATIENCE, |time| self.0.turn.try_lock_for(time));
@@ -204,21 +205,29 @@ impl Database {
         unavailable(&self.place(), "earlier calls are still waiting for it")
     }
 
+    /// A transaction that the database has dropped, as it does one that stalls, is run once more.
     fn transact<T>(
         &self,
         access: Access,
-        body: impl FnOnce(&Transaction) -> Result<T>,
+        mut body: impl FnMut(&Transaction) -> Result<T>,
     ) -> Result<T> {
         let loan = patiently(PATIENCE, |time| self.0.pool.lend(access, time));
-        let mut loan = loan.ok_or_else(|| self.crowded())?;
-        let connection = RefCell::new(self.0.backend.begin(loan.connection.take(), access)?);
-        let transaction = Transaction { connection, advanced: RefCell::default() };
-        let value = body(&transaction)?;
-        let mut connection = transaction.connection.into_inner();
-        connection.commit()?;
-        self.saw(transaction.advanced.into_inner());
-        loan.connection = Some(connection);
-        Ok(value)
+        let (mut loan, mut again) = (loan.ok_or_else(|| self.crowded())?, false);
+        loop {
+            let connection = RefCell::new(self.0.backend.begin(loan.connection.take(), access)?);
+            let transaction = Transaction { connection, advanced: RefCell::default() };
+            let outcome = body(&transaction);
+            let mut connection = transaction.connection.into_inner();
+            match outcome.and_then(|value| connection.commit().map(|()| value)) {
+                Ok(value) => {
+                    self.saw(transaction.advanced.into_inner());
+                    loan.connection = Some(connection);
+                    return Ok(value);
+                }
+                Err(error) if error.state == SqlState::CANNOT_CONNECT_NOW && !again => again = true,
+                Err(error) => return Err(error),
+            }
+        }
     }
 }
 

@@ -131,14 +131,18 @@ impl Catalog {
     /// Stores what `ANALYZE` has just found, and the time.
     pub fn record_analysis(&self, table: &Table, statistics: Statistics) -> Result<()> {
         let analyzed_at = Some(Utc::now().trunc_subsecs(6));
-        self.update(table, |current| Table { statistics, analyzed_at, ..current.clone() })
+        self.update(table, |current| Table {
+            statistics: statistics.clone(),
+            analyzed_at,
+            ..current.clone()
+        })
     }
 
     /// Replaces the table's latest statistics with what `revise` makes of them.
     pub fn revise_statistics(
         &self,
         table: &Table,
-        revise: impl FnOnce(&Statistics) -> Statistics,
+        revise: impl Fn(&Statistics) -> Statistics,
     ) -> Result<()> {
         self.update(table, |now| Table { statistics: revise(&now.statistics), ..now.clone() })
     }
@@ -148,14 +152,14 @@ impl Catalog {
         self.update(table, |_| revised.clone())
     }
 
-    fn update(&self, table: &Table, change: impl FnOnce(&Table) -> Table) -> Result<()> {
-        self.change_tables(|db, version| update(db, version, table, change))
+    fn update(&self, table: &Table, change: impl Fn(&Table) -> Table) -> Result<()> {
+        self.change_tables(|db, version| update(db, version, table, &change))
     }
 
     /// Commits `change`, which is given the version to write into the rows that it touches.
     pub(crate) fn change_tables<T>(
         &self,
-        change: impl FnOnce(&Transaction, u64) -> Result<T>,
+        change: impl Fn(&Transaction, u64) -> Result<T>,
     ) -> Result<T> {
         let database = self.database();
         let value = database.write(Durability::Now, |db| {
@@ -201,7 +205,7 @@ pub(crate) fn update(
     db: &Transaction,
     version: u64,
     table: &Table,
-    change: impl FnOnce(&Table) -> Table,
+    change: impl Fn(&Table) -> Table,
 ) -> Result<()> {
     let name = &table.definition.name;
     let current = select(db, "name = $1", &values![name])?.pop();

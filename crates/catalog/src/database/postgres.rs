@@ -3,6 +3,7 @@
 //! Every wait is bounded on both sides. We give up on a server that is silent, and the server ends
 //! the transaction of a coordinator that has stalled, so that its locks hold up nobody for long.
 
+use std::cell::Cell;
 use std::collections::HashMap;
 use std::pin::pin;
 use std::sync::{Arc, LazyLock};
@@ -53,7 +54,8 @@ struct Session {
     prepared: HashMap<(String, Vec<Type>), Statement>,
     time_to_answer: Duration,
     access: Access,
-    committed_at: Instant,
+    /// No later than its last answer.
+    answered_at: Cell<Instant>,
 }
 
 impl Server {
@@ -92,7 +94,7 @@ impl Server {
             prepared: HashMap::new(),
             time_to_answer: TIME_TO_ANSWER,
             access: Access::Read,
-            committed_at: Instant::now(),
+            answered_at: Cell::new(Instant::now()),
         };
         session.script(SESSION_SETTINGS)?;
         Ok(session)
@@ -138,6 +140,7 @@ impl Backend for Server {
 
 impl Session {
     fn wait<T>(&self, answer: impl Future<Output = Result<T, tokio_postgres::Error>>) -> Result<T> {
+        self.answered_at.set(Instant::now());
         wait(&self.place, self.time_to_answer, answer)
     }
 
@@ -175,7 +178,7 @@ impl Connection for Session {
                  SELECT pg_advisory_xact_lock(hashtext('pivotwell'), hashtext(current_schema()))"
             }
         };
-        match access != Access::Serial && self.committed_at.elapsed() < FRESH {
+        match access != Access::Serial && self.answered_at.get().elapsed() < FRESH {
             true => self.send_ahead(sql),
             false => self.script(sql),
         }
@@ -204,10 +207,15 @@ impl Connection for Session {
     }
 
     fn commit(&mut self) -> Result<()> {
-        self.committed_at = Instant::now();
         match self.access {
             Access::Read => self.send_ahead("COMMIT"),
-            Access::Serial | Access::Rows => self.script("COMMIT").map_err(super::unresolved),
+            Access::Serial | Access::Rows => {
+                // After a stall the session may have been ended. Asking first leaves no doubt.
+                if self.answered_at.get().elapsed() > FRESH {
+                    self.script("SELECT 1")?;
+                }
+                self.script("COMMIT").map_err(super::unresolved)
+            }
         }
     }
 

@@ -90,7 +90,9 @@ impl Connection for Scribe {
     }
 
     fn commit(&mut self) -> Result<()> {
-        self.ask(&Request::Commit).map(drop).map_err(super::unresolved)
+        send(self.socket.get_mut(), &Request::Commit).map_err(gone)?;
+        let reply: io::Result<Reply> = receive(&mut self.socket);
+        reply.map_err(|cause| super::unresolved(gone(cause)))?.map(drop)
     }
 }
 

@@ -98,3 +98,15 @@ fn a_lease_passes_on_only_when_it_has_run_out() {
         assert!(!first.lease("repair", hour).unwrap());
     });
 }
+
+#[test]
+fn a_write_that_stalls_is_run_again_and_takes_effect_once() {
+    on_each_backend(|location| {
+        let database = Database::open(location).unwrap();
+        let mut stall = Some(Duration::from_millis(2500));
+        let written = database.write(Durability::Now, |db| {
+            db.advance("n", 1).inspect(|_| stall.take().into_iter().for_each(std::thread::sleep))
+        });
+        assert_eq!((written, database.read(|db| db.counter("n"))), (Ok(1), Ok(1)));
+    });
+}

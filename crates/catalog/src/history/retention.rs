@@ -39,7 +39,7 @@ impl Catalog {
             let saving = "INSERT INTO pictures VALUES ($1, $2, $3, $4) ON CONFLICT (query_id)
                  DO UPDATE SET notable = excluded.notable, saved_at = excluded.saved_at,
                      json = excluded.json";
-            db.execute_each(saving, rows).map(drop)
+            db.execute_each(saving, &rows).map(drop)
         })
     }
 

@@ -49,7 +49,7 @@ impl Catalog {
         tenure: Tenure,
         change: &Change,
         files: &[WrittenFile],
-        grown: impl FnOnce(&Statistics) -> Statistics,
+        grown: impl Fn(&Statistics) -> Statistics,
     ) -> Result<Stamp> {
         self.change_tables(|db, version| {
             let stamp = stamp(db, epoch)?;
@@ -149,7 +149,7 @@ impl Catalog {
         })
     }
 
-    fn revise<T>(&self, change: impl FnOnce(&Transaction, u64) -> Result<T>) -> Result<T> {
+    fn revise<T>(&self, change: impl Fn(&Transaction, u64) -> Result<T>) -> Result<T> {
         self.database().write(Durability::Now, |db| change(db, db.advance(REVISION, 1)?))
     }
 }
