@@ -145,12 +145,9 @@ def test_a_running_query_shows_its_progress_and_a_fault_and_is_cancelled(own, vi
 
 def test_another_coordinators_query_is_shown_and_cancelled(tmp_path, visit):
     data = datasets.from_script(PIVOTS)
-    two = {"PIVOTWELL_COORDINATORS": "2"}
-    with Cluster(tmp_path, [data.folder], environment=two) as cluster, Database(cluster, data):
-        second = cluster.nodes[1].command
-        port = second[second.index("--sql") + 1].rsplit(":", 1)[1]
+    with Cluster(tmp_path, [data.folder], coordinators=2) as cluster, Database(cluster, data):
         page = visit(cluster, "/?show=active")
-        with running(cluster.connect(port=port), ENDLESS) as errors:
+        with running(cluster.connect(cluster.coordinators[1]), ENDLESS) as errors:
             page.get_by_role("row").filter(has_text="% 977").get_by_role("link").click()
             expect(page.locator(".heading")).to_contain_text("coordinator-1")
             expect(page.locator(".node.join.running").first).to_be_visible()
