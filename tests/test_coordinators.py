@@ -147,6 +147,17 @@ def test_the_workers_find_a_coordinator_that_is_added(three, tmp_path):
             assert column(connection, SHORT) == [10]
 
 
+def test_a_coordinator_waits_for_a_database_that_is_not_up_yet(tmp_path):
+    with Cluster(tmp_path, workers=1, catalog="postgres") as cluster:
+        cluster.postgres.crash()
+        cluster.restart(cluster.coordinator)
+        wait_until(lambda: "cannot start yet" in cluster.log.read_text(), "the first try to fail")
+        cluster.postgres.start()
+        wait_until(lambda: cluster.active_workers() == 1, "the coordinator")
+        with cluster.connect() as connection:
+            assert column(connection, SHORT) == [10]
+
+
 def test_a_node_of_another_cluster_is_told_so(tmp_path):
     with Cluster(tmp_path / "a", workers=1) as ours, Cluster(tmp_path / "b", workers=1) as theirs:
         stranger, log = theirs.workers[0], tmp_path / "stranger.log"

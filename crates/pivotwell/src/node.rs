@@ -3,6 +3,7 @@
 use std::io::IsTerminal;
 use std::net::SocketAddr;
 use std::num::NonZeroUsize;
+use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -161,7 +162,25 @@ pub async fn run_coordinator(flags: CoordinatorFlags) -> Result<()> {
         catalog: flags.catalog,
         allow_paths: flags.allow_path.iter().map(|it| it.to_string_lossy().into()).collect(),
     };
-    Ok(pivotwell_coordinator::run(config, stop).await?)
+    let mut stop = std::pin::pin!(stop);
+    match pivotwell_coordinator::run(config, &mut stop).await {
+        Err(error) if error.is_catalog_away() => {
+            tracing::warn!(%error, "cannot start yet");
+            let told_to_stop = tokio::time::timeout(Duration::from_millis(200), stop).await;
+            told_to_stop.map_err(|_| start_afresh())
+        }
+        outcome => Ok(outcome?),
+    }
+}
+
+/// Replaces this process by a new one with its id and its command, which leaves nothing half started.
+fn start_afresh() -> anyhow::Error {
+    let mut arguments = std::env::args_os();
+    let again = std::env::current_exe().map(|program| {
+        let name = arguments.next().unwrap_or_default();
+        std::process::Command::new(program).arg0(name).args(arguments).exec()
+    });
+    anyhow!("could not start again: {}", again.unwrap_or_else(|cause| cause))
 }
 
 pub async fn run_worker(flags: WorkerFlags) -> Result<()> {
