@@ -110,10 +110,7 @@ impl<'a> Graph<'a> {
             let build = graph.attach(root, Side::Build, probe);
             graph.placed.push(Placed { join: root, probe, build });
         }
-        for class in &mut graph.classes {
-            cap_doubtful_domains(&mut class.members);
-            confine_filtered_keys(&mut class.members, &graph.inputs);
-        }
+        graph.classes.iter_mut().for_each(|class| cap_doubtful_domains(&mut class.members));
         graph.corrections = graph.pair_corrections();
         graph
     }
@@ -396,16 +393,5 @@ fn cap_doubtful_domains(members: &mut [Member]) {
     let smallest = keys.map(|member| member.domain.distinct).fold(f64::MAX, f64::min);
     for member in members.iter_mut().filter(|member| member.domain.doubtful) {
         member.domain.distinct = member.domain.distinct.min(smallest);
-    }
-}
-
-/// A calendar has centuries, and the facts that refer to it a few years. What a filter leaves of a
-/// key is taken to lie in the range that refers to it, as far as that has room.
-fn confine_filtered_keys(members: &mut [Member], inputs: &[Input<'_>]) {
-    let room = members.iter().map(|member| member.domain.room).fold(f64::MAX, f64::min);
-    for member in members.iter_mut().filter(|member| member.is_key()) {
-        let confined = member.domain.distinct.min(inputs[member.input].rows.max(room));
-        member.domain.table_rows *= confined / member.domain.distinct;
-        member.domain.distinct = confined;
     }
 }

@@ -76,8 +76,6 @@ struct Seen {
 #[derive(Clone, Copy, Debug)]
 pub struct Domain {
     pub distinct: f64,
-    /// How many values its range has room for.
-    pub room: f64,
     /// The rows of the table that the column comes from.
     pub table_rows: f64,
     /// The share of the values that runtime filters have left.
@@ -274,21 +272,14 @@ impl Facts {
 
     /// The domain of a column in a relation of `rows` rows. Knowing nothing, it takes it for a key.
     pub fn domain(&self, column: ColumnId, rows: f64) -> Domain {
-        let mut domain = Domain {
-            distinct: rows,
-            room: f64::MAX,
-            table_rows: rows,
-            narrowed: 1.0,
-            doubtful: true,
-        };
+        let mut domain = Domain { distinct: rows, table_rows: rows, narrowed: 1.0, doubtful: true };
         let root = self.ancestry(column).last().unwrap_or(column);
         if let Some(&Lineage::Scanned(table)) = self.lineage.get(&root) {
             domain = self.scanned_domain(root, table);
         }
         for ancestor in self.ancestry(column) {
             let limit = self.columns[ancestor.index()].distinct_limit;
-            domain.room = domain.room.min(limit.unwrap_or(f64::MAX));
-            domain.distinct = domain.distinct.min(domain.room);
+            domain.distinct = domain.distinct.min(limit.unwrap_or(f64::MAX));
         }
         if let Some(seen) = self.seen.get(&column) {
             // Values that repeat this often in what was seen have mostly shown themselves.
@@ -309,13 +300,7 @@ impl Facts {
         let table_rows = self.table_rows[table.index()].max(1.0);
         let catalog_rows = (self.tables[table.index()].catalog_rows.0 as f64).max(1.0);
         let Some(distinct) = self.columns[column.index()].distinct else {
-            return Domain {
-                distinct: table_rows,
-                room: f64::MAX,
-                table_rows,
-                narrowed: 1.0,
-                doubtful: true,
-            };
+            return Domain { distinct: table_rows, table_rows, narrowed: 1.0, doubtful: true };
         };
         // A column that was nearly a key has grown or shrunk with its table. Others have not.
         let key_like = distinct * 10.0 > catalog_rows || catalog_rows <= 1.0;
@@ -323,7 +308,6 @@ impl Facts {
             if key_like { distinct.max(1.0) * table_rows / catalog_rows } else { distinct };
         Domain {
             distinct: distinct.min(table_rows),
-            room: f64::MAX,
             table_rows,
             narrowed: 1.0,
             doubtful: self.doubts(table),

@@ -24,8 +24,6 @@ struct Offer<'a> {
     key: ColumnId,
     rows: Rows,
     selectivity: f64,
-    /// The share that would pass if all the keys lay in the probe side's range.
-    confined: f64,
     /// The columns that it has been tested on or has passed through.
     narrowed: Vec<ColumnId>,
     tables: Vec<String>,
@@ -60,7 +58,6 @@ impl Planner {
                 key: key.build,
                 rows: size.rows,
                 selectivity,
-                confined: selectivity.max(distinct / self.facts.domain(key.probe, rows).room),
                 narrowed: vec![key.build],
                 tables: Vec::new(),
             };
@@ -169,7 +166,7 @@ impl Planner {
             key: offer.key,
             rows: offer.rows,
         });
-        self.facts.scans[scan.id.0].runtime_selectivity *= offer.confined.min(1.0);
+        self.facts.scans[scan.id.0].runtime_selectivity *= offer.selectivity.min(1.0);
         offer.tables.push(self.facts.tables[scan.table.index()].name.clone());
         true
     }
