@@ -27,3 +27,14 @@ intermediate result with 3 million of 15 million order keys still meets `orders`
 - **Distinct counts can be scaled back once the true row count is known.** In a table shrunk 1,000
   times every foreign key looks unique. A column from a catalog that has been caught lying is taken to
   refer to the smallest key that it is joined to.
+
+## Calendars
+
+A calendar table has two centuries, and the facts that refer to it five years. We take a filter on the
+calendar to keep the same share of the facts, so a year of TPC-DS sales is estimated 40 times too small,
+and may be written out as a build side before any count says otherwise.
+
+`dc61b94` took a filter's keys to lie within the range that refers to them. Over TPC-DS at scale 1 (medians
+of three, in turns, on a busy machine) ten queries needed a fifth to two thirds less CPU, and six needed
+30 to 75% more. The total was 43.7 s against 44.2. We did not find out why the six lost, and a change
+that only moves the cost about is not worth its assumption, so `81d20be` took it out. The underestimate stands.
