@@ -120,7 +120,10 @@ fn first_statistics(schema: &Schema, files: &[File], footers: &[Arc<Footer>]) ->
         let in_files = footers.iter().filter_map(|footer| {
             footer.field_bytes.get(footer.schema.fields().find(field.name())?.0)
         });
-        Bytes((in_files.sum::<u64>() as f64 * rows.0 as f64 / read.0.max(1) as f64) as u64)
+        Bytes(
+            (in_files.map(|bytes| bytes.0).sum::<u64>() as f64 * rows.0 as f64
+                / read.0.max(1) as f64) as u64,
+        )
     });
     statistics::from_footers(schema, rows, value_bytes)
 }

@@ -11,8 +11,9 @@ use futures::{FutureExt, StreamExt, TryStreamExt};
 use itertools::Itertools;
 use parking_lot::Mutex;
 use parquet::arrow::arrow_reader::{ArrowReaderMetadata, ArrowReaderOptions};
-use parquet::file::metadata::{ColumnChunkMetaData, PageIndexPolicy, ParquetMetaData};
+use parquet::file::metadata::{PageIndexPolicy, ParquetMetaData};
 use pivotwell_operators::storage::{self, FooterError, is_in_bucket};
+use pivotwell_operators::write::value_bytes;
 use pivotwell_operators::zones;
 use pivotwell_planner::query::ListedFile;
 use pivotwell_protocol::{Bytes, Error, File, Result, Rows, SqlState, Zone};
@@ -35,7 +36,7 @@ pub struct Footer {
     /// In the file's own types.
     pub schema: SchemaRef,
     /// For each field, the bytes of its values once decoded, as nearly as the footer tells.
-    pub field_bytes: Vec<u64>,
+    pub field_bytes: Vec<Bytes>,
 }
 
 /// Those of one table's files that have been read.
@@ -148,7 +149,7 @@ impl Footer {
                 .ok_or_else(|| corrupt(&file, &"its footer has a negative count"))?,
             zones: zones::of_footer(loaded.metadata(), loaded.schema()).into(),
             schema: Arc::clone(loaded.schema()),
-            field_bytes: field_bytes(loaded.metadata()),
+            field_bytes: value_bytes(loaded.metadata()),
             file,
         })
     }
@@ -202,22 +203,6 @@ fn row_groups(metadata: &ParquetMetaData) -> Option<Vec<(Rows, Bytes)>> {
         Some((Rows(group.num_rows().try_into().ok()?), Bytes(bytes.try_into().ok()?)))
     });
     sizes.collect()
-}
-
-fn field_bytes(metadata: &ParquetMetaData) -> Vec<u64> {
-    let leaves = metadata.file_metadata().schema_descr();
-    let mut bytes = vec![0; leaves.root_schema().get_fields().len()];
-    for group in metadata.row_groups() {
-        for (leaf, chunk) in group.columns().iter().enumerate() {
-            bytes[leaves.get_column_root_idx(leaf)] += decoded_bytes(chunk);
-        }
-    }
-    bytes
-}
-
-fn decoded_bytes(chunk: &ColumnChunkMetaData) -> u64 {
-    let bytes = chunk.unencoded_byte_array_data_bytes().unwrap_or(chunk.uncompressed_size());
-    bytes.try_into().unwrap_or(0)
 }
 
 fn corrupt(file: &File, cause: &dyn std::fmt::Display) -> Error {
