@@ -126,14 +126,12 @@ impl Storage {
             let writes = self.0.writes.lock();
             (writes.epoch, writes.next, writes.open.clone())
         };
-        if !self
-            .0
-            .catalog
-            .report_activity(epoch, &Activity { next_write, open, horizon, pinned })?
-        {
+        let activity = Activity { next_write, open, horizon, pinned };
+        if !self.0.catalog.report_activity(epoch, &activity)? {
             tracing::warn!("this coordinator was taken for dead, and its writes were given up");
             self.begin_epoch()?;
         }
+        self.0.driver.whereabouts.note_report();
         Ok(())
     }
 

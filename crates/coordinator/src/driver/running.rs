@@ -171,7 +171,9 @@ impl RunningQuery {
                 }
                 Some(Delivery::End { outcome, totals, planner }) => {
                     self.last = Some((totals, planner));
-                    return Poll::Ready(outcome.map(|()| None));
+                    let listed_at = (self.owned.tenure.epoch == 0).then_some(self.submitted);
+                    let excused = |error| self.driver.whereabouts.excuse(error, listed_at);
+                    return Poll::Ready(outcome.map(|()| None).map_err(excused));
                 }
                 None if self.owned.stopped.get().is_some() => {}
                 Some(Delivery::Slice { slice: None, .. }) | None => {

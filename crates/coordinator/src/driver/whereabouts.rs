@@ -1,23 +1,58 @@
-//! Where stored files have been copied to since running queries listed them.
+//! What has become of stored files since running queries listed them.
 //!
-//! A task is told as it is sent, so a long query outlives all the holders that it began with.
+//! A task is told of new copies as it is sent, so a long query outlives all the holders that it
+//! began with. Files are deleted under a query only if its coordinator has not reported for long.
 
 use std::collections::HashMap;
+use std::ops::Range;
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
-use parking_lot::RwLock;
-use pivotwell_protocol::{FileId, Holder, Piece, Task};
+use parking_lot::{Mutex, RwLock};
+use pivotwell_protocol::{Error, FileId, Holder, Piece, SqlState, Task};
+
+/// Shorter than the silence after which a coordinator is given up.
+const LONG_GAP: Duration = Duration::from_secs(4);
 
 #[derive(Default)]
-pub struct Whereabouts(RwLock<HashMap<FileId, Vec<Arc<Holder>>>>);
+pub struct Whereabouts {
+    moved: RwLock<HashMap<FileId, Vec<Arc<Holder>>>>,
+    /// From the first to the last of this coordinator's reports since it last left a long gap.
+    reported: Mutex<Option<Range<Instant>>>,
+}
 
 impl Whereabouts {
     pub fn replace(&self, moved: HashMap<FileId, Vec<Arc<Holder>>>) {
-        let _earlier = std::mem::replace(&mut *self.0.write(), moved);
+        let _earlier = std::mem::replace(&mut *self.moved.write(), moved);
+    }
+
+    pub fn note_report(&self) {
+        let now = Instant::now();
+        let since = self.reporting_since().unwrap_or(now);
+        *self.reported.lock() = Some(since..now);
+    }
+
+    /// `None` if this coordinator may have been given up since its last report.
+    pub fn reporting_since(&self) -> Option<Instant> {
+        self.reported.lock().clone().filter(|it| it.end.elapsed() < LONG_GAP).map(|it| it.start)
+    }
+
+    /// A missing file is no lost one, if nobody can have known that the query still needed it.
+    /// `listed_at` is `None` for a query that another coordinator began.
+    pub(super) fn excuse(&self, error: Error, listed_at: Option<Instant>) -> Error {
+        let was_pinned =
+            self.reporting_since().zip(listed_at).is_some_and(|(since, at)| since <= at);
+        if error.state != SqlState::DATA_CORRUPTED || was_pinned {
+            return error;
+        }
+        let message = "the query's files may have been replaced while its coordinator was away";
+        Error::new(SqlState::SERIALIZATION_FAILURE, message)
+            .with_detail(format!("It failed with: {error}."))
+            .with_hint("Run the query again.")
     }
 
     pub(super) fn tell(&self, task: &mut Task) {
-        let moved = self.0.read();
+        let moved = self.moved.read();
         for piece in &mut task.slice.pieces {
             if let Piece::Rows(rows) = piece
                 && let Some(holders) = rows.file.stored.as_ref().and_then(|it| moved.get(&it.id))
@@ -26,5 +61,19 @@ impl Whereabouts {
                 stored.holders.clone_from(holders);
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_file_is_called_lost_only_if_it_was_pinned_all_along() {
+        let (whereabouts, before) = (Whereabouts::default(), Instant::now() - LONG_GAP / 2);
+        whereabouts.note_report();
+        let lost = Error::new(SqlState::DATA_CORRUPTED, "no copy is left");
+        let excused = |listed_at| whereabouts.excuse(lost.clone(), listed_at) != lost;
+        assert_eq!([Some(Instant::now()), Some(before), None].map(excused), [false, true, true]);
     }
 }

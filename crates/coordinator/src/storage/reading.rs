@@ -75,6 +75,10 @@ impl Storage {
 
     /// Returns once enough disks have spoken for the catalog to be believed.
     pub(super) async fn await_disks(&self) -> Result<()> {
+        if self.0.driver.whereabouts.reporting_since().is_none() {
+            // Its epoch may have been closed, and nothing must be begun in that one.
+            self.blocking(Self::report).await?;
+        }
         let heard = |roster: &Roster, disk| roster.members.get(&disk).is_some_and(Member::is_heard);
         if let Some(patience) = FOR_ALL_DISKS.checked_sub(self.0.started.elapsed()) {
             let known = self.blocking(|storage| storage.0.catalog.manifests()).await?;

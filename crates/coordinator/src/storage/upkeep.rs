@@ -29,7 +29,10 @@ impl Storage {
             self.report()?;
         }
         let (epochs, manifests) = (catalog.epochs()?, catalog.manifests()?);
-        if epochs.0.iter().any(|(&id, epoch)| id != own && !epoch.closed) {
+        // While the database is away nobody can report, and that is held against nobody.
+        let listening_since = self.0.driver.whereabouts.reporting_since();
+        let has_listened = listening_since.is_some_and(|at| at.elapsed() > SILENT_COORDINATOR);
+        if has_listened && epochs.0.iter().any(|(&id, epoch)| id != own && !epoch.closed) {
             catalog.close_silent_epochs(own, SILENT_COORDINATOR)?;
         }
         // Only a query's first owner pins its files.
