@@ -78,3 +78,29 @@ learns nothing from a pause of 30 s, and still loses under two seconds to the ne
 
 A bucket was reported as hot at a sixty-fourth of an output. With 1,000 workers, one just below that
 is fifteen times a worker's share. Large outputs now also report buckets of six times the usual size.
+
+## What separate machines taught
+
+The figures are from `benchmarks.scale`, one run each. [The scale page](../docs/scale.md) has the setup.
+
+**The slowest server sets the pace.** `09_late_skew` took 28 s on 16 machines and 46 s on 64, with the
+same data on each. We expected small blocks, but they were 700 kB. `vmstat` showed most machines idle
+for 25 to 40% of the time, and a few never: every task waited for those few, which shared their one
+core evenly between serving and their own tasks. Renicing the computing threads by hand gave 34.8 s
+against 45.9 s, with no machine idle. Built in, and with 443 shrinking slices in place of 1,024 even
+ones, it took 29.3 s (`6c28d3d`). It made 16 machines faster too, so the efficiency did not rise.
+
+**Some links are always broken.** When the cluster grew to 64, two machines could not be reached by
+many peers for some minutes, while the coordinator heard them. Answers were right, but each query
+found that out anew: 8.4 s and 123 attempts retried, against 4.2 s in a later run with all links whole. Hence
+the quarantine (`59b8117`). It has unit tests, and has not met such a fault on machines since.
+
+**Placement, not planning, loads the coordinator.** With 200 queries on 64 workers, its scheduling
+thread was 38% busy at 18 queries a second, mostly in ranking the queries again after every report.
+Reports are now taken in batches (`c434a65`). The thread was then 73% busy at 85 a second, on smaller
+tables, and a round was bounded too (`19df9d6`).
+
+**A rival must not read from the straggler.** On 240 machines the query with fifty rows had its right
+plan after 8 ms, and then took 2.2 s against 0.6 s. Its last attempts were a slow scan and rivals that
+ended with it. We believe that they fetched the file from the slow worker. A rival now goes to the other
+holder (`19df9d6`).
