@@ -114,7 +114,11 @@ impl World {
             }
             Write::Save(Save { journal, pivots, totals }) => {
                 account.journal.extend(journal.map(|(_, entries)| entries));
-                account.rows_saved = totals.rows_streamed;
+                let before = std::mem::replace(&mut account.rows_saved, totals.rows_streamed);
+                let released = before..=totals.rows_streamed;
+                if pivots.iter().any(|(_, pivot)| !released.contains(&pivot.rows_streamed)) {
+                    return Err("a pivot names rows that were not released with it".into());
+                }
                 pivots.iter().try_for_each(|it| witness.record(it, &mut self.coverage))?;
                 let (event, pivots) = (Event::Saved { query }, pivots.len());
                 self.at(self.now, Happening::For { at: by, tenure, event, pivots });
