@@ -8,9 +8,10 @@ import signal
 import time
 
 import psycopg
+import pyarrow.flight
 import pytest
 
-from harness import datasets, paths
+from harness import datasets, flight, paths
 from harness.client import Client
 from harness.cluster import Cluster, wait_until
 from harness.database import Database
@@ -199,6 +200,18 @@ def test_a_query_is_adopted_before_its_client_comes(tmp_path):
     with tpch(tmp_path) as database:
         shell = stream_through(database, fault(), pivot_chaos=6)
         assert record_of(database.client, shell.tag).takeovers == 2
+
+
+def test_a_plain_flight_client_redeems_its_ticket_at_another_location(tmp_path):
+    sql = "SELECT n FROM generate_series(1, 100000) t(n)"
+    with Cluster(tmp_path, workers=2, coordinators=2) as cluster:
+        with cluster.connect() as connection:
+            peers = "SELECT 1 FROM system.coordinators"
+            wait_until(lambda: len(connection.execute(peers).fetchall()) == 2, "the roll")
+        (endpoint,) = flight.bare(cluster).get_flight_info(flight.query(sql)).endpoints
+        cluster.coordinator.kill()
+        table = pyarrow.flight.connect(endpoint.locations[1]).do_get(endpoint.ticket).read_all()
+    assert sorted(table["n"].to_pylist()) == list(range(1, 100001))
 
 
 def test_queries_wait_or_are_refused_while_the_database_is_down(tmp_path):
