@@ -71,6 +71,9 @@ trait Backend: Send + Sync {
     fn place(&self) -> String;
 }
 
+/// A statement, and each list of parameters to run it with.
+pub(crate) type Runs = (String, Vec<Vec<Value>>);
+
 /// Dropping it rolls its transaction back.
 trait Connection: Send {
     fn begin(&mut self, access: Access) -> Result<()>;
@@ -79,6 +82,15 @@ trait Connection: Send {
     /// Runs the statement once with each list of parameters. Returns how many rows each changed.
     fn execute(&mut self, sql: &str, each: &[&[Value]]) -> Result<Vec<u64>>;
     fn commit(&mut self) -> Result<()>;
+
+    /// Runs the last statements of its transaction, and may commit with them.
+    fn conclude(&mut self, statements: &[Runs]) -> Result<Vec<Vec<u64>>> {
+        let run = |(sql, each): &Runs| match each.is_empty() {
+            true => Ok(Vec::new()),
+            false => self.execute(sql, &each.iter().map(Vec::as_slice).collect::<Vec<_>>()),
+        };
+        statements.iter().map(run).collect()
+    }
 
     /// Lifts the bounds on this transaction's time.
     fn take_time(&mut self) -> Result<()> {
@@ -163,6 +175,12 @@ impl Database {
         self.write_with(Access::Rows, durability, change)
     }
 
+    /// Like [`Self::write_rows`], for statements that are known beforehand. A shared file is then
+    /// never locked while this process waits for a core. Returns how many rows each run changed.
+    pub(crate) fn write_at_once(&self, statements: &[Runs]) -> Result<Vec<Vec<u64>>> {
+        self.write_rows(Durability::Soon, |db| db.connection.borrow_mut().conclude(statements))
+    }
+
     /// Looks at all counters, so that caches see what other coordinators have changed.
     pub(crate) fn observe(&self) -> Result<()> {
         let counters = self.read(|db| {
@@ -243,22 +261,12 @@ impl Transaction {
         sql: &str,
         each: impl IntoIterator<Item = P>,
     ) -> Result<u64> {
-        Ok(self.execute_counting(sql, each)?.into_iter().sum())
-    }
-
-    /// The same, with how many rows each run changed.
-    pub(crate) fn execute_counting<P: AsRef<[Value]>>(
-        &self,
-        sql: &str,
-        each: impl IntoIterator<Item = P>,
-    ) -> Result<Vec<u64>> {
         let each: Vec<P> = each.into_iter().collect();
         let each: Vec<&[Value]> = each.iter().map(P::as_ref).collect();
         if each.is_empty() {
-            Ok(Vec::new())
-        } else {
-            self.connection.borrow_mut().execute(sql, &each)
+            return Ok(0);
         }
+        Ok(self.connection.borrow_mut().execute(sql, &each)?.into_iter().sum())
     }
 
     /// What `read` makes of each row.

@@ -11,9 +11,10 @@ use std::sync::mpsc;
 use std::time::Duration;
 
 use chrono::{DateTime, Utc};
-use pivotwell_protocol::{Adaptation, Error, QueryId, Result, Save, SqlState, Tenure, Totals};
+use pivotwell_protocol::{Adaptation, Error, Result, Save, SqlState, Tenure, Totals};
 
-use crate::{Database, Durability, QueryState, Transaction, Value, values};
+use crate::database::Runs;
+use crate::{Database, QueryState, Transaction, Value, values};
 
 const LARGEST_BATCH: usize = 512;
 const TIME_BETWEEN_TRIES: Duration = Duration::from_millis(100);
@@ -110,10 +111,11 @@ impl Writer {
     }
 
     fn commit(&self, batch: &[Pending]) -> Result<HashSet<usize>> {
+        let statements = statements(batch);
         loop {
-            match self.database.write_rows(Durability::Soon, |db| apply(db, batch)) {
+            match self.database.write_at_once(&statements) {
                 Err(error) if error.is_catalog_away() => std::thread::sleep(TIME_BETWEEN_TRIES),
-                outcome => return outcome,
+                outcome => return outcome.map(|changed| fenced(batch, &changed)),
             }
         }
     }
@@ -140,35 +142,52 @@ const UPDATE: &str = "UPDATE queries SET
     WHERE query_id = $1 AND epoch = $2
         AND (finished_at IS NULL OR finished_at = $4 OR finished_at = submitted_at AND state = $3)";
 
+/// These two come after the update that has locked the row, and are fenced as it is.
 const PIVOT: &str = "INSERT INTO adaptations
-    VALUES ($1, $2, $3, $4, $5, $6, $7, $8, $9, $10, $11, $12, $13, $14, $15, $16)
-    ON CONFLICT DO NOTHING";
+    SELECT $1, $3, $4, $5, $6, $7, $8, $9, $10, $11, $12, $13, $14, $15, $16, $17 FROM queries
+    WHERE query_id = $1 AND epoch = $2 AND finished_at IS NULL ON CONFLICT DO NOTHING";
+const PART: &str = "INSERT INTO journals SELECT $1, $3, $4 FROM queries
+    WHERE query_id = $1 AND epoch = $2 AND finished_at IS NULL ON CONFLICT DO NOTHING";
 
-/// Returns the places of the changes that were fenced. Each kind of statement is one round trip.
-fn apply(db: &Transaction, batch: &[Pending]) -> Result<HashSet<usize>> {
-    db.execute_each(BEGIN, batch.iter().filter_map(begin))?;
-    let updates = batch.iter().enumerate().filter_map(|(place, it)| Some((place, update(it)?)));
-    let (places, updates): (Vec<_>, Vec<_>) = updates.unzip();
-    let changed = db.execute_counting(UPDATE, updates)?;
-    let fenced: HashSet<_> =
-        places.into_iter().zip(changed).filter(|it| it.1 == 0).map(|it| it.0).collect();
+const FORGET: &str = "DELETE FROM journals WHERE query_id = $1
+    AND EXISTS (SELECT 1 FROM queries WHERE query_id = $1 AND finished_at IS NOT NULL)";
 
-    let (mut pivots, mut parts, mut ended) = (Vec::new(), Vec::new(), Vec::new());
-    for (_, pending) in batch.iter().enumerate().filter(|(place, _)| !fenced.contains(place)) {
-        let query = pending.tenure.query;
-        match &pending.change {
-            QueryChange::Save(save) => {
-                pivots.extend(save.pivots.iter().map(|it| pivot(query, it.0, pending.at, &it.1)));
-                parts.extend(save.journal.as_ref().map(|it| values![query, it.0, it.1]));
+/// Where [`statements`] has the updates of queries that go on, and of those that end.
+const UPDATES: [usize; 2] = [1, 4];
+
+/// None depends on the answer to another, so all can be sent at once.
+fn statements(batch: &[Pending]) -> [Runs; 6] {
+    let sql = [BEGIN, UPDATE, PIVOT, PART, UPDATE, FORGET];
+    let mut statements = sql.map(|sql| (sql.to_owned(), Vec::new()));
+    let [begins, updates, pivots, parts, ends, ended] = statements.each_mut().map(|it| &mut it.1);
+    for pending @ Pending { tenure, change, at, .. } in batch {
+        begins.extend(begin(pending).map(Vec::from));
+        let into =
+            if matches!(change, QueryChange::End { .. }) { &mut *ends } else { &mut *updates };
+        into.extend(update(pending).map(Vec::from));
+        match change {
+            QueryChange::Save(Save { pivots: new, journal, .. }) => {
+                pivots.extend(new.iter().map(|it| pivot(*tenure, it.0, *at, &it.1).into()));
+                parts.extend(
+                    journal.iter().map(|it| values![tenure.query, tenure.epoch, it.0, it.1].into()),
+                );
             }
-            QueryChange::End { .. } => ended.push(values![query]),
+            QueryChange::End { .. } => ended.push(values![tenure.query].into()),
             QueryChange::Begin { .. } | QueryChange::Queued(_) => {}
         }
     }
-    db.execute_each(PIVOT, pivots)?;
-    db.execute_each("INSERT INTO journals VALUES ($1, $2, $3) ON CONFLICT DO NOTHING", parts)?;
-    db.execute_each("DELETE FROM journals WHERE query_id = $1", ended)?;
-    Ok(fenced)
+    statements
+}
+
+/// The places of the changes whose updates found no row.
+fn fenced(batch: &[Pending], changed: &[Vec<u64>]) -> HashSet<usize> {
+    let [mut updates, mut ends] = UPDATES.map(|place| changed.get(place).into_iter().flatten());
+    let refused = |(_, pending): &(usize, &Pending)| match pending.change {
+        QueryChange::Begin { .. } => false,
+        QueryChange::End { .. } => ends.next() != Some(&1),
+        QueryChange::Queued(_) | QueryChange::Save(_) => updates.next() != Some(&1),
+    };
+    batch.iter().enumerate().filter(refused).map(|(place, _)| place).collect()
 }
 
 /// For the transaction in which a query changes a table. Fails unless `tenure` still stands, and
@@ -226,9 +245,10 @@ fn update(Pending { tenure, change, at, .. }: &Pending) -> Option<[Value; 12]> {
     ])
 }
 
-fn pivot(query: QueryId, position: u32, at: DateTime<Utc>, pivot: &Adaptation) -> [Value; 16] {
+fn pivot(tenure: Tenure, position: u32, at: DateTime<Utc>, pivot: &Adaptation) -> [Value; 17] {
     values![
-        query,
+        tenure.query,
+        tenure.epoch,
         position,
         pivot.version.0,
         at,

@@ -18,7 +18,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::sqlite::Handle;
-use super::{Access, Connection, Row, Value};
+use super::{Access, Connection, Row, Runs, Value};
 
 /// The program's subcommand that runs [`serve_as_scribe`], with the file's path.
 pub const SCRIBE_COMMAND: &str = "catalog-scribe";
@@ -31,15 +31,17 @@ enum Request {
     Script(String),
     Rows(String, Vec<Value>),
     Execute(String, Vec<Vec<Value>>),
-    Commit,
+    /// With the last statements, which get their answers even so.
+    Commit(Vec<Runs>),
 }
 
 /// The rows, or how many each run changed.
-type Reply = Result<(Vec<Row>, Vec<u64>)>;
+type Reply = Result<(Vec<Row>, Vec<Vec<u64>>)>;
 
 pub struct Scribe {
     process: Child,
     socket: BufReader<UnixStream>,
+    open: bool,
 }
 
 impl Scribe {
@@ -57,7 +59,7 @@ impl Scribe {
                 .stdout(Stdio::null())
                 .process_group(0)
                 .spawn()?;
-            Ok(Self { process, socket: BufReader::new(socket) })
+            Ok(Self { process, socket: BufReader::new(socket), open: false })
         };
         start().map_err(gone)
     }
@@ -74,6 +76,7 @@ impl Scribe {
 
 impl Connection for Scribe {
     fn begin(&mut self, _: Access) -> Result<()> {
+        self.open = true;
         Ok(())
     }
 
@@ -86,13 +89,19 @@ impl Connection for Scribe {
     }
 
     fn execute(&mut self, sql: &str, each: &[&[Value]]) -> Result<Vec<u64>> {
-        Ok(self.ask(&Request::Execute(sql.into(), each.iter().map(|it| it.to_vec()).collect()))?.1)
+        let request = Request::Execute(sql.into(), each.iter().map(|it| it.to_vec()).collect());
+        Ok(self.ask(&request)?.1.concat())
+    }
+
+    fn conclude(&mut self, statements: &[Runs]) -> Result<Vec<Vec<u64>>> {
+        self.open = false;
+        send(self.socket.get_mut(), &Request::Commit(statements.into())).map_err(gone)?;
+        let reply: io::Result<Reply> = receive(&mut self.socket);
+        Ok(reply.map_err(|cause| super::unresolved(gone(cause)))??.1)
     }
 
     fn commit(&mut self) -> Result<()> {
-        send(self.socket.get_mut(), &Request::Commit).map_err(gone)?;
-        let reply: io::Result<Reply> = receive(&mut self.socket);
-        reply.map_err(|cause| super::unresolved(gone(cause)))?.map(drop)
+        if self.open { self.conclude(&[]).map(drop) } else { Ok(()) }
     }
 }
 
@@ -110,20 +119,22 @@ pub fn serve_as_scribe(path: &Path) -> Result<()> {
     let mut open = false;
     while let Ok(request) = receive::<Request>(&mut socket) {
         let begun = if open { Ok(()) } else { file.begin(Access::Serial) };
-        let stays_open = begun.is_ok() && !matches!(request, Request::Commit);
+        let stays_open = begun.is_ok() && !matches!(request, Request::Commit(_));
         let reply: Reply = begun.and_then(|()| match request {
             Request::Script(sql) => file.script(&sql).map(|()| Default::default()),
             Request::Rows(sql, parameters) => Ok((file.rows(&sql, &parameters)?, Vec::new())),
-            Request::Execute(sql, each) => {
-                let each: Vec<_> = each.iter().map(Vec::as_slice).collect();
-                Ok((Vec::new(), file.execute(&sql, &each)?))
+            Request::Execute(sql, each) => Ok((Vec::new(), file.conclude(&[(sql, each)])?)),
+            Request::Commit(last) => {
+                let changed = file.conclude(&last)?;
+                file.commit().map(|()| (Vec::new(), changed))
             }
-            Request::Commit => file.commit().map(|()| Default::default()),
         });
+        // Exiting rolls back what has failed to commit.
+        let failed = !stays_open && reply.is_err();
         if std::mem::replace(&mut open, stays_open) != open {
             socket.get_ref().set_read_timeout(open.then_some(LONGEST_STANDSTILL)).map_err(gone)?;
         }
-        if send(socket.get_mut(), &reply).is_err() {
+        if send(socket.get_mut(), &reply).is_err() || failed {
             break;
         }
     }

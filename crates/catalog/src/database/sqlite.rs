@@ -13,7 +13,7 @@ use rusqlite::types::{Assign, ValueRef};
 use rusqlite::{ErrorCode, params_from_iter};
 
 use super::scribe::Scribe;
-use super::{Access, Backend, Connection, Durability, Row, Value};
+use super::{Access, Backend, Connection, Durability, Row, Runs, Value};
 
 /// How long a [`Durability::Soon`] write waits for others to share its sync.
 const SYNC_DELAY: Duration = Duration::from_millis(200);
@@ -131,6 +131,10 @@ impl Connection for Desk {
 
     fn execute(&mut self, sql: &str, each: &[&[Value]]) -> Result<Vec<u64>> {
         self.current().execute(sql, each)
+    }
+
+    fn conclude(&mut self, statements: &[Runs]) -> Result<Vec<Vec<u64>>> {
+        self.current().conclude(statements)
     }
 
     fn commit(&mut self) -> Result<()> {

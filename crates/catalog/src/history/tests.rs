@@ -45,7 +45,9 @@ fn a_query_that_another_fails_keeps_the_version_of_its_last_pivot() {
         assert_eq!((record.state, record.totals), (QueryState::Failed, totals));
         let read = other.adaptations(0..u64::MAX, 1).unwrap();
         assert_eq!(read.into_iter().map(|it| it.adaptation).collect::<Vec<_>>(), log);
-        assert_eq!(owner.record_now(left, QueryChange::Save(save)), Err(Error::taken_over()));
+        let late = Save { pivots: vec![(4, pivot(4))], ..save };
+        assert_eq!(owner.record_now(left, QueryChange::Save(late)), Err(Error::taken_over()));
+        assert_eq!(other.adaptations(0..u64::MAX, 1).unwrap().len(), log.len());
     });
 }
 
