@@ -152,14 +152,19 @@ const PART: &str = "INSERT INTO journals SELECT $1, $3, $4 FROM queries
 const FORGET: &str = "DELETE FROM journals WHERE query_id = $1
     AND EXISTS (SELECT 1 FROM queries WHERE query_id = $1 AND finished_at IS NOT NULL)";
 
+/// A query must not be seen to begin under a lease that has lapsed, or it would be failed at once.
+const RENEW: &str = "UPDATE coordinators SET renewed_at = now_micros()
+    WHERE id = $1 AND renewed_at < now_micros() - 2000000";
+
 /// Where [`statements`] has the updates of queries that go on, and of those that end.
 const UPDATES: [usize; 2] = [1, 4];
 
 /// None depends on the answer to another, so all can be sent at once.
-fn statements(batch: &[Pending]) -> [Runs; 6] {
-    let sql = [BEGIN, UPDATE, PIVOT, PART, UPDATE, FORGET];
+fn statements(batch: &[Pending]) -> [Runs; 7] {
+    let sql = [BEGIN, UPDATE, PIVOT, PART, UPDATE, FORGET, RENEW];
     let mut statements = sql.map(|sql| (sql.to_owned(), Vec::new()));
-    let [begins, updates, pivots, parts, ends, ended] = statements.each_mut().map(|it| &mut it.1);
+    let [begins, updates, pivots, parts, ends, ended, owners] =
+        statements.each_mut().map(|it| &mut it.1);
     for pending @ Pending { tenure, change, at, .. } in batch {
         begins.extend(begin(pending).map(Vec::from));
         let into =
@@ -173,7 +178,8 @@ fn statements(batch: &[Pending]) -> [Runs; 6] {
                 );
             }
             QueryChange::End { .. } => ended.push(values![tenure.query].into()),
-            QueryChange::Begin { .. } | QueryChange::Queued(_) => {}
+            QueryChange::Begin { owner, .. } => *owners = vec![values![owner].into()],
+            QueryChange::Queued(_) => {}
         }
     }
     statements

@@ -65,3 +65,14 @@ fn another_version_joins_only_once_the_others_are_gone() {
         assert_eq!(running.cluster_id(), upgraded.cluster_id());
     });
 }
+
+#[test]
+fn a_query_never_begins_under_a_lapsed_lease() {
+    on_each_backend(|location| {
+        let catalog = start(location, "a", "1").unwrap();
+        let lapse = "UPDATE coordinators SET renewed_at = 0";
+        catalog.database().write(Durability::Now, |db| db.execute(lapse, &[])).unwrap();
+        catalog.begin_query("", "", "").unwrap();
+        assert!(catalog.roll().unwrap().coordinators[0].is_alive());
+    });
+}
