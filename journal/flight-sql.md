@@ -1,0 +1,38 @@
+# Flight SQL, and an answer that outlives its connection
+
+## What a client says to go on
+
+| Option | Why not, or why |
+|---|---|
+| An endpoint for each page, found by `PollFlightInfo` | The protocol's own means. But a driver may poll to the end before it reads, while we make rows only as they are read. It would wait for ever, or we would spool the whole answer. |
+| A page number and a row within it | Two numbers, and pages are cut anew for the 4 MiB that gRPC clients take. |
+| **The count of rows that the client has** | The ledger knows the count at the end of each page, so this names both. |
+
+A row that is in a socket's buffer when its coordinator dies is lost, so "sent" cannot free a worker's
+copy. The shell confirms rows over `DoExchange`. `DoGet` has no way back to the server, so a driver can
+change coordinators only before it reads.
+
+## Where a session lives
+
+The protocol suggests cookies, which ADBC ignores unless told otherwise: `SET` would silently do nothing.
+So a session is a connection. gRPC reconnects unasked, which would silently lose the settings, so they
+also ride in the `authorization` header, which ADBC does send back. A test restarts the coordinator under
+a driver to show it.
+
+The PostgreSQL port tells HTTP/2 by its first byte and serves it too. Asking that port for the other's
+address would fail behind a proxy or a tunnel.
+
+## Wrong guesses
+
+- That `arrow-flight-reuse-connection://`, listed first, is tried first. ADBC went to the other
+  coordinator, which took the query over: every query of a healthy cluster would have moved. An endpoint
+  now lists the address that the client called.
+- That a cancelled query should end in `CANCELLED`. pyarrow turns that into `KeyboardInterrupt`, so a
+  statement timeout ended the whole test run. It is `ABORTED`.
+- That an unused ticket can wait a minute. A driver that cancels between `GetFlightInfo` and `DoGet` tells
+  the server nothing, and its query ran on. It waits 15 s.
+- The first `DoGet` confirmed its rows through a channel that it subscribed to too late, and now and
+  then a short answer never ended. It confirms as it sends.
+- A shutdown cancelled a starting statement as if its client had, so the shell gave up where it should
+  have gone on. The outside checker found that.
+
