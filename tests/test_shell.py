@@ -154,6 +154,16 @@ def test_an_answer_is_unbroken_though_its_connection_is_not(small, silently, aft
     assert "application_name,cut" in lines[rows:]
 
 
+def test_silent_coordinators_are_tried_again(own_cluster):
+    servers = ",".join(own_cluster.addresses[port] for port in ("sql", "flight"))
+    own_cluster.coordinator.pause()
+    with subprocess.Popen([paths.PROGRAM, "sql", "--server", servers, "-c", "SELECT 1"]) as shell:
+        with pytest.raises(subprocess.TimeoutExpired):
+            shell.wait(timeout=9)
+        own_cluster.coordinator.resume()
+        assert shell.wait(timeout=30) == 0
+
+
 def test_a_write_is_never_sent_twice(own_cluster):
     sql = f"CREATE TABLE once AS {SILENT}"
     command = [paths.PROGRAM, "sql", "--cluster", own_cluster.folder, "-c", sql]

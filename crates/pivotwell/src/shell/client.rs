@@ -30,6 +30,7 @@ const PATIENCE: Duration = Duration::from_secs(60);
 const PATIENCE_WITH_NOBODY: Duration = Duration::from_secs(5);
 /// A try that lasts this long was being served, even if no row came.
 const WORKING: Duration = Duration::from_secs(15);
+const TIME_TO_DIAL: Duration = Duration::from_secs(10);
 const TIME_BETWEEN_TRIES: Duration = Duration::from_millis(100);
 /// The status with which shells report a program that Ctrl-C ended.
 const INTERRUPTED: i32 = 130;
@@ -76,17 +77,23 @@ impl From<Status> for Trouble {
 }
 
 impl Client {
-    /// Logs in at the first of `servers` that answers.
+    /// Logs in at the first of `servers` that answers. Of several, any that listens is tried again.
     pub async fn connect(servers: Vec<String>, login: Login) -> Result<Self> {
         let (pass, link) = Default::default();
         let mut client = Self { servers, current: 0, login, pass, link };
         let mut failure = anyhow!("no server was given");
-        for _ in 0..client.servers.len() {
-            match client.linked(&|_| {}).await {
+        let (began, mut absent_in_a_row) = (Instant::now(), 0);
+        while absent_in_a_row < client.servers.len() && began.elapsed() < PATIENCE {
+            (failure, absent_in_a_row) = match client.linked(&|_| {}).await {
                 Ok(_) => return Ok(client),
                 Err(Trouble::Final(error)) => return Err(error),
-                Err(Trouble::Absent(error) | Trouble::Passing(error)) => failure = error,
-            }
+                Err(Trouble::Absent(error)) => (error, absent_in_a_row + 1),
+                Err(Trouble::Passing(error)) if client.servers.len() == 1 => (error, 1),
+                Err(Trouble::Passing(error)) => {
+                    tokio::time::sleep(TIME_BETWEEN_TRIES).await;
+                    (error, 0)
+                }
+            };
             client.move_on();
         }
         Err(failure.context(format!("could not connect to {}", client.servers.join(" or "))))
@@ -171,7 +178,10 @@ impl Client {
         let patience = if self.servers.len() > 1 { SILENCE } else { SILENCE_OF_THE_ONLY };
         let link =
             Link::dial(&self.servers[self.current], &self.login, self.pass.clone(), patience);
-        let link = link.await.map_err(|error| Trouble::Absent(innermost(&*error)))?;
+        let link = match tokio::time::timeout(patience.min(TIME_TO_DIAL), link).await {
+            Ok(dialled) => dialled.map_err(|error| Trouble::Absent(innermost(&*error)))?,
+            Err(_) => return Err(Trouble::Passing(anyhow!("it does not answer"))),
+        };
         match link.greet().await {
             Err(status) if status.code() == Code::Unauthenticated && self.pass.forget() => {
                 link.greet().await?;

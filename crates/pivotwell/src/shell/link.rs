@@ -77,7 +77,6 @@ impl Link {
         let (host, authority) = (host.trim_matches(['[', ']']).to_owned(), login.authority.clone());
         let connector = tower::service_fn(move |_| open(host.clone(), port, authority.clone()));
         let endpoint = Endpoint::from_shared(format!("http://{server}"))?
-            .connect_timeout(patience.min(Duration::from_secs(10)))
             .http2_keep_alive_interval(PING_AFTER)
             .keep_alive_timeout(patience)
             .initial_stream_window_size(STREAM_WINDOW_BYTES)
