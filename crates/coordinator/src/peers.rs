@@ -151,7 +151,7 @@ pub fn start(engine: Arc<Engine>, id: u64) -> Result<()> {
 
 /// Leaves the queries that can be taken over to the other coordinators, if there are any.
 pub fn hand_over(engine: &Engine) {
-    if engine.peers.alive().len() > 1 {
+    if engine.peers.has_others() {
         let lasting = engine.driver.tenures.all().into_iter().filter(|owned| owned.lasting);
         lasting.for_each(|owned| engine.driver.stop(&owned, Error::taken_over()));
     }
