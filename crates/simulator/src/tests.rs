@@ -112,6 +112,7 @@ fn pivots_at_the_threshold(
     kind: JoinType,
     spread: u64,
     faults: u32,
+    skewed: bool,
 ) -> Vec<PivotKind> {
     const WEIGHT: u64 = 100_000;
     let mut random = Random::seed_from_u64(seed);
@@ -135,7 +136,7 @@ fn pivots_at_the_threshold(
         divergence_threshold: if seed.is_multiple_of(3) { 1.001 } else { 4.0 },
         ..Settings::default()
     };
-    let cases = vec![Case { skewed: false, ..builder.finish(joined, settings) }];
+    let cases = vec![Case { skewed, ..builder.finish(joined, settings) }];
     let scenario = Scenario {
         workers: WORKERS,
         slots: 1,
@@ -160,7 +161,7 @@ proptest! {
         spread in prop::sample::select(vec![1, 50, 3000]),
         faults in 0u32..4,
     ) {
-        let pivots = pivots_at_the_threshold(seed, excess, lie, kind, spread, faults);
+        let pivots = pivots_at_the_threshold(seed, excess, lie, kind, spread, faults, true);
         let changes_sides = |kind: &PivotKind| matches!(kind, PivotKind::SwapSides | PivotKind::ReorderJoins);
         prop_assert!(pivots.iter().filter(|kind| changes_sides(kind)).count() <= 1, "{pivots:?}");
         for one_build_side in pivots.split(changes_sides) {
@@ -176,7 +177,7 @@ proptest! {
 fn one_row_above_the_limit_is_refused_once() {
     for seed in [2, 4, 8, 10] {
         assert_eq!(
-            pivots_at_the_threshold(seed, 1, 1.0, JoinType::Inner, 3000, 0),
+            pivots_at_the_threshold(seed, 1, 1.0, JoinType::Inner, 3000, 0, false),
             [PivotKind::BroadcastToShuffle]
         );
     }
