@@ -36,3 +36,22 @@ address would fail behind a proxy or a tunnel.
 - A shutdown cancelled a starting statement as if its client had, so the shell gave up where it should
   have gone on. The outside checker found that.
 
+## Speed
+
+The target is 500 MB/s for ten million rows. The first version read a spooled frame, cast it and encoded
+it one step after another, and missed that on wide rows. Timing each batch at the client then showed
+stalls of over 10 ms as well: no slice began while 32 MiB waited, and a fast client drains that sooner
+than a slice is made.
+
+`python -m benchmarks.delivery --readers ADBC`: 10,019,468 rows of a join, median (slowest) of three, in
+MB/s of Arrow. Our crates were at `opt-level = 1`, and other work kept 13 to 20 of the 32 cores busy.
+
+| | 4 columns | 16 columns | The coordinator's peak in each half, 16 columns |
+|---|---|---|---|
+| One step after another | 664 (620) | 446 (281) | 392 and 357 MB |
+| Encoding on three threads, and reading frames ahead (`da504c6`) | 678 (664) | 574 (571) | 394 and 381 MB |
+| And a window that widens for a client that runs dry (`c511644`) | 677 (609) | 630 (573) | 418 and 427 MB |
+| All of it, at `96b9e8e` | 606 (560) | 592 (553) | 423 and 425 MB |
+
+The window's gain is within the noise of these runs. With 40 to 130 threads runnable, the three versions
+gave 120 to 284 MB/s, in no steady order.
