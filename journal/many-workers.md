@@ -103,4 +103,4 @@ tables, and a round was bounded too (`19df9d6`).
 **A rival must not read from the straggler.** On 240 machines the query with fifty rows had its right
 plan after 8 ms, and then took 2.2 s against 0.6 s. Its last attempts were a slow scan and rivals that
 ended with it. We believe that they fetched the file from the slow worker. A rival now goes to the other
-holder (`19df9d6`).
+holder (`19df9d6`). Three later pairs gave 1.07x, 1.36x and 2.31x, so that was not the whole cause.

@@ -9,7 +9,7 @@ The steps run in the order given, and each figure is appended to --out as soon a
     network        a shuffle of generated numbers: what the network allows
     load           makes the tables from the seed, and analyzes them
     joins          five freight joins, with true and with false statistics
-    wrong_way      a side that the catalog puts at 10 MB is a sixth of a GB for each worker
+    wrong_way      a side that the catalog puts at 10 MB is 40 GB, on 240 workers
     reverse        a billion rows are expected, and fifty found
     thrash         a side within a byte of the broadcast limit; slow some workers meanwhile
     version_split  streams and pivots for --seconds; crash, pause and cut off workers meanwhile

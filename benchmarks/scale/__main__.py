@@ -40,7 +40,7 @@ def parse_options() -> argparse.Namespace:
     add("--coordinator-pid", type=int, required=True)
     add("--workers", type=int, required=True, help="how many to wait for")
     add("--may-lack", type=int, default=0, help="how many of them need not come")
-    add("--scale-per-worker", type=float, default=21, help="21 is 2 GB of Parquet")
+    add("--scale-per-worker", type=float, default=21, help="21 is 105 million rows")
     add("--scale", type=float, help="of the tables, whatever the number of workers")
     add("--seed", type=int, default=1)
     add("--lies", type=lambda text: text.split(","), default=["inverted"], help=", ".join(LIES))

@@ -5,6 +5,7 @@ python -m benchmarks.scale.report benchmarks/results/scale-*.jsonl --plot scalin
 
 import argparse
 import json
+import math
 import statistics
 from pathlib import Path
 
@@ -29,9 +30,13 @@ def table(sizes: dict[int, list[dict]]) -> str:
     rows = []
     for query in (*JOINS, "wrong_way", "reverse"):
         times = [(seconds(it, query, True), seconds(it, query, False)) for it in sizes.values()]
-        rows.append([query, *(f"{true:.1f} s, {false / true:.2f}x" for true, false in times)])
+        rows.append([query, *(cell(*each) for each in times)])
     rows.append(["efficiency", *(f"{each:.0%}" for each in efficiency(sizes, JOINS))])
     return tabulate(rows, ["", *(f"{workers} workers" for workers in sizes)], tablefmt="github")
+
+
+def cell(true: float, false: float) -> str:
+    return "not run" if math.isnan(true) else f"{true:.1f} s, {false / true:.2f}x"
 
 
 def efficiency(sizes: dict[int, list[dict]], queries: tuple[str, ...]) -> list[float]:
@@ -49,7 +54,7 @@ def plot(sizes: dict[int, list[dict]], file: Path) -> None:
         workers, efficiency(sizes, JOINS), "o-", color="black", linewidth=2.5, label="all five"
     )
     axes.plot(*zip(*_TARGETS.items(), strict=True), "x", color="black", label="targets")
-    axes.set(xscale="log", ylim=(0, 1.15), xlabel="one-core workers, 2.1 GB of Parquet each")
+    axes.set(xscale="log", ylim=(0, 1.15), xlabel="one-core workers, each with 105 million rows")
     axes.set(ylabel=f"efficiency, against {workers[0]} workers")
     ticks = sorted({*workers, *_TARGETS})
     axes.set_xticks(ticks, map(str, ticks))
