@@ -60,7 +60,7 @@ def plot(sizes: dict[int, list[dict]], file: Path) -> None:
     axes.set_xticks(ticks, map(str, ticks))
     axes.minorticks_off()
     axes.yaxis.set_major_formatter("{x:.0%}")
-    axes.legend(fontsize="small", frameon=False, loc="lower left", ncols=2)
+    axes.legend(fontsize="small", frameon=False, loc="upper right", ncols=2)
     figure.savefig(file, metadata={"Date": None} if file.suffix == ".svg" else None)
 
 
