@@ -283,7 +283,11 @@ impl Run {
                     .workers
                     .get(output.holder)
                     .is_some_and(|worker| worker.liveness == Liveness::Silent);
-                if !silent || self.totals.rows_streamed.0 == 0 {
+                let unclaimed = self
+                    .takeover
+                    .as_ref()
+                    .is_some_and(|it| it.may_be_claimed(output.holder, cx.now));
+                if !(silent || unclaimed) || self.totals.rows_streamed.0 == 0 {
                     self.start_over(cx, &output.address);
                 }
                 return;

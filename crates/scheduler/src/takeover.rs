@@ -91,6 +91,11 @@ impl Replayed {
 }
 
 impl Takeover {
+    /// Whether an output of `holder` is still unclaimed, and its worker may yet turn up.
+    pub fn may_be_claimed(&self, holder: WorkerId, now: Duration) -> bool {
+        holder == NOBODY && now - self.began <= TIME_TO_RETURN
+    }
+
     /// The id that this coordinator has for a worker which the planner may know by an earlier one.
     pub fn current_id(&self, worker: WorkerId) -> WorkerId {
         self.aliases.get(&worker).copied().unwrap_or(worker)
