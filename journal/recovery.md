@@ -32,6 +32,10 @@ It runs the real planner and scheduler against workers that execute fragments on
 | A needless failure, in 1 of 505,000 | The blame for a broken link fell on the reader, and then the holder drained | The only worker left recomputes what it cannot read |
 | **Missing rows**, in 1 of 4,000 seeds once the order of service had changed | An unrepeatable output was recomputed if no reader's slice stood committed. But the readers had been lost too, and an empty output of the stage after them stood, made from the old rows | The query starts over if any reader has *ever* committed (`2038958`) |
 | A needless 40001, at the same time | A finished query was still making second copies, and lost their source | Only a real reader has an output recomputed |
+| A needless 40001 after a takeover, in about 1 of 70,000 seeds | The new owner had no worker yet, and took an unrepeatable output that nobody had claimed for lost | It waits 40 s for a claim, as it does for a page |
+
+One failure stands, and we read it as the simulator's own. In seed 249,986 with takeovers, a worker's
+`Draining` reaches a waking coordinator before its `Hello`, which an ordered stream cannot do.
 
 ## Can the checks fail?
 
