@@ -258,5 +258,6 @@ def test_a_dropped_table_is_deleted_only_when_its_last_reader_ends(cluster, db):
         # By the time that the second table is gone from the disks, the first would be too.
         db.execute("DROP TABLE t; CREATE TABLE later AS SELECT 1; DROP TABLE later")
         wait_until(lambda: set(disks.copy_counts(cluster.workers)) == files, "the later to go")
+        assert min(disks.copy_counts(cluster.workers).values()) >= 2
         assert reader.execute("MOVE ALL FROM c").statusmessage == "MOVE 299999"
     wait_until(lambda: not disks.copy_counts(cluster.workers), "the files to be deleted")

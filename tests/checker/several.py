@@ -144,6 +144,7 @@ def met_no_database(query: Query, record: Record) -> bool:
     # A refused login has its message, but libpq drops its SQLSTATE.
     state, message = query.error
     at_login = message.startswith("connection failed") and "FATAL: the catalog database" in message
+    at_login = at_login and "is unavailable" in message
     return down and (state in _DATABASE_DOWN or at_login)
 
 
