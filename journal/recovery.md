@@ -34,6 +34,10 @@ It runs the real planner and scheduler against workers that execute fragments on
 | A needless 40001, at the same time | A finished query was still making second copies, and lost their source | Only a real reader has an output recomputed |
 | A needless 40001 after a takeover, in about 1 of 70,000 seeds | The new owner had no worker yet, and took an unrepeatable output that nobody had claimed for lost | It waits 40 s for a claim, as it does for a page |
 
+The outside checker found a needless 40001 too. A coordinator was cut off, so every worker fell silent and
+it forgot the first copy of each unrepeatable output. Then the second copy's worker died. A copy on a
+worker that is only silent is now set aside, and taken up again if it is needed.
+
 One failure stands, and we read it as the simulator's own. In seed 249,986 with takeovers, a worker's
 `Draining` reaches a waking coordinator before its `Hello`, which an ordered stream cannot do.
 

@@ -14,7 +14,7 @@ use pivotwell_protocol::{
 };
 
 use crate::journal::Entry;
-use crate::ledger::{Dismissed, Ledger, Slice, StageEntry};
+use crate::ledger::{Dismissed, Ledger, OutputEntry, Slice, StageEntry};
 
 /// Where the second copy of an output is.
 #[derive(Clone, Debug)]
@@ -22,6 +22,14 @@ pub struct Spare {
     pub attempt: AttemptId,
     pub holder: WorkerId,
     pub address: String,
+}
+
+impl Spare {
+    fn change_places(&mut self, output: &mut OutputEntry) {
+        std::mem::swap(&mut self.attempt, &mut output.attempt);
+        std::mem::swap(&mut self.holder, &mut output.holder);
+        std::mem::swap(&mut self.address, &mut output.address);
+    }
 }
 
 /// Counted down from the top, clear of the planner's stages.
@@ -120,22 +128,47 @@ impl Ledger {
     }
 
     /// Does without `holder` for one output, if it has a copy. Says whether the copy took its place.
-    pub fn fall_back(&mut self, exchange: ExchangeId, position: usize, holder: WorkerId) -> bool {
+    /// What a `silent` holder has is not forgotten: the other copy may yet be lost for good.
+    pub fn fall_back(
+        &mut self,
+        (exchange, position): (ExchangeId, usize),
+        holder: WorkerId,
+        silent: bool,
+    ) -> bool {
         let Some(entry) = self.exchanges.get_mut(&exchange) else { return false };
         let output = &mut entry.outputs[position];
         let original = output.holder;
-        let Some(spare) =
+        let Some(mut copy) =
             output.spare.take_if(|spare| holder == original || holder == spare.holder)
         else {
             return false;
         };
         if holder == original {
-            (output.attempt, output.holder, output.address) =
-                (spare.attempt, spare.holder, spare.address);
+            copy.change_places(output);
             entry.published = Default::default();
         }
+        output.aside.extend(silent.then_some(copy));
         self.forget_copy(exchange, position);
         holder == original
+    }
+
+    /// Replaces the lost outputs of an exchange by copies that were set aside, where their holders
+    /// are `back`.
+    pub fn take_up_copies(&mut self, exchange: ExchangeId, back: impl Fn(WorkerId) -> bool) {
+        let Some(entry) = self.exchanges.get_mut(&exchange) else { return };
+        entry.lost.retain(|&position| {
+            let output = &mut entry.outputs[position];
+            let Some(usable) = output.aside.iter().position(|copy| back(copy.holder)) else {
+                return true;
+            };
+            let state = &self.stages[&output.stage].slices[output.slice].state;
+            if !matches!(state, Slice::Committed { .. }) {
+                return true;
+            }
+            output.aside.swap_remove(usable).change_places(output);
+            entry.published = Default::default();
+            false
+        });
     }
 
     /// The output must be copied again, if it was copied before.
@@ -162,4 +195,46 @@ fn sink_for(fragment: &Fragment, exchange: ExchangeId) -> Sink {
         None => (fragment.sink.columns.clone(), fragment.sink.layout.clone()),
     };
     Sink { exchange, columns, layout, sketch: Vec::new() }
+}
+
+#[cfg(test)]
+mod tests {
+    use pivotwell_protocol::{Output, PlanVersion};
+
+    use super::*;
+    use crate::ledger::Attempt;
+
+    #[test]
+    fn the_copy_on_a_worker_that_was_only_silent_replaces_one_that_is_gone() {
+        let (exchange, stage, first, second) =
+            (ExchangeId(0), StageId(0), WorkerId(1), WorkerId(2));
+        let sink = Sink { exchange, columns: vec![], layout: Layout::Result, sketch: vec![] };
+        let source = Source::Exchange { columns: vec![] };
+        let slice = Input { pieces: vec![], buckets: ALL_BUCKETS };
+        let mut ledger = Ledger::default();
+        ledger.add_stage(Stage {
+            id: stage,
+            version: PlanVersion(1),
+            fragment: Arc::new(Fragment { source, steps: vec![], sink }),
+            slices: vec![PlannedSlice { slice, near: None }],
+            usual: Duration::ZERO,
+            ordered: false,
+            repeatable: false,
+            relay: None,
+        });
+        let original =
+            ledger.begin(Attempt { stage, slice: 0, worker: first, started_at: Duration::ZERO });
+        ledger.commit(original, "first", &[Output::default()], Duration::ZERO);
+        ledger.set_spare(exchange, 0, AttemptId(9), second, "second");
+
+        assert!(ledger.fall_back((exchange, 0), first, true));
+        ledger.exchanges.entry(exchange).or_default().lost.insert(0);
+        ledger.take_up_copies(exchange, |_| false);
+        assert!(!ledger.exchanges[&exchange].lost.is_empty());
+
+        ledger.take_up_copies(exchange, |worker| worker == first);
+        let entry = &ledger.exchanges[&exchange];
+        assert!(entry.lost.is_empty());
+        assert_eq!((entry.outputs[0].attempt, entry.outputs[0].holder), (original, first));
+    }
 }

@@ -101,6 +101,8 @@ pub struct OutputEntry {
     pub address: String,
     pub rows: Rows,
     pub spare: Option<Spare>,
+    /// Copies that were given up only because their holders had fallen silent.
+    pub aside: Vec<Spare>,
 }
 
 /// Attempts that can no longer commit. Their workers should stop them and drop what they wrote.
@@ -262,6 +264,7 @@ impl Ledger {
                 address: address.to_owned(),
                 rows: output.size.rows,
                 spare: None,
+                aside: Vec::new(),
             };
             exchange.published = Published::default();
             exchange.unrepeatable |= !entry.stage.repeatable;

@@ -176,11 +176,11 @@ impl Run {
 
     /// Whoever is reading them would only hold a slot until a deadline, and so is stopped too.
     pub fn lose_outputs(&mut self, cx: &mut Context<'_>, holder: WorkerId) {
-        let mut damaged = BTreeSet::new();
+        let (mut damaged, silent) = (BTreeSet::new(), is(cx, holder, Liveness::Silent));
         let lengths = self.ledger.exchanges.iter().map(|(&id, entry)| (id, entry.outputs.len()));
         for (id, length) in lengths.collect::<Vec<_>>() {
             for position in 0..length {
-                let replaced = self.ledger.fall_back(id, position, holder);
+                let replaced = self.ledger.fall_back((id, position), holder, silent);
                 let exchange = self.ledger.exchanges.entry(id).or_default();
                 let output = &exchange.outputs[position];
                 if replaced
@@ -211,6 +211,9 @@ impl Run {
 
     /// Whether all that a stage reads is there. If not, sets about recomputing it.
     pub fn ensure_inputs(&mut self, cx: &mut Context<'_>, stage: StageId) -> bool {
+        for exchange in self.ledger.stages[&stage].reads.clone() {
+            self.ledger.take_up_copies(exchange, |holder| is(cx, holder, Liveness::Active));
+        }
         let exchanges =
             self.ledger.stages[&stage].reads.iter().filter_map(|id| self.ledger.exchanges.get(id));
         if exchanges.clone().any(|entry| entry.unwritten > 0) {
@@ -279,10 +282,8 @@ impl Run {
             if relied_on || entry.is_result() {
                 // Rows that the client has can be continued only from the very same output. While its
                 // holder may yet answer, it is waited for.
-                let silent = cx
-                    .workers
-                    .get(output.holder)
-                    .is_some_and(|worker| worker.liveness == Liveness::Silent);
+                let mut holders = output.aside.iter().map(|it| it.holder).chain([output.holder]);
+                let silent = holders.any(|holder| is(cx, holder, Liveness::Silent));
                 let unclaimed = self
                     .takeover
                     .as_ref()
@@ -308,6 +309,10 @@ impl Run {
         self.dismiss(cx, vec![(output.attempt, output.holder)]);
         self.totals.attempts_retried += 1;
     }
+}
+
+fn is(cx: &Context<'_>, worker: WorkerId, liveness: Liveness) -> bool {
+    cx.workers.get(worker).is_some_and(|worker| worker.liveness == liveness)
 }
 
 /// Has each task build the `refused` sides for itself, where it can spill. The output is the same.
