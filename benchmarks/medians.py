@@ -1,7 +1,7 @@
 """Results that are small enough to commit: a CSV with the median of each query and variant.
 
 The file is named `SUITE-SCALE-PART.csv`. Times are in milliseconds, and one that begins with `>=`
-includes a run that did not end in a right answer.
+includes a run that did not end in a right answer. An empty cell was not measured.
 """
 
 import csv
@@ -46,4 +46,8 @@ def load(path: Path) -> Results:
                 seconds = int(cell.removeprefix(_AT_LEAST)) / 1000
                 results.runs.append(Run(query, Variant.parse(variant), outcome, seconds))
     results.setup["lies"] = sorted({run.variant.statistics for run in results.runs} - {TRUE})
+    if any(
+        run.variant.adaptive == "off" and run.variant.statistics != TRUE for run in results.runs
+    ):
+        results.setup["parts"].append("static")
     return results
