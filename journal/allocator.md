@@ -34,4 +34,5 @@ every other core is interrupted to forget it. The allocator now fills such block
 
 The thirty freight joins at scale 10 went from 62.3 to 47.6 s of CPU, and four of them to about half
 (medians of three, in turns, on a busy machine). That comparison also holds a cheaper sketch, the
-worker's turns, and fewer slices for a guessed fan-out; we did not take them apart.
+worker's turns, and fewer slices for a guessed fan-out; we did not take them apart. On a quiet machine
+TPC-H at scale 30 showed no gain over the baseline, and the freight joins were not timed there.

@@ -44,7 +44,8 @@ showed three causes, none of which the model has.
 | A scout was priced as a scan of its whole table, so a fresh lookup ranked as a report and waited 0.4 s for its first task. This came with the fix above. | `d4df89d` |
 | Shares that a user did not need, or that an overestimate had claimed, were dropped. The even division fell behind the real cluster, and users paid for queries that had long ended. | `c2a93be`, `39936b4` |
 
-[The benchmarks](../benchmarks/README.md) have the figures since. We tried to tune this on a machine that
+With those, and with [row groups skipped earlier](skipping.md), the same run had a p99 of **2.9**, and
+0.17 s for the short queries. [The benchmarks](../benchmarks/README.md) have the rest. We tried to tune this on a machine that
 was busy with builds. There the same code gave a capacity of 36 or 96 queries a second, and only the
 timelines were of any use.
 
