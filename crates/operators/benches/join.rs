@@ -14,6 +14,7 @@ use datafusion::physical_plan::joins::{HashJoinExec, PartitionMode};
 use futures::TryStreamExt;
 use nix::sys::resource::{UsageWho, getrusage};
 use nix::sys::time::TimeValLike;
+use pivotwell_operators::exec::Exec;
 use pivotwell_operators::join::{BuildSide, JoinExec};
 use pivotwell_operators::runtime_filter::KeyFilter;
 use pivotwell_protocol::{Build, ColumnId, Join, JoinId, JoinKey, JoinKind, Rows, Side, Size};
@@ -117,7 +118,7 @@ impl Case {
             output: output.map(|(_, column)| column).collect(),
         };
         let build = BuildSide::Own(build.clone());
-        Ok(Arc::new(JoinExec::try_new(&join, probe.clone(), build, None, None)?))
+        Ok(JoinExec::try_new(&join, probe.clone(), build, None, None)?.into_plan())
     }
 
     fn datafusion(&self, probe: &Plan, build: &Plan) -> Result<Plan> {

@@ -3,6 +3,7 @@
 pub mod csv;
 pub mod disk;
 pub mod exchange;
+pub mod exec;
 pub mod failure;
 pub mod hash;
 pub mod join;

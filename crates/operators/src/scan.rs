@@ -38,19 +38,13 @@ use std::task::{Context, Poll, Waker};
 
 use arrow::array::RecordBatch;
 use arrow::datatypes::SchemaRef;
-use datafusion::common::tree_node::TreeNodeRecursion;
 use datafusion::common::{Result, internal_err};
 use datafusion::execution::memory_pool::{MemoryConsumer, MemoryLimit, MemoryReservation};
-use datafusion::execution::{DiskManager, SendableRecordBatchStream, TaskContext};
+use datafusion::execution::{DiskManager, TaskContext};
+use datafusion::physical_expr::PhysicalExpr;
 use datafusion::physical_expr::expressions::Column;
-use datafusion::physical_expr::{EquivalenceProperties, PhysicalExpr};
-use datafusion::physical_plan::execution_plan::{Boundedness, EmissionType};
-use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
-use datafusion::physical_plan::{
-    DisplayAs, DisplayFormatType, ExecutionPlan, Partitioning, PlanProperties,
-};
 use futures::future::poll_fn;
-use futures::{Stream, stream};
+use futures::{Stream, StreamExt, stream};
 use pivotwell_protocol::{Csv, FileRows};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
@@ -64,6 +58,7 @@ use self::row_group::{Progress, RowGroupScan};
 use self::sieve::Sieve;
 use self::text::Text;
 use crate::csv::Decoder;
+use crate::exec::{Batches, Exec};
 use crate::failure::raise;
 use crate::pace::Pace;
 use crate::runtime_filter::KeyFilter;
@@ -99,62 +94,28 @@ pub enum Source {
 
 pub struct ScanExec {
     scan: Arc<Scan>,
-    properties: Arc<PlanProperties>,
+    schema: SchemaRef,
 }
 
 impl ScanExec {
     pub fn try_new(scan: Scan) -> Result<Self> {
-        let properties = PlanProperties::new(
-            EquivalenceProperties::new(Arc::new(scan.fields.project(&scan.output)?)),
-            Partitioning::UnknownPartitioning(1),
-            EmissionType::Incremental,
-            Boundedness::Bounded,
-        );
-        Ok(Self { scan: Arc::new(scan), properties: Arc::new(properties) })
+        let schema = Arc::new(scan.fields.project(&scan.output)?);
+        Ok(Self { scan: Arc::new(scan), schema })
     }
 }
 
-impl ExecutionPlan for ScanExec {
-    fn name(&self) -> &str {
-        "ScanExec"
+impl Exec for ScanExec {
+    fn schema(&self) -> SchemaRef {
+        self.schema.clone()
     }
 
-    fn properties(&self) -> &Arc<PlanProperties> {
-        &self.properties
-    }
-
-    fn children(&self) -> Vec<&Arc<dyn ExecutionPlan>> {
-        Vec::new()
-    }
-
-    fn apply_expressions(
-        &self,
-        _: &mut dyn FnMut(&Arc<dyn PhysicalExpr>) -> Result<TreeNodeRecursion>,
-    ) -> Result<TreeNodeRecursion> {
-        Ok(TreeNodeRecursion::Continue)
-    }
-
-    fn with_new_children(
-        self: Arc<Self>,
-        _: Vec<Arc<dyn ExecutionPlan>>,
-    ) -> Result<Arc<dyn ExecutionPlan>> {
-        Ok(self)
-    }
-
-    fn execute(&self, _: usize, context: Arc<TaskContext>) -> Result<SendableRecordBatchStream> {
-        let batches = Cursor::new(self.scan.clone(), self.schema(), &context)?.batches();
-        Ok(Box::pin(RecordBatchStreamAdapter::new(self.schema(), batches)))
+    fn run(&self, context: Arc<TaskContext>) -> Result<Batches> {
+        Ok(Cursor::new(self.scan.clone(), self.schema(), &context)?.batches().boxed())
     }
 }
 
-impl fmt::Debug for ScanExec {
+impl fmt::Display for ScanExec {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        self.fmt_as(DisplayFormatType::Default, f)
-    }
-}
-
-impl DisplayAs for ScanExec {
-    fn fmt_as(&self, _: DisplayFormatType, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "ScanExec: pieces={}", self.scan.pieces.len())
     }
 }

@@ -27,8 +27,8 @@ use arrow::datatypes::Schema;
 use datafusion::common::{Result, internal_datafusion_err, internal_err};
 use datafusion::physical_expr::expressions::Column;
 use datafusion::physical_expr::{PhysicalExpr, conjunction_opt};
-use datafusion::physical_plan::ExecutionPlan;
 use pivotwell_operators::exchange::{ExchangeReadExec, ExchangeReader, OutputStore};
+use pivotwell_operators::exec::{Exec, Plan};
 use pivotwell_operators::join::{BuildSide, JoinExec, JoinTable};
 use pivotwell_operators::runtime_filter::KeyFilter;
 use pivotwell_operators::scan::{self, Files, ScanExec};
@@ -43,8 +43,6 @@ use self::sink::Outputs;
 pub use self::sink::{Progress, SinkExec};
 pub use self::write::Destinations;
 use crate::program::{Program, Table, column_id};
-
-type Plan = Arc<dyn ExecutionPlan>;
 
 /// What a worker knows of a query and has for it, at the moment when a task arrives.
 #[derive(Clone)]
@@ -81,7 +79,7 @@ impl Surroundings {
     ) -> Result<ExchangeReadExec> {
         let manifests = |exchange| self.manifests.get(&exchange).cloned();
         let schema = self.program.schema(columns)?;
-        self.reader.plan(self.query, blocks, schema, manifests, bytes.clone())
+        self.reader.read(self.query, blocks, schema, manifests, bytes.clone())
     }
 }
 
@@ -96,7 +94,7 @@ pub fn compile(
     let mut compiler = Compiler { task, surroundings, broadcasts, progress, outputs };
     let source = compiler.source()?;
     let schema = source.schema();
-    let mut plan: Plan = Arc::new(ProjectExec::rename(source, schema)?.counting(&progress.source));
+    let mut plan = ProjectExec::rename(source, schema)?.counting(&progress.source).into_plan();
     let program = &surroundings.program;
     let mut steps = task.fragment.steps.iter().peekable();
     while let Some(step) = steps.next() {
@@ -146,7 +144,7 @@ impl Compiler<'_> {
         match &self.task.fragment.source {
             Source::Scan(scan) if blocks.is_empty() => self.scan(scan, rows),
             Source::Exchange { columns } if rows.is_empty() => {
-                Ok(Arc::new(self.surroundings.read(&blocks, columns, &self.progress.shuffled)?))
+                Ok(self.surroundings.read(&blocks, columns, &self.progress.shuffled)?.into_plan())
             }
             _ => internal_err!("the slice of {} does not fit its source", self.task.attempt),
         }
@@ -183,14 +181,15 @@ impl Compiler<'_> {
             let filter = self.broadcasts.filters.get(&wanted.id)?;
             Some(position(&fields, wanted.column).map(|field| (field, filter.clone())))
         });
-        Ok(Arc::new(ScanExec::try_new(scan::Scan {
+        Ok(ScanExec::try_new(scan::Scan {
             source,
             pieces,
             filters: filters.collect::<Result<_>>()?,
             runtime_filters: runtime_filters.collect::<Result<_>>()?,
             output: scan.output.iter().map(|&id| position(&fields, id)).collect::<Result<_>>()?,
             fields,
-        })?))
+        })?
+        .into_plan())
     }
 
     fn join(&mut self, join: &Join, probe: Plan) -> Result<Plan> {
@@ -206,7 +205,7 @@ impl Compiler<'_> {
                     join.build.side.iter().filter_map(|it| it.within(buckets)).collect();
                 let shuffled = &self.progress.shuffled;
                 let side = self.surroundings.read(&blocks, &join.build.columns, shuffled)?;
-                BuildSide::Own(Arc::new(side))
+                BuildSide::Own(side.into_plan())
             }
         };
         let pair = JoinExec::pair_schema(&probe.schema(), &build.schema());
@@ -218,7 +217,7 @@ impl Compiler<'_> {
         };
         let exec = JoinExec::try_new(join, probe, build, residual, marks)?;
         self.progress.watch(exec.counters());
-        Ok(Arc::new(exec))
+        Ok(exec.into_plan())
     }
 }
 
@@ -242,10 +241,10 @@ fn columns_of(schema: &Schema) -> Result<Vec<ColumnId>> {
 fn select(program: &Program, input: Plan, columns: &[ColumnId]) -> Result<Plan> {
     let schema = input.schema();
     let values = columns.iter().map(|&id| column(&schema, id)).collect::<Result<_>>()?;
-    Ok(Arc::new(ProjectExec::try_new(input, values, program.schema(columns)?)?))
+    Ok(ProjectExec::try_new(input, values, program.schema(columns)?)?.into_plan())
 }
 
 /// All of `input`'s columns, by position, as these.
 fn rename(program: &Program, input: Plan, columns: &[ColumnId]) -> Result<Plan> {
-    Ok(Arc::new(ProjectExec::rename(input, program.schema(columns)?)?))
+    Ok(ProjectExec::rename(input, program.schema(columns)?)?.into_plan())
 }

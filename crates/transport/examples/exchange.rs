@@ -131,7 +131,7 @@ impl Bench {
             let blocks = [Blocks { exchange: EXCHANGE, outputs: 0..1, selection }];
             let manifest = |_| Some(Arc::clone(&self.manifest));
             let mut batches =
-                reader.read(QUERY, &blocks, like.schema(), manifest, Arc::default())?;
+                reader.read(QUERY, &blocks, like.schema(), manifest, Arc::default())?.stream();
             while let Some(batch) = batches.try_next().await? {
                 rows += batch.num_rows() as u64;
             }

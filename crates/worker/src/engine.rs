@@ -16,10 +16,11 @@ use ballista_executor::executor::Executor;
 use ballista_executor::metrics::ExecutorMetricsCollector;
 use datafusion::common::{DataFusionError, Result, internal_datafusion_err};
 use datafusion::execution::{SessionState, TaskContext};
+use datafusion::physical_plan::collect;
 use datafusion::physical_plan::display::DisplayableExecutionPlan;
 use datafusion::physical_plan::metrics::MetricsSet;
-use datafusion::physical_plan::{ExecutionPlan, collect};
 use datafusion::prelude::SessionConfig;
+use pivotwell_operators::exec::{Exec, Plan};
 use pivotwell_operators::failure;
 use pivotwell_protocol::{Failure, Finished, SqlState, Task};
 use pivotwell_sql::compile::SinkExec;
@@ -57,14 +58,13 @@ impl Engine {
     ) -> Result<Finished> {
         let (job, stage, attempt) =
             (JobId::new(task.query.to_string()), task.stage.index(), task.attempt.index());
-        let plan = Arc::new(plan);
         let (dir, options) = (self.executor.work_dir(), context.session_config());
         let exec = Stages.create_query_stage_exec(
             job.clone(),
             stage,
             attempt,
             vec![0],
-            plan.clone(),
+            plan.clone().into_plan(),
             dir,
             options,
         )?;
@@ -121,7 +121,7 @@ impl ExecutionEngine for Stages {
         _: usize,
         _: usize,
         _: Vec<usize>,
-        plan: Arc<dyn ExecutionPlan>,
+        plan: Plan,
         _: &str,
         _: &SessionConfig,
     ) -> Result<Arc<dyn QueryStageExecutor>> {
@@ -143,7 +143,7 @@ impl ExecutorMetricsCollector for Stages {
 
 /// A plan whose root stores its own output.
 #[derive(Debug)]
-struct Stage(Arc<dyn ExecutionPlan>);
+struct Stage(Plan);
 
 #[async_trait]
 impl QueryStageExecutor for Stage {

@@ -19,17 +19,11 @@ use std::task::{Context, Poll};
 
 use arrow::array::RecordBatch;
 use arrow::datatypes::SchemaRef;
-use datafusion::common::tree_node::TreeNodeRecursion;
 use datafusion::common::{Result, internal_datafusion_err};
 use datafusion::execution::memory_pool::{MemoryConsumer, MemoryReservation};
 use datafusion::execution::{SendableRecordBatchStream, TaskContext};
-use datafusion::physical_expr::{EquivalenceProperties, PhysicalExpr};
 use datafusion::physical_plan::coop::make_cooperative;
-use datafusion::physical_plan::execution_plan::{Boundedness, EmissionType, SchedulingType};
 use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
-use datafusion::physical_plan::{
-    DisplayAs, DisplayFormatType, ExecutionPlan, Partitioning, PlanProperties,
-};
 use futures::stream::{BoxStream, SelectAll};
 use futures::{Stream, StreamExt, ready};
 use pivotwell_protocol::{Blocks, ExchangeId, Failure, Manifest, QueryId, Rows};
@@ -41,6 +35,7 @@ use super::merge::{BATCH, Merger, PAGE};
 use super::size::compact_bytes;
 use super::store::OutputStore;
 use super::wire::{Part, Receiver, Request, broken};
+use crate::exec::{Batches, Exec};
 use crate::failure::raise;
 
 /// How far a transport may let a holder send ahead of its reader.
@@ -83,20 +78,8 @@ impl ExchangeReader {
     }
 
     /// The columns of `schema`, found by name, of the rows of `blocks`. Adds the compact size of
-    /// each batch to `bytes_read`. Does nothing until it is polled.
+    /// each batch to `bytes_read`. Each run reads all the rows again.
     pub fn read(
-        &self,
-        query: QueryId,
-        blocks: &[Blocks],
-        schema: SchemaRef,
-        manifests: impl Fn(ExchangeId) -> Option<Arc<Manifest>>,
-        bytes_read: Arc<AtomicU64>,
-    ) -> Result<SendableRecordBatchStream> {
-        Ok(self.plan(query, blocks, schema, manifests, bytes_read)?.stream())
-    }
-
-    /// The same as a leaf of a plan. Each execution reads all the rows again.
-    pub fn plan(
         &self,
         query: QueryId,
         blocks: &[Blocks],
@@ -109,14 +92,7 @@ impl ExchangeReader {
             .into_iter()
             .map(|(holder, parts)| Request { holder, query, columns: Some(columns.clone()), parts })
             .collect();
-        let properties = PlanProperties::new(
-            EquivalenceProperties::new(schema),
-            Partitioning::UnknownPartitioning(1),
-            EmissionType::Incremental,
-            Boundedness::Bounded,
-        );
-        let properties = Arc::new(properties.with_scheduling_type(SchedulingType::Cooperative));
-        Ok(ExchangeReadExec { reader: self.clone(), requests, bytes_read, properties })
+        Ok(ExchangeReadExec { reader: self.clone(), requests, bytes_read, schema })
     }
 }
 
@@ -142,15 +118,16 @@ fn parts_by_holder(
     Ok(parts)
 }
 
-/// A leaf with one partition. Made by [`ExchangeReader::plan`].
+/// A leaf with one partition. Made by [`ExchangeReader::read`].
 pub struct ExchangeReadExec {
     reader: ExchangeReader,
     requests: Vec<Request>,
     bytes_read: Arc<AtomicU64>,
-    properties: Arc<PlanProperties>,
+    schema: SchemaRef,
 }
 
 impl ExchangeReadExec {
+    /// Does nothing until it is polled.
     pub fn stream(&self) -> SendableRecordBatchStream {
         let ExchangeReader { store, address, remote, turn } = &self.reader;
         let (local, mut waiting): (VecDeque<_>, _) =
@@ -305,46 +282,18 @@ fn arrivals(
     .boxed()
 }
 
-impl fmt::Debug for ExchangeReadExec {
+impl fmt::Display for ExchangeReadExec {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "ExchangeReadExec: holders={}", self.requests.len())
     }
 }
 
-impl DisplayAs for ExchangeReadExec {
-    fn fmt_as(&self, _: DisplayFormatType, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        fmt::Debug::fmt(self, f)
-    }
-}
-
-impl ExecutionPlan for ExchangeReadExec {
-    fn name(&self) -> &str {
-        "ExchangeReadExec"
+impl Exec for ExchangeReadExec {
+    fn schema(&self) -> SchemaRef {
+        self.schema.clone()
     }
 
-    fn properties(&self) -> &Arc<PlanProperties> {
-        &self.properties
-    }
-
-    fn children(&self) -> Vec<&Arc<dyn ExecutionPlan>> {
-        Vec::new()
-    }
-
-    fn apply_expressions(
-        &self,
-        _: &mut dyn FnMut(&Arc<dyn PhysicalExpr>) -> Result<TreeNodeRecursion>,
-    ) -> Result<TreeNodeRecursion> {
-        Ok(TreeNodeRecursion::Continue)
-    }
-
-    fn with_new_children(
-        self: Arc<Self>,
-        _: Vec<Arc<dyn ExecutionPlan>>,
-    ) -> Result<Arc<dyn ExecutionPlan>> {
-        Ok(self)
-    }
-
-    fn execute(&self, _: usize, _: Arc<TaskContext>) -> Result<SendableRecordBatchStream> {
-        Ok(self.stream())
+    fn run(&self, _: Arc<TaskContext>) -> Result<Batches> {
+        Ok(self.stream().boxed())
     }
 }

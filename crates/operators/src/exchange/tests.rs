@@ -110,7 +110,7 @@ impl Cluster {
         let outputs = 0..self.manifest.outputs.len() as u32;
         let blocks = [Blocks { exchange: EXCHANGE, outputs, selection }];
         let manifests = |_| Some(Arc::new(self.manifest.clone()));
-        reader.read(QUERY, &blocks, schema, manifests, self.bytes_read.clone()).unwrap()
+        reader.read(QUERY, &blocks, schema, manifests, self.bytes_read.clone()).unwrap().stream()
     }
 
     fn read_as(

@@ -6,22 +6,17 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use arrow::array::RecordBatch;
 use arrow::datatypes::{Schema, SchemaRef};
-use datafusion::common::tree_node::TreeNodeRecursion;
 use datafusion::common::{Result, internal_err};
-use datafusion::execution::{SendableRecordBatchStream, TaskContext};
-use datafusion::physical_expr::{EquivalenceProperties, PhysicalExpr};
-use datafusion::physical_plan::execution_plan::{Boundedness, EmissionType};
-use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
-use datafusion::physical_plan::{
-    DisplayAs, DisplayFormatType, ExecutionPlan, ExecutionPlanProperties, Partitioning,
-    PlanProperties,
-};
+use datafusion::execution::TaskContext;
+use datafusion::physical_expr::PhysicalExpr;
+use futures::StreamExt;
 use futures::future::BoxFuture;
 use pivotwell_protocol::{Bytes, Join, JoinCounts, JoinId, Rows};
 
 use super::JoinTable;
 use super::run::Run;
 use super::shape::Shape;
+use crate::exec::{Batches, Exec, Plan};
 
 /// Where a join's build rows come from.
 #[derive(Clone, Debug)]
@@ -29,7 +24,7 @@ pub enum BuildSide {
     /// Built, and paid for, by the worker.
     Shared(Arc<JoinTable>),
     /// Read by the task, which reserves memory as it goes and spills when it is refused.
-    Own(Arc<dyn ExecutionPlan>),
+    Own(Plan),
 }
 
 impl BuildSide {
@@ -70,11 +65,10 @@ impl JoinCounters {
 #[derive(Clone)]
 pub struct JoinExec {
     pub(super) shape: Arc<Shape>,
-    pub(super) probe: Arc<dyn ExecutionPlan>,
+    pub(super) probe: Plan,
     pub(super) build: BuildSide,
     pub(super) marks: Option<MarkSink>,
     pub(super) counters: Arc<JoinCounters>,
-    properties: Arc<PlanProperties>,
 }
 
 impl JoinExec {
@@ -82,7 +76,7 @@ impl JoinExec {
     /// `marks` is given exactly when the join has [`Join::marks`].
     pub fn try_new(
         join: &Join,
-        probe: Arc<dyn ExecutionPlan>,
+        probe: Plan,
         build: BuildSide,
         residual: Option<Arc<dyn PhysicalExpr>>,
         marks: Option<MarkSink>,
@@ -94,14 +88,8 @@ impl JoinExec {
             return internal_err!("{} was given a table with other keys", join.id);
         }
         let shape = Arc::new(Shape::new(join, probe.schema(), build.schema(), residual)?);
-        let properties = Arc::new(PlanProperties::new(
-            EquivalenceProperties::new(shape.output.schema.clone()),
-            Partitioning::UnknownPartitioning(1),
-            EmissionType::Both,
-            Boundedness::Bounded,
-        ));
         let counters = Arc::new(JoinCounters { join: join.id, ..Default::default() });
-        Ok(Self { shape, probe, build, marks, counters, properties })
+        Ok(Self { shape, probe, build, marks, counters })
     }
 
     /// What a residual sees: the probe side's fields, then the build side's.
@@ -116,68 +104,29 @@ impl JoinExec {
     }
 }
 
-impl fmt::Debug for JoinExec {
+impl fmt::Display for JoinExec {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "JoinExec: {} {:?}", self.counters.join, self.shape.kind)
     }
 }
 
-impl DisplayAs for JoinExec {
-    fn fmt_as(&self, _: DisplayFormatType, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        fmt::Debug::fmt(self, f)
-    }
-}
-
-impl ExecutionPlan for JoinExec {
-    fn name(&self) -> &str {
-        "JoinExec"
+impl Exec for JoinExec {
+    fn schema(&self) -> SchemaRef {
+        self.shape.output.schema.clone()
     }
 
-    fn properties(&self) -> &Arc<PlanProperties> {
-        &self.properties
-    }
-
-    fn children(&self) -> Vec<&Arc<dyn ExecutionPlan>> {
+    fn inputs(&self) -> Vec<&Plan> {
         match &self.build {
             BuildSide::Shared(_) => vec![&self.probe],
             BuildSide::Own(build) => vec![&self.probe, build],
         }
     }
 
-    fn apply_expressions(
-        &self,
-        visit: &mut dyn FnMut(&Arc<dyn PhysicalExpr>) -> Result<TreeNodeRecursion>,
-    ) -> Result<TreeNodeRecursion> {
-        let residual = self.shape.residual.as_ref();
-        residual.map_or(Ok(TreeNodeRecursion::Continue), |residual| visit(&residual.predicate))
-    }
-
-    fn with_new_children(
-        self: Arc<Self>,
-        children: Vec<Arc<dyn ExecutionPlan>>,
-    ) -> Result<Arc<dyn ExecutionPlan>> {
-        let (probe, build) = match (&self.build, children.as_slice()) {
-            (BuildSide::Shared(_), [probe]) => (probe.clone(), self.build.clone()),
-            (BuildSide::Own(_), [probe, build]) => (probe.clone(), BuildSide::Own(build.clone())),
-            _ => return internal_err!("{self:?} cannot take {} children", children.len()),
-        };
-        Ok(Arc::new(Self { probe, build, ..Self::clone(&self) }))
-    }
-
-    fn execute(
-        &self,
-        partition: usize,
-        context: Arc<TaskContext>,
-    ) -> Result<SendableRecordBatchStream> {
-        let single =
-            |child: &&Arc<dyn ExecutionPlan>| child.output_partitioning().partition_count() == 1;
-        if partition != 0 || !self.children().iter().all(single) {
-            return internal_err!("{self:?} and its inputs must have one partition");
-        }
+    fn run(&self, context: Arc<TaskContext>) -> Result<Batches> {
         let run = Run::new(self.clone(), context);
         let batches = futures::stream::try_unfold(run, |mut run| async move {
             Ok(run.next().await?.map(|batch| (batch, run)))
         });
-        Ok(Box::pin(RecordBatchStreamAdapter::new(self.schema(), batches)))
+        Ok(batches.boxed())
     }
 }

@@ -12,7 +12,6 @@ use arrow::array::RecordBatch;
 use datafusion::common::Result;
 use datafusion::execution::memory_pool::{MemoryConsumer, MemoryReservation};
 use datafusion::execution::{SendableRecordBatchStream, TaskContext};
-use datafusion::physical_plan::ExecutionPlan;
 use futures::TryStreamExt;
 
 use super::batches::{Coalescer, MAX_BATCH_BYTES};
@@ -21,6 +20,7 @@ use super::keys::KeyColumns;
 use super::pass::{Chunk, Pass, Step};
 use super::spill::{BUFFER_BYTES, Spilled, Splitter};
 use super::{BuildSide, JoinExec, JoinTable};
+use crate::exec::Plan;
 use crate::pace::Pace;
 
 pub struct Run {
@@ -53,7 +53,7 @@ struct Part {
 }
 
 enum Input {
-    Plan(Arc<dyn ExecutionPlan>),
+    Plan(Plan),
     Disk(Spilled),
 }
 
@@ -79,7 +79,7 @@ impl Run {
             }),
         };
         let consumer =
-            MemoryConsumer::new(format!("{join:?}")).with_can_spill(matches!(work, Work::Part(_)));
+            MemoryConsumer::new(join.to_string()).with_can_spill(matches!(work, Work::Part(_)));
         Self {
             reservation: consumer.register(context.memory_pool()),
             join,

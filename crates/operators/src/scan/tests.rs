@@ -114,7 +114,7 @@ fn listed(path: &Path) -> Arc<File> {
 }
 
 async fn run(scan: Scan) -> Result<RecordBatch> {
-    let plan = Arc::new(ScanExec::try_new(scan)?);
+    let plan = ScanExec::try_new(scan)?.into_plan();
     let batches = collect(plan.clone(), Arc::default()).await?;
     Ok(concat_batches(&plan.schema(), &batches)?)
 }
@@ -270,8 +270,9 @@ async fn pages_larger_than_the_memory_are_split() {
         let context = Arc::new(TaskContext::default().with_runtime(runtime.build_arc().unwrap()));
         for (rows, every) in [(0..2048, 1), (1500..2000, 1), (0..2048, 501)] {
             let filter = (col("id") % lit(every)).eq(lit(0i64));
-            let plan = ScanExec::try_new(table.scan(rows.clone(), &[filter], &[2])).unwrap();
-            let batches = collect(Arc::new(plan), context.clone()).await.unwrap();
+            let plan =
+                ScanExec::try_new(table.scan(rows.clone(), &[filter], &[2])).unwrap().into_plan();
+            let batches = collect(plan, context.clone()).await.unwrap();
             let read = batches.iter().flat_map(|batch| batch.column(0).as_string_view());
             let wanted = rows.map(|id| id as i64).filter(|id| id % every == 0).map(text);
             assert!(read.map(|text| text.map(String::from)).eq(wanted), "{codec} {dictionary}");

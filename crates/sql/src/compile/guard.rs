@@ -6,8 +6,6 @@
 //! DataFusion's operators put rows together again by their count. Before one of those, cutting is
 //! of no use: the guard fails with the count that would fit, and the worker starts again with it.
 
-use std::sync::Arc;
-
 use arrow::array::RecordBatch;
 use datafusion::common::Result;
 use datafusion::execution::SendableRecordBatchStream;
@@ -15,6 +13,7 @@ use datafusion::execution::memory_pool::{MemoryConsumer, MemoryReservation};
 use futures::{StreamExt, TryStreamExt, stream};
 use pivotwell_dialect::size;
 use pivotwell_operators::exchange::compact_bytes;
+use pivotwell_operators::exec::Exec;
 use pivotwell_operators::join::compact;
 use pivotwell_protocol::{Operator, Step};
 
@@ -48,7 +47,7 @@ pub(super) fn watch(input: Plan) -> Plan {
 }
 
 fn guard(usage: Use, input: Plan) -> Plan {
-    Arc::new(StreamExec::new("GuardExec", input, move |input, context| {
+    StreamExec::new("GuardExec", input, move |input, context| {
         let guard = Guard {
             input,
             usage,
@@ -59,7 +58,8 @@ fn guard(usage: Use, input: Plan) -> Plan {
         };
         let next = |mut guard: Guard| async { Ok(guard.next().await?.map(|rows| (rows, guard))) };
         stream::try_unfold(guard, next).fuse().boxed()
-    }))
+    })
+    .into_plan()
 }
 
 struct Guard {

@@ -11,6 +11,7 @@ use datafusion::physical_plan::limit::GlobalLimitExec;
 use datafusion::physical_plan::sorts::sort::SortExec;
 use datafusion::physical_plan::unnest::{ListUnnest, UnnestExec};
 use itertools::Itertools;
+use pivotwell_operators::exec::Exec;
 use pivotwell_protocol::{ColumnId, Operator, SortKey, UnnestList, Value};
 
 use super::project::ProjectExec;
@@ -54,7 +55,7 @@ fn project(program: &Program, columns: &[(ColumnId, Value)], input: Plan) -> Res
         Value::Null => Ok(lit(ScalarValue::try_from(program.data_type(id)?)?)),
     });
     let output = program.schema(&columns.iter().map(|column| column.0).collect_vec())?;
-    Ok(Arc::new(ProjectExec::try_new(input, values.collect::<Result<_>>()?, output)?))
+    Ok(ProjectExec::try_new(input, values.collect::<Result<_>>()?, output)?.into_plan())
 }
 
 fn sort(keys: &[SortKey], fetch: Option<u64>, input: Plan, largest_heap: usize) -> Result<Plan> {

@@ -11,28 +11,21 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use arrow::array::{RecordBatch, RecordBatchOptions};
 use arrow::compute::{CastOptions, cast_with_options};
 use arrow::datatypes::SchemaRef;
-use datafusion::common::tree_node::TreeNodeRecursion;
 use datafusion::common::{Result, internal_err};
-use datafusion::execution::{SendableRecordBatchStream, TaskContext};
+use datafusion::execution::TaskContext;
+use datafusion::physical_expr::PhysicalExpr;
 use datafusion::physical_expr::expressions::Column;
-use datafusion::physical_expr::{EquivalenceProperties, PhysicalExpr};
-use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
-use datafusion::physical_plan::{
-    DisplayAs, DisplayFormatType, ExecutionPlan, ExecutionPlanProperties, Partitioning,
-    PlanProperties,
-};
 use futures::StreamExt;
 use itertools::Itertools;
+use pivotwell_operators::exec::{Batches, Exec, Plan};
 
-use super::Plan;
-
-#[derive(Clone, Debug)]
+#[derive(Clone)]
 pub(super) struct ProjectExec {
     input: Plan,
     /// One for each field of the output.
     values: Arc<[Arc<dyn PhysicalExpr>]>,
     rows: Arc<AtomicU64>,
-    properties: Arc<PlanProperties>,
+    schema: SchemaRef,
 }
 
 impl ProjectExec {
@@ -44,13 +37,7 @@ impl ProjectExec {
         if values.len() != schema.fields().len() {
             return internal_err!("{} makes {} columns for {schema}", input.name(), values.len());
         }
-        let properties = Arc::new(PlanProperties::new(
-            EquivalenceProperties::new(schema),
-            Partitioning::UnknownPartitioning(1),
-            input.pipeline_behavior(),
-            input.boundedness(),
-        ));
-        Ok(Self { input, values: values.into(), rows: Arc::default(), properties })
+        Ok(Self { input, values: values.into(), rows: Arc::default(), schema })
     }
 
     /// The input's columns in their order, under the fields of `schema`.
@@ -83,42 +70,23 @@ impl ProjectExec {
     }
 }
 
-impl ExecutionPlan for ProjectExec {
-    fn name(&self) -> &str {
-        "ProjectExec"
+impl Exec for ProjectExec {
+    fn schema(&self) -> SchemaRef {
+        self.schema.clone()
     }
 
-    fn properties(&self) -> &Arc<PlanProperties> {
-        &self.properties
-    }
-
-    fn children(&self) -> Vec<&Plan> {
+    fn inputs(&self) -> Vec<&Plan> {
         vec![&self.input]
     }
 
-    fn apply_expressions(
-        &self,
-        _: &mut dyn FnMut(&Arc<dyn PhysicalExpr>) -> Result<TreeNodeRecursion>,
-    ) -> Result<TreeNodeRecursion> {
-        Ok(TreeNodeRecursion::Continue)
-    }
-
-    fn with_new_children(self: Arc<Self>, children: Vec<Plan>) -> Result<Plan> {
-        match <[Plan; 1]>::try_from(children) {
-            Ok([input]) => Ok(Arc::new(Self { input, ..Self::clone(&self) })),
-            Err(_) => internal_err!("a projection has one input"),
-        }
-    }
-
-    fn execute(&self, _: usize, context: Arc<TaskContext>) -> Result<SendableRecordBatchStream> {
+    fn run(&self, context: Arc<TaskContext>) -> Result<Batches> {
         let own = self.clone();
-        let batches = self.input.execute(0, context)?.map(move |batch| own.project(&batch?));
-        Ok(Box::pin(RecordBatchStreamAdapter::new(self.schema(), batches)))
+        Ok(self.input.execute(0, context)?.map(move |batch| own.project(&batch?)).boxed())
     }
 }
 
-impl DisplayAs for ProjectExec {
-    fn fmt_as(&self, _: DisplayFormatType, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+impl fmt::Display for ProjectExec {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "ProjectExec: {}", self.values.iter().join(", "))
     }
 }

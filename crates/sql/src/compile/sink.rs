@@ -6,26 +6,18 @@ use std::fmt;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-use arrow::datatypes::Schema;
-use datafusion::common::tree_node::TreeNodeRecursion;
-use datafusion::common::{Result, internal_datafusion_err, internal_err};
+use arrow::datatypes::{Schema, SchemaRef};
+use datafusion::common::{Result, internal_datafusion_err};
 use datafusion::execution::{SendableRecordBatchStream, TaskContext};
-use datafusion::physical_expr::{EquivalenceProperties, PhysicalExpr};
-use datafusion::physical_plan::execution_plan::{Boundedness, EmissionType};
-use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
-use datafusion::physical_plan::{
-    DisplayAs, DisplayFormatType, ExecutionPlan, Partitioning, PlanProperties,
-};
 use futures::{FutureExt, StreamExt, TryStreamExt, future};
 use parking_lot::Mutex;
 use pivotwell_operators::exchange::{OutputStore, OutputWriter};
+use pivotwell_operators::exec::{Batches, Exec, Plan};
 use pivotwell_operators::join::{JoinCounters, MarkSink};
 use pivotwell_operators::pace::Pace;
 use pivotwell_protocol::{
     AttemptId, Bytes, Counts, Finished, Layout, Marks, Output, QueryId, Rows, Sink, Task,
 };
-
-use super::Plan;
 
 /// What an attempt has done so far. It can be read from any thread while the attempt runs.
 #[derive(Default)]
@@ -117,7 +109,6 @@ pub struct SinkExec {
     outputs: Arc<Outputs>,
     progress: Arc<Progress>,
     finished: Arc<Mutex<Option<Finished>>>,
-    properties: Arc<PlanProperties>,
 }
 
 impl SinkExec {
@@ -127,12 +118,6 @@ impl SinkExec {
         outputs: Outputs,
         progress: Arc<Progress>,
     ) -> Result<Self> {
-        let properties = PlanProperties::new(
-            EquivalenceProperties::new(Arc::new(Schema::empty())),
-            Partitioning::UnknownPartitioning(1),
-            EmissionType::Final,
-            Boundedness::Bounded,
-        );
         Ok(Self {
             rows: outputs.writer(sink, &input.schema())?,
             input,
@@ -140,7 +125,6 @@ impl SinkExec {
             outputs: Arc::new(outputs),
             progress,
             finished: Arc::default(),
-            properties: Arc::new(properties),
         })
     }
 
@@ -177,48 +161,23 @@ fn spilled_bytes(plan: &Plan) -> usize {
     own + plan.children().into_iter().map(spilled_bytes).sum::<usize>()
 }
 
-impl ExecutionPlan for SinkExec {
-    fn name(&self) -> &str {
-        "SinkExec"
+impl Exec for SinkExec {
+    fn schema(&self) -> SchemaRef {
+        Arc::new(Schema::empty())
     }
 
-    fn properties(&self) -> &Arc<PlanProperties> {
-        &self.properties
-    }
-
-    fn children(&self) -> Vec<&Plan> {
+    fn inputs(&self) -> Vec<&Plan> {
         vec![&self.input]
     }
 
-    fn apply_expressions(
-        &self,
-        _: &mut dyn FnMut(&Arc<dyn PhysicalExpr>) -> Result<TreeNodeRecursion>,
-    ) -> Result<TreeNodeRecursion> {
-        Ok(TreeNodeRecursion::Continue)
-    }
-
-    fn with_new_children(self: Arc<Self>, children: Vec<Plan>) -> Result<Plan> {
-        match <[Plan; 1]>::try_from(children) {
-            Ok([input]) => Ok(Arc::new(Self { input, ..Self::clone(&self) })),
-            Err(_) => internal_err!("a sink has one input"),
-        }
-    }
-
-    fn execute(&self, _: usize, context: Arc<TaskContext>) -> Result<SendableRecordBatchStream> {
+    fn run(&self, context: Arc<TaskContext>) -> Result<Batches> {
         let written = self.clone().write(self.input.execute(0, context)?);
-        let errors = written.into_stream().try_filter_map(|()| future::ok(None));
-        Ok(Box::pin(RecordBatchStreamAdapter::new(self.schema(), errors.boxed())))
+        Ok(written.into_stream().try_filter_map(|()| future::ok(None)).boxed())
     }
 }
 
-impl fmt::Debug for SinkExec {
+impl fmt::Display for SinkExec {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "SinkExec: {} of {}", self.outputs.attempt, self.outputs.query)
-    }
-}
-
-impl DisplayAs for SinkExec {
-    fn fmt_as(&self, _: DisplayFormatType, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        fmt::Debug::fmt(self, f)
     }
 }

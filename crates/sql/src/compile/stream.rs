@@ -3,28 +3,21 @@
 use std::fmt;
 use std::sync::Arc;
 
-use arrow::array::RecordBatch;
 use arrow::datatypes::SchemaRef;
-use datafusion::common::tree_node::TreeNodeRecursion;
-use datafusion::common::{Result, internal_err};
+use datafusion::common::Result;
 use datafusion::execution::{SendableRecordBatchStream, TaskContext};
-use datafusion::physical_expr::{EquivalenceProperties, PhysicalExpr};
+use datafusion::physical_expr::EquivalenceProperties;
+use datafusion::physical_plan::ExecutionPlanProperties;
 use datafusion::physical_plan::metrics::{ExecutionPlanMetricsSet, MetricsSet};
-use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
-use datafusion::physical_plan::{DisplayAs, DisplayFormatType, ExecutionPlan, PlanProperties};
-use futures::stream::BoxStream;
+use pivotwell_operators::exec::{Batches, Exec, Plan};
 
-use super::Plan;
-
-pub(super) type Batches = BoxStream<'static, Result<RecordBatch>>;
 type Transform = dyn Fn(SendableRecordBatchStream, Arc<TaskContext>) -> Batches + Send + Sync;
 
-#[derive(Clone)]
 pub(super) struct StreamExec {
     name: &'static str,
     input: Plan,
-    transform: Arc<Transform>,
-    properties: Arc<PlanProperties>,
+    transform: Box<Transform>,
+    order: EquivalenceProperties,
     metrics: ExecutionPlanMetricsSet,
 }
 
@@ -38,14 +31,12 @@ impl StreamExec {
         + Sync
         + 'static,
     ) -> Self {
-        let (properties, metrics) = (input.properties().clone(), ExecutionPlanMetricsSet::new());
-        Self { name, input, transform: Arc::new(transform), properties, metrics }
+        let (order, metrics) = (input.equivalence_properties().clone(), Default::default());
+        Self { name, input, transform: Box::new(transform), order, metrics }
     }
 
     pub fn with_schema(self, schema: SchemaRef) -> Self {
-        let properties = PlanProperties::clone(&self.properties);
-        let properties = properties.with_eq_properties(EquivalenceProperties::new(schema));
-        Self { properties: Arc::new(properties), ..self }
+        Self { order: EquivalenceProperties::new(schema), ..self }
     }
 
     pub fn with_metrics(self, metrics: ExecutionPlanMetricsSet) -> Self {
@@ -53,36 +44,21 @@ impl StreamExec {
     }
 }
 
-impl ExecutionPlan for StreamExec {
-    fn name(&self) -> &str {
-        self.name
+impl Exec for StreamExec {
+    fn schema(&self) -> SchemaRef {
+        self.order.schema().clone()
     }
 
-    fn properties(&self) -> &Arc<PlanProperties> {
-        &self.properties
-    }
-
-    fn children(&self) -> Vec<&Plan> {
+    fn inputs(&self) -> Vec<&Plan> {
         vec![&self.input]
     }
 
-    fn apply_expressions(
-        &self,
-        _: &mut dyn FnMut(&Arc<dyn PhysicalExpr>) -> Result<TreeNodeRecursion>,
-    ) -> Result<TreeNodeRecursion> {
-        Ok(TreeNodeRecursion::Continue)
+    fn run(&self, context: Arc<TaskContext>) -> Result<Batches> {
+        Ok((self.transform)(self.input.execute(0, context.clone())?, context))
     }
 
-    fn with_new_children(self: Arc<Self>, children: Vec<Plan>) -> Result<Plan> {
-        match <[Plan; 1]>::try_from(children) {
-            Ok([input]) => Ok(Arc::new(Self { input, ..Self::clone(&self) })),
-            Err(_) => internal_err!("{} has one input", self.name),
-        }
-    }
-
-    fn execute(&self, _: usize, context: Arc<TaskContext>) -> Result<SendableRecordBatchStream> {
-        let batches = (self.transform)(self.input.execute(0, context.clone())?, context);
-        Ok(Box::pin(RecordBatchStreamAdapter::new(self.schema(), batches)))
+    fn order(&self) -> EquivalenceProperties {
+        self.order.clone()
     }
 
     fn metrics(&self) -> Option<MetricsSet> {
@@ -90,14 +66,8 @@ impl ExecutionPlan for StreamExec {
     }
 }
 
-impl fmt::Debug for StreamExec {
+impl fmt::Display for StreamExec {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.write_str(self.name)
-    }
-}
-
-impl DisplayAs for StreamExec {
-    fn fmt_as(&self, _: DisplayFormatType, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.write_str(self.name)
     }
 }

@@ -26,11 +26,12 @@ use datafusion::physical_plan::{InputOrderMode, WindowExpr};
 use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
 use pivotwell_operators::exchange::compact_bytes;
+use pivotwell_operators::exec::{Batches, Exec};
 use pivotwell_protocol::{ColumnId, Window};
 
 use self::tape::Tape;
 use super::project::ProjectExec;
-use super::stream::{Batches, StreamExec};
+use super::stream::StreamExec;
 use super::{Plan, columns_of, rename};
 use crate::program::{Program, bind, bind_window};
 
@@ -41,7 +42,7 @@ pub(super) fn window(program: &Program, window: &Window, input: Plan) -> Result<
     let (written, mut columns) = (input.schema(), columns_of(&input.schema())?);
     // This also hides what DataFusion knows of constants below, for which it would drop keys.
     let schema = without_views(&written);
-    let input: Plan = Arc::new(ProjectExec::rename(input, schema.clone())?);
+    let input = ProjectExec::rename(input, schema.clone())?.into_plan();
     let calls: Vec<_> = (window.calls.iter())
         .map(|&(output, call)| Call::bind(program.expr(call)?, output, &written))
         .collect::<Result<_>>()?;
@@ -105,7 +106,7 @@ fn by_partition(calls: Arc<[Call]>, input: Plan) -> Result<Plan> {
             |mut own: Partitions| async { Result::<_>::Ok(own.next().await?.map(|it| (it, own))) };
         stream::try_unfold(partitions, next).try_flatten().boxed()
     });
-    Ok(Arc::new(exec.with_schema(schema).with_metrics(metrics)))
+    Ok(exec.with_schema(schema).with_metrics(metrics).into_plan())
 }
 
 #[derive(Clone)]

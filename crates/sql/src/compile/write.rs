@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use datafusion::common::Result;
 use futures::{FutureExt, StreamExt};
+use pivotwell_operators::exec::Exec;
 use pivotwell_operators::write::{Destination, write_files};
 use pivotwell_protocol::{Layout, Sink, Target};
 
@@ -32,5 +33,5 @@ pub(super) fn if_asked(
         let (schema, destination, result) = (schema.clone(), destination.clone(), result.clone());
         write_files(batches, schema, destination, result, context).into_stream().boxed()
     });
-    Ok((Arc::new(exec.with_schema(yielded)), Sink { columns: vec![files], ..sink.clone() }))
+    Ok((exec.with_schema(yielded).into_plan(), Sink { columns: vec![files], ..sink.clone() }))
 }

@@ -95,7 +95,10 @@ impl Pair {
         let selection = Selection::Buckets(ALL_BUCKETS);
         let blocks = [Blocks { exchange: EXCHANGE, outputs: 0..1, selection }];
         let manifests = |_| Some(Arc::new(self.manifest.clone()));
-        self.reader.read(QUERY, &blocks, self.batch.schema(), manifests, Arc::default()).unwrap()
+        self.reader
+            .read(QUERY, &blocks, self.batch.schema(), manifests, Arc::default())
+            .unwrap()
+            .stream()
     }
 
     /// Reads everything, with the link changed to `link` once the first batch has arrived.

@@ -23,6 +23,7 @@ use pivotwell_protocol::{Build, ColumnId, Join, JoinId, JoinKey, JoinKind, Size}
 
 use super::batches::batch_of;
 use super::{BuildSide, JoinCounters, JoinExec, JoinTable, MarkSink};
+use crate::exec::Exec;
 
 fn batch(rows: usize, columns: Vec<(u32, ArrayRef)>) -> RecordBatch {
     let field = |(id, column): &(u32, ArrayRef)| {
@@ -109,7 +110,7 @@ impl Trial {
         let sink = self.join.marks.is_some().then_some(sink);
         let probe = self.source(&self.probe);
         let join = JoinExec::try_new(&self.join, probe, build, self.predicate(), sink).unwrap();
-        let rows = join.execute(0, context.clone()).unwrap();
+        let rows = join.clone().into_plan().execute(0, context.clone()).unwrap();
         Running { rows, marks, counters: join.counters(), context }
     }
 }

@@ -92,7 +92,7 @@ async fn a_row_group_too_large_to_hold_is_read_a_block_at_a_time() {
     let (scan, traffic) = from_afar(&table, table.scan(0..2_000_000, &[], &[0]));
     let runtime = RuntimeEnvBuilder::new().with_memory_limit(12 << 20, 1.0);
     let context = Arc::new(TaskContext::default().with_runtime(runtime.build_arc().unwrap()));
-    let batches = collect(Arc::new(ScanExec::try_new(scan).unwrap()), context).await.unwrap();
+    let batches = collect(ScanExec::try_new(scan).unwrap().into_plan(), context).await.unwrap();
     assert!(batches.iter().flat_map(|batch| integers(batch, 0)).eq(0..2_000_000));
     assert_eq!(traffic.lock().most_in_flight, 1);
 }

@@ -21,12 +21,12 @@ use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use itertools::Itertools;
 use pivotwell_dialect::size;
 use pivotwell_operators::exchange::compact_bytes;
+use pivotwell_operators::exec::Batches;
 use pivotwell_operators::join::compact;
 
 use super::peers::{self, Fold};
 use super::tape::Tape;
 use super::{Call, streaming};
-use crate::compile::stream::Batches;
 
 /// A call's results in the order of the rows, in pieces of any length.
 pub(super) type Column = BoxStream<'static, Result<ArrayRef>>;

@@ -11,11 +11,11 @@ use datafusion::execution::memory_pool::{MemoryConsumer, MemoryReservation};
 use datafusion::logical_expr::Accumulator;
 use datafusion::physical_expr::PhysicalExpr;
 use futures::{StreamExt, TryStreamExt, stream};
+use pivotwell_operators::exec::Batches;
 
 use super::giant::Column;
 use super::tape::Tape;
 use super::{Boundaries, Call};
-use crate::compile::stream::Batches;
 
 pub(super) enum Fold {
     /// Of all rows from the first to the last peer.

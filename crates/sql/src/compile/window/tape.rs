@@ -12,9 +12,8 @@ use datafusion::physical_plan::SpillManager;
 use datafusion::physical_plan::metrics::SpillMetrics;
 use futures::{StreamExt, TryStreamExt, stream};
 use pivotwell_operators::exchange::compact_bytes;
+use pivotwell_operators::exec::Batches;
 use pivotwell_operators::pace::Pace;
-
-use crate::compile::stream::Batches;
 
 /// A file is read whole to be reversed, so it is small.
 const SEGMENT_BYTES: usize = 2 << 20;
