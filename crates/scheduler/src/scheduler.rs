@@ -207,9 +207,7 @@ impl Scheduler {
                     run.fail(Error::taken_over());
                 }
             }),
-            Report::Draining => {
-                self.workers.update(worker, |worker| worker.draining = true);
-            }
+            Report::Draining => self.workers.drain(worker),
         }
     }
 

@@ -44,6 +44,8 @@ pub struct Workers {
     /// The workers that take work, the least loaded first.
     by_load: BTreeSet<(u64, WorkerId)>,
     by_disk: BTreeMap<DiskId, WorkerId>,
+    /// Those that have asked to leave, even before their `Hello` was taken up.
+    leaving: BTreeSet<WorkerId>,
     slots: u32,
     patience: Patience,
     quarantine: Quarantine,
@@ -111,7 +113,7 @@ impl Workers {
             Worker {
                 hello,
                 liveness: Liveness::Silent,
-                draining: false,
+                draining: self.leaving.contains(&id),
                 memory_peak,
                 memory_resident: Bytes(0),
                 running,
@@ -123,7 +125,13 @@ impl Workers {
         self.hear(id, now);
     }
 
+    pub fn drain(&mut self, id: WorkerId) {
+        self.leaving.insert(id);
+        self.update(id, |worker| worker.draining = true);
+    }
+
     pub fn remove(&mut self, id: WorkerId) -> Option<Worker> {
+        self.leaving.remove(&id);
         self.update(id, |worker| worker.liveness = Liveness::Silent);
         self.all.remove(&id)
     }
