@@ -111,7 +111,10 @@ impl Ledger {
         self.set_spare(exchange, position, id, attempt.worker, address)?;
         self.attempts.remove(&id);
         let rivals = self.set(attempt.stage, attempt.slice, Slice::Committed { attempt: id });
-        Some((rivals, Entry::Copied { exchange, position, attempt: id }))
+        Some((
+            rivals,
+            Entry::Copied { exchange, position, attempt: id, address: address.to_owned().into() },
+        ))
     }
 
     pub fn set_spare(
@@ -123,7 +126,8 @@ impl Ledger {
         address: &str,
     ) -> Option<()> {
         let output = &mut self.exchanges.get_mut(&exchange)?.outputs[position];
-        output.spare = Some(Spare { attempt, holder, address: address.to_owned() });
+        let earlier = output.spare.replace(Spare { attempt, holder, address: address.to_owned() });
+        output.aside.extend(earlier);
         Some(())
     }
 
@@ -153,7 +157,8 @@ impl Ledger {
     }
 
     /// Replaces the lost outputs of an exchange by copies that were set aside, where their holders
-    /// are `back`.
+    /// are `back`. What is replaced is set aside in its turn, unless its holder answers and so has
+    /// been found wanting.
     pub fn take_up_copies(&mut self, exchange: ExchangeId, back: impl Fn(WorkerId) -> bool) {
         let Some(entry) = self.exchanges.get_mut(&exchange) else { return };
         entry.lost.retain(|&position| {
@@ -165,7 +170,9 @@ impl Ledger {
             if !matches!(state, Slice::Committed { .. }) {
                 return true;
             }
-            output.aside.swap_remove(usable).change_places(output);
+            let mut copy = output.aside.swap_remove(usable);
+            copy.change_places(output);
+            output.aside.extend(Some(copy).filter(|replaced| !back(replaced.holder)));
             entry.published = Default::default();
             false
         });

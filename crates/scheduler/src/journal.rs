@@ -41,6 +41,7 @@ pub enum Entry<'a> {
     },
     Committed {
         commit: Commit,
+        address: Cow<'a, str>,
         finished: Cow<'a, Finished>,
     },
     /// The attempt holds a second copy of an output.
@@ -48,6 +49,12 @@ pub enum Entry<'a> {
         exchange: ExchangeId,
         position: usize,
         attempt: AttemptId,
+        address: Cow<'a, str>,
+    },
+    /// All owners together have waited this long for the attempt's output.
+    Waited {
+        attempt: AttemptId,
+        time: Duration,
     },
     /// A lost page of which the client had nothing was computed again.
     Replaced {
@@ -157,12 +164,14 @@ impl Run {
             Entry::Refused { join, needed, available } => {
                 self.consult(cx, |planner| planner.refused(join, needed, available));
             }
-            Entry::Committed { commit, ref finished } => self.committed(cx, commit, finished),
+            Entry::Committed { commit, ref address, ref finished } => {
+                self.committed(cx, commit, address, finished)
+            }
             Entry::Replaced { lost, by } => {
                 self.releases.replace(lost, by, self.journal.await_save());
             }
             Entry::Consumed(rows) => self.consumed(cx, rows),
-            Entry::Copied { .. } | Entry::Checked { .. } => {}
+            Entry::Copied { .. } | Entry::Waited { .. } | Entry::Checked { .. } => {}
         }
     }
 

@@ -101,7 +101,7 @@ pub struct OutputEntry {
     pub address: String,
     pub rows: Rows,
     pub spare: Option<Spare>,
-    /// Copies that were given up only because their holders had fallen silent.
+    /// Copies that are not in use and may still exist, as on a worker that is only silent.
     pub aside: Vec<Spare>,
 }
 
@@ -178,9 +178,10 @@ impl Ledger {
     pub fn locations(&mut self) -> impl Iterator<Item = (AttemptId, &mut WorkerId, &mut String)> {
         let outputs = self.exchanges.values_mut().flat_map(|exchange| &mut exchange.outputs);
         let written = outputs.filter(|output| !output.address.is_empty());
-        written.flat_map(|OutputEntry { attempt, holder, address, spare, .. }| {
-            let spare = spare.as_mut().map(|it| (it.attempt, &mut it.holder, &mut it.address));
-            [(*attempt, holder, address)].into_iter().chain(spare)
+        written.flat_map(|OutputEntry { attempt, holder, address, spare, aside, .. }| {
+            let copies = spare.iter_mut().chain(aside);
+            let copies = copies.map(|it| (it.attempt, &mut it.holder, &mut it.address));
+            [(*attempt, holder, address)].into_iter().chain(copies)
         })
     }
 

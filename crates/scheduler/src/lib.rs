@@ -5,6 +5,7 @@
 //! inside, so a race is a short script and a seed replays exactly.
 
 mod admission;
+mod claims;
 mod copies;
 mod event;
 mod journal;

@@ -19,6 +19,7 @@ use crate::journal::Entry;
 use crate::ledger::{Attempt, OutputEntry, Slice};
 use crate::release::Releases;
 use crate::run::{Context, Run};
+use crate::takeover::NOBODY;
 use crate::workers::Liveness;
 
 /// A slice that has failed this often fails its query.
@@ -176,7 +177,8 @@ impl Run {
 
     /// Whoever is reading them would only hold a slot until a deadline, and so is stopped too.
     pub fn lose_outputs(&mut self, cx: &mut Context<'_>, holder: WorkerId) {
-        let (mut damaged, silent) = (BTreeSet::new(), is(cx, holder, Liveness::Silent));
+        let silent = holder == NOBODY || is(cx, holder, Liveness::Silent);
+        let mut damaged = BTreeSet::new();
         let lengths = self.ledger.exchanges.iter().map(|(&id, entry)| (id, entry.outputs.len()));
         for (id, length) in lengths.collect::<Vec<_>>() {
             for position in 0..length {
@@ -264,6 +266,19 @@ impl Run {
         self.consult(cx, Planner::start_over);
     }
 
+    /// Whether any copy of a lost output is with a worker that may yet answer.
+    fn may_turn_up(&mut self, cx: &mut Context<'_>, output: &OutputEntry) -> bool {
+        let aside = output.aside.iter().map(|copy| (copy.attempt, copy.holder));
+        let mut hope = false;
+        for (attempt, holder) in aside.chain([(output.attempt, output.holder)]) {
+            hope |= match holder {
+                NOBODY => self.waits_for(cx, attempt),
+                _ => is(cx, holder, Liveness::Silent),
+            };
+        }
+        hope
+    }
+
     pub fn recompute(&mut self, cx: &mut Context<'_>, output: &OutputEntry) {
         let entry = &self.ledger.stages[&output.stage];
         let places = entry.slices[output.slice].places.clone().unwrap_or_default();
@@ -280,15 +295,8 @@ impl Run {
             let relied_on =
                 readers().flat_map(|reader| &reader.slices).any(|slice| slice.places.is_some());
             if relied_on || entry.is_result() {
-                // Rows that the client has can be continued only from the very same output. While its
-                // holder may yet answer, it is waited for.
-                let mut holders = output.aside.iter().map(|it| it.holder).chain([output.holder]);
-                let silent = holders.any(|holder| is(cx, holder, Liveness::Silent));
-                let unclaimed = self
-                    .takeover
-                    .as_ref()
-                    .is_some_and(|it| it.may_be_claimed(output.holder, cx.now));
-                if !(silent || unclaimed) || self.totals.rows_streamed.0 == 0 {
+                // Rows that the client has can be continued only from the very same output.
+                if self.totals.rows_streamed.0 == 0 || !self.may_turn_up(cx, output) {
                     self.start_over(cx, &output.address);
                 }
                 return;

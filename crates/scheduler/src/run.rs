@@ -18,7 +18,7 @@ use crate::ledger::{Attempt, Dismissed, Ledger, Slice};
 use crate::recovery::Suspicions;
 use crate::release::{Custody, Page, Releases};
 use crate::shares::Shares;
-use crate::takeover::{NOWHERE, Takeover};
+use crate::takeover::Takeover;
 use crate::trace::Trace;
 use crate::workers::Workers;
 
@@ -263,7 +263,7 @@ impl Run {
         let address = cx
             .workers
             .get(attempt.worker)
-            .map(|worker| worker.hello.address.as_str())
+            .map(|worker| worker.hello.address.clone())
             .unwrap_or_default();
         if let Slice::Running { attempts } = &self.ledger.slice(attempt.stage, attempt.slice).state
         {
@@ -272,7 +272,7 @@ impl Run {
             });
         }
         self.trace.ended(cx.now, id, AttemptOutcome::Committed);
-        if let Some((rivals, copied)) = self.ledger.commit_copy(id, address) {
+        if let Some((rivals, copied)) = self.ledger.commit_copy(id, &address) {
             self.enter(cx, &copied);
             return self.dismiss(cx, rivals);
         }
@@ -282,14 +282,20 @@ impl Run {
         let Attempt { stage, slice, worker, started_at } = attempt;
         let took = cx.now.saturating_sub(started_at);
         let commit = Commit { attempt: id, stage, slice, worker, took };
-        self.enter(cx, &Entry::Committed { commit, finished: Cow::Borrowed(finished) });
+        let (address, finished) = (address.into(), Cow::Borrowed(finished));
+        self.enter(cx, &Entry::Committed { commit, address, finished });
     }
 
-    pub fn committed(&mut self, cx: &mut Context<'_>, commit: Commit, finished: &Finished) {
+    pub fn committed(
+        &mut self,
+        cx: &mut Context<'_>,
+        commit: Commit,
+        address: &str,
+        finished: &Finished,
+    ) {
         let Commit { attempt: id, stage, slice, worker, .. } = commit;
         // A replay knows no workers.
         let Some(holder) = self.ledger.attempts.get(&id).map(|it| it.worker) else { return };
-        let address = cx.workers.get(holder).map_or(NOWHERE, |it| &it.hello.address);
         let Some((rivals, first)) = self.ledger.commit(id, address, &finished.outputs, cx.now)
         else {
             return;

@@ -17,6 +17,7 @@ use pivotwell_protocol::{
     AttemptId, Error, Failure, Order, Result, Rows, SqlState, Tenure, WorkerId,
 };
 
+use crate::claims::Claims;
 use crate::event::Action;
 use crate::journal::{Commit, Entry};
 use crate::ledger::{Attempt, Slice};
@@ -25,12 +26,9 @@ use crate::run::{Context, Run};
 use crate::workers::Liveness;
 
 /// Holds what no worker has claimed yet.
-const NOBODY: WorkerId = WorkerId(u32::MAX);
-pub const NOWHERE: &str = "an unknown worker";
+pub const NOBODY: WorkerId = WorkerId(u32::MAX);
 /// How long a worker has to claim its outputs before they are computed again.
 const TIME_TO_CLAIM: Duration = Duration::from_millis(1500);
-/// How long to wait for the holder of a page that cannot be computed again.
-const TIME_TO_RETURN: Duration = Duration::from_secs(40);
 const TIME_BETWEEN_FETCHES: Duration = Duration::from_millis(500);
 const MAX_FAILED_FETCHES: u32 = 200;
 
@@ -40,7 +38,8 @@ pub struct Replayed(pub(crate) Run);
 
 #[derive(Debug, Default)]
 pub struct Takeover {
-    began: Duration,
+    pub began: Duration,
+    pub claims: Claims,
     /// Whether the time to claim is over, and work goes on.
     settled: bool,
     /// How many rows the client had when it began to read here. The request that brought the query
@@ -62,7 +61,8 @@ impl Replayed {
         saves: &[bytes::Bytes],
         client: Option<Rows>,
     ) -> Result<Self> {
-        let (mut run, mut known_as) = (Run::new(tenure, planner, program, true), BTreeMap::new());
+        let (mut run, mut takeover) =
+            (Run::new(tenure, planner, program, true), Takeover::default());
         let (workers, shares, actions) = &mut Default::default();
         let cx = &mut Context { now: Duration::ZERO, workers, shares, actions };
         for mut rest in saves.iter().map(|save| &save[..]) {
@@ -70,8 +70,9 @@ impl Replayed {
                 let entry;
                 (entry, rest) = postcard::take_from_bytes(rest).map_err(Error::internal)?;
                 if let Entry::Committed { commit, .. } = entry {
-                    known_as.insert(commit.attempt, commit.worker);
+                    takeover.known_as.insert(commit.attempt, commit.worker);
                 }
+                takeover.claims.replay(&entry);
                 run.replay(cx, &entry)?;
             }
         }
@@ -85,17 +86,12 @@ impl Replayed {
         run.releases.all_saved();
         run.forget_pages();
         run.ledger.next_attempt = run.ledger.next_attempt.max(tenure.first_attempt());
-        run.takeover = Some(Takeover { known_as, ..Takeover::default() });
+        run.takeover = Some(takeover);
         Ok(Self(run))
     }
 }
 
 impl Takeover {
-    /// Whether an output of `holder` is still unclaimed, and its worker may yet turn up.
-    pub fn may_be_claimed(&self, holder: WorkerId, now: Duration) -> bool {
-        holder == NOBODY && now - self.began <= TIME_TO_RETURN
-    }
-
     /// The id that this coordinator has for a worker which the planner may know by an earlier one.
     pub fn current_id(&self, worker: WorkerId) -> WorkerId {
         self.aliases.get(&worker).copied().unwrap_or(worker)
@@ -111,8 +107,8 @@ impl Run {
                 self.ledger.next_attempt = self.ledger.next_attempt.max(next);
                 self.ledger.stages.entry(stage).and_modify(|stage| stage.timing.0 += took);
             }
-            Entry::Copied { exchange, position, attempt } => {
-                self.ledger.set_spare(exchange, position, attempt, NOBODY, NOWHERE);
+            Entry::Copied { exchange, position, attempt, ref address } => {
+                self.ledger.set_spare(exchange, position, attempt, NOBODY, address);
             }
             Entry::Checked { digest, .. } if digest != self.journal.digest => {
                 return Err(Error::internal("the query's journal replays to another plan"));
@@ -164,6 +160,7 @@ impl Run {
         };
         takeover.answered.insert(worker);
         let held: BTreeSet<_> = attempts.iter().copied().collect();
+        takeover.claims.hear(&claimant.hello.address, &held);
         let mut needless = held.clone();
         for (attempt, holder, address) in self.ledger.locations().filter(|it| held.contains(&it.0))
         {
@@ -206,18 +203,12 @@ impl Run {
         let (missing, starts) = (missing.collect::<Vec<_>>(), self.starts);
         for (page, untouched) in missing {
             if self.starts == starts {
-                self.recover_page(cx, page, untouched, waited);
+                self.recover_page(cx, page, untouched);
             }
         }
     }
 
-    fn recover_page(
-        &mut self,
-        cx: &mut Context<'_>,
-        page: Page,
-        untouched: bool,
-        waited: Duration,
-    ) {
+    fn recover_page(&mut self, cx: &mut Context<'_>, page: Page, untouched: bool) {
         let Custody::Missing { failed_at } = page.custody else { return };
         let entry = &self.ledger.stages[&page.stage];
         let replaceable = untouched && (entry.stage.repeatable || self.totals.rows_streamed.0 == 0);
@@ -236,7 +227,7 @@ impl Run {
             self.with_page(page.attempt, |page| page.custody = Custody::Fetching);
         } else if replaceable {
             self.replace_page(cx, page);
-        } else if waited > TIME_TO_RETURN {
+        } else if !self.waits_for(cx, page.attempt) {
             self.fail(page_lost());
         }
     }

@@ -316,15 +316,20 @@ impl<'a> Builder<'a> {
         }
     }
 
-    /// Counts rows by way of random groups. The count is right only if no attempt's are mixed
-    /// with another's.
-    fn scattered(&mut self, part: Part) -> Part {
+    /// One of its columns, a random number, and how many rows have both.
+    pub fn random_groups(&mut self, part: Part) -> Part {
         let (key, random) = (self.any_column(&part), self.column());
         let values =
             vec![(key, Value::Column(key)), (random, Value::Expr(self.expr(Vec::new(), true)))];
         let part = self.project(part, values);
-        let part = self.aggregate(part, vec![key, random], Vec::new());
-        let count = part.columns[2];
+        self.aggregate(part, vec![key, random], Vec::new())
+    }
+
+    /// Counts rows by way of random groups. The count is right only if no attempt's are mixed
+    /// with another's.
+    pub fn scattered(&mut self, part: Part) -> Part {
+        let part = self.random_groups(part);
+        let (key, count) = (part.columns[0], part.columns[2]);
         self.aggregate(part, vec![key], vec![count])
     }
 

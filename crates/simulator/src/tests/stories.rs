@@ -1,5 +1,7 @@
 //! Single races, told one step at a time to the real scheduler.
 
+mod losses;
+
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -7,8 +9,8 @@ use pivotwell_planner::query::{Equality, JoinType, ListedFile, Query};
 use pivotwell_planner::{Capacity, Planner};
 use pivotwell_protocol::{
     AttemptId, Bytes, DiskId, Failure, File, FileId, Finished, Heartbeat, Hello, Holder, Layout,
-    Mount, Order, Output, Piece, PivotKind, QueryId, Report, Rows, Settings, Size, Stored, Task,
-    WorkerId,
+    Mount, Order, Output, Piece, PivotKind, QueryId, Report, Rows, Settings, Size, SqlState,
+    Stored, Task, WorkerId,
 };
 use pivotwell_scheduler::{Action, Event, Limits, Scheduler};
 use rand::SeedableRng;
@@ -25,11 +27,21 @@ struct Story {
     running: Vec<(WorkerId, Task)>,
     released: Vec<AttemptId>,
     pivots: Vec<PivotKind>,
+    outcome: Option<Result<(), SqlState>>,
+    /// What a new owner is given.
+    origin: Box<Planner>,
+    journal: Vec<bytes::Bytes>,
+    epoch: u32,
+    client: Rows,
 }
 
 impl Story {
     /// A large table probes a small one on three workers of one slot. The small one has sealed.
     fn in_mid_probe() -> Self {
+        Self::in_mid_probe_of(false)
+    }
+
+    fn in_mid_probe_of(lasting: bool) -> Self {
         let mut random = Random::seed_from_u64(0);
         let mut builder = Builder::new(100_000, &mut random);
         let probe = builder.scan(vec![vec![Some(1); 2]; 100], 1.0, 1);
@@ -39,7 +51,7 @@ impl Story {
         let joined = builder.join(JoinType::Left, probe, build, keys, Vec::new());
         let case =
             builder.finish(joined, Settings { divergence_threshold: 1e12, ..Settings::default() });
-        let mut story = Self::begin(case.query, case.settings);
+        let mut story = Self::begin(case.query, case.settings, lasting);
         while story.running[0].1.fragment.sink.layout != Layout::Result {
             let (worker, task) = story.running.remove(0);
             story.finish(worker, &task);
@@ -64,27 +76,32 @@ impl Story {
             }
         };
         case.query.tables[0].files = (0..12).map(file).collect();
-        Self::begin(case.query, case.settings)
+        Self::begin(case.query, case.settings, false)
     }
 
-    fn begin(query: Query, settings: Settings) -> Self {
-        let (running, released, pivots) = Default::default();
+    fn begin(query: Query, settings: Settings, lasting: bool) -> Self {
+        let capacity = Capacity { workers: 3, slots: 3, worker_memory: Bytes::mib(4096) };
+        let planner = Box::new(Planner::new(query, settings, capacity));
+        let (running, released, pivots, outcome, journal, epoch, client) = Default::default();
         let mut story = Self {
             scheduler: Scheduler::new(Limits::default()),
             now: Duration::ZERO,
             running,
             released,
             pivots,
+            outcome,
+            origin: planner.clone(),
+            journal,
+            epoch,
+            client,
         };
         WORKERS.into_iter().for_each(|worker| story.hello(worker, worker));
-        let capacity = Capacity { workers: 3, slots: 3, worker_memory: Bytes::mib(4096) };
-        let planner = Box::new(Planner::new(query, settings, capacity));
         story.step(Event::Submitted {
             query: QUERY,
             user: String::new(),
             planner,
             program: Default::default(),
-            lasting: false,
+            lasting,
         });
         story
     }
@@ -101,8 +118,10 @@ impl Story {
                 Action::Release { attempt, .. } => self.released.push(attempt),
                 Action::Save { query, save } => {
                     self.pivots.extend(save.pivots.iter().map(|(_, pivot)| pivot.kind));
+                    self.journal.extend(save.journal.map(|(_, entries)| entries));
                     self.step(Event::Saved { query });
                 }
+                Action::End { outcome, .. } => self.outcome = Some(outcome.map_err(|it| it.state)),
                 _ => {}
             }
         }
@@ -132,7 +151,10 @@ impl Story {
     }
 
     fn finish(&mut self, worker: WorkerId, task: &Task) {
-        let size = Size { rows: Rows(10), bytes: Bytes(80) };
+        self.finish_with(worker, task, Size { rows: Rows(10), bytes: Bytes(80) });
+    }
+
+    fn finish_with(&mut self, worker: WorkerId, task: &Task, size: Size) {
         let outputs =
             vec![Output { exchange: task.fragment.sink.exchange, size, ..Output::default() }];
         self.end(worker, task, Ok(Finished { outputs, ..Finished::default() }));
@@ -197,6 +219,14 @@ fn an_earlier_incarnation_cannot_commit() {
     story.finish(restarted, &stale);
     assert_eq!(story.released, []);
     assert!(story.running.iter().any(|running| running.0 == WorkerId(3)));
+}
+
+#[test]
+fn a_worker_whose_wish_to_leave_overtakes_its_greeting_gets_no_task() {
+    let (mut story, worker) = (Story::in_mid_probe(), WorkerId(3));
+    story.step(Event::Reported { worker, report: Report::Draining });
+    story.hello(worker, worker);
+    assert!(story.running.iter().all(|running| running.0 != worker));
 }
 
 fn is_at_home(worker: WorkerId, task: &Task) -> bool {

@@ -1,0 +1,182 @@
+//! What cannot be computed again, while its holders and its coordinators come and go.
+
+use pivotwell_protocol::{SqlState, Tenure};
+use pivotwell_scheduler::Replayed;
+
+use super::*;
+
+/// Large enough for the stage that reads it to have many slices.
+const LARGE: Size = Size { rows: Rows(1 << 25), bytes: Bytes::mib(1024) };
+
+/// Where an unrepeatable output and its second copy are.
+type Copies = [(WorkerId, AttemptId); 2];
+
+impl Story {
+    /// The client has half of the first page of a scan. Returns where that page is.
+    fn in_mid_page() -> (Self, (WorkerId, AttemptId)) {
+        let mut story = Self::in_mid_probe_of(true);
+        let (worker, task) = story.running.remove(0);
+        story.finish(worker, &task);
+        story.client = Rows(5);
+        (story, (worker, task.attempt))
+    }
+
+    /// One slice has put rows into random groups, and has been copied. The groups are being counted,
+    /// which is the answer unless they are then `summed`.
+    fn counting_random_groups(summed: bool) -> (Self, Copies) {
+        let mut random = Random::seed_from_u64(0);
+        let mut builder = Builder::new(100_000, &mut random);
+        let scan = builder.scan(vec![vec![Some(1); 2]; 100], 1.0, 1);
+        let counted = if summed { builder.scattered(scan) } else { builder.random_groups(scan) };
+        let case = builder.finish(counted, Settings::default());
+        let mut story = Self::begin(case.query, case.settings, true);
+        let copies = [(); 2].map(|()| {
+            let (worker, task) = story.running.remove(0);
+            story.finish_with(worker, &task, LARGE);
+            while let Some((worker, other)) = story.running.pop_if(|it| it.1.stage == task.stage) {
+                story.finish_with(worker, &other, Size::default());
+            }
+            (worker, task.attempt)
+        });
+        assert_ne!(copies[0].0, copies[1].0);
+        (story, copies)
+    }
+
+    /// The same, and the client has one page of the counts.
+    fn streaming_random_groups() -> (Self, Copies) {
+        let (mut story, copies) = Self::counting_random_groups(false);
+        let (worker, task) = story.running.remove(0);
+        story.finish(worker, &task);
+        assert_eq!(story.released, [task.attempt]);
+        story.client = Rows(10);
+        story.step(Event::Consumed { query: QUERY, rows: story.client });
+        (story, copies)
+    }
+
+    /// The client turns to a coordinator that no worker has joined yet.
+    fn change_hands(&mut self) {
+        self.epoch += 1;
+        let (planner, client) = (self.origin.clone(), self.client);
+        let replayed =
+            Replayed::new(self.tenure(), planner, Default::default(), &self.journal, Some(client));
+        self.scheduler = Scheduler::new(Limits::default());
+        (self.running, self.released) = Default::default();
+        self.step(Event::TakenOver { user: String::new(), query: Box::new(replayed.unwrap()) });
+        self.step(Event::Consumed { query: QUERY, rows: client });
+    }
+
+    fn tenure(&self) -> Tenure {
+        Tenure { query: QUERY, epoch: self.epoch }
+    }
+
+    fn join_holding(&mut self, worker: WorkerId, attempts: &[AttemptId]) {
+        self.hello(worker, worker);
+        let report = Report::Holding { tenure: self.tenure(), attempts: attempts.into() };
+        self.step(Event::Reported { worker, report });
+    }
+
+    /// A new owner has the query for five seconds, with all workers but one.
+    fn change_hands_without(&mut self, absent: WorkerId) {
+        self.change_hands();
+        let present: Vec<_> = WORKERS.into_iter().filter(|&worker| worker != absent).collect();
+        present.iter().for_each(|&worker| self.join_holding(worker, &[]));
+        (0..5).for_each(|_| self.hear_only(&present));
+    }
+
+    /// These workers finish all that they are given, and the client takes it.
+    fn play_out(&mut self, workers: &[WorkerId]) -> Option<Result<(), SqlState>> {
+        for _ in 0..10 {
+            while let Some(next) = self.running.iter().position(|it| workers.contains(&it.0)) {
+                let (worker, task) = self.running.remove(next);
+                self.finish(worker, &task);
+            }
+            self.hear_only(workers);
+            let rows = self.scheduler.totals(QUERY).unwrap_or_default().rows_streamed;
+            self.step(Event::Consumed { query: QUERY, rows });
+        }
+        self.outcome
+    }
+}
+
+const LOST: Option<Result<(), SqlState>> = Some(Err(SqlState::SERIALIZATION_FAILURE));
+
+#[test]
+fn the_holder_of_a_half_read_page_is_waited_for_no_longer_by_many_owners_than_by_one() {
+    let (mut story, (holder, _)) = Story::in_mid_page();
+    while story.outcome.is_none() && story.epoch < 15 {
+        story.change_hands_without(holder);
+    }
+    assert_eq!(story.outcome, LOST);
+    assert!((40..=50).contains(&story.now.as_secs()), "{:?}", story.now);
+}
+
+#[test]
+fn a_half_read_page_goes_on_when_its_holder_comes_to_a_later_owner() {
+    let (mut story, (holder, page)) = Story::in_mid_page();
+    (0..6).for_each(|_| story.change_hands_without(holder));
+    story.join_holding(holder, &[page]);
+    assert_eq!((story.outcome, story.released), (None, vec![page]));
+}
+
+#[test]
+fn a_holder_that_has_come_back_without_the_page_is_not_waited_for() {
+    let (mut story, (holder, _)) = Story::in_mid_page();
+    story.change_hands_without(holder);
+    assert_eq!(story.outcome, None);
+    story.join_holding(holder, &[]);
+    assert_eq!(story.outcome, LOST);
+}
+
+#[test]
+fn a_new_owner_waits_for_either_copy_of_what_cannot_be_computed_again() {
+    for which in 0..2 {
+        let (mut story, copies) = Story::streaming_random_groups();
+        let (holder, copy) = copies[which];
+        story.change_hands();
+        (0..5).for_each(|_| story.hear_only(&[]));
+        story.join_holding(holder, &[copy]);
+        assert_eq!(story.play_out(&[holder]), Some(Ok(())), "copy {which}");
+    }
+}
+
+#[test]
+fn a_copy_that_gave_way_while_its_holder_was_silent_is_not_forgotten() {
+    let (mut story, [(first, _), (second, _)]) = Story::streaming_random_groups();
+    story.hear_only(&[second]);
+    story.hear_only(&[]);
+    for (worker, task) in story.running.extract_if(.., |it| it.0 == first).collect::<Vec<_>>() {
+        story.end(worker, &task, Err(Failure::Cancelled));
+    }
+    story.hear_only(&[first]);
+    assert!(story.running.iter().any(|it| it.0 == first), "the first copy is not in use");
+    story.step(Event::Disconnected { worker: first });
+    assert_eq!(story.play_out(&[second]), Some(Ok(())));
+}
+
+#[test]
+fn an_empty_output_of_a_later_stage_does_not_outlive_the_random_groups_behind_it() {
+    let (mut story, _) = Story::counting_random_groups(true);
+    while story.running[0].1.fragment.sink.layout != Layout::Result {
+        let (worker, task) = story.running.remove(0);
+        story.finish_with(worker, &task, LARGE);
+    }
+    let (worker, empty) = story.running.remove(0);
+    story.finish_with(worker, &empty, Size::default());
+
+    WORKERS.into_iter().for_each(|worker| story.step(Event::Disconnected { worker }));
+    story.running.clear();
+    story.hello(WorkerId(3), WorkerId(3));
+    assert!(story.running[0].1.stage > empty.stage, "the query has not started over");
+}
+
+#[test]
+fn a_query_that_has_computed_its_answer_does_not_miss_the_copies() {
+    let (mut story, copies) = Story::counting_random_groups(false);
+    while !story.running.is_empty() {
+        let (worker, task) = story.running.remove(0);
+        story.finish(worker, &task);
+    }
+    copies.iter().for_each(|&(worker, _)| story.step(Event::Disconnected { worker }));
+    let left: Vec<_> = WORKERS.into_iter().filter(|it| copies.iter().all(|c| c.0 != *it)).collect();
+    assert_eq!(story.play_out(&left), Some(Ok(())));
+}
