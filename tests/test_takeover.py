@@ -60,7 +60,7 @@ def check_taken_over(database: Database, shell: Shell, rows: list, log_before: l
 
 
 def stream_through(database: Database, fault, sql: str = JOIN, **settings) -> Shell:
-    """`fault` is entered in mid-page, and left when the whole answer has come."""
+    """`fault` is entered in mid-stream, and left when the whole answer has come."""
     with Shell(database.cluster.coordinators, sql, **settings) as shell:
         stream = shell.rows(*COLUMNS)
         rows = list(itertools.islice(stream, 30_001))
@@ -81,7 +81,7 @@ def signalled(node, number):
 
 @pytest.mark.parametrize("catalog", CATALOGS)
 @pytest.mark.parametrize("how", [signal.SIGKILL, signal.SIGTERM], ids=lambda how: how.name)
-def test_a_stream_goes_on_from_the_middle_of_a_page(tmp_path, catalog, how):
+def test_a_stream_goes_on_at_its_next_row(tmp_path, catalog, how):
     with tpch(tmp_path, catalog) as database:
         stream_through(database, signalled(database.cluster.coordinator, how), pivot_chaos=1)
 
@@ -101,6 +101,59 @@ def test_an_ordered_answer_outlives_two_coordinators_in_turn(tmp_path):
             rows += stream
         database.expect(sql).check(rows)
         assert record_of(database.client, shell.tag).takeovers >= 2
+
+
+@pytest.mark.parametrize("order", ["", "ORDER BY l_comment, l_orderkey, l_linenumber"])
+def test_an_answer_outlives_its_coordinator_and_every_worker_at_once(tmp_path, order):
+    @contextlib.contextmanager
+    def fault():
+        cluster = database.cluster
+        for node in [cluster.coordinator, *cluster.workers]:
+            node.kill()
+        for node in cluster.workers:
+            cluster.restart(node, empty_disk=True)
+        yield
+
+    with tpch(tmp_path) as database:
+        stream_through(database, fault(), JOIN + order, pivot_chaos=8)
+
+
+@pytest.mark.parametrize("worker_lost", [False, True])
+def test_a_half_read_page_goes_on_at_its_next_row_or_fails_without_delay(tmp_path, worker_lost):
+    sql = "SELECT n FROM generate_series(1, 100000) t(n)"
+    with Cluster(tmp_path, workers=1, coordinators=2) as cluster:
+        with cluster.connect() as connection:
+            peers = "SELECT 1 FROM system.coordinators"
+            wait_until(lambda: len(connection.execute(peers).fetchall()) == 2, "the roll")
+            first = flight.bare(cluster)
+            first.get_flight_info(flight.query(sql))
+            ((query_id,),) = connection.execute("SELECT query_id FROM system.queries").fetchall()
+
+        def read(client, start: int):
+            ticket = flight.ticket(query_id, start)
+            return client.do_exchange(pyarrow.flight.FlightDescriptor.for_command(ticket))
+
+        writer, reader = read(first, 0)
+        values = reader.read_chunk().data[0].to_pylist()[:7]
+        cluster.coordinator.kill()
+        cluster.addresses = cluster.coordinators[1].doors
+        if worker_lost:
+            cluster.restart(cluster.workers[0])
+        wait_until(cluster.active_workers, "the worker")
+        writer, reader = read(flight.bare(cluster), 7)
+        if worker_lost:
+            with pytest.raises(pyarrow.ArrowException, match="40001"):
+                reader.read_all()
+            with cluster.connect() as connection:
+                waited = (
+                    "SELECT state, finished_at < submitted_at + interval '35 s' FROM system.queries"
+                )
+                assert connection.execute(waited).fetchall() == [("failed", True)]
+            return
+        for chunk in reader:
+            values += chunk.data[0].to_pylist()
+            writer.write_metadata(str(len(values)).encode())
+    assert sorted(values) == list(range(1, 100001))
 
 
 def test_what_the_workers_hold_is_not_computed_again(tmp_path):

@@ -3,6 +3,7 @@
 //! A row counts as the client's when it is yielded, unless the session has taken [`Receipts`] and
 //! says so itself. Until then its worker keeps it.
 
+use std::collections::BTreeSet;
 use std::fmt::Write;
 use std::pin::Pin;
 use std::sync::Arc;
@@ -12,6 +13,7 @@ use std::time::Instant;
 use arrow::array::{RecordBatch, RecordBatchOptions};
 use arrow::datatypes::SchemaRef;
 use futures::{Stream, StreamExt};
+use parking_lot::Mutex;
 use pivotwell_planner::Planner;
 use pivotwell_protocol::{Error, Result, Rows, Tenure, Totals};
 use pivotwell_scheduler::Event;
@@ -38,9 +40,18 @@ pub enum Delivery {
 pub struct Receipts {
     driver: Driver,
     owned: Arc<Owned>,
+    page_ends: PageEnds,
 }
 
+/// How many rows of the answer there are up to the end of each slice that has been released.
+type PageEnds = Arc<Mutex<BTreeSet<u64>>>;
+
 impl Receipts {
+    /// If the query can be taken over: where the page ends that has the row after the first `rows`.
+    pub fn page_end(&self, rows: u64) -> Option<u64> {
+        self.page_ends.lock().range(rows + 1..).next().copied()
+    }
+
     pub fn confirm(&self, rows: Rows) {
         let tenure = self.owned.tenure;
         self.driver.tell_as(tenure, Event::Consumed { query: tenure.query, rows });
@@ -69,6 +80,7 @@ pub struct RunningQuery {
     /// The rows that the client had before it came here.
     from: Rows,
     confirms_itself: bool,
+    page_ends: PageEnds,
     submitted: Instant,
     first: Planner,
     last: Option<(Totals, Arc<Planner>)>,
@@ -94,6 +106,7 @@ impl RunningQuery {
                 reading: None,
                 from,
                 confirms_itself: true,
+                page_ends: PageEnds::default(),
                 submitted,
                 first,
                 last: None,
@@ -111,7 +124,8 @@ impl RunningQuery {
     /// all are confirmed.
     pub fn receipts(&mut self) -> Receipts {
         self.confirms_itself = false;
-        Receipts { driver: self.driver.clone(), owned: self.owned.clone() }
+        let (driver, owned) = (self.driver.clone(), self.owned.clone());
+        Receipts { driver, owned, page_ends: self.page_ends.clone() }
     }
 
     pub fn totals(&self) -> Totals {
@@ -168,6 +182,7 @@ impl RunningQuery {
                 Some(Delivery::Slice { slice: Some(slice), through }) => {
                     let before = Rows(through.0 - slice.rows().0);
                     self.reading = Some((slice, before));
+                    self.page_ends.lock().extend(self.owned.lasting.then_some(through.0));
                 }
                 Some(Delivery::End { outcome, totals, planner }) => {
                     self.last = Some((totals, planner));

@@ -5,12 +5,18 @@
 //! `app_metadata`, how many rows of the answer the client has. What is not confirmed is kept, so
 //! after a break the client asks any coordinator for the [`Position`] that it has reached.
 //!
+//! **Whole pages.** If the query can be taken over, each message has in `app_metadata` the count of
+//! rows at which its page ends. Until all of a page is confirmed, the client may also go back to any
+//! earlier row of it. Only one that goes back to its beginning can be given the page computed anew,
+//! should the worker that holds it be lost along with the coordinator.
+//!
 //! **Errors.** `UNAVAILABLE` means that another try, or another coordinator, may succeed. Any other
 //! status is final. The error's parts are in a trailer, as JSON.
 
 use std::fmt;
 use std::str::FromStr;
 
+use arrow_flight::FlightData;
 use arrow_flight::sql::{Any, ProstMessageExt, TicketStatementQuery};
 use bytes::Bytes;
 use pivotwell_protocol::{Adaptation, Error, QueryId, Result, SqlState};
@@ -94,6 +100,11 @@ impl FromStr for Position {
         };
         Ok(Self { result, rows: number(rows)? })
     }
+}
+
+/// How many rows the answer has up to the end of this message's page, if the message says.
+pub fn page_end(message: &FlightData) -> Option<u64> {
+    str::from_utf8(&message.app_metadata).ok()?.parse().ok()
 }
 
 pub(super) fn malformed(cause: impl fmt::Display) -> Error {

@@ -79,7 +79,8 @@ impl Service {
 
     async fn find(&self, position: Position) -> Result<Arc<Delivery>> {
         let results = &self.server.results;
-        let mut here = results.find(&self.guest.identity, position.result);
+        let here = results.find(&self.guest.identity, position.result);
+        let mut here = here.filter(|delivery| !delivery.is_taken_back(position.rows));
         if let Some(receipts) = here.as_ref().and_then(|delivery| delivery.receipts.as_ref())
             && receipts.are_outdated().await?
         {

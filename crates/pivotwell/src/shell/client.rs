@@ -1,7 +1,8 @@
 //! One statement's way to its last row, through as many coordinators as that takes.
 //!
 //! Each row is passed on once: after a break, the answer is asked for from the count of rows that
-//! have been. A statement is sent a second time only if it changes nothing and no row has come.
+//! have been. Rows wait here until their page is whole, so that a break seldom comes in the middle of
+//! one. A statement is sent a second time only if it changes nothing and no row has come.
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -11,7 +12,7 @@ use anyhow::{Result, anyhow};
 use arrow_flight::utils::flight_data_to_arrow_batch;
 use datafusion::arrow::array::RecordBatch;
 use datafusion::arrow::datatypes::Schema;
-use pivotwell_coordinator::flight::contract::{INTERRUPT, Position, ResultId, error_in};
+use pivotwell_coordinator::flight::contract::{INTERRUPT, Position, ResultId, error_in, page_end};
 use pivotwell_protocol::{Error, SqlState};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::watch;
@@ -25,11 +26,14 @@ use super::script;
 /// How long a ping may go unanswered if there is another coordinator to turn to, and if not.
 const SILENCE: Duration = Duration::from_secs(2);
 const SILENCE_OF_THE_ONLY: Duration = Duration::from_secs(60);
-/// How long a statement may get nowhere: while some coordinator listens, and while none does.
+/// How long a statement may go unserved: while some coordinator listens, and while none does.
 const PATIENCE: Duration = Duration::from_secs(60);
 const PATIENCE_WITH_NOBODY: Duration = Duration::from_secs(5);
-/// A try that lasts this long was being served, even if no row came.
+/// Being served for this long is progress, even if no row came.
 const WORKING: Duration = Duration::from_secs(15);
+/// A page that is larger or slower than this is passed on in parts.
+const MOST_BYTES_HELD: usize = 256 << 20;
+const LONGEST_HOLD: Duration = Duration::from_secs(5);
 const TIME_TO_DIAL: Duration = Duration::from_secs(10);
 const TIME_BETWEEN_TRIES: Duration = Duration::from_millis(100);
 /// The status with which shells report a program that Ctrl-C ended.
@@ -51,8 +55,8 @@ pub type Sink<'a> = dyn FnMut(&RecordBatch) -> Result<()> + 'a;
 #[derive(Default)]
 struct Journey {
     sent: bool,
-    /// Whether this try has got as far as the stream of rows.
-    reading: bool,
+    /// When this try got as far as the stream of rows.
+    served_since: Option<Instant>,
     result: Option<ResultId>,
     rows: u64,
 }
@@ -109,31 +113,32 @@ impl Client {
         let interrupted = CancellationToken::new();
         let _canceller = cancel_on_interrupt(self.links(), interrupted.clone())?;
         let mut journey = Journey::default();
-        let (mut stuck_since, mut last_heard) = (None::<Instant>, Instant::now());
+        let (mut unserved, mut last_heard) = (None::<Duration>, Instant::now());
         loop {
             let (began, rows) = (Instant::now(), journey.rows);
             let Err(trouble) = self.travel(sql, &mut journey, sink, say).await else {
                 return Ok(());
             };
-            if journey.rows > rows || (journey.reading && began.elapsed() > WORKING) {
-                stuck_since = None;
+            let served = journey.served_since.map_or(Duration::ZERO, |since| since.elapsed());
+            if journey.rows > rows || served > WORKING {
+                unserved = None;
             }
             if !matches!(trouble, Trouble::Absent(_)) {
                 last_heard = Instant::now();
             }
-            let cause = journey.way_on(sql, trouble, stuck_since.is_some())?;
+            let cause = journey.way_on(sql, trouble, unserved.is_some())?;
             if interrupted.is_cancelled() {
                 let message = "canceling statement due to user request";
                 return Err(Error::new(SqlState::QUERY_CANCELED, message).into());
             }
-            if stuck_since.is_none() {
+            if unserved.is_none() {
                 let server = &self.servers[self.current];
                 say(&format!("lost {server} after {} rows, going on: {cause:#}", journey.rows));
             }
             self.move_on();
-            if stuck_since.get_or_insert_with(Instant::now).elapsed() > PATIENCE
-                || last_heard.elapsed() > PATIENCE_WITH_NOBODY
-            {
+            let lost = began.elapsed().saturating_sub(served) + TIME_BETWEEN_TRIES;
+            unserved = Some(unserved.map_or(Duration::ZERO, |before| before + lost));
+            if unserved > Some(PATIENCE) || last_heard.elapsed() > PATIENCE_WITH_NOBODY {
                 let message = "the answer is incomplete: no coordinator goes on with it";
                 return Err(broken(message, &cause));
             }
@@ -149,7 +154,7 @@ impl Client {
         sink: &mut Sink<'_>,
         say: &dyn Fn(&str),
     ) -> Result<(), Trouble> {
-        journey.reading = false;
+        journey.served_since = None;
         let link = self.linked(say).await?;
         if journey.result.is_none() {
             journey.start(&link, sql, sink).await?;
@@ -160,13 +165,22 @@ impl Client {
         let mut messages = link.read(position, confirmations).await?;
         let first = messages.message().await?.unwrap_or_default();
         let columns = Arc::new(Schema::try_from(&first).map_err(fatal)?);
-        journey.reading = true;
+        journey.served_since = Some(Instant::now());
+        let (mut held, mut bytes, mut since) = (Vec::new(), 0, None);
         while let Some(message) = messages.message().await? {
             let batch = flight_data_to_arrow_batch(&message, columns.clone(), &HashMap::new());
             let batch = batch.map_err(fatal)?;
-            journey.rows += batch.num_rows() as u64;
-            received.send_replace(journey.rows);
-            pass_on(&batch, sink, &link).await?;
+            received.send_modify(|rows| *rows += batch.num_rows() as u64);
+            held.push(batch);
+            bytes += message.data_body.len();
+            let is_whole = page_end(&message).is_none_or(|end| *received.borrow() >= end);
+            let waited = since.get_or_insert_with(Instant::now).elapsed();
+            if is_whole || bytes > MOST_BYTES_HELD || waited > LONGEST_HOLD {
+                (journey.rows, bytes, since) = (*received.borrow(), 0, None);
+                for batch in held.drain(..) {
+                    pass_on(&batch, sink, &link).await?;
+                }
+            }
         }
         Ok(())
     }

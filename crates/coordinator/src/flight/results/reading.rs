@@ -98,6 +98,17 @@ impl Delivery {
         }
     }
 
+    /// Whether a reader that goes on after `rows` gives back confirmed rows of an unfinished page.
+    /// They are no longer here, but their worker has them.
+    pub fn is_taken_back(&self, rows: u64) -> bool {
+        let confirmed = *self.confirmed.borrow();
+        rows < confirmed && self.page_end(rows).is_some_and(|end| confirmed < end)
+    }
+
+    fn page_end(&self, rows: u64) -> Option<u64> {
+        self.receipts.as_ref()?.page_end(rows)
+    }
+
     fn confirm(&self, rows: u64) {
         self.confirmed.send_modify(|confirmed| *confirmed = rows.max(*confirmed));
         self.receipts.iter().for_each(|receipts| receipts.confirm(Rows(rows)));
@@ -130,7 +141,11 @@ impl Delivery {
             }
             backlog.forget(at.min(*confirmed.borrow_and_update()));
             if let Some((page, skip)) = backlog.page_after(at) {
-                next = Some(page.after(skip, &self.schema)?);
+                let end = self.page_end(at).map(|end| end.to_string());
+                let message = page.after(skip, &self.schema)?;
+                next = Some(
+                    message.with_app_metadata(end.filter(|_| !is_trusting).unwrap_or_default()),
+                );
                 at += page.rows - skip;
                 sent.store(at, Relaxed);
                 if is_trusting {
