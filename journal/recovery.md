@@ -38,8 +38,14 @@ The outside checker found a needless 40001 too. A coordinator was cut off, so ev
 it forgot the first copy of each unrepeatable output. Then the second copy's worker died. A copy on a
 worker that is only silent is now set aside, and taken up again if it is needed.
 
-One failure stands, and we read it as the simulator's own. In seed 249,986 with takeovers, a worker's
-`Draining` reaches a waking coordinator before its `Hello`, which an ordered stream cannot do.
+Two narrower cases were found by reading. Taking a copy up forgot the one that it replaced, and a new
+owner forgot the first copy if its worker took over 1.5 s to speak. `simulator/src/tests/stories/losses.rs`
+tells these and the last three of the table step by step. Each story fails with its fix taken out.
+
+In seed 249,986 with takeovers, a draining worker was given a task. A print confirmed the cause: its
+`Draining` reached a waking coordinator before its `Hello`, since the simulator lets a fresh report join
+the first of a backlog. A real stream cannot do that. But the disorder makes the simulator harsher, so we
+left it as it is, and the scheduler now remembers a wish to leave from a worker that it has not met.
 
 ## Can the checks fail?
 

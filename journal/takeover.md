@@ -17,6 +17,29 @@ needless to journal attempts, failures, or which process a worker is.
 A pivot holds back only its own query's tasks, and a release only its own page, until one thread has
 committed the saves of all queries together (fa93ba7). Before, the scheduler's thread wrote each.
 
+## A page that is lost twice
+
+The outside checker (`tests.checker.takeover --catalog postgres --seed 1`) killed a coordinator, and 0.2 s
+later the worker that held the page which the shell was printing. The shell gave up after 88 s and 15
+takeovers, with `08006`. The takeovers were all proper: that run strikes a coordinator every few seconds,
+and a fault could cause two, one by adoption and one by the client. Three things were wrong.
+
+- Each owner began its 40 s wait anew, and none lasted 20 s. The wait is now in the journal.
+- The worker had been back, empty, after 0.1 s, but the journal did not say whose the page was. It now has
+  each output's address, and the wait ends when the worker there does not claim it.
+- The shell counted the time in which a coordinator was serving it as time without one.
+
+And the query need not have failed at all, since only the order of the page's rows was lost.
+
+| To finish it | |
+|---|---|
+| Keep each page on two workers | Every result crosses the network twice, for a rare fault. Not built. |
+| Compute it again, and have the client take out the rows that it has | Needs equal rows to have equal bytes, and skips rows, which rule 6 forbids. Not built. |
+| **The shell prints a page when it has all of it**, and after a break asks from the page's beginning | No change to the scheduler. The first row waits for its page to cross one more link. |
+
+`test_an_answer_outlives_its_coordinator_and_every_worker_at_once` failed with `40001` after 40 s before
+this, and now has the whole answer.
+
 ## A stalled coordinator and a shared SQLite file
 
 Nobody can take SQLite's write lock from a stopped process. One of two coordinators, serving eight
