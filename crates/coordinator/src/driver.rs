@@ -28,7 +28,7 @@ use pivotwell_catalog::{Catalog, QueryChange, patiently};
 use pivotwell_planner::query::Query;
 use pivotwell_planner::{Capacity, Planner};
 use pivotwell_protocol::{
-    Bytes, Error, QueryId, Report, Result, Rows, Save, Settings, SqlState, Tenure, Totals, WorkerId,
+    Bytes, Error, QueryId, Report, Result, Rows, Save, Settings, Tenure, Totals, WorkerId,
 };
 use pivotwell_scheduler::{Elsewhere, Event, Limits, Liveness, Replayed, Scheduler, Wait};
 use pivotwell_sql::lower::Lowered;
@@ -109,7 +109,7 @@ impl Driver {
         lowered: Lowered,
         settings: Settings,
     ) -> Result<RunningQuery> {
-        let owned = self.tenures.get(query).ok_or_else(cancelled)?;
+        let owned = self.tenures.get(query).ok_or_else(Error::cancelled)?;
         let (capacity, program) = (self.capacity(), lowered.program.encode());
         let origin = Origin { query: lowered.query, settings, capacity, program };
         let (saved, saving) = mpsc::channel();
@@ -169,8 +169,8 @@ impl Driver {
         let totals = self.totals(owned.tenure.query).unwrap_or_default();
         let _ = self
             .catalog
-            .record_now(owned.tenure, QueryChange::End { totals, error: Some(cancelled()) });
-        self.stop(owned, cancelled());
+            .record_now(owned.tenure, QueryChange::End { totals, error: Some(Error::cancelled()) });
+        self.stop(owned, Error::cancelled());
     }
 
     pub fn explain(&self, query: &Query, settings: &Settings) -> String {
@@ -277,8 +277,4 @@ impl Driver {
             self.tell(Event::Tick);
         }
     }
-}
-
-fn cancelled() -> Error {
-    Error::new(SqlState::QUERY_CANCELED, "canceling statement due to user request")
 }

@@ -52,6 +52,7 @@ pub use interrupt::Interrupt;
 pub use parameters::{Parameter, Value};
 use pg_catalog::Assignment;
 use prepared::Prepared;
+pub use prepared::{duplicate_statement, no_statement};
 use query::PLAN_COLUMN;
 pub use resume::{TIME_TO_RETURN, adopt, orphaned};
 pub use script::number_placeholders;

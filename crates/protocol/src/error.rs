@@ -27,6 +27,18 @@ impl Error {
             .with_hint("This is a bug in Pivotwell. Please report it with the query.")
     }
 
+    pub fn unsupported(what: impl std::fmt::Display) -> Self {
+        Self::new(SqlState::FEATURE_NOT_SUPPORTED, format!("{what} is not supported"))
+    }
+
+    pub fn duplicate_column(name: &str) -> Self {
+        Self::new(SqlState::DUPLICATE_COLUMN, format!("column \"{name}\" specified more than once"))
+    }
+
+    pub fn cancelled() -> Self {
+        Self::new(SqlState::QUERY_CANCELED, "canceling statement due to user request")
+    }
+
     pub fn shutting_down() -> Self {
         Self::new(SqlState::ADMIN_SHUTDOWN, "the coordinator is shutting down")
     }
@@ -45,6 +57,12 @@ impl Error {
     #[must_use]
     pub fn with_hint(self, hint: impl Into<String>) -> Self {
         Self { hint: Some(hint.into()), ..self }
+    }
+
+    /// The same error, for a text that the client did not write.
+    #[must_use]
+    pub fn unlocated(self) -> Self {
+        Self { position: None, ..self }
     }
 
     /// The same error, in a text that has so many more characters at its start.

@@ -19,7 +19,7 @@ use pivotwell_protocol::{Error, Result, Rows, Tenure, Totals};
 use pivotwell_scheduler::Event;
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 
-use super::{Driver, Owned, cancelled};
+use super::{Driver, Owned};
 use crate::spool::Collected;
 
 pub enum Delivery {
@@ -224,7 +224,7 @@ impl Stream for RunningQuery {
 impl Drop for RunningQuery {
     fn drop(&mut self) {
         if self.last.is_none() {
-            let (tenure, error) = (self.owned.tenure, cancelled());
+            let (tenure, error) = (self.owned.tenure, Error::cancelled());
             self.driver.tell_as(tenure, Event::Stopped { query: tenure.query, error });
         }
     }

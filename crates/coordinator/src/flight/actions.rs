@@ -18,7 +18,7 @@ use super::contract::{INTERRUPT, PROGRESS, Position, malformed};
 use super::guest::Guest;
 use super::options;
 use super::prepared::Prepared;
-use super::service::{Service, unsupported};
+use super::service::Service;
 
 pub const ACTIONS: [(&str, &str); 11] = [
     ("CreatePreparedStatement", "Prepares a statement. Its parameters are $1, $2, or ?."),
@@ -77,7 +77,7 @@ impl Service {
                 return Ok(None);
             }
             PROGRESS => serde_json::to_vec(&guest.progress().await?).map_err(Error::internal)?,
-            other => return Err(unsupported(&format!("the action \"{other}\""))),
+            other => return Err(Error::unsupported(format!("the action \"{other}\""))),
         }))
     }
 

@@ -14,7 +14,6 @@ use pivotwell_dialect::{CATALOG, SCHEMA};
 use pivotwell_protocol::{Error, Result};
 
 use super::pages::client_schema;
-use super::service::unsupported;
 use crate::session::Engine;
 
 const TABLE: &str = "TABLE";
@@ -58,10 +57,12 @@ pub async fn answer(engine: &Engine, command: Command) -> Result<RecordBatch> {
         | Command::CommandGetExportedKeys(_)
         | Command::CommandGetCrossReference(_) => Ok(no_foreign_keys()),
         Command::CommandStatementIngest(_) => {
-            return Err(unsupported("bulk ingestion")
+            return Err(Error::unsupported("bulk ingestion")
                 .with_hint("Write the rows as Parquet, and use COPY or CREATE EXTERNAL TABLE."));
         }
-        other => return Err(unsupported(other.type_url().rsplit('.').next().unwrap_or_default())),
+        other => {
+            return Err(Error::unsupported(other.type_url().rsplit('.').next().unwrap_or_default()));
+        }
     };
     batch.map_err(Error::internal)
 }

@@ -314,7 +314,3 @@ fn statement(command: &Command) -> Result<Option<Prepared>> {
 fn described(descriptor: &FlightDescriptor) -> FlightInfo {
     FlightInfo::new().with_descriptor(descriptor.clone()).with_ordered(true)
 }
-
-pub fn unsupported(what: &str) -> Error {
-    Error::new(SqlState::FEATURE_NOT_SUPPORTED, format!("{what} is not supported"))
-}

@@ -14,7 +14,9 @@ use super::connection::Connection;
 use super::parameters;
 use super::types::{Format, arrow_type, column_types, postgres_type, row_description};
 use super::wire::violation;
-use crate::session::{Answer, Done, Outcome, Parameter, Release, Statement};
+use crate::session::{
+    Answer, Done, Outcome, Parameter, Release, Statement, duplicate_statement, no_statement,
+};
 
 pub struct Prepared {
     /// `None` if the text held no statement.
@@ -41,8 +43,7 @@ impl Connection {
     pub(super) async fn parse(&mut self, parse: Parse) -> Result<()> {
         let name = parse.name.unwrap_or_default();
         if !name.is_empty() && self.prepared.contains_key(&name) {
-            let message = format!("prepared statement \"{name}\" already exists");
-            return Err(Error::new(SqlState::DUPLICATE_PREPARED_STATEMENT, message));
+            return Err(duplicate_statement(&name));
         }
         self.prepared.remove(&name);
         self.session.begin_statement();
@@ -239,9 +240,4 @@ impl Portal {
             answer.close().await;
         }
     }
-}
-
-fn no_statement(name: &str) -> Error {
-    let message = format!("prepared statement \"{name}\" does not exist");
-    Error::new(SqlState::INVALID_STATEMENT_NAME, message)
 }

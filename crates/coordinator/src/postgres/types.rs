@@ -4,7 +4,9 @@
 use arrow::datatypes::{DataType, Schema, TimeUnit};
 use pgwire::api::Type;
 use pgwire::messages::data::{FieldDescription, RowDescription};
-use pivotwell_protocol::{Error, Result, SqlState};
+use pivotwell_protocol::Result;
+
+use super::wire::violation;
 
 /// From 1970-01-01, where Arrow counts from, to 2000-01-01, where PostgreSQL does.
 pub const EPOCH_DAYS: i64 = 10_957;
@@ -40,7 +42,6 @@ pub enum Format {
 impl Format {
     /// One format for each of `count` values. No code means text, and one code is for all.
     pub fn expand(codes: &[i16], count: usize) -> Result<Vec<Self>> {
-        let violation = |message| Error::new(SqlState::PROTOCOL_VIOLATION, message);
         let format = |code: &i16| match code {
             0 => Ok(Self::Text),
             1 => Ok(Self::Binary),

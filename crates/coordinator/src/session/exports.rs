@@ -12,9 +12,7 @@ use futures::TryStreamExt;
 use itertools::Itertools;
 use pivotwell_dialect::to_error;
 use pivotwell_operators::write::Writer as FileWriter;
-use pivotwell_protocol::{
-    Error, FolderTarget, Result, Rows, SqlState, Target, Totals, WrittenFile,
-};
+use pivotwell_protocol::{Error, FolderTarget, Result, Rows, Target, Totals, WrittenFile};
 use pivotwell_sql::lower::Lowered;
 use pivotwell_sql::tables::{Outlet, Staging};
 use tokio_util::sync::CancellationToken;
@@ -72,8 +70,7 @@ impl Exporter {
     fn check_names(&self) -> Result<()> {
         let mut twice = self.schema.fields().iter().map(|field| field.name()).duplicates();
         twice.next().filter(|_| self.export.csv.is_none()).map_or(Ok(()), |name| {
-            let message = format!("column \"{name}\" specified more than once");
-            Err(Error::new(SqlState::DUPLICATE_COLUMN, message).with_hint("Rename one with AS."))
+            Err(Error::duplicate_column(name).with_hint("Rename one with AS."))
         })
     }
 

@@ -60,20 +60,18 @@ impl Interrupt {
     }
 
     async fn fired(&self) -> Error {
-        let cancelled = |cause| {
-            Error::new(SqlState::QUERY_CANCELED, format!("canceling statement due to {cause}"))
-        };
         let mut state = self.0.subscribe();
         loop {
             let deadline = match &*state.borrow_and_update() {
                 State::Idle => None,
                 State::Running { deadline } => *deadline,
-                State::Cancelled => return cancelled("user request"),
+                State::Cancelled => return Error::cancelled(),
                 State::Closed(reason) => return reason.clone(),
             };
             match deadline {
                 Some(deadline) if deadline <= Instant::now() => {
-                    return cancelled("statement timeout");
+                    let message = "canceling statement due to statement timeout";
+                    return Error::new(SqlState::QUERY_CANCELED, message);
                 }
                 Some(deadline) => drop(tokio::time::timeout_at(deadline, state.changed()).await),
                 None => drop(state.changed().await),

@@ -78,8 +78,7 @@ impl Session {
         prepared: Prepared,
     ) -> Result<&'static str> {
         if self.prepared.contains_key(&name) {
-            let message = format!("prepared statement \"{name}\" already exists");
-            return Err(Error::new(SqlState::DUPLICATE_PREPARED_STATEMENT, message));
+            return Err(duplicate_statement(&name));
         }
         let mut parameters = prepared.bind(prepared.types.iter().map(|_| "NULL"));
         parameters.resize(prepared.parameter_count(), Parameter::null(None));
@@ -94,10 +93,7 @@ impl Session {
         name: &str,
         arguments: &[String],
     ) -> Result<(Statement, Vec<Parameter>)> {
-        let prepared = self.prepared.get(name).ok_or_else(|| {
-            let message = format!("prepared statement \"{name}\" does not exist");
-            Error::new(SqlState::INVALID_STATEMENT_NAME, message)
-        })?;
+        let prepared = self.prepared.get(name).ok_or_else(|| no_statement(name))?;
         let (given, needed) = (arguments.len(), prepared.parameter_count());
         if given != needed {
             let message = format!("wrong number of parameters for prepared statement \"{name}\"");
@@ -106,4 +102,14 @@ impl Session {
         }
         Ok((prepared.query.clone().unlocated(), prepared.bind(arguments.iter())))
     }
+}
+
+pub fn duplicate_statement(name: &str) -> Error {
+    let message = format!("prepared statement \"{name}\" already exists");
+    Error::new(SqlState::DUPLICATE_PREPARED_STATEMENT, message)
+}
+
+pub fn no_statement(name: &str) -> Error {
+    let message = format!("prepared statement \"{name}\" does not exist");
+    Error::new(SqlState::INVALID_STATEMENT_NAME, message)
 }

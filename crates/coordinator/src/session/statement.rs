@@ -144,7 +144,7 @@ impl Statement {
     pub(super) fn locate(&self, error: Error) -> Error {
         match self.offset {
             Some(offset) => error.shifted(offset),
-            None => Error { position: None, ..error },
+            None => error.unlocated(),
         }
     }
 
@@ -296,7 +296,7 @@ fn unsupported(tokens: &[Token]) -> Error {
         "ANALYZE" | "DECLARE" => format!("this form of {}", word(0)),
         _ => word(0),
     };
-    Error::new(SqlState::FEATURE_NOT_SUPPORTED, format!("{what} is not supported")).with_hint(
+    Error::unsupported(what).with_hint(
         "Pivotwell queries Parquet files in place, with \
          CREATE EXTERNAL TABLE t STORED AS PARQUET LOCATION '/path/', and stores the rows of \
          CREATE TABLE and INSERT, which never change.",

@@ -8,6 +8,7 @@ use std::sync::Arc;
 use datafusion::sql::sqlparser::ast::Query;
 use datafusion::sql::sqlparser::keywords::Keyword as K;
 use datafusion::sql::sqlparser::parser::{IsOptional, Parser};
+use itertools::Itertools;
 use pivotwell_catalog::{View, Views};
 use pivotwell_dialect::{self as dialect, SCHEMA};
 use pivotwell_protocol::{Error, Result, SqlState};
@@ -78,10 +79,9 @@ impl Session {
     pub(super) async fn create_view(&self, create: CreateView) -> Result<&'static str> {
         let (_, schema) = self.describe_query(&create.query, Vec::new()).await?;
         let query = create.held_to(schema.fields().iter().map(|field| field.name()).collect())?;
-        let unlocated = |error| Error { position: None, ..error };
-        let held = self.parse(&query).await.map_err(unlocated)?.pop();
+        let held = self.parse(&query).await.map_err(Error::unlocated)?.pop();
         let held = held.ok_or_else(|| Error::internal("a view has no query"))?;
-        let (_, schema) = self.describe_query(&held, Vec::new()).await.map_err(unlocated)?;
+        let (_, schema) = self.describe_query(&held, Vec::new()).await.map_err(Error::unlocated)?;
         let CreateView { name, replace, if_not_exists, .. } = create;
         let (owner, definition) = (self.identity().name.clone(), create.query.text.to_string());
         let view = View { name, owner, definition, query, schema };
@@ -122,9 +122,8 @@ impl CreateView {
             return Err(Error::new(SqlState::SYNTAX_ERROR, message));
         }
         names.splice(..self.columns.len(), &self.columns);
-        if let Some(at) = (0..names.len()).find(|at| names[..*at].contains(&names[*at])) {
-            let message = format!("column \"{}\" specified more than once", names[at]);
-            return Err(Error::new(SqlState::DUPLICATE_COLUMN, message)
+        if let Some(twice) = names.iter().duplicates().next() {
+            return Err(Error::duplicate_column(twice)
                 .with_hint("Give the view's columns distinct aliases."));
         }
         let quoted = names.iter().map(|name| format!("\"{}\"", name.replace('"', "\"\"")));

@@ -128,8 +128,7 @@ impl Client {
             }
             let cause = journey.way_on(sql, trouble, unserved.is_some())?;
             if interrupted.is_cancelled() {
-                let message = "canceling statement due to user request";
-                return Err(Error::new(SqlState::QUERY_CANCELED, message).into());
+                return Err(Error::cancelled().into());
             }
             if unserved.is_none() {
                 let server = &self.servers[self.current];

@@ -9,7 +9,7 @@ use itertools::Itertools;
 use pivotwell_catalog::{Statistics, TableDefinition};
 use pivotwell_protocol::{Bytes, Error, File, Format, Result, Rows, SqlState};
 
-use super::ddl::{table_name, unsupported};
+use super::ddl::table_name;
 use super::footer::{self, Density, Footer};
 use super::listing::Lister;
 use super::options::Options;
@@ -135,12 +135,12 @@ fn format_of(command: &CreateExternalTable) -> Result<Format> {
         "CSV" => Format::Csv(options.csv(true)?),
         "ICEBERG" => Format::Iceberg(options.iceberg()?),
         other => {
-            return Err(unsupported(&format!("STORED AS {other}"))
+            return Err(Error::unsupported(format!("STORED AS {other}"))
                 .with_hint("External tables are STORED AS PARQUET, ICEBERG or CSV."));
         }
     };
     if !command.table_partition_cols.is_empty() && format != Format::default() {
-        return Err(unsupported(&format!("PARTITIONED BY for {}", command.file_type)));
+        return Err(Error::unsupported(format!("PARTITIONED BY for {}", command.file_type)));
     }
     options.finish().map(|()| format)
 }
@@ -152,8 +152,8 @@ fn supported_location(command: &CreateExternalTable) -> Result<&str> {
         (!command.column_defaults.is_empty(), "DEFAULT in an external table"),
     ];
     match (clauses.iter().find(|(used, _)| *used), command.locations.as_slice()) {
-        (Some((_, clause)), _) => Err(unsupported(clause)),
+        (Some((_, clause)), _) => Err(Error::unsupported(clause)),
         (None, [location]) => Ok(location),
-        (None, _) => Err(unsupported("more than one LOCATION")),
+        (None, _) => Err(Error::unsupported("more than one LOCATION")),
     }
 }

@@ -14,7 +14,7 @@ use itertools::Itertools;
 use pivotwell_catalog::{ColumnRule, Layout, TableDefinition};
 use pivotwell_protocol::{Error, Result, SqlState};
 
-use super::ddl::{count, parse_name, unsupported};
+use super::ddl::{count, parse_name};
 use super::schema::column_type;
 
 const DEFAULT_COPIES: usize = 2;
@@ -58,7 +58,7 @@ impl Creation {
         let source = match (listed.map(|it| no_rows(it)).transpose()?, create.query.take()) {
             (Some(columns), rows) => Source::Listed { columns, rows },
             (None, Some(rows)) => Source::Query(rows),
-            (None, None) => return Err(unsupported("a table without columns")),
+            (None, None) => return Err(Error::unsupported("a table without columns")),
         };
         Ok((creation, source))
     }
@@ -70,8 +70,7 @@ impl Creation {
             let unlisted = || (field.name().clone(), ColumnRule::default());
             let (name, rule) = self.columns.get(position).cloned().unwrap_or_else(unlisted);
             if fields.iter().any(|earlier: &Field| *earlier.name() == name) {
-                let message = format!("column \"{name}\" specified more than once");
-                return Err(Error::new(SqlState::DUPLICATE_COLUMN, message));
+                return Err(Error::duplicate_column(&name));
             }
             fields.push(Field::new(&name, stored_type(&name, field.data_type())?, true));
             rules.push(rule);
@@ -84,7 +83,7 @@ impl Creation {
 /// Refuses all that other systems allow here, rather than ignore it.
 fn check_clauses(create: &CreateTable) -> Result<()> {
     if create.temporary {
-        return Err(unsupported("a TEMPORARY table"));
+        return Err(Error::unsupported("a TEMPORARY table"));
     }
     let understood = CreateTableBuilder::new(create.name.clone())
         .or_replace(create.or_replace)
@@ -95,7 +94,7 @@ fn check_clauses(create: &CreateTable) -> Result<()> {
         .query(create.query.clone());
     match understood.build().to_string() == create.to_string() {
         true => Ok(()),
-        false => Err(unsupported("this form of CREATE TABLE").with_hint(
+        false => Err(Error::unsupported("this form of CREATE TABLE").with_hint(
             "Write CREATE TABLE t (columns) or CREATE TABLE t AS query. Either takes WITH (copies = n).",
         )),
     }
@@ -105,7 +104,7 @@ fn copies(options: &CreateTableOptions) -> Result<usize> {
     let options = match options {
         CreateTableOptions::None => &[][..],
         CreateTableOptions::With(options) => options,
-        other => return Err(unsupported(&other.to_string())),
+        other => return Err(Error::unsupported(other.to_string())),
     };
     let invalid = |message| {
         Error::new(SqlState::INVALID_PARAMETER_VALUE, message)
@@ -128,7 +127,7 @@ fn rule(column: &ColumnDef) -> Result<ColumnRule> {
             ColumnOption::NotNull | ColumnOption::PrimaryKey(_) => rule.required = true,
             ColumnOption::Default(value) => rule.default = Some(default(value)?),
             ColumnOption::Null | ColumnOption::Unique(_) | ColumnOption::ForeignKey(_) => {}
-            other => return Err(unsupported(&format!("the column option {other}"))),
+            other => return Err(Error::unsupported(format!("the column option {other}"))),
         }
     }
     Ok(rule)
@@ -144,7 +143,7 @@ fn required_by(constraint: &TableConstraint) -> Result<Vec<String>> {
             Ok(names.collect())
         }
         TableConstraint::Unique(_) | TableConstraint::ForeignKey(_) => Ok(Vec::new()),
-        other => Err(unsupported(&format!("the constraint {other}"))),
+        other => Err(Error::unsupported(format!("the constraint {other}"))),
     }
 }
 
@@ -155,7 +154,11 @@ fn default(value: &Expr) -> Result<String> {
         true => ControlFlow::Break(()),
         false => ControlFlow::Continue(()),
     });
-    if found.is_break() { Err(unsupported("a subquery in DEFAULT")) } else { Ok(value.to_string()) }
+    if found.is_break() {
+        Err(Error::unsupported("a subquery in DEFAULT"))
+    } else {
+        Ok(value.to_string())
+    }
 }
 
 /// A query with these columns. Planning it also checks their defaults.
@@ -168,8 +171,7 @@ fn no_rows(columns: &[ColumnDef]) -> Result<Box<ast::Query>> {
 }
 
 pub(super) fn query(sql: &str) -> Result<Box<ast::Query>> {
-    let unplaced = |error| Error { position: None, ..error };
-    match pivotwell_dialect::parse(sql).map_err(unplaced)?.pop() {
+    match pivotwell_dialect::parse(sql).map_err(Error::unlocated)?.pop() {
         Some(Statement::Statement(statement)) => match *statement {
             ast::Statement::Query(query) => Ok(query),
             _ => Err(Error::internal(format!("{sql} is no query"))),
@@ -192,7 +194,7 @@ fn stored_type(column: &str, data_type: &DataType) -> Result<DataType> {
     match column_type(data_type) {
         DataType::Null => Ok(DataType::Utf8View),
         stored if fits_parquet(&stored) => Ok(stored),
-        other => Err(unsupported(&format!("storing column \"{column}\" of type {other}"))
+        other => Err(Error::unsupported(format!("storing column \"{column}\" of type {other}"))
             .with_hint("Parquet has no such type. Store an interval as extract(epoch FROM it).")),
     }
 }

@@ -17,7 +17,6 @@ use pivotwell_protocol::{Bytes, Csv, Error, File, Result, Rows, SqlState, TextPa
 use tokio_util::sync::CancellationToken;
 
 use super::access::Places;
-use super::ddl::unsupported;
 use super::listing::Lister;
 use super::schema::column_type;
 use super::search::Search;
@@ -70,9 +69,8 @@ async fn find(table: &TableDefinition, lister: &Lister) -> Result<Vec<File>> {
     let is_packed =
         |file: &&File| [".gz", ".zst", ".bz2"].iter().any(|it| file.location.ends_with(it));
     match files.iter().find(is_packed) {
-        Some(file) => {
-            Err(unsupported("compressed CSV").with_hint(format!("Unpack {} first.", file.location)))
-        }
+        Some(file) => Err(Error::unsupported("compressed CSV")
+            .with_hint(format!("Unpack {} first.", file.location))),
         None => Ok(files),
     }
 }
@@ -110,7 +108,7 @@ fn listed(rows: Rows, file: File) -> ListedFile {
 fn readable(schema: &Schema) -> Result<SchemaRef> {
     let fields = schema.fields().iter().map(|field| match column_type(field.data_type()) {
         nested if nested.is_nested() => {
-            Err(unsupported(&format!("the type of column \"{}\" in CSV", field.name())))
+            Err(Error::unsupported(format!("the type of column \"{}\" in CSV", field.name())))
         }
         plain => Ok(Field::new(field.name(), plain, true)),
     });

@@ -38,7 +38,7 @@ impl Tables {
         let (mut rows, mut bytes, mut heals) = (None, None, None);
         for operation in &statement.operations {
             let AlterTableOperation::SetOptionsParens { options } = operation else {
-                return Err(unsupported(&format!("ALTER TABLE … {operation}")).with_hint(
+                return Err(Error::unsupported(format!("ALTER TABLE … {operation}")).with_hint(
                     "ALTER TABLE can only SET row_count, size_bytes and auto_analyze.",
                 ));
             };
@@ -137,8 +137,4 @@ pub(super) fn count(option: &str, value: &Expr) -> Result<u64> {
 fn unknown_option(option: &dyn std::fmt::Display) -> Error {
     Error::new(SqlState::INVALID_PARAMETER_VALUE, format!("unrecognized parameter \"{option}\""))
         .with_hint("A table has row_count, size_bytes and auto_analyze.")
-}
-
-pub(super) fn unsupported(what: &str) -> Error {
-    Error::new(SqlState::FEATURE_NOT_SUPPORTED, format!("{what} is not supported"))
 }

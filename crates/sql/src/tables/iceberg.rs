@@ -68,7 +68,7 @@ pub struct Snapshot {
 /// Gives a new table its columns.
 pub async fn define(table: &mut TableDefinition, lister: &Lister) -> Result<Statistics> {
     if !table.schema.fields().is_empty() {
-        return Err(refusal("a list of columns for an Iceberg table")
+        return Err(Error::unsupported("a list of columns for an Iceberg table")
             .with_hint("Leave it out. The columns are always those in the Iceberg catalog."));
     }
     let snapshot = Snapshot::load(table, lister).await?;
@@ -172,7 +172,9 @@ impl Snapshot {
                 DataFileFormat::Parquet => continue,
                 other => format!("data in the format {other}"),
             };
-            return Err(refusal(&what).with_detail(format!("See {}.", task.data_file_path())));
+            return Err(
+                Error::unsupported(what).with_detail(format!("See {}.", task.data_file_path()))
+            );
         }
         tasks.iter().flat_map(FileScanTask::deletes).try_for_each(deletes::check)?;
         Ok(tasks)
@@ -252,8 +254,4 @@ fn unreadable(cause: iceberg::Error) -> Error {
         Error::new(SqlState::DATA_CORRUPTED, "its Iceberg metadata makes no sense")
             .with_detail(cause.to_string())
     })
-}
-
-fn refusal(what: &str) -> Error {
-    Error::new(SqlState::FEATURE_NOT_SUPPORTED, format!("{what} is not supported"))
 }

@@ -19,7 +19,7 @@ use pivotwell_protocol::{Error, Result, SqlState};
 
 use super::Tables;
 use super::creation::{folded, query};
-use super::ddl::{parse_name, unsupported};
+use super::ddl::parse_name;
 
 pub struct Insertion {
     pub table: Arc<Table>,
@@ -37,7 +37,7 @@ impl Tables {
         let plain = plain && !insert.overwrite && !insert.replace_into && !insert.ignore;
         let plain = plain && insert.partitioned.is_none() && insert.assignments.is_empty();
         let (TableObject::TableName(name), true) = (&insert.table, plain) else {
-            return Err(unsupported("this form of INSERT")
+            return Err(Error::unsupported("this form of INSERT")
                 .with_hint("Write INSERT INTO t (columns), and then VALUES or a query."));
         };
         let names: Vec<_> = insert.columns.iter().map(column_name).try_collect()?;
@@ -61,8 +61,7 @@ impl Tables {
             .with_hint("Only a table that CREATE TABLE made can be written to."));
         };
         if let Some(twice) = columns.iter().duplicates().next() {
-            let message = format!("column \"{twice}\" specified more than once");
-            return Err(Error::new(SqlState::DUPLICATE_COLUMN, message));
+            return Err(Error::duplicate_column(twice));
         }
         let position = |column: &String| {
             let message = format!("column \"{column}\" of table \"{name}\" does not exist");
@@ -153,14 +152,14 @@ async fn default_value(sql: &str, state: &SessionState) -> Result<Expr> {
         LogicalPlan::Projection(mut select) if select.expr.len() == 1 => {
             Ok(select.expr.remove(0).unalias())
         }
-        _ => Err(unsupported(&format!("DEFAULT {sql}"))),
+        _ => Err(Error::unsupported(format!("DEFAULT {sql}"))),
     }
 }
 
 fn column_name(name: &ast::ObjectName) -> Result<String> {
     match &name.0[..] {
         [ast::ObjectNamePart::Identifier(name)] => Ok(folded(name)),
-        _ => Err(unsupported(&format!("inserting into {name}"))),
+        _ => Err(Error::unsupported(format!("inserting into {name}"))),
     }
 }
 

@@ -13,9 +13,9 @@ use iceberg::spec::{
 use itertools::Itertools;
 use parquet::arrow::PARQUET_FIELD_ID_META_KEY;
 use pivotwell_operators::scan::MAPPED_NAMES;
-use pivotwell_protocol::Result;
+use pivotwell_protocol::{Error, Result};
 
-use super::{refusal, unreadable};
+use super::unreadable;
 use crate::tables::hive::Constants;
 use crate::tables::schema::{DECLARED, column_type};
 
@@ -44,7 +44,10 @@ pub fn check(schema: &Schema, table: &TableMetadata) -> Result<()> {
     if let Some(field) =
         schema.field_id_to_fields().values().find(|it| it.initial_default.is_some())
     {
-        return Err(refusal(&format!("the initial default of column \"{}\"", field.name)));
+        return Err(Error::unsupported(format!(
+            "the initial default of column \"{}\"",
+            field.name
+        )));
     }
     for column in schema.as_struct().fields() {
         let now = inner_names(&column.field_type);
@@ -52,7 +55,7 @@ pub fn check(schema: &Schema, table: &TableMetadata) -> Result<()> {
         for (id, name) in earlier.flat_map(|earlier| inner_names(&earlier.field_type)) {
             if now.iter().any(|(own_id, own_name)| (*own_id == id) != (*own_name == name)) {
                 let what = format!("a renamed or replaced field inside \"{}\"", column.name);
-                return Err(refusal(&what).with_detail(format!("It was called {name}.")));
+                return Err(Error::unsupported(what).with_detail(format!("It was called {name}.")));
             }
         }
     }
@@ -89,7 +92,7 @@ pub fn constants(task: &FileScanTask, schema: &Schema) -> Result<Constants> {
         let column = schema.as_struct().field_by_id(field.source_id)?;
         let text = value.map(|value| {
             let what = format!("a partition by \"{}\" over files with no field ids", column.name);
-            text(value, &column.field_type).ok_or_else(|| refusal(&what))
+            text(value, &column.field_type).ok_or_else(|| Error::unsupported(what))
         });
         Some(text.transpose().map(|text| (column.name.clone(), text)))
     });

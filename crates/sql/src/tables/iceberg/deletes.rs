@@ -16,7 +16,6 @@ use parquet::arrow::arrow_reader::{ArrowReaderOptions, ParquetRecordBatchReaderB
 use pivotwell_protocol::{Error, Result, SqlState};
 use roaring::{MultiOps, RoaringTreemap};
 
-use super::refusal;
 use crate::tables::access::Places;
 
 const FILES_AT_ONCE: usize = 16;
@@ -36,7 +35,7 @@ pub fn check(file: &FileScanTaskDeleteFile) -> Result<()> {
         (DataContentType::PositionDeletes, other) => format!("a delete file in the format {other}"),
         _ => "an equality delete".into(),
     };
-    Err(refusal(&what)
+    Err(Error::unsupported(what)
         .with_detail(format!("See {}.", file.file_path))
         .with_hint("Compact the table, as with Spark's rewrite_data_files or Trino's optimize."))
 }
