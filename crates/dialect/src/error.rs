@@ -190,6 +190,6 @@ pub(crate) fn out_of_range(type_name: &str) -> Error {
 }
 
 /// Carries an error through DataFusion, for [`to_error`] to find.
-pub(crate) fn raise(error: Error) -> DataFusionError {
+pub fn raise(error: Error) -> DataFusionError {
     DataFusionError::External(Box::new(error))
 }

@@ -34,10 +34,10 @@ mod with;
 
 pub use aggregates::is_exact_aggregate;
 pub use empty::assume_empty;
-pub use error::to_error;
+pub use error::{raise, to_error};
 pub use functions::{operator_of, quote_name, read_bytea};
 pub use limits::supervised;
-pub use names::{column_names, of_item as item_name};
+pub use names::{column_names, folded, of_item as item_name};
 pub use optimize::optimize;
 pub use parse::{parse, tokenize};
 pub use plan::plan;

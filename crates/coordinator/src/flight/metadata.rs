@@ -61,7 +61,9 @@ pub async fn answer(engine: &Engine, command: Command) -> Result<RecordBatch> {
                 .with_hint("Write the rows as Parquet, and use COPY or CREATE EXTERNAL TABLE."));
         }
         other => {
-            return Err(Error::unsupported(other.type_url().rsplit('.').next().unwrap_or_default()));
+            return Err(Error::unsupported(
+                other.type_url().rsplit('.').next().unwrap_or_default(),
+            ));
         }
     };
     batch.map_err(Error::internal)

@@ -4,13 +4,14 @@ use datafusion::sql::sqlparser::ast::ObjectName;
 use datafusion::sql::sqlparser::keywords::Keyword as K;
 use datafusion::sql::sqlparser::parser::{IsOptional, Parser};
 use datafusion::sql::sqlparser::tokenizer::Token;
+use pivotwell_dialect::folded;
 use pivotwell_protocol::{Csv, Error, Format, Result, SqlState};
 use pivotwell_sql::tables::Options;
 
 use super::Statement;
 use super::copy_out::source;
 use super::script::Piece;
-use super::statement::{Command, folded};
+use super::statement::Command;
 use super::utility::syntax;
 
 const DATA_EXTENSIONS: [&str; 7] = ["csv", "tsv", "txt", "tbl", "parquet", "parq", "pq"];

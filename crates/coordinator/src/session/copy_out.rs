@@ -3,10 +3,11 @@
 use datafusion::sql::sqlparser::keywords::Keyword as K;
 use datafusion::sql::sqlparser::parser::{IsOptional, Parser};
 use datafusion::sql::sqlparser::tokenizer::Token;
+use pivotwell_dialect::folded;
 use pivotwell_protocol::{Error, Result, SqlState};
 
 use super::script::Piece;
-use super::statement::{Command, folded};
+use super::statement::Command;
 use super::utility::{query_in, syntax};
 use super::{Statement, copy_files};
 

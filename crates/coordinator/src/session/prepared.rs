@@ -4,10 +4,11 @@
 use datafusion::sql::sqlparser::keywords::Keyword as K;
 use datafusion::sql::sqlparser::parser::Parser;
 use datafusion::sql::sqlparser::tokenizer::Token;
+use pivotwell_dialect::folded;
 use pivotwell_protocol::{Error, Result, SqlState};
 
 use super::script::Piece;
-use super::statement::{Command, folded};
+use super::statement::Command;
 use super::utility::{query_after, syntax};
 use super::{Parameter, Session, Statement, Value};
 

@@ -6,9 +6,9 @@ use std::sync::Arc;
 use datafusion::common::TableReference;
 use datafusion::sql::parser::Statement as Parsed;
 use datafusion::sql::resolve::resolve_table_references;
-use datafusion::sql::sqlparser::ast::{self, Ident};
+use datafusion::sql::sqlparser::ast::{self};
 use datafusion::sql::sqlparser::tokenizer::Token;
-use pivotwell_dialect::{self as dialect, to_error};
+use pivotwell_dialect::{self as dialect, folded, to_error};
 use pivotwell_protocol::{Error, QueryId, Result, SqlState};
 use pivotwell_sql::system::SYSTEM;
 
@@ -206,11 +206,6 @@ pub(super) fn as_statement(query: Box<ast::Query>) -> Parsed {
 
 pub(super) fn is_system_table(table: &TableReference) -> bool {
     table.schema() == Some(SYSTEM) || pg_catalog::has(table)
-}
-
-/// A name as PostgreSQL reads it.
-pub(super) fn folded(name: &Ident) -> String {
-    if name.quote_style.is_some() { name.value.clone() } else { name.value.to_lowercase() }
 }
 
 fn syntax(text: &str) -> Result<Parsed> {

@@ -6,11 +6,11 @@ use datafusion::sql::sqlparser::dialect::GenericDialect;
 use datafusion::sql::sqlparser::keywords::Keyword as K;
 use datafusion::sql::sqlparser::parser::{Parser, ParserError};
 use datafusion::sql::sqlparser::tokenizer::Token;
-use pivotwell_dialect::to_error;
+use pivotwell_dialect::{folded, to_error};
 use pivotwell_protocol::{Error, Result, SqlState};
 
 use super::script::Piece;
-use super::statement::{Command, Statement, folded};
+use super::statement::{Command, Statement};
 use super::{copy_out, prepared, views};
 
 /// `None` if the statement is none of these.

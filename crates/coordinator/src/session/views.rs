@@ -10,11 +10,11 @@ use datafusion::sql::sqlparser::keywords::Keyword as K;
 use datafusion::sql::sqlparser::parser::{IsOptional, Parser};
 use itertools::Itertools;
 use pivotwell_catalog::{View, Views};
-use pivotwell_dialect::{self as dialect, SCHEMA};
+use pivotwell_dialect::{self as dialect, SCHEMA, folded};
 use pivotwell_protocol::{Error, Result, SqlState};
 
 use super::script::Piece;
-use super::statement::{Command, folded};
+use super::statement::Command;
 use super::utility::{query_after, syntax};
 use super::{Session, Statement, pg_catalog};
 

@@ -7,11 +7,12 @@ use arrow::datatypes::{DataType, Field, IntervalUnit, Schema};
 use datafusion::sql::parser::Statement;
 use datafusion::sql::sqlparser::ast::helpers::stmt_create_table::CreateTableBuilder;
 use datafusion::sql::sqlparser::ast::{
-    self, ColumnDef, ColumnOption, CreateTable, CreateTableOptions, Expr, Ident, SqlOption,
+    self, ColumnDef, ColumnOption, CreateTable, CreateTableOptions, Expr, SqlOption,
     TableConstraint,
 };
 use itertools::Itertools;
 use pivotwell_catalog::{ColumnRule, Layout, TableDefinition};
+use pivotwell_dialect::folded;
 use pivotwell_protocol::{Error, Result, SqlState};
 
 use super::ddl::{count, parse_name};
@@ -197,9 +198,4 @@ fn stored_type(column: &str, data_type: &DataType) -> Result<DataType> {
         other => Err(Error::unsupported(format!("storing column \"{column}\" of type {other}"))
             .with_hint("Parquet has no such type. Store an interval as extract(epoch FROM it).")),
     }
-}
-
-/// A name as PostgreSQL reads it.
-pub(super) fn folded(name: &Ident) -> String {
-    if name.quote_style.is_some() { name.value.clone() } else { name.value.to_lowercase() }
 }

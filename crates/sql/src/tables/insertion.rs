@@ -14,11 +14,11 @@ use datafusion::sql::sqlparser::dialect::GenericDialect;
 use datafusion::sql::sqlparser::parser::Parser;
 use itertools::Itertools;
 use pivotwell_catalog::{Layout, Table, TableDefinition};
-use pivotwell_dialect::to_error;
+use pivotwell_dialect::{folded, to_error};
 use pivotwell_protocol::{Error, Result, SqlState};
 
 use super::Tables;
-use super::creation::{folded, query};
+use super::creation::query;
 use super::ddl::parse_name;
 
 pub struct Insertion {

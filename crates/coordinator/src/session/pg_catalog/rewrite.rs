@@ -11,11 +11,10 @@ use datafusion::sql::sqlparser::ast::{
     DataType, Expr, Ident, ObjectName, Query, SelectItem, SetExpr, TableFactor, Value, VisitMut,
     VisitorMut, visit_relations,
 };
-use pivotwell_dialect::{assume_empty, call, item_name, table_name};
+use pivotwell_dialect::{assume_empty, call, folded, item_name, table_name};
 
 use super::functions::{self, Function};
 use super::{PG_CATALOG, tables};
-use crate::session::statement::folded;
 
 const OID_TYPES: [&str; 6] =
     ["regclass", "regtype", "regnamespace", "regrole", "regproc", "regprocedure"];
