@@ -37,7 +37,7 @@ pub use empty::assume_empty;
 pub use error::{raise, to_error};
 pub use functions::{operator_of, quote_name, read_bytea};
 pub use limits::supervised;
-pub use names::{column_names, folded, of_item as item_name};
+pub use names::{column_names, folded, of_item as item_name, quote_identifier};
 pub use optimize::optimize;
 pub use parse::{parse, tokenize};
 pub use plan::plan;

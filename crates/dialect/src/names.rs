@@ -32,6 +32,11 @@ pub fn folded(ident: &Ident) -> String {
     if ident.quote_style.is_some() { ident.value.clone() } else { ident.value.to_lowercase() }
 }
 
+/// The text that is read as exactly this name, wherever it stands.
+pub fn quote_identifier(name: &str) -> String {
+    format!("\"{}\"", name.replace('"', "\"\""))
+}
+
 /// What PostgreSQL calls an item of a select list. A wildcard has no one name.
 pub fn of_item(item: &SelectItem) -> Option<String> {
     match item {

@@ -10,7 +10,7 @@ use datafusion::sql::sqlparser::keywords::Keyword as K;
 use datafusion::sql::sqlparser::parser::{IsOptional, Parser};
 use itertools::Itertools;
 use pivotwell_catalog::{View, Views};
-use pivotwell_dialect::{self as dialect, SCHEMA, folded};
+use pivotwell_dialect::{self as dialect, SCHEMA, folded, quote_identifier};
 use pivotwell_protocol::{Error, Result, SqlState};
 
 use super::script::Piece;
@@ -126,8 +126,8 @@ impl CreateView {
             return Err(Error::duplicate_column(twice)
                 .with_hint("Give the view's columns distinct aliases."));
         }
-        let quoted = names.iter().map(|name| format!("\"{}\"", name.replace('"', "\"\"")));
-        let (list, query) = (quoted.collect::<Vec<_>>().join(", "), &self.query.text);
+        let list = names.iter().map(|name| quote_identifier(name)).join(", ");
+        let query = &self.query.text;
         Ok(match self.columns.is_empty() {
             true => format!("SELECT {list} FROM ({query}) AS __view"),
             false => format!("SELECT * FROM ({query}) AS __view ({list})"),

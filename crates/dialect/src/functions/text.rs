@@ -109,11 +109,7 @@ pub fn quote_name(name: &str) -> String {
         if RESERVED_FOR_TABLE_ALIAS.iter().chain(RESERVED_FOR_COLUMN_ALIAS).any(|it| *it == word.keyword));
     let is_plain = name.starts_with(|first: char| !first.is_ascii_digit())
         && name.bytes().all(|it| it.is_ascii_lowercase() || it.is_ascii_digit() || it == b'_');
-    if is_plain && !is_reserved {
-        name.into()
-    } else {
-        format!("\"{}\"", name.replace('"', "\"\""))
-    }
+    if is_plain && !is_reserved { name.into() } else { crate::names::quote_identifier(name) }
 }
 
 static PRETTY_SIZE: Function = LazyLock::new(|| {

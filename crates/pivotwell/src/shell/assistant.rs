@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::Result;
 use console::style;
+use pivotwell_dialect::quote_name;
 use rustyline::completion::Completer;
 use rustyline::highlight::{CmdKind, Highlighter};
 use rustyline::hint::Hinter;
@@ -44,7 +45,7 @@ impl Assistant {
         for row in ask(client, COLUMNS).await? {
             let [Some(schema), Some(table), Some(column)] = &row[..] else { continue };
             let prefix = if schema == "public" { String::new() } else { format!("{schema}.") };
-            self.tables.entry(prefix + &quoted(table)).or_default().push(quoted(column));
+            self.tables.entry(prefix + &quote_name(table)).or_default().push(quote_name(column));
         }
         let variables = ask(client, "SHOW ALL").await?.into_iter();
         self.variables = variables.filter_map(|row| row.into_iter().next()?).collect();
@@ -103,11 +104,6 @@ async fn ask(client: &mut Client, sql: &str) -> Result<Vec<Row>> {
 
 fn is_in_name(character: char) -> bool {
     character.is_alphanumeric() || "_.\\\"".contains(character)
-}
-
-fn quoted(name: &str) -> String {
-    let is_plain = name.chars().all(|it| matches!(it, 'a'..='z' | '0'..='9' | '_'));
-    if is_plain { name.into() } else { format!("\"{}\"", name.replace('"', "\"\"")) }
 }
 
 impl Completer for Assistant {

@@ -12,6 +12,7 @@ use arrow::error::ArrowError;
 use datafusion::common::{DataFusionError, ScalarValue, internal_datafusion_err};
 use itertools::Itertools;
 use pivotwell_catalog::{ColumnStatistics, Statistics, Table};
+use pivotwell_dialect::quote_identifier;
 use pivotwell_protocol::{Error, Result, Rows};
 use rand::seq::SliceRandom;
 
@@ -35,7 +36,7 @@ pub(crate) async fn analyze<Answer>(
 where
     Answer: Future<Output = Result<Vec<RecordBatch>>>,
 {
-    let (name, schema) = (quote(&table.definition.name), &table.definition.schema);
+    let (name, schema) = (quote_identifier(&table.definition.name), &table.definition.schema);
     let (mut rows, mut columns) = (Rows(0), Vec::new());
     for fields in schema.fields().chunks(COLUMNS_A_QUERY) {
         let list = fields.iter().flat_map(|field| aggregates(field)).enumerate();
@@ -63,7 +64,7 @@ where
 
 /// What is asked about a column, in the order in which [`read_column`] reads the answers.
 fn aggregates(field: &Field) -> Vec<String> {
-    let (column, data_type) = (quote(field.name()), field.data_type());
+    let (column, data_type) = (quote_identifier(field.name()), field.data_type());
     let mut list = vec![format!("count({column})")];
     if is_ordered(data_type) {
         list.push(match data_type.is_floating() {
@@ -167,10 +168,6 @@ fn measure_in_sample(columns: &mut [ColumnStatistics], sample: &RecordBatch) {
             column.width = (bytes as f64 / values.len().max(1) as f64).max(VIEW_BYTES);
         }
     }
-}
-
-fn quote(name: &str) -> String {
-    format!("\"{}\"", name.replace('"', "\"\""))
 }
 
 /// The values of a one-row answer, from left to right.
