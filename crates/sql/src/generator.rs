@@ -15,6 +15,7 @@ use datafusion::common::{DataFusionError, Result, ScalarValue, internal_err, not
 use datafusion::logical_expr::{Expr, TableType};
 use datafusion::physical_plan::ExecutionPlan;
 use itertools::Itertools;
+use pivotwell_dialect::raise;
 use pivotwell_freight::{Freight, Table};
 use pivotwell_protocol::{Error, SqlState};
 use serde::{Deserialize, Serialize};
@@ -68,7 +69,7 @@ fn invalid(message: String) -> DataFusionError {
     let names = Table::ALL.map(Table::name).join(", ");
     let error = Error::new(SqlState::INVALID_PARAMETER_VALUE, message)
         .with_hint(format!("Write freight('table', scale, seed). The tables are {names}."));
-    DataFusionError::External(Box::new(error))
+    raise(error)
 }
 
 impl Generated {

@@ -226,7 +226,7 @@ impl TableProvider for SystemTable {
         _limit: Option<usize>,
     ) -> Result<Arc<dyn ExecutionPlan>, DataFusionError> {
         let read = self.read(filters, state.config().get_extension()).await;
-        let batches = read.map_err(|error| DataFusionError::External(Box::new(error)))?;
+        let batches = read.map_err(pivotwell_dialect::raise)?;
         Ok(MemorySourceConfig::try_new_exec(&[batches], self.schema(), projection.cloned())?)
     }
 }

@@ -43,7 +43,7 @@ use futures::future::try_join_all;
 use parking_lot::Mutex;
 use pivotwell_catalog::{Catalog, Table};
 pub use pivotwell_catalog::{ColumnStatistics, Statistics};
-pub use pivotwell_dialect::{CATALOG as DATABASE, SCHEMA as PUBLIC};
+use pivotwell_dialect::{CATALOG, SCHEMA};
 use pivotwell_protocol::{Error, Format, Result, SqlState};
 
 use access::Places;
@@ -222,6 +222,6 @@ impl std::fmt::Debug for Tables {
 }
 
 fn is_public(reference: &TableReference) -> bool {
-    reference.catalog().is_none_or(|it| it == DATABASE)
-        && reference.schema().is_none_or(|it| it == PUBLIC)
+    reference.catalog().is_none_or(|it| it == CATALOG)
+        && reference.schema().is_none_or(|it| it == SCHEMA)
 }

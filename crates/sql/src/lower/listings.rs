@@ -38,6 +38,5 @@ pub(super) async fn take_all(plan: &LogicalPlan) -> Result<Listings> {
         });
     }
     let listed: pivotwell_protocol::Result<_> = try_join_all(listings).await;
-    let listed = listed.map_err(|error| datafusion::error::DataFusionError::External(error.into()));
-    Ok(listed?.into_iter().flatten().collect())
+    Ok(listed.map_err(pivotwell_dialect::raise)?.into_iter().flatten().collect())
 }

@@ -9,8 +9,7 @@ use arrow::datatypes::Schema;
 use datafusion::catalog::cte_worktable::CteWorkTable;
 use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
 use datafusion::common::{
-    DFSchema, DataFusionError, Result, ScalarValue, internal_datafusion_err, internal_err,
-    not_impl_err,
+    DFSchema, Result, ScalarValue, internal_datafusion_err, internal_err, not_impl_err,
 };
 use datafusion::datasource::source_as_provider;
 use datafusion::logical_expr::utils::split_conjunction;
@@ -144,7 +143,7 @@ impl Lowering {
             },
             files: files.to_vec(),
         };
-        let table = stored.for_program().map_err(|it| DataFusionError::External(it.into()))?;
+        let table = stored.for_program().map_err(pivotwell_dialect::raise)?;
         let id = self.definitions.table(table, listing)?;
         if whole {
             self.stored_tables.insert(name, id);

@@ -15,6 +15,7 @@ use datafusion::logical_expr::expr_rewriter::unnormalize_cols;
 use datafusion::logical_expr::{LogicalPlan, TableScan};
 use datafusion::physical_plan::execute_stream;
 use futures::TryStreamExt;
+use pivotwell_dialect::raise;
 use pivotwell_protocol::{Bytes, Error, SqlState};
 
 use super::address;
@@ -112,5 +113,5 @@ fn too_large(scan: &TableScan) -> DataFusionError {
     let message = format!("{} yields more than {SNAPSHOT_LIMIT}", scan.table_name);
     let error = Error::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message)
         .with_hint("Read fewer of its rows or columns. A series of integers may have any length.");
-    DataFusionError::External(Box::new(error))
+    raise(error)
 }

@@ -8,10 +8,11 @@ use datafusion::sql::planner::object_name_to_table_reference;
 use datafusion::sql::sqlparser::ast::{
     AlterTable, AlterTableOperation, Analyze, Expr, ObjectName, SqlOption, Value,
 };
+use pivotwell_dialect::SCHEMA;
 use pivotwell_protocol::{Bytes, Error, Result, Rows, SqlState};
 
 use super::options::switch;
-use super::{PUBLIC, Shared, Tables, is_public};
+use super::{Shared, Tables, is_public};
 use crate::statistics;
 
 impl Tables {
@@ -114,7 +115,7 @@ pub(super) fn table_name(reference: &TableReference) -> Result<String> {
     }
     let message = format!("{reference} cannot be created or changed");
     Err(Error::new(SqlState::INSUFFICIENT_PRIVILEGE, message)
-        .with_hint(format!("Only tables in the schema \"{PUBLIC}\" can.")))
+        .with_hint(format!("Only tables in the schema \"{SCHEMA}\" can.")))
 }
 
 /// Reads `50`, `'50'` or `5e9`.

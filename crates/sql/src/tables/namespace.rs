@@ -13,8 +13,9 @@ use datafusion::logical_expr::{Expr, TableType};
 use datafusion::physical_plan::ExecutionPlan;
 use parking_lot::RwLock;
 use pivotwell_catalog::{Catalog, Table};
+use pivotwell_dialect::{CATALOG, SCHEMA};
 
-use super::{DATABASE, ExternalTable, PUBLIC};
+use super::ExternalTable;
 
 pub type Schemas = Arc<RwLock<BTreeMap<String, Arc<dyn SchemaProvider>>>>;
 
@@ -57,22 +58,22 @@ impl CatalogProviderList for Namespace {
     }
 
     fn catalog_names(&self) -> Vec<String> {
-        vec![DATABASE.to_owned()]
+        vec![CATALOG.to_owned()]
     }
 
     fn catalog(&self, name: &str) -> Option<Arc<dyn CatalogProvider>> {
-        (name == DATABASE).then(|| Arc::new(self.clone()) as _)
+        (name == CATALOG).then(|| Arc::new(self.clone()) as _)
     }
 }
 
 impl CatalogProvider for Namespace {
     fn schema_names(&self) -> Vec<String> {
-        [PUBLIC.to_owned()].into_iter().chain(self.others.read().keys().cloned()).collect()
+        [SCHEMA.to_owned()].into_iter().chain(self.others.read().keys().cloned()).collect()
     }
 
     fn schema(&self, name: &str) -> Option<Arc<dyn SchemaProvider>> {
         match name {
-            PUBLIC => Some(Arc::clone(&self.public) as _),
+            SCHEMA => Some(Arc::clone(&self.public) as _),
             _ => self.others.read().get(name).cloned(),
         }
     }

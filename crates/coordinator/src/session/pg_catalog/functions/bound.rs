@@ -11,7 +11,8 @@ use datafusion::logical_expr::{
     ColumnarValue, Expr, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature, TypeSignature,
     Volatility, lit,
 };
-use pivotwell_protocol::{Error, Result};
+use pivotwell_dialect::raise;
+use pivotwell_protocol::Result;
 
 use super::{Call, Function, Kernel, Snapshot, TYPE_OF, name_of_type};
 
@@ -47,10 +48,6 @@ impl Bound {
             }
         })
     }
-}
-
-fn raise(error: Error) -> DataFusionError {
-    DataFusionError::External(Box::new(error))
 }
 
 impl ScalarUDFImpl for Bound {
