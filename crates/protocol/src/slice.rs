@@ -50,7 +50,7 @@ pub struct FileRows {
 }
 
 /// A file as it was when the query listed it. A worker that finds it otherwise fails the query.
-/// A table that is not stored (`VALUES`, `generate_series`) has one file with an empty location.
+/// A table that is computed (`VALUES`, `generate_series`) has one file with an empty location.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct File {
     pub location: String,

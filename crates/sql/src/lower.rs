@@ -66,7 +66,7 @@ impl Lowered {
 }
 
 /// Lowers the plan of a query, as `pivotwell_dialect::optimize` returns it. Lists the tables' files,
-/// and reads the small tables that are not stored, such as the system's.
+/// and reads the small tables that have no files, such as the system's.
 pub async fn lower(
     plan: &LogicalPlan,
     state: &SessionState,
@@ -82,7 +82,7 @@ struct Lowering {
     snapshots: snapshot::Snapshots,
     listings: listings::Listings,
     names: scan::Names,
-    stored_tables: HashMap<String, TableId>,
+    pinned_tables: HashMap<String, TableId>,
     counted: Vec<(Arc<pivotwell_catalog::Table>, Rows)>,
     sharing: sharing::Sharing,
     /// The recursive queries whose steps are being lowered, with their columns.
@@ -120,7 +120,7 @@ impl Lowering {
             snapshots,
             listings,
             names: scan::Names::of(plan)?,
-            stored_tables: HashMap::new(),
+            pinned_tables: HashMap::new(),
             counted: Vec::new(),
             sharing: sharing::Sharing::of(plan)?,
             recursions: Vec::new(),

@@ -86,7 +86,7 @@ impl Table {
         }
     }
 
-    /// These rows of a table that is not stored. A series is made on the spot, so ask for one
+    /// These rows of a table that has no files. A series is made on the spot, so ask for one
     /// batch at a time. Of generated rows that are wide, only the first few are made.
     pub fn rows(&self, rows: Range<u64>) -> Result<RecordBatch> {
         match self {

@@ -1,8 +1,8 @@
 //! The cluster's tables, as SQL sees them.
 //!
 //! Each statement gets a [`SessionState`] of its own, in which every table that it names stays
-//! pinned. Its files are listed when the plan is lowered. A table that cannot be listed fails the statement: it is never
-//! taken for a smaller one.
+//! pinned. Its files are listed when the plan is lowered. A table that cannot be listed fails the
+//! statement: it is never taken for a smaller one.
 
 mod access;
 mod create;
@@ -10,7 +10,6 @@ mod creation;
 mod csv;
 mod ddl;
 mod export;
-mod external;
 mod footer;
 mod health;
 mod hive;
@@ -21,6 +20,7 @@ mod listing;
 mod load;
 mod namespace;
 mod options;
+mod pinned;
 mod schema;
 mod search;
 mod stored;
@@ -49,13 +49,13 @@ use pivotwell_protocol::{Error, Format, Result, SqlState};
 use access::Places;
 pub use creation::{Creation, Source};
 pub use export::{Outlet, Staging};
-pub use external::ExternalTable;
 pub(crate) use health::rows_in;
 pub use insertion::Insertion;
 use listing::{Lister, Remembered};
 pub use listing::{Pruned, Selection};
 use namespace::{Namespace, Schemas};
 pub use options::Options;
+pub use pinned::PinnedTable;
 pub(crate) use schema::column_type;
 pub(crate) use schema::fits;
 use search::Search;
@@ -140,15 +140,15 @@ impl Tables {
     }
 
     /// The table as a query that starts now sees it.
-    async fn pin(&self, table: Arc<Table>) -> Result<ExternalTable> {
+    async fn pin(&self, table: Arc<Table>) -> Result<PinnedTable> {
         let lister = self.lister(&table);
         if !matches!(table.definition.format, Format::Iceberg(_)) {
-            return Ok(ExternalTable::in_folder(table, lister));
+            return Ok(PinnedTable::in_folder(table, lister));
         }
         let snapshot = iceberg::Snapshot::load(&table.definition, &lister).await;
         let snapshot = snapshot.map_err(|it| listing::of_table(&table.definition.name, it))?;
         let table = self.with_columns(table, snapshot.columns()).await?;
-        Ok(ExternalTable::in_snapshot(table, snapshot, lister))
+        Ok(PinnedTable::in_snapshot(table, snapshot, lister))
     }
 
     /// Follows a change of columns that another system has made.

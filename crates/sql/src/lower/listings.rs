@@ -10,7 +10,7 @@ use futures::future::try_join_all;
 use itertools::Itertools;
 
 use super::address;
-use crate::tables::{ExternalTable, Selection};
+use crate::tables::{PinnedTable, Selection};
 
 /// By the address of the scan.
 pub(super) type Listings = HashMap<usize, Selection>;
@@ -23,9 +23,9 @@ pub(super) async fn take_all(plan: &LogicalPlan) -> Result<Listings> {
         }
         Ok(TreeNodeRecursion::Continue)
     })?;
-    let mut by_table: HashMap<&str, (&ExternalTable, Vec<_>)> = HashMap::new();
+    let mut by_table: HashMap<&str, (&PinnedTable, Vec<_>)> = HashMap::new();
     for (scan, provider) in &scans {
-        if let Some(table) = provider.downcast_ref::<ExternalTable>() {
+        if let Some(table) = provider.downcast_ref::<PinnedTable>() {
             by_table.entry(table.name()).or_insert((table, Vec::new())).1.push(*scan);
         }
     }

@@ -1,4 +1,4 @@
-//! The leaves of a plan: stored tables, rows that travel in the program, and the last round of a
+//! The leaves of a plan: tables of files, rows that travel in the program, and the last round of a
 //! recursive query.
 
 use std::collections::{HashMap, HashSet};
@@ -23,7 +23,7 @@ use super::snapshot::Snapshot;
 use super::{Lowering, Node, address, resolve};
 use crate::program::{self, Table};
 use crate::selectivity::Profile;
-use crate::tables::{ExternalTable, Pruned, Selection, rows_in};
+use crate::tables::{PinnedTable, Pruned, Selection, rows_in};
 
 const ROWS_FOR_WIDTHS: u64 = 64;
 
@@ -65,19 +65,19 @@ impl Names {
 impl Lowering {
     pub(super) fn scan(&mut self, scan: &TableScan) -> Result<Node> {
         let provider = source_as_provider(&scan.source)?;
-        if let Some(table) = provider.downcast_ref::<ExternalTable>() {
-            return self.stored(scan, table);
+        if let Some(table) = provider.downcast_ref::<PinnedTable>() {
+            return self.pinned(scan, table);
         }
         if let Some(table) = provider.downcast_ref::<CteWorkTable>() {
             return self.last_round(scan, table.name());
         }
         let snapshot = self.snapshots.get(&address(scan)).cloned();
         let snapshot = snapshot.ok_or_else(|| internal_datafusion_err!("a scan was not read"))?;
-        self.unstored(scan.table_name.table(), snapshot, &scan.projected_schema)
+        self.inline(scan.table_name.table(), snapshot, &scan.projected_schema)
     }
 
-    fn stored(&mut self, scan: &TableScan, stored: &ExternalTable) -> Result<Node> {
-        let (schema, statistics) = (scan.source.schema(), stored.catalog_statistics());
+    fn pinned(&mut self, scan: &TableScan, pinned: &PinnedTable) -> Result<Node> {
+        let (schema, statistics) = (scan.source.schema(), pinned.catalog_statistics());
         let projected = projected(scan);
         let filtered = scan.filters.iter().flat_map(Expr::column_refs);
         let filtered: Vec<_> =
@@ -86,7 +86,7 @@ impl Lowering {
         let mut fields = Vec::new();
         for &position in projected.iter().chain(&filtered).sorted().dedup() {
             let field = schema.field(position);
-            let profile = Profile::of_stored(field.data_type(), statistics, source, position);
+            let profile = Profile::of_catalog(field.data_type(), statistics, source, position);
             let name = self.names.of_field(scan, field.name());
             fields.push((position, self.definitions.column(&name, field.data_type(), profile)?));
         }
@@ -100,7 +100,7 @@ impl Lowering {
         for &(position, column) in &fields {
             let field = schema.field(position);
             let mut constants = selection.files.iter().flat_map(|it| it.file.constants.iter());
-            if stored.binds_by_name() && !constants.any(|(name, _)| name == field.name()) {
+            if pinned.binds_by_name() && !constants.any(|(name, _)| name == field.name()) {
                 self.definitions.set_zone(column, zones::key(field.name(), field.data_type()));
             }
         }
@@ -114,7 +114,7 @@ impl Lowering {
         };
         let (filters, selectivity) = self.definitions.scan_filters(filters)?;
         let selectivity = (selectivity / share.max(f64::MIN_POSITIVE)).min(1.0);
-        let table = self.stored_table(stored, selection, share)?;
+        let table = self.pinned_table(pinned, selection, share)?;
         Ok(Node {
             relation: Relation::Scan { table, fields, filters, selectivity },
             columns: projected.iter().map(|position| ids[position]).collect(),
@@ -123,17 +123,17 @@ impl Lowering {
 
     /// To the planner, what is left of a table after pruning is a table of its own, which the
     /// catalog takes to be this `share` of the whole.
-    fn stored_table(
+    fn pinned_table(
         &mut self,
-        stored: &ExternalTable,
+        pinned: &PinnedTable,
         Selection { files, pruned }: Selection,
         share: f64,
     ) -> Result<TableId> {
-        let (name, whole) = (stored.name().to_owned(), pruned == Pruned::No);
-        if let Some(&id) = self.stored_tables.get(&name).filter(|_| whole) {
+        let (name, whole) = (pinned.name().to_owned(), pruned == Pruned::No);
+        if let Some(&id) = self.pinned_tables.get(&name).filter(|_| whole) {
             return Ok(id);
         }
-        let catalog_rows = stored.catalog_statistics().rows;
+        let catalog_rows = pinned.catalog_statistics().rows;
         let listing = query::Table {
             name: name.clone(),
             catalog_rows: if whole {
@@ -143,11 +143,11 @@ impl Lowering {
             },
             files: files.to_vec(),
         };
-        let table = stored.for_program().map_err(pivotwell_dialect::raise)?;
+        let table = pinned.for_program().map_err(pivotwell_dialect::raise)?;
         let id = self.definitions.table(table, listing)?;
         if whole {
-            self.stored_tables.insert(name, id);
-            self.counted.push((stored.table().clone(), rows_in(&files)));
+            self.pinned_tables.insert(name, id);
+            self.counted.push((pinned.table().clone(), rows_in(&files)));
         }
         Ok(id)
     }
@@ -172,13 +172,13 @@ impl Lowering {
             cells.process_results(|cells| ScalarValue::iter_to_array(cells))?
         });
         let batch = batch(&values.schema, arrays.try_collect()?, values.values.len())?;
-        self.unstored("VALUES", batch, &values.schema)
+        self.inline("VALUES", batch, &values.schema)
     }
 
     pub(super) fn empty(&mut self, empty: &EmptyRelation) -> Result<Node> {
         if empty.produce_one_row {
             let nulls = empty.schema.fields().iter().map(|f| new_null_array(f.data_type(), 1));
-            return self.unstored(
+            return self.inline(
                 "one row",
                 batch(&empty.schema, nulls.collect(), 1)?,
                 &empty.schema,
@@ -192,7 +192,7 @@ impl Lowering {
     }
 
     /// Scans the first fields of a table that travels in the program, one for each of `schema`.
-    fn unstored(&mut self, name: &str, snapshot: Snapshot, schema: &DFSchema) -> Result<Node> {
+    fn inline(&mut self, name: &str, snapshot: Snapshot, schema: &DFSchema) -> Result<Node> {
         let Snapshot { table, rows } = snapshot;
         let (mut columns, mut row_width) = (Vec::new(), 0.0);
         let first = match &table {

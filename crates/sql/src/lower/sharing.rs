@@ -25,7 +25,7 @@ use pivotwell_protocol::ColumnId;
 
 use super::scan::projected;
 use super::{Lowering, Node, address};
-use crate::tables::ExternalTable;
+use crate::tables::PinnedTable;
 
 #[derive(Default)]
 pub(super) struct Sharing {
@@ -208,7 +208,7 @@ impl<'a> Numbering<'a> {
                 self.marked.extend(computed_once(plan).map(|name| (name, input.clone())));
                 input.clone()
             }
-            (LogicalPlan::TableScan(scan), _) if is_stored(scan) => self.scan(scan)?,
+            (LogicalPlan::TableScan(scan), _) if has_files(scan) => self.scan(scan)?,
             (LogicalPlan::Projection(own), [input]) => {
                 let columns = self.exprs(&own.expr, own.input.schema(), &input.columns)?;
                 Meaning { rows: input.rows, columns }
@@ -352,6 +352,6 @@ impl<'a> Numbering<'a> {
     }
 }
 
-fn is_stored(scan: &TableScan) -> bool {
-    source_as_provider(&scan.source).is_ok_and(|provider| provider.is::<ExternalTable>())
+fn has_files(scan: &TableScan) -> bool {
+    source_as_provider(&scan.source).is_ok_and(|provider| provider.is::<PinnedTable>())
 }

@@ -1,4 +1,4 @@
-//! Tables that are not stored. Each is read once, before the query starts, and travels in its
+//! Tables that have no files. Each is read once, before the query starts, and travels in its
 //! program, so that every attempt sees the same rows.
 
 use std::collections::HashMap;
@@ -21,7 +21,7 @@ use pivotwell_protocol::{Bytes, Error, SqlState};
 use super::address;
 use crate::generator::Generated;
 use crate::program::Table;
-use crate::tables::ExternalTable;
+use crate::tables::PinnedTable;
 
 /// Every worker of the query holds a copy.
 const SNAPSHOT_LIMIT: Bytes = Bytes::mib(32);
@@ -41,7 +41,7 @@ pub(super) async fn take_all(plan: &LogicalPlan, state: &SessionState) -> Result
     plan.apply(|node| {
         if let LogicalPlan::TableScan(scan) = node {
             let provider = source_as_provider(&scan.source)?;
-            if !provider.is::<ExternalTable>() && !provider.is::<CteWorkTable>() {
+            if !provider.is::<PinnedTable>() && !provider.is::<CteWorkTable>() {
                 scans.push((scan, provider));
             }
         }

@@ -15,7 +15,7 @@ use pivotwell_protocol::{Bytes, ColumnId, ExprId, Result, Rows, Value};
 
 use super::{Lowered, lower};
 use crate::program::Program;
-use crate::tables::ExternalTable;
+use crate::tables::PinnedTable;
 
 const SAMPLE_ROWS: i32 = 1000;
 
@@ -58,7 +58,7 @@ pub(crate) async fn lowered(sql: &str) -> Lowered {
     lowered
 }
 
-fn analyzed(name: &str, rows: &RecordBatch, sampled: bool) -> ExternalTable {
+fn analyzed(name: &str, rows: &RecordBatch, sampled: bool) -> PinnedTable {
     let columns = rows.columns().iter().map(|array| {
         let values = (0..array.len()).map(|at| ScalarValue::try_from_array(array, at).unwrap());
         let values = values.filter(|value| !value.is_null()).unique().collect_vec();
@@ -78,7 +78,7 @@ fn analyzed(name: &str, rows: &RecordBatch, sampled: bool) -> ExternalTable {
     let (name, schema) = (name.to_owned(), rows.schema());
     let (location, format) = Default::default();
     let definition = TableDefinition { name, location, schema, declared: false, format };
-    ExternalTable::new(Arc::new(Table { id: 0, definition, statistics, analyzed_at: None }), vec![])
+    PinnedTable::new(Arc::new(Table { id: 0, definition, statistics, analyzed_at: None }), vec![])
 }
 
 /// The query on one line. Panics if it reads a column out of reach, or if a type is not as declared.

@@ -44,7 +44,7 @@ impl Profile {
         Self { width: usual_width(data_type), limit, grain: grain(data_type), ..Self::default() }
     }
 
-    pub fn of_stored(
+    pub fn of_catalog(
         data_type: &DataType,
         table: &Statistics,
         sample: Option<SampleId>,

@@ -13,7 +13,7 @@ use pivotwell_protocol::{Format, Result};
 
 use super::ddl::parse_name;
 use super::listing::Lister;
-use super::{ExternalTable, Insertion, Tables, create};
+use super::{Insertion, PinnedTable, Tables, create};
 
 impl Tables {
     /// The insertion, and the plan of its rows as written. The files' columns are `columns`, or all
@@ -40,7 +40,7 @@ impl Tables {
         let mut definition = TableDefinition { name, location, schema, declared: true, format };
         let statistics = create::define(&mut definition, &[], &lister).await?;
         let files = Arc::new(Table { id: 0, definition, statistics, analyzed_at: None });
-        let files = provider_as_source(Arc::new(ExternalTable::in_folder(files, lister)));
+        let files = provider_as_source(Arc::new(PinnedTable::in_folder(files, lister)));
         let plan = LogicalPlanBuilder::scan("files", files, None).and_then(|it| it.build());
         Ok((insertion, self.0.base.clone(), plan.map_err(to_error)?))
     }

@@ -15,7 +15,7 @@ use parking_lot::RwLock;
 use pivotwell_catalog::{Catalog, Table};
 use pivotwell_dialect::{CATALOG, SCHEMA};
 
-use super::ExternalTable;
+use super::PinnedTable;
 
 pub type Schemas = Arc<RwLock<BTreeMap<String, Arc<dyn SchemaProvider>>>>;
 
@@ -29,7 +29,7 @@ pub struct Namespace {
 #[derive(Debug)]
 struct Public {
     catalog: Catalog,
-    pinned: HashMap<String, Arc<ExternalTable>>,
+    pinned: HashMap<String, Arc<PinnedTable>>,
 }
 
 /// A table that the statement does not name. It has columns for `information_schema` to show, and
@@ -41,7 +41,7 @@ impl Namespace {
     pub fn list(
         catalog: &Catalog,
         others: &Schemas,
-        pinned: HashMap<String, Arc<ExternalTable>>,
+        pinned: HashMap<String, Arc<PinnedTable>>,
     ) -> Arc<dyn CatalogProviderList> {
         let public = Arc::new(Public { catalog: catalog.clone(), pinned });
         Arc::new(Self { public, others: Arc::clone(others) })

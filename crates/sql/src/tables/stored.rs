@@ -11,7 +11,7 @@ use pivotwell_dialect::to_error;
 use pivotwell_planner::query::ListedFile;
 use pivotwell_protocol::{Bytes, Error, FileId, Result, Rows, SqlState, WrittenFile};
 
-use super::{ExternalTable, Tables};
+use super::{PinnedTable, Tables};
 use crate::lower::{Lowered, lower};
 use crate::statistics;
 
@@ -47,12 +47,12 @@ impl Tables {
         stored.ok_or_else(|| Error::internal("stored tables are not served here"))
     }
 
-    pub(super) async fn pin_stored(&self, tables: Vec<Arc<Table>>) -> Result<Vec<ExternalTable>> {
+    pub(super) async fn pin_stored(&self, tables: Vec<Arc<Table>>) -> Result<Vec<PinnedTable>> {
         if tables.is_empty() {
             return Ok(Vec::new());
         }
         let files = self.stored()?.pin(tables.clone()).await?;
-        Ok(tables.into_iter().zip(files).map(|(it, files)| ExternalTable::new(it, files)).collect())
+        Ok(tables.into_iter().zip(files).map(|(it, files)| PinnedTable::new(it, files)).collect())
     }
 
     /// A query for all rows of these files of a stored table. It fails if the table lacks one.
@@ -65,7 +65,7 @@ impl Tables {
                 "the table has other files now",
             ));
         }
-        let source = provider_as_source(Arc::new(ExternalTable::new(table, files)));
+        let source = provider_as_source(Arc::new(PinnedTable::new(table, files)));
         let plan = LogicalPlanBuilder::scan("files", source, None).and_then(|it| it.build());
         lower(&plan.map_err(to_error)?, &self.0.base).await
     }

@@ -16,7 +16,7 @@ use pivotwell_dialect::{parse, plan, session_state, to_error};
 use pivotwell_planner::query::ListedFile;
 use pivotwell_protocol::Result;
 
-use super::{ExternalTable, Tables};
+use super::{PinnedTable, Tables};
 
 pub struct Site {
     pub tables: Tables,
@@ -99,7 +99,7 @@ impl Site {
     }
 
     /// The table as a query that starts now sees it.
-    pub async fn pin(&self, name: &str) -> Result<Arc<ExternalTable>> {
+    pub async fn pin(&self, name: &str) -> Result<Arc<PinnedTable>> {
         let sql = format!("SELECT 1 WHERE EXISTS (SELECT * FROM {name})");
         let state = self.tables.state_for(&parse(&sql)?.remove(0)).await?;
         let table: Arc<dyn TableProvider> =

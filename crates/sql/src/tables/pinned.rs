@@ -1,4 +1,4 @@
-//! A table of files, as one query sees it.
+//! A table of files, stored or external, as one query sees it.
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -22,7 +22,7 @@ use crate::program;
 /// It is lowered to a scan on the workers, and never executed by DataFusion. Nor is DataFusion told
 /// its statistics, so they cannot become an answer.
 #[derive(Debug)]
-pub struct ExternalTable {
+pub struct PinnedTable {
     table: Arc<Table>,
     files: Files,
 }
@@ -34,7 +34,7 @@ enum Files {
     InSnapshot(Snapshot, Lister),
 }
 
-impl ExternalTable {
+impl PinnedTable {
     pub fn new(table: Arc<Table>, files: Vec<ListedFile>) -> Self {
         let files = Files::Known(Selection { files: Arc::new(files), ..Selection::default() });
         Self { table, files }
@@ -103,7 +103,7 @@ impl ExternalTable {
 }
 
 #[async_trait]
-impl TableProvider for ExternalTable {
+impl TableProvider for PinnedTable {
     fn schema(&self) -> SchemaRef {
         Arc::clone(&self.table.definition.schema)
     }
