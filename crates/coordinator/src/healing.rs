@@ -7,10 +7,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use pivotwell_dialect::quote_identifier;
-use pivotwell_protocol::{Error, Identity, Result};
+use pivotwell_protocol::{Identity, Result};
 use pivotwell_sql::tables::Tables;
 use tokio::sync::Notify;
 
+use crate::blocking::blocking;
 use crate::session::{Engine, Session};
 
 const STORE_COUNTS: Duration = Duration::from_secs(1);
@@ -58,5 +59,5 @@ async fn off_the_runtime<T: Send + 'static>(
     work: fn(&Tables) -> Result<T>,
 ) -> Result<T> {
     let tables = tables.clone();
-    tokio::task::spawn_blocking(move || work(&tables)).await.map_err(Error::internal)?
+    blocking(move || work(&tables)).await
 }

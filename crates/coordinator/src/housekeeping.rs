@@ -3,9 +3,10 @@
 use std::time::Duration;
 
 use pivotwell_catalog::{Catalog, Retention};
-use pivotwell_protocol::{Error, Result};
+use pivotwell_protocol::Result;
 use tokio_util::sync::CancellationToken;
 
+use crate::blocking::blocking;
 use crate::driver::Driver;
 
 const SAVE_ENDED: Duration = Duration::from_millis(250);
@@ -20,8 +21,8 @@ pub async fn run(
     stopping: CancellationToken,
 ) {
     let save = |running_too| {
-        let (driver, catalog) = (driver.clone(), catalog.clone());
-        attempt("save pictures", move || driver.save_pictures(&catalog, running_too))
+        let driver = driver.clone();
+        attempt("save pictures", move || driver.save_pictures(running_too))
     };
     // One loop saves both, so that a query's last picture is never replaced by an earlier one.
     let saving = async {
@@ -53,7 +54,7 @@ fn prune(catalog: &Catalog, retention: &Retention) -> Result<()> {
 }
 
 async fn attempt(deed: &str, work: impl FnOnce() -> Result<()> + Send + 'static) {
-    if let Err(error) = tokio::task::spawn_blocking(work).await.map_err(Error::internal).flatten() {
+    if let Err(error) = blocking(work).await {
         tracing::warn!(%error, "could not {deed}");
     }
 }

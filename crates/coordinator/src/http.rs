@@ -27,9 +27,10 @@ use hyper::server::conn::http1;
 use hyper_util::rt::TokioIo;
 use hyper_util::service::TowerToHyperService;
 use pivotwell_catalog::Catalog;
-use pivotwell_protocol::{Error, Result};
+use pivotwell_protocol::Result;
 use tokio::net::TcpListener;
 
+use crate::blocking::blocking;
 use crate::door::{Caller, Peer};
 use crate::session::Engine;
 
@@ -65,7 +66,7 @@ impl Site {
         work: impl FnOnce(&Self) -> Result<T> + Send + 'static,
     ) -> Result<T> {
         let site = self.clone();
-        tokio::task::spawn_blocking(move || work(&site)).await.map_err(Error::internal)?
+        blocking(move || work(&site)).await
     }
 }
 

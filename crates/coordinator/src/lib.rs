@@ -6,6 +6,7 @@
 //!                        logins --------- catalog -----+
 //! ```
 
+mod blocking;
 mod driver;
 mod healing;
 mod housekeeping;
@@ -69,7 +70,7 @@ pub struct Config {
     /// How long a worker may be away before the copies that it holds are made again.
     pub repair_after: Duration,
     /// SQL reaches no file or bucket outside these.
-    pub allow_paths: Vec<String>,
+    pub allow_paths: Vec<PathBuf>,
 }
 
 /// Serves until `shutdown` completes.
@@ -84,8 +85,7 @@ pub async fn run(config: Config, shutdown: impl Future<Output = ()>) -> Result<(
     logins.prepare(&config.doors, &[config.sql, config.flight, config.http]).await?;
     let id = catalog.join(config.member())?;
     let base = pivotwell_dialect::session_state();
-    let allowed: Vec<_> = config.allow_paths.iter().map(PathBuf::from).collect();
-    let tables = Tables::new(catalog.clone(), base, &allowed)?;
+    let tables = Tables::new(catalog.clone(), base, &config.allow_paths)?;
     tables.analyze_automatically(config.auto_analyze);
     let driver =
         Driver::start(catalog.clone(), id, config.limits, config.dir.join("spool"), workers)?;

@@ -14,6 +14,7 @@ use std::sync::Arc;
 use pivotwell_catalog::{Catalog, User, UserChange, UserOptions, Users};
 use pivotwell_protocol::{Error, Identity, Result, SqlState};
 
+use crate::blocking::blocking;
 use crate::door::{DoorConfig, Peer, is_local};
 pub use scram::{Binding, Exchange, Verifier};
 use throttle::Throttle;
@@ -84,7 +85,7 @@ impl Logins {
             None => UserChange::Create { name, options },
         };
         let catalog = self.catalog.clone();
-        match blocking(move || catalog.change_users(&change)).await? {
+        match blocking(move || catalog.change_users(&change)).await {
             // Another coordinator is starting too.
             Err(error) if error.state == SqlState::DUPLICATE_OBJECT => Ok(()),
             outcome => outcome,
@@ -127,15 +128,14 @@ impl Logins {
             Challenge::Password(claim) => *claim,
         };
         let (verifier, password) = (claim.verifier.clone(), password.to_owned());
-        let client_key = blocking(move || verifier.client_key(&password)).await?;
+        let client_key = blocking(move || Ok(verifier.client_key(&password))).await?;
         self.judge(claim, &client_key).await
     }
 
     /// What a client shows instead of its password from now on, at any coordinator.
     pub async fn token(&self, identity: &Identity) -> Result<String> {
         let (catalog, identity) = (self.catalog.clone(), identity.clone());
-        blocking(move || Ok(token::issue(&*catalog.users()?, &identity, chrono::Utc::now())))
-            .await?
+        blocking(move || Ok(token::issue(&*catalog.users()?, &identity, chrono::Utc::now()))).await
     }
 
     /// The token's user, as they are now.
@@ -172,16 +172,12 @@ impl Logins {
 
     async fn users(&self) -> Result<Arc<Users>> {
         let catalog = self.catalog.clone();
-        blocking(move || catalog.refresh().and_then(|()| catalog.users())).await?
+        blocking(move || catalog.refresh().and_then(|()| catalog.users())).await
     }
 }
 
 fn verifier_of(user: &User) -> Option<Verifier> {
     Verifier::parse(user.verifier.as_ref()?)
-}
-
-async fn blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> Result<T> {
-    tokio::task::spawn_blocking(work).await.map_err(Error::internal)
 }
 
 #[cfg(test)]

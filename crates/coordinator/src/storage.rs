@@ -28,6 +28,7 @@ use tokio::sync::{Notify, watch};
 
 use self::reading::Listings;
 use self::roster::{Member, Roster};
+use crate::blocking::blocking;
 use crate::driver::Driver;
 
 const REPORT_INTERVAL: Duration = Duration::from_secs(1);
@@ -158,6 +159,6 @@ impl Storage {
         work: impl FnOnce(&Self) -> Result<T> + Send + 'static,
     ) -> Result<T> {
         let storage = self.clone();
-        tokio::task::spawn_blocking(move || work(&storage)).await.map_err(Error::internal)?
+        blocking(move || work(&storage)).await
     }
 }

@@ -160,7 +160,7 @@ pub async fn run_coordinator(flags: CoordinatorFlags) -> Result<()> {
         auto_analyze: flags.operations.auto_analyze,
         dir: flags.dir,
         catalog: flags.catalog,
-        allow_paths: flags.allow_path.iter().map(|it| it.to_string_lossy().into()).collect(),
+        allow_paths: flags.allow_path,
     };
     let mut stop = std::pin::pin!(stop);
     match pivotwell_coordinator::run(config, &mut stop).await {

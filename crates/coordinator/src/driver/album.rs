@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use chrono::Utc;
 use parking_lot::Mutex;
-use pivotwell_catalog::{Catalog, SavedPicture};
+use pivotwell_catalog::SavedPicture;
 use pivotwell_planner::Planner;
 use pivotwell_protocol::picture::{Picture, Progress};
 use pivotwell_protocol::{Error, QueryId, Result};
@@ -63,21 +63,21 @@ impl Driver {
     }
 
     /// As JSON. That of another coordinator's query is as old as its last saving.
-    pub fn picture(&self, catalog: &Catalog, query: QueryId) -> Result<Option<String>> {
+    pub fn picture(&self, query: QueryId) -> Result<Option<String>> {
         match self.draw(query)? {
             Some(picture) => Ok(Some(picture.json)),
-            None => catalog.picture(query),
+            None => self.catalog.picture(query),
         }
     }
 
     /// Saves the pictures of the queries that have ended, and if `running_too`, of the long ones.
-    pub fn save_pictures(&self, catalog: &Catalog, running_too: bool) -> Result<()> {
+    pub fn save_pictures(&self, running_too: bool) -> Result<()> {
         let ended: Vec<_> = self.album.unsaved.lock().keys().copied().collect();
         let running =
             if running_too { self.scheduler.lock().older_than(NOTABLE) } else { Vec::new() };
         let drawn = ended.iter().chain(&running).filter_map(|&query| self.draw(query).transpose());
         let saved = drawn.collect::<Result<Vec<_>>>().and_then(|pictures| {
-            if pictures.is_empty() { Ok(()) } else { catalog.save_pictures(&pictures) }
+            if pictures.is_empty() { Ok(()) } else { self.catalog.save_pictures(&pictures) }
         });
         for query in ended {
             let removed = self.album.unsaved.lock().remove(&query);

@@ -15,6 +15,7 @@ use super::contract::malformed;
 use super::guest::Guest;
 use super::pages::{client_schema, schema_bytes};
 use super::parameters;
+use crate::blocking::blocking;
 use crate::session::{Description, Parameter, Session, number_placeholders};
 
 #[derive(Message)]
@@ -45,8 +46,7 @@ impl Prepared {
         if !has_batches {
             return Ok(vec![Vec::new()]);
         }
-        let decoding = tokio::task::spawn_blocking(move || parameters::decode(&values));
-        decoding.await.map_err(Error::internal)?
+        blocking(move || parameters::decode(&values)).await
     }
 
     /// The values of a statement whose rows are wanted.

@@ -5,7 +5,7 @@
 use axum::Json;
 use axum::extract::{Path, Query, State};
 use chrono::{DateTime, Utc};
-use pivotwell_catalog::{AdaptationRecord, QueryFilter, QueryRecord, Shown};
+use pivotwell_catalog::{AdaptationRecord, QueryRecord, Shown};
 use pivotwell_protocol::{Error, Identity, QueryId, Result, SqlState, Totals};
 use pivotwell_sql::system::Live;
 use serde::Deserialize;
@@ -45,7 +45,7 @@ pub async fn detail(
     let reading = site.blocking(move |site| {
         let record = find(site, &identity, id)?;
         // The log is read last, so that it has every pivot that the picture has.
-        let picture = site.engine.driver.picture(&site.catalog, id)?;
+        let picture = site.engine.driver.picture(id)?;
         let picture = picture.and_then(|json| json.parse::<Value>().ok());
         let pivots = site.catalog.adaptations(id.0..id.0 + 1, 1)?;
         let pivots: Vec<_> = pivots.iter().take(MAX_PIVOTS).map(describe_pivot).collect();
@@ -68,8 +68,7 @@ pub async fn cancel(
 }
 
 fn find(site: &Site, identity: &Identity, id: QueryId) -> Result<QueryRecord> {
-    let filter = QueryFilter { ids: id.0..id.0.saturating_add(1), ..QueryFilter::default() };
-    let record = site.catalog.queries(&filter, 1)?.pop();
+    let record = site.catalog.query(id)?;
     record.filter(|record| identity.may_see(&record.user_name)).ok_or_else(|| {
         Error::new(SqlState::UNDEFINED_OBJECT, format!("there is no query {}", id.0))
             .with_hint("It may have left the history, or be another user's.")

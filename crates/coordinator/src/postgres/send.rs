@@ -10,12 +10,13 @@ use arrow::datatypes::SchemaRef;
 use futures::stream::BoxStream;
 use futures::{StreamExt, stream};
 use pgwire::messages::copy::{CopyDone, CopyOutResponse};
-use pivotwell_protocol::{Error, Result};
+use pivotwell_protocol::Result;
 
 use super::connection::Connection;
 use super::copy::CopyWriter;
 use super::rows::RowEncoder;
 use super::types::Format;
+use crate::blocking::blocking;
 use crate::session::{Answer, CopyFormat, CopyOptions};
 
 const BATCHES_AHEAD: usize = 4;
@@ -144,9 +145,5 @@ async fn encode(layout: Arc<Layout>, batch: Result<(RecordBatch, bool)>) -> Resu
     let (batch, opens_answer) = batch?;
     let is_small = batch.num_rows() * batch.num_columns() < FEW_VALUES;
     let begin = move || Encoding::begin(layout, &batch, opens_answer);
-    if is_small {
-        begin()
-    } else {
-        tokio::task::spawn_blocking(begin).await.map_err(Error::internal)?
-    }
+    if is_small { begin() } else { blocking(begin).await }
 }

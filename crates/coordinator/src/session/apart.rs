@@ -55,7 +55,7 @@ impl Session {
 impl Engine {
     /// A query's entries in the adaptation log, as they occurred.
     pub async fn pivots(&self, query: QueryId) -> Result<Vec<Adaptation>> {
-        let catalog = self.tables.catalog().clone();
+        let catalog = self.catalog().clone();
         let reading = async move { catalog.adaptations(query.0..query.0 + 1, 1) };
         Ok(self.threads.run(reading).await?.into_iter().map(|it| it.adaptation).collect())
     }

@@ -21,7 +21,7 @@ impl Session {
         statement: &Statement,
         analyze: &ast::Analyze,
     ) -> Result<&'static str> {
-        let catalog = self.engine.tables.catalog().clone();
+        let catalog = self.engine.catalog().clone();
         self.off_thread(async move { catalog.refresh() }).await?;
         let run = async |sql: String| {
             let query = self.parse(&sql).await?.pop();

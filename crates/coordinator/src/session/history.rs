@@ -34,7 +34,7 @@ impl Record {
         let (owner, began) = (engine.clone(), Instant::now());
         let [application, user, sql] = [application, user, sql].map(String::from);
         let writing = engine.threads.finish(async move {
-            let tenure = owner.tables.catalog().begin_query(&application, &user, &sql)?;
+            let tenure = owner.catalog().begin_query(&application, &user, &sql)?;
             tracing::info!(query = %tenure.query, user, application, "query began");
             let mut record = Self::of(&owner, tenure, lasting);
             record.began = began;
@@ -64,7 +64,7 @@ impl Record {
             Ok(Ok(Ok(()))) => Ok(()),
             Ok(Ok(Err(refusal))) => Err(self.owned.stopped.get().cloned().unwrap_or(refusal)),
             Ok(Err(_)) => Err(Error::taken_over()),
-            Err(_) => Err(self.engine.tables.catalog().away()),
+            Err(_) => Err(self.engine.catalog().away()),
         }
     }
 
@@ -85,7 +85,7 @@ impl Record {
         self.engine.metrics.query_ended(state, seconds, &totals);
         let (done, written) = oneshot::channel();
         if !goes_on {
-            let (catalog, end) = (self.engine.tables.catalog(), QueryChange::End { totals, error });
+            let (catalog, end) = (self.engine.catalog(), QueryChange::End { totals, error });
             catalog.record(self.owned.tenure, end, |outcome| drop(done.send(outcome)));
         }
         written

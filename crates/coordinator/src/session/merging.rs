@@ -49,7 +49,7 @@ impl Engine {
     }
 
     fn merges(&self, known: HashMap<i64, u64>) -> Result<(Vec<Merge>, HashMap<i64, u64>)> {
-        let catalog = self.tables.catalog();
+        let catalog = self.catalog();
         let (manifests, mut merges, mut tidy) = (catalog.manifests()?, Vec::new(), HashMap::new());
         for table in catalog.tables() {
             let Some(manifest) = manifests.tables.get(&table.id) else { continue };

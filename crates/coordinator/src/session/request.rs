@@ -90,7 +90,7 @@ impl Request {
     }
 
     async fn pin(&mut self) -> Result<Pinned> {
-        self.engine.tables.catalog().refresh()?;
+        self.engine.catalog().refresh()?;
         self.pin_query(self.statement.query()?).await
     }
 

@@ -33,7 +33,7 @@ impl Session {
     pub async fn resume(&self, query: QueryId, from: Rows) -> Result<Answer> {
         let (engine, user) = (self.engine.clone(), self.identity.name.clone());
         let resuming = self.engine.threads.finish(async move {
-            let found = engine.tables.catalog().query(query)?.filter(|it| it.user_name == user);
+            let found = engine.catalog().query(query)?.filter(|it| it.user_name == user);
             let found = found.ok_or_else(|| unknown(query))?;
             if found.finished_at.is_some() {
                 return ending(&found, from).map(|()| None);
@@ -77,7 +77,7 @@ async fn take_over(
     user: String,
     client: Option<Rows>,
 ) -> Result<(RunningQuery, Record)> {
-    let taken = engine.tables.catalog().take_over(from)?;
+    let taken = engine.catalog().take_over(from)?;
     let (tenure, journal) = taken.ok_or_else(Error::taken_over)?;
     let (query, epoch, rows) = (tenure.query, tenure.epoch, client.map(|rows| rows.0));
     tracing::info!(%query, epoch, rows, "took a query over");

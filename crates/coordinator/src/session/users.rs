@@ -167,7 +167,7 @@ impl UserCommand {
 impl Session {
     /// Is not interrupted, so that an error always means that nothing changed.
     pub(super) async fn change_users(&self, command: UserCommand) -> Result<&'static str> {
-        let (catalog, tag) = (self.engine.tables.catalog().clone(), command.tag());
+        let (catalog, tag) = (self.engine.catalog().clone(), command.tag());
         let (UserCommand { mut change, of_all_tables }, by) = (command, self.identity.name.clone());
         let changing = self.engine.threads.finish(async move {
             let whom = match &mut change {

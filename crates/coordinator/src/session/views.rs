@@ -85,7 +85,7 @@ impl Session {
         let CreateView { name, replace, if_not_exists, .. } = create;
         let (owner, definition) = (self.identity().name.clone(), create.query.text.to_string());
         let view = View { name, owner, definition, query, schema };
-        let catalog = self.engine.tables.catalog().clone();
+        let catalog = self.engine.catalog().clone();
         let creating = self.engine.threads.finish(async move {
             if replace {
                 let mut views = Arc::unwrap_or_clone(catalog.views()?);
@@ -107,7 +107,7 @@ impl Session {
         names: Vec<String>,
         if_exists: bool,
     ) -> Result<&'static str> {
-        let catalog = self.engine.tables.catalog().clone();
+        let catalog = self.engine.catalog().clone();
         let dropping =
             self.engine.threads.finish(async move { catalog.drop_views(&names, if_exists) });
         dropping.await.map(|()| "DROP VIEW")

@@ -78,7 +78,7 @@ impl Request {
         source: Source,
     ) -> Result<Option<Writing>> {
         let Creation { ref name, replace, if_not_exists, .. } = creation;
-        if !replace && self.engine.tables.catalog().table(name).is_some() {
+        if !replace && self.engine.catalog().table(name).is_some() {
             return if_not_exists.then_some(None).ok_or(duplicate_table(name));
         }
         let (Source::Query(query) | Source::Listed { columns: query, .. }) = &source;
@@ -107,7 +107,7 @@ impl Request {
     }
 
     fn kind(&self) -> Result<Kind> {
-        self.engine.tables.catalog().refresh()?;
+        self.engine.catalog().refresh()?;
         let no_write = || Error::internal("a statement writes no table");
         let Parsed::Statement(statement) = self.statement.syntax()? else { return Err(no_write()) };
         match *statement {
