@@ -32,7 +32,7 @@ use pivotwell_protocol::{
 };
 use pivotwell_scheduler::{Elsewhere, Event, Limits, Liveness, Replayed, Scheduler, Wait};
 use pivotwell_sql::lower::Lowered;
-use pivotwell_sql::system::WorkerRow;
+use pivotwell_sql::system::{WorkerRow, WorkerState};
 use pivotwell_transport::control::{self, Host, WorkerLink};
 use tokio::net::TcpListener;
 
@@ -205,9 +205,9 @@ impl Driver {
             name: worker.hello.name.clone(),
             address: worker.hello.address.clone(),
             state: match worker.liveness {
-                Liveness::Active if worker.draining => "draining".into(),
-                Liveness::Active => "active".into(),
-                Liveness::Silent => "silent".into(),
+                Liveness::Active if worker.draining => WorkerState::Draining,
+                Liveness::Active => WorkerState::Active,
+                Liveness::Silent => WorkerState::Silent,
             },
             slots: worker.hello.slots,
             memory_budget: worker.hello.memory_budget,

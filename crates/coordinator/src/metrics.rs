@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use pivotwell_protocol::Totals;
-use pivotwell_sql::system::WorkerRow;
+use pivotwell_sql::system::{WorkerRow, WorkerState};
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::Gauge;
@@ -16,8 +16,6 @@ use crate::driver::Driver;
 pub type Labelled<M = Counter> = Family<[(&'static str, String); 1], M>;
 type Fraction = Gauge<f64, std::sync::atomic::AtomicU64>;
 
-const WORKER_STATES: [&str; 7] =
-    ["joining", "active", "draining", "silent", "retiring", "retired", "ahead of the catalog"];
 const LONGEST_LAG: Duration = Duration::from_secs(5);
 
 pub struct Metrics {
@@ -99,11 +97,11 @@ impl Metrics {
 
     fn observe_workers(&self, workers: &[WorkerRow]) {
         let in_state = |state| workers.iter().filter(move |worker| worker.state == state);
-        for state in WORKER_STATES {
+        for state in WorkerState::ALL {
             let count = in_state(state).count() as i64;
-            self.workers.get_or_create(&[("state", state.into())]).set(count);
+            self.workers.get_or_create(&[("state", state.to_string())]).set(count);
         }
-        self.slots.set(in_state("active").map(|worker| i64::from(worker.slots)).sum());
+        self.slots.set(in_state(WorkerState::Active).map(|worker| i64::from(worker.slots)).sum());
         self.tasks_running.set(workers.iter().map(|it| i64::from(it.running_tasks)).sum());
         let share = |it: &WorkerRow| it.memory_resident.0 as f64 / it.memory_budget.0.max(1) as f64;
         self.fullest_worker_memory_ratio.set(workers.iter().map(share).fold(0.0, f64::max));

@@ -49,8 +49,7 @@ pub trait Live: Send + Sync + 'static {
 pub struct WorkerRow {
     pub name: String,
     pub address: String,
-    /// `active` once its files are reconciled and it takes work.
-    pub state: String,
+    pub state: WorkerState,
     pub slots: u32,
     pub memory_budget: Bytes,
     pub memory_peak: Bytes,
@@ -60,6 +59,35 @@ pub struct WorkerRow {
     /// The copies that the catalog lists on that disk.
     pub stored_files: u64,
     pub stored_bytes: Bytes,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, derive_more::Display)]
+#[display(rename_all = "lowercase")]
+pub enum WorkerState {
+    /// What is on its disk has yet to be compared with the catalog.
+    #[default]
+    Joining,
+    Active,
+    /// It has been asked to stop, and finishes what needs it.
+    Draining,
+    Silent,
+    /// Its copies are moving to other workers.
+    Retiring,
+    Retired,
+    #[display("ahead of the catalog")]
+    Ahead,
+}
+
+impl WorkerState {
+    pub const ALL: [Self; 7] = [
+        Self::Joining,
+        Self::Active,
+        Self::Draining,
+        Self::Silent,
+        Self::Retiring,
+        Self::Retired,
+        Self::Ahead,
+    ];
 }
 
 /// Makes the schema `system` visible to every statement.

@@ -7,6 +7,7 @@ use axum::extract::State;
 use axum::http::StatusCode;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
+use pivotwell_sql::system::WorkerState;
 use pivotwell_transport::monitoring::OPEN_METRICS;
 use serde_json::{Value, json};
 
@@ -38,7 +39,7 @@ pub async fn ready(State(site): State<Site>) -> Reply<Verdict> {
 
 fn examine(site: &Site, further: impl FnOnce(usize) -> Option<&'static str>) -> Verdict {
     let stuck = site.engine.driver.lag(STUCK_AFTER) >= STUCK_AFTER;
-    let workers = (!stuck).then(|| workers_in(site, "active"));
+    let workers = (!stuck).then(|| workers_in(site, WorkerState::Active));
     let trouble = workers.map_or(Some("the scheduler is stuck"), further);
     let code = if trouble.is_some() { StatusCode::SERVICE_UNAVAILABLE } else { StatusCode::OK };
     let status = trouble.unwrap_or("ok");
@@ -56,7 +57,9 @@ pub async fn metrics(State(site): State<Site>) -> Reply<impl IntoResponse> {
 
 /// What the top of every page of the console shows.
 pub async fn overview(State(site): State<Site>, Visitor(identity): Visitor) -> Reply<Json<Value>> {
-    let counting = site.blocking(|site| Ok(["active", "silent"].map(|it| workers_in(site, it))));
+    let counting = site.blocking(|site| {
+        Ok([WorkerState::Active, WorkerState::Silent].map(|it| workers_in(site, it)))
+    });
     let [active, silent] = counting.await?;
     Ok(Json(json!({
         "user": identity.name,
@@ -68,7 +71,7 @@ pub async fn overview(State(site): State<Site>, Visitor(identity): Visitor) -> R
     })))
 }
 
-fn workers_in(site: &Site, state: &str) -> usize {
+fn workers_in(site: &Site, state: WorkerState) -> usize {
     let (workers, storage) = (site.engine.driver.workers(), &site.engine.storage);
     workers.iter().filter(|it| it.state == state && storage.has_heard_of(it.disk)).count()
 }

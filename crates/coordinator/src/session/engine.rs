@@ -45,7 +45,11 @@ impl Engine {
         let peers = Arc::<Peers>::default();
         system::register(
             &tables,
-            Arc::new(LiveCluster(driver.clone(), storage.clone(), peers.clone())),
+            Arc::new(LiveCluster {
+                driver: driver.clone(),
+                storage: storage.clone(),
+                peers: peers.clone(),
+            }),
         )?;
         let no_disk = DiskManagerBuilder::default().with_mode(DiskManagerMode::Disabled);
         let local_runtime = RuntimeEnvBuilder::new()
@@ -63,26 +67,37 @@ impl Engine {
 
     /// What the system tables know besides the catalog.
     pub fn live(&self) -> impl system::Live {
-        LiveCluster(self.driver.clone(), self.storage.clone(), self.peers.clone())
+        LiveCluster {
+            driver: self.driver.clone(),
+            storage: self.storage.clone(),
+            peers: self.peers.clone(),
+        }
     }
 }
 
-struct LiveCluster(Driver, Storage, Arc<Peers>);
+struct LiveCluster {
+    driver: Driver,
+    storage: Storage,
+    peers: Arc<Peers>,
+}
 
 impl system::Live for LiveCluster {
     fn workers(&self) -> Vec<WorkerRow> {
-        self.1.workers()
+        self.storage.workers()
     }
 
     fn coordinators(&self) -> Vec<Coordinator> {
-        self.2.alive()
+        self.peers.alive()
     }
 
     fn totals(&self, query: QueryId) -> Option<Totals> {
-        self.0.totals(query).or_else(|| Some(self.2.news_of(query)?.0))
+        self.driver.totals(query).or_else(|| Some(self.peers.news_of(query)?.0))
     }
 
     fn waiting_for(&self, query: QueryId) -> Option<String> {
-        self.0.wait(query).map(|wait| wait.to_string()).or_else(|| self.2.news_of(query)?.1)
+        self.driver
+            .wait(query)
+            .map(|wait| wait.to_string())
+            .or_else(|| self.peers.news_of(query)?.1)
     }
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use pivotwell_protocol::{Bytes, DiskId, Holder, Mount, Stamp};
-use pivotwell_sql::system::WorkerRow;
+use pivotwell_sql::system::{WorkerRow, WorkerState};
 
 use super::Storage;
 
@@ -58,13 +58,14 @@ impl Roster {
 
     /// Says whether anything has changed.
     fn follow(&mut self, workers: Vec<WorkerRow>) -> bool {
-        let live = workers.into_iter().filter(|worker| worker.state != "silent");
+        let live = workers.into_iter().filter(|worker| worker.state != WorkerState::Silent);
         let mut live: BTreeMap<_, _> = live.map(|worker| (worker.disk.id, worker)).collect();
         let before = self.version;
         for (disk, member) in &mut self.members {
             let worker = live.get(disk);
             if worker.is_none_or(|worker| worker.disk.run == member.run) {
-                let now = (worker.is_some(), worker.is_some_and(|it| it.state == "draining"));
+                let now =
+                    (worker.is_some(), worker.is_some_and(|it| it.state == WorkerState::Draining));
                 self.version += u64::from(now != (member.live, member.draining));
                 (member.live, member.draining) = now;
                 if live.remove(disk).is_none() {
@@ -105,13 +106,13 @@ impl Member {
         self.reconciled || self.ahead.is_some()
     }
 
-    fn state(&self) -> &'static str {
+    fn state(&self) -> WorkerState {
         match self {
-            Self { ahead: Some(_), .. } => "ahead of the catalog",
-            Self { reconciled: false, .. } => "joining",
-            Self { retiring: true, files: 0, .. } => "retired",
-            Self { retiring: true, .. } => "retiring",
-            _ => "active",
+            Self { ahead: Some(_), .. } => WorkerState::Ahead,
+            Self { reconciled: false, .. } => WorkerState::Joining,
+            Self { retiring: true, files: 0, .. } => WorkerState::Retired,
+            Self { retiring: true, .. } => WorkerState::Retiring,
+            _ => WorkerState::Active,
         }
     }
 }
@@ -141,8 +142,8 @@ impl Storage {
         for worker in &mut workers {
             let Some(member) = roster.members.get(&worker.disk.id) else { continue };
             (worker.stored_files, worker.stored_bytes) = (member.files, member.bytes);
-            if worker.state == "active" {
-                worker.state = member.state().into();
+            if worker.state == WorkerState::Active {
+                worker.state = member.state();
             }
         }
         workers

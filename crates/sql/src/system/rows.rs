@@ -72,7 +72,7 @@ pub fn workers(rows: &[WorkerRow]) -> Result<RecordBatch> {
     Columns::of(rows)
         .text("name", |it| Some(&it.name))
         .text("address", |it| Some(&it.address))
-        .text("state", |it| Some(&it.state))
+        .text("state", |it| Some(it.state.to_string()))
         .count("memory_budget_bytes", |it| it.memory_budget.0)
         .count("memory_peak_bytes", |it| it.memory_peak.0)
         .count("running_tasks", |it| u64::from(it.running_tasks))
