@@ -173,8 +173,8 @@ impl Session {
             (parameters, Some(schema))
         } else if statement.command == Command::Write && !declared.is_empty() {
             self.authorize(statement).await?;
-            let null = |data_type| Parameter { data_type, value: Value::Null };
-            let request = self.request(statement, declared.into_iter().map(null).collect());
+            let request =
+                self.request(statement, declared.into_iter().map(Parameter::null).collect());
             (self.off_thread(request.describe_write()).await?, None)
         } else {
             (declared.into_iter().map(|given| given.unwrap_or(DataType::Utf8)).collect(), None)

@@ -9,7 +9,7 @@ use std::sync::atomic::AtomicU64;
 use futures::future::{try_join, try_join_all};
 use pivotwell_operators::join::JoinTable;
 use pivotwell_operators::runtime_filter::KeyFilter;
-use pivotwell_protocol::{BroadcastId, Failure, Fragment, Join, RuntimeFilter, Source, Step};
+use pivotwell_protocol::{BroadcastId, Failure, Fragment, Join, RuntimeFilter};
 use pivotwell_sql::compile::{Broadcasts, Surroundings};
 
 use crate::engine::to_failure;
@@ -45,14 +45,10 @@ impl Shelf {
 
     /// All that `fragment` needs. Tasks that arrive together each take up a different build.
     pub async fn lend(&self, fragment: &Fragment, supply: &Supply) -> Result<Loan, Failure> {
-        let tables = fragment.steps.iter().filter_map(|step| match step {
-            Step::Join(join) => Some(self.table(join.build.broadcast?, join, supply)),
-            Step::Apply(_) => None,
-        });
-        let filters = match &fragment.source {
-            Source::Scan(scan) => scan.runtime_filters.as_slice(),
-            Source::Exchange { .. } => &[],
-        };
+        let tables = fragment
+            .joins()
+            .filter_map(|join| Some(self.table(join.build.broadcast?, join, supply)));
+        let filters = fragment.runtime_filters();
         let tables = try_join_all(tables.collect::<Vec<_>>());
         let filters = try_join_all(filters.iter().map(|filter| self.filter(filter, supply)));
         let (tables, filters) = try_join(tables, filters).await?;

@@ -39,6 +39,12 @@ struct State {
     listed: BTreeMap<String, String>,
 }
 
+impl State {
+    fn allegiance(&self) -> Allegiance {
+        Allegiance { cluster: self.cluster.clone(), joined: self.joined.clone() }
+    }
+}
+
 impl Coordinators {
     pub fn new(dir: &Path) -> Self {
         let cluster_file = dir.join(CLUSTER_FILE);
@@ -50,15 +56,10 @@ impl Coordinators {
         self.state.lock().listed = coordinators;
     }
 
-    fn allegiance(&self) -> Allegiance {
-        let state = self.state.lock();
-        Allegiance { cluster: state.cluster.clone(), joined: state.joined.clone() }
-    }
-
     /// Two calls may be under way at once, so this checks again what the coordinator has checked.
     fn admit(&self, host: &Host) -> Result<()> {
         let mut state = self.state.lock();
-        Allegiance { cluster: state.cluster.clone(), joined: state.joined.clone() }.check(host)?;
+        state.allegiance().check(host)?;
         if state.cluster.is_none() {
             let draft = self.cluster_file.with_extension("new");
             std::fs::write(&draft, &host.cluster)
@@ -159,7 +160,8 @@ async fn join(
     address: &str,
     reports: mpsc::Receiver<Report>,
 ) -> Result<(Host, BoxStream<'static, Result<Order>>)> {
-    let (allegiance, reports) = (node.coordinators.allegiance(), ReceiverStream::new(reports));
+    let (allegiance, reports) =
+        (node.coordinators.state.lock().allegiance(), ReceiverStream::new(reports));
     let joining = control::join(address, node.hello.clone(), &allegiance, reports);
     let silent = |_| Err(Error::new(SqlState::CONNECTION_FAILURE, "it does not answer"));
     let (host, orders) =

@@ -68,11 +68,7 @@ impl TextColumn {
 
     /// Writes nothing, and returns false, if the value is NULL.
     pub fn write(&self, row: usize, out: &mut Vec<u8>) -> bool {
-        let is_value = !self.0.is_null(row);
-        if is_value {
-            (self.0.writer)(row, out);
-        }
-        is_value
+        self.0.write_value(row, out)
     }
 }
 

@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::{Buf, BytesMut};
+use bytes::Buf;
 use pgwire::messages::startup::{
     Authentication, BackendKeyData, NegotiateProtocolVersion, SecretKey, Startup,
 };
@@ -98,7 +98,7 @@ pub async fn greet(caller: Caller, engine: &Arc<Engine>, keys: &CancelKeys) -> O
             let key = relay::new_key(&engine.peers);
             outbox.push(Authentication::Ok);
             outbox.push(BackendKeyData::new(key.0, SecretKey::I32(key.1)));
-            let inbox = Inbox::new(reader, BytesMut::new());
+            let inbox = Inbox::new(reader);
             Some(Arrival::Postgres(Box::new(Client { session, key, inbox, outbox, _seat })))
         }
         Err(error) => {

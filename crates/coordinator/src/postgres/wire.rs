@@ -20,8 +20,8 @@ pub struct Inbox {
 }
 
 impl Inbox {
-    pub fn new(socket: ReadHalf<Socket>, received: BytesMut) -> Self {
-        Self { socket, received }
+    pub fn new(socket: ReadHalf<Socket>) -> Self {
+        Self { socket, received: BytesMut::new() }
     }
 
     /// `None` once the client has gone.

@@ -31,6 +31,18 @@ pub struct CopyOptions {
     pub force_quote: Vec<String>,
 }
 
+/// The options as the statement has them.
+#[derive(Default)]
+struct Given {
+    format: CopyFormat,
+    header: bool,
+    delimiter: Option<String>,
+    null: Option<String>,
+    quote: Option<String>,
+    escape: Option<String>,
+    force_quote: Vec<String>,
+}
+
 /// Any `COPY`. One that is not to the client is about [files](copy_files).
 pub fn parse(parser: &mut Parser, piece: &Piece) -> Result<Option<Command>> {
     let is = |token: &Token, wanted| matches!(token, Token::Word(word) if word.keyword == wanted);
@@ -67,8 +79,7 @@ pub fn source(parser: &mut Parser, piece: &Piece, to: usize) -> Result<Statement
 fn options(parser: &mut Parser) -> Result<CopyOptions> {
     let _ = parser.parse_keyword(K::WITH);
     let is_list = parser.consume_token(&Token::LParen);
-    let (mut format, mut header, mut force_quote) = (CopyFormat::Text, false, Vec::new());
-    let [mut delimiter, mut null, mut quote, mut escape] = [const { None }; 4];
+    let mut given = Given::default();
     while !matches!(parser.peek_token().token, Token::EOF | Token::RParen) {
         let name = folded(&parser.parse_identifier().map_err(syntax)?);
         let _ = parser.parse_keyword(K::AS);
@@ -79,16 +90,16 @@ fn options(parser: &mut Parser) -> Result<CopyOptions> {
             other => other.to_string(),
         };
         match &*name {
-            "format" => format = format_named(&value().trim_matches('"').to_lowercase())?,
-            "csv" | "binary" if !is_list => format = format_named(&name)?,
-            "header" if has_value => header = switch(&value())?,
-            "header" => header = true,
-            "delimiter" => delimiter = Some(value()),
-            "null" => null = Some(value()),
-            "quote" => quote = Some(value()),
-            "escape" => escape = Some(value()),
+            "format" => given.format = format_named(&value().trim_matches('"').to_lowercase())?,
+            "csv" | "binary" if !is_list => given.format = format_named(&name)?,
+            "header" if has_value => given.header = switch(&value())?,
+            "header" => given.header = true,
+            "delimiter" => given.delimiter = Some(value()),
+            "null" => given.null = Some(value()),
+            "quote" => given.quote = Some(value()),
+            "escape" => given.escape = Some(value()),
             "encoding" if ["utf8", "utf-8"].contains(&&*value().to_lowercase()) => {}
-            "force_quote" | "force" => force_quote = columns(parser)?,
+            "force_quote" | "force" => given.force_quote = columns(parser)?,
             _ => {
                 return Err(invalid(format!(
                     "COPY option \"{name}\" is not recognized, or not with that value"
@@ -100,6 +111,12 @@ fn options(parser: &mut Parser) -> Result<CopyOptions> {
     if is_list {
         parser.expect_token(&Token::RParen).map_err(syntax)?;
     }
+    complete(given)
+}
+
+/// Fills in the format's defaults, and checks that the options fit together.
+fn complete(given: Given) -> Result<CopyOptions> {
+    let Given { format, header, delimiter, null, quote, escape, force_quote } = given;
     let is_csv = format == CopyFormat::Csv;
     if !is_csv && (quote.is_some() || escape.is_some() || !force_quote.is_empty()) {
         return Err(invalid("COPY quotes only in CSV format".into()));

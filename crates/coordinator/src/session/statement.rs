@@ -177,8 +177,10 @@ impl Statement {
 
     pub fn has_rows(&self) -> bool {
         use Command::*;
-        matches!(self.command, Query(_) | Explain { .. } | Show(_) | Fetch { skip: false, .. })
-            || matches!(self.command, Execute { .. })
+        matches!(
+            self.command,
+            Query(_) | Explain { .. } | Show(_) | Fetch { skip: false, .. } | Execute { .. }
+        )
     }
 
     /// `None` if it holds no query.

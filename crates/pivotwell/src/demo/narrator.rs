@@ -1,17 +1,16 @@
 //! How the demo speaks, and how it shows its SQL and the answers.
 
-use std::io::{IsTerminal, Write};
+use std::io::Write;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use comfy_table::ContentArrangement;
+use console::Style;
 use tokio_postgres::{Client, NoTls, SimpleQueryMessage};
 
 use crate::shell::table;
 
 const PAGE_WIDTH: u16 = 100;
-const BOLD: &str = "1";
-const CYAN: &str = "36";
 
 pub struct Analyst(Client);
 
@@ -51,7 +50,7 @@ impl Analyst {
 
     /// Asks aloud.
     pub async fn show(&self, sql: &str) -> Result<Answer> {
-        print(&format!("{sql};"), "    ", Some(CYAN));
+        print(&format!("{sql};"), "    ", Style::new().cyan());
         let answer = self.ask(sql).await?;
         answer.print();
         Ok(answer)
@@ -62,30 +61,25 @@ impl Answer {
     pub fn print(&self) {
         if self.names == ["QUERY PLAN"] {
             let lines: Vec<_> = self.rows.iter().flatten().flatten().map(String::as_str).collect();
-            print(&lines.join("\n"), "    ", None);
+            print(&lines.join("\n"), "    ", Style::new());
         } else if !self.names.is_empty() {
             let mut table = table(&self.names, &self.rows);
             table.set_content_arrangement(ContentArrangement::Dynamic).set_width(PAGE_WIDTH - 4);
-            print(&table.to_string(), "    ", None);
+            print(&table.to_string(), "    ", Style::new());
         }
     }
 }
 
 pub fn chapter(title: &str) {
-    print(&format!("\n{title}"), "", Some(BOLD));
+    print(&format!("\n{title}"), "", Style::new().bold());
 }
 
 pub fn say(sentence: &str) {
-    print(sentence, "", None);
+    print(sentence, "", Style::new());
 }
 
 /// One paragraph. If nobody reads it, the demo still goes on to clean up.
-fn print(text: &str, indent: &str, style: Option<&str>) {
-    let mut out = std::io::stdout().lock();
-    let style = style.filter(|_| out.is_terminal() && std::env::var_os("NO_COLOR").is_none());
+fn print(text: &str, indent: &str, style: Style) {
     let text = format!("{indent}{}", text.replace('\n', &format!("\n{indent}")));
-    let _ = match style {
-        Some(style) => writeln!(out, "\x1b[{style}m{text}\x1b[0m\n"),
-        None => writeln!(out, "{text}\n"),
-    };
+    let _ = writeln!(std::io::stdout(), "{}\n", style.apply_to(text));
 }
