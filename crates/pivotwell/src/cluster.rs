@@ -36,7 +36,8 @@ use ports::Ports;
 use process::Process;
 
 use crate::doors::DoorFlags;
-use crate::node::{LogFlags, LogFormat, allow_many_open_files};
+use crate::machine::allow_many_open_files;
+use crate::node::{LogFlags, LogFormat};
 use crate::operations::OperationFlags;
 use crate::signals::stop_requested;
 

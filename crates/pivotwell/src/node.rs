@@ -4,12 +4,11 @@ use std::io::IsTerminal;
 use std::net::SocketAddr;
 use std::num::NonZeroUsize;
 use std::os::unix::process::CommandExt;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow};
 use clap::{Args, ValueEnum};
-use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use pivotwell_protocol::Bytes;
 use pivotwell_transport::certificates::Membership;
 use pivotwell_transport::socket;
@@ -18,6 +17,9 @@ use tokio_util::sync::CancellationToken;
 use tracing_subscriber::EnvFilter;
 
 use crate::doors::DoorFlags;
+use crate::machine::{
+    allow_many_open_files, cores, disk_for_workers, host_name, memory_for_workers,
+};
 use crate::operations::OperationFlags;
 use crate::signals::{Request, Requests, stop_requested};
 
@@ -235,43 +237,7 @@ fn prepare(flags: &NodeFlags) -> Result<()> {
     Ok(())
 }
 
-/// A node holds a socket for every other, and the usual limit is 1,024.
-pub fn allow_many_open_files() {
-    let raised = getrlimit(Resource::RLIMIT_NOFILE)
-        .and_then(|(_, hard)| setrlimit(Resource::RLIMIT_NOFILE, hard, hard));
-    if let Err(error) = raised {
-        tracing::warn!(%error, "the limit on open files could not be raised");
-    }
-}
-
 fn default_name(listen: &str) -> String {
-    let host = host_name().unwrap_or("worker".into());
+    let host = host_name().unwrap_or("localhost".into());
     format!("{host}-{}", listen.rsplit(':').next().unwrap_or_default())
-}
-
-pub fn host_name() -> Option<String> {
-    std::fs::read_to_string("/proc/sys/kernel/hostname").ok().map(|name| name.trim().into())
-}
-
-pub fn cores() -> NonZeroUsize {
-    std::thread::available_parallelism().unwrap_or(NonZeroUsize::MIN)
-}
-
-/// Three quarters of the machine's memory, or of the container's. The rest caches files.
-pub fn memory_for_workers() -> Result<Bytes> {
-    let read = |path| std::fs::read_to_string(path).unwrap_or_default();
-    let machine_kib = read("/proc/meminfo").split_whitespace().nth(1).map(str::parse);
-    let machine = machine_kib.and_then(Result::ok).map(Bytes::kib);
-    let limits = ["/sys/fs/cgroup/memory.max", "/sys/fs/cgroup/memory/memory.limit_in_bytes"];
-    let container = limits.into_iter().filter_map(|path| read(path).trim().parse().ok().map(Bytes));
-    let least = container.chain(machine).min();
-    let least = least.ok_or_else(|| anyhow!("this machine's memory is unknown: give a budget"))?;
-    Ok(Bytes(least.0 / 4 * 3))
-}
-
-/// Three quarters of what is free on the disk that holds `dir`.
-pub fn disk_for_workers(dir: &Path) -> Result<Bytes> {
-    let disk = std::fs::create_dir_all(dir).and_then(|()| Ok(nix::sys::statvfs::statvfs(dir)?));
-    let disk = disk.with_context(|| format!("could not use {}", dir.display()))?;
-    Ok(Bytes(disk.blocks_available() as u64 * disk.fragment_size() as u64 / 4 * 3))
 }

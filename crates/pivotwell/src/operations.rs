@@ -6,7 +6,7 @@ use std::time::Duration;
 use clap::{ArgAction, Args, Parser};
 use pivotwell_coordinator::{ConsoleConfig, Limits, Retention};
 
-use crate::node::host_name;
+use crate::machine::host_name;
 
 const DAY: Duration = Duration::from_secs(86_400);
 

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Flags;
 use super::ports::Ports;
-use crate::node::{cores, disk_for_workers, memory_for_workers};
+use crate::machine::{cores, disk_for_workers, memory_for_workers};
 
 const FILE_NAME: &str = "cluster.json";
 
