@@ -97,8 +97,7 @@ impl Catalog {
     pub fn claim_analysis(&self, table: &Table, rest: Duration) -> Result<bool> {
         let sql = "UPDATE table_counts SET healed_at = now_micros()
                    WHERE table_id = $1 AND coalesce(healed_at, 0) + $2 < now_micros()";
-        let claim =
-            |db: &crate::Transaction| db.execute(sql, &values![table.id, rest.as_micros() as u64]);
+        let claim = |db: &crate::Transaction| db.execute(sql, &values![table.id, rest]);
         Ok(self.database().write(Durability::Soon, claim)? > 0)
     }
 }

@@ -18,7 +18,7 @@ impl Catalog {
                 "INSERT INTO leases VALUES ($1, $2, now_micros() + $3)
                  ON CONFLICT (job) DO UPDATE SET holder = $2, expires_at = excluded.expires_at
                  WHERE leases.holder = $2 OR leases.expires_at <= now_micros()",
-                &values![job, database.holder(), term.as_micros() as u64],
+                &values![job, database.holder(), term],
             )
         })?;
         Ok(taken > 0)

@@ -79,7 +79,7 @@ impl Catalog {
             db.execute("UPDATE coordinators SET gone = 1 WHERE name = $1", &values![member.name])?;
             db.execute(
                 "DELETE FROM coordinators WHERE renewed_at < now_micros() - $1",
-                &values![FORGOTTEN_AFTER.as_micros() as u64],
+                &values![FORGOTTEN_AFTER],
             )?;
             let all = db.map(COORDINATORS, &[], read_coordinator)?;
             match all.iter().find(|it| it.is_alive() && it.member.version != member.version) {

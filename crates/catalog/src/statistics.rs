@@ -4,12 +4,12 @@
 use std::sync::Arc;
 
 use arrow::array::RecordBatch;
-use arrow::datatypes::{Field, Schema};
+use arrow::datatypes::{Field, Schema, SchemaRef};
 use arrow::error::ArrowError;
 use arrow::ipc::reader::StreamReader;
 use arrow::ipc::writer::StreamWriter;
 use datafusion::common::ScalarValue;
-use pivotwell_protocol::{Bytes, Rows};
+use pivotwell_protocol::{Bytes, Error, Rows};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, Default, PartialEq)]
@@ -100,13 +100,22 @@ fn decode_range(encoded: &[u8]) -> Result<(ScalarValue, ScalarValue), CodecError
     }
 }
 
-pub(crate) fn encode_batch(batch: &RecordBatch) -> Result<Vec<u8>, ArrowError> {
+/// As a batch of no rows.
+pub(crate) fn encode_schema(schema: &SchemaRef) -> Result<Vec<u8>, Error> {
+    encode_batch(&RecordBatch::new_empty(Arc::clone(schema))).map_err(Error::internal)
+}
+
+pub(crate) fn decode_schema(encoded: &[u8]) -> Result<SchemaRef, Error> {
+    Ok(decode_batch(encoded).map_err(Error::internal)?.schema())
+}
+
+fn encode_batch(batch: &RecordBatch) -> Result<Vec<u8>, ArrowError> {
     let mut writer = StreamWriter::try_new(Vec::new(), batch.schema_ref())?;
     writer.write(batch)?;
     writer.into_inner()
 }
 
-pub(crate) fn decode_batch(encoded: &[u8]) -> Result<RecordBatch, ArrowError> {
+fn decode_batch(encoded: &[u8]) -> Result<RecordBatch, ArrowError> {
     let mut reader = StreamReader::try_new(encoded, None)?;
     reader.next().unwrap_or_else(|| Ok(RecordBatch::new_empty(reader.schema())))
 }

@@ -6,13 +6,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use arrow::array::RecordBatch;
 use arrow::datatypes::SchemaRef;
 use chrono::{DateTime, SubsecRound, Utc};
 use parking_lot::{Mutex, RwLock};
 use pivotwell_protocol::{Error, Format, Result, SqlState};
 
-use crate::statistics::{decode_batch, encode_batch};
+use crate::statistics::{decode_schema, encode_schema};
 use crate::{Catalog, Database, Durability, Row, Statistics, Transaction, values};
 
 /// The counter that every change to a table advances. It also gives out their ids.
@@ -174,10 +173,6 @@ impl Catalog {
     }
 }
 
-fn encode_schema(schema: &SchemaRef) -> Result<Vec<u8>> {
-    encode_batch(&RecordBatch::new_empty(Arc::clone(schema))).map_err(Error::internal)
-}
-
 /// Returns the new table's id.
 pub(crate) fn insert(
     db: &Transaction,
@@ -241,14 +236,13 @@ fn select(db: &Transaction, condition: &str, parameters: &[crate::Value]) -> Res
 }
 
 fn read_table(row: &Row) -> Result<Table> {
-    let no_rows = decode_batch(&row.get::<Vec<u8>>(3)?).map_err(Error::internal)?;
     let format = row.get::<Option<Vec<u8>>>(7)?.map(|bytes| postcard::from_bytes(&bytes));
     Ok(Table {
         id: row.get(0)?,
         definition: TableDefinition {
             name: row.get(1)?,
             location: row.get(2)?,
-            schema: no_rows.schema(),
+            schema: decode_schema(&row.get::<Vec<u8>>(3)?)?,
             declared: row.get(4)?,
             format: format.transpose().map_err(Error::internal)?.unwrap_or_default(),
         },
@@ -259,7 +253,7 @@ fn read_table(row: &Row) -> Result<Table> {
 
 #[cfg(test)]
 mod tests {
-    use arrow::array::{ArrayRef, StringViewArray};
+    use arrow::array::{ArrayRef, RecordBatch, StringViewArray};
     use datafusion::common::ScalarValue;
     use pivotwell_protocol::{Bytes, Rows};
 

@@ -3,11 +3,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use arrow::array::RecordBatch;
 use arrow::datatypes::SchemaRef;
 use pivotwell_protocol::{Error, Result, SqlState};
 
-use crate::statistics::{decode_batch, encode_batch};
+use crate::statistics::{decode_schema, encode_schema};
 use crate::{Cached, Catalog, Transaction, values};
 
 const VERSION: &str = "views";
@@ -29,9 +28,14 @@ pub(crate) const fn cache() -> Cached<Views> {
     Cached::new(VERSION, |db| {
         let views =
             db.map("SELECT name, owner, definition, query, schema FROM views", &[], |row| {
-                let no_rows = decode_batch(&row.get::<Vec<u8>>(4)?).map_err(Error::internal)?;
                 let (name, owner, definition) = (row.get(0)?, row.get(1)?, row.get(2)?);
-                Ok(View { name, owner, definition, query: row.get(3)?, schema: no_rows.schema() })
+                Ok(View {
+                    name,
+                    owner,
+                    definition,
+                    query: row.get(3)?,
+                    schema: decode_schema(&row.get::<Vec<u8>>(4)?)?,
+                })
             })?;
         Ok(views.into_iter().map(|view| (view.name.clone(), view)).collect())
     })
@@ -46,8 +50,7 @@ impl Catalog {
     /// told to `replace`.
     pub fn create_view(&self, view: &View, replace: bool) -> Result<()> {
         let View { name, owner, definition, query, schema } = view;
-        let schema =
-            encode_batch(&RecordBatch::new_empty(schema.clone())).map_err(Error::internal)?;
+        let schema = encode_schema(schema)?;
         self.change_tables(|db, _| {
             if db.execute("DELETE FROM views WHERE name = $1", &values![name])? > 0 && !replace {
                 return Err(taken(name).with_hint("Drop it first, or use CREATE OR REPLACE."));

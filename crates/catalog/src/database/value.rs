@@ -1,5 +1,7 @@
 //! Parameters and columns: the four types that both backends have, and Rust's types as those.
 
+use std::time::Duration;
+
 use chrono::{DateTime, Utc};
 use pivotwell_protocol::{Bytes, Error, QueryId, Result, Rows, SqlState};
 use serde::{Deserialize, Serialize};
@@ -80,6 +82,7 @@ stored_as! { Integer:
     Rows, |it| signed(it.0), |it| it.try_into().ok().map(Rows);
     Bytes, |it| signed(it.0), |it| it.try_into().ok().map(Bytes);
     QueryId, |it| signed(it.0), |it| it.try_into().ok().map(QueryId);
+    Duration, |it| it.as_micros().try_into().unwrap_or(i64::MAX);
     DateTime<Utc>, DateTime::timestamp_micros, DateTime::from_timestamp_micros;
 }
 stored_as! { Real: f64, |it| *it, Some; }

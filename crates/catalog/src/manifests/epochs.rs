@@ -36,7 +36,7 @@ impl Catalog {
         self.database().write_rows(Durability::Soon, |db| {
             let sql = "UPDATE epochs SET closed = 1
                        WHERE closed = 0 AND id <> $1 AND heard_at < now_micros() - $2";
-            db.execute(sql, &values![own.0 as i64, silence.as_micros() as u64]).map(drop)
+            db.execute(sql, &values![own.0 as i64, silence]).map(drop)
         })
     }
 
