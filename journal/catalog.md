@@ -10,9 +10,10 @@ that make a new catalog took 2.3 s.
 | Queue writes for a thread | nothing that is queued | A client could see its query end before its row does. Not built. |
 | **Commit to the log, and sync it 0.2 s later** | a killed process; a power cut, but for the last moment | below |
 
-Query ids are reserved 10,000 at a time with a sync, so losing rows cannot bring an id round again.
+Query ids are reserved in blocks with a sync, so losing rows cannot bring an id round again.
 
-`cargo run --release --example catalog_cost`, on a machine with about as much other work as cores:
+`cargo run --release --example catalog_cost` at b08be13, which has that example. The machine had about as
+much other work as cores.
 
 | | Median | p99 |
 |---|---|---|

@@ -1,0 +1,65 @@
+# Decisions
+
+Each file has the problem, the options with their numbers, what was chosen, and the guesses that
+were wrong. A file tells how things stood when it was written: [the docs](../docs/design.md) say
+what holds now, and [the benchmarks](../benchmarks/README.md) have the latest figures.
+
+## Adapting
+
+| Question | Outcome |
+|---|---|
+| [How can a running join change its plan?](remaining-work.md) | The plan is rewritten to be only the work that remains, so a pivot has nothing to compensate. |
+| [What runs first?](what-runs-first.md) | Scouts, and then build sides. Under random lies TPC-H moved 3.3 GB, against 16.3 with all at once. |
+| [Which join order survives being wrong?](join-order.md) | An exhaustive search of bushy trees, on each key's domain. A rule for calendars was built and taken out. |
+| [Which Bloom filter?](runtime-filter.md) | Our own, of one word a key. It took 382 ms where a library's took 1,062. |
+| [Where are row groups ruled out?](skipping.md) | In the planner, before a scan is cut. A lookup's processor time fell from 63 to 23 ms. |
+
+## Running a query
+
+| Question | Outcome |
+|---|---|
+| [DataFusion's optimizer, or our own passes?](dialect.md) | Our own, with one algorithm for every subquery, and a supervisor that bounds planning. |
+| [Which subplans are computed once?](shared-subplans.md) | Volatile `WITH` queries by name, and equal aggregates by meaning. |
+| [What is a worker sent?](worker-loop.md) | Fragments of ids that it compiles itself, over one stream that is its incarnation. |
+| [Whose Parquet scan?](scan.md) | Ours, which defers late columns only when few rows survive. |
+| [Whose hash join?](join-table.md) | Ours, which spills, and chooses among four layouts by the spread of its keys. |
+| [Whose exchange?](exchange.md) | Ours, verified and in memory while it is small. Scattering and LZ4 were built and taken out. |
+| [What keeps a worker within its memory?](memory-governor.md) | Reservations that never wait, backed by a look at the real process. |
+| [Which options for the allocator?](allocator.md) | Four arenas that keep pages for 60 s: half the page faults, for 15% more memory. |
+
+## Sharing, surviving and scaling
+
+| Question | Outcome |
+|---|---|
+| [Whose task runs next?](fair-shares.md) | That of the query which would finish first under even shares, in turns of a core. |
+| [How long to wait for a silent worker?](recovery.md) | Hardly at all, since a second attempt is harmless. With what the simulator found. |
+| [How does a query outlive its coordinator?](takeover.md) | A journal of the state machines' inputs is replayed, and the workers say what still exists. |
+| [Who is a member, and how does one leave?](membership.md) | Whoever has the one certificate. A drain is one report. |
+| [What grows with the square of the workers?](many-workers.md) | Calls and connections. Small stages get few workers, and wide exchanges get relays. |
+
+## Tables and files
+
+| Question | Outcome |
+|---|---|
+| [What does the catalog cost a query?](catalog.md) | Two commits that are synced 0.2 s later, in 35 µs together. |
+| [How is a stored table written once, and kept?](stored-tables.md) | A write is a query whose result is its files, and a keeper with no memory repairs them. |
+| [How are an object store's delays hidden?](far-files.md) | By fetching ahead for the same decoder, and keeping short slices' bytes. |
+| [How is a table of 100,000 files planned?](many-files.md) | An unread file gets a nominal count of rows, which the worker scales. |
+| [How do rows get in and out?](copy-and-deletes.md) | Through a staging folder. The coordinator cuts CSV, and reads Iceberg's deletes once. |
+
+## Clients
+
+| Question | Outcome |
+|---|---|
+| [How is the PostgreSQL protocol served?](client-protocol.md) | `pgwire`'s messages under our own loop, with rows encoded on several threads. |
+| [How does a Flight SQL answer outlive its connection?](flight-sql.md) | The client says how many rows it has, to any coordinator. |
+| [How is `pg_catalog` answered?](pg-catalog.md) | By our own dialect over stock layouts. A `SELECT` of a table that is always empty is dropped. |
+| [One login for three doors?](logins.md) | Our own SCRAM, and tokens that are signed with a key of each user's. |
+| [How is a shrinking plan drawn?](query-picture.md) | A relation is named by the set of scans and operators in it. |
+| [How does the console get into the program?](console-build.md) | By a build script, in a crate of its own. |
+
+## Measuring
+
+| Question | Outcome |
+|---|---|
+| [How is a ratio timed on a machine that drifts?](timing.md) | A query's variants run in turns, with a cluster for each lie. |
