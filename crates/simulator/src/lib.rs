@@ -11,6 +11,7 @@ mod queries;
 mod rows;
 #[cfg(test)]
 mod tests;
+pub mod timed;
 mod world;
 
 pub use checker::Coverage;

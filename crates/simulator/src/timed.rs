@@ -1,0 +1,153 @@
+//! Times the real scheduler and planner on a large cluster of uneven one-core machines.
+//!
+//! No row is computed, so a terabyte takes seconds. A task costs what its rows would, a machine
+//! serves its readers before it computes, and nothing fails. The coordinator takes no time on this
+//! clock: what it really took is reported beside.
+
+mod machine;
+mod mix;
+
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
+
+use machine::Machine;
+use mix::{Case, Tables};
+pub use mix::{Kind, PEAK_HOUR};
+use pivotwell_planner::Planner;
+use pivotwell_protocol::picture::Timeline;
+use pivotwell_protocol::{Order, QueryId, Report, Settings, WorkerId};
+use pivotwell_scheduler::{Action, Event, Scheduler};
+use rand::SeedableRng;
+use rand::seq::IndexedRandom;
+
+use crate::Random;
+
+const STEP: Duration = Duration::from_millis(1);
+const STEPS_A_TICK: u128 = 50;
+const USERS: u64 = 20;
+
+#[derive(Clone, Copy, Debug)]
+pub struct Setup {
+    pub workers: u32,
+    /// Of the largest table.
+    pub rows_a_worker: u64,
+    pub seed: u64,
+}
+
+#[derive(Debug)]
+pub struct Ended {
+    pub kind: Kind,
+    pub took: Duration,
+    pub timeline: Timeline,
+}
+
+pub struct Cluster {
+    /// The real time that the scheduler has taken, and the tasks that it has sent.
+    pub scheduling: Duration,
+    pub tasks: u64,
+    pub now: Duration,
+    random: Random,
+    scheduler: Scheduler,
+    machines: Vec<Machine>,
+    tables: Tables,
+    cases: BTreeMap<QueryId, (Case, Duration)>,
+    next_query: QueryId,
+    events: Vec<Event>,
+}
+
+impl Cluster {
+    pub fn new(setup: Setup) -> Self {
+        let mut random = Random::seed_from_u64(setup.seed);
+        let machines: Vec<_> = (0..setup.workers).map(|id| Machine::new(id, &mut random)).collect();
+        let greet = |(id, machine): (u32, &Machine)| Event::Reported {
+            worker: WorkerId(id),
+            report: Report::Hello(machine.hello()),
+        };
+        let mut cluster = Self {
+            scheduling: Duration::ZERO,
+            tasks: 0,
+            now: Duration::ZERO,
+            scheduler: Scheduler::default(),
+            events: (0..).zip(&machines).map(greet).collect(),
+            tables: Tables::new(setup, &mut random),
+            cases: BTreeMap::new(),
+            next_query: QueryId::default(),
+            machines,
+            random,
+        };
+        cluster.step();
+        cluster
+    }
+
+    pub fn alone(&mut self, kind: Kind) -> Ended {
+        self.submit(kind);
+        loop {
+            if let Some(ended) = self.step().pop() {
+                return ended;
+            }
+        }
+    }
+
+    /// Clients that never pause draw from the `mix` for so long, and then wait for their answers.
+    pub fn rush(&mut self, mix: &[(Kind, u32)], clients: usize, lasting: Duration) -> Vec<Ended> {
+        let (end, mut ended) = (self.now + lasting, Vec::new());
+        while self.now < end || !self.cases.is_empty() {
+            if self.now < end
+                && self.cases.len() < clients
+                && let Ok(&(kind, _)) = mix.choose_weighted(&mut self.random, |it| it.1)
+            {
+                self.submit(kind);
+            }
+            ended.extend(self.step());
+        }
+        ended
+    }
+
+    fn submit(&mut self, kind: Kind) {
+        let Some(capacity) = self.scheduler.capacity() else { return };
+        let (query, (case, asked)) =
+            (self.next_query.advance(), self.tables.draw(kind, &mut self.random));
+        let planner = Box::new(Planner::new(asked, Settings::default(), capacity));
+        let (user, program) = (format!("user {}", query.0 % USERS), Default::default());
+        self.events.push(Event::Submitted { query, user, planner, program, lasting: false });
+        self.cases.insert(query, (case, self.now));
+    }
+
+    fn step(&mut self) -> Vec<Ended> {
+        self.now += STEP;
+        machine::step_all(&mut self.machines, self.now, &mut self.random, &mut self.events);
+        if self.now.as_millis().is_multiple_of(STEPS_A_TICK) {
+            self.events.push(Event::Tick);
+        }
+        let began = Instant::now();
+        let actions = self.scheduler.step_all(self.now, std::mem::take(&mut self.events));
+        self.scheduling += began.elapsed();
+        actions.into_iter().filter_map(|action| self.carry_out(action)).collect()
+    }
+
+    fn carry_out(&mut self, action: Action) -> Option<Ended> {
+        match action {
+            Action::Send { worker, order: Order::Run(task) } => {
+                self.tasks += 1;
+                let case = self.cases.get(&task.query).map(|it| &it.0);
+                self.machines[worker.index()].start(task, case, self.now);
+            }
+            Action::Send { worker, order } => self.machines[worker.index()].obey(order),
+            Action::Save { query, .. } => self.events.push(Event::Saved { query }),
+            Action::Collect { query, attempt, .. } => {
+                self.events.push(Event::Collected { query, attempt, outcome: Ok(()) });
+            }
+            Action::Release { query, rows_streamed: rows, .. } => {
+                self.events.push(Event::Consumed { query, rows });
+            }
+            Action::End { query, outcome, planner, trace, .. } => {
+                assert_eq!(outcome, Ok(()), "nothing fails here");
+                let (case, submitted) = self.cases.remove(&query)?;
+                let timeline = trace.picture(&planner, self.now)?.timeline;
+                return Some(Ended { kind: case.kind, took: self.now - submitted, timeline });
+            }
+            Action::Disconnect { .. } | Action::Start { .. } | Action::Discard { .. } => {}
+        }
+        None
+    }
+}

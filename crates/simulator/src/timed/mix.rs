@@ -1,0 +1,128 @@
+//! Stored tables of the freight firm's proportions, and a few kinds of query over them.
+
+use std::sync::Arc;
+
+use pivotwell_planner::query::{Column, Equality, JoinType, ListedFile, Query, Relation, Table};
+use pivotwell_protocol::{
+    Aggregate, Bytes, ColumnId, DiskId, File, FileId, Holder, Rows, Stored, TableId,
+};
+use rand::RngExt;
+
+use super::Setup;
+use crate::Random;
+
+pub const ROW_BYTES: u64 = 16;
+const ROW_GROUP: u64 = 262_144;
+const LARGEST_FILE: u64 = 12 * ROW_GROUP;
+/// A file's second copy is on one of so many disks after the first.
+const NEIGHBOURS: u32 = 8;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Kind {
+    /// One row group, and a small table.
+    Lookup,
+    /// A large table against a few rows.
+    Sieve,
+    /// The largest table against two broadcasts.
+    Star,
+    /// The two largest tables, shuffled.
+    Join,
+}
+
+pub const PEAK_HOUR: [(Kind, u32); 4] =
+    [(Kind::Lookup, 860), (Kind::Sieve, 110), (Kind::Star, 20), (Kind::Join, 10)];
+
+/// What is true of one query.
+pub struct Case {
+    pub kind: Kind,
+    /// For each table, the share of its rows that pass.
+    pub passing: Vec<f64>,
+    /// For each column, the number of values that it ranges over.
+    pub domains: Vec<f64>,
+}
+
+pub struct Tables {
+    scans: Vec<ListedFile>,
+    shipments: Vec<ListedFile>,
+    customers: Vec<ListedFile>,
+    depots: Vec<ListedFile>,
+}
+
+impl Tables {
+    pub fn new(setup: Setup, random: &mut Random) -> Self {
+        let all = setup.rows_a_worker * u64::from(setup.workers);
+        let mut store = |rows| store(rows, setup.workers, random);
+        Self {
+            scans: store(all),
+            shipments: store(all / 3),
+            customers: store(all / 30_000),
+            depots: store(1000),
+        }
+    }
+
+    pub fn draw(&self, kind: Kind, random: &mut Random) -> (Case, Query) {
+        let mut found = [self.scans[random.random_range(0..self.scans.len())].clone()];
+        found[0].row_groups.truncate(1);
+        let tables: &[(&[ListedFile], f64)] = match kind {
+            Kind::Lookup => &[(&found, 1e-4), (&self.depots, 1.0)],
+            Kind::Sieve => &[(&self.shipments, 1.0), (&self.depots, 0.05)],
+            Kind::Star => &[(&self.scans, 1.0), (&self.customers, 1.0), (&self.depots, 1.0)],
+            Kind::Join => &[(&self.scans, 1.0), (&self.shipments, 1.0)],
+        };
+        let query = counted_star(tables);
+        let domains = query.columns.iter().filter_map(|column| column.distinct).collect();
+        (Case { kind, passing: tables.iter().map(|table| table.1).collect(), domains }, query)
+    }
+}
+
+fn store(rows: u64, workers: u32, random: &mut Random) -> Vec<ListedFile> {
+    let cut = |rows: u64, each: u64| (0..rows).step_by(each as usize).map(move |at| each.min(rows - at));
+    let holder = |id: u32| Arc::new(Holder { disk: DiskId(id.into()), ..Holder::default() });
+    let each = rows.div_ceil(2 * u64::from(workers)).clamp(ROW_GROUP, LARGEST_FILE);
+    let files = (random.random_range(0..workers)..).zip(cut(rows, each)).map(|(number, rows)| {
+        let second = number + random.random_range(1..=NEIGHBOURS.min(workers - 1));
+        let holders = vec![holder(number % workers), holder(second % workers)];
+        let id = FileId { part: number.into(), ..FileId::default() };
+        let stored = Some(Stored { id, checksum: 0, holders });
+        let groups = cut(rows, ROW_GROUP).map(|rows| (Rows(rows), Bytes(rows * ROW_BYTES)));
+        let file = Arc::new(File { stored, ..File::default() });
+        ListedFile { file, row_groups: groups.collect(), zones: Arc::default() }
+    });
+    files.collect()
+}
+
+/// Joins the first table to each of the others on their unique keys, and makes one row of it all.
+fn counted_star(tables: &[(&[ListedFile], f64)]) -> Query {
+    let listed = tables.iter().map(|&(files, _)| Table {
+        name: "table".into(),
+        catalog_rows: files.iter().flat_map(|file| &file.row_groups).map(|group| group.0).sum(),
+        files: files.to_vec(),
+    });
+    let listed: Vec<_> = listed.collect();
+    let key = |table: &Table| {
+        let distinct = Some(table.catalog_rows.0 as f64);
+        Column { width: ROW_BYTES as f64, distinct, ..Column::default() }
+    };
+    let others = tables.len() as u32 - 1;
+    let scan = |table: u32, columns: std::ops::Range<u32>| Relation::Scan {
+        table: TableId(table),
+        fields: columns.map(ColumnId).enumerate().collect(),
+        filters: Vec::new(),
+        selectivity: tables[table as usize].1,
+    };
+    let joined = (0..others).fold(scan(0, 0..others), |left, at| {
+        let key = Equality { left: ColumnId(at), right: ColumnId(others + at), null_safe: false };
+        let (left, right) = (left.into(), scan(at + 1, key.right.0..key.right.0 + 1).into());
+        Relation::Join { kind: JoinType::Inner, left, right, keys: vec![key], residual: Vec::new() }
+    });
+    let aggregate = Aggregate { keys: Vec::new(), sets: None, calls: Vec::new() };
+    Query {
+        root: Relation::Aggregate { input: joined.into(), aggregate },
+        output: Vec::new(),
+        columns: listed[1..].iter().chain(&listed[1..]).map(key).collect(),
+        exprs: Vec::new(),
+        tables: listed,
+        shared: Vec::new(),
+        filing: None,
+    }
+}
