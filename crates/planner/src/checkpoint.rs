@@ -207,7 +207,7 @@ impl Planner {
         let mut diverged = false;
         for (index, join) in fragment.joins().enumerate() {
             let stage = &self.stages[id.index()];
-            let ((probed, yielded), believed) = (stage.seen_at(index), stage.fanouts[index]);
+            let ((probed, yielded), believed) = (stage.seen[index], stage.fanouts[index]);
             if probed == 0.0 || probed.max(yielded) < ROWS_TO_JUDGE_A_JOIN || believed == 0.0 {
                 continue;
             }
@@ -238,7 +238,6 @@ impl Planner {
             };
             *correction *= fanout / believed;
         }
-        // A better order comes first. Only work that has none is merely spread over more tasks.
-        diverged || self.resize(id)
+        diverged
     }
 }

@@ -295,6 +295,7 @@ impl Planner {
         self.commands.push(Command::Launch(stage));
         self.stages.push(Launched {
             version: self.version,
+            seen: fragment.joins().map(|_| (0.0, 0.0)).collect(),
             fragment,
             cut: pipeline.cut,
             committed: vec![false; portions.len()],

@@ -209,8 +209,13 @@ impl Planner {
         {
             return Vec::new();
         }
-        stage.underway.insert(slice, counts.clone());
-        if self.watch_joins(id) { self.advance() } else { Vec::new() }
+        stage.count(slice, counts);
+        // A better order comes first. Only work that has none is merely spread over more tasks.
+        if self.watch_joins(id) || self.resize(id, slice, counts) {
+            self.advance()
+        } else {
+            Vec::new()
+        }
     }
 
     /// A worker has refused the memory for a running join's broadcast.

@@ -60,6 +60,8 @@ pub struct Launched {
     pub sample: Sample,
     /// The latest counts of slices that have not committed.
     pub underway: BTreeMap<usize, Counts>,
+    /// For each join step, the rows probed and yielded by slices committed or not.
+    pub seen: Vec<(f64, f64)>,
     pub scan: Option<ScanId>,
     pub estimated_source_rows: f64,
     /// For each join step, its estimated rows out for each probe row: at launch, and now.
@@ -81,10 +83,22 @@ pub struct Sample {
 }
 
 impl Launched {
+    /// These counts replace any earlier ones of the slice.
+    pub fn count(&mut self, slice: usize, counts: &Counts) {
+        let earlier = self.underway.insert(slice, counts.clone()).unwrap_or_default();
+        for (sign, counts) in [(-1.0, &earlier), (1.0, counts)] {
+            for (seen, join) in self.seen.iter_mut().zip(&counts.joins) {
+                seen.0 += sign * join.probed.0 as f64;
+                seen.1 += sign * join.yielded.0 as f64;
+            }
+        }
+    }
+
     pub fn commit(&mut self, slice: usize, counts: &Counts) {
         self.committed[slice] = true;
         self.slices_left -= 1;
         self.committed_input_rows += self.portions[slice].rows;
+        self.count(slice, counts);
         self.underway.remove(&slice);
         let sample = &mut self.sample;
         sample.ahead.insert(slice, (counts.source, counts.written));
@@ -128,17 +142,5 @@ impl Launched {
 
     pub fn runs_through(&self, join: JoinId) -> bool {
         self.joins().any(|step| step.id == join)
-    }
-
-    /// Rows probed and yielded at the join step `index`, by slices committed or not.
-    pub fn seen_at(&self, index: usize) -> (f64, f64) {
-        let joins = self
-            .underway
-            .values()
-            .chain([&self.counts])
-            .filter_map(|counts| counts.joins.get(index));
-        joins.fold((0.0, 0.0), |sum, join| {
-            (sum.0 + join.probed.0 as f64, sum.1 + join.yielded.0 as f64)
-        })
     }
 }

@@ -18,12 +18,13 @@ type Figures = BTreeMap<String, Vec<f64>>;
 fn main() -> ExitCode {
     let words: Vec<_> = std::env::args().skip(1).collect();
     let numbers: Result<Vec<u64>, _> = words.iter().skip(1).map(|word| word.parse()).collect();
-    let (play, &[workers, rows_a_worker, seeds]): (fn(&mut Cluster, &mut Figures), _) =
-        (match words.first().map(String::as_str) {
+    let (play, &[workers, rows_a_worker, seeds]): (fn(&mut Cluster, &mut Figures), _) = (
+        match words.first().map(String::as_str) {
             Some("rush") => rush,
             _ => alone,
-        }, numbers.as_deref().unwrap_or_default())
-    else {
+        },
+        numbers.as_deref().unwrap_or_default(),
+    ) else {
         eprintln!("usage: timed alone|rush WORKERS ROWS_A_WORKER SEEDS");
         return ExitCode::FAILURE;
     };
@@ -57,7 +58,14 @@ fn alone(cluster: &mut Cluster, figures: &mut Figures) {
     for kind in [Kind::Star, Kind::Sieve, Kind::Sieve, Kind::Sieve, Kind::Join, Kind::Lookup] {
         let ended = cluster.alone(kind);
         note(figures, format!("{kind:?}: seconds"), ended.took.as_secs_f64());
-        if std::env::var_os("SHOW").is_some() { for s in &ended.timeline.stages { println!("{kind:?} {} {:.2}-{:.2} slices {} attempts {}", s.title, s.launched, s.ended, s.progress.slices_known, s.attempts); } }
+        if std::env::var_os("SHOW").is_some() {
+            for s in &ended.timeline.stages {
+                println!(
+                    "{kind:?} {} {:.2}-{:.2} slices {} attempts {}",
+                    s.title, s.launched, s.ended, s.progress.slices_known, s.attempts
+                );
+            }
+        }
     }
 }
 

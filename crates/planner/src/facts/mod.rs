@@ -37,6 +37,8 @@ pub struct Facts {
     pub join_corrections: BTreeMap<JoinId, f64>,
     /// The estimated rows of each shared subplan.
     pub shared_rows: Vec<f64>,
+    /// By [`TableId`].
+    listed_rows: Vec<Rows>,
     lineage: BTreeMap<ColumnId, Lineage>,
     seen: BTreeMap<ColumnId, Seen>,
     /// Columns that a runtime filter has confined to this many values.
@@ -87,7 +89,11 @@ pub struct Domain {
 impl Facts {
     pub fn new(columns: Vec<Column>, exprs: Vec<Expr>, tables: Vec<Table>) -> Self {
         let table_rows = tables.iter().map(|table| table.catalog_rows.0 as f64).collect();
-        Self { columns, exprs, tables, table_rows, ..Self::default() }
+        let listed = |table: &Table| {
+            table.files.iter().flat_map(|file| &file.row_groups).map(|group| group.0).sum()
+        };
+        let listed_rows = tables.iter().map(listed).collect();
+        Self { columns, exprs, tables, table_rows, listed_rows, ..Self::default() }
     }
 
     pub fn add_scan(
@@ -149,8 +155,7 @@ impl Facts {
 
     /// The rows that the files' footers add up to.
     pub fn listed_rows(&self, table: TableId) -> Rows {
-        let files = self.tables[table.index()].files.iter();
-        files.flat_map(|file| &file.row_groups).map(|group| group.0).sum()
+        self.listed_rows[table.index()]
     }
 
     /// The columns that the query reads from a table.

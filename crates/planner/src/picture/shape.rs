@@ -132,7 +132,7 @@ impl Shape {
                     }
                 }
                 Step::Join(join) => {
-                    let (probed, yielded) = stage.seen_at(joins);
+                    let (probed, yielded) = stage.seen[joins];
                     if std::mem::take(&mut uncounted) {
                         shape.count(Rows(probed as u64));
                     }

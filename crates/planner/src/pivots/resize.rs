@@ -4,7 +4,7 @@
 //! is the one case left: a join that makes far more rows than it was given, while slots stand idle or
 //! while the client waits for a first slice to end.
 
-use pivotwell_protocol::{JoinId, Layout, PivotKind, StageId};
+use pivotwell_protocol::{Counts, JoinId, Layout, PivotKind, StageId};
 
 use super::MAX_RESIZES;
 use crate::checkpoint::Trigger;
@@ -19,7 +19,7 @@ const MANY_ROWS: u64 = 3_000_000;
 const MOST_SLOTS_FOR_FAN_OUT: usize = 32;
 
 impl Planner {
-    pub(crate) fn resize(&mut self, id: StageId) -> bool {
+    pub(crate) fn resize(&mut self, id: StageId, slice: usize, counts: &Counts) -> bool {
         let stage = &self.stages[id.index()];
         let slots_idle = stage.slices_left * 2 <= self.costs.slots();
         let streams = stage.fragment.sink.layout == Layout::Result;
@@ -31,14 +31,12 @@ impl Planner {
         } else {
             stage.estimated_source_rows / stage.input_rows.max(1.0)
         };
-        let straggler = stage.underway.iter().find_map(|(&slice, counts)| {
-            let (index, join) =
-                counts.joins.iter().enumerate().max_by_key(|(_, join)| join.yielded)?;
-            // To start again pays only if most of the slice still lies ahead.
-            let early = counts.joins[0].probed.0 as f64 * 2.0 < stage.portions[slice].rows * pass;
-            let held_up = slots_idle || counts.written.0 > MANY_ROWS;
-            (early && held_up && join.yielded.0 > MANY_ROWS.max(4 * join.probed.0))
-                .then_some((index, *join))
+        let most = counts.joins.iter().enumerate().max_by_key(|(_, join)| join.yielded);
+        // To start again pays only if most of the slice still lies ahead.
+        let early = counts.joins[0].probed.0 as f64 * 2.0 < stage.portions[slice].rows * pass;
+        let held_up = slots_idle || counts.written.0 > MANY_ROWS;
+        let straggler = most.filter(|(_, join)| {
+            early && held_up && join.yielded.0 > MANY_ROWS.max(4 * join.probed.0)
         });
         let Some((index, counts)) = straggler else { return false };
         let columns = stage.joins().nth(index).map(|join| join.output.clone()).unwrap_or_default();

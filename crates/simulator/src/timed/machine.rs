@@ -129,7 +129,8 @@ impl Machine {
         let Some(case) = case else { return self.cancelled.push(id) };
         let open = self.queries.entry(task.query).or_default();
         open.due = now + task.due.min(Duration::from_secs(1));
-        let mut pricing = Pricing { open, own: self.id as usize, work: TASK, calls: HashMap::new() };
+        let mut pricing =
+            Pricing { open, own: self.id as usize, work: TASK, calls: HashMap::new() };
         let finished = pricing.price(&task, case);
         let mut to_call: Vec<_> = pricing.calls.into_iter().collect();
         let first = task.attempt.0 as usize * 7919;
@@ -244,11 +245,19 @@ impl Pricing<'_> {
                     }
                     self.work += rows * JOIN;
                     let probed = Rows(rows as u64);
-                    rows *= join.build.size.rows.0 as f64 / case.domains[join.keys[0].build.index()];
+                    rows *=
+                        join.build.size.rows.0 as f64 / case.domains[join.keys[0].build.index()];
                     let yielded = Rows(rows as u64);
-                    counts.joins.push(JoinCounts { join: join.id, probed, yielded, spilled: Bytes(0) });
+                    counts.joins.push(JoinCounts {
+                        join: join.id,
+                        probed,
+                        yielded,
+                        spilled: Bytes(0),
+                    });
                 }
-                Step::Apply(Operator::PartialAggregate(_) | Operator::FinalAggregate(_)) => rows = 1.0,
+                Step::Apply(Operator::PartialAggregate(_) | Operator::FinalAggregate(_)) => {
+                    rows = 1.0
+                }
                 Step::Apply(_) => {}
             }
         }

@@ -76,7 +76,8 @@ impl Tables {
 }
 
 fn store(rows: u64, workers: u32, random: &mut Random) -> Vec<ListedFile> {
-    let cut = |rows: u64, each: u64| (0..rows).step_by(each as usize).map(move |at| each.min(rows - at));
+    let cut =
+        |rows: u64, each: u64| (0..rows).step_by(each as usize).map(move |at| each.min(rows - at));
     let holder = |id: u32| Arc::new(Holder { disk: DiskId(id.into()), ..Holder::default() });
     let each = rows.div_ceil(2 * u64::from(workers)).clamp(ROW_GROUP, LARGEST_FILE);
     let files = (random.random_range(0..workers)..).zip(cut(rows, each)).map(|(number, rows)| {
