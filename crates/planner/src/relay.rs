@@ -87,7 +87,8 @@ impl Planner {
                 let Some(relayed) = relayed.flatten() else { return };
                 for planned in &mut stage.slices {
                     let buckets = planned.slice.buckets.clone();
-                    *planned = slice_of(in_buckets(&relayed, buckets.clone()), buckets);
+                    let relayed = slice_of(in_buckets(&relayed, buckets.clone()), buckets);
+                    *planned = PlannedSlice { rows: planned.rows, ..relayed };
                 }
             }
             (Source::Exchange { .. }, Origin::Table(_)) => {}
@@ -227,7 +228,7 @@ fn whole(exchange: ExchangeId, outputs: Range<usize>) -> Blocks {
 
 fn slice_of(blocks: Vec<Blocks>, buckets: Range<u16>) -> PlannedSlice {
     let pieces = blocks.into_iter().map(Piece::Blocks).collect();
-    PlannedSlice { slice: Slice { pieces, buckets }, near: None }
+    PlannedSlice { slice: Slice { pieces, buckets }, near: None, rows: 1.0 }
 }
 
 /// Up to `count` ranges, each spanning some neighbours among `ranges`, which are equal or disjoint.

@@ -95,7 +95,12 @@ impl Portion {
         }
         let blocks = self.blocks.iter().cloned().map(Piece::Blocks);
         let pieces = ranges.into_iter().map(Piece::Rows).chain(blocks).collect();
-        PlannedSlice { slice: Slice { pieces, buckets: self.buckets.clone() }, near: self.near }
+        let rows = self.rows - rows_of(&self.skipped) as f64;
+        PlannedSlice {
+            slice: Slice { pieces, buckets: self.buckets.clone() },
+            near: self.near,
+            rows,
+        }
     }
 }
 
@@ -174,13 +179,19 @@ impl Slicer<'_> {
             divide(0..extent.len(), parts).map(move |part| part_of(extent, part))
         });
         // A slice of stored files takes only those that the same worker is to read.
+        let holder = |unit: &Extent, choice: usize| {
+            let stored = unit.rows.file.stored.as_ref().filter(|_| count > 1)?;
+            Some(stored.holders.get(choice)?.disk)
+        };
         let mut homes = BTreeMap::<_, Vec<_>>::new();
         for (position, unit) in units.enumerate() {
-            let home = unit.rows.file.stored.as_ref().and_then(|it| it.holders.first());
-            let home = home.filter(|_| count > 1).map(|holder| holder.disk);
-            homes.entry(home).or_default().push((unit.len() as f64, (position, unit)));
+            homes.entry(holder(&unit, 0)).or_default().push((unit.len() as f64, (position, unit)));
         }
-        let packed = homes.into_values().flat_map(|units| pack(units.into_iter(), target));
+        // Those that share their second holder go together, so that it can take the slice over.
+        let packed = homes.into_values().flat_map(|mut units| {
+            units.sort_by_key(|(_, (_, unit))| holder(unit, 1));
+            pack(units.into_iter(), target)
+        });
         let mut packed: Vec<_> = packed.collect();
         packed.sort_by_key(|units| units[0].0);
         let extents = |units: Vec<(usize, Extent)>| units.into_iter().map(|it| it.1).collect();

@@ -42,6 +42,8 @@ pub struct PlannedSlice {
     pub slice: Slice,
     /// The worker that holds its input.
     pub near: Option<WorkerId>,
+    /// About how many it reads from its source. Only the ratios within a stage matter.
+    pub rows: f64,
 }
 
 #[derive(Clone, Debug)]

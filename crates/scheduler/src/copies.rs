@@ -76,7 +76,11 @@ impl Ledger {
                 outputs,
                 selection: Selection::Buckets(ALL_BUCKETS),
             })];
-            PlannedSlice { slice: Input { pieces, buckets: ALL_BUCKETS }, near: None }
+            PlannedSlice {
+                slice: Input { pieces, buckets: ALL_BUCKETS },
+                near: None,
+                rows: entry.outputs[position].rows.0 as f64,
+            }
         });
         let stage = Stage {
             id: copier_of(exchange),
@@ -206,7 +210,7 @@ fn sink_for(fragment: &Fragment, exchange: ExchangeId) -> Sink {
 
 #[cfg(test)]
 mod tests {
-    use pivotwell_protocol::{Output, PlanVersion};
+    use pivotwell_protocol::{Finished, Output, PlanVersion};
 
     use super::*;
     use crate::ledger::Attempt;
@@ -223,7 +227,7 @@ mod tests {
             id: stage,
             version: PlanVersion(1),
             fragment: Arc::new(Fragment { source, steps: vec![], sink }),
-            slices: vec![PlannedSlice { slice, near: None }],
+            slices: vec![PlannedSlice { slice, near: None, rows: 0.0 }],
             usual: Duration::ZERO,
             ordered: false,
             repeatable: false,
@@ -231,7 +235,12 @@ mod tests {
         });
         let original =
             ledger.begin(Attempt { stage, slice: 0, worker: first, started_at: Duration::ZERO });
-        ledger.commit(original, "first", &[Output::default()], Duration::ZERO);
+        ledger.commit(
+            original,
+            "first",
+            &Finished { outputs: vec![Output::default()], ..Finished::default() },
+            Duration::ZERO,
+        );
         ledger.set_spare(exchange, 0, AttemptId(9), second, "second");
 
         assert!(ledger.fall_back((exchange, 0), first, true));

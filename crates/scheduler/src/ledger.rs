@@ -7,14 +7,19 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use pivotwell_planner::{Relay, Stage};
+use pivotwell_planner::{PlannedSlice, Relay, Stage};
 use pivotwell_protocol::{
-    AttemptId, ExchangeId, JoinId, Layout, Operator, Output, Piece, Rows, StageId, Step, WorkerId,
+    AttemptId, Bytes, ExchangeId, Finished, JoinId, Layout, Operator, Piece, Rows, StageId, Step,
+    WorkerId,
 };
 
 use crate::copies::Spare;
 use crate::locality::Locality;
 use crate::manifests::Published;
+use crate::stragglers::Timing;
+
+/// However little a slice reads, it takes this part of the time of an average one.
+const LEAST_WEIGHT: f64 = 0.25;
 
 #[derive(Debug, Default)]
 pub struct Ledger {
@@ -34,10 +39,7 @@ pub struct StageEntry {
     pub waiting: BTreeSet<usize>,
     pub locality: Locality,
     pub reads: BTreeSet<ExchangeId>,
-    /// How long its committed attempts took together, and how many they were.
-    pub timing: (Duration, u32),
-    /// The time that they had a core for.
-    pub busy: Duration,
+    pub timing: Timing,
     /// After a failure, nothing of it is tried again before this time.
     pub not_before: Duration,
     /// Joins whose broadcast was refused when a committed slice had to be computed again.
@@ -53,6 +55,10 @@ pub struct SliceEntry {
     /// the same places, so that slices which name them stay true.
     pub places: Option<Vec<(ExchangeId, usize)>>,
     pub failures: u32,
+    /// Its input against that of the stage's average slice.
+    pub weight: f64,
+    /// What its running attempt has read of exchanges so far.
+    pub shuffled: Bytes,
 }
 
 #[derive(Debug, Default, PartialEq, Eq)]
@@ -126,13 +132,17 @@ impl Ledger {
             pieces.filter_map(
                 |piece| if let Piece::Blocks(blocks) = piece { Some(blocks) } else { None },
             );
+        let mean = stage.slices.iter().map(|it| it.rows).sum::<f64>() / stage.slices.len() as f64;
+        let weigh = |planned: &PlannedSlice| SliceEntry {
+            weight: ((planned.rows + 1.0) / (mean + 1.0)).max(LEAST_WEIGHT),
+            ..SliceEntry::default()
+        };
         let mut entry = StageEntry {
             reads: sources.chain(stage.fragment.sides()).map(|blocks| blocks.exchange).collect(),
-            slices: stage.slices.iter().map(|_| SliceEntry::default()).collect(),
+            slices: stage.slices.iter().map(weigh).collect(),
             waiting: (0..stage.slices.len()).collect(),
             locality: Locality::of(&stage),
-            timing: (Duration::ZERO, 0),
-            busy: Duration::ZERO,
+            timing: Timing::default(),
             not_before: Duration::ZERO,
             refused: BTreeSet::new(),
             copying: None,
@@ -246,13 +256,18 @@ impl Ledger {
         &mut self,
         id: AttemptId,
         address: &str,
-        outputs: &[Output],
+        Finished { counts, outputs, .. }: &Finished,
         now: Duration,
     ) -> Option<(Dismissed, bool)> {
         let Attempt { stage, slice, worker, started_at } = self.attempts.remove(&id)?;
         let rivals = self.set(stage, slice, Slice::Committed { attempt: id });
         let entry = self.stages.get_mut(&stage)?;
-        entry.timing = (entry.timing.0 + now.saturating_sub(started_at), entry.timing.1 + 1);
+        let Timing { commits, weight, took, busy, shuffled } = &mut entry.timing;
+        *commits += 1;
+        *weight += entry.slices[slice].weight;
+        *took += now.saturating_sub(started_at);
+        *busy += counts.busy;
+        *shuffled += counts.shuffled;
         let first = entry.slices[slice].places.is_none();
         let places = entry.slices[slice].places.get_or_insert_default();
         for output in outputs {

@@ -20,6 +20,7 @@ mod release;
 mod run;
 mod scheduler;
 mod shares;
+mod stragglers;
 mod takeover;
 mod trace;
 mod workers;

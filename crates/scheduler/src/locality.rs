@@ -1,14 +1,17 @@
 //! Runs scans of stored files where the files are, and elsewhere when those workers are slow.
 //!
-//! Any worker can read any file, so this changes only how many bytes cross the network.
+//! Any worker can read any file, so this changes only how many bytes cross the network. But a file
+//! that is read from afar costs its holder much of what scanning it would. So a slow holder's files
+//! are scanned by their other holders from the start, and not by everybody at the end.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::time::Duration;
 
 use pivotwell_planner::Stage;
-use pivotwell_protocol::{DiskId, Piece, Slice, WorkerId};
+use pivotwell_protocol::{DiskId, Piece, Slice, Task, WorkerId};
 
-use crate::ledger::{Attempt, StageEntry};
+use crate::ledger::{self, Attempt, StageEntry};
 use crate::placement::LOOKAHEAD;
 use crate::run::{Context, Run};
 use crate::workers::Worker;
@@ -16,6 +19,8 @@ use crate::workers::Worker;
 /// A free worker that has none of a stage's files is given a slice once no holder has taken one for
 /// this long.
 const PATIENCE: Duration = Duration::from_millis(30);
+/// So many of a stage's slices are the planner's first sample, and are not put off for balance.
+const SAMPLE: usize = 16;
 
 /// Where the slices of one stage lie.
 #[derive(Debug, Default)]
@@ -24,6 +29,8 @@ pub struct Locality {
     disks: Vec<Vec<DiskId>>,
     /// A disk, its place among a waiting slice's choices, and that slice.
     waiting: BTreeSet<(DiskId, usize, usize)>,
+    /// For each disk, how many waiting slices have it as their first choice.
+    backlog: BTreeMap<DiskId, u32>,
     taken_at: Option<Duration>,
 }
 
@@ -45,10 +52,14 @@ impl Locality {
 
     pub fn set_waiting(&mut self, slice: usize, waiting: bool) {
         for (choice, &disk) in self.disks.get(slice).into_iter().flatten().enumerate() {
-            match waiting {
+            let changed = match waiting {
                 true => self.waiting.insert((disk, choice, slice)),
                 false => self.waiting.remove(&(disk, choice, slice)),
             };
+            if changed && choice == 0 {
+                let backlog = self.backlog.entry(disk).or_default();
+                *backlog = if waiting { *backlog + 1 } else { *backlog - 1 };
+            }
         }
     }
 
@@ -58,49 +69,50 @@ impl Locality {
         }
     }
 
-    fn waiting_on(&self, worker: &Worker) -> Option<usize> {
+    /// The next of the worker's own slices, or else of the fellow holder who is further behind.
+    fn waiting_on(&self, cx: &Context<'_>, worker: &Worker, in_order: bool) -> Option<usize> {
         let disk = worker.hello.disk.id;
-        self.waiting.range((disk, 0, 0)..).next().filter(|it| it.0 == disk).map(|it| it.2)
+        let from = |choice| {
+            let range = self.waiting.range((disk, choice, 0)..=(disk, usize::MAX, 0));
+            range.map(|&(_, choice, slice)| (choice, slice))
+        };
+        let (choice, next) = from(0).next()?;
+        if choice == 0 && (in_order || next < SAMPLE) {
+            return Some(next);
+        }
+        let time_for = |disk, more: u32| {
+            let slices = f64::from(self.backlog.get(&disk).map_or(0, |&it| it) + more);
+            let pace = |it: &Worker| it.slowness.factor() / f64::from(it.hello.slots.max(1));
+            cx.workers.with_disk(disk).map_or(f64::MAX, |(_, it)| slices * pace(it))
+        };
+        let others = from(1).take(LOOKAHEAD).map(|(_, it)| (time_for(self.disks[it][0], 0), it));
+        let own = (choice == 0).then(|| (time_for(disk, 1), next));
+        Some(own.into_iter().chain(others).min_by(|a, b| b.0.total_cmp(&a.0))?.1)
     }
 }
 
-impl Run {
-    /// An `idle` worker with another copy of what `attempt` scans. Any other would read the files
-    /// from the very worker that is slow.
-    pub fn other_holder(
-        &self,
-        cx: &Context<'_>,
-        attempt: &Attempt,
-        idle: impl Fn(&Worker) -> bool,
-    ) -> Option<WorkerId> {
-        let disks = self.ledger.stages[&attempt.stage].locality.disks.get(attempt.slice)?;
-        let mut holders = disks.iter().filter_map(|&disk| cx.workers.with_disk(disk));
-        let trusted = |id| id != attempt.worker && self.suspicions.favours(id, cx.now);
-        Some(holders.find(|(id, it)| trusted(*id) && it.takes_work() && idle(it))?.0)
-    }
-
+impl StageEntry {
     /// `free` is the worker that would be chosen if it did not matter where the files are.
     pub fn choose_holder(
         &self,
         cx: &Context<'_>,
-        entry: &StageEntry,
         free: WorkerId,
+        wanted: impl Fn(WorkerId, &Worker) -> bool,
         has_room: impl Fn(&Worker) -> bool,
     ) -> Option<(usize, WorkerId)> {
-        let locality = &entry.locality;
-        let trusted = |id| self.suspicions.favours(id, cx.now);
-        let least_loaded = cx.workers.by_load().take(LOOKAHEAD);
-        for (id, worker) in least_loaded {
-            if let Some(slice) = locality.waiting_on(worker)
-                && trusted(id)
-                && has_room(worker)
+        let locality = &self.locality;
+        for (id, worker) in cx.workers.by_load().take(LOOKAHEAD) {
+            if has_room(worker)
+                && wanted(id, worker)
+                && let Some(slice) = locality.waiting_on(cx, worker, self.is_result())
             {
                 return Some((slice, id));
             }
         }
-        for &slice in entry.waiting.iter().take(LOOKAHEAD) {
+        for &slice in self.waiting.iter().take(LOOKAHEAD) {
             let holders = locality.disks[slice].iter().filter_map(|&it| cx.workers.with_disk(it));
-            let mut holders = holders.filter(|(id, it)| trusted(*id) && it.takes_work()).peekable();
+            let mut holders =
+                holders.filter(|&(id, it)| wanted(id, it) && it.takes_work()).peekable();
             if holders.peek().is_none() {
                 return Some((slice, free));
             }
@@ -109,7 +121,44 @@ impl Run {
             }
         }
         let overdue = locality.taken_at.is_none_or(|at| cx.now >= at + PATIENCE);
-        entry.waiting.first().filter(|_| overdue).map(|&slice| (slice, free))
+        self.waiting.first().filter(|_| overdue).map(|&slice| (slice, free))
+    }
+}
+
+impl Run {
+    /// The active workers that have a copy of what `attempt` scans.
+    pub fn holders_of<'a>(
+        &'a self,
+        cx: &'a Context<'_>,
+        attempt: &Attempt,
+    ) -> impl Iterator<Item = (WorkerId, &'a Worker)> {
+        let disks = self.ledger.stages[&attempt.stage].locality.disks.get(attempt.slice);
+        let holders = disks.into_iter().flatten().filter_map(|&disk| cx.workers.with_disk(disk));
+        holders.filter(|(_, worker)| worker.takes_work())
+    }
+
+    /// Has a task ask for the files that its worker lacks where they will come soonest. The worker
+    /// that it races is asked last.
+    pub fn order_holders(&self, cx: &Context<'_>, task: &mut Task, attempt: &Attempt) {
+        let raced = match &self.ledger.slice(attempt.stage, attempt.slice).state {
+            ledger::Slice::Running { attempts } => Some(self.ledger.attempts[&attempts[0]].worker),
+            _ => None,
+        };
+        let delay = |disk| {
+            let active = cx.workers.with_disk(disk).filter(|(_, worker)| worker.takes_work());
+            active.map_or((true, u64::MAX), |(id, it)| (Some(id) == raced, it.slowness.class()))
+        };
+        let own = cx.workers.get(attempt.worker).map(|worker| worker.hello.disk.id);
+        for piece in &mut task.slice.pieces {
+            if let Piece::Rows(rows) = piece
+                && rows.file.stored.as_ref().is_some_and(|stored| {
+                    stored.holders.iter().all(|holder| Some(holder.disk) != own)
+                })
+                && let Some(stored) = &mut Arc::make_mut(&mut rows.file).stored
+            {
+                stored.holders.sort_by_key(|holder| delay(holder.disk));
+            }
+        }
     }
 }
 

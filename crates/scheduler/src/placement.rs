@@ -2,13 +2,13 @@
 
 use std::time::Duration;
 
-use pivotwell_protocol::{FAR_TASKS_A_SLOT, Order, QueryId, StageId, Task, WorkerId};
+use pivotwell_protocol::{FAR_TASKS_A_SLOT, Order, StageId, Task, WorkerId};
 
 use crate::admission::Wait;
-use crate::ledger::{Attempt, Slice, StageEntry};
+use crate::ledger::{Attempt, StageEntry};
 use crate::recovery::without_broadcasts;
 use crate::run::{Context, Run};
-use crate::workers::Worker;
+use crate::workers::{Worker, Workers};
 
 /// How far down a stage's waiting slices to look for one whose input a free worker holds.
 pub const LOOKAHEAD: usize = 64;
@@ -18,26 +18,36 @@ pub const WORKERS_CONSIDERED: usize = 16;
 /// side, and a wrong estimate earns little.
 const LONGEST_CLAIM: Duration = Duration::from_secs(2);
 const ATTEMPTS_ON_TRIAL: usize = 4;
-/// An attempt is a straggler once it has taken this many times its stage's average, and this long.
-const STRAGGLER_FACTOR: u32 = 3;
-const SHORTEST_STRAGGLER: Duration = Duration::from_millis(100);
+
+/// What came of a query's turn to start an attempt.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Placing {
+    Done,
+    /// It has a slice that is ready, but no worker would do.
+    NoRoom,
+    NotReady,
+}
 
 impl Run {
     /// The slot time that it has had, and that the stages it has launched still want. While it is
     /// held up it wants none, and so saves up no claim.
-    pub fn need(&self, slots: u32) -> Duration {
+    pub fn need(&self, workers: &Workers) -> Duration {
         if self.trial.is_some_and(|trial| self.service >= trial) || self.is_ahead_of_client() {
             return self.service;
         }
         let usual = |stage: &StageId| {
             let entry = &self.ledger.stages[stage];
-            entry.busy.checked_div(entry.timing.1).unwrap_or(entry.stage.usual)
+            entry
+                .timing
+                .busy
+                .checked_div(entry.timing.commits)
+                .unwrap_or_else(|| workers.dearness.expect(entry.stage.usual))
         };
         let waiting = (self.ledger.wanting.iter())
             .map(|stage| usual(stage) * self.ledger.stages[stage].waiting.len() as u32);
         let newest = self.ledger.attempts.values().next_back().map(|it| usual(&it.stage));
         let running = newest.unwrap_or_default() * self.ledger.attempts.len() as u32;
-        self.service + (waiting.sum::<Duration>() + running).min(LONGEST_CLAIM * slots)
+        self.service + (waiting.sum::<Duration>() + running).min(LONGEST_CLAIM * workers.slots())
     }
 
     /// Whether it has a slice to start, and may.
@@ -68,7 +78,7 @@ impl Run {
         })
     }
 
-    fn is_ahead_of_client(&self) -> bool {
+    pub fn is_ahead_of_client(&self) -> bool {
         let wanting = &self.ledger.wanting;
         !wanting.is_empty() && wanting.iter().all(|it| self.awaits_client(&self.ledger.stages[it]))
     }
@@ -82,25 +92,28 @@ impl Run {
     }
 
     /// Starts one attempt if it can.
-    pub fn place_one(&mut self, cx: &mut Context<'_>) -> bool {
-        let mut after = None;
+    pub fn place_one(&mut self, cx: &mut Context<'_>) -> Placing {
+        let (mut after, mut placing) = (None, Placing::NotReady);
         // Stages are launched in the order of need, and recomputed ones are older than any.
         while let Some(&stage) = self.ledger.wanting.iter().find(|&&stage| Some(stage) > after) {
             let before = (self.totals.attempts_retried, self.ledger.stages.len());
             let ready =
                 self.ledger.stages[&stage].not_before <= cx.now && self.ensure_inputs(cx, stage);
             if self.outcome.is_some() || self.journal.has_unsaved_pivot() {
-                return false;
+                return Placing::NotReady;
             }
             if let Some((slice, worker)) = ready.then(|| self.choose(cx, stage)).flatten() {
                 self.dispatch(cx, stage, slice, worker);
-                return true;
+                return Placing::Done;
+            }
+            if ready && !self.awaits_client(&self.ledger.stages[&stage]) {
+                placing = Placing::NoRoom;
             }
             // Making sure of the inputs may have set other stages waiting.
             after = (before == (self.totals.attempts_retried, self.ledger.stages.len()))
                 .then_some(stage);
         }
-        false
+        placing
     }
 
     fn choose(&self, cx: &Context<'_>, stage: StageId) -> Option<(usize, WorkerId)> {
@@ -113,19 +126,23 @@ impl Run {
         };
         // A task that waits beside the slots hides the round trip, but would prolong a stage's end.
         let extra = usize::from(entry.waiting.len() > cx.workers.slots() as usize);
-        let due = |query: QueryId| (cx.shares.due(query, cx.workers.slots()), query);
-        let own = due(self.id);
+        let rank = |query| cx.shares.rank(query, cx.workers.slots());
+        let own = rank(self.id);
         let ahead = if entry.stage.slices[first].slice.is_far() { FAR_TASKS_A_SLOT - 1 } else { 0 };
         let has_room = |worker: &Worker| {
             let extra = extra.max(ahead * worker.hello.slots as usize);
-            worker.has_room(extra, |query| due(query) > own)
+            worker.has_room(extra, |query| query != self.id && rank(query) > own)
         };
-        let free = self.free_worker(cx, has_room, self.ledger.original_holder(entry, first))?;
+        let wanted = |id, worker: &Worker| {
+            self.suspicions.favours(id, cx.now) && entry.suits(worker, cx.workers.slots())
+        };
+        let except = self.ledger.original_holder(entry, first);
+        let free = self.free_worker(cx, wanted, has_room, except)?;
         if let Some(slice) = lost_page {
             return Some((slice, free));
         }
         if entry.locality.matters() {
-            return self.choose_holder(cx, entry, free, has_room);
+            return entry.choose_holder(cx, free, wanted, has_room);
         }
         let near = |slice: usize| entry.stage.slices[slice].near;
         if near(first).is_none() {
@@ -136,9 +153,7 @@ impl Run {
         {
             return Some((slice, free));
         }
-        let usable = |&id: &WorkerId| {
-            self.suspicions.favours(id, cx.now) && cx.workers.get(id).is_some_and(has_room)
-        };
+        let usable = |&id: &_| cx.workers.get(id).is_some_and(|it| wanted(id, it) && has_room(it));
         Some((first, near(first).filter(usable).unwrap_or(free)))
     }
 
@@ -150,16 +165,16 @@ impl Run {
         cx.workers.by_load().filter(|(id, _)| !self.suspicions.shunned.contains(id))
     }
 
-    /// The least loaded worker that has room. Slow or shunned ones are the last resort.
-    fn free_worker(
+    /// The least loaded worker that has room. Those that are not `wanted` are the last resort.
+    pub fn free_worker(
         &self,
         cx: &Context<'_>,
+        wanted: impl Fn(WorkerId, &Worker) -> bool,
         has_room: impl Fn(&Worker) -> bool,
         except: Option<WorkerId>,
     ) -> Option<WorkerId> {
         let others = || self.trusted(cx).filter(|(id, _)| Some(*id) != except);
-        let mut favoured =
-            others().filter(|(id, _)| self.suspicions.favours(*id, cx.now)).peekable();
+        let mut favoured = others().filter(|&(id, it)| wanted(id, it)).peekable();
         let found = match favoured.peek() {
             Some(_) => favoured.take(WORKERS_CONSIDERED).find(|(_, worker)| has_room(worker)),
             None => {
@@ -170,34 +185,13 @@ impl Run {
         Some(found?.0)
     }
 
-    /// Gives each attempt that is far slower than its stage's others a rival, where a slot is idle.
-    pub fn race_stragglers(&mut self, cx: &mut Context<'_>) {
-        if self.journal.has_unsaved_pivot() {
-            return;
-        }
-        let slow = |attempt: &&Attempt| {
-            let entry = &self.ledger.stages[&attempt.stage];
-            let alone = matches!(&entry.slices[attempt.slice].state, Slice::Running { attempts } if attempts.len() == 1);
-            let usual = entry.timing.0.checked_div(entry.timing.1);
-            alone
-                && usual.is_some_and(|usual| {
-                    cx.now - attempt.started_at > SHORTEST_STRAGGLER.max(usual * STRAGGLER_FACTOR)
-                })
-        };
-        let idle = |worker: &Worker| {
-            worker.running.len() as u32 + worker.running_for_others < worker.hello.slots.max(1)
-        };
-        for attempt in self.ledger.attempts.values().filter(slow).copied().collect::<Vec<_>>() {
-            let holder = self.other_holder(cx, &attempt, idle);
-            if let Some(worker) =
-                holder.or_else(|| self.free_worker(cx, idle, Some(attempt.worker)))
-            {
-                self.dispatch(cx, attempt.stage, attempt.slice, worker);
-            }
-        }
-    }
-
-    fn dispatch(&mut self, cx: &mut Context<'_>, stage: StageId, slice: usize, worker: WorkerId) {
+    pub fn dispatch(
+        &mut self,
+        cx: &mut Context<'_>,
+        stage: StageId,
+        slice: usize,
+        worker: WorkerId,
+    ) {
         let query = self.id;
         self.open(cx, worker);
         if let Some((entry, on)) = self.ledger.stages.get_mut(&stage).zip(cx.workers.get(worker)) {
@@ -207,15 +201,16 @@ impl Run {
         let attempt = self.ledger.begin(begun);
         self.trace.began(attempt, begun, cx.workers.get(worker).map_or("", |it| &it.hello.name));
         let planned = &self.ledger.stages[&stage].stage;
-        let task = Task {
+        let mut task = Task {
             query,
             stage,
             attempt,
             fragment: planned.fragment.clone(),
             slice: planned.slices[slice].slice.clone(),
-            due: cx.shares.due(query, cx.workers.slots()),
+            due: cx.shares.rank(query, cx.workers.slots()).0,
         };
-        cx.workers.update(worker, |worker| worker.running.insert((query, attempt)));
+        self.order_holders(cx, &mut task, &begun);
+        cx.workers.assign(worker, (query, attempt));
         let task = without_broadcasts(task, &self.ledger.stages[&stage].refused);
         for manifest in self.ledger.manifests_for(&task, worker) {
             cx.send(worker, Order::Seal { query, manifest });

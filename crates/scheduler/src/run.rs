@@ -14,7 +14,7 @@ use pivotwell_protocol::{
 
 use crate::event::Action;
 use crate::journal::{Commit, Entry, Journal};
-use crate::ledger::{Attempt, Dismissed, Ledger, Slice};
+use crate::ledger::{Attempt, Dismissed, Ledger};
 use crate::recovery::Suspicions;
 use crate::release::{Custody, Page, Releases};
 use crate::shares::Shares;
@@ -181,12 +181,11 @@ impl Run {
     }
 
     pub fn progress(&mut self, cx: &mut Context<'_>, id: AttemptId, counts: &Counts) {
-        if let Some(&attempt) = self.ledger.attempts.get(&id)
-            && self.ledger.stages[&attempt.stage].is_planned()
-            && self.ending.is_none()
-        {
-            let (stage, slice, counts) = (attempt.stage, attempt.slice, Cow::Borrowed(counts));
-            self.enter(cx, &Entry::Counted { stage, slice, counts });
+        let Some(&Attempt { stage, slice, .. }) = self.ledger.attempts.get(&id) else { return };
+        let Some(entry) = self.ledger.stages.get_mut(&stage) else { return };
+        entry.slices[slice].shuffled = counts.shuffled;
+        if entry.is_planned() && self.ending.is_none() && !counts.joins.is_empty() {
+            self.enter(cx, &Entry::Counted { stage, slice, counts: Cow::Borrowed(counts) });
         }
     }
 
@@ -201,9 +200,7 @@ impl Run {
             Ok(finished) => finished,
             Err(failure) => return self.failed(cx, id, failure),
         };
-        let busy = finished.counts.busy;
-        self.service += busy;
-        self.ledger.stages.entry(attempt.stage).and_modify(|stage| stage.busy += busy);
+        self.service += finished.counts.busy;
         let fragment = &self.ledger.stages[&attempt.stage].stage.fragment;
         let marks = fragment.joins().filter_map(|join| Some(join.marks.as_ref()?.exchange));
         if !finished
@@ -260,17 +257,12 @@ impl Run {
 
     fn commit(&mut self, cx: &mut Context<'_>, id: AttemptId, finished: &Finished) {
         let Some(&attempt) = self.ledger.attempts.get(&id) else { return };
+        self.judge(cx, &attempt, &finished.counts);
         let address = cx
             .workers
             .get(attempt.worker)
             .map(|worker| worker.hello.address.clone())
             .unwrap_or_default();
-        if let Slice::Running { attempts } = &self.ledger.slice(attempt.stage, attempt.slice).state
-        {
-            attempts.iter().for_each(|rival| {
-                self.suspicions.compare(&attempt, &self.ledger.attempts[rival], cx.now)
-            });
-        }
         self.trace.ended(cx.now, id, AttemptOutcome::Committed);
         if let Some((rivals, copied)) = self.ledger.commit_copy(id, &address) {
             self.enter(cx, &copied);
@@ -296,8 +288,7 @@ impl Run {
         let Commit { attempt: id, stage, slice, worker, .. } = commit;
         // A replay knows no workers.
         let Some(holder) = self.ledger.attempts.get(&id).map(|it| it.worker) else { return };
-        let Some((rivals, first)) = self.ledger.commit(id, address, &finished.outputs, cx.now)
-        else {
+        let Some((rivals, first)) = self.ledger.commit(id, address, finished, cx.now) else {
             return;
         };
         self.dismiss(cx, rivals);

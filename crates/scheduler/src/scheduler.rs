@@ -15,7 +15,7 @@ use pivotwell_protocol::{
 use crate::admission::{Admission, Elsewhere, Limits, Wait};
 use crate::event::{Action, Event};
 use crate::journal::Entry;
-use crate::placement::WORKERS_CONSIDERED;
+use crate::placement::{Placing, WORKERS_CONSIDERED};
 use crate::recovery::Suspicions;
 use crate::run::{Context, Run};
 use crate::shares::Shares;
@@ -23,8 +23,8 @@ use crate::workers::{Worker, Workers};
 
 /// A gap between two steps that means the coordinator itself stood still.
 const OWN_LAPSE: Duration = Duration::from_millis(300);
-/// Few queries can use the room beside full slots, so only the soonest due are offered it.
-const OFFERS_OF_WAITING_ROOM: usize = 8;
+/// Room that so many queries have turned down is not offered to the rest before the next tick.
+const MOST_OFFERS: usize = 8;
 
 #[derive(Debug, Default)]
 pub struct Scheduler {
@@ -65,11 +65,12 @@ impl Scheduler {
         }
         let (mut actions, mut quiet) = (Vec::new(), true);
         for event in events {
-            quiet &= matches!(&event, Event::Reported { report: Report::Heartbeat(beat), .. } if beat.running.is_empty());
+            quiet &=
+                matches!(event, Event::Tick | Event::Reported { report: Report::Heartbeat(_), .. });
             self.handle(event, &mut actions);
         }
-        if !quiet {
-            self.admit_and_place(&mut actions);
+        if !quiet || !actions.is_empty() {
+            self.admit_and_place(&mut actions, MOST_OFFERS);
         }
         actions
     }
@@ -178,6 +179,7 @@ impl Scheduler {
             Report::Hello(hello) => self.add_worker(worker, hello, actions),
             Report::Heartbeat(heartbeat) => {
                 self.workers.update(worker, |worker| {
+                    worker.slowness.fade(worker.pace.beat);
                     worker.running_for_others = heartbeat.running_for_others;
                     worker.memory_peak = heartbeat.memory_peak;
                     worker.memory_resident = heartbeat.memory_resident;
@@ -266,8 +268,10 @@ impl Scheduler {
             self.with_each_run(actions, |run, _| run.fail(error.clone()));
         }
         self.with_each_run(actions, Run::tend_takeover);
-        self.admit_and_place(actions);
-        self.with_each_run(actions, Run::race_stragglers);
+        self.admit_and_place(actions, usize::MAX);
+        if self.workers.by_load().next().is_some_and(|(_, worker)| worker.is_idle()) {
+            self.with_each_run(actions, Run::race_stragglers);
+        }
     }
 
     fn admit(&mut self, actions: &mut Vec<Action>) {
@@ -278,30 +282,32 @@ impl Scheduler {
     }
 
     /// Lets each query take all the room that it can use, the soonest due first.
-    fn admit_and_place(&mut self, actions: &mut Vec<Action>) {
+    fn admit_and_place(&mut self, actions: &mut Vec<Action>, mut offers: usize) {
         self.admit(actions);
         let slots = self.workers.slots();
-        let due = |&query: &QueryId| Reverse((self.shares.due(query, slots), query));
-        let mut order: BinaryHeap<_> = self.wanting.iter().map(due).collect();
-        let mut offers = 0;
-        while let Some(Reverse(own)) = order.pop() {
+        let rank = |&query: &QueryId| Reverse(self.shares.rank(query, slots));
+        let mut order: BinaryHeap<_> = self.wanting.iter().map(rank).collect();
+        while offers > 0
+            && let Some(Reverse(own)) = order.pop()
+        {
             // Where one query finds no room, none that is due later does.
-            let gives_way = |query| (self.shares.due(query, slots), query) > own;
+            let gives_way = |query| self.shares.rank(query, slots) > own;
             let has_room = |extra| {
                 let mut considered = self.workers.by_load().take(WORKERS_CONSIDERED);
                 slots == 0 || considered.any(|(_, worker)| worker.has_room(extra, gives_way))
             };
-            if !has_room(0) {
-                offers += 1;
-                if offers > OFFERS_OF_WAITING_ROOM || !has_room(1) {
-                    break;
-                }
+            if !has_room(1) {
+                break;
             }
-            self.with_run(
-                own.1,
-                actions,
-                |run, cx| while run.wants_slots() && run.place_one(cx) {},
-            );
+            // Few queries can use the room beside full slots.
+            if !has_room(0) {
+                offers = offers.min(MOST_OFFERS);
+            }
+            self.with_run(own.1, actions, |run, cx| {
+                let mut tries = std::iter::from_fn(|| run.wants_slots().then(|| run.place_one(cx)));
+                let last = tries.find(|&placing| placing != Placing::Done);
+                offers -= usize::from(last == Some(Placing::NoRoom));
+            });
         }
     }
 
@@ -323,7 +329,8 @@ impl Scheduler {
             run.outcome = Some(Err(Error::internal("the query's scheduling broke an invariant")));
         }
         if run.outcome.is_none() {
-            self.shares.revise(query, run.need(self.workers.slots()));
+            let waits = run.wants_slots() && !run.is_ahead_of_client();
+            self.shares.revise(query, run.need(&self.workers), waits);
             match run.wants_slots() {
                 true => self.wanting.insert(query),
                 false => self.wanting.remove(&query),

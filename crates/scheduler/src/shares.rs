@@ -11,6 +11,11 @@
 //!
 //! What is divided is the slot time that was really used. Were idle slots counted too, a long query
 //! would be owed more than it could take, and would then shut every other out.
+//!
+//! Lengths are guesses, so a query may still be waiting when it should have ended. Were it then first
+//! in line, a crowd of such queries would be served as they came, long or short. So no rank falls
+//! below a part of the query's whole length, and an overdue query keeps its part of the division
+//! instead. Those who go ahead of it run up a debt, until it is their turn to wait.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -18,99 +23,168 @@ use std::time::Duration;
 
 use pivotwell_protocol::QueryId;
 
+/// However much a query is owed, it ranks no sooner than a new one that is this many times shorter.
+const MOST_OVERTAKING: f64 = 4.0;
+
+/// Where a query stands in line. The least goes first.
+pub type Rank = (Duration, QueryId);
+
 #[derive(Debug, Default)]
 pub struct Shares {
-    users: BTreeMap<Arc<str>, User>,
+    /// One who has no query, open or owed anything, gives their place to the next new user.
+    users: Vec<User>,
     accounts: BTreeMap<QueryId, Account>,
+    /// How many users have a part.
+    sharing: u32,
 }
 
-/// A user is forgotten once none of their queries is owed anything.
 #[derive(Debug, Default)]
 struct User {
+    name: Arc<str>,
     clock: Duration,
     /// The queries that would not have finished yet, by the time on the clock when they would.
     unfinished: BTreeSet<(Duration, QueryId)>,
+    /// How many would have, and still wait for slots.
+    overdue: u32,
+    open: u32,
 }
 
-#[derive(Debug)]
+#[derive(Debug, Default)]
 struct Account {
-    user: Arc<str>,
+    user: usize,
     need: Duration,
-    /// Its place in [`User::unfinished`].
+    waits: bool,
+    /// What it was owed beyond its need while it waited, and has given back.
+    forgone: Duration,
+    /// While it has a part: the time on the clock at which that comes to its need.
     finish: Option<Duration>,
 }
 
+/// The slot time that recent tasks took, and what the planner had expected of them. It prices work on
+/// an idle, fast core, and no cluster at its peak hour is made of those.
+#[derive(Debug, Default)]
+pub struct Dearness {
+    /// The logarithm of the usual ratio.
+    level: f64,
+}
+
+impl Dearness {
+    /// What any task costs, however little it reads.
+    const TASK: Duration = Duration::from_millis(1);
+    const LEARNING: f64 = 0.01;
+    const MOST: f64 = 100.0;
+
+    pub fn observe(&mut self, planned: Duration, busy: Duration) {
+        let ratio = busy.div_duration_f64(planned + Self::TASK).clamp(1.0 / Self::MOST, Self::MOST);
+        self.level += Self::LEARNING * (ratio.ln() - self.level);
+    }
+
+    pub fn expect(&self, planned: Duration) -> Duration {
+        (planned + Self::TASK).mul_f64(self.level.exp())
+    }
+}
+
 impl Shares {
-    pub fn open(&mut self, query: QueryId, user: Arc<str>) {
-        self.accounts.insert(query, Account { user, need: Duration::ZERO, finish: None });
+    pub fn open(&mut self, query: QueryId, name: Arc<str>) {
+        let known = self.users.iter().position(|user| user.name == name);
+        let vacant = || self.users.iter().position(|user| user.open + user.sharers() == 0);
+        let user = known.or_else(vacant).unwrap_or(self.users.len());
+        self.users.resize_with(self.users.len().max(user + 1), User::default);
+        self.users[user].name = name;
+        self.users[user].open += 1;
+        self.accounts.insert(query, Account { user, ..Account::default() });
     }
 
     /// `used` is all the slot time that it has had.
     pub fn close(&mut self, query: QueryId, used: Duration) {
-        self.revise(query, used);
-        self.accounts.remove(&query);
+        self.revise(query, used, false);
+        if let Some(account) = self.accounts.remove(&query) {
+            self.users[account.user].open -= 1;
+        }
     }
 
-    /// `need` is the slot time that the query has had, and that it is known to want.
-    pub fn revise(&mut self, query: QueryId, need: Duration) {
-        let Some(account) = self.accounts.get_mut(&query).filter(|it| it.need != need) else {
+    /// `need` is the slot time that the query has had, and that it is known to want. It `waits` if it
+    /// has a slice to start.
+    pub fn revise(&mut self, query: QueryId, need: Duration, waits: bool) {
+        let account = self.accounts.get_mut(&query);
+        let Some(account) = account.filter(|it| (it.need, it.waits) != (need, waits)) else {
             return;
         };
-        let user = self.users.entry(account.user.clone()).or_default();
-        let before = account.finish.take().filter(|&at| user.unfinished.remove(&(at, query)));
-        let had = account.need - before.map_or(Duration::ZERO, |at| at - user.clock);
-        account.need = need;
+        let user = &mut self.users[account.user];
+        self.sharing -= u32::from(user.sharers() > 0);
+        if account.finish.is_some_and(|at| !user.unfinished.remove(&(at, query))) {
+            user.overdue -= 1;
+        }
+        let had = (account.need + user.clock).saturating_sub(account.finish.unwrap_or(user.clock));
+        let finish = (user.clock + need).saturating_sub(had);
         if need > had {
-            let finish = user.clock + (need - had);
-            account.finish = Some(finish);
             user.unfinished.insert((finish, query));
-            return;
+        } else {
+            user.overdue += u32::from(waits);
         }
-        if user.unfinished.is_empty() {
-            self.users.remove(&account.user);
+        (account.need, account.waits) = (need, waits);
+        account.finish = (need > had || waits).then_some(finish);
+        self.sharing += u32::from(user.sharers() > 0);
+        if !waits {
+            // It may have been given more than it turns out to need.
+            account.forgone += had.saturating_sub(need);
+            self.divide(had.saturating_sub(need));
         }
-        // It was given more than it turns out to need.
-        self.divide(had - need);
     }
 
     /// Divides slot time that some query has used.
     pub fn divide(&mut self, mut used: Duration) {
         // What a user has no need of goes round again.
-        while !used.is_zero() && !self.users.is_empty() {
-            let part = std::mem::take(&mut used) / self.users.len() as u32;
-            self.users.retain(|_, user| {
-                used += user.spend(part, |query| {
-                    self.accounts.entry(query).and_modify(|account| account.finish = None);
-                });
-                !user.unfinished.is_empty()
-            });
+        while !used.is_zero() && self.sharing > 0 {
+            let part = std::mem::take(&mut used) / self.sharing;
+            for user in self.users.iter_mut().filter(|user| user.sharers() > 0) {
+                used += user.spend(part, &mut self.accounts);
+                self.sharing -= u32::from(user.sharers() == 0);
+            }
         }
     }
 
-    /// How long the query would still take with its fair share, if nothing else changed.
-    pub fn due(&self, query: QueryId, slots: u32) -> Duration {
-        let left = self.accounts.get(&query).and_then(|account| {
-            let user = self.users.get(&account.user)?;
-            Some((account.finish? - user.clock) * user.unfinished.len() as u32)
-        });
-        left.unwrap_or_default() * self.users.len() as u32 / slots.max(1)
+    /// By how long the query would still take with its fair share, if nothing else changed.
+    pub fn rank(&self, query: QueryId, slots: u32) -> Rank {
+        let Some(account) = self.accounts.get(&query) else { return (Duration::MAX, query) };
+        let user = &self.users[account.user];
+        let left = account.finish.unwrap_or_default().saturating_sub(user.clock);
+        let owed = left.as_secs_f64() * f64::from(user.sharers());
+        let beyond = user.clock.saturating_sub(account.finish.unwrap_or(user.clock));
+        let (need, overdue) =
+            (account.need.as_secs_f64(), (account.forgone + beyond).as_secs_f64());
+        let aged = if overdue > 0.0 { need * need / (need + overdue) } else { need };
+        let least = aged * f64::from(user.open) / MOST_OVERTAKING;
+        let seconds = owed.max(least) * f64::from(self.sharing.max(1)) / f64::from(slots.max(1));
+        (Duration::from_nanos((seconds * 1e9) as u64), query)
     }
 }
 
 impl User {
-    /// Divides `slot_time` among the unfinished queries. Returns what is left once all are finished.
-    fn spend(&mut self, mut slot_time: Duration, mut finished: impl FnMut(QueryId)) -> Duration {
-        while let Some(&(finish, query)) = self.unfinished.first() {
-            let sharers = self.unfinished.len() as u32;
-            let Some(rest) = slot_time.checked_sub((finish - self.clock) * sharers) else {
-                self.clock += slot_time / sharers;
-                return Duration::ZERO;
-            };
+    fn sharers(&self) -> u32 {
+        self.unfinished.len() as u32 + self.overdue
+    }
+
+    /// Divides `slot_time` among the queries that have a part. Returns what is left once none has.
+    fn spend(
+        &mut self,
+        mut slot_time: Duration,
+        accounts: &mut BTreeMap<QueryId, Account>,
+    ) -> Duration {
+        while let Some(&(finish, query)) = self.unfinished.first()
+            && let Some(rest) = slot_time.checked_sub((finish - self.clock) * self.sharers())
+        {
             (self.clock, slot_time) = (finish, rest);
             self.unfinished.pop_first();
-            finished(query);
+            match accounts.get_mut(&query).filter(|account| account.finish == Some(finish)) {
+                Some(account) if account.waits => self.overdue += 1,
+                Some(account) => account.finish = None,
+                None => {}
+            }
         }
-        slot_time
+        let Some(each) = slot_time.checked_div(self.sharers()) else { return slot_time };
+        self.clock += each;
+        Duration::ZERO
     }
 }
 
@@ -127,10 +201,12 @@ mod tests {
         for now in 0.. {
             for (id, &(user, _, length)) in (0..).zip(queries).filter(|(_, it)| it.1 == now) {
                 shares.open(QueryId(id), user.into());
-                shares.revise(QueryId(id), STEP * length as u32);
+                shares.revise(QueryId(id), STEP * length as u32, true);
                 left.insert(QueryId(id), length);
             }
-            let Some(&next) = left.keys().min_by_key(|&&query| shares.due(query, 1)) else { break };
+            let Some(&next) = left.keys().min_by_key(|&&query| shares.rank(query, 1)) else {
+                break;
+            };
             shares.divide(STEP);
             left.entry(next).and_modify(|left| *left -= 1);
             if left[&next] == 0 {
@@ -153,15 +229,28 @@ mod tests {
         let queries = [("ann", 900, 10), ("bob", 5, 300), ("bob", 40, 40)];
         for (id, (user, estimate, _)) in (0..).map(QueryId).zip(queries) {
             shares.open(id, user.into());
-            shares.revise(id, STEP * estimate);
+            shares.revise(id, STEP * estimate, true);
         }
         for (id, (_, _, used)) in [1, 2, 0].map(|at| (QueryId(at), queries[at as usize])) {
-            shares.revise(id, shares.accounts[&id].need.max(STEP * used));
+            shares.revise(id, shares.accounts[&id].need.max(STEP * used), true);
             shares.divide(STEP * used);
             shares.close(id, STEP * used);
         }
         shares.divide(Duration::from_micros(1));
-        assert!(shares.users.is_empty(), "{shares:?}");
+        assert_eq!(shares.sharing, 0, "{shares:?}");
+    }
+
+    #[test]
+    fn a_short_query_goes_ahead_of_long_ones_that_are_overdue() {
+        let mut shares = Shares::default();
+        let mut arrive = |id, length| {
+            shares.open(QueryId(id), "ann".into());
+            shares.revise(QueryId(id), STEP * length, true);
+            shares.divide(STEP * 2000 * u32::from(length > 10));
+            (0..=id).map(|id| shares.rank(QueryId(id), 1)).min().map(|first| first.1)
+        };
+        (0..20).for_each(|id| assert_eq!(arrive(id, 1000), Some(QueryId(0))));
+        assert_eq!(arrive(20, 10), Some(QueryId(20)));
     }
 
     #[test]

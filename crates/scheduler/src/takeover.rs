@@ -105,7 +105,7 @@ impl Run {
                 let next = std::mem::replace(&mut self.ledger.next_attempt, attempt);
                 self.ledger.begin(Attempt { stage, slice, worker: NOBODY, started_at: cx.now });
                 self.ledger.next_attempt = self.ledger.next_attempt.max(next);
-                self.ledger.stages.entry(stage).and_modify(|stage| stage.timing.0 += took);
+                self.ledger.stages.entry(stage).and_modify(|stage| stage.timing.took += took);
             }
             Entry::Copied { exchange, position, attempt, ref address } => {
                 self.ledger.set_spare(exchange, position, attempt, NOBODY, address);

@@ -9,6 +9,8 @@ use pivotwell_protocol::{AttemptId, Bytes, DiskId, Hello, Pace, QueryId, WorkerI
 
 use crate::patience::{self, Patience};
 use crate::quarantine::Quarantine;
+use crate::shares::Dearness;
+use crate::stragglers::Slowness;
 
 /// After this long a worker's stream is ended, and what it holds is given up for good.
 const DEAD_AFTER: Duration = Duration::from_secs(60);
@@ -27,9 +29,12 @@ pub struct Worker {
     pub running: BTreeSet<(QueryId, AttemptId)>,
     /// As of its last heartbeat. They steer tasks elsewhere, and shut none out: the worker decides.
     pub running_for_others: u32,
+    pub slowness: Slowness,
+    /// The number of the last task that it was sent, among those of all workers.
+    last_task: u64,
     heard_at: Duration,
     /// As it was last told.
-    pace: Pace,
+    pub pace: Pace,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -42,19 +47,29 @@ pub enum Liveness {
 pub struct Workers {
     all: BTreeMap<WorkerId, Worker>,
     /// The workers that take work, the least loaded first.
-    by_load: BTreeSet<(u64, WorkerId)>,
+    by_load: BTreeSet<((u64, u64), WorkerId)>,
     by_disk: BTreeMap<DiskId, WorkerId>,
     /// Those that have asked to leave, even before their `Hello` was taken up.
     leaving: BTreeSet<WorkerId>,
     slots: u32,
+    tasks_sent: u64,
+    pub dearness: Dearness,
     patience: Patience,
     quarantine: Quarantine,
 }
 
 impl Worker {
-    fn load(&self) -> u64 {
-        ((self.running.len() as u64 + u64::from(self.running_for_others)) << 16)
-            / u64::from(self.hello.slots.max(1))
+    /// Of equally loaded workers, the fastest comes first if they have a slot idle. Otherwise it is
+    /// the one that was sent a task longest ago, whose tasks are the likeliest to end or give way.
+    pub fn load(&self) -> (u64, u64) {
+        let tasks = self.running.len() as u64 + u64::from(self.running_for_others);
+        let among_equals = if self.is_idle() { self.slowness.class() } else { self.last_task };
+        ((tasks << 16) / u64::from(self.hello.slots.max(1)), among_equals)
+    }
+
+    /// Whether it has a slot that no task wants.
+    pub fn is_idle(&self) -> bool {
+        self.running.len() as u32 + self.running_for_others < self.hello.slots.max(1)
     }
 
     pub fn takes_work(&self) -> bool {
@@ -67,8 +82,10 @@ impl Worker {
         let (tasks, slots) = (self.running.len(), self.hello.slots.max(1) as usize);
         let by_memory = (self.hello.memory_budget.0 / MEMORY_FOR_A_TASK.0) as usize;
         let most = by_memory.clamp(slots + 2, 3 * slots + 2);
-        let staying = || self.running.iter().filter(|(query, _)| !give_way(*query)).count();
-        self.takes_work() && tasks < most && (tasks < slots + extra || staying() < slots)
+        let mut staying = self.running.iter().filter(|(query, _)| !give_way(*query));
+        self.takes_work()
+            && tasks < most
+            && (tasks < slots + extra || staying.nth(slots - 1).is_none())
     }
 }
 
@@ -118,6 +135,8 @@ impl Workers {
                 memory_resident: Bytes(0),
                 running,
                 running_for_others: 0,
+                slowness: Slowness::default(),
+                last_task: 0,
                 heard_at: now,
                 pace: Pace::default(),
             },
@@ -138,15 +157,28 @@ impl Workers {
 
     pub fn update<T>(&mut self, id: WorkerId, change: impl FnOnce(&mut Worker) -> T) -> Option<T> {
         let worker = self.all.get_mut(&id)?;
-        if self.by_load.remove(&(worker.load(), id)) {
-            self.slots -= worker.hello.slots;
-        }
+        let standing = |it: &Worker| it.takes_work().then(|| (it.load(), it.hello.slots));
+        let before = standing(worker);
         let changed = change(worker);
-        if worker.takes_work() {
-            self.by_load.insert((worker.load(), id));
-            self.slots += worker.hello.slots;
+        let after = standing(worker);
+        if let Some((load, slots)) = before.filter(|_| before != after) {
+            self.by_load.remove(&(load, id));
+            self.slots -= slots;
+        }
+        if let Some((load, slots)) = after.filter(|_| before != after) {
+            self.by_load.insert((load, id));
+            self.slots += slots;
         }
         Some(changed)
+    }
+
+    pub fn assign(&mut self, id: WorkerId, task: (QueryId, AttemptId)) {
+        self.tasks_sent += 1;
+        let number = self.tasks_sent;
+        self.update(id, |worker| {
+            worker.running.insert(task);
+            worker.last_task = number;
+        });
     }
 
     /// Notes a sign of life, and says whether the worker had been silent.

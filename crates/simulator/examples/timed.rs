@@ -58,14 +58,6 @@ fn alone(cluster: &mut Cluster, figures: &mut Figures) {
     for kind in [Kind::Star, Kind::Sieve, Kind::Sieve, Kind::Sieve, Kind::Join, Kind::Lookup] {
         let ended = cluster.alone(kind);
         note(figures, format!("{kind:?}: seconds"), ended.took.as_secs_f64());
-        if std::env::var_os("SHOW").is_some() {
-            for s in &ended.timeline.stages {
-                println!(
-                    "{kind:?} {} {:.2}-{:.2} slices {} attempts {}",
-                    s.title, s.launched, s.ended, s.progress.slices_known, s.attempts
-                );
-            }
-        }
     }
 }
 

@@ -1,0 +1,152 @@
+//! Keeps a stage from waiting for its slowest worker.
+//!
+//! The cluster remembers how each worker's tasks have compared with the others of their stages. A slow
+//! worker is not given a slice that it would end after all the others. An attempt that will end late
+//! all the same gets a rival, as soon as that is likely to win and a slot is idle. So nothing here
+//! takes a core from a query that could use it.
+
+use std::time::Duration;
+
+use pivotwell_protocol::{Bytes, Counts};
+
+use crate::ledger::{Attempt, Slice, StageEntry};
+use crate::run::{Context, Run};
+use crate::workers::Worker;
+
+/// No attempt is raced before it has run this long.
+const SHORTEST_STRAGGLER: Duration = Duration::from_millis(60);
+/// A rival must be expected to take this many times less than the attempt still will.
+const RIVALS_LEAD: f64 = 1.25;
+/// An attempt that has taken this many times the usual is raced, however close to its end it seems.
+const OVERDUE: f64 = 2.0;
+/// How much of the usual time must pass before an attempt's progress says anything.
+const WARMING_UP: f64 = 0.25;
+/// A slice that waits is expected to end this many usual times after the last one has been sent.
+const LAST_WAVE: f64 = 1.5;
+/// Shorter tasks, and stages with fewer commits, tell nothing of a worker.
+const SHORTEST_TELLING: Duration = Duration::from_millis(10);
+const FEWEST_TELLING: u32 = 3;
+
+/// What a stage's committed attempts took together.
+#[derive(Debug, Default)]
+pub struct Timing {
+    pub commits: u32,
+    /// Of their slices.
+    pub weight: f64,
+    pub took: Duration,
+    /// The time that they had a core for.
+    pub busy: Duration,
+    pub shuffled: Bytes,
+}
+
+/// The logarithm of how many times longer than the others a worker has lately needed.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Slowness(f64);
+
+impl Slowness {
+    /// One task moves it little, since its slice may have been the cause.
+    const LEARNING: f64 = 0.2;
+    /// A worker that is given nothing could not show that it has recovered.
+    const FADING: Duration = Duration::from_secs(60);
+
+    pub fn factor(self) -> f64 {
+        self.0.exp()
+    }
+
+    /// Workers that differ little are in the same class.
+    pub fn class(self) -> u64 {
+        (self.0 * 4.0).max(0.0) as u64
+    }
+
+    pub fn fade(&mut self, time: Duration) {
+        self.0 *= 1.0 - time.div_duration_f64(Self::FADING).min(1.0);
+    }
+
+    fn observe(&mut self, factor: f64) {
+        self.0 += Self::LEARNING * (factor.clamp(0.5, 6.0).ln() - self.0);
+    }
+}
+
+impl StageEntry {
+    /// Whether `worker` would end a slice before the stage ends without it.
+    pub fn suits(&self, worker: &Worker, slots: u32) -> bool {
+        worker.slowness.factor() < self.waiting.len() as f64 / f64::from(slots) + LAST_WAVE
+    }
+
+    /// The part of `total`, which is over the committed slices, that one like `slice` would have had.
+    fn usual(&self, slice: usize, total: f64) -> Option<f64> {
+        (total > 0.0).then(|| total * self.slices[slice].weight / self.timing.weight)
+    }
+
+    /// The seconds that an attempt is expected still to take, if a rival would be well ahead of that.
+    fn lateness(&self, attempt: &Attempt, slowness: Slowness, now: Duration) -> Option<f64> {
+        let (slice, age) = (&self.slices[attempt.slice], now - attempt.started_at);
+        let alone = matches!(&slice.state, Slice::Running { attempts } if attempts.len() == 1);
+        let usual = self.usual(attempt.slice, self.timing.took.as_secs_f64())?;
+        if !alone || age < SHORTEST_STRAGGLER.max(Duration::from_secs_f64(usual * WARMING_UP)) {
+            return None;
+        }
+        let age = age.as_secs_f64();
+        let whole = match self.usual(attempt.slice, self.timing.shuffled.0 as f64) {
+            Some(bytes) if slice.shuffled.0 > 0 => age * bytes / slice.shuffled.0 as f64,
+            _ => usual * slowness.factor(),
+        };
+        let left = (whole - age).max(if age > usual * OVERDUE { age } else { 0.0 });
+        (left > usual * RIVALS_LEAD).then_some(left)
+    }
+}
+
+impl Run {
+    /// Compares the worker of an attempt that is about to commit with the others, and those of its
+    /// rivals with it.
+    pub fn judge(&mut self, cx: &mut Context<'_>, won: &Attempt, counts: &Counts) {
+        let entry = &self.ledger.stages[&won.stage];
+        cx.workers.dearness.observe(entry.stage.usual, counts.busy);
+        if entry.timing.commits >= FEWEST_TELLING
+            && let Some(usual) = entry.usual(won.slice, entry.timing.busy.as_secs_f64())
+            && usual > SHORTEST_TELLING.as_secs_f64()
+        {
+            let factor = counts.busy.as_secs_f64() / usual;
+            cx.workers.update(won.worker, |worker| worker.slowness.observe(factor));
+        }
+        let Slice::Running { attempts } = &entry.slices[won.slice].state else { return };
+        for lost in attempts.iter().map(|rival| &self.ledger.attempts[rival]) {
+            self.suspicions.compare(won, lost, cx.now);
+            if lost.started_at < won.started_at {
+                let factor = (cx.now - lost.started_at).div_duration_f64(cx.now - won.started_at);
+                cx.workers.update(lost.worker, |worker| worker.slowness.observe(factor));
+            }
+        }
+    }
+
+    /// Gives rivals to the attempts that will end last, while slots are idle.
+    pub fn race_stragglers(&mut self, cx: &mut Context<'_>) {
+        if self.journal.has_unsaved_pivot() {
+            return;
+        }
+        let late = self.ledger.attempts.values().filter_map(|attempt| {
+            let slowness = cx.workers.get(attempt.worker)?.slowness;
+            Some((
+                self.ledger.stages[&attempt.stage].lateness(attempt, slowness, cx.now)?,
+                *attempt,
+            ))
+        });
+        let mut late: Vec<_> = late.collect();
+        late.sort_by(|a, b| b.0.total_cmp(&a.0));
+        for (_, attempt) in late {
+            let wanted = |id, it: &Worker| {
+                id != attempt.worker
+                    && self.suspicions.favours(id, cx.now)
+                    && it.slowness.factor() < LAST_WAVE
+            };
+            let holder =
+                self.holders_of(cx, &attempt).find(|&(id, it)| wanted(id, it) && it.is_idle());
+            let holder = holder.map(|(id, _)| id);
+            if let Some(worker) = holder
+                .or_else(|| self.free_worker(cx, wanted, Worker::is_idle, Some(attempt.worker)))
+            {
+                self.dispatch(cx, attempt.stage, attempt.slice, worker);
+            }
+        }
+    }
+}
