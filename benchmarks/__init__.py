@@ -18,4 +18,6 @@ The parts:
     spark_regret  Spark's time under each lie, once, over its time with true statistics
 
 A time is the median of the repeats. Regret, overhead and forced count any run as at least 100 ms.
+With --closer-look, both sides of a regret above 1.3, or of an overhead above 3%, are then run that
+many times more, once and for all. No run is dropped, and the figures from before are printed too.
 """

@@ -27,6 +27,7 @@ def parse_options() -> argparse.Namespace:
     add("--queries", nargs="+", default=[""], metavar="PREFIX", help="default: all")
     add("--lies", nargs="+", choices=LIES, default=list(LIES))
     add("--repeats", type=int, default=3)
+    add("--closer-look", type=int, default=0, metavar="REPEATS", help="for ratios near their aim")
     add("--patience", type=float, default=10, help="give up at this multiple of the usual time")
     local.add_size_options(parser, workers=4, slots=3)
     add("--baseline", metavar="PROGRAM", default=str(paths.PROGRAM), help="default: this one")

@@ -77,8 +77,9 @@ def time_delay(store: FolderStore, database: Database, queries: dict, options, c
 def time_regret(store: FolderStore, database: Database, queries: dict, options) -> str:
     store.delay_seconds.value = options.delay_ms / 1000
     json = str(paths.TARGET / "benchmarks" / f"bucket-{options.scale:g}.json")
-    results = Results(vars(options) | {"json": json, "patience": 20})
-    needed = variants.needed(["regret"], options.lies)
+    setup = {"json": json, "patience": 20, "parts": ["regret"], "closer_look": 0}
+    results = Results(vars(options) | setup)
+    needed = variants.needed(setup["parts"], options.lies)
     measure.time_queries(lambda _: on_store(store, options), queries, needed, results)
     regrets = {name: max(results.regrets(name, "on")).value for name in queries}
     return (

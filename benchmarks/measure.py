@@ -45,14 +45,22 @@ def time_queries(
             databases[engine, statistics] = stack.enter_context(start(engine))
             databases[engine, statistics].set_statistics(LIES.get(statistics))
         judge, limits = _judge(databases), _warm_up(databases, queries, setup["patience"])
+
+        def take_turns(name: str, wanted: list[Variant]) -> None:
+            for variant in rng.sample(wanted, len(wanted)):
+                if not _known(results.runs_of(name, variant), variant):
+                    results.add(_run(databases, name, queries[name], variant, limits[name]))
+
         for repeat in range(setup["repeats"]):
             print(f"repeat {repeat + 1}", file=sys.stderr)
             for name, sql in queries.items():
-                for variant in rng.sample(variants, len(variants)):
-                    if not _known(results.runs_of(name, variant), variant):
-                        results.add(_run(databases, name, sql, variant, limits[name]))
+                take_turns(name, variants)
                 if "speed" in setup["parts"]:
                     results.duckdb_seconds.setdefault(name, []).append(judge.oracle.seconds(sql))
+        doubtful = {name: results.doubtful(name) for name in queries}
+        for _ in range(setup["closer_look"]):
+            for name, wanted in doubtful.items():
+                take_turns(name, wanted)
         return {name: judge.expect(sql) for name, sql in queries.items()}
 
 
@@ -75,6 +83,8 @@ def time_tiny_join(size: argparse.Namespace, repeats: int = 200) -> list[float]:
 def _warm_up(databases: _Databases, queries: dict[str, str], patience: float) -> dict[str, float]:
     """Fills the caches of the engines and of DuckDB, and returns the time limit of each query."""
     print("warming up", file=sys.stderr)
+    # The cluster keeps the files' footers, so DuckDB may too.
+    _judge(databases).oracle.db.execute("SET parquet_metadata_cache = true")
     usual = [Variant(engine=engine) for engine, statistics in databases if statistics == TRUE]
     limits = {}
     for name, sql in queries.items():

@@ -2,7 +2,8 @@
 
 from collections import Counter
 from collections.abc import Iterable
-from statistics import median, quantiles
+from statistics import geometric_mean, median, quantiles
+from textwrap import indent
 
 from tabulate import tabulate
 
@@ -60,6 +61,12 @@ def summary(results: Results) -> str:
         "spark_regret": _spark_regret,
     }
     lines += [section(results) for part, section in sections.items() if part in setup["parts"]]
+    if setup["closer_look"]:
+        first = results.before_closer_look()
+        looked = sum(bool(first.doubtful(query)) for query in first.queries)
+        lines.append(f"before {looked} queries got {setup['closer_look']} more repeats:")
+        parts = [part for part in ("regret", "overhead") if part in setup["parts"]]
+        lines += [indent(sections[part](first), "  ") for part in parts]
     for engine in sorted({run.variant.engine for run in results.runs}):
         outcomes = Counter(run.outcome for run in results.runs if run.variant.engine == engine)
         lines.append(f"{engine} answers: {', '.join(f'{n} {o}' for o, n in outcomes.items())}")
@@ -81,20 +88,25 @@ def growth(smaller: Results, larger: Results) -> str | None:
 def _speed(results: Results) -> str:
     ours = sum(map(results.seconds, results.queries))
     theirs = sum(map(results.duckdb, results.queries))
-    worst, query = max((results.seconds(q) / results.duckdb(q), q) for q in results.queries)
+    ratios = {q: results.seconds(q) / results.duckdb(q) for q in results.queries}
+    worst = max(ratios, key=ratios.get)
     return (
         f"total: {ours:.2f} s {_repeats(results, ADAPTIVE)}, {ours / theirs:.2f}x DuckDB's "
-        f"{theirs:.2f} s {_totals(results.duckdb_seconds.values())}, worst {worst:.2f}x ({query})"
+        f"{theirs:.2f} s {_totals(results.duckdb_seconds.values())}, "
+        f"geometric mean {geometric_mean(ratios.values()):.2f}x, "
+        f"worst {ratios[worst]:.2f}x ({worst})"
     )
 
 
 def _peer(results: Results, name: str, peer: Variant) -> str:
     ours = sum(map(results.seconds, results.queries))
     theirs = sum(results.seconds(query, peer) for query in results.queries)
-    least, query = min((results.seconds(q, peer) / results.seconds(q), q) for q in results.queries)
+    ratios = {q: results.seconds(q, peer) / results.seconds(q) for q in results.queries}
+    least = min(ratios, key=ratios.get)
     return (
         f"{name}: {theirs:.2f} s {_repeats(results, peer)}, {theirs / ours:.2f}x ours, "
-        f"least {least:.2f}x ({query})"
+        f"geometric mean {geometric_mean(ratios.values()):.2f}x, "
+        f"least {ratios[least]:.2f}x ({least})"
     )
 
 

@@ -1,7 +1,8 @@
 """The raw runs of a benchmark, and the figures that are derived from them."""
 
 import json
-from dataclasses import dataclass, field
+from collections import Counter
+from dataclasses import dataclass, field, replace
 from pathlib import Path
 from statistics import median
 from typing import Literal, NamedTuple
@@ -10,6 +11,10 @@ from benchmarks.variants import ADAPTIVE, FORCED, SPARK, STATIC, Variant, misled
 
 #: Differences below this are lost on an analyst, and in the noise.
 FLOOR_SECONDS = 0.1
+
+#: Ratios that earn more repeats. Both are below their aims, so that a lucky pass is retried too.
+_DOUBTFUL_REGRET = 1.3
+_DOUBTFUL_OVERHEAD = 1.03
 
 #: The pivots that mend a plan. The others improve one whose estimates may have been right.
 CORRECTIONS = {"broadcast_to_shuffle", "shuffle_to_broadcast", "swap_sides", "reorder_joins"}
@@ -123,6 +128,26 @@ class Results:
 
     def estimated_well(self, query: str) -> bool:
         return not any(CORRECTIONS & set(run.pivots) for run in self.runs_of(query, ADAPTIVE))
+
+    def doubtful(self, query: str) -> list[Variant]:
+        """The variants on both sides of each ratio that is near its aim, or beyond it."""
+        parts = self.setup["parts"]
+        regrets = self.regrets(query, "on") if "regret" in parts else []
+        high = [ratio.variant for ratio in regrets if ratio.value > _DOUBTFUL_REGRET]
+        costly = (
+            "overhead" in parts
+            and self.estimated_well(query)
+            and self.overhead(query).value > _DOUBTFUL_OVERHEAD
+        )
+        return [ADAPTIVE, STATIC, *high] if high or costly else []
+
+    def before_closer_look(self) -> "Results":
+        seen, runs = Counter(), []
+        for run in self.runs:
+            seen[run.query, run.variant] += 1
+            if seen[run.query, run.variant] <= self.setup["repeats"]:
+                runs.append(run)
+        return replace(self, runs=runs)
 
     def _over_best(self, query: str, variant: Variant, yardsticks: list[Variant]) -> Ratio:
         best = min(self.seconds(query, yardstick) for yardstick in yardsticks)

@@ -33,6 +33,17 @@ def test_regret_is_over_the_better_true_run_and_has_a_floor(adaptive, static, mi
     assert results.faults == runs[-1:]
 
 
+def test_a_closer_look_takes_both_sides_of_a_high_ratio_and_keeps_the_first_figure():
+    blind = Variant("lie", file_statistics="off")
+    first = {ADAPTIVE: 1.0, STATIC: 1.0, Variant("lie"): 1.1, blind: 1.4}
+    runs = [Run("q", variant, "right", seconds) for variant, seconds in first.items()]
+    results = Results({"lies": ["lie"], "parts": ["regret"], "repeats": 1}, runs)
+    assert results.doubtful("q") == [ADAPTIVE, STATIC, blind]
+    results.runs += [Run("q", blind, "right", 1.8)] * 2
+    assert str(max(results.regrets("q", "on"))) == "1.80"
+    assert str(max(results.before_closer_look().regrets("q", "on"))) == "1.40"
+
+
 def test_every_part_runs(tmp_path):
     def bench(*arguments) -> str:
         command = [sys.executable, "-m", "benchmarks", *arguments]
