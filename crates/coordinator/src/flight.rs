@@ -10,6 +10,7 @@
 
 mod actions;
 pub mod contract;
+mod cork;
 mod guest;
 mod metadata;
 mod options;
@@ -73,9 +74,11 @@ impl Server {
     pub async fn converse(self, peer: Peer, socket: Socket, stranger: Stranger) {
         let visit = Arc::new(Visit::new(self, peer));
         let calls = service_fn(|request| visit.clone().answer(request));
-        let connection = http2::Builder::new(TokioExecutor::new())
-            .max_concurrent_streams(CALLS_AT_ONCE)
-            .serve_connection(TokioIo::new(socket), calls);
+        let connection = cork::corked(socket, |socket| {
+            http2::Builder::new(TokioExecutor::new())
+                .max_concurrent_streams(CALLS_AT_ONCE)
+                .serve_connection(TokioIo::new(socket), calls)
+        });
         let unwelcome = async {
             if visit.logged_in.run_until_cancelled(stranger.turned_away()).await.is_none() {
                 drop(stranger);

@@ -89,8 +89,8 @@ fn inline_frames(mut bytes: bytes::Bytes) -> BoxStream<'static, Result<Frame, St
     stream::iter(std::iter::from_fn(next)).map(|frame| frame.map_err(|e| e.to_string())).boxed()
 }
 
-/// A whole result slice. It yields its rows once, in order, and frees all that it holds when it
-/// has ended or is dropped.
+/// A whole result slice. It yields its rows once, in order and in flat types, and frees all that it
+/// holds when it has ended or is dropped.
 pub struct Collected {
     rows: Rows,
     batches: BoxStream<'static, Result<RecordBatch>>,
@@ -115,7 +115,7 @@ fn batches(kept: Kept, decoder: ResultDecoder) -> BoxStream<'static, Result<Reco
     let batches = stream::try_unfold((kept, decoder), |(mut kept, mut decoder)| async move {
         loop {
             if let Some(batch) = decoder.pop() {
-                return Ok(Some((batch.map_err(damaged)?, (kept, decoder))));
+                return Ok(Some((batch, (kept, decoder))));
             }
             if decoder.has_ended() {
                 return Ok(None);
@@ -221,7 +221,7 @@ mod tests {
     use arrow::compute::concat_batches;
     use datafusion::execution::memory_pool::UnboundedMemoryPool;
     use futures::TryStreamExt;
-    use pivotwell_operators::exchange::OutputStore;
+    use pivotwell_operators::exchange::{OutputStore, retyped};
     use pivotwell_protocol::{ColumnId, Layout, Output, Sink};
     use pivotwell_transport::socket;
     use tempfile::TempDir;
@@ -276,7 +276,8 @@ mod tests {
 
         async fn assert_whole(&self, collected: Collected) {
             let batches: Vec<_> = collected.try_collect().await.unwrap();
-            assert!(concat_batches(&self.expected.schema(), &batches).unwrap() == self.expected);
+            let rows = concat_batches(batches[0].schema_ref(), &batches).unwrap();
+            assert!(retyped(&rows, self.expected.schema_ref()).unwrap() == self.expected);
         }
     }
 

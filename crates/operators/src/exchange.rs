@@ -27,6 +27,7 @@ mod store;
 mod wire;
 mod writer;
 
+pub use flat::retyped;
 pub use frame::Frame;
 pub use reader::{ExchangeReadExec, ExchangeReader, Remote, STREAM_WINDOW_BYTES};
 pub use size::compact_bytes;

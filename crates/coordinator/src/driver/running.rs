@@ -10,10 +10,11 @@ use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 use std::time::Instant;
 
-use arrow::array::{RecordBatch, RecordBatchOptions};
+use arrow::array::RecordBatch;
 use arrow::datatypes::SchemaRef;
 use futures::{Stream, StreamExt};
 use parking_lot::Mutex;
+use pivotwell_operators::exchange::retyped;
 use pivotwell_planner::Planner;
 use pivotwell_protocol::{Error, Result, Rows, Tenure, Totals};
 use pivotwell_scheduler::Event;
@@ -120,6 +121,11 @@ impl RunningQuery {
         &self.schema
     }
 
+    /// From now on the columns come in these types. Flat ones cost nothing.
+    pub fn retype(&mut self, schema: SchemaRef) {
+        self.schema = schema;
+    }
+
     /// From now on the caller confirms the rows, and a query that can be taken over ends only once
     /// all are confirmed.
     pub fn receipts(&mut self) -> Receipts {
@@ -168,7 +174,8 @@ impl RunningQuery {
                         (self.from.0.saturating_sub(before.0) as usize, batch.num_rows());
                     before.0 += rows as u64;
                     if had < rows {
-                        return Poll::Ready(self.named(&batch.slice(had, rows - had)).map(Some));
+                        let rest = retyped(&batch.slice(had, rows - had), &self.schema);
+                        return Poll::Ready(rest.map(Some).map_err(Error::internal));
                     }
                     continue;
                 }
@@ -196,15 +203,6 @@ impl RunningQuery {
                 }
             }
         }
-    }
-
-    /// The same rows under the names that the client knows.
-    fn named(&self, batch: &RecordBatch) -> Result<RecordBatch> {
-        let options = RecordBatchOptions::new()
-            .with_row_count(Some(batch.num_rows()))
-            .with_match_field_names(false);
-        RecordBatch::try_new_with_options(self.schema.clone(), batch.columns().to_vec(), &options)
-            .map_err(Error::internal)
     }
 }
 

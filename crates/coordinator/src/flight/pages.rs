@@ -6,18 +6,19 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 
-use arrow::array::{Array, RecordBatch, RecordBatchOptions};
-use arrow::compute::{CastOptions, cast_with_options};
+use arrow::array::{Array, RecordBatch};
+use arrow::compute::concat_batches;
 use arrow::datatypes::{DataType, Field, FieldRef, Schema, SchemaRef};
 use arrow::error::ArrowError;
 use arrow::ipc::writer::{DictionaryTracker, IpcDataGenerator, IpcWriteContext, IpcWriteOptions};
 use arrow_flight::utils::flight_data_to_arrow_batch;
 use arrow_flight::{FlightData, IpcMessage, SchemaAsIpc};
 use bytes::Bytes;
+use pivotwell_operators::exchange::retyped;
 use pivotwell_protocol::{Error, Result};
 
 /// gRPC clients take 4 MiB unless they are told otherwise.
-const MAX_PAGE_BYTES: usize = 2 << 20;
+const MAX_PAGE_BYTES: usize = 3 << 20;
 
 /// Less than this is encoded sooner than another thread could be woken for it.
 const SMALL_BYTES: usize = 64 << 10;
@@ -67,8 +68,8 @@ pub async fn paginate(batches: Vec<RecordBatch>, schema: SchemaRef) -> Result<Ve
     let bytes: usize = batches.iter().map(RecordBatch::get_array_memory_size).sum();
     let encode = move || {
         let mut pages = Vec::new();
-        for batch in batches {
-            halve(&conform(&batch, &schema).map_err(Error::internal)?, &mut pages)?;
+        for batch in gather(&batches, &schema).map_err(Error::internal)? {
+            halve(&batch, &mut pages)?;
         }
         Ok(pages)
     };
@@ -78,18 +79,30 @@ pub async fn paginate(batches: Vec<RecordBatch>, schema: SchemaRef) -> Result<Ve
     }
 }
 
-fn conform(batch: &RecordBatch, schema: &SchemaRef) -> Result<RecordBatch, ArrowError> {
-    let exact = CastOptions { safe: false, ..CastOptions::default() };
-    let columns = batch.columns().iter().zip(schema.fields());
-    let columns = columns.map(|(array, to)| cast_with_options(array, to.data_type(), &exact));
-    let rows = RecordBatchOptions::new().with_row_count(Some(batch.num_rows()));
-    RecordBatch::try_new_with_options(schema.clone(), columns.collect::<Result<_, _>>()?, &rows)
+/// Joins neighbours that fit in one page, since a client pays for each page and not for its size.
+fn gather(batches: &[RecordBatch], schema: &SchemaRef) -> Result<Vec<RecordBatch>, ArrowError> {
+    let mut groups: Vec<(Vec<RecordBatch>, usize)> = Vec::new();
+    for batch in batches {
+        let batch = retyped(batch, schema)?;
+        let bytes = page_bytes(&batch)?;
+        match groups.last_mut().filter(|(_, before)| before + bytes <= MAX_PAGE_BYTES) {
+            Some((group, before)) => {
+                group.push(batch);
+                *before += bytes;
+            }
+            None => groups.push((vec![batch], bytes)),
+        }
+    }
+    groups.iter().map(|(group, _)| concat_batches(schema, group)).collect()
+}
+
+fn page_bytes(batch: &RecordBatch) -> Result<usize, ArrowError> {
+    batch.columns().iter().map(|array| sent_bytes(array)).sum()
 }
 
 fn halve(batch: &RecordBatch, pages: &mut Vec<Page>) -> Result<()> {
-    let bytes = batch.columns().iter().map(|array| sent_bytes(array)).sum::<Result<usize, _>>();
     let (rows, half) = (batch.num_rows(), batch.num_rows() / 2);
-    if bytes.map_err(Error::internal)? <= MAX_PAGE_BYTES || rows == 1 {
+    if page_bytes(batch).map_err(Error::internal)? <= MAX_PAGE_BYTES || rows == 1 {
         pages.push(Page { message: message(batch)?, rows: rows as u64 });
         return Ok(());
     }
@@ -154,7 +167,7 @@ mod tests {
         let batch = RecordBatch::try_from_iter([("a", Arc::new(lists) as ArrayRef)]).unwrap();
         let schema = client_schema(&batch.schema());
         let pages = paginate(vec![batch], schema).await.unwrap();
-        assert_eq!(pages.iter().map(|page| page.rows).collect::<Vec<_>>(), [625; 8]);
+        assert_eq!(pages.iter().map(|page| page.rows).collect::<Vec<_>>(), [1250; 4]);
         assert!(pages.iter().all(|page| page.message.data_body.len() < MAX_PAGE_BYTES));
     }
 }

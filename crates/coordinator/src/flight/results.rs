@@ -32,7 +32,7 @@ const TIME_TO_CLAIM: Duration = Duration::from_secs(15);
 /// How long a client has to come back after its connection broke.
 const TIME_TO_RETURN: Duration = Duration::from_secs(10);
 /// How far encoding runs ahead of the socket.
-const BATCHES_A_TASK: usize = 4;
+const BATCHES_A_TASK: usize = 8;
 const TASKS_AT_ONCE: usize = 3;
 /// How long the history gets to take the news of a shutdown.
 const FAREWELL_TIMEOUT: Duration = Duration::from_secs(1);
@@ -77,10 +77,12 @@ impl Results {
         interrupt: Interrupt,
         rows: u64,
     ) -> Arc<Delivery> {
-        let (pages, coming) = mpsc::channel(BATCHES_A_TASK);
+        let (pages, coming) = mpsc::channel(1);
+        let schema = client_schema(answer.schema());
+        answer.prefer(&schema).await;
         let delivery = Arc::new(Delivery {
             id: answer.query().map_or_else(|| ResultId::Local(rand::random()), ResultId::Query),
-            schema: client_schema(answer.schema()),
+            schema,
             interrupt,
             begun: CancellationToken::new(),
             owner: owner.name.clone(),

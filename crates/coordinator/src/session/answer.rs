@@ -104,6 +104,16 @@ impl Answer {
         &self.schema
     }
 
+    /// Tells the source that its rows will be cast to `schema`, so that it may yield them so.
+    pub async fn prefer(&mut self, schema: &SchemaRef) {
+        if let State::Open { source: Source::Cluster(running), .. } =
+            &mut self.reader.lock().await.state
+            && !matches!(self.verb, Verb::Fetch { .. })
+        {
+            running.retype(schema.clone());
+        }
+    }
+
     /// From now on the caller says which rows the client has, and the end comes only when that is
     /// all. `None` if nobody needs to know.
     pub async fn receipts(&mut self) -> Option<Receipts> {

@@ -87,6 +87,13 @@ pub(super) fn restore(pieces: &[RecordBatch], schema: &SchemaRef) -> Result<Reco
     batch(schema, columns.collect::<Result<_>>()?, rows)
 }
 
+/// The same rows under the names and types of `schema`, in the same buffers where that can be.
+pub fn retyped(rows: &RecordBatch, schema: &SchemaRef) -> Result<RecordBatch> {
+    let columns = rows.columns().iter().zip(schema.fields());
+    let columns = columns.map(|(array, field)| cast(array, field.data_type()));
+    batch(schema, columns.collect::<Result<_>>()?, rows.num_rows())
+}
+
 /// Concatenates into new buffers. Arrow's kernel alone would share those of a single array.
 pub(super) fn copy(arrays: &[&dyn Array]) -> Result<ArrayRef> {
     match arrays {

@@ -262,7 +262,7 @@ impl Receiver {
     }
 }
 
-/// Turns the frames of a result back into the batches' columns and types, keeping their order.
+/// Turns the frames of a result into batches of flat types, keeping their order.
 pub struct ResultDecoder {
     receiver: Receiver,
     pieces: VecDeque<RecordBatch>,
@@ -285,8 +285,7 @@ impl ResultDecoder {
     }
 
     /// `None` when it needs another frame.
-    pub fn pop(&mut self) -> Option<Result<RecordBatch, Failure>> {
-        let (schema, _) = self.receiver.schemas.as_ref()?;
-        Some(flat::restore(&[self.pieces.pop_front()?], schema).map_err(broken))
+    pub fn pop(&mut self) -> Option<RecordBatch> {
+        self.pieces.pop_front()
     }
 }

@@ -9,7 +9,7 @@ use arrow::datatypes::{Int32Type, Schema};
 use pivotwell_protocol::{SortBoundary, SortKey, bucket_of};
 
 use super::*;
-use crate::exchange::{ResultDecoder, compact_bytes};
+use crate::exchange::{ResultDecoder, compact_bytes, retyped};
 use crate::hash::hash_rows;
 
 fn buckets(column: &ArrayRef) -> Vec<u16> {
@@ -196,7 +196,8 @@ fn a_small_result_travels_inline_and_may_repeat_a_column() {
     while !decoder.has_ended() {
         decoder.push(&Frame::split_from(&mut bytes).unwrap()).unwrap();
     }
-    assert_eq!(decoder.pop(), Some(Ok(shipments(0..100).project(&[2, 0, 2]).unwrap())));
+    let expected = shipments(0..100).project(&[2, 0, 2]).unwrap();
+    assert_eq!(retyped(&decoder.pop().unwrap(), &expected.schema()).unwrap(), expected);
     assert_eq!(decoder.pop(), None);
 }
 
