@@ -14,8 +14,9 @@ use crate::run::{Context, Run};
 
 /// No more of a result is begun while this much of it waits for the client.
 const WINDOW: Bytes = Bytes::mib(32);
-/// A client that runs out of rows reads faster than a slice is made, so the window widens by what
-/// it has read, up to this.
+/// A fast client must not run out of rows while a slice is made, so the window widens by what it
+/// reads in this time, up to the widest.
+const LEAD: Duration = Duration::from_secs(1);
 const WIDEST_WINDOW: Bytes = Bytes::mib(256);
 
 #[derive(Clone, Copy, Debug)]
@@ -55,6 +56,7 @@ pub struct Releases {
     /// The rows of the pages that are gone, because the client has them.
     pub consumed: Rows,
     consumed_bytes: Bytes,
+    first_delivery: Option<Duration>,
     window: Option<Bytes>,
 }
 
@@ -141,6 +143,7 @@ impl Run {
                 Custody::Held if *save <= self.journal.done => page.custody = Custody::Delivered,
                 _ => return false,
             }
+            self.releases.first_delivery.get_or_insert(cx.now);
             let (query, attempt) = (self.id, page.attempt);
             cx.actions.push(Action::Release { query, attempt, rows_streamed: *through });
         }
@@ -156,9 +159,9 @@ impl Run {
             let releases = &mut self.releases;
             releases.consumed = had.through;
             releases.consumed_bytes += had.page.size.bytes;
-            if releases.unconsumed.is_empty() {
-                releases.window = Some(WIDEST_WINDOW.min(WINDOW + releases.consumed_bytes));
-            }
+            let reading = cx.now.saturating_sub(releases.first_delivery.unwrap_or(cx.now));
+            let lead = releases.consumed_bytes.0 as f64 * LEAD.div_duration_f64(reading.max(LEAD));
+            releases.window = Some(WIDEST_WINDOW.min(WINDOW + Bytes(lead as u64)));
             if !marked {
                 let attempt = had.page.attempt;
                 cx.send(had.page.holder, Order::Cancel { query: self.id, attempt });
