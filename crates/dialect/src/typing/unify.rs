@@ -79,6 +79,9 @@ fn preferred(types: &[&DataType]) -> Option<DataType> {
     if types.iter().all(|t| t.is_numeric()) {
         return types.iter().any(|t| t.is_floating()).then_some(DataType::Float64);
     }
+    if types.iter().all(|t| matches!(t, DataType::Time32(_) | DataType::Time64(_))) {
+        return Some(DataType::Time64(TimeUnit::Nanosecond));
+    }
     if !types.iter().all(|t| matches!(t, DataType::Timestamp(..) | DataType::Date32)) {
         return None;
     }
