@@ -212,19 +212,24 @@ impl Plan {
     }
 
     pub fn columns(&self) -> Columns {
+        gathered(|columns| self.add_columns(columns))
+    }
+
+    /// One list serves all levels. A set for each would take the square of a chain's length.
+    fn add_columns(&self, to: &mut Vec<ColumnId>) {
         match self {
             Self::Source(source) => match &source.origin {
-                Origin::Table(scan) => scan.fields.iter().map(|field| field.1).collect(),
-                Origin::Sealed { columns, .. } => columns.iter().copied().collect(),
+                Origin::Table(scan) => to.extend(scan.fields.iter().map(|field| field.1)),
+                Origin::Sealed { columns, .. } => to.extend(columns),
             },
-            Self::Apply(apply) => apply.columns(),
-            Self::Join(join) => join.columns(),
-            Self::Union(inputs) => {
-                inputs.iter().map(Self::columns).reduce(|a, b| &a & &b).unwrap_or_default()
-            }
-            Self::Filling(filling) => filling.columns.iter().copied().collect(),
-            Self::Awaited(_, columns) => columns.iter().copied().collect(),
-            Self::Recursive(recursive) => recursive.columns.iter().copied().collect(),
+            Self::Apply(apply) => apply.add_columns(to),
+            Self::Join(join) => join.add_columns(to),
+            Self::Union(inputs) => to.extend(
+                inputs.iter().map(Self::columns).reduce(|a, b| &a & &b).unwrap_or_default(),
+            ),
+            Self::Filling(filling) => to.extend(&filling.columns),
+            Self::Awaited(_, columns) => to.extend(columns),
+            Self::Recursive(recursive) => to.extend(&recursive.columns),
         }
     }
 
@@ -305,32 +310,35 @@ impl Extent {
     }
 }
 
+fn gathered(add: impl FnOnce(&mut Vec<ColumnId>)) -> Columns {
+    let mut columns = Vec::new();
+    add(&mut columns);
+    columns.into_iter().collect()
+}
+
 impl Apply {
-    fn columns(&self) -> Columns {
+    fn add_columns(&self, to: &mut Vec<ColumnId>) {
         match &self.operator {
             Operator::Filter(_) | Operator::Sort { .. } | Operator::Limit { .. } => {
-                self.input.columns()
+                self.input.add_columns(to)
             }
-            Operator::Project(columns) => columns.iter().map(|column| column.0).collect(),
+            Operator::Project(columns) => to.extend(columns.iter().map(|column| column.0)),
             Operator::PartialAggregate(aggregate) => {
                 let states = aggregate.calls.iter().flat_map(|call| &call.states);
-                aggregate.group().iter().chain(states).copied().collect()
+                to.extend(aggregate.group().iter().chain(states))
             }
             Operator::FinalAggregate(aggregate) => {
                 let outputs = aggregate.calls.iter().map(|call| &call.output);
-                aggregate.group().iter().chain(outputs).copied().collect()
+                to.extend(aggregate.group().iter().chain(outputs))
             }
-            Operator::Window(window) => self
-                .input
-                .columns()
-                .into_iter()
-                .chain(window.calls.iter().map(|call| call.0))
-                .collect(),
+            Operator::Window(window) => {
+                self.input.add_columns(to);
+                to.extend(window.calls.iter().map(|call| call.0))
+            }
             Operator::Unnest { lists, .. } => {
-                let mut columns = self.input.columns();
-                columns.retain(|column| lists.iter().all(|list| list.list != *column));
-                columns.extend(lists.iter().map(|list| list.element));
-                columns
+                let stays = |column: &ColumnId| lists.iter().all(|list| list.list != *column);
+                to.extend(self.input.columns().into_iter().filter(stays));
+                to.extend(lists.iter().map(|list| list.element))
             }
         }
     }
@@ -357,12 +365,15 @@ impl Join {
     }
 
     pub fn columns(&self) -> Columns {
+        gathered(|columns| self.add_columns(columns))
+    }
+
+    fn add_columns(&self, to: &mut Vec<ColumnId>) {
         let sides = [Side::Probe, Side::Build].into_iter().filter(|&side| self.shows(side));
-        let mut columns: Columns = sides.flat_map(|side| self.side(side).columns()).collect();
+        sides.for_each(|side| self.side(side).add_columns(to));
         if let JoinKind::Mark(_, mark) = self.kind {
-            columns.insert(mark);
+            to.push(mark);
         }
-        columns
     }
 
     /// Exchanges the sides. The join means the same.
