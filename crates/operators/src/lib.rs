@@ -5,6 +5,7 @@ pub mod disk;
 pub mod exchange;
 pub mod exec;
 pub mod failure;
+pub mod footer;
 pub mod hash;
 pub mod join;
 pub mod pace;

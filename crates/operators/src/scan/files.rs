@@ -103,7 +103,7 @@ impl Footers {
 
 /// The footer, set up to decode strings straight into views.
 fn with_views(metadata: ParquetMetaData) -> Result<ArrowReaderMetadata, ParquetError> {
-    let plain = ArrowReaderMetadata::try_new(Arc::new(metadata), ArrowReaderOptions::new())?;
+    let plain = crate::footer::interpret(metadata)?;
     let fields = plain.schema().fields().iter().map(|field| {
         let values = match field.data_type() {
             DataType::Dictionary(_, values) => values.as_ref(),

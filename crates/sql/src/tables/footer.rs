@@ -10,11 +10,10 @@ use arrow::datatypes::SchemaRef;
 use futures::{FutureExt, StreamExt, TryStreamExt};
 use itertools::Itertools;
 use parking_lot::Mutex;
-use parquet::arrow::arrow_reader::{ArrowReaderMetadata, ArrowReaderOptions};
 use parquet::file::metadata::{PageIndexPolicy, ParquetMetaData};
 use pivotwell_operators::storage::{self, FooterError, is_in_bucket};
 use pivotwell_operators::write::value_bytes;
-use pivotwell_operators::zones;
+use pivotwell_operators::{footer, zones};
 use pivotwell_planner::query::ListedFile;
 use pivotwell_protocol::{Bytes, Error, File, Result, Rows, SqlState, Zone};
 use rayon::prelude::*;
@@ -140,7 +139,7 @@ impl Footer {
             FooterError::Unreadable(failure) => storage::to_error(failure),
             FooterError::Corrupt(cause) => corrupt(&file, &cause),
         })?;
-        let load = || ArrowReaderMetadata::try_new(Arc::new(metadata), ArrowReaderOptions::new());
+        let load = || footer::interpret(metadata);
         let loaded = std::panic::catch_unwind(std::panic::AssertUnwindSafe(load))
             .map_err(|_| corrupt(&file, &"its schema makes no sense"))?
             .map_err(|cause| corrupt(&file, &cause))?;
