@@ -15,6 +15,7 @@
 mod ahead;
 mod binding;
 mod columns;
+mod deltas;
 mod dictionary;
 mod files;
 mod handle;

@@ -209,7 +209,7 @@ fn begin(draft: Box<dyn Draft>, schema: &SchemaRef) -> Result<Parquet> {
 }
 
 /// Integers of many values are smaller and quicker to decode as differences. Those of 32 bits are
-/// left alone: the reader cannot skip differences whose sum passes that width.
+/// left alone: the scan must look each such page over before it is decoded.
 fn for_scans(
     portable: WriterPropertiesBuilder,
     schema: &SchemaRef,

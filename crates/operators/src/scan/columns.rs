@@ -14,6 +14,7 @@ use parquet::arrow::{ProjectionMask, parquet_to_arrow_field_levels};
 use pivotwell_protocol::Error;
 
 use super::binding;
+use super::deltas::may_need_mending;
 use super::files::{OpenFile, fail};
 use super::splitter::SplitRowGroup;
 use super::{LARGEST_VALUES_IN_POOL, Shape};
@@ -46,7 +47,9 @@ impl Columns {
             return Ok(Self { fields, reader: None, remaining });
         }
         let mask = ProjectionMask::roots(file.footer.parquet_schema(), roots);
-        if shape.splits_pages {
+        let chunks = file.footer.metadata().row_group(row_group).columns().iter().enumerate();
+        let mut read = chunks.filter(|(leaf, _)| mask.leaf_included(*leaf));
+        if shape.splits_pages || read.any(|(_, chunk)| may_need_mending(chunk)) {
             let reader = file.handle.decode(|| split_reader(file, row_group, mask, rows, shape))?;
             return Ok(Self { fields, reader: Some(reader), remaining });
         }
@@ -108,7 +111,7 @@ fn split_reader(
     let OpenFile { handle, footer, .. } = file;
     let types = Some(footer.schema().fields());
     let levels = parquet_to_arrow_field_levels(footer.parquet_schema(), mask, types)?;
-    let largest_value = shape.pool_bytes / LARGEST_VALUES_IN_POOL;
+    let largest_value = shape.splits_pages.then_some(shape.pool_bytes / LARGEST_VALUES_IN_POOL);
     let pages = SplitRowGroup {
         handle,
         metadata: footer.metadata(),

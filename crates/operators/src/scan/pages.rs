@@ -10,6 +10,7 @@ use parquet::basic::Type;
 use parquet::file::metadata::ColumnChunkMetaData;
 use parquet::file::reader::ChunkReader;
 
+use super::deltas::mended_bytes;
 use super::files::OpenFile;
 use super::handle::{BLOCKS_BYTES, Handle};
 use super::requests::{self, ORDINARY_PAGE_BYTES};
@@ -34,6 +35,7 @@ pub(super) fn footprint(file: &OpenFile, row_group: usize, roots: &[usize]) -> F
         (file.footer.parquet_schema(), file.footer.metadata().row_group(row_group));
     let read = |leaf: &usize| roots.contains(&leaves.get_column_root_idx(*leaf));
     let (mut whole, mut split, mut row_bytes) = (Need::default(), Need::default(), 0usize);
+    let mut mended = 0;
     for chunk in (0..group.num_columns()).filter(read).map(|leaf| group.column(leaf)) {
         let size = chunk.uncompressed_size().max(0) as usize;
         let worth_a_look = size > SMALL_CHUNK_BYTES || chunk.column_type() == Type::BYTE_ARRAY;
@@ -46,6 +48,7 @@ pub(super) fn footprint(file: &OpenFile, row_group: usize, roots: &[usize]) -> F
         });
         whole.add(&pages, size, |_| None);
         split.add(&pages, size, |page| can_cut(chunk, page));
+        mended += mended_bytes(chunk);
 
         let rows = group.num_rows().max(1) as usize;
         let values_a_row = (chunk.num_values().max(0) as usize / rows).max(1);
@@ -55,7 +58,8 @@ pub(super) fn footprint(file: &OpenFile, row_group: usize, roots: &[usize]) -> F
     }
     let on_the_spot = !file.handle.ranges().is_near() && !file.handle.has_any();
     let blocks = if on_the_spot && !roots.is_empty() { BLOCKS_BYTES } else { 0 };
-    let [bytes, bytes_if_split] = [whole, split].map(|need| need.held + need.compressed + blocks);
+    let [bytes, bytes_if_split] =
+        [whole, split].map(|need| need.held + need.compressed + mended + blocks);
     Footprint { bytes, bytes_if_split, row_bytes }
 }
 
@@ -159,7 +163,6 @@ fn read_struct(
     path: &mut Vec<i64>,
     visit: &mut impl FnMut(&[i64], i64),
 ) -> io::Result<()> {
-    let signed = |zigzag: u64| (zigzag >> 1) as i64 ^ -((zigzag & 1) as i64);
     let mut id = 0i64;
     while let tag @ 1.. = byte(input)? {
         id =
@@ -179,6 +182,10 @@ fn read_struct(
         path.pop();
     }
     Ok(())
+}
+
+pub(super) fn signed(zigzag: u64) -> i64 {
+    (zigzag >> 1) as i64 ^ -((zigzag & 1) as i64)
 }
 
 pub(super) fn varint(input: &mut impl Read) -> io::Result<u64> {

@@ -18,6 +18,7 @@ use parquet::file::reader::ChunkReader;
 use parquet::file::serialized_reader::SerializedPageReader;
 use pivotwell_protocol::Bytes;
 
+use super::deltas::{Mended, may_need_mending};
 use super::dictionary::{Dictionary, read_hybrid, read_u32};
 use super::handle::Handle;
 use super::pages::{Header, Kind};
@@ -50,8 +51,8 @@ pub(super) struct SplitRowGroup<'a> {
     pub metadata: &'a ParquetMetaData,
     pub row_group: usize,
     pub disk: &'a Arc<DiskManager>,
-    /// A value with more bytes fails the scan before it is read.
-    pub largest_value: usize,
+    /// A value with more bytes fails the scan before it is read. With `None`, no page is cut.
+    pub largest_value: Option<usize>,
 }
 
 impl RowGroups for SplitRowGroup<'_> {
@@ -61,16 +62,24 @@ impl RowGroups for SplitRowGroup<'_> {
 
     fn column_chunks(&self, leaf: usize) -> Result<Box<dyn PageIterator>> {
         let (chunk, rows) = (self.metadata.row_group(self.row_group).column(leaf), self.num_rows());
-        let whole = SerializedPageReader::new(Arc::new(self.handle.clone()), chunk, rows, None)?;
-        if chunk.column_type() != Type::BYTE_ARRAY || chunk.column_descr().max_rep_level() > 0 {
-            return Ok(Box::new(OneChunk(Some(Box::new(whole)))));
-        }
+        let index = self.metadata.offset_index().filter(|_| self.largest_value.is_none());
+        let pages = index.and_then(|it| Some(it.get(self.row_group)?.get(leaf)?.page_locations()));
+        let handle = Arc::new(self.handle.clone());
+        let whole = SerializedPageReader::new(handle, chunk, rows, pages.cloned())?;
+        let flat_strings =
+            chunk.column_type() == Type::BYTE_ARRAY && chunk.column_descr().max_rep_level() == 0;
+        let Some(largest_value) = self.largest_value.filter(|_| flat_strings) else {
+            return Ok(Box::new(OneChunk(Some(match may_need_mending(chunk) {
+                true => Box::new(Mended::new(whole, chunk)),
+                false => Box::new(whole),
+            }))));
+        };
         let (start, length) = chunk.byte_range();
         Ok(Box::new(OneChunk(Some(Box::new(Splitter {
             handle: self.handle.clone(),
             chunk: chunk.clone(),
             unread: start..start + length,
-            largest_value: self.largest_value,
+            largest_value,
             disk: self.disk.clone(),
             dictionary: None,
             large: None,
