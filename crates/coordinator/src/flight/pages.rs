@@ -23,6 +23,10 @@ const MAX_PAGE_BYTES: usize = 3 << 20;
 /// Less than this is encoded sooner than another thread could be woken for it.
 const SMALL_BYTES: usize = 64 << 10;
 
+/// A batch, with what tells its slice from the next, if the client must be able to. No message has
+/// rows of two such slices.
+type OfSlice = (Option<u64>, RecordBatch);
+
 /// Some rows of an answer, as one message.
 pub struct Page {
     pub message: FlightData,
@@ -64,8 +68,8 @@ fn plain(data_type: &DataType) -> DataType {
 }
 
 /// The rows of `batches`, in order, with the columns of `schema`. Several calls may run at once.
-pub async fn paginate(batches: Vec<RecordBatch>, schema: SchemaRef) -> Result<Vec<Page>> {
-    let bytes: usize = batches.iter().map(RecordBatch::get_array_memory_size).sum();
+pub async fn paginate(batches: Vec<OfSlice>, schema: SchemaRef) -> Result<Vec<Page>> {
+    let bytes: usize = batches.iter().map(|(_, batch)| batch.get_array_memory_size()).sum();
     let encode = move || {
         let mut pages = Vec::new();
         for batch in gather(&batches, &schema).map_err(Error::internal)? {
@@ -80,12 +84,14 @@ pub async fn paginate(batches: Vec<RecordBatch>, schema: SchemaRef) -> Result<Ve
 }
 
 /// Joins neighbours that fit in one page, since a client pays for each page and not for its size.
-fn gather(batches: &[RecordBatch], schema: &SchemaRef) -> Result<Vec<RecordBatch>, ArrowError> {
+fn gather(batches: &[OfSlice], schema: &SchemaRef) -> Result<Vec<RecordBatch>, ArrowError> {
     let mut groups: Vec<(Vec<RecordBatch>, usize)> = Vec::new();
-    for batch in batches {
+    let mut last_slice = None;
+    for (slice, batch) in batches {
+        let goes_on = last_slice.replace(slice) == Some(slice);
         let batch = retyped(batch, schema)?;
         let bytes = page_bytes(&batch)?;
-        match groups.last_mut().filter(|(_, before)| before + bytes <= MAX_PAGE_BYTES) {
+        match groups.last_mut().filter(|(_, before)| goes_on && before + bytes <= MAX_PAGE_BYTES) {
             Some((group, before)) => {
                 group.push(batch);
                 *before += bytes;
@@ -159,6 +165,15 @@ mod tests {
     use super::*;
 
     #[tokio::test]
+    async fn small_batches_are_joined_within_their_slice() {
+        let texts = Arc::new(StringViewArray::from_iter_values(["a", "b"]));
+        let batch = RecordBatch::try_from_iter([("a", texts as ArrayRef)]).unwrap();
+        let batches = [4, 4, 6].map(|end| (Some(end), batch.clone()));
+        let pages = paginate(batches.into(), client_schema(&batch.schema())).await.unwrap();
+        assert_eq!(pages.iter().map(|page| page.rows).collect::<Vec<_>>(), [4, 2]);
+    }
+
+    #[tokio::test]
     async fn pages_of_lists_of_views_are_plain_and_neither_too_large_nor_tiny() {
         let texts = StringViewArray::from_iter_values((0..10_000).map(|n| format!("{n:1000}")));
         let element = Arc::new(Field::new_list_field(DataType::Utf8View, false));
@@ -166,7 +181,7 @@ mod tests {
             ListArray::new(element, OffsetBuffer::from_lengths([2; 5000]), Arc::new(texts), None);
         let batch = RecordBatch::try_from_iter([("a", Arc::new(lists) as ArrayRef)]).unwrap();
         let schema = client_schema(&batch.schema());
-        let pages = paginate(vec![batch], schema).await.unwrap();
+        let pages = paginate(vec![(None, batch)], schema).await.unwrap();
         assert_eq!(pages.iter().map(|page| page.rows).collect::<Vec<_>>(), [1250; 4]);
         assert!(pages.iter().all(|page| page.message.data_body.len() < MAX_PAGE_BYTES));
     }

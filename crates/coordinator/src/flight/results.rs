@@ -166,11 +166,16 @@ impl Delivery {
         shutdown: CancellationToken,
     ) -> impl Future<Output = ()> + use<> {
         let (schema, interrupt) = (self.schema.clone(), self.interrupt.clone());
-        let begun = self.begun.clone();
+        let (begun, receipts) = (self.begun.clone(), self.receipts.clone());
+        let rows = *self.confirmed.borrow();
         async move {
             let moving = async {
-                let batches = stream::try_unfold(&mut answer, |answer| async {
-                    Ok::<_, Error>(answer.next(u64::MAX).await?.map(|batch| (batch, answer)))
+                let slice_after = |rows| receipts.as_ref().and_then(|it| it.page_end(rows));
+                let batches = stream::try_unfold((&mut answer, rows), |(answer, at)| async move {
+                    Ok::<_, Error>(answer.next(u64::MAX).await?.map(|batch| {
+                        let end = at + batch.num_rows() as u64;
+                        ((slice_after(at), batch), (answer, end))
+                    }))
                 });
                 let groups = batches.boxed().try_ready_chunks(BATCHES_A_TASK).map_err(|it| it.1);
                 let encoding = groups.map_ok(|group| paginate(group, schema.clone()));
