@@ -202,11 +202,8 @@ impl Kept {
 }
 
 fn disk_error(cause: std::io::Error) -> Error {
-    let state = match cause.kind() {
-        std::io::ErrorKind::StorageFull => SqlState::DISK_FULL,
-        _ => SqlState::IO_ERROR,
-    };
-    Error::new(state, format!("the coordinator cannot keep results on its disk: {cause}"))
+    let message = format!("the coordinator cannot keep results on its disk: {cause}");
+    Error::new(SqlState::of_io(&cause), message)
 }
 
 fn damaged(cause: impl Display) -> Error {

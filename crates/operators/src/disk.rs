@@ -186,11 +186,8 @@ impl Drop for Kept {
 
 /// The failure of a write that the budget allowed. Another worker may do better.
 pub fn unwritable(cause: &io::Error) -> datafusion::error::DataFusionError {
-    let state = match cause.kind() {
-        io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded => SqlState::DISK_FULL,
-        _ => SqlState::IO_ERROR,
-    };
-    let error = Error::new(state, format!("a worker cannot write to its disk: {cause}"));
+    let message = format!("a worker cannot write to its disk: {cause}");
+    let error = Error::new(SqlState::of_io(cause), message);
     raise(Failure::Worker(error.with_hint("Check the disk that holds the worker's --dir.")))
 }
 

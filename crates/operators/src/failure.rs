@@ -2,7 +2,7 @@
 //! ended as a value and never by parsing text.
 
 use datafusion::error::DataFusionError;
-use pivotwell_protocol::{Error, Failure};
+use pivotwell_protocol::{Error, Failure, causes};
 
 /// An error that [`find`] turns back into `failure`, however it has been wrapped on the way.
 pub fn raise(failure: Failure) -> DataFusionError {
@@ -11,8 +11,7 @@ pub fn raise(failure: Failure) -> DataFusionError {
 
 /// The failure inside `error`, if any. A bare [`Error`] counts as [`Failure::Query`].
 pub fn find(error: &DataFusionError) -> Option<Failure> {
-    let outermost: &(dyn std::error::Error + 'static) = error;
-    std::iter::successors(Some(outermost), |error| error.source()).find_map(|error| {
+    causes(error).find_map(|error| {
         let bare = || error.downcast_ref::<Error>().cloned().map(Failure::Query);
         error.downcast_ref::<Failure>().cloned().or_else(bare)
     })

@@ -1,5 +1,7 @@
 //! The one error that reaches clients: what happened, and what to do about it.
 
+use std::io;
+
 use serde::{Deserialize, Serialize};
 
 pub type Result<T, E = Error> = std::result::Result<T, E>;
@@ -136,6 +138,14 @@ impl SqlState {
     pub const INTERNAL_ERROR: Self = Self(*b"XX000");
     pub const DATA_CORRUPTED: Self = Self(*b"XX001");
 
+    /// Of a read or a write that failed for this `cause`.
+    pub fn of_io(cause: &io::Error) -> Self {
+        match cause.kind() {
+            io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded => Self::DISK_FULL,
+            _ => Self::IO_ERROR,
+        }
+    }
+
     pub fn parse(code: &str) -> Option<Self> {
         code.as_bytes().try_into().ok().filter(|_| code.is_ascii()).map(Self)
     }
@@ -149,4 +159,11 @@ impl std::fmt::Debug for SqlState {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         f.write_str(self.as_str())
     }
+}
+
+/// `error`, what caused it, and so on.
+pub fn causes<'a>(
+    error: &'a (dyn std::error::Error + 'static),
+) -> impl Iterator<Item = &'a (dyn std::error::Error + 'static)> {
+    std::iter::successors(Some(error), |cause| cause.source())
 }

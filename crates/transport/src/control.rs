@@ -27,7 +27,7 @@ use tonic::server::{NamedService, StreamingService};
 use tonic::service::Routes;
 use tonic::{Request, Response, Status, Streaming};
 
-use crate::socket;
+use crate::{reason_for, socket};
 
 /// The version that both ends must share.
 pub const VERSION: &str = env!("CARGO_PKG_VERSION");
@@ -136,11 +136,7 @@ fn broken(status: Status) -> Error {
         tonic::Code::PermissionDenied => SqlState::INVALID_CATALOG_NAME,
         _ => SqlState::CONNECTION_FAILURE,
     };
-    let first = std::error::Error::source(&status);
-    match std::iter::successors(first, |cause| cause.source()).last() {
-        Some(cause) => Error::new(state, cause.to_string()),
-        None => Error::new(state, status.message()),
-    }
+    Error::new(state, reason_for(&status))
 }
 
 #[derive(Clone)]

@@ -9,3 +9,9 @@ pub mod flight;
 mod handshake;
 pub mod monitoring;
 pub mod socket;
+
+/// Why a call failed, without the layers of gRPC around it.
+fn reason_for(status: &tonic::Status) -> String {
+    let innermost = pivotwell_protocol::causes(status).skip(1).last();
+    innermost.map_or_else(|| status.message().to_owned(), ToString::to_string)
+}

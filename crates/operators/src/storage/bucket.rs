@@ -18,7 +18,7 @@ use object_store::aws::{AmazonS3, AmazonS3ConfigKey as Key};
 use object_store::path::Path;
 use object_store::{BackoffConfig, ClientConfigKey, GetOptions, ObjectStore, RetryConfig};
 use parking_lot::Mutex;
-use pivotwell_protocol::{Error, Failure, File, SqlState};
+use pivotwell_protocol::{Error, Failure, File, SqlState, causes};
 use tokio::sync::Semaphore;
 
 use super::{Ranges, Storage, changed, credentials, vanished};
@@ -119,7 +119,7 @@ impl Object {
         let detail = match (status, code) {
             (Some(status), Some(code)) => format!("The store answered {status} ({code})."),
             (Some(said), None) | (None, Some(said)) => format!("The store answered {said}."),
-            (None, None) => innermost(cause).to_string(),
+            (None, None) => causes(cause).last().unwrap_or(cause).to_string(),
         };
         let lacks_credentials = text.contains("/latest/api/token");
         let error = match status.and_then(|status| status.get(..3)) {
@@ -225,10 +225,6 @@ fn denied(message: String) -> Error {
         "Every node needs credentials: AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, a profile in \
          ~/.aws, or a role.",
     )
-}
-
-fn innermost<'a>(error: &'a (dyn std::error::Error + 'static)) -> &'a dyn std::error::Error {
-    std::iter::successors(Some(error), |error| error.source()).last().unwrap_or(error)
 }
 
 #[cfg(test)]

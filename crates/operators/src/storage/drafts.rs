@@ -74,9 +74,8 @@ fn folder_of(path: &Path) -> &Path {
 
 fn unwritable(path: &Path, cause: &io::Error) -> DataFusionError {
     let state = match cause.kind() {
-        io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded => SqlState::DISK_FULL,
         io::ErrorKind::NotFound => SqlState::UNDEFINED_FILE,
-        _ => SqlState::IO_ERROR,
+        _ => SqlState::of_io(cause),
     };
     let message = format!("could not write {}: {}", path.display(), cause.kind());
     raise(Failure::Query(Error::new(state, message)))

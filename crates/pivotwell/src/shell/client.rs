@@ -13,7 +13,7 @@ use arrow_flight::utils::flight_data_to_arrow_batch;
 use datafusion::arrow::array::RecordBatch;
 use datafusion::arrow::datatypes::Schema;
 use pivotwell_coordinator::flight::contract::{INTERRUPT, Position, ResultId, error_in, page_end};
-use pivotwell_protocol::{Error, SqlState};
+use pivotwell_protocol::{Error, SqlState, causes};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
@@ -300,8 +300,7 @@ fn broken(message: &str, cause: &anyhow::Error) -> anyhow::Error {
 
 /// The layers of gRPC around it say nothing more.
 fn innermost(error: &(dyn std::error::Error + 'static)) -> anyhow::Error {
-    let causes = std::iter::successors(Some(error), |cause| cause.source());
-    match causes.last().unwrap_or(error) {
+    match causes(error).last().unwrap_or(error) {
         cause if let Some(status) = cause.downcast_ref::<Status>() => {
             anyhow!("{}", status.message())
         }

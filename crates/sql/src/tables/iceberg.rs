@@ -25,7 +25,7 @@ use iceberg::{Catalog, CatalogBuilder, ErrorKind, TableIdent};
 use iceberg_catalog_rest::{RestCatalog, RestCatalogBuilder};
 use parking_lot::Mutex;
 use pivotwell_catalog::{Statistics, TableDefinition};
-use pivotwell_protocol::{Bytes, Error, File, Format, Iceberg, Result, Rows, SqlState};
+use pivotwell_protocol::{Bytes, Error, File, Format, Iceberg, Result, Rows, SqlState, causes};
 
 use super::access::Place;
 use super::listing::{Lister, Pruned, Selection};
@@ -248,9 +248,7 @@ fn unanswered(url: &str, cause: &iceberg::Error) -> Error {
 
 /// Our own error, if it was a read of ours that failed.
 fn unreadable(cause: iceberg::Error) -> Error {
-    let outermost: &(dyn std::error::Error + 'static) = &cause;
-    let mut causes = std::iter::successors(Some(outermost), |cause| cause.source());
-    causes.find_map(storage::own_error).unwrap_or_else(|| {
+    causes(&cause).find_map(storage::own_error).unwrap_or_else(|| {
         Error::new(SqlState::DATA_CORRUPTED, "its Iceberg metadata makes no sense")
             .with_detail(cause.to_string())
     })

@@ -22,7 +22,7 @@ use tonic::transport::Channel;
 use tonic::{Status, Streaming};
 
 use super::{KEEP_ALIVE_INTERVAL, MAX_MESSAGE_BYTES, Wanted};
-use crate::socket;
+use crate::{reason_for, socket};
 
 /// This many connections are kept however long they lie idle.
 const FEW_CONNECTIONS: usize = 64;
@@ -213,13 +213,7 @@ impl Trouble {
             Self::Silent => {
                 format!("it was silent for {:?}", socket::patience())
             }
-            Self::Broken(status) => {
-                let first = std::error::Error::source(&status);
-                match std::iter::successors(first, |cause| cause.source()).last() {
-                    Some(cause) => cause.to_string(),
-                    None => status.message().to_owned(),
-                }
-            }
+            Self::Broken(status) => reason_for(&status),
         }
     }
 }
