@@ -138,9 +138,7 @@ impl Database {
         self.0.backend.place()
     }
 
-    /// Says that other coordinators use the database too. This program must have the subcommand
-    /// [`SCRIBE_COMMAND`].
-    pub fn share(&self) {
+    pub(crate) fn share(&self) {
         self.0.backend.share();
     }
 

@@ -28,13 +28,12 @@ use std::sync::{Arc, OnceLock};
 use parking_lot::Mutex;
 use pivotwell_protocol::Result;
 
+use cached::Cached;
+use database::{Database, Durability, Row, ToValue, Transaction, Value};
+
 pub use backup::{back_up, restore};
-pub use cached::Cached;
 pub use counts::{Count, Health};
-pub use database::{
-    Database, Durability, FromValue, Row, SCRIBE_COMMAND, ToValue, Transaction, Value, patiently,
-    serve_as_scribe,
-};
+pub use database::{SCRIBE_COMMAND, patiently, serve_as_scribe};
 pub use history::{
     AdaptationRecord, QueryFilter, QueryRecord, QueryState, Retention, SavedPicture, Shown,
 };
@@ -80,7 +79,13 @@ impl Catalog {
         })))
     }
 
-    pub fn database(&self) -> &Database {
+    /// Says that other coordinators use the database too. This program must have the subcommand
+    /// [`SCRIBE_COMMAND`].
+    pub fn share(&self) {
+        self.0.database.share();
+    }
+
+    fn database(&self) -> &Database {
         &self.0.database
     }
 

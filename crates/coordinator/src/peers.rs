@@ -212,7 +212,7 @@ impl Rounds {
         let coordinators: Vec<_> = roll.coordinators.iter().map(with_news).collect();
         let others = coordinators.iter().filter(|(it, _)| it.id != self.id && it.is_alive());
         if others.clone().next().is_some() {
-            self.catalog.database().share();
+            self.catalog.share();
         }
         let most = others.map(|(_, news)| news.active_workers).max().unwrap_or(0);
         if self.engine.driver.active_workers() * 2 >= most {
