@@ -61,39 +61,7 @@ impl Planner {
         };
         self.record(PivotKind::SplitSkew, self.moment(join), Strategy::Shuffle, trigger);
 
-        hot.sort_by_key(|bucket| bucket.number);
-        let part = |role, buckets: &[Range<u16>]| {
-            let side = |side: Side, parts| {
-                Plan::sealed(
-                    restricted(parts, buckets),
-                    join.side(side).columns().into_iter().collect(),
-                )
-            };
-            Join {
-                role,
-                probe: side(Side::Probe, &probe),
-                build: side(Side::Build, &build),
-                ..join.clone()
-            }
-        };
-        let mut parts = Vec::new();
-        for flip in [false, true] {
-            let chosen = hot.iter().filter(|bucket| {
-                flip == (legality::may_flip(join) && work(bucket.build) > work(bucket.probe))
-            });
-            let buckets: Vec<_> = chosen.map(|bucket| bucket.number..bucket.number + 1).collect();
-            if !buckets.is_empty() {
-                let mut part = part(Role::Hot, &buckets);
-                if flip {
-                    part.flip();
-                }
-                parts.push(part);
-            }
-        }
-        let starts = [0].into_iter().chain(hot.iter().map(|bucket| bucket.number + 1));
-        let between = starts.zip(hot.iter().map(|bucket| bucket.number).chain([BUCKETS]));
-        parts.push(part(Role::Cold, &between.map(|(start, end)| start..end).collect::<Vec<_>>()));
-        Some(Plan::Union(parts.into_iter().map(|part| Plan::Join(Box::new(part))).collect()))
+        Some(divided(join, hot, &probe, &build))
     }
 
     /// The buckets that stood out on either side, the most work first.
@@ -129,6 +97,44 @@ impl Planner {
         buckets.sort_by(|a, b| b.work.total_cmp(&a.work));
         buckets
     }
+}
+
+/// `join` over its sealed sides as a union: the `hot` buckets, each with its larger side probing,
+/// and all the others.
+fn divided(join: &Join, mut hot: Vec<Bucket>, probe: &[Blocks], build: &[Blocks]) -> Plan {
+    hot.sort_by_key(|bucket| bucket.number);
+    let part = |role, buckets: &[Range<u16>]| {
+        let side = |side: Side, parts| {
+            Plan::sealed(
+                restricted(parts, buckets),
+                join.side(side).columns().into_iter().collect(),
+            )
+        };
+        Join {
+            role,
+            probe: side(Side::Probe, probe),
+            build: side(Side::Build, build),
+            ..join.clone()
+        }
+    };
+    let mut parts = Vec::new();
+    for flip in [false, true] {
+        let chosen = hot.iter().filter(|bucket| {
+            flip == (legality::may_flip(join) && work(bucket.build) > work(bucket.probe))
+        });
+        let buckets: Vec<_> = chosen.map(|bucket| bucket.number..bucket.number + 1).collect();
+        if !buckets.is_empty() {
+            let mut part = part(Role::Hot, &buckets);
+            if flip {
+                part.flip();
+            }
+            parts.push(part);
+        }
+    }
+    let starts = [0].into_iter().chain(hot.iter().map(|bucket| bucket.number + 1));
+    let between = starts.zip(hot.iter().map(|bucket| bucket.number).chain([BUCKETS]));
+    parts.push(part(Role::Cold, &between.map(|(start, end)| start..end).collect::<Vec<_>>()));
+    Plan::Union(parts.into_iter().map(|part| Plan::Join(Box::new(part))).collect())
 }
 
 fn work(size: Size) -> f64 {
