@@ -36,9 +36,11 @@ def main() -> None:
     with contextlib.ExitStack() as stack:
         runs = {}
         for name, options in OPTIONS.items():
-            os.environ["_RJEM_MALLOC_CONF"] = options
             folder = Path(stack.enter_context(tempfile.TemporaryDirectory()))
-            cluster = stack.enter_context(Cluster(folder, [data.folder], slots=3))
+            cluster = Cluster(
+                folder, [data.folder], slots=3, environment={"_RJEM_MALLOC_CONF": options}
+            )
+            stack.enter_context(cluster)
             client = stack.enter_context(cluster.connect())
             for table, at in data.tables.items():
                 client.execute(f"CREATE EXTERNAL TABLE {table} STORED AS PARQUET LOCATION '{at}'")

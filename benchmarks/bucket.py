@@ -7,11 +7,9 @@ against. It shares the machine with the cluster. Every answer is checked.
 import argparse
 import contextlib
 import sys
-import tempfile
 from collections import defaultdict
 from collections.abc import Iterator
 from functools import partial
-from pathlib import Path
 from random import Random
 from statistics import geometric_mean, median
 
@@ -20,7 +18,6 @@ from tabulate import tabulate
 from benchmarks import local, measure, variants
 from benchmarks.results import Results
 from harness import datasets, paths, s3
-from harness.cluster import Cluster
 from harness.database import Database
 from harness.folder_store import FolderStore
 from harness.statistics import LIES
@@ -38,12 +35,8 @@ def freight(options: argparse.Namespace) -> Iterator[tuple[FolderStore, Database
 @contextlib.contextmanager
 def on_store(store: FolderStore, options: argparse.Namespace) -> Iterator[Database]:
     data = datasets.dataset("freight", options.scale)
-    size = (options.workers, options.slots, options.memory)
     with (
-        tempfile.TemporaryDirectory(prefix="pivotwell-bench-") as scratch,
-        Cluster(
-            Path(scratch), [store.location], *size, environment=s3.environment(store.url)
-        ) as it,
+        local.cluster(store.location, options, environment=s3.environment(store.url)) as it,
         Database(it, data, options.workers * options.slots, store.location) as database,
     ):
         yield database

@@ -18,7 +18,7 @@ def add_size_options(parser: argparse.ArgumentParser, workers: int, slots: int) 
 
 
 @contextlib.contextmanager
-def cluster(data: Path, size: argparse.Namespace, **shape) -> Iterator[Cluster]:
+def cluster(data: Path | str, size: argparse.Namespace, **shape) -> Iterator[Cluster]:
     with (
         tempfile.TemporaryDirectory(prefix="pivotwell-bench-") as scratch,
         Cluster(

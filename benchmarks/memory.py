@@ -15,7 +15,6 @@ It exits with 1 if an answer was wrong or missing, or a worker passed its budget
 
 import argparse
 import contextlib
-import os
 import statistics
 import sys
 import tempfile
@@ -24,14 +23,14 @@ from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-import matplotlib
 import psycopg
 from matplotlib.figure import Figure
 
+from benchmarks import plot
 from harness import datasets
 from harness.answers import WrongAnswer
 from harness.client import Client, Result
-from harness.cluster import Cluster, Node
+from harness.cluster import Cluster
 from harness.database import Database
 from harness.statistics import LIES, only
 
@@ -124,7 +123,7 @@ class Benchmark:
             with Database(cluster, data, options.workers * options.slots) as database:
                 yield database
             peaks = [worker.peak_memory_bytes / MIB for worker in cluster.workers]
-            cpu = sum(map(_cpu_seconds, cluster.workers))
+            cpu = sum(worker.processor_seconds for worker in cluster.workers)
             again = sum(cluster.log_of(node).count("starts again") for node in cluster.workers)
             print(
                 f"  peaks of {', '.join(f'{peak:.0f}' for peak in peaks)} in {budget} MiB, "
@@ -133,11 +132,6 @@ class Benchmark:
             )
             if max(peaks) > budget:
                 self.faults.append(f"a worker of {budget} MiB reached {max(peaks):.0f}")
-
-
-def _cpu_seconds(node: Node) -> float:
-    user, system = Path(f"/proc/{node.pid}/stat").read_text().rpartition(")")[2].split()[11:13]
-    return (int(user) + int(system)) / os.sysconf("SC_CLK_TCK")
 
 
 def _draw(times: dict[int, list[float]], path: Path) -> None:
@@ -152,8 +146,7 @@ def _draw(times: dict[int, list[float]], path: Path) -> None:
     axes.set(xlabel="MiB for each worker", ylabel="seconds", ylim=(0, None))
     axes.set_title("lineitem joined to itself: each run, and the median", loc="left")
     axes.spines[["top", "right"]].set_visible(False)
-    with matplotlib.rc_context({"svg.fonttype": "none", "svg.hashsalt": "pivotwell"}):
-        figure.savefig(path, metadata={"Date": None})
+    plot.save(figure, path)
 
 
 def main() -> int:

@@ -26,6 +26,11 @@ def draw(benchmarks: list[Results], path: Path) -> None:
     panels = figure.subplots(len(suites), squeeze=False).flat
     for axes, suite in zip(panels, suites, strict=True):
         _draw_suite(axes, suite, suites[suite])
+    save(figure, path)
+
+
+def save(figure: Figure, path: Path) -> None:
+    """The same figure makes the same file, with its text as text."""
     with matplotlib.rc_context({"svg.fonttype": "none", "svg.hashsalt": "pivotwell"}):
         figure.savefig(path, metadata={"Date": None})
 
