@@ -8,6 +8,7 @@ use crate::admission::Wait;
 use crate::ledger::{Attempt, StageEntry};
 use crate::recovery::without_broadcasts;
 use crate::run::{Context, Run};
+use crate::shares::Need;
 use crate::workers::{Worker, Workers};
 
 /// How far down a stage's waiting slices to look for one whose input a free worker holds.
@@ -29,11 +30,10 @@ pub enum Placing {
 }
 
 impl Run {
-    /// The slot time that it has had, and that the stages it has launched still want. While it is
-    /// held up it wants none, and so saves up no claim.
-    pub fn need(&self, workers: &Workers) -> Duration {
+    /// While it is held up it wants no slot time, and so saves up no claim.
+    pub fn need(&self, workers: &Workers) -> Need {
         if self.trial.is_some_and(|trial| self.service >= trial) || self.is_ahead_of_client() {
-            return self.service;
+            return Need { used: self.service, ..Need::default() };
         }
         let usual = |stage: &StageId| {
             let entry = &self.ledger.stages[stage];
@@ -47,7 +47,8 @@ impl Run {
             .map(|stage| usual(stage) * self.ledger.stages[stage].waiting.len() as u32);
         let newest = self.ledger.attempts.values().next_back().map(|it| usual(&it.stage));
         let running = newest.unwrap_or_default() * self.ledger.attempts.len() as u32;
-        self.service + (waiting.sum::<Duration>() + running).min(LONGEST_CLAIM * workers.slots())
+        let wanted = (waiting.sum::<Duration>() + running).min(LONGEST_CLAIM * workers.slots());
+        Need { used: self.service, wanted, waits: self.wants_slots() }
     }
 
     /// Whether it has a slice to start, and may.
@@ -78,7 +79,7 @@ impl Run {
         })
     }
 
-    pub fn is_ahead_of_client(&self) -> bool {
+    fn is_ahead_of_client(&self) -> bool {
         let wanting = &self.ledger.wanting;
         !wanting.is_empty() && wanting.iter().all(|it| self.awaits_client(&self.ledger.stages[it]))
     }

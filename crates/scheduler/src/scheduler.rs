@@ -329,8 +329,7 @@ impl Scheduler {
             run.outcome = Some(Err(Error::internal("the query's scheduling broke an invariant")));
         }
         if run.outcome.is_none() {
-            let waits = run.wants_slots() && !run.is_ahead_of_client();
-            self.shares.revise(query, run.need(&self.workers), waits);
+            self.shares.revise(query, run.need(&self.workers));
             match run.wants_slots() {
                 true => self.wanting.insert(query),
                 false => self.wanting.remove(&query),

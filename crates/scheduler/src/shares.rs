@@ -29,6 +29,16 @@ const MOST_OVERTAKING: f64 = 4.0;
 /// Where a query stands in line. The least goes first.
 pub type Rank = (Duration, QueryId);
 
+/// A query's slot time.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct Need {
+    pub used: Duration,
+    /// What the stages that it has launched still want.
+    pub wanted: Duration,
+    /// It has a slice to start.
+    pub waits: bool,
+}
+
 #[derive(Debug, Default)]
 pub struct Shares {
     /// One who has no query, open or owed anything, gives their place to the next new user.
@@ -52,8 +62,7 @@ struct User {
 #[derive(Debug, Default)]
 struct Account {
     user: usize,
-    need: Duration,
-    waits: bool,
+    need: Need,
     /// What it was owed beyond its need while it waited, and has given back.
     forgone: Duration,
     /// While it has a part: the time on the clock at which that comes to its need.
@@ -97,32 +106,30 @@ impl Shares {
 
     /// `used` is all the slot time that it has had.
     pub fn close(&mut self, query: QueryId, used: Duration) {
-        self.revise(query, used, false);
+        self.revise(query, Need { used, ..Need::default() });
         if let Some(account) = self.accounts.remove(&query) {
             self.users[account.user].open -= 1;
         }
     }
 
-    /// `need` is the slot time that the query has had, and that it is known to want. It `waits` if it
-    /// has a slice to start.
-    pub fn revise(&mut self, query: QueryId, need: Duration, waits: bool) {
-        let account = self.accounts.get_mut(&query);
-        let Some(account) = account.filter(|it| (it.need, it.waits) != (need, waits)) else {
+    pub fn revise(&mut self, query: QueryId, new: Need) {
+        let Some(account) = self.accounts.get_mut(&query).filter(|it| it.need != new) else {
             return;
         };
+        let (before, need, waits) = (account.need.whole(), new.whole(), new.waits);
         let user = &mut self.users[account.user];
         self.sharing -= u32::from(user.sharers() > 0);
         if account.finish.is_some_and(|at| !user.unfinished.remove(&(at, query))) {
             user.overdue -= 1;
         }
-        let had = (account.need + user.clock).saturating_sub(account.finish.unwrap_or(user.clock));
+        let had = (before + user.clock).saturating_sub(account.finish.unwrap_or(user.clock));
         let finish = (user.clock + need).saturating_sub(had);
         if need > had {
             user.unfinished.insert((finish, query));
         } else {
             user.overdue += u32::from(waits);
         }
-        (account.need, account.waits) = (need, waits);
+        account.need = new;
         account.finish = (need > had || waits).then_some(finish);
         self.sharing += u32::from(user.sharers() > 0);
         if !waits {
@@ -152,11 +159,20 @@ impl Shares {
         let owed = left.as_secs_f64() * f64::from(user.sharers());
         let beyond = user.clock.saturating_sub(account.finish.unwrap_or(user.clock));
         let (need, overdue) =
-            (account.need.as_secs_f64(), (account.forgone + beyond).as_secs_f64());
+            (account.need.whole().as_secs_f64(), (account.forgone + beyond).as_secs_f64());
         let aged = if overdue > 0.0 { need * need / (need + overdue) } else { need };
         let least = aged * f64::from(user.open) / MOST_OVERTAKING;
-        let seconds = owed.max(least) * f64::from(self.sharing.max(1)) / f64::from(slots.max(1));
+        // To hold up a query that wants little more would gain the others next to nothing.
+        let rest = account.need.wanted.as_secs_f64() / need.max(f64::MIN_POSITIVE);
+        let seconds = owed.max(least) * rest.sqrt() * f64::from(self.sharing.max(1))
+            / f64::from(slots.max(1));
         (Duration::from_nanos((seconds * 1e9) as u64), query)
+    }
+}
+
+impl Need {
+    fn whole(self) -> Duration {
+        self.used + self.wanted
     }
 }
 
@@ -177,7 +193,7 @@ impl User {
             (self.clock, slot_time) = (finish, rest);
             self.unfinished.pop_first();
             match accounts.get_mut(&query).filter(|account| account.finish == Some(finish)) {
-                Some(account) if account.waits => self.overdue += 1,
+                Some(account) if account.need.waits => self.overdue += 1,
                 Some(account) => account.finish = None,
                 None => {}
             }
@@ -194,6 +210,10 @@ mod tests {
 
     const STEP: Duration = Duration::from_millis(1);
 
+    fn waiting(used: u64, wanted: u64) -> Need {
+        Need { used: STEP * used as u32, wanted: STEP * wanted as u32, waits: true }
+    }
+
     /// Runs queries of a user, an arrival and a length on one slot. Returns when each ended.
     fn serve(queries: &[(&str, u64, u64)]) -> Vec<u64> {
         let (mut shares, mut left) = (Shares::default(), BTreeMap::new());
@@ -201,7 +221,7 @@ mod tests {
         for now in 0.. {
             for (id, &(user, _, length)) in (0..).zip(queries).filter(|(_, it)| it.1 == now) {
                 shares.open(QueryId(id), user.into());
-                shares.revise(QueryId(id), STEP * length as u32, true);
+                shares.revise(QueryId(id), waiting(0, length));
                 left.insert(QueryId(id), length);
             }
             let Some(&next) = left.keys().min_by_key(|&&query| shares.rank(query, 1)) else {
@@ -229,12 +249,12 @@ mod tests {
         let queries = [("ann", 900, 10), ("bob", 5, 300), ("bob", 40, 40)];
         for (id, (user, estimate, _)) in (0..).map(QueryId).zip(queries) {
             shares.open(id, user.into());
-            shares.revise(id, STEP * estimate, true);
+            shares.revise(id, waiting(0, estimate));
         }
         for (id, (_, _, used)) in [1, 2, 0].map(|at| (QueryId(at), queries[at as usize])) {
-            shares.revise(id, shares.accounts[&id].need.max(STEP * used), true);
-            shares.divide(STEP * used);
-            shares.close(id, STEP * used);
+            shares.revise(id, waiting(used, 0));
+            shares.divide(STEP * used as u32);
+            shares.close(id, STEP * used as u32);
         }
         shares.divide(Duration::from_micros(1));
         assert_eq!(shares.sharing, 0, "{shares:?}");
@@ -245,12 +265,22 @@ mod tests {
         let mut shares = Shares::default();
         let mut arrive = |id, length| {
             shares.open(QueryId(id), "ann".into());
-            shares.revise(QueryId(id), STEP * length, true);
+            shares.revise(QueryId(id), waiting(0, length));
             shares.divide(STEP * 2000 * u32::from(length > 10));
             (0..=id).map(|id| shares.rank(QueryId(id), 1)).min().map(|first| first.1)
         };
         (0..20).for_each(|id| assert_eq!(arrive(id, 1000), Some(QueryId(0))));
         assert_eq!(arrive(20, 10), Some(QueryId(20)));
+    }
+
+    #[test]
+    fn a_query_that_wants_only_a_little_more_goes_ahead_of_a_shorter_one() {
+        let mut shares = Shares::default();
+        for (id, need) in [(0, waiting(0, 100)), (1, waiting(1000, 1))] {
+            shares.open(QueryId(id), "ann".into());
+            shares.revise(QueryId(id), need);
+        }
+        assert!(shares.rank(QueryId(1), 1) < shares.rank(QueryId(0), 1));
     }
 
     #[test]
