@@ -55,7 +55,7 @@ const SPOOL_MEMORY: Bytes = Bytes::mib(128);
 const STACK_BYTES: usize = 256 << 20;
 /// What a plan is made for while no worker has joined.
 const SMALLEST_CLUSTER: Capacity =
-    Capacity { workers: 1, slots: 1, worker_memory: Bytes::mib(256) };
+    Capacity { workers: 1, slots: 1, worker_memory: Bytes::mib(256), queries: 0 };
 
 #[derive(Clone)]
 pub struct Driver {

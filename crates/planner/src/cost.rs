@@ -10,6 +10,8 @@ pub struct Capacity {
     pub slots: u32,
     /// The smallest budget of any worker.
     pub worker_memory: Bytes,
+    /// How many others were running when the query came.
+    pub queries: u32,
 }
 
 /// Less work than this is not worth a task of its own.
@@ -21,6 +23,9 @@ pub const LARGEST_TASK: f64 = 250e6;
 const ENLISTING: f64 = 0.4e6;
 /// So many workers are worth enlisting for any stage that has the tasks.
 const FEW_WORKERS: f64 = 16.0;
+
+/// Beyond so many queries the slots are all busy, and what one spends on going wide the others lose.
+const FEW_QUERIES: f64 = 12.0;
 
 /// A table of up to this many bytes stays in a core's caches.
 const CACHED: f64 = 4e6;
@@ -56,7 +61,8 @@ impl Costs {
     /// The most tasks that `work` is worth, given that each may land on a worker of its own. Once it
     /// is worth every worker, further tasks enlist nobody, and the bound soon falls away.
     pub fn widest(&self, work: f64) -> usize {
-        let worth = (work / ENLISTING).sqrt().max(FEW_WORKERS);
+        let crowding = (f64::from(self.capacity.queries) / FEW_QUERIES).max(1.0).sqrt();
+        let worth = (work / (ENLISTING * crowding)).sqrt().max(FEW_WORKERS);
         (worth * (worth / f64::from(self.capacity.workers.max(1))).max(1.0).powi(2)) as usize
     }
 

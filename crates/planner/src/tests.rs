@@ -15,7 +15,8 @@ use pivotwell_protocol::{
 use crate::query::{Column, Equality, Expr, JoinType, ListedFile, Query, Relation, Table};
 use crate::{Capacity, Command, Planner, Stage, Versions};
 
-const CLUSTER: Capacity = Capacity { workers: 4, slots: 12, worker_memory: Bytes::mib(4096) };
+const CLUSTER: Capacity =
+    Capacity { workers: 4, slots: 12, worker_memory: Bytes::mib(4096), queries: 0 };
 const ROW_GROUP: u64 = 100_000;
 const ROW_BYTES: u64 = 16;
 

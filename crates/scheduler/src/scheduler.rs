@@ -80,7 +80,7 @@ impl Scheduler {
     }
 
     pub fn capacity(&self) -> Option<Capacity> {
-        self.workers.capacity()
+        self.workers.capacity(self.running.len() as u32)
     }
 
     pub fn totals(&self, query: QueryId) -> Option<Totals> {

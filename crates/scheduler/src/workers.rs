@@ -113,12 +113,13 @@ impl Workers {
         self.slots
     }
 
-    pub fn capacity(&self) -> Option<Capacity> {
+    pub fn capacity(&self, queries: u32) -> Option<Capacity> {
         let worker_memory = self.all.values().map(|worker| worker.hello.memory_budget).min()?;
         Some(Capacity {
             workers: self.by_load.len().max(1) as u32,
             slots: self.slots.max(1),
             worker_memory,
+            queries,
         })
     }
 

@@ -34,7 +34,7 @@ impl Traffic {
     fn within(worker_memory: Bytes, tables: [(u64, f64); 2], join_strategy: JoinStrategy) -> Self {
         let settings = Settings { adaptive: false, join_strategy, ..Settings::default() };
         let settings = Settings { join_order: JoinOrder::Written, ..settings };
-        let capacity = Capacity { workers: WORKERS, slots: WORKERS, worker_memory };
+        let capacity = Capacity { workers: WORKERS, slots: WORKERS, worker_memory, queries: 0 };
         let query = star(&tables.map(|(rows, _)| ("table", rows, rows)));
         let (mut planner, mut traffic) = (Planner::new(query, settings, capacity), Self::default());
         let mut commands = VecDeque::from(planner.start());

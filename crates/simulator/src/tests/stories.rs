@@ -80,7 +80,8 @@ impl Story {
     }
 
     fn begin(query: Query, settings: Settings, lasting: bool) -> Self {
-        let capacity = Capacity { workers: 3, slots: 3, worker_memory: Bytes::mib(4096) };
+        let capacity =
+            Capacity { workers: 3, slots: 3, worker_memory: Bytes::mib(4096), queries: 0 };
         let planner = Box::new(Planner::new(query, settings, capacity));
         let (running, released, pivots, outcome, journal, epoch, client) = Default::default();
         let mut story = Self {

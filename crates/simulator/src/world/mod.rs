@@ -187,6 +187,7 @@ impl World {
             workers: workers as u32,
             slots: workers as u32 * slots,
             worker_memory: MEMORY,
+            queries: 0,
         };
         for (query, case) in (0..).map(QueryId).zip(cases) {
             let planner =
