@@ -87,6 +87,12 @@ impl Releases {
         released.chain(early.map(|page| (page, None)))
     }
 
+    pub fn lacks_a_page(&self) -> bool {
+        self.unconsumed
+            .iter()
+            .any(|it| !matches!(it.page.custody, Custody::Held | Custody::Delivered))
+    }
+
     pub fn has_page_on(&self, worker: WorkerId) -> bool {
         let released = self.unconsumed.iter().map(|released| &released.page);
         released.chain(self.early.values()).any(|page| page.holder == worker)

@@ -162,7 +162,9 @@ impl Run {
         if self.outcome.is_some() {
             return;
         }
-        let delivered = self.deliver(cx) || matches!(self.ending, Some(Err(_)));
+        // An error that is due to the rows already released must not reach the client before them.
+        let delivered =
+            self.deliver(cx) || matches!(self.ending, Some(Err(_))) && self.releases.lacks_a_page();
         if delivered && !self.journal.is_awaited() {
             self.outcome = self.ending.clone();
         }
