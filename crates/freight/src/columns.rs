@@ -50,6 +50,10 @@ impl Add<u64> for Day {
 
 impl Instant {
     pub const LAST_SECOND: u64 = DAY_SECONDS - 1;
+
+    pub fn unix_seconds(self) -> i64 {
+        (FIRST_DAY + self.day.0) * DAY_SECONDS as i64 + self.second as i64
+    }
 }
 
 pub(crate) trait Cell: Sized {
@@ -79,9 +83,7 @@ cells! {
     &str => StringArray, |text| text;
     String => StringArray, |text| text;
     Day => Date32Array, |day| (FIRST_DAY + day.0) as i32;
-    Instant => TimestampMicrosecondArray, |Instant { day, second }| {
-        ((FIRST_DAY + day.0) * DAY_SECONDS as i64 + second as i64) * 1_000_000
-    };
+    Instant => TimestampMicrosecondArray, |instant| instant.unix_seconds() * 1_000_000;
 }
 
 impl Cell for Hundredths {

@@ -64,23 +64,27 @@ impl Freight {
         Place::draw(&mut self.dice(Table::Customers, customer))
     }
 
+    /// A customer's segment, and the unit of its credit.
+    pub(crate) fn tier(&self, customer: u64) -> (&'static str, u64) {
+        match customer {
+            ..=ENTERPRISES => ("enterprise", 500_000_000),
+            _ if self.progress(Table::Customers, customer) < 0.2 => ("business", 5_000_000),
+            _ => ("retail", 100_000),
+        }
+    }
+
     pub(crate) fn customers(&self, ids: impl Iterator<Item = u64>) -> RecordBatch {
         let customers = ids.map(|id| {
             let mut dice = self.dice(Table::Customers, id);
             (id, Place::draw(&mut dice), dice)
         });
-        let tier = |id: u64| match id {
-            ..=ENTERPRISES => ("enterprise", 500_000_000),
-            _ if self.progress(Table::Customers, id) < 0.2 => ("business", 5_000_000),
-            _ => ("retail", 100_000),
-        };
         Columns::of(customers)
             .with("customer_id", |(id, ..)| *id)
             .with("name", |(id, ..)| match *id {
                 HUGE_CUSTOMER => "Everything Online".to_owned(),
                 _ => format!("Customer {id}"),
             })
-            .with("segment", |(id, ..)| tier(*id).0)
+            .with("segment", |(id, ..)| self.tier(*id).0)
             .with("status", |(id, ..)| match *id <= self.active_customers() {
                 true => "active",
                 false => "dormant",
@@ -88,7 +92,7 @@ impl Freight {
             .with("city", |(_, place, _)| place.city)
             .with("country", |(_, place, _)| place.country)
             .with("currency", |(_, place, _)| place.currency)
-            .with("credit_limit", |(id, _, dice)| Hundredths(tier(*id).1 * dice.between(1, 9)))
+            .with("credit_limit", |(id, _, dice)| Hundredths(self.tier(*id).1 * dice.between(1, 9)))
             .with("parent_customer_id", |(id, _, dice)| {
                 (*id > ENTERPRISES && dice.chance(0.2)).then(|| dice.zipf(*id - 1, 1.1))
             })

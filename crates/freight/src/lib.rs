@@ -12,6 +12,7 @@ mod network;
 mod shipments;
 #[cfg(test)]
 mod tests;
+mod totals;
 
 use std::ops::Range;
 
@@ -24,6 +25,7 @@ use rand_distr::Zipf;
 use serde::{Deserialize, Serialize};
 
 pub use files::Written;
+pub use totals::Total;
 
 /// Fifty trillion rows, whose numbers are all still exact as floats.
 const LARGEST_SCALE: f64 = 1e7;
@@ -195,6 +197,7 @@ impl Freight {
 }
 
 /// The random choices of one row.
+#[derive(Clone)]
 struct Dice(Xoshiro256PlusPlus);
 
 impl Dice {

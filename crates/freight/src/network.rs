@@ -10,6 +10,8 @@ pub(crate) const TRUNK_LANES: u64 = 1000;
 pub(crate) const MONTHS: u64 = 24;
 /// The first depots. Many lanes begin or end at one.
 pub(crate) const HUBS: u64 = 12;
+/// The first carriers are the firm's own fleet.
+pub(crate) const OWN_CARRIERS: u64 = 3;
 
 /// Each country with its region, its currency and its cities.
 const COUNTRIES: [(&str, &str, &str, [&str; 4]); 12] = [
@@ -43,6 +45,7 @@ impl Place {
     }
 }
 
+#[derive(Clone, Copy)]
 pub(crate) struct Lane {
     pub id: u64,
     pub origin: u64,
@@ -51,11 +54,26 @@ pub(crate) struct Lane {
     pub distance_km: u64,
 }
 
+pub(crate) struct Vehicle {
+    id: u64,
+    pub kind: &'static str,
+    capacity_kg: u32,
+    pub carrier: u64,
+    home_depot: u64,
+    built_in: u32,
+}
+
 impl Freight {
+    /// Its place, and the dice for the rest of its row.
+    pub(crate) fn depot(&self, id: u64) -> (Place, Dice) {
+        let mut dice = self.dice(Table::Depots, id);
+        (Place::draw(&mut dice), dice)
+    }
+
     pub(crate) fn depots(&self, ids: impl Iterator<Item = u64>) -> RecordBatch {
         let depots = ids.map(|id| {
-            let mut dice = self.dice(Table::Depots, id);
-            (id, Place::draw(&mut dice), dice)
+            let (place, dice) = self.depot(id);
+            (id, place, dice)
         });
         Columns::of(depots)
             .with("depot_id", |(id, ..)| *id)
@@ -118,24 +136,33 @@ impl Freight {
             .with("carrier_id", |(id, _)| *id)
             .with("name", |(id, _)| format!("Carrier {id}"))
             .with("country", |(_, dice)| Place::draw(dice).country)
-            .with("is_own_fleet", |(id, _)| *id <= 3)
+            .with("is_own_fleet", |(id, _)| *id <= OWN_CARRIERS)
             .with("rating", |(_, dice)| dice.favour(&[4_u32, 3, 5, 2, 1]))
             .finish()
     }
 
+    pub(crate) fn vehicle(&self, id: u64) -> Vehicle {
+        let mut dice = self.dice(Table::Vehicles, id);
+        let (kind, capacity_kg) =
+            dice.favour(&[("van", 1_200), ("truck", 18_000), ("reefer", 22_000)]);
+        Vehicle {
+            id,
+            kind,
+            capacity_kg,
+            carrier: dice.zipf(self.rows(Table::Carriers), 1.0),
+            home_depot: dice.zipf(self.rows(Table::Depots), 0.8),
+            built_in: dice.between(2008, 2025) as u32,
+        }
+    }
+
     pub(crate) fn vehicles(&self, ids: impl Iterator<Item = u64>) -> RecordBatch {
-        let vehicles = ids.map(|id| {
-            let mut dice = self.dice(Table::Vehicles, id);
-            let model = dice.favour(&[("van", 1_200_u32), ("truck", 18_000), ("reefer", 22_000)]);
-            (id, model, dice)
-        });
-        Columns::of(vehicles)
-            .with("vehicle_id", |(id, ..)| *id)
-            .with("carrier_id", |(.., dice)| dice.zipf(self.rows(Table::Carriers), 1.0))
-            .with("home_depot_id", |(.., dice)| dice.zipf(self.rows(Table::Depots), 0.8))
-            .with("kind", |(_, (kind, _), _)| *kind)
-            .with("capacity_kg", |(_, (_, capacity), _)| *capacity)
-            .with("built_in", |(.., dice)| dice.between(2008, 2025) as u32)
+        Columns::of(ids.map(|id| self.vehicle(id)))
+            .with("vehicle_id", |it| it.id)
+            .with("carrier_id", |it| it.carrier)
+            .with("home_depot_id", |it| it.home_depot)
+            .with("kind", |it| it.kind)
+            .with("capacity_kg", |it| it.capacity_kg)
+            .with("built_in", |it| it.built_in)
             .finish()
     }
 }

@@ -18,10 +18,10 @@ const LANE_DRIFT: u64 = 37;
 
 /// The service all but decides the mode, the priority, the weight and the days promised.
 #[derive(Clone, Copy)]
-struct Service {
-    name: &'static str,
+pub(crate) struct Service {
+    pub name: &'static str,
     mode: &'static str,
-    priority: u32,
+    pub priority: u32,
     days: u64,
     most_kg: u64,
     cents_per_kg: u64,
@@ -42,11 +42,11 @@ pub(crate) struct Shipment {
     pub customer: u64,
     pub booked: Day,
     pub price: Hundredths,
-    lane: Lane,
-    service: Service,
+    pub lane: Lane,
+    pub service: Service,
     weight: Hundredths,
     transit_days: u64,
-    /// For the choices that only its own row shows.
+    /// For its details.
     dice: Dice,
 }
 
@@ -56,22 +56,35 @@ impl Shipment {
     }
 }
 
-struct Scan {
+/// What only a shipment's own row shows.
+pub(crate) struct Details {
+    contract: Option<u64>,
+    campaign: Option<u64>,
+    return_of: Option<u64>,
+    pub mode: &'static str,
+}
+
+pub(crate) struct Scan {
     id: u64,
-    shipment: Option<u64>,
+    pub shipment: Option<u64>,
     depot: u64,
     event: &'static str,
-    day: Day,
+    pub day: Day,
     dice: Dice,
 }
 
 impl Freight {
     pub(crate) fn shipment(&self, id: u64) -> Shipment {
+        self.shipment_on(id, |lane| self.lane(lane))
+    }
+
+    /// For a caller who has the lanes at hand.
+    pub(crate) fn shipment_on(&self, id: u64, lane: impl Fn(u64) -> Lane) -> Shipment {
         let mut dice = self.dice(Table::Shipments, id);
         let (progress, lanes) = (self.progress(Table::Shipments, id), self.rows(Table::Lanes));
         let customer = self.draw_sender(&mut dice);
         let drift = LANE_DRIFT * (progress * 8.0) as u64;
-        let lane = self.lane((dice.zipf(lanes, 1.0) - 1 + drift) % lanes + 1);
+        let lane = lane((dice.zipf(lanes, 1.0) - 1 + drift) % lanes + 1);
         let service = dice.favour(&SERVICES);
         let weight = 10 + (dice.fraction().powi(3) * service.most_kg as f64 * 100.0) as u64;
         let price = 500 + lane.distance_km / 4 + weight * service.cents_per_kg / 100;
@@ -89,47 +102,53 @@ impl Freight {
         }
     }
 
+    pub(crate) fn details(&self, shipment: &Shipment) -> Details {
+        let (id, mut dice) = (shipment.id, shipment.dice.clone());
+        let contract =
+            self.draw_contract(shipment.customer, &mut dice).filter(|_| dice.chance(0.4));
+        let campaign = match self.progress(Table::Shipments, id) >= LATE {
+            true => dice.chance(0.8).then_some(FLASH_CAMPAIGN),
+            false => dice.chance(0.1).then(|| dice.between(1, FLASH_CAMPAIGN - 1)),
+        };
+        let sent = id.saturating_sub(dice.between(1, self.rows(Table::Shipments) / 50));
+        let return_of = (sent > 0 && dice.chance(0.04)).then_some(sent);
+        let service = if dice.chance(0.001) { dice.favour(&SERVICES) } else { shipment.service };
+        Details { contract, campaign, return_of, mode: service.mode }
+    }
+
     pub(crate) fn shipments(&self, ids: impl Iterator<Item = u64>) -> RecordBatch {
-        Columns::of(ids.map(|id| self.shipment(id)))
-            .with("shipment_id", |it| it.id)
-            .with("tracking_number", |it| format!("PW{:012}", it.id))
-            .with("customer_id", |it| it.customer)
-            .with("contract_id", |it| {
-                self.draw_contract(it.customer, &mut it.dice).filter(|_| it.dice.chance(0.4))
-            })
-            .with("campaign_id", |it| match self.progress(Table::Shipments, it.id) >= LATE {
-                true => it.dice.chance(0.8).then_some(FLASH_CAMPAIGN),
-                false => it.dice.chance(0.1).then(|| it.dice.between(1, FLASH_CAMPAIGN - 1)),
-            })
-            .with("return_of_shipment_id", |it| {
-                let sent =
-                    it.id.saturating_sub(it.dice.between(1, self.rows(Table::Shipments) / 50));
-                (sent > 0 && it.dice.chance(0.04)).then_some(sent)
-            })
-            .with("lane_id", |it| it.lane.id)
-            .with("origin_depot_id", |it| it.lane.origin)
-            .with("destination_depot_id", |it| it.lane.destination)
-            .with("carrier_id", |it| it.lane.carrier)
-            .with("service", |it| it.service.name)
-            .with("mode", |it| match it.dice.chance(0.001) {
-                true => it.dice.favour(&SERVICES).mode,
-                false => it.service.mode,
-            })
-            .with("priority", |it| it.service.priority)
-            .with("weight_kg", |it| it.weight)
-            .with("price", |it| it.price)
-            .with("status", |it| it.arrival().if_past().map_or("in transit", |_| "delivered"))
-            .with("booked_on", |it| it.booked)
-            .with("promised_on", |it| it.booked + it.service.days)
-            .with("delivered_on", |it| it.arrival().if_past())
+        Columns::of(ids.map(|id| self.shipment(id)).map(|it| (self.details(&it), it)))
+            .with("shipment_id", |(_, it)| it.id)
+            .with("tracking_number", |(_, it)| format!("PW{:012}", it.id))
+            .with("customer_id", |(_, it)| it.customer)
+            .with("contract_id", |(details, _)| details.contract)
+            .with("campaign_id", |(details, _)| details.campaign)
+            .with("return_of_shipment_id", |(details, _)| details.return_of)
+            .with("lane_id", |(_, it)| it.lane.id)
+            .with("origin_depot_id", |(_, it)| it.lane.origin)
+            .with("destination_depot_id", |(_, it)| it.lane.destination)
+            .with("carrier_id", |(_, it)| it.lane.carrier)
+            .with("service", |(_, it)| it.service.name)
+            .with("mode", |(details, _)| details.mode)
+            .with("priority", |(_, it)| it.service.priority)
+            .with("weight_kg", |(_, it)| it.weight)
+            .with("price", |(_, it)| it.price)
+            .with("status", |(_, it)| it.arrival().if_past().map_or("in transit", |_| "delivered"))
+            .with("booked_on", |(_, it)| it.booked)
+            .with("promised_on", |(_, it)| it.booked + it.service.days)
+            .with("delivered_on", |(_, it)| it.arrival().if_past())
             .finish()
     }
 
-    fn scan(&self, id: u64, shipment: &Shipment) -> Scan {
+    pub(crate) fn stuck_parcel(&self) -> u64 {
+        self.id_at(Table::Shipments, LATE)
+    }
+
+    pub(crate) fn scan(&self, id: u64, shipment: &Shipment) -> Scan {
         let mut dice = self.dice(Table::Scans, id);
         let Shipment { booked, transit_days, ref lane, .. } = *shipment;
         if self.progress(Table::Scans, id) >= LATE && dice.chance(0.7) {
-            let stuck = Some(self.id_at(Table::Shipments, LATE));
+            let stuck = Some(self.stuck_parcel());
             return Scan {
                 id,
                 shipment: stuck,
@@ -150,6 +169,14 @@ impl Freight {
         Scan { id, shipment: readable.then_some(shipment.id), depot, event, day, dice }
     }
 
+    /// The vehicle and the time of a scan.
+    pub(crate) fn sighting(&self, scan: &Scan) -> (Option<u64>, Instant) {
+        let mut dice = scan.dice.clone();
+        let vehicle = matches!(scan.event, "pickup" | "delivery")
+            .then(|| dice.zipf(self.rows(Table::Vehicles), 0.6));
+        (vehicle, Instant { day: scan.day, second: dice.between(0, Instant::LAST_SECOND) })
+    }
+
     pub(crate) fn scans(&self, ids: impl Iterator<Item = u64>) -> RecordBatch {
         let mut last: Option<Shipment> = None;
         let scans = ids.map(|id| {
@@ -157,19 +184,13 @@ impl Freight {
             last.take_if(|shipment| shipment.id != wanted);
             self.scan(id, last.get_or_insert_with(|| self.shipment(wanted)))
         });
-        Columns::of(scans)
-            .with("scan_id", |it| it.id)
-            .with("shipment_id", |it| it.shipment)
-            .with("depot_id", |it| it.depot)
-            .with("vehicle_id", |it| {
-                matches!(it.event, "pickup" | "delivery")
-                    .then(|| it.dice.zipf(self.rows(Table::Vehicles), 0.6))
-            })
-            .with("event", |it| it.event)
-            .with("scanned_at", |it| Instant {
-                day: it.day,
-                second: it.dice.between(0, Instant::LAST_SECOND),
-            })
+        Columns::of(scans.map(|scan| (self.sighting(&scan), scan)))
+            .with("scan_id", |(_, it)| it.id)
+            .with("shipment_id", |(_, it)| it.shipment)
+            .with("depot_id", |(_, it)| it.depot)
+            .with("vehicle_id", |((vehicle, _), _)| *vehicle)
+            .with("event", |(_, it)| it.event)
+            .with("scanned_at", |((_, time), _)| *time)
             .finish()
     }
 }
