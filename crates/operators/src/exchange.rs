@@ -7,7 +7,8 @@
 //! ```
 //!
 //! An output is a list of runs. A run is a few MiB of rows in bucket order or key order, so any
-//! selection is one stretch of each run, and a bucket costs nothing however small it is.
+//! selection is one stretch of each run, and a bucket costs nothing however small it is. Hashed
+//! rows are packed into fewer bytes on the wire, on disk, and in a store that is filling up.
 //!
 //! A reader yields every row that it was asked for, or ends in
 //! [`Failure::Unreadable`](pivotwell_protocol::Failure::Unreadable). It never ends early.
@@ -20,6 +21,8 @@ mod flat;
 mod frame;
 mod keys;
 mod merge;
+mod numbers;
+mod packed;
 mod reader;
 mod run;
 mod size;

@@ -3,6 +3,7 @@
 //! Every output is found, and its rows checked against the manifest's, before any row is yielded.
 //! From then on the cursor holds the outputs, so a discard cannot cut it short.
 
+use std::borrow::Borrow;
 use std::collections::VecDeque;
 use std::fs::File;
 use std::ops::Range;
@@ -10,15 +11,25 @@ use std::sync::Arc;
 
 use arrow::array::RecordBatch;
 use arrow::datatypes::{Schema, SchemaRef};
+use arrow::error::ArrowError;
 use datafusion::common::Result;
 use pivotwell_protocol::{Error, ExchangeId, Failure, Selection};
 
 use super::disk::DiskRun;
 use super::flat;
 use super::merge::BATCH;
+use super::packed::{Packed, unpack};
 use super::run::{Run, share};
 use super::store::{OutputStore, Place, StoredOutput};
 use super::wire::{Request, broken};
+
+/// Smaller stretches are unpacked together, since a batch for each would cost more than its rows.
+const GATHERED_BYTES: usize = 16 << 10;
+/// Each keeps a whole block or run alive meanwhile.
+const MOST_GATHERED: usize = 32;
+
+/// Some rows of a run in memory, or of a block that was read from disk.
+type Stretch = (Arc<dyn Borrow<Run> + Send + Sync>, Range<usize>);
 
 /// Yields stretches of flat rows, some of them empty, in the order in which they are stored.
 pub(super) struct Cursor {
@@ -26,10 +37,13 @@ pub(super) struct Cursor {
     /// The wanted columns, as they were written.
     schema: SchemaRef,
     flat: SchemaRef,
+    /// Any one of the outputs. All are packed alike.
+    model: Option<Arc<StoredOutput>>,
     outputs: VecDeque<Wanted>,
-    /// These three say where the walk is in the first of `outputs`.
+    /// These four say where the walk is in the first of `outputs`.
     next_run: usize,
     blocks: Option<(Arc<DiskRun>, File, Range<usize>)>,
+    unread: Option<Stretch>,
     unfiltered: Option<RecordBatch>,
 }
 
@@ -71,9 +85,11 @@ impl Cursor {
             holder: request.holder.clone(),
             flat: flat::schema(&schema),
             schema: Arc::new(schema),
+            model: outputs.front().map(|first| Arc::clone(&first.output)),
             outputs,
             next_run: 0,
             blocks: None,
+            unread: None,
             unfiltered: None,
         })
     }
@@ -82,56 +98,103 @@ impl Cursor {
         &self.schema
     }
 
-    /// The next stretch of the first output, or `None` at its end.
+    /// Rows that it has yielded, as they are sent.
+    pub fn pack(&self, rows: RecordBatch) -> Result<Packed, ArrowError> {
+        match &self.model {
+            Some(output) => output.pack(rows),
+            None => Ok(Packed::plain(rows)),
+        }
+    }
+
+    /// The next rows of the first output, or `None` at its end.
     fn step(&mut self) -> Result<Option<RecordBatch>, Failure> {
-        let wanted = &self.outputs[0];
+        if self.unfiltered.is_none() {
+            let stretches = self.gather()?;
+            let stretches: Vec<_> = stretches
+                .iter()
+                .map(|(run, rows)| (&(**run).borrow().rows, rows.clone()))
+                .collect();
+            let Wanted { output, selection, columns, .. } = &self.outputs[0];
+            if stretches.is_empty() {
+                return Ok(None);
+            }
+            if !matches!(selection, Selection::Shares { .. }) {
+                let schema = Arc::new(output.stored.project(columns).map_err(broken)?);
+                return unpack(&stretches, columns.iter().copied(), &schema)
+                    .map(Some)
+                    .map_err(broken);
+            }
+            let all = 0..output.stored.fields().len();
+            self.unfiltered = Some(unpack(&stretches, all, &output.stored).map_err(broken)?);
+        }
+        let Wanted { selection, columns, .. } = &self.outputs[0];
+        let (Some(rows), Selection::Shares { shares, of, .. }) =
+            (self.unfiltered.take(), selection)
+        else {
+            return Ok(None);
+        };
+        let (count, _) = BATCH.fit(&rows, 0);
+        let rest = rows.slice(count, rows.num_rows() - count);
+        self.unfiltered = Some(rest).filter(|rest| rest.num_rows() > 0);
+        share(&rows.slice(0, count), columns, shares, *of).map(Some).map_err(broken)
+    }
+
+    /// One large stretch of the first output, or several small ones. None is empty.
+    fn gather(&mut self) -> Result<Vec<Stretch>, Failure> {
+        let (mut stretches, mut bytes) = (Vec::new(), 0);
+        while bytes < GATHERED_BYTES
+            && stretches.len() < MOST_GATHERED
+            && let Some((run, mut rows)) = self.next_stretch()?
+        {
+            let packed = &(*run).borrow().rows;
+            if !packed.is_plain() && rows.len() > BATCH.rows {
+                self.unread = Some((Arc::clone(&run), rows.start + BATCH.rows..rows.end));
+                rows.end = rows.start + BATCH.rows;
+            }
+            let own = packed.unpacked_bytes(rows.clone());
+            if own > GATHERED_BYTES && !stretches.is_empty() && self.unread.is_none() {
+                self.unread = Some((run, rows));
+                break;
+            }
+            bytes += own;
+            stretches.extend((!rows.is_empty()).then_some((run, rows)));
+        }
+        Ok(stretches)
+    }
+
+    fn next_stretch(&mut self) -> Result<Option<Stretch>, Failure> {
+        let Wanted { exchange, output, selection, .. } = &self.outputs[0];
         let unreadable = |cause: &dyn std::fmt::Display| Failure::Unreadable {
-            exchange: wanted.exchange,
+            exchange: *exchange,
             holder: self.holder.clone(),
             reason: format!("its file is damaged: {cause}"),
         };
-        loop {
-            if let Some(rows) = self.unfiltered.take() {
-                let (count, _) = BATCH.fit(&rows, 0);
-                let rest = rows.slice(count, rows.num_rows() - count);
-                self.unfiltered = Some(rest).filter(|rest| rest.num_rows() > 0);
-                return wanted.narrow(&rows.slice(0, count)).map(Some).map_err(broken);
+        if self.unread.is_some() {
+            return Ok(self.unread.take());
+        }
+        let run: Arc<dyn Borrow<Run> + Send + Sync> = loop {
+            if let Some((run, file, blocks)) = &mut self.blocks
+                && let Some(block) = blocks.next()
+            {
+                break Arc::new(run.read(file, block, &output.stored).map_err(|e| unreadable(&e))?);
             }
-            let rows = if let Some((run, file, blocks)) = &mut self.blocks {
-                let Some(block) = blocks.next() else {
-                    self.blocks = None;
-                    continue;
-                };
-                // Buckets are found by the index alone, so no other column need be decoded.
-                let only = matches!(wanted.selection, Selection::Buckets(_));
-                let columns = only.then_some(wanted.columns.as_slice());
-                let block = run.read(file, block, &wanted.output.stored, columns);
-                let rows = wanted.stretch(&block.map_err(|e| unreadable(&e))?).map_err(broken)?;
-                if only {
-                    return Ok(Some(rows));
-                }
-                rows
-            } else {
-                let place = wanted.output.runs.lock().get(self.next_run).cloned();
-                self.next_run += 1;
-                match place {
-                    None => return Ok(None),
-                    Some(Place::Memory(held)) => wanted.stretch(&held.run).map_err(broken)?,
-                    Some(Place::Disk(run)) => {
-                        let blocks = run.locate(&wanted.selection);
-                        if !blocks.is_empty() {
-                            let file = run.open().map_err(|e| unreadable(&e))?;
-                            self.blocks = Some((run, file, blocks));
-                        }
-                        continue;
+            self.blocks = None;
+            let place = output.runs.lock().get(self.next_run).cloned();
+            self.next_run += 1;
+            match place {
+                None => return Ok(None),
+                Some(Place::Memory(held)) => break held,
+                Some(Place::Disk(run)) => {
+                    let blocks = run.locate(selection);
+                    if !blocks.is_empty() {
+                        let file = run.open().map_err(|e| unreadable(&e))?;
+                        self.blocks = Some((run, file, blocks));
                     }
                 }
-            };
-            if !matches!(wanted.selection, Selection::Shares { .. }) {
-                return wanted.narrow(&rows).map(Some).map_err(broken);
             }
-            self.unfiltered = Some(rows);
-        }
+        };
+        let rows = (*run).borrow().locate(selection, output.order.as_ref()).map_err(broken)?;
+        Ok(Some((run, rows)))
     }
 }
 
@@ -147,21 +210,6 @@ impl Iterator for Cursor {
             self.next_run = 0;
         }
         None
-    }
-}
-
-impl Wanted {
-    fn stretch(&self, run: &Run) -> Result<RecordBatch> {
-        let rows = run.locate(&self.selection, self.output.order.as_ref())?;
-        Ok(run.rows.slice(rows.start, rows.len()))
-    }
-
-    /// From all stored columns of a stretch, the wanted ones of the wanted rows.
-    fn narrow(&self, rows: &RecordBatch) -> Result<RecordBatch> {
-        match &self.selection {
-            Selection::Shares { shares, of, .. } => share(rows, &self.columns, shares, *of),
-            _ => Ok(rows.project(&self.columns)?),
-        }
     }
 }
 

@@ -17,9 +17,11 @@ use rustix::io::{Errno, pread};
 use tempfile::TempPath;
 
 use super::frame::Frame;
-use super::keys::KeyOrder;
+use super::merge::BATCH;
+use super::packed::Packed;
 use super::run::Run;
 use super::size::Limit;
+use super::store::StoredOutput;
 use crate::disk::Claim;
 
 /// The least that a reader of one bucket must read and verify.
@@ -50,21 +52,27 @@ impl Folder {
         Ok(Self { path: path.to_owned(), unwanted })
     }
 
-    pub fn write(&self, run: &Run, order: Option<&KeyOrder>, claim: Claim) -> Result<DiskRun> {
+    pub fn write(&self, run: &Run, output: &StoredOutput, claim: Claim) -> Result<DiskRun> {
         let (file, path) =
             tempfile::Builder::new().prefix("run-").tempfile_in(&self.path)?.into_parts();
         let mut file = BufWriter::with_capacity(WRITE_BUFFER_BYTES, file);
         let (mut blocks, mut end) = (Vec::new(), 0);
-        for rows in BLOCK.cut(&run.rows) {
-            let block = run.slice(rows);
-            let frame = Frame::of_rows(end, &block.index, &block.rows)?;
-            claim.grow(frame.stored_bytes())?;
-            frame.write_to(&mut file)?;
-            let first_key = order.map(|order| order.key_at(&block.rows, 0)).transpose()?;
-            let fence = first_key.as_ref().map(fence).unwrap_or_default().into();
-            let bytes = end..end + frame.stored_bytes() as u64;
-            end = bytes.end;
-            blocks.push(Block { bytes, buckets: block.index.buckets(), fence });
+        for first in (0..run.rows.rows()).step_by(BATCH.rows) {
+            let part = first..run.rows.rows().min(first + BATCH.rows);
+            let part = run.rows.unpack(part, &output.stored)?;
+            for rows in BLOCK.cut(&part) {
+                let index = run.index.slice(&(first + rows.start..first + rows.end));
+                let rows = part.slice(rows.start, rows.len());
+                let first_key = output.order.as_ref().map(|it| it.key_at(&rows, 0)).transpose()?;
+                let fence = first_key.as_ref().map(fence).unwrap_or_default().into();
+                let Packed { codes, plain } = output.pack(rows)?;
+                let frame = Frame::of_rows(end, &(&index, codes), &plain)?;
+                claim.grow(frame.stored_bytes())?;
+                frame.write_to(&mut file)?;
+                let bytes = end..end + frame.stored_bytes() as u64;
+                end = bytes.end;
+                blocks.push(Block { bytes, buckets: index.buckets(), fence });
+            }
         }
         file.flush()?;
         Ok(DiskRun {
@@ -115,19 +123,13 @@ impl DiskRun {
         File::open(&self.file.as_ref().ok_or(std::io::ErrorKind::NotFound)?.0)
     }
 
-    /// Reads and verifies one block of the opened `file`, and decodes `columns`, or all.
-    pub fn read(
-        &self,
-        file: &File,
-        block: usize,
-        schema: &SchemaRef,
-        columns: Option<&[usize]>,
-    ) -> Result<Run> {
+    /// Reads and verifies one block of the opened `file`.
+    pub fn read(&self, file: &File, block: usize, schema: &SchemaRef) -> Result<Run> {
         let Range { start, end } = self.blocks[block].bytes;
         let bytes = read_range(file, start, (end - start) as usize)?;
         let frame = Frame::split_from(&mut bytes.into())?;
-        let index = frame.open(start)?;
-        Ok(Run { index, rows: frame.rows(schema, columns)? })
+        let (index, codes) = frame.open(start)?;
+        Ok(Run { index, rows: Packed::assemble(codes, schema, |plain| frame.rows(plain))? })
     }
 }
 

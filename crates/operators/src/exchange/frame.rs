@@ -87,16 +87,12 @@ impl Frame {
         try_schema_from_flatbuffer_bytes(&self.header)
     }
 
-    pub(super) fn rows(
-        &self,
-        schema: &SchemaRef,
-        columns: Option<&[usize]>,
-    ) -> Result<RecordBatch> {
+    pub(super) fn rows(&self, schema: &SchemaRef) -> Result<RecordBatch> {
         let message = root_as_message(&self.header).map_err(malformed)?;
         let batch =
             message.header_as_record_batch().ok_or_else(|| malformed("rows are missing"))?;
         let (body, schema) = (Buffer::from(self.body.clone()), SchemaRef::clone(schema));
-        read_record_batch(&body, batch, schema, &HashMap::new(), columns, &message.version())
+        read_record_batch(&body, batch, schema, &HashMap::new(), None, &message.version())
     }
 
     /// How many bytes [`Self::write_to`] writes.

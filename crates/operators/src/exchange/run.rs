@@ -11,10 +11,11 @@ use serde::{Deserialize, Serialize};
 
 use super::flat;
 use super::keys::KeyOrder;
+use super::packed::Packed;
 use crate::hash::hash_rows;
 
 pub(super) struct Run {
-    pub rows: RecordBatch,
+    pub rows: Packed,
     pub index: BucketIndex,
 }
 
@@ -66,7 +67,8 @@ impl BucketIndex {
         rows_below(buckets.start)..rows_below(buckets.end)
     }
 
-    fn slice(&self, rows: &Range<usize>) -> Self {
+    /// `rows` must not be empty.
+    pub fn slice(&self, rows: &Range<usize>) -> Self {
         let first = self.0.partition_point(|&(_, end)| end as usize <= rows.start);
         let last = self.0.partition_point(|&(_, end)| (end as usize) < rows.end);
         let clip = |end: u32| end.min(rows.end as u32) - rows.start as u32;
@@ -97,19 +99,15 @@ impl Run {
                 None => column,
             });
         }
-        Ok(Self { rows: flat::batch(schema, columns, count)?, index })
+        Ok(Self { rows: Packed::plain(flat::batch(schema, columns, count)?), index })
     }
 
     pub fn memory_bytes(&self) -> usize {
-        self.rows.get_array_memory_size() + size_of_val(self.index.0.as_slice())
-    }
-
-    /// `rows` must not be empty.
-    pub fn slice(&self, rows: Range<usize>) -> Self {
-        Self { rows: self.rows.slice(rows.start, rows.len()), index: self.index.slice(&rows) }
+        self.rows.memory_bytes() + size_of_val(self.index.0.as_slice())
     }
 
     /// Where the selected rows lie. Of a selection by shares, only some of these are wanted.
+    /// A sorted run is plain.
     pub fn locate(&self, selection: &Selection, order: Option<&KeyOrder>) -> Result<Range<usize>> {
         let rows = match selection {
             Selection::Buckets(buckets) | Selection::Shares { buckets, .. } => {
@@ -119,9 +117,9 @@ impl Run {
                 let rows_below = |boundary: &Option<SortBoundary>, unbounded| -> Result<usize> {
                     let Some(boundary) = boundary else { return Ok(unbounded) };
                     let unsorted = || internal_datafusion_err!("keys asked of an unsorted output");
-                    Ok(order.ok_or_else(unsorted)?.rows_below(&self.rows, boundary)?)
+                    Ok(order.ok_or_else(unsorted)?.rows_below(&self.rows.plain, boundary)?)
                 };
-                rows_below(from, 0)?..rows_below(to, self.rows.num_rows())?
+                rows_below(from, 0)?..rows_below(to, self.rows.rows())?
             }
         };
         Ok(rows.start..rows.end.max(rows.start))

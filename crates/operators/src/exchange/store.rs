@@ -4,13 +4,16 @@
 //! takes the entry away, so a writer that finishes afterwards has nowhere to leave anything. Every
 //! run that the store keeps in memory is covered by its reservation.
 
+use std::borrow::Borrow;
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::path::Path;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 
+use arrow::array::RecordBatch;
 use arrow::datatypes::SchemaRef;
+use arrow::error::ArrowError;
 use datafusion::common::{DataFusionError, Result};
 use datafusion::execution::memory_pool::{MemoryConsumer, MemoryPool, MemoryReservation};
 use parking_lot::Mutex;
@@ -18,8 +21,12 @@ use pivotwell_protocol::{AttemptId, Bytes, Error, ExchangeId, QueryId, Rows, Sql
 
 use super::disk::{DiskRun, Folder};
 use super::keys::KeyOrder;
+use super::packed::{GROUP_ROWS, Packed};
 use super::run::Run;
 use crate::disk::{Disk, unwritable};
+
+/// So much of a store is filled with plain runs, which are quicker to write and to read.
+const PLAIN_DIVISOR: usize = 8;
 
 pub(super) type OutputKey = (QueryId, AttemptId, ExchangeId);
 
@@ -44,10 +51,18 @@ pub(super) struct StoredOutput {
     /// Their flat types, and after them any sort key that is not among them.
     pub stored: SchemaRef,
     pub order: Option<KeyOrder>,
+    pub is_hashed: bool,
     pub runs: Mutex<Vec<Place>>,
     /// Set when the writer finishes.
     pub rows: OnceLock<Rows>,
     pub discarded: AtomicBool,
+}
+
+impl StoredOutput {
+    /// Flat rows of it, as they are sent or written. Those of a result or a sort stay plain.
+    pub fn pack(&self, rows: RecordBatch) -> Result<Packed, ArrowError> {
+        if self.is_hashed { Packed::of(&rows, GROUP_ROWS) } else { Ok(Packed::plain(rows)) }
+    }
 }
 
 #[derive(Clone)]
@@ -60,6 +75,12 @@ pub(super) struct HeldRun {
     pub run: Run,
     bytes: usize,
     reservation: Arc<MemoryReservation>,
+}
+
+impl Borrow<Run> for HeldRun {
+    fn borrow(&self) -> &Run {
+        &self.run
+    }
 }
 
 impl Drop for HeldRun {
@@ -186,6 +207,12 @@ impl OutputStore {
         Some((output, rows))
     }
 
+    /// Whether memory is getting short, though there is some left.
+    pub(super) fn is_filling(&self) -> bool {
+        let (held, limit) = (self.0.reservation.size(), self.0.memory_limit);
+        limit / PLAIN_DIVISOR < held && held < limit - limit / PLAIN_DIVISOR.pow(2)
+    }
+
     /// Keeps a run of `output`, in memory if both the store's limit and the pool allow.
     pub(super) fn keep(&self, run: Run, output: &StoredOutput) -> Result<Place> {
         let (bytes, reservation) = (run.memory_bytes(), Arc::clone(&self.0.reservation));
@@ -200,7 +227,7 @@ impl OutputStore {
     }
 
     fn write(&self, run: &Run, output: &StoredOutput) -> Result<Place> {
-        match self.0.folder.write(run, output.order.as_ref(), self.0.disk.claim(output.query)) {
+        match self.0.folder.write(run, output, self.0.disk.claim(output.query)) {
             Ok(run) => Ok(Place::Disk(Arc::new(run))),
             Err(DataFusionError::IoError(cause)) => Err(unwritable(&cause)),
             Err(other) => Err(other),

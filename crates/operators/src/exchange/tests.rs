@@ -31,6 +31,7 @@ const ALL: Selection = Selection::Buckets(ALL_BUCKETS);
 
 /// Limits on a store's memory.
 const IN_MEMORY: Bytes = Bytes::mib(1024);
+const PACKED: Bytes = Bytes::mib(24);
 const ON_DISK: Bytes = Bytes(0);
 
 type Tamper = Box<dyn Fn(&mut Vec<Frame>) + Send>;

@@ -25,6 +25,7 @@ use super::cursor::Cursor;
 use super::flat;
 use super::frame::Frame;
 use super::merge::{BATCH, Merger, PAGE};
+use super::packed::{Codes, Packed};
 use super::store::OutputStore;
 
 /// The largest result that travels with its attempt's report.
@@ -89,7 +90,8 @@ pub(super) fn broken(cause: impl Display) -> Failure {
 #[derive(Serialize, Deserialize)]
 enum Note {
     Begin,
-    Page(Rows),
+    /// The frame's own columns are those without codes.
+    Page(Rows, Vec<Option<Codes>>),
     End(Rows),
     Failed(Failure),
 }
@@ -105,7 +107,6 @@ pub struct Reply {
 enum Sending {
     Unopened(OutputStore, Request),
     Pages(Box<Cursor>),
-    Trailer,
     Done,
 }
 
@@ -153,24 +154,22 @@ impl Reply {
                     }
                     match cursor.next() {
                         Some(rows) => self.merger.push(rows?),
-                        None => {
-                            self.state = Sending::Trailer;
-                            break self.merger.rest();
-                        }
+                        None => break self.merger.rest(),
                     }
                 };
                 let page = match group.as_deref() {
-                    None => return self.advance(),
+                    None => {
+                        self.state = Sending::Done;
+                        let end = Frame::of_note(self.frames, &Note::End(self.rows));
+                        return end.map(Some).map_err(broken);
+                    }
                     Some([only]) => only.clone(),
                     Some(many) => flat::restore(many, many[0].schema_ref()).map_err(broken)?,
                 };
                 let rows = Rows(page.num_rows() as u64);
                 self.rows += rows;
-                Frame::of_rows(self.frames, &Note::Page(rows), &page)
-            }
-            Sending::Trailer => {
-                self.state = Sending::Done;
-                Frame::of_note(self.frames, &Note::End(self.rows))
+                let Packed { codes, plain } = cursor.pack(page).map_err(broken)?;
+                Frame::of_rows(self.frames, &Note::Page(rows, codes), &plain)
             }
             Sending::Done => return Ok(None),
         };
@@ -222,6 +221,10 @@ impl Receiver {
 
     /// Verifies the next frame without decoding it, and returns how many rows it has.
     pub fn verify(&mut self, frame: &Frame) -> Result<Rows, Failure> {
+        Ok(self.open(frame)?.0)
+    }
+
+    fn open(&mut self, frame: &Frame) -> Result<(Rows, Vec<Option<Codes>>), Failure> {
         let note = frame.open(self.frames).map_err(|cause| self.request.unreadable(cause))?;
         self.frames += 1;
         match note {
@@ -230,9 +233,9 @@ impl Receiver {
                 let flat = flat::schema(&schema);
                 self.schemas = Some((Arc::new(schema), flat));
             }
-            Note::Page(rows) => {
+            Note::Page(rows, codes) => {
                 self.rows += rows;
-                return Ok(rows);
+                return Ok((rows, codes));
             }
             Note::End(sent) => {
                 let expected = self.request.exact_rows().unwrap_or(sent);
@@ -244,17 +247,19 @@ impl Receiver {
             }
             Note::Failed(failure) => return Err(failure),
         }
-        Ok(Rows(0))
+        Ok((Rows(0), Vec::new()))
     }
 
     /// Verifies the next frame, and returns its flat rows if it has any.
     pub(super) fn decode(&mut self, frame: &Frame) -> Result<Option<RecordBatch>, Failure> {
-        let rows = self.verify(frame)?;
+        let (rows, codes) = self.open(frame)?;
         if rows == Rows(0) {
             return Ok(None);
         }
         let (_, flat) = self.schemas.as_ref().ok_or_else(|| broken("a page before the schema"))?;
-        let page = frame.rows(flat, None).map_err(|cause| self.request.unreadable(cause))?;
+        let page = Packed::assemble(codes, flat, |plain| frame.rows(plain))
+            .and_then(|page| page.unpack(0..page.rows(), flat))
+            .map_err(|cause| self.request.unreadable(cause))?;
         if page.num_rows() as u64 != rows.0 {
             return Err(self.request.unreadable("a page has the wrong number of rows"));
         }

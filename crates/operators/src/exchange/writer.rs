@@ -18,6 +18,7 @@ use pivotwell_protocol::{
 
 use super::flat;
 use super::keys::{KeyOrder, Samples};
+use super::packed::Packed;
 use super::run::{BucketIndex, Run};
 use super::size::{Limit, array_bytes, bytes_of};
 use super::store::{OutputKey, OutputStore, Place, StoredOutput};
@@ -115,7 +116,17 @@ impl OutputStore {
 
         let key = (query, attempt, sink.exchange);
         let (runs, rows, discarded) = Default::default();
-        let output = Arc::new(StoredOutput { query, schema, stored, order, runs, rows, discarded });
+        let is_hashed = matches!(sink.layout, Layout::Hashed(_));
+        let output = Arc::new(StoredOutput {
+            query,
+            schema,
+            stored,
+            order,
+            is_hashed,
+            runs,
+            rows,
+            discarded,
+        });
         if !self.enter(key, &output) {
             return internal_err!("{attempt} of {query} writes to {} twice", sink.exchange);
         }
@@ -218,11 +229,15 @@ impl OutputWriter {
             }
             _ => (BucketIndex::single(rows), None),
         };
-        let run = Run::gather(&self.output.stored, batches, order, index)?;
+        let mut run = Run::gather(&self.output.stored, batches, order, index)?;
         if let Arrangement::Hashed { sizes, .. } = &mut self.arrangement {
             for (bucket, rows) in run.index.iter() {
-                let bytes = Bytes(bytes_of(&run.rows, rows.clone()) as u64);
+                let bytes = Bytes(bytes_of(&run.rows.plain, rows.clone()) as u64);
                 sizes[usize::from(bucket)] += Size { rows: Rows(rows.len() as u64), bytes };
+            }
+            if self.store.is_filling() {
+                // Every bucket spans the run's values, so smaller groups would be no narrower.
+                run.rows = Packed::of(&run.rows.plain, rows)?;
             }
         }
         self.reservation.resize(run.memory_bytes().min(self.reservation.size()));

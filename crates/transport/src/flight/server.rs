@@ -89,7 +89,7 @@ fn take_turn(mut reply: Reply) -> (Vec<Frame>, Option<Reply>) {
     let (mut frames, mut bytes) = (Vec::new(), 0);
     while bytes < TURN_BYTES {
         let Some(frame) = reply.next() else { return (frames, None) };
-        bytes += frame.body.len();
+        bytes += frame.stored_bytes();
         frames.push(frame);
     }
     (frames, Some(reply))
@@ -143,7 +143,10 @@ impl FlightService for Outputs {
         };
         // A reply that waited for memory could be the one that its holders are waiting for.
         let buffers = self.store.charge("a reply", REPLY_BYTES);
-        Ok(Response::new(kept_alive(frames.inspect(move |_| _ = buffers.size()))))
+        let mut messages = kept_alive(frames.inspect(move |_| _ = buffers.size()));
+        // The headers wait for the first message, so that a short reply is one packet.
+        let first = messages.next().await;
+        Ok(Response::new(stream::iter(first).chain(messages).boxed()))
     }
 
     async fn handshake(

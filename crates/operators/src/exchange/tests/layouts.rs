@@ -2,7 +2,7 @@
 
 use arrow::array::{
     Array, BinaryViewArray, BooleanArray, Decimal128Array, DictionaryArray, ListBuilder, NullArray,
-    StringArray, StringViewBuilder, StructArray,
+    StringArray, StringViewBuilder, StructArray, TimestampMicrosecondArray, UInt32Array,
 };
 use arrow::compute::concat_batches;
 use arrow::datatypes::{Int32Type, Schema};
@@ -20,7 +20,7 @@ fn buckets(column: &ArrayRef) -> Vec<u16> {
 
 #[test]
 fn a_range_of_buckets_has_exactly_the_rows_that_hash_there() {
-    for (limit, key) in [(IN_MEMORY, 1), (ON_DISK, 1), (IN_MEMORY, 2), (ON_DISK, 2)] {
+    for (limit, key) in [IN_MEMORY, PACKED, ON_DISK].into_iter().flat_map(|it| [(it, 1), (it, 2)]) {
         let mut cluster = Cluster::new(2, limit);
         cluster.write(0, &hashed_by(key), &shipments(0..200_000));
         cluster.write(1, &hashed_by(key), &shipments(200_000..400_000));
@@ -107,7 +107,9 @@ fn long_repeated_keys_that_are_not_stored_columns_still_fall_in_one_range_each()
 
 #[test]
 fn an_output_without_keys_keeps_its_order() {
-    for (limit, layout) in [(IN_MEMORY, Layout::Result), (ON_DISK, Layout::Hashed(vec![]))] {
+    let unkeyed = || Layout::Hashed(vec![]);
+    for (limit, layout) in [(IN_MEMORY, Layout::Result), (PACKED, unkeyed()), (ON_DISK, unkeyed())]
+    {
         let mut cluster = Cluster::new(2, limit);
         cluster.write(1, &sink(0..3, layout), &shipments(0..400_000));
         (0..2).for_each(|on| assert!(cluster.read(on, ALL).unwrap() == all(0..400_000)));
@@ -178,6 +180,47 @@ fn every_type_comes_back_as_it_went_in() {
         read.columns().iter().for_each(|column| column.to_data().validate_full().unwrap());
         let order = arrow::compute::sort_to_indices(read.column(0), None, None).unwrap();
         assert!(arrow::compute::take_record_batch(&read, &order).unwrap() == rows);
+    }
+}
+
+/// An id, and a column of each kind that is packed or narrowly is not.
+fn packable_types(rows: i64) -> RecordBatch {
+    let ids = || (0..rows).map(|id| (id % 7 != 3).then_some(id));
+    let micros = ids().map(|id| Some((1_700_000_000 + id? % 999) * 1_000_000));
+    let words = ids().map(|id| Some(["", "rail", "Łódź by night"][id? as usize % 3]));
+    let money = |last: i128| -> ArrayRef {
+        let cents = ids().map(|id| id.map(|id| if id < rows - 9 { -5 } else { last }));
+        Arc::new(cents.collect::<Decimal128Array>().with_precision_and_scale(30, 2).unwrap())
+    };
+    batch_of(vec![
+        Arc::new(Int64Array::from_iter_values(0..rows)),
+        Arc::new(micros.collect::<TimestampMicrosecondArray>().with_timezone("+01:00")),
+        Arc::new(words.collect::<StringViewArray>()),
+        Arc::new(ids().map(|id| Some(u32::MAX - id? as u32 % 3)).collect::<UInt32Array>()),
+        Arc::new(Int64Array::new_null(rows as usize)),
+        money(100),
+        money(1 << 70),
+    ])
+}
+
+#[test]
+fn packed_rows_come_back_as_they_were_and_take_a_fraction_of_the_bytes() {
+    let rows = packable_types(400_000);
+    for limit in [IN_MEMORY, PACKED, ON_DISK] {
+        let mut cluster = Cluster::new(2, limit);
+        let output = cluster.write(1, &sink(0..7, Layout::Hashed(vec![ColumnId(0)])), &rows);
+        let store = cluster.store(1);
+        assert!(limit != PACKED || store.memory_bytes().0 < output.size.bytes.0 / 2);
+        let whole = Request::whole("1", QUERY, AttemptId(0), EXCHANGE, output.size.rows);
+        let sent: usize = store.reply(whole).map(|frame| frame.stored_bytes()).sum();
+        assert!((sent as u64) < output.size.bytes.0 / 6, "{sent} of {}", output.size.bytes);
+        for on in 0..2 {
+            let read = [0..1, 1..40, 40..4096]
+                .map(|it| cluster.read_as(on, Selection::Buckets(it), rows.schema()).unwrap());
+            let read = concat_batches(&rows.schema(), read.iter().flatten()).unwrap();
+            let order = arrow::compute::sort_to_indices(read.column(0), None, None).unwrap();
+            assert!(arrow::compute::take_record_batch(&read, &order).unwrap() == rows);
+        }
     }
 }
 
