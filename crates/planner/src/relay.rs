@@ -1,4 +1,4 @@
-//! Relays: stages that only copy rows, so that many readers need not each call many holders.
+//! Relays: stages that only copy rows or merge states, so that many readers need not each call many holders.
 //!
 //! ```text
 //!   a shuffle of small blocks             a broadcast
@@ -19,8 +19,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use pivotwell_protocol::{
-    ALL_BUCKETS, Blocks, ColumnId, ExchangeId, Fragment, Layout, Piece, Selection, Sink, Size,
-    Slice, Source, StageId, Step, most_peers,
+    ALL_BUCKETS, Aggregate, Blocks, ColumnId, ExchangeId, Fragment, Layout, Operator, Piece,
+    Selection, Sink, Size, Slice, Source, StageId, Step, most_peers,
 };
 
 use crate::facts::in_buckets;
@@ -39,6 +39,8 @@ const GAIN: f64 = 2.0;
 /// So few workers may as well all call each other.
 const FEW_WORKERS: usize = 16;
 const STRIPE_BYTES: f64 = 4.0 * BYTES_OF_A_CALL;
+/// Fewer bytes of states are merged by one task sooner than by a tree of them.
+const BYTES_WORTH_A_TREE: f64 = 128.0 * BYTES_OF_A_CALL;
 /// Clear of the stages that the plan has, and of the scheduler's own.
 const FIRST_STAGE: u32 = 1 << 30;
 
@@ -83,7 +85,10 @@ impl Planner {
                     Cut::Whole | Cut::Anywhere => buckets.len() == 1 && stage.repeatable,
                     Cut::HotBuckets | Cut::Keys => false,
                 };
-                let relayed = calls_all.then(|| self.regroup(parts, columns, &buckets, forced));
+                let relayed = calls_all.then(|| {
+                    let merged = self.merge_states(parts, columns, fragment.steps.first(), forced);
+                    merged.or_else(|| self.regroup(parts, columns, &buckets, forced))
+                });
                 let Some(relayed) = relayed.flatten() else { return };
                 for planned in &mut stage.slices {
                     let buckets = planned.slice.buckets.clone();
@@ -130,6 +135,36 @@ impl Planner {
             ..whole(exchange, index * groups.len()..(index + 1) * groups.len())
         };
         Some(ranges.into_iter().enumerate().map(column).collect())
+    }
+
+    /// For an aggregate without keys: each holder merges its own states, and then a few merge those.
+    fn merge_states(
+        &mut self,
+        parts: &[Blocks],
+        columns: &[ColumnId],
+        reader: Option<&Step>,
+        forced: bool,
+    ) -> Option<Vec<Blocks>> {
+        let Some(Step::Apply(Operator::FinalAggregate(aggregate))) = reader else { return None };
+        let Aggregate { keys, sets, calls } = aggregate;
+        let shrinks = keys.is_empty() && sets.is_none() && calls.iter().all(|it| it.is_bounded);
+        if !shrinks || calls.is_empty() || self.held(parts)?.bytes < BYTES_WORTH_A_TREE && !forced {
+            return None;
+        }
+        let held = by_holder(&self.facts, parts, f64::MAX).into_iter().map(|(holder, units)| {
+            let blocks = units.into_iter().map(|unit| unit.1).collect();
+            PlannedSlice { near: Some(holder), ..slice_of(blocks, ALL_BUCKETS) }
+        });
+        let mut merge = |slices: Vec<PlannedSlice>| {
+            let step = Step::Apply(Operator::PartialAggregate(aggregate.clone()));
+            (slices.len(), self.launch_relay(slices, vec![step], columns, Vec::new(), 1))
+        };
+        let (holders, exchange) = merge(held.collect());
+        let groups = divide(0..holders as u64, holders.isqrt() as u64).map(|group| {
+            slice_of(vec![whole(exchange, group.start as usize..group.end as usize)], ALL_BUCKETS)
+        });
+        let (count, exchange) = merge(groups.collect());
+        Some(vec![whole(exchange, 0..count)])
     }
 
     /// For `readers` that each read all of `parts`: copies in stripes, so that however large the side
@@ -196,6 +231,19 @@ impl Planner {
         keys: Vec<ColumnId>,
         copies: usize,
     ) -> ExchangeId {
+        let slices = inputs.iter().cycle().take(copies * inputs.len());
+        let slices = slices.map(|blocks| slice_of(blocks.clone(), ALL_BUCKETS)).collect();
+        self.launch_relay(slices, Vec::new(), columns, keys, copies)
+    }
+
+    fn launch_relay(
+        &mut self,
+        slices: Vec<PlannedSlice>,
+        steps: Vec<Step>,
+        columns: &[ColumnId],
+        keys: Vec<ColumnId>,
+        copies: usize,
+    ) -> ExchangeId {
         let mut columns = columns.to_vec();
         for key in &keys {
             if !columns.contains(key) {
@@ -206,13 +254,12 @@ impl Planner {
         let exchange = self.facts.add_exchange(layout.clone(), Size::default());
         let source = Source::Exchange { columns: columns.clone() };
         let sink = Sink { exchange, columns, layout, sketch: Vec::new() };
-        let slices = inputs.iter().cycle().take(copies * inputs.len());
         self.commands.push(Command::Launch(Stage {
             id: StageId(FIRST_STAGE + exchange.0),
             usual: Duration::ZERO,
             version: self.version,
-            fragment: Arc::new(Fragment { source, steps: Vec::new(), sink }),
-            slices: slices.map(|blocks| slice_of(blocks.clone(), ALL_BUCKETS)).collect(),
+            fragment: Arc::new(Fragment { source, steps, sink }),
+            slices,
             ordered: false,
             repeatable: true,
             relay: Some(Relay { copies }),

@@ -92,6 +92,7 @@ pub enum Operator {
     /// Yields exactly these columns.
     Project(Vec<(ColumnId, Value)>),
     /// Yields the keys and every call's `states`. A group may come out more than once.
+    /// If its input has those states already, it merges them.
     PartialAggregate(Aggregate),
     /// Merges the output of a partial aggregate. Yields the keys and every call's `output`.
     FinalAggregate(Aggregate),
@@ -147,6 +148,8 @@ pub struct AggregateCall {
     /// An aggregate function over the partial aggregate's input columns.
     pub call: ExprId,
     pub states: Vec<ColumnId>,
+    /// Its states are as small for any number of rows as for one.
+    pub is_bounded: bool,
     pub output: ColumnId,
 }
 

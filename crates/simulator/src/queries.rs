@@ -301,6 +301,7 @@ impl<'a> Builder<'a> {
         let call = AggregateCall {
             call: self.expr(summed, false),
             states: vec![self.column()],
+            is_bounded: true,
             output: self.column(),
         };
         let columns = keys.iter().copied().chain([call.output]).collect();

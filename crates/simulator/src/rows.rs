@@ -60,7 +60,8 @@ pub fn aggregate_partially(query: &Query, aggregate: &Aggregate, rows: &[Row]) -
     group(aggregate, rows, |row, call| {
         let call = &aggregate.calls[call];
         let counted = query.exprs[call.call.index()].columns.is_empty();
-        (call.states[0], if counted { 1 } else { evaluate(query, call.call, row).unwrap_or(0) })
+        let own = || if counted { Some(1) } else { evaluate(query, call.call, row) };
+        (call.states[0], row.get(&call.states[0]).copied().unwrap_or_else(own).unwrap_or(0))
     })
 }
 

@@ -108,35 +108,29 @@ impl Cursor {
 
     /// The next rows of the first output, or `None` at its end.
     fn step(&mut self) -> Result<Option<RecordBatch>, Failure> {
-        if self.unfiltered.is_none() {
-            let stretches = self.gather()?;
-            let stretches: Vec<_> = stretches
-                .iter()
-                .map(|(run, rows)| (&(**run).borrow().rows, rows.clone()))
-                .collect();
-            let Wanted { output, selection, columns, .. } = &self.outputs[0];
-            if stretches.is_empty() {
-                return Ok(None);
-            }
-            if !matches!(selection, Selection::Shares { .. }) {
-                let schema = Arc::new(output.stored.project(columns).map_err(broken)?);
-                return unpack(&stretches, columns.iter().copied(), &schema)
-                    .map(Some)
-                    .map_err(broken);
-            }
-            let all = 0..output.stored.fields().len();
-            self.unfiltered = Some(unpack(&stretches, all, &output.stored).map_err(broken)?);
-        }
-        let Wanted { selection, columns, .. } = &self.outputs[0];
-        let (Some(rows), Selection::Shares { shares, of, .. }) =
-            (self.unfiltered.take(), selection)
-        else {
-            return Ok(None);
+        let Selection::Shares { shares, of, .. } = self.outputs[0].selection.clone() else {
+            return self.next_rows(self.outputs[0].columns.clone());
         };
+        if self.unfiltered.is_none() {
+            let all = 0..self.outputs[0].output.stored.fields().len();
+            self.unfiltered = self.next_rows(all.collect())?;
+        }
+        let Some(rows) = self.unfiltered.take() else { return Ok(None) };
         let (count, _) = BATCH.fit(&rows, 0);
         let rest = rows.slice(count, rows.num_rows() - count);
         self.unfiltered = Some(rest).filter(|rest| rest.num_rows() > 0);
-        share(&rows.slice(0, count), columns, shares, *of).map(Some).map_err(broken)
+        let wanted = share(&rows.slice(0, count), &self.outputs[0].columns, &shares, of);
+        wanted.map(Some).map_err(broken)
+    }
+
+    fn next_rows(&mut self, columns: Vec<usize>) -> Result<Option<RecordBatch>, Failure> {
+        let stretches = self.gather()?;
+        let stretches: Vec<_> =
+            stretches.iter().map(|(run, rows)| (&(**run).borrow().rows, rows.clone())).collect();
+        let schema = Arc::new(self.outputs[0].output.stored.project(&columns).map_err(broken)?);
+        let rows =
+            (!stretches.is_empty()).then(|| unpack(&stretches, columns.into_iter(), &schema));
+        rows.transpose().map_err(broken)
     }
 
     /// One large stretch of the first output, or several small ones. None is empty.

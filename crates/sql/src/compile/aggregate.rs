@@ -19,7 +19,12 @@ use super::{Plan, column, rename, select};
 use crate::program::{Program, column_id};
 
 pub(super) fn partial(program: &Program, aggregate: &Aggregate, input: Plan) -> Result<Plan> {
-    let plan = over_rows(program, aggregate, AggregateMode::Partial, input)?;
+    let mut states = aggregate.calls.iter().flat_map(|call| &call.states);
+    let plan =
+        match states.any(|state| input.schema().column_with_name(&state.to_string()).is_some()) {
+            true => over_states(program, aggregate, AggregateMode::PartialReduce, input)?,
+            false => over_rows(program, aggregate, AggregateMode::Partial, input)?,
+        };
     rename(program, plan, &with_states(aggregate))
 }
 
@@ -67,6 +72,16 @@ pub(super) fn merge(program: &Program, aggregate: &Aggregate, input: Plan) -> Re
     if with_outputs(aggregate).is_empty() {
         return Ok(bare_row());
     }
+    let plan = over_states(program, aggregate, AggregateMode::Final, input)?;
+    rename(program, plan, &with_outputs(aggregate))
+}
+
+fn over_states(
+    program: &Program,
+    aggregate: &Aggregate,
+    mode: AggregateMode,
+    input: Plan,
+) -> Result<Plan> {
     // DataFusion finds the states by position.
     let input = select(program, input, &with_states(aggregate))?;
     let groups = match named(aggregate.group(), &input.schema())? {
@@ -83,9 +98,7 @@ pub(super) fn merge(program: &Program, aggregate: &Aggregate, input: Plan) -> Re
         .map(|call| Ok(program.aggregate(call.call, &arguments)?.aggregate))
         .collect::<Result<_>>()?;
     let filters = vec![None; calls.len()];
-    let plan =
-        AggregateExec::try_new(AggregateMode::Final, groups, calls, filters, input, arguments)?;
-    rename(program, Arc::new(plan), &with_outputs(aggregate))
+    Ok(Arc::new(AggregateExec::try_new(mode, groups, calls, filters, input, arguments)?))
 }
 
 /// What an aggregate with no keys and no calls makes of any input. DataFusion's cannot yield it.

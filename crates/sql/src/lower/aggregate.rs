@@ -10,6 +10,8 @@ use pivotwell_protocol::{Aggregate, AggregateCall, ColumnId, GroupingSets, Value
 use super::{Lowering, Node};
 use crate::selectivity::Profile;
 
+const BOUNDED: [&str; 6] = ["count", "sum", "avg", "min", "max", "approx_distinct"];
+
 impl Lowering {
     pub(super) fn aggregate(&mut self, plan: &logical::Aggregate) -> Result<Node> {
         let (input, schema) = (self.lower(&plan.input)?, plan.input.schema());
@@ -84,7 +86,8 @@ impl Lowering {
         let states = physical.state_fields()?.into_iter().map(|state| {
             definitions.column(&name, state.data_type(), Profile::of_type(state.data_type()))
         });
-        Ok(AggregateCall { call, states: states.try_collect()?, output })
+        let is_bounded = BOUNDED.contains(&physical.fun().name()) && !physical.is_distinct();
+        Ok(AggregateCall { call, states: states.try_collect()?, is_bounded, output })
     }
 }
 
