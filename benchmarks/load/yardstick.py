@@ -17,14 +17,20 @@ _TRIES = ("on", "on", "off")
 class Yardstick:
     """Must be made while the cluster is idle and its statistics are true."""
 
-    def __init__(self, client: Client, queries: list[Query], expect: Callable[[str], Expected]):
+    def __init__(
+        self,
+        client: Client,
+        queries: list[Query],
+        expect: Callable[[str], Expected],
+        tries: tuple[str, ...] = _TRIES,
+    ):
         distinct = dict.fromkeys(query.sql for query in queries)
         self._expected = {sql: expect(sql) for sql in distinct}
-        self.seconds_alone = {sql: self._best_alone(client, sql) for sql in self._expected}
+        self.seconds_alone = {sql: self._best_alone(client, sql, tries) for sql in self._expected}
 
-    def _best_alone(self, client: Client, sql: str) -> float:
+    def _best_alone(self, client: Client, sql: str, tries: tuple[str, ...]) -> float:
         best = float("inf")
-        for adaptive in _TRIES:
+        for adaptive in tries:
             if best > FLOOR_SECONDS:
                 result = client.run(sql, adaptive=adaptive)
                 self._expected[sql].check(result.rows)

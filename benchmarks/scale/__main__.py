@@ -1,30 +1,50 @@
 """The scale benchmark's command line. It exits with 1 if any query was wrong or failed."""
 
 import argparse
+import math
+import signal
 import sys
+import time
 from pathlib import Path
-
-import psycopg
 
 from benchmarks import scale
 from benchmarks.scale import steps
-from benchmarks.scale.peak_hour import peak_hour
+from benchmarks.scale.peak_hour import peak_hour, small_tables
 from benchmarks.scale.trial import Trial
 from harness.statistics import LIES
 
+#: Each step, with the seconds that it may take.
 _STEPS = {
-    step.__name__: step
-    for step in (
-        steps.network,
-        steps.load,
-        steps.joins,
-        steps.wrong_way,
-        steps.reverse,
-        steps.thrash,
-        steps.version_split,
-        peak_hour,
+    step.__name__: (step, seconds)
+    for step, seconds in (
+        (steps.machines, 120),
+        (steps.network, 120),
+        (steps.load, 900),
+        (steps.joins, 600),
+        (steps.misled_joins, 600),
+        (steps.wrong_way, 300),
+        (steps.reverse, 60),
+        (steps.thrash, 300),
+        (steps.extract, 90),
+        (steps.version_split, 90),
+        (small_tables, 300),
+        (peak_hour, 300),
     )
 }
+#: A step that fills all its time gets this much more, to end what it has begun.
+_GRACE_SECONDS = {"version_split": 90, "peak_hour": 150}
+_USUAL_END_SECONDS = 25
+
+
+class OutOfTime(KeyboardInterrupt):
+    """As an interrupt, it has psycopg cancel the running statement."""
+
+
+def parse_step(text: str) -> tuple[str, float]:
+    name, _, seconds = text.partition("=")
+    if name not in _STEPS:
+        raise argparse.ArgumentTypeError(f"there is no step {name}")
+    return name, float(seconds or _STEPS[name][1])
 
 
 def parse_options() -> argparse.Namespace:
@@ -34,33 +54,57 @@ def parse_options() -> argparse.Namespace:
         formatter_class=argparse.RawDescriptionHelpFormatter,
     )
     add = parser.add_argument
-    add("steps", nargs="+", choices=_STEPS)
+    add("steps", nargs="+", type=parse_step, metavar="STEP[=SECONDS]")
     add("--out", type=Path, required=True, help="a file of JSON lines")
     add("--server", metavar="HOST:PORT", default="127.0.0.1:5433")
+    add("--console", metavar="HOST:PORT", default="127.0.0.1:5435")
     add("--coordinator-pid", type=int, required=True)
     add("--workers", type=int, required=True, help="how many to wait for")
     add("--may-lack", type=int, default=0, help="how many of them need not come")
-    add("--scale-per-worker", type=float, default=21, help="21 is 105 million rows")
+    add("--scale-per-worker", type=float, default=36, help="36 is 180 million rows")
     add("--scale", type=float, help="of the tables, whatever the number of workers")
     add("--seed", type=int, default=1)
-    add("--lies", type=lambda text: text.split(","), default=["inverted"], help=", ".join(LIES))
+    add("--totals", type=Path, help="what the example `totals` has printed")
+    add("--lie", choices=LIES, default="inverted")
     add("--repeats", type=int, default=1)
     add("--limit", type=float, default=240, help="seconds that a query may take")
-    add("--seconds", type=float, default=300)
     add("--clients", type=int, default=200)
+    add("--ends-at", type=float, default=math.inf, help="the Unix time when the machines go")
     return parser.parse_args()
+
+
+def _interrupt(*_) -> None:
+    raise OutOfTime
+
+
+def take_step(trial: Trial, name: str, seconds: float) -> None:
+    trial.step, trial.seconds = name, seconds
+    if trial.seconds <= 0:
+        trial.save(outcome="not run")
+        return
+    trial.save(outcome="begun", may_take=round(trial.seconds))
+    signal.signal(signal.SIGALRM, _interrupt)
+    signal.alarm(math.ceil(trial.seconds + _GRACE_SECONDS.get(name, 0)))
+    try:
+        _STEPS[name][0](trial)
+        trial.save_memory()
+    except (Exception, OutOfTime) as error:
+        trial.failures += 1
+        trial.save(outcome="failed", error=repr(error))
+        trial.connect()
+    finally:
+        signal.alarm(0)
 
 
 def main() -> int:
     options = parse_options()
     trial = Trial(options)
-    for trial.step in options.steps:
-        try:
-            _STEPS[trial.step](trial)
-        except psycopg.Error as error:
-            trial.failures += 1
-            trial.save(outcome="failed", error=f"{error.sqlstate} {error}")
-        trial.save_memory()
+    for at, (name, seconds) in enumerate(options.steps):
+        left = options.ends_at - time.time()
+        if name in _GRACE_SECONDS:
+            left = left / [it for it, _ in options.steps[at:]].count(name) - _USUAL_END_SECONDS
+        take_step(trial, name, min(seconds, left))
+    trial.save(outcome="ended", failures=trial.failures)
     return int(trial.failures > 0)
 
 

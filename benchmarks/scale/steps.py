@@ -1,13 +1,21 @@
 """The steps of the scale benchmark, which the package's head describes."""
 
+import asyncio
+import csv
 import itertools
 import time
 from collections import Counter
+from datetime import datetime, timedelta
+from decimal import Decimal
 from pathlib import Path
 
-from benchmarks.scale.trial import Trial
+import psycopg
+
+from benchmarks.load.summary import percentile
+from benchmarks.scale import probe
+from benchmarks.scale.trial import Trial, in_any_order
 from harness import paths
-from harness.answers import Expected, TieGroup
+from harness.answers import Expected
 from harness.statistics import LIES, Size
 
 #: Named before any was run at scale.
@@ -34,17 +42,27 @@ TABLES = [
     "carriers",
 ]
 
+_TIME_TO_GATHER_SECONDS = 10
 _NUMBERS_PER_WORKER = 10_000_000
 _BLIND = {"file_statistics": "off"}
 _STRATEGY_PIVOTS = ("broadcast_to_shuffle", "shuffle_to_broadcast")
 _STREAMED_SHIPMENTS = 500_000
 
 
+def machines(trial: Trial) -> None:
+    found = asyncio.run(probe.gather(trial.options.workers, _TIME_TO_GATHER_SECONDS))
+    figures = {}
+    for name in ("compute_seconds", "connect_seconds", "unreached", "megabytes_a_second"):
+        if values := [each[name] for each in found if name in each]:
+            figures[name] = {p: percentile(values, p) for p in (0.01, 10, 50, 90, 100)}
+    trial.save(machines=len(found), **figures)
+
+
 def network(trial: Trial) -> None:
     count = _NUMBERS_PER_WORKER * trial.options.workers
     side = f"(SELECT value AS k, value + 1 AS v FROM generate_series(1, {count}))"
     sql = f"SELECT count(*), max(a.v + b.v) FROM {side} a JOIN {side} b ON a.v = b.k"
-    expected = Expected([TieGroup([(count - 1, 2 * count + 1)], 1)])
+    expected = in_any_order([(count - 1, 2 * count + 1)])
     for variant in ("first connections", "connected"):
         trial.run("numbers", variant, sql, expected, join_strategy="shuffle", adaptive="off")
 
@@ -56,9 +74,9 @@ def load(trial: Trial) -> None:
     for name, source in made.items():
         trial.client.execute(f"DROP TABLE IF EXISTS {name}")
         began = time.perf_counter()
-        trial.client.execute(f"CREATE TABLE {name} AS SELECT * FROM {source}")
+        _try_twice(trial, f"CREATE TABLE {name} AS SELECT * FROM {source}")
         created = time.perf_counter()
-        trial.client.execute(f"ANALYZE {name}")
+        _try_twice(trial, f"ANALYZE {name}")
         (table,) = trial.client.records(f"SELECT * FROM system.tables WHERE name = '{name}'")
         trial.save(
             table=name,
@@ -71,15 +89,47 @@ def load(trial: Trial) -> None:
     trial.true_sizes()
 
 
+def _try_twice(trial: Trial, sql: str) -> None:
+    """All later steps need the tables. The first failure still counts."""
+    try:
+        trial.client.execute(sql)
+    except psycopg.Error as error:
+        trial.failures += 1
+        trial.save(statement=sql, outcome="failed", error=f"{error.sqlstate} {error}")
+        trial.client.execute(sql)
+
+
 def joins(trial: Trial) -> None:
     trial.tell_the_truth()
-    queries = {name: _freight(name) for name in JOINS}
-    answers = {name: trial.expect(name, _reference(name)) for name in JOINS}
-    for statistics in ("true", *trial.options.lies):
-        if statistics in LIES:
-            trial.lie(LIES[statistics]({name: trial.true_sizes()[name] for name in TABLES}))
-        for _, name in itertools.product(range(trial.options.repeats), JOINS):
-            trial.run(name, statistics, queries[name], answers[name], **_BLIND)
+    _run_joins(trial, "true", _answers(trial))
+
+
+def misled_joins(trial: Trial) -> None:
+    answers, lie = _answers(trial), trial.options.lie
+    trial.lie(LIES[lie]({name: trial.true_sizes()[name] for name in TABLES}))
+    _run_joins(trial, lie, answers)
+
+
+def _run_joins(trial: Trial, variant: str, answers: dict[str, Expected]) -> None:
+    for _, name in itertools.product(range(trial.options.repeats), JOINS):
+        trial.run(name, variant, _freight(name), answers[name], **_BLIND)
+
+
+def _answers(trial: Trial) -> dict[str, Expected]:
+    options, rows = trial.options, {name: [] for name in JOINS}
+    lines = options.totals.read_text().splitlines() if options.totals else []
+    for scale, seed, name, group, count, value in csv.reader(lines):
+        if (float(scale), int(seed)) == (trial.scale, options.seed):
+            time_or_money = (
+                datetime(1970, 1, 1) + timedelta(seconds=int(value))
+                if name == "09_late_skew"
+                else Decimal(value).scaleb(-2)
+            )
+            rows[name].append((group, int(count), time_or_money))
+    return {
+        name: in_any_order(rows[name]) if rows[name] else trial.expect(name, _reference(name))
+        for name in JOINS
+    }
 
 
 def wrong_way(trial: Trial) -> None:
@@ -130,7 +180,7 @@ def thrash(trial: Trial) -> None:
         trial.failures += max(changes.values(), default=0) > 2
 
 
-def version_split(trial: Trial) -> None:
+def extract(trial: Trial) -> tuple[str, Expected]:
     """Its rows come from every worker, and from all stages of the query."""
     every = max(1, round(trial.true_sizes()["shipments"].rows / _STREAMED_SHIPMENTS))
     sql = f"""
@@ -140,8 +190,12 @@ def version_split(trial: Trial) -> None:
         LEFT JOIN claims k ON k.shipment_id = s.shipment_id
         WHERE s.shipment_id % {every} = 0
     """
-    expected = trial.expect("extract", sql)
-    ends_at, seeds = time.monotonic() + trial.options.seconds, itertools.count(trial.options.seed)
+    return sql, trial.expect("extract", sql)
+
+
+def version_split(trial: Trial) -> None:
+    sql, expected = extract(trial)
+    ends_at, seeds = time.monotonic() + trial.seconds, itertools.count(trial.options.seed)
     while time.monotonic() < ends_at:
         seed = next(seeds)
         trial.run("extract", f"chaos {seed}", sql, expected, pivot_chaos=seed)

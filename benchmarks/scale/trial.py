@@ -1,11 +1,13 @@
 """What the steps share: the cluster, the reference answers, and the file of results."""
 
 import argparse
+import contextlib
 import hashlib
 import json
 import os
 import pickle
 import time
+import urllib.request
 from collections.abc import Callable
 from pathlib import Path
 
@@ -17,23 +19,36 @@ from harness.cluster import RemoteCluster, wait_until
 from harness.statistics import Size, Sizes
 
 _TIME_TO_JOIN_SECONDS = 300
+_TIME_FOR_THE_LAST_SECONDS = 10
 _TOTALS = ("bytes_shuffled", "bytes_broadcast", "bytes_spilled", "attempts_retried")
+
+
+def in_any_order(rows: list[tuple]) -> Expected:
+    return Expected([TieGroup(canonical_rows(rows), len(rows))])
 
 
 class Trial:
     def __init__(self, options: argparse.Namespace):
         self.options, self.cluster = options, RemoteCluster(options.server)
-        self.client = wait_until(self._connect, "the coordinator")
         self.scale = options.scale or options.workers * options.scale_per_worker
-        self.step, self.failures = "", 0
+        #: The step that is running, and how long it may take.
+        self.step, self.seconds, self.failures = "", 0.0, 0
         self._kept = options.out.with_suffix(".kept")
         self._kept.mkdir(parents=True, exist_ok=True)
-        active = "SELECT name FROM system.workers WHERE state = 'active'"
-        wait_until(
-            lambda: len(self.client.records(active)) >= options.workers - options.may_lack,
-            "the workers",
-            _TIME_TO_JOIN_SECONDS,
-        )
+        self.connect()
+        self._wait_for_workers()
+
+    def connect(self) -> None:
+        self.client = wait_until(self._connect, "the coordinator")
+
+    def _wait_for_workers(self) -> None:
+        def lacking() -> int:
+            active = self.client.records("SELECT name FROM system.workers WHERE state = 'active'")
+            return self.options.workers - len(active)
+
+        wait_until(lambda: lacking() <= self.options.may_lack, "the workers", _TIME_TO_JOIN_SECONDS)
+        with contextlib.suppress(TimeoutError):
+            wait_until(lambda: lacking() <= 0, "the last workers", _TIME_FOR_THE_LAST_SECONDS)
 
     def _connect(self) -> Client | None:
         try:
@@ -62,8 +77,7 @@ class Trial:
         def find() -> Expected:
             result = self.client.run(sql, self.options.limit, adaptive="off", **settings)
             self.save(query=name, variant="reference", **self._figures(result))
-            rows = canonical_rows(result.rows)
-            return Expected([TieGroup(rows, len(rows))])
+            return in_any_order(result.rows)
 
         return self.kept(sql, find)
 
@@ -91,7 +105,20 @@ class Trial:
         ]
         totals = {name: getattr(result.record, name) for name in _TOTALS}
         seconds = round(result.seconds, 3)
-        return {"seconds": seconds, "rows": len(result.rows), **totals, "pivots": pivots}
+        figures = {"seconds": seconds, "rows": len(result.rows), **totals, "pivots": pivots}
+        with contextlib.suppress(OSError, KeyError, TypeError):
+            figures["stages"] = self._stages(result.record.query_id)
+        return figures
+
+    def _stages(self, query: int) -> list[tuple]:
+        """Each one's title, when it began and ended, and its attempts."""
+        url = f"http://{self.options.console}/api/queries/{query}"
+        with urllib.request.urlopen(url, timeout=3) as answer:
+            stages = json.load(answer)["picture"]["timeline"]["stages"]
+        return [
+            (it["title"], round(it["launched"], 2), round(it["ended"] or 0, 2), it["attempts"])
+            for it in stages
+        ]
 
     def true_sizes(self) -> Sizes:
         return self.kept("sizes", self._sizes)
