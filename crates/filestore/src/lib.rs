@@ -109,8 +109,12 @@ impl FileStore {
 
     fn blame(&self, holder: &Holder, error: &Error) {
         if error.state == SqlState::CONNECTION_FAILURE {
-            self.0.unanswered.lock().insert(holder.disk, Instant::now());
+            self.distrust(holder);
         }
+    }
+
+    fn distrust(&self, holder: &Holder) {
+        self.0.unanswered.lock().insert(holder.disk, Instant::now());
     }
 }
 

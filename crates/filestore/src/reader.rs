@@ -1,12 +1,15 @@
 //! Reads a stored file for a scan: from this disk if it can, and else from any other holder.
 //!
 //! Every read falls back on its own, so a scan goes on through a damaged block or a holder's death.
+//! Nor does it wait to learn that a holder is unreachable: one that is slow to answer is raced.
 
+use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
-use futures::future::{BoxFuture, ready};
+use futures::future::{BoxFuture, ready, select_all};
 use futures::stream::{self, BoxStream};
 use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt};
 use pivotwell_operators::storage::{Ranges, Storage};
@@ -16,6 +19,8 @@ use pivotwell_protocol::{
 
 use crate::seal::Sealed;
 use crate::{FileStore, read_error};
+
+const BEFORE_ASKING_ANOTHER: Duration = Duration::from_millis(200);
 
 struct Opened {
     store: FileStore,
@@ -29,8 +34,9 @@ struct Fetch {
     file: Arc<File>,
     range: Range<u64>,
     urgency: Urgency,
-    untried: std::vec::IntoIter<Arc<Holder>>,
-    reading: Option<(Arc<Holder>, BoxStream<'static, Result<Bytes>>)>,
+    untried: VecDeque<Arc<Holder>>,
+    /// Each for all of `range`.
+    asked: Vec<(Arc<Holder>, BoxStream<'static, Result<Bytes>>)>,
     refusals: Vec<(Arc<Holder>, Error)>,
 }
 
@@ -94,9 +100,9 @@ impl FileStore {
         urgency: Urgency,
     ) -> BoxStream<'static, Result<Bytes>> {
         let holders = file.stored.iter().flat_map(|stored| stored.holders.clone());
-        let untried = self.others(holders).into_iter();
-        let (store, reading, refusals) = (self.clone(), None, Vec::new());
-        let fetch = Fetch { store, file, range, urgency, untried, reading, refusals };
+        let untried = self.others(holders).into();
+        let (store, asked, refusals) = (self.clone(), Vec::new(), Vec::new());
+        let fetch = Fetch { store, file, range, urgency, untried, asked, refusals };
         stream::try_unfold(fetch, async |mut fetch| Ok(fetch.next().await?.map(|it| (it, fetch))))
             .boxed()
     }
@@ -105,14 +111,14 @@ impl FileStore {
 impl Fetch {
     async fn next(&mut self) -> Result<Option<Bytes>> {
         while !self.range.is_empty() {
-            let (holder, mut pieces) = match self.reading.take() {
-                Some(reading) => reading,
-                None => self.ask_next()?,
-            };
-            let error = match pieces.next().await {
+            let (at, piece) = self.first_answer().await?;
+            let (holder, pieces) = self.asked.remove(at);
+            let error = match piece {
                 Some(Ok(bytes)) if bytes.len() as u64 <= self.range.end - self.range.start => {
                     self.range.start += bytes.len() as u64;
-                    self.reading = Some((holder, pieces));
+                    // The others would send these bytes again. They are kept for a later failure.
+                    let overtaken = std::mem::replace(&mut self.asked, vec![(holder, pieces)]);
+                    self.untried.extend(overtaken.into_iter().map(|(holder, _)| holder));
                     return Ok(Some(bytes));
                 }
                 Some(Err(error)) => error,
@@ -124,16 +130,36 @@ impl Fetch {
         Ok(None)
     }
 
-    fn ask_next(&mut self) -> Result<(Arc<Holder>, BoxStream<'static, Result<Bytes>>)> {
+    /// Which of those asked has answered, and how. While a statement waits, more are asked.
+    async fn first_answer(&mut self) -> Result<(usize, Option<Result<Bytes>>)> {
+        if self.asked.is_empty() {
+            self.ask_next()?;
+        }
+        loop {
+            let answers = select_all(self.asked.iter_mut().map(|(_, pieces)| pieces.next()));
+            let answer = answers.map(|(piece, at, _)| (at, piece));
+            if self.urgency != Urgency::Statement || self.untried.is_empty() {
+                return Ok(answer.await);
+            }
+            if let Ok(answer) = tokio::time::timeout(BEFORE_ASKING_ANOTHER, answer).await {
+                return Ok(answer);
+            }
+            self.asked.iter().for_each(|(holder, _)| self.store.distrust(holder));
+            self.ask_next()?;
+        }
+    }
+
+    fn ask_next(&mut self) -> Result<()> {
         let (Some(holder), Some(&Stored { id, checksum, .. })) =
-            (self.untried.next(), self.file.stored.as_ref())
+            (self.untried.pop_front(), self.file.stored.as_ref())
         else {
             return Err(self.no_copy());
         };
         let (range, urgency) = (self.range.clone(), self.urgency);
         let request = FileRequest::Read { id, checksum, range, urgency };
         let pieces = self.store.0.peers.read(&holder, request);
-        Ok((holder, pieces))
+        self.asked.push((holder, pieces));
+        Ok(())
     }
 
     fn no_copy(&self) -> Error {
