@@ -26,7 +26,7 @@ use crate::{reason_for, socket};
 
 /// This many connections are kept however long they lie idle.
 const FEW_CONNECTIONS: usize = 64;
-const LONGEST_IDLE: Duration = Duration::from_secs(300);
+const LONGEST_IDLE: Duration = Duration::from_secs(900);
 /// A first packet to a peer can take long, so connections that will be needed are made together.
 const CONNECTING_AT_ONCE: usize = 128;
 
