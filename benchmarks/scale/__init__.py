@@ -7,7 +7,7 @@
 The steps run in the order given, and each figure is appended to --out as soon as it is known.
 Each has a time limit, which STEP=SECONDS changes. One that fails does not stop the others.
 
-    machines       a fixed computation on every machine, and the raw network between them
+    machines       a fixed computation on every machine, and the raw network; waits for the workers
     network        a shuffle of generated numbers, which also makes the connections
     load           makes the tables from the seed, and analyzes them
     joins          five freight joins, with true statistics

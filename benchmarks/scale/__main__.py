@@ -17,7 +17,7 @@ from harness.statistics import LIES
 _STEPS = {
     step.__name__: (step, seconds)
     for step, seconds in (
-        (steps.machines, 120),
+        (steps.machines, 300),
         (steps.network, 120),
         (steps.load, 900),
         (steps.joins, 600),

@@ -2,8 +2,9 @@
 
     python3 probe.py COORDINATOR_HOST OWN_HOST
 
-runs once beside each worker and needs only the standard library. `gather` starts all of them
-together, and returns their figures.
+runs once before each worker and needs only the standard library. `gather` starts all of them
+together, and returns their figures. On a machine that many of the others cannot reach it exits with
+3, and no worker is started there.
 """
 
 import asyncio
@@ -13,11 +14,17 @@ import random
 import sys
 import time
 import zlib
+from collections import Counter
 
 _HEAD_PORT, _PEER_PORT = 7101, 7102
 _PIECE = bytes(256 << 10)
-_CONNECTING_AT_ONCE, _PULLING_AT_ONCE = 128, 32
-_CONNECT_SECONDS, _PULL_SECONDS = 30, 5
+_CONNECTING_AT_ONCE, _PULLING_AT_ONCE = 256, 32
+_ONE_CONNECT_SECONDS, _CONNECT_SECONDS, _PULL_SECONDS = 10, 25, 5
+#: A machine is left out if this share more of its links fail than of the usual one's.
+_BROKEN_SHARE = 0.04
+_MOST_LEFT_OUT_SHARE = 0.08
+_LEFT_OUT = 3
+_SECONDS_FOR_THE_LAST = 15
 _LONGEST_WAIT_SECONDS = 600
 _LONGEST_LINE = 1 << 20
 
@@ -33,8 +40,8 @@ async def _hear(link: Link) -> object:
     return json.loads(await link[0].readline())
 
 
-async def gather(count: int, seconds: float) -> list[dict]:
-    """Waits so long for `count` machines. The figures of one that drops out stay incomplete."""
+async def gather(count: int, may_lack: int) -> list[dict]:
+    """The figures of a machine that drops out stay incomplete."""
     links: dict[str, Link] = {}
     figures: dict[str, dict] = {}
 
@@ -49,16 +56,29 @@ async def gather(count: int, seconds: float) -> list[dict]:
                 figures[host] |= await _hear(links[host])
 
     server = await asyncio.start_server(greet, "0.0.0.0", _HEAD_PORT, backlog=count)
-    ends_at = time.monotonic() + seconds
-    while len(links) < count and time.monotonic() < ends_at:
-        await asyncio.sleep(0.1)
+    for wanted, seconds in ((count - may_lack, 180), (count, _SECONDS_FOR_THE_LAST)):
+        ends_at = time.monotonic() + seconds
+        while len(links) < wanted and time.monotonic() < ends_at:
+            await asyncio.sleep(0.1)
     server.close()
     hosts = list(links)
-    for _ in _TESTS:
-        await asyncio.gather(*(ask(host, hosts) for host in hosts))
+    await asyncio.gather(*(ask(host, hosts) for host in hosts))
+    for host in _cut_off([figures[host] for host in hosts]):
+        figures[host]["left_out"] = True
+    sound = [host for host in hosts if "left_out" not in figures[host]]
+    await asyncio.gather(*(ask(host, sound) for host in hosts))
     for _, writer in links.values():
         writer.close()
     return [figures[host] for host in hosts]
+
+
+def _cut_off(machines: list[dict]) -> list[str]:
+    broken = Counter({it["host"]: len(it.get("unreached", machines)) for it in machines})
+    broken.update(peer for it in machines for peer in it.get("unreached", ()))
+    worst = broken.most_common()
+    allowed = worst[len(worst) // 2][1] + 2 * _BROKEN_SHARE * len(machines)
+    most = int(_MOST_LEFT_OUT_SHARE * len(machines))
+    return [host for host, links in worst[:most] if links > allowed]
 
 
 def _compute() -> float:
@@ -79,14 +99,15 @@ async def _connect(peers: list[str], links: dict[str, Link]) -> dict:
     async def connect(waiting) -> None:
         for peer in waiting:
             with contextlib.suppress(OSError):
-                links[peer] = await asyncio.open_connection(peer, _PEER_PORT, limit=len(_PIECE))
+                link = asyncio.open_connection(peer, _PEER_PORT, limit=len(_PIECE))
+                links[peer] = await asyncio.wait_for(link, _ONE_CONNECT_SECONDS)
 
     began, waiting = time.perf_counter(), iter(peers)
     with contextlib.suppress(TimeoutError):
         async with asyncio.timeout(_CONNECT_SECONDS):
             await asyncio.gather(*(connect(waiting) for _ in range(_CONNECTING_AT_ONCE)))
     seconds = round(time.perf_counter() - began, 2)
-    return {"connect_seconds": seconds, "unreached": len(peers) - len(links)}
+    return {"connect_seconds": seconds, "unreached": [it for it in peers if it not in links]}
 
 
 async def _pull(links: list[Link]) -> float:
@@ -110,14 +131,7 @@ async def _pull(links: list[Link]) -> float:
     return round(pieces * len(_PIECE) / _PULL_SECONDS / 1e6, 1)
 
 
-async def _from_all(_: list[str], links: dict[str, Link]) -> dict:
-    return {"megabytes_a_second": await _pull(list(links.values()))}
-
-
-_TESTS = (_connect, _from_all)
-
-
-async def take_part(coordinator: str, host: str) -> None:
+async def take_part(coordinator: str, host: str) -> int:
     first = {"host": host, "compute_seconds": _compute()}
     await asyncio.start_server(_serve, "0.0.0.0", _PEER_PORT, backlog=4096)
     head, links = None, {}
@@ -126,12 +140,17 @@ async def take_part(coordinator: str, host: str) -> None:
             head = await asyncio.open_connection(coordinator, _HEAD_PORT, limit=_LONGEST_LINE)
         await asyncio.sleep(0 if head else 1)
     await _say(head, first)
-    for test in _TESTS:
-        hosts = await _hear(head)
-        own = hosts.index(host)
-        await _say(head, await test(hosts[own + 1 :] + hosts[:own], links))
+    hosts = await _hear(head)
+    own = hosts.index(host)
+    await _say(head, await _connect(hosts[own + 1 :] + hosts[:own], links))
+    sound = set(await _hear(head))
+    if host not in sound:
+        return _LEFT_OUT
+    rate = await _pull([link for peer, link in links.items() if peer in sound])
+    await _say(head, {"megabytes_a_second": rate})
     await head[0].read()
+    return 0
 
 
 if __name__ == "__main__":
-    asyncio.run(asyncio.wait_for(take_part(*sys.argv[1:]), _LONGEST_WAIT_SECONDS))
+    sys.exit(asyncio.run(asyncio.wait_for(take_part(*sys.argv[1:]), _LONGEST_WAIT_SECONDS)))

@@ -5,8 +5,8 @@
 #   run.sh PROGRAM CERTIFICATES DIR OUT coordinator OPTION... STEP...
 #
 # The options and steps are those of `python -m benchmarks.scale`, and its results go to
-# OUT/results.jsonl. DIR keeps the node's files, and its process id in DIR/pid. Called again, it
-# brings a worker back.
+# OUT/results.jsonl. A worker first takes part in the step `machines`, so that must come first. DIR
+# keeps the node's files, and its process id in DIR/pid. Called again, it brings a worker back.
 set -eu
 program=$(realpath "$1") certificates=$(realpath "$2") dir=$(realpath -m "$3") out=$(realpath -m "$4")
 role=$5
@@ -22,10 +22,12 @@ start() {
 
 case $role in
 worker)
-    if [ ! -e "$dir/pid" ]; then
-        python3 benchmarks/scale/probe.py "$1" "$2" >"$out/probe.log" 2>&1 &
-    fi
-    start --listen 0.0.0.0:7001 --coordinator "$1:5436" --advertise "$2:7001" --name "$2"
+    (
+        if [ ! -e "$dir/pid" ]; then
+            python3 benchmarks/scale/probe.py "$1" "$2" || [ $? != 3 ] || exit
+        fi
+        start --listen 0.0.0.0:7001 --coordinator "$1:5436" --advertise "$2:7001" --name "$2"
+    ) >>"$out/probe.log" 2>&1 &
     ;;
 coordinator)
     start --listen 0.0.0.0:5436 --catalog "$dir/catalog.db"

@@ -42,7 +42,6 @@ TABLES = [
     "carriers",
 ]
 
-_TIME_TO_GATHER_SECONDS = 10
 _NUMBERS_PER_WORKER = 10_000_000
 _BLIND = {"file_statistics": "off"}
 _STRATEGY_PIVOTS = ("broadcast_to_shuffle", "shuffle_to_broadcast")
@@ -50,12 +49,17 @@ _STREAMED_SHIPMENTS = 500_000
 
 
 def machines(trial: Trial) -> None:
-    found = asyncio.run(probe.gather(trial.options.workers, _TIME_TO_GATHER_SECONDS))
+    found = asyncio.run(probe.gather(trial.options.workers, trial.options.may_lack))
+    left_out = {each["host"] for each in found if "left_out" in each}
+    sound = [each for each in found if each["host"] not in left_out]
+    for each in sound:
+        each["broken_links"] = len(set(each.get("unreached", ())) - left_out)
     figures = {}
-    for name in ("compute_seconds", "connect_seconds", "unreached", "megabytes_a_second"):
-        if values := [each[name] for each in found if name in each]:
-            figures[name] = {p: percentile(values, p) for p in (0.01, 10, 50, 90, 100)}
-    trial.save(machines=len(found), **figures)
+    for name in ("compute_seconds", "connect_seconds", "broken_links", "megabytes_a_second"):
+        if values := [each[name] for each in sound if name in each]:
+            figures[name] = {p: percentile(values, p) for p in (1, 10, 50, 90, 100)}
+    trial.save(machines=len(found), left_out=len(left_out), **figures)
+    trial.wait_for_workers(len(sound))
 
 
 def network(trial: Trial) -> None:

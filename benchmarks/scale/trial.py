@@ -18,7 +18,7 @@ from harness.client import Client, Result
 from harness.cluster import RemoteCluster, wait_until
 from harness.statistics import Size, Sizes
 
-_TIME_TO_JOIN_SECONDS = 300
+_TIME_TO_JOIN_SECONDS = 60
 _TIME_FOR_THE_LAST_SECONDS = 10
 _TOTALS = ("bytes_shuffled", "bytes_broadcast", "bytes_spilled", "attempts_retried")
 
@@ -36,15 +36,14 @@ class Trial:
         self._kept = options.out.with_suffix(".kept")
         self._kept.mkdir(parents=True, exist_ok=True)
         self.connect()
-        self._wait_for_workers()
 
     def connect(self) -> None:
         self.client = wait_until(self._connect, "the coordinator")
 
-    def _wait_for_workers(self) -> None:
+    def wait_for_workers(self, count: int) -> None:
         def lacking() -> int:
             active = self.client.records("SELECT name FROM system.workers WHERE state = 'active'")
-            return self.options.workers - len(active)
+            return count - len(active)
 
         wait_until(lambda: lacking() <= self.options.may_lack, "the workers", _TIME_TO_JOIN_SECONDS)
         with contextlib.suppress(TimeoutError):
