@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use pivotwell_protocol::{Blocks, ExchangeId, Piece, most_peers};
+use pivotwell_protocol::{Aggregate, AggregateCall, Blocks, ExchangeId, Piece, most_peers};
 
 use super::*;
 use crate::facts::selected_buckets;
@@ -130,6 +130,37 @@ fn workers_that_cannot_afford_a_connection_to_every_other_always_take_two_levels
     let tables = [(LARGE, 1.0), (LARGE / 3, 1.0)];
     let traffic = Traffic::within(Bytes::mib(256), tables, JoinStrategy::Shuffle);
     assert!(traffic.most_at_once <= most_peers(Bytes::mib(256)), "{}", traffic.most_at_once);
+}
+
+#[test]
+fn large_states_without_keys_are_merged_where_they_lie_and_then_by_few() {
+    for (is_bounded, expected) in [(true, [1000, 31].as_slice()), (false, &[])] {
+        let mut query = star(&[("table", LARGE, LARGE)]);
+        query.columns.resize(2, Column::default());
+        query.exprs.push(Expr::default());
+        let (states, output) = (vec![ColumnId(0)], ColumnId(1));
+        let calls = vec![AggregateCall { call: ExprId(0), states, is_bounded, output }];
+        let aggregate = Aggregate { keys: Vec::new(), sets: None, calls };
+        query.root = Relation::Aggregate { input: Box::new(query.root), aggregate };
+        query.output = vec![output];
+        let capacity = Capacity { workers: WORKERS, slots: WORKERS, ..CLUSTER };
+        let mut planner = Planner::new(query, Settings::default(), capacity);
+        let Some(Command::Launch(scan)) = planner.start().pop() else { panic!("no scan") };
+        let (exchange, size) =
+            (scan.fragment.sink.exchange, Size { rows: Rows(1), bytes: Bytes::kib(300) });
+        let outputs = vec![Output { exchange, size, ..Output::default() }];
+        let finished = Finished { outputs, ..Finished::default() };
+        let commands = (0..scan.slices.len()).flat_map(|slice| {
+            planner.commit(scan.id, slice, WorkerId(slice as u32 % WORKERS), &finished)
+        });
+        let merges = commands.filter_map(|command| match command {
+            Command::Launch(it) if it.relay.is_some() && !it.fragment.steps.is_empty() => {
+                Some(it.slices.len())
+            }
+            _ => None,
+        });
+        assert_eq!(merges.collect::<Vec<_>>(), expected);
+    }
 }
 
 #[test]

@@ -58,7 +58,12 @@ impl Fixture {
             let bound = self.program.aggregate(call, &self.rows.schema()).unwrap().aggregate;
             let states = bound.state_fields().unwrap();
             let states = states.iter().map(|state| self.column(state.data_type())).collect();
-            AggregateCall { call, states, output: self.column(bound.field().data_type()) }
+            AggregateCall {
+                call,
+                states,
+                is_bounded: false,
+                output: self.column(bound.field().data_type()),
+            }
         });
         Aggregate { keys: keys.to_vec(), sets: None, calls: calls.collect() }
     }
@@ -122,6 +127,20 @@ async fn filtered_and_distinct_calls_merge_across_tasks() {
     let large = sum(value()).filter(value().gt(lit(1i64))).build().unwrap();
     let aggregate = fixture.aggregate(&[KEY], vec![large, count_distinct(value())]);
     assert_eq!(fixture.run_in_halves(4, aggregate).await, ["a|6|2", "b|5|1"]);
+}
+
+#[tokio::test]
+async fn a_partial_aggregate_merges_states_that_it_is_given() {
+    let mut fixture = Fixture::new();
+    let aggregate = fixture.aggregate(&[], vec![sum(value())]);
+    let partial = Operator::PartialAggregate(aggregate.clone());
+    let states = fixture.plan(vec![fixture.rows.clone()], std::slice::from_ref(&partial));
+    let states = collect(states, Arc::default()).await.unwrap();
+    let last = Operator::FinalAggregate(aggregate);
+    let once: i64 =
+        lines(fixture.plan(states.clone(), std::slice::from_ref(&last))).await[0].parse().unwrap();
+    let twice = fixture.plan([states.clone(), states].concat(), &[partial, last]);
+    assert_eq!(lines(twice).await, [(2 * once).to_string()]);
 }
 
 #[tokio::test]
