@@ -4,7 +4,7 @@ import asyncio
 import csv
 import itertools
 import time
-from collections import Counter
+from collections import Counter, defaultdict
 from datetime import datetime, timedelta
 from decimal import Decimal
 from pathlib import Path
@@ -120,20 +120,24 @@ def _run_joins(trial: Trial, variant: str, answers: dict[str, Expected]) -> None
 
 
 def _answers(trial: Trial) -> dict[str, Expected]:
-    options, rows = trial.options, {name: [] for name in JOINS}
+    return {name: _totals(trial, name) or trial.expect(name, _reference(name)) for name in JOINS}
+
+
+def _totals(trial: Trial, query: str) -> Expected | None:
+    """The generator's answer, added up from its parts."""
+    options, groups = trial.options, defaultdict(list)
     lines = options.totals.read_text().splitlines() if options.totals else []
     for scale, seed, name, group, count, value in csv.reader(lines):
-        if (float(scale), int(seed)) == (trial.scale, options.seed):
-            time_or_money = (
-                datetime(1970, 1, 1) + timedelta(seconds=int(value))
-                if name == "09_late_skew"
-                else Decimal(value).scaleb(-2)
-            )
-            rows[name].append((group, int(count), time_or_money))
-    return {
-        name: in_any_order(rows[name]) if rows[name] else trial.expect(name, _reference(name))
-        for name in JOINS
-    }
+        if (float(scale), int(seed), name) == (trial.scale, options.seed, query):
+            groups[group].append((int(count), int(value)))
+
+    def row(group: str) -> tuple:
+        counts, values = zip(*groups[group], strict=True)
+        if query == "09_late_skew":
+            return group, sum(counts), datetime(1970, 1, 1) + timedelta(seconds=max(values))
+        return group, sum(counts), Decimal(sum(values)).scaleb(-2)
+
+    return in_any_order(list(map(row, groups))) if groups else None
 
 
 def wrong_way(trial: Trial) -> None:

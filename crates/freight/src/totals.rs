@@ -12,7 +12,7 @@ use crate::billing::{Invoice, Payment};
 use crate::columns::Instant;
 use crate::network::{HUBS, Lane, OWN_CARRIERS, TRUNK_LANES, Vehicle};
 use crate::shipments::{SCANS_EACH, Scan, Shipment};
-use crate::{Freight, Table};
+use crate::{Freight, Part, Table};
 
 const STRETCH_ROWS: u64 = 4096;
 /// No invoice or payment lies further than this from the place of its shipment.
@@ -65,13 +65,13 @@ struct Network {
 }
 
 impl Freight {
-    /// Uses all cores, for about a fifth of a microsecond for each shipment.
-    pub fn totals(&self) -> Vec<Total> {
-        let (network, rows) = (Network::of(*self), self.rows(Table::Shipments));
-        let stretches = (0..rows.div_ceil(STRETCH_ROWS)).into_par_iter();
+    /// What a part of the shipments adds to the answers. It uses all cores.
+    pub fn totals(&self, part: Part) -> Vec<Total> {
+        let (network, rows) = (Network::of(*self), self.rows_of(Table::Shipments, part));
+        let stretches = (0..(rows.end - rows.start).div_ceil(STRETCH_ROWS)).into_par_iter();
         let parts = stretches.fold(Answers::default, |mut answers, stretch| {
-            let first = stretch * STRETCH_ROWS + 1;
-            network.add(first..(first + STRETCH_ROWS).min(rows + 1), &mut answers);
+            let first = rows.start + stretch * STRETCH_ROWS + 1;
+            network.add(first..(first + STRETCH_ROWS).min(rows.end + 1), &mut answers);
             answers
         });
         let mut totals = BTreeMap::<_, (u64, u64)>::new();
