@@ -18,6 +18,7 @@ mod columns;
 mod deltas;
 mod dictionary;
 mod files;
+mod flat;
 mod handle;
 mod kept;
 mod pages;
@@ -27,9 +28,11 @@ mod row_group;
 mod sieve;
 mod snappy;
 mod splitter;
+mod stored_form;
 #[cfg(test)]
 mod tests;
 mod text;
+mod verdicts;
 
 use std::collections::VecDeque;
 use std::fmt;

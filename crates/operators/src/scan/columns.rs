@@ -1,5 +1,7 @@
-//! Decodes a file's columns into the types of the table's fields.
+//! Decodes a file's columns into the types of the table's fields, or into their
+//! [stored form](super::stored_form).
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, AsArray};
@@ -8,7 +10,7 @@ use arrow::datatypes::{ArrowPrimitiveType, DataType, Float32Type, Float64Type};
 use datafusion::common::Result;
 use datafusion::common::nested_struct::cast_column;
 use parquet::arrow::arrow_reader::{
-    ParquetRecordBatchReader, ParquetRecordBatchReaderBuilder, RowSelection,
+    ParquetRecordBatchReader, ParquetRecordBatchReaderBuilder, RowSelection, RowSelector,
 };
 use parquet::arrow::{ProjectionMask, parquet_to_arrow_field_levels};
 use pivotwell_protocol::Error;
@@ -16,16 +18,26 @@ use pivotwell_protocol::Error;
 use super::binding;
 use super::deltas::may_need_mending;
 use super::files::{OpenFile, fail};
+use super::flat::FlatColumn;
 use super::splitter::SplitRowGroup;
+use super::stored_form::expand;
 use super::{LARGEST_VALUES_IN_POOL, Shape};
 
 /// Decodes some of the scan's fields for some rows of a row group. All batches but the last are
 /// full, so two of these over the same rows stay in step.
 pub(super) struct Columns {
-    /// Each field, with its position in what `reader` yields if the file has it.
-    fields: Vec<(usize, Option<usize>)>,
+    fields: Vec<(usize, Origin)>,
+    /// The library's, for the columns that are not flat.
     reader: Option<ParquetRecordBatchReader>,
+    unread: VecDeque<RowSelector>,
     pub remaining: usize,
+}
+
+enum Origin {
+    Constant,
+    Flat(Box<FlatColumn>),
+    /// Its position in what the library's reader yields.
+    Library(usize),
 }
 
 impl Columns {
@@ -33,35 +45,31 @@ impl Columns {
         file: &OpenFile,
         row_group: usize,
         rows: RowSelection,
-        fields: &[usize],
+        wanted: &[usize],
         shape: &Shape,
     ) -> Result<Self> {
-        let mut roots: Vec<_> =
-            fields.iter().filter_map(|&field| file.binding.roots[field]).collect();
+        let (mut fields, mut others) = (Vec::new(), Vec::new());
+        for &field in wanted {
+            let Some(root) = file.binding.roots[field] else {
+                fields.push((field, Origin::Constant));
+                continue;
+            };
+            let open = || FlatColumn::open(&file.handle, &file.footer, row_group, root);
+            match if shape.splits_pages { None } else { file.handle.decode(open)? } {
+                Some(column) => fields.push((field, Origin::Flat(Box::new(column)))),
+                None => others.push((field, root)),
+            }
+        }
+        let mut roots: Vec<_> = others.iter().map(|other| other.1).collect();
         roots.sort_unstable();
         roots.dedup();
-        let position = |field: usize| roots.binary_search(&file.binding.roots[field]?).ok();
-        let fields = fields.iter().map(|&field| (field, position(field))).collect();
-        let remaining = rows.row_count();
-        if roots.is_empty() {
-            return Ok(Self { fields, reader: None, remaining });
-        }
+        let position = |root| Origin::Library(roots.partition_point(|&own| own < root));
+        fields.extend(others.iter().map(|&(field, root)| (field, position(root))));
+        let (remaining, unread) = (rows.row_count(), rows.clone().into());
         let mask = ProjectionMask::roots(file.footer.parquet_schema(), roots);
-        let chunks = file.footer.metadata().row_group(row_group).columns().iter().enumerate();
-        let mut read = chunks.filter(|(leaf, _)| mask.leaf_included(*leaf));
-        if shape.splits_pages || read.any(|(_, chunk)| may_need_mending(chunk)) {
-            let reader = file.handle.decode(|| split_reader(file, row_group, mask, rows, shape))?;
-            return Ok(Self { fields, reader: Some(reader), remaining });
-        }
-        let (handle, footer) = (file.handle.clone(), file.footer.clone());
-        let mut builder = ParquetRecordBatchReaderBuilder::new_with_metadata(handle, footer)
-            .with_projection(mask)
-            .with_row_groups(vec![row_group])
-            .with_batch_size(shape.batch_rows);
-        if rows.skipped_row_count() > 0 {
-            builder = builder.with_row_selection(rows);
-        }
-        Ok(Self { fields, reader: Some(file.handle.decode(|| builder.build())?), remaining })
+        let open = || library_reader(file, row_group, mask, rows, shape);
+        let reader = (!others.is_empty()).then(|| file.handle.decode(open)).transpose()?;
+        Ok(Self { fields, reader, unread, remaining })
     }
 
     /// The next batch, with an entry for each of the scan's fields, and its row count.
@@ -79,26 +87,80 @@ impl Columns {
                 _ => return Err(file.handle.undecodable("Its row counts contradict its pages.")),
             }
         }
+        let runs = self.next_runs(rows);
         let mut columns = vec![None; shape.scan.fields.fields().len()];
-        for &(field, position) in &self.fields {
-            let data_type = shape.scan.fields.field(field).data_type();
-            let column = match position.map(|position| &stored[position]) {
-                None => file.binding.constants[field].to_array_of_size(rows)?,
-                Some(column) if column.data_type() == data_type => column.clone(),
-                Some(column) => {
-                    let strict = CastOptions { safe: false, ..CastOptions::default() };
-                    cast_column(column, data_type, &strict)
-                        .map_err(|cause| fail(mismatch(file, field, &cause.strip_backtrace())))?
+        for (field, origin) in &mut self.fields {
+            let data_type = shape.scan.fields.field(*field).data_type();
+            let conform = |column| conform(column, data_type, file, *field);
+            columns[*field] = Some(match origin {
+                Origin::Constant => {
+                    conform(file.binding.constants[*field].to_array_of_size(rows)?)?
                 }
-            };
-            columns[field] = Some(match data_type {
-                DataType::Float32 => with_one_nan::<Float32Type>(column, f32::is_nan, f32::NAN),
-                DataType::Float64 => with_one_nan::<Float64Type>(column, f64::is_nan, f64::NAN),
-                _ => column,
+                Origin::Library(position) => conform(stored[*position].clone())?,
+                Origin::Flat(flat) => {
+                    let column = file.handle.decode(|| flat.read(&runs, rows))?;
+                    match flat.data_type() == data_type && !data_type.is_floating() {
+                        true => column,
+                        false => conform(expand(&column, flat.data_type())?)?,
+                    }
+                }
             });
         }
         Ok((columns, rows))
     }
+
+    /// The runs up to the last of the next `rows` selected rows.
+    fn next_runs(&mut self, mut rows: usize) -> Vec<RowSelector> {
+        let mut runs = Vec::new();
+        while rows > 0
+            && let Some(mut run) = self.unread.pop_front()
+        {
+            if !run.skip && run.row_count > rows {
+                self.unread.push_front(RowSelector::select(run.row_count - rows));
+                run.row_count = rows;
+            }
+            rows -= if run.skip { 0 } else { run.row_count };
+            runs.push(run);
+        }
+        runs
+    }
+}
+
+fn conform(column: ArrayRef, to: &DataType, file: &OpenFile, field: usize) -> Result<ArrayRef> {
+    let strict = CastOptions { safe: false, ..CastOptions::default() };
+    let column = match column.data_type() == to {
+        true => column,
+        false => cast_column(&column, to, &strict)
+            .map_err(|cause| fail(mismatch(file, field, &cause.strip_backtrace())))?,
+    };
+    Ok(match to {
+        DataType::Float32 => with_one_nan::<Float32Type>(column, f32::is_nan, f32::NAN),
+        DataType::Float64 => with_one_nan::<Float64Type>(column, f64::is_nan, f64::NAN),
+        _ => column,
+    })
+}
+
+fn library_reader(
+    file: &OpenFile,
+    row_group: usize,
+    mask: ProjectionMask,
+    rows: RowSelection,
+    shape: &Shape,
+) -> parquet::errors::Result<ParquetRecordBatchReader> {
+    let chunks = file.footer.metadata().row_group(row_group).columns().iter().enumerate();
+    let mut read = chunks.filter(|(leaf, _)| mask.leaf_included(*leaf));
+    if shape.splits_pages || read.any(|(_, chunk)| may_need_mending(chunk)) {
+        return split_reader(file, row_group, mask, rows, shape);
+    }
+    let (handle, footer) = (file.handle.clone(), file.footer.clone());
+    let mut builder = ParquetRecordBatchReaderBuilder::new_with_metadata(handle, footer)
+        .with_projection(mask)
+        .with_row_groups(vec![row_group])
+        .with_batch_size(shape.batch_rows);
+    if rows.skipped_row_count() > 0 {
+        builder = builder.with_row_selection(rows);
+    }
+    builder.build()
 }
 
 fn split_reader(

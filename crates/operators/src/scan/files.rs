@@ -102,7 +102,7 @@ impl Footers {
 }
 
 /// The footer, set up to decode strings straight into views.
-fn with_views(metadata: ParquetMetaData) -> Result<ArrowReaderMetadata, ParquetError> {
+pub(super) fn with_views(metadata: ParquetMetaData) -> Result<ArrowReaderMetadata, ParquetError> {
     let plain = crate::footer::interpret(metadata)?;
     let fields = plain.schema().fields().iter().map(|field| {
         let values = match field.data_type() {

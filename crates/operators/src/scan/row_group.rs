@@ -21,6 +21,7 @@ use super::columns::Columns;
 use super::files::OpenFile;
 use super::prune::Wanted;
 use super::sieve::{Sieve, Sifted};
+use super::stored_form::expand;
 
 /// Late columns are deferred if fewer than one row in this many survives.
 const DEFER_BELOW_ONE_IN: usize = 64;
@@ -216,9 +217,12 @@ impl Deferred {
         for (&field, column) in layout.held.iter().zip(held.columns()) {
             columns[field] = Some(column.clone());
         }
-        let output = shape.scan.output.iter().map(|&field| columns[field].clone());
-        let output = output.collect::<Option<_>>().filter(|_| rows == held.num_rows());
-        let output = output.ok_or_else(|| internal_datafusion_err!("a scan lost its place"))?;
+        let output = shape.scan.output.iter().zip(shape.output.fields()).map(|(&at, field)| {
+            let column = columns[at].as_ref().filter(|_| rows == held.num_rows());
+            let column = column.ok_or_else(|| internal_datafusion_err!("a scan lost its place"))?;
+            Ok(expand(column, field.data_type())?)
+        });
+        let output = output.collect::<Result<_>>()?;
         let options = RecordBatchOptions::new().with_row_count(Some(rows));
         Ok(Some(RecordBatch::try_new_with_options(shape.output.clone(), output, &options)?))
     }

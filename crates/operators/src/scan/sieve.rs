@@ -2,6 +2,8 @@
 //!
 //! Copying out the survivors costs about as much as a comparison, so a filter usually also sees
 //! rows that are already rejected. If it fails on them, it is asked again without them.
+//!
+//! A filter of one column whose rows are codes is asked about the dictionary instead.
 
 use std::sync::Arc;
 
@@ -15,9 +17,17 @@ use datafusion::common::{Result, internal_datafusion_err, internal_err};
 use datafusion::physical_expr::PhysicalExpr;
 use datafusion::physical_expr::expressions::Column;
 use datafusion::physical_expr::utils::collect_columns;
+use datafusion::physical_expr_common::physical_expr::is_volatile;
+use parking_lot::Mutex;
+
+use super::stored_form::{codes, expand};
+use super::verdicts::Verdicts;
 
 /// The survivors are copied out before the next filter once they are fewer than one in this many.
 const COMPACT_BELOW_ONE_IN: usize = 4;
+
+/// A dictionary lasts for many batches, so it is worth testing if it is up to this many times one.
+const DICTIONARY_IN_BATCHES: usize = 4;
 
 pub(super) struct Sieve {
     filters: Vec<Filter>,
@@ -28,6 +38,9 @@ struct Filter {
     fields: Vec<usize>,
     schema: SchemaRef,
     predicate: Arc<dyn PhysicalExpr>,
+    is_volatile: bool,
+    /// The last dictionary that it was asked about.
+    known: Mutex<Option<(ArrayRef, Option<Verdicts>)>>,
 }
 
 impl Sieve {
@@ -68,12 +81,40 @@ impl Filter {
             let position = fields.partition_point(|&field| field < column.index());
             Ok(Transformed::yes(Arc::new(Column::new(column.name(), position)) as _))
         })?;
-        Ok(Self { schema: Arc::new(all.project(&fields)?), fields, predicate: rebound.data })
+        let (schema, is_volatile) = (Arc::new(all.project(&fields)?), is_volatile(predicate));
+        Ok(Self { schema, fields, predicate: rebound.data, is_volatile, known: Mutex::default() })
     }
 
     fn test(&self, sifted: &mut Sifted) -> Result<BooleanBuffer> {
-        let batch = sifted.batch(&self.fields, &self.schema)?;
-        let verdicts = self.predicate.evaluate(&batch)?.into_array(batch.num_rows())?;
+        match self.look_up(sifted)? {
+            Some(passing) => Ok(passing),
+            None => self.evaluate(&sifted.batch(&self.fields, &self.schema)?),
+        }
+    }
+
+    fn look_up(&self, sifted: &Sifted) -> Result<Option<BooleanBuffer>> {
+        let (&[field], false) = (&self.fields[..], self.is_volatile) else { return Ok(None) };
+        let data_type = self.schema.field(0).data_type();
+        let coded = sifted.columns[field].as_ref().and_then(|column| codes(column, data_type));
+        let Some(coded) = coded else { return Ok(None) };
+        let (dictionary, mut known) = (coded.values(), self.known.lock());
+        if !known.as_ref().is_some_and(|known| Arc::ptr_eq(&known.0, dictionary)) {
+            *known = None;
+            if dictionary.len() > DICTIONARY_IN_BATCHES * sifted.candidate_count() {
+                return Ok(None);
+            }
+            let test = |all| self.evaluate(&RecordBatch::try_new(self.schema.clone(), vec![all])?);
+            *known = Some((dictionary.clone(), Verdicts::new(dictionary, data_type, test)));
+        }
+        let Some((_, Some(verdicts))) = &*known else { return Ok(None) };
+        Ok(Some(match &sifted.candidates {
+            Some(it) => verdicts.look_up(it.selector.filter(coded.keys())?.as_primitive()),
+            None => verdicts.look_up(coded.keys()),
+        }))
+    }
+
+    fn evaluate(&self, batch: &RecordBatch) -> Result<BooleanBuffer> {
+        let verdicts = self.predicate.evaluate(batch)?.into_array(batch.num_rows())?;
         if verdicts.data_type() == &DataType::Null {
             return Ok(BooleanBuffer::new_unset(verdicts.len()));
         }
@@ -89,8 +130,10 @@ impl Filter {
 
 /// A batch on its way through the sieve. Its *candidates* are the rows that filters are shown.
 pub(super) struct Sifted {
-    /// All rows of each column.
+    /// All rows of each column, perhaps in stored form.
     columns: Vec<Option<ArrayRef>>,
+    /// The columns that have been cut down to the candidates and expanded so far.
+    shown: Vec<Option<ArrayRef>>,
     rows: usize,
     /// Which rows are candidates, unless all are.
     candidates: Option<Candidates>,
@@ -102,13 +145,12 @@ pub(super) struct Sifted {
 struct Candidates {
     mask: BooleanBuffer,
     selector: FilterPredicate,
-    /// The columns that have been cut down to the candidates so far.
-    columns: Vec<Option<ArrayRef>>,
 }
 
 impl Sifted {
     fn new(columns: Vec<Option<ArrayRef>>, rows: usize) -> Self {
-        Self { columns, rows, candidates: None, passing: None, survivors: rows }
+        let shown = vec![None; columns.len()];
+        Self { columns, shown, rows, candidates: None, passing: None, survivors: rows }
     }
 
     pub fn survivors(&self) -> usize {
@@ -164,34 +206,36 @@ impl Sifted {
             Some(candidates) => {
                 let mut mask = BooleanBufferBuilder::new(self.rows);
                 mask.append_n(self.rows, false);
-                for (row, passes) in candidates.mask.set_indices().zip(&passing) {
-                    mask.set_bit(row, passes);
-                }
+                let rows: Vec<_> = candidates.mask.set_indices_u32().collect();
+                passing.set_indices().for_each(|at| mask.set_bit(rows[at] as usize, true));
                 mask.finish()
             }
         };
         let selector =
             FilterBuilder::new(&BooleanArray::new(mask.clone(), None)).optimize().build();
-        let columns = vec![None; self.columns.len()];
-        self.candidates = Some(Candidates { mask, selector, columns });
+        self.shown.fill(None);
+        self.candidates = Some(Candidates { mask, selector });
         true
     }
 
     /// The candidates' values of one field.
-    fn column(&mut self, field: usize) -> Result<ArrayRef> {
+    fn column(&mut self, field: usize, data_type: &DataType) -> Result<ArrayRef> {
+        if let Some(shown) = &self.shown[field] {
+            return Ok(shown.clone());
+        }
         let whole = self.columns[field].as_ref();
         let whole = whole.ok_or_else(|| internal_datafusion_err!("field {field} is not read"))?;
-        let Some(candidates) = &mut self.candidates else {
-            return Ok(whole.clone());
+        let column = match &self.candidates {
+            Some(candidates) => expand(&candidates.selector.filter(whole)?, data_type)?,
+            None => expand(whole, data_type)?,
         };
-        Ok(match &mut candidates.columns[field] {
-            Some(column) => column.clone(),
-            empty => empty.insert(candidates.selector.filter(whole)?).clone(),
-        })
+        Ok(self.shown[field].insert(column).clone())
     }
 
     fn batch(&mut self, fields: &[usize], schema: &SchemaRef) -> Result<RecordBatch> {
-        let columns = fields.iter().map(|&field| self.column(field)).collect::<Result<_>>()?;
+        let columns = fields.iter().zip(schema.fields());
+        let columns = columns.map(|(&at, field)| self.column(at, field.data_type()));
+        let columns = columns.collect::<Result<_>>()?;
         let options = RecordBatchOptions::new().with_row_count(Some(self.candidate_count()));
         Ok(RecordBatch::try_new_with_options(schema.clone(), columns, &options)?)
     }
