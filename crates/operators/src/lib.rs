@@ -1,11 +1,13 @@
 //! The physical operators that are our own: the join, the exchange, and what they share.
 
+pub mod aggregate;
 pub mod csv;
 pub mod disk;
 pub mod exchange;
 pub mod exec;
 pub mod failure;
 pub mod footer;
+mod handover;
 pub mod hash;
 pub mod join;
 pub mod pace;

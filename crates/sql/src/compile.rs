@@ -104,7 +104,7 @@ pub fn compile(
             Step::Apply(Operator::PartialAggregate(partial))
                 if steps.next_if(|next| merges(next, partial)).is_some() =>
             {
-                aggregate::whole(program, partial, plan)?
+                aggregate::whole(program, partial, plan, surroundings.frugal)?
             }
             Step::Apply(operator) => operator::apply(
                 program,

@@ -31,6 +31,7 @@ mod table;
 
 pub use batches::compact;
 pub use exec::{BuildSide, JoinCounters, JoinExec, MarkSink};
+pub(crate) use slots::prefetch;
 pub use table::JoinTable;
 
 /// In a list of build rows, stands for none.

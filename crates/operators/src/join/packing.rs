@@ -9,7 +9,7 @@ use arrow::datatypes::{ArrowNativeType, DataType};
 /// Calls `$body` with `$values` bound to the array's integers, or else gives `$otherwise`.
 macro_rules! with_integers {
     ($array:expr, $values:ident => $body:expr, $otherwise:expr) => {{
-        use DataType::*;
+        use arrow::datatypes::DataType::*;
         let data = $array.to_data();
         macro_rules! of {
             ($native:ty) => {{
@@ -31,6 +31,7 @@ macro_rules! with_integers {
         }
     }};
 }
+pub(crate) use with_integers;
 
 /// Whether values of this type are integers underneath.
 pub fn is_integer(data_type: &DataType) -> bool {
@@ -138,7 +139,7 @@ impl Packing {
     }
 }
 
-trait Integer: ArrowNativeType + Ord + Into<i128> {
+pub trait Integer: ArrowNativeType + Ord + Into<i128> {
     /// How far it is above `least`. If it is below, the answer is beyond any value of its type.
     fn above(self, least: i128) -> u64;
 }
@@ -163,7 +164,7 @@ impl Integer for i128 {
     }
 }
 
-fn range<T: Integer>(array: &dyn Array, values: &[T]) -> Option<(i128, i128)> {
+pub fn range<T: Integer>(array: &dyn Array, values: &[T]) -> Option<(i128, i128)> {
     fn extremes<T: Integer>(mut values: impl Iterator<Item = T>) -> Option<(i128, i128)> {
         let first = values.next()?;
         let (low, high) =

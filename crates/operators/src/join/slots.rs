@@ -243,13 +243,13 @@ fn row_bits(rows: usize) -> u32 {
 }
 
 #[inline(always)]
-fn prefetch(bucket: &Bucket) {
+pub(crate) fn prefetch<T: Copy>(place: &T) {
     #[cfg(target_arch = "x86_64")]
     // SAFETY: every x86-64 processor has SSE, and a prefetch has no effect but on the cache.
     unsafe {
         use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
-        _mm_prefetch::<_MM_HINT_T0>(std::ptr::from_ref(bucket).cast());
+        _mm_prefetch::<_MM_HINT_T0>(std::ptr::from_ref(place).cast());
     }
     #[cfg(not(target_arch = "x86_64"))]
-    std::hint::black_box(bucket.0[0]);
+    std::hint::black_box(*place);
 }

@@ -13,24 +13,35 @@ use datafusion::physical_plan::aggregates::{AggregateExec, AggregateMode, Physic
 use datafusion::physical_plan::placeholder_row::PlaceholderRowExec;
 use datafusion::physical_plan::sorts::sort::SortExec;
 use itertools::Itertools;
+use pivotwell_operators::aggregate::accelerated;
 use pivotwell_protocol::{Aggregate, ColumnId};
 
 use super::{Plan, column, rename, select};
 use crate::program::{Program, column_id};
 
-pub(super) fn partial(program: &Program, aggregate: &Aggregate, input: Plan) -> Result<Plan> {
+pub(super) fn partial(
+    program: &Program,
+    aggregate: &Aggregate,
+    input: Plan,
+    frugal: bool,
+) -> Result<Plan> {
     let mut states = aggregate.calls.iter().flat_map(|call| &call.states);
     let plan =
         match states.any(|state| input.schema().column_with_name(&state.to_string()).is_some()) {
-            true => over_states(program, aggregate, AggregateMode::PartialReduce, input)?,
-            false => over_rows(program, aggregate, AggregateMode::Partial, input)?,
+            true => over_states(program, aggregate, AggregateMode::PartialReduce, input, frugal)?,
+            false => over_rows(program, aggregate, AggregateMode::Partial, input, frugal)?,
         };
     rename(program, plan, &with_states(aggregate))
 }
 
 /// Both halves in one hash table, for when they follow each other in one task.
-pub(super) fn whole(program: &Program, aggregate: &Aggregate, input: Plan) -> Result<Plan> {
-    let plan = over_rows(program, aggregate, AggregateMode::Single, input)?;
+pub(super) fn whole(
+    program: &Program,
+    aggregate: &Aggregate,
+    input: Plan,
+    frugal: bool,
+) -> Result<Plan> {
+    let plan = over_rows(program, aggregate, AggregateMode::Single, input, frugal)?;
     rename(program, plan, &with_outputs(aggregate))
 }
 
@@ -39,6 +50,7 @@ fn over_rows(
     aggregate: &Aggregate,
     mode: AggregateMode,
     input: Plan,
+    frugal: bool,
 ) -> Result<Plan> {
     if with_outputs(aggregate).is_empty() {
         return Ok(bare_row());
@@ -65,14 +77,19 @@ fn over_rows(
     };
     let stand_ins = calls.iter().map(stand_in).collect::<Result<_>>()?;
     let plan = AggregateExec::try_new(mode, groups, stand_ins, filters, input, schema)?;
-    Ok(Arc::new(plan.with_new_aggr_exprs(calls)))
+    runnable(plan.with_new_aggr_exprs(calls), frugal)
 }
 
-pub(super) fn merge(program: &Program, aggregate: &Aggregate, input: Plan) -> Result<Plan> {
+pub(super) fn merge(
+    program: &Program,
+    aggregate: &Aggregate,
+    input: Plan,
+    frugal: bool,
+) -> Result<Plan> {
     if with_outputs(aggregate).is_empty() {
         return Ok(bare_row());
     }
-    let plan = over_states(program, aggregate, AggregateMode::Final, input)?;
+    let plan = over_states(program, aggregate, AggregateMode::Final, input, frugal)?;
     rename(program, plan, &with_outputs(aggregate))
 }
 
@@ -81,6 +98,7 @@ fn over_states(
     aggregate: &Aggregate,
     mode: AggregateMode,
     input: Plan,
+    frugal: bool,
 ) -> Result<Plan> {
     // DataFusion finds the states by position.
     let input = select(program, input, &with_states(aggregate))?;
@@ -98,7 +116,11 @@ fn over_states(
         .map(|call| Ok(program.aggregate(call.call, &arguments)?.aggregate))
         .collect::<Result<_>>()?;
     let filters = vec![None; calls.len()];
-    Ok(Arc::new(AggregateExec::try_new(mode, groups, calls, filters, input, arguments)?))
+    runnable(AggregateExec::try_new(mode, groups, calls, filters, input, arguments)?, frugal)
+}
+
+fn runnable(plan: AggregateExec, frugal: bool) -> Result<Plan> {
+    if frugal { Ok(Arc::new(plan)) } else { accelerated(plan) }
 }
 
 /// What an aggregate with no keys and no calls makes of any input. DataFusion's cannot yield it.

@@ -34,8 +34,8 @@ pub(super) fn apply(
             Ok(Arc::new(filter.with_batch_size(batch_rows)?))
         }
         Operator::Project(columns) => project(program, columns, input),
-        Operator::PartialAggregate(spec) => aggregate::partial(program, spec, input),
-        Operator::FinalAggregate(spec) => aggregate::merge(program, spec, input),
+        Operator::PartialAggregate(spec) => aggregate::partial(program, spec, input, frugal),
+        Operator::FinalAggregate(spec) => aggregate::merge(program, spec, input, frugal),
         Operator::Window(spec) => window::window(program, spec, input),
         Operator::Sort { keys, fetch } => {
             sort(keys, *fetch, input, if frugal { 0 } else { LARGEST_TOP_K * batch_rows })

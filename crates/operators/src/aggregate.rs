@@ -1,0 +1,246 @@
+//! Grouping by keys that fit in one word, in front of DataFusion's general aggregate.
+//!
+//! ```text
+//!   keys -> a digit each -> one code -> its group -> DataFusion's accumulators
+//!                |                          |
+//!            too wide                  refused memory
+//!                +-----> the states so far, and the rest of the input, go to DataFusion
+//! ```
+//!
+//! So it never spills, and never fails for want of memory. A partial aggregate whose rows seldom
+//! share a group passes them on as they are, and tries again further on.
+
+mod digit;
+mod groups;
+mod strings;
+mod table;
+#[cfg(test)]
+mod tests;
+
+use std::fmt;
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, AsArray, BooleanArray, RecordBatch};
+use arrow::datatypes::{DataType, SchemaRef};
+use datafusion::common::Result;
+use datafusion::execution::memory_pool::{MemoryConsumer, MemoryReservation};
+use datafusion::execution::{SendableRecordBatchStream, TaskContext};
+use datafusion::logical_expr::{EmitTo, GroupsAccumulator};
+use datafusion::physical_expr::PhysicalExpr;
+use datafusion::physical_expr::aggregate::AggregateFunctionExpr;
+use datafusion::physical_plan::ExecutionPlan;
+use datafusion::physical_plan::aggregates::{AggregateExec, AggregateMode, aggregate_expressions};
+use futures::{StreamExt, TryStreamExt, stream};
+
+pub(crate) use self::groups::Groups;
+use crate::exec::{Batches, Exec, Plan};
+use crate::handover::{Handover, feed, in_batches};
+
+/// A partial aggregate is judged after this many rows. If more than this share of them began a
+/// group, the next so many are not grouped.
+const TRIAL_ROWS: usize = 1 << 17;
+const USELESS_PERCENT: usize = 80;
+const REST_ROWS: usize = 1 << 21;
+
+/// A plan with the rows of `general`.
+pub fn accelerated(general: AggregateExec) -> Result<Plan> {
+    let (keys, input) = (general.group_expr(), general.input().schema());
+    let types: Vec<_> =
+        keys.expr().iter().map(|key| key.0.data_type(&input)).collect::<Result<_>>()?;
+    let is_plain = |call: &Arc<AggregateFunctionExpr>| {
+        call.groups_accumulator_supported() && call.order_bys().is_empty() && !call.is_distinct()
+    };
+    let suits = !types.is_empty() && keys.is_single() && Groups::new(&types).is_some();
+    let reduces = *general.mode() == AggregateMode::PartialReduce;
+    if !suits || reduces || !general.aggr_expr().iter().all(is_plain) {
+        return Ok(Arc::new(general));
+    }
+    let arguments = aggregate_expressions(general.aggr_expr(), general.mode(), types.len())?;
+    let shape = Shape { general, types, arguments, handover: Handover::default() };
+    Ok(GroupExec(Arc::new(shape)).into_plan())
+}
+
+struct GroupExec(Arc<Shape>);
+
+struct Shape {
+    general: AggregateExec,
+    types: Vec<DataType>,
+    /// For each call, its arguments or its states.
+    arguments: Vec<Vec<Arc<dyn PhysicalExpr>>>,
+    handover: Handover,
+}
+
+impl Exec for GroupExec {
+    fn schema(&self) -> SchemaRef {
+        self.0.general.schema()
+    }
+
+    fn inputs(&self) -> Vec<&Plan> {
+        [self.0.general.input()].into_iter().chain(self.0.handover.plan()).collect()
+    }
+
+    fn run(&self, context: Arc<TaskContext>) -> Result<Batches> {
+        let calls = self.0.general.aggr_expr().iter();
+        let consumer = MemoryConsumer::new("an aggregate's groups").with_can_spill(true);
+        let grouping = Grouping {
+            input: self.0.general.input().execute(0, context.clone())?,
+            groups: Groups::new(&self.0.types).unwrap_or_default(),
+            accumulators: calls.map(|it| it.create_groups_accumulator()).collect::<Result<_>>()?,
+            reservation: consumer.register(context.memory_pool()),
+            shape: self.0.clone(),
+            context,
+            rows: 0,
+            resting_rows: 0,
+        };
+        let next = |own: Option<Grouping>| async {
+            let Some(own) = own else { return Ok(None) };
+            own.next().await.map(Some)
+        };
+        Ok(stream::try_unfold(Some(grouping), next).try_flatten().boxed())
+    }
+}
+
+impl fmt::Display for GroupExec {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "GroupExec: {:?}", self.0.general.mode())
+    }
+}
+
+impl Shape {
+    fn mode(&self) -> AggregateMode {
+        *self.general.mode()
+    }
+
+    fn keys(&self, batch: &RecordBatch) -> Result<Vec<ArrayRef>> {
+        self.general.group_expr().expr().iter().map(|key| values(&key.0, batch)).collect()
+    }
+
+    fn call(&self, at: usize, rows: &RecordBatch) -> Result<(Vec<ArrayRef>, Option<BooleanArray>)> {
+        let arguments = self.arguments[at].iter().map(|it| values(it, rows));
+        let filter = self.general.filter_expr()[at].as_ref().map(|it| values(it, rows));
+        let filter = filter.transpose()?.map(|passing| passing.as_boolean().clone());
+        Ok((arguments.collect::<Result<_>>()?, filter))
+    }
+
+    /// DataFusion's aggregate of the same calls.
+    fn general(&self, mode: AggregateMode, input: Plan) -> Result<Plan> {
+        let Self { general, .. } = self;
+        let (keys, calls) = (general.group_expr(), general.aggr_expr().to_vec());
+        let (keys, filters) = match mode {
+            AggregateMode::Final => (keys.as_final(), vec![None; calls.len()]),
+            _ => (keys.clone(), general.filter_expr().to_vec()),
+        };
+        let schema = general.input_schema();
+        Ok(Arc::new(AggregateExec::try_new(mode, keys, calls, filters, input, schema)?))
+    }
+}
+
+fn values(expr: &Arc<dyn PhysicalExpr>, batch: &RecordBatch) -> Result<ArrayRef> {
+    expr.evaluate(batch)?.into_array(batch.num_rows())
+}
+
+struct Grouping {
+    shape: Arc<Shape>,
+    context: Arc<TaskContext>,
+    input: SendableRecordBatchStream,
+    groups: Groups,
+    accumulators: Vec<Box<dyn GroupsAccumulator>>,
+    reservation: MemoryReservation,
+    /// Those that are in the groups.
+    rows: usize,
+    resting_rows: usize,
+}
+
+impl Grouping {
+    /// Some of the output, and what makes the rest of it.
+    async fn next(mut self) -> Result<(Batches, Option<Self>)> {
+        let (mode, schema) = (self.shape.mode(), self.shape.general.schema());
+        let mut found = Vec::new();
+        while let Some(batch) = self.input.try_next().await? {
+            let keys = self.shape.keys(&batch)?;
+            if self.resting_rows > 0 {
+                self.resting_rows = self.resting_rows.saturating_sub(batch.num_rows());
+                return Ok((stream::iter([self.ungrouped(keys, &batch)]).boxed(), Some(self)));
+            }
+            if !self.groups.find(&keys, &mut found) {
+                return Ok((self.hand_over(Some(batch))?, None));
+            }
+            self.accumulate(&batch, &found)?;
+            if self.reservation.try_resize(self.bytes_needed()).is_err() {
+                return Ok((self.hand_over(None)?, None));
+            }
+            let is_useless = self.groups.len() * 100 > self.rows * USELESS_PERCENT;
+            if mode == AggregateMode::Partial && self.rows >= TRIAL_ROWS && is_useless {
+                self.resting_rows = REST_ROWS;
+                return Ok((self.drain(&schema, true)?, Some(self)));
+            }
+        }
+        Ok((self.drain(&schema, mode == AggregateMode::Partial)?, None))
+    }
+
+    fn accumulate(&mut self, batch: &RecordBatch, found: &[usize]) -> Result<()> {
+        self.rows += batch.num_rows();
+        let count = self.groups.len();
+        for (at, accumulator) in self.accumulators.iter_mut().enumerate() {
+            let (values, filter) = self.shape.call(at, batch)?;
+            match self.shape.mode() {
+                AggregateMode::Final => accumulator.merge_batch(&values, found, count)?,
+                _ => accumulator.update_batch(&values, found, filter.as_ref(), count)?,
+            }
+        }
+        Ok(())
+    }
+
+    /// What it holds, and room to grow or to be given out.
+    fn bytes_needed(&self) -> usize {
+        self.groups.bytes_needed() + 2 * self.accumulators.iter().map(|it| it.size()).sum::<usize>()
+    }
+
+    fn ungrouped(&self, mut columns: Vec<ArrayRef>, batch: &RecordBatch) -> Result<RecordBatch> {
+        for (at, accumulator) in self.accumulators.iter().enumerate() {
+            let (values, filter) = self.shape.call(at, batch)?;
+            columns.extend(accumulator.convert_to_state(&values, filter.as_ref())?);
+        }
+        Ok(RecordBatch::try_new(self.shape.general.schema(), columns)?)
+    }
+
+    /// Gives out every group, with its states or its results.
+    fn drain(&mut self, schema: &SchemaRef, as_states: bool) -> Result<Batches> {
+        if std::mem::take(&mut self.rows) == 0 {
+            return Ok(stream::empty().boxed());
+        }
+        let fresh = Groups::new(&self.shape.types).unwrap_or_default();
+        let mut columns = std::mem::replace(&mut self.groups, fresh).into_keys()?;
+        for accumulator in &mut self.accumulators {
+            match as_states {
+                true => columns.extend(accumulator.state(EmitTo::All)?),
+                false => columns.push(accumulator.evaluate(EmitTo::All)?),
+            }
+        }
+        let all = RecordBatch::try_new(schema.clone(), columns)?;
+        self.reservation.resize(all.get_array_memory_size().min(self.reservation.size()));
+        Ok(in_batches(all, self.reservation.take(), &self.context))
+    }
+
+    fn hand_over(mut self, unread: Option<RecordBatch>) -> Result<Batches> {
+        let (shape, context) = (self.shape.clone(), self.context.clone());
+        let (read, had_rows) = (self.input.schema(), self.rows > 0);
+        let states = match shape.mode() {
+            AggregateMode::Final => read.clone(),
+            _ => shape.general(AggregateMode::Partial, shape.general.input().clone())?.schema(),
+        };
+        let held = self.drain(&states, true)?;
+        let rest = stream::iter(unread.map(Ok)).chain(self.input).boxed();
+        let partial = |rest| shape.general(AggregateMode::Partial, feed(read.clone(), rest));
+        let rest = match shape.mode() {
+            AggregateMode::Final => rest,
+            AggregateMode::Partial => {
+                return Ok(held.chain(shape.handover.run(partial(rest)?, context)?).boxed());
+            }
+            _ if had_rows => partial(rest)?.execute(0, context.clone())?.boxed(),
+            whole => return shape.handover.run(shape.general(whole, feed(read, rest))?, context),
+        };
+        let merged = shape.general(AggregateMode::Final, feed(states, held.chain(rest).boxed()))?;
+        shape.handover.run(merged, context)
+    }
+}

@@ -1,0 +1,76 @@
+//! Numbers the distinct strings of a column, from 0.
+
+use arrow::array::{
+    Array, ArrayRef, AsArray, MAX_INLINE_VIEW_LEN, StringViewArray, StringViewBuilder,
+};
+use hashbrown::HashTable;
+use xxhash_rust::xxh3::xxh3_64;
+
+const RECENT_BITS: u32 = 10;
+/// No string has this view.
+const NONE: (u128, u32) = (u128::MAX, 0);
+
+#[derive(Default)]
+pub(super) struct Strings {
+    values: StringViewBuilder,
+    /// Each string's number, and half of its hash.
+    numbers: HashTable<(u32, u32)>,
+    /// The numbers of some views. Rows that come from a dictionary or a join repeat their views, so
+    /// most are found here without a look at their bytes.
+    recent: Vec<(u128, u32)>,
+    /// A long string's view means the same only within its array.
+    has_long_views: bool,
+}
+
+impl Strings {
+    pub fn len(&self) -> u64 {
+        self.numbers.len() as u64
+    }
+
+    /// Calls `found` with each row that is not NULL, and its number.
+    #[inline(always)]
+    pub fn number(&mut self, column: &ArrayRef, mut found: impl FnMut(usize, u32)) {
+        if std::mem::take(&mut self.has_long_views) {
+            self.recent.clear();
+        }
+        self.recent.resize(1 << RECENT_BITS, NONE);
+        let column = column.as_string_view();
+        let mut visit = |row: usize, view: u128| {
+            let folded = (view as u64).wrapping_add(((view >> 64) as u64).rotate_left(23));
+            let slot = (folded.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> (64 - RECENT_BITS)) as usize;
+            if self.recent[slot].0 != view {
+                self.has_long_views |= view as u32 > MAX_INLINE_VIEW_LEN;
+                self.recent[slot] = (view, self.intern(column.value(row)));
+            }
+            found(row, self.recent[slot].1);
+        };
+        let views: &[u128] = column.views();
+        match column.nulls().filter(|nulls| nulls.null_count() > 0) {
+            None => views.iter().enumerate().for_each(|(row, &view)| visit(row, view)),
+            Some(nulls) => nulls.valid_indices().for_each(|row| visit(row, views[row])),
+        }
+    }
+
+    #[inline(never)]
+    fn intern(&mut self, value: &str) -> u32 {
+        let (half, next) = (xxh3_64(value.as_bytes()) as u32, self.numbers.len() as u32);
+        let hash = |half: u32| u64::from(half) << 32 | u64::from(half);
+        let is_it = |&(number, own): &(u32, u32)| {
+            own == half && self.values.get_value(number as usize) == value.as_bytes()
+        };
+        let entry = self.numbers.entry(hash(half), is_it, |own| hash(own.1));
+        let number = entry.or_insert((next, half)).get().0;
+        if number == next {
+            self.values.append_value(value);
+        }
+        number
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.values.allocated_size() + self.numbers.allocation_size() + size_of_val(&*self.recent)
+    }
+
+    pub fn finish(mut self) -> StringViewArray {
+        self.values.finish()
+    }
+}

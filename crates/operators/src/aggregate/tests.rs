@@ -1,0 +1,117 @@
+use arrow::array::{Decimal128Array, Int8Array, Int64Array, StringViewArray, UInt64Array};
+use arrow::compute::concat_batches;
+use arrow::row::{RowConverter, SortField};
+use datafusion::execution::runtime_env::RuntimeEnvBuilder;
+use datafusion::functions_aggregate::count::count_udaf;
+use datafusion::functions_aggregate::min_max::max_udaf;
+use datafusion::physical_expr::aggregate::AggregateExprBuilder;
+use datafusion::physical_expr::expressions::{col, is_not_null};
+use datafusion::physical_plan::aggregates::PhysicalGroupBy;
+use datafusion::physical_plan::collect;
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use super::*;
+
+const KEYS: [&str; 5] = ["long", "tiny", "unsigned", "decimal", "text"];
+
+/// Batches whose keys drift, and may jump to the ends of their types.
+fn random_batches(random: &mut ChaCha8Rng, most_rows: usize) -> Vec<RecordBatch> {
+    let (span, drift) = (1i64 << random.random_range(0..22), random.random_range(-999..999));
+    let start = [0, 0, i64::MIN, i64::MAX - 2000][random.random_range(0..4)];
+    let jump = if random.random_bool(0.2) { 1 << 62 } else { 0 };
+    let batch = |at: i64| {
+        let (rows, nulls) = (random.random_range(0..most_rows), random.random_range(-4..5).max(0));
+        let first = start.wrapping_add(at * drift).wrapping_add(at / 7 * jump);
+        let mut numbers = || {
+            let mut draw = || first.wrapping_add(random.random_range(0..span));
+            let all: Vec<_> = (0..rows).map(|_| draw()).collect();
+            all.into_iter().enumerate().map(|(row, it)| (row % 4 >= nulls as usize).then_some(it))
+        };
+        let text = |n: i64| (n % 3000).to_string().repeat(n as usize % 7);
+        let columns: [ArrayRef; _] = [
+            Arc::new(Int64Array::from_iter(numbers())),
+            Arc::new(Int8Array::from_iter(numbers().map(|n| n.map(|n| n as i8)))),
+            Arc::new(UInt64Array::from_iter(numbers().map(|n| n.map(|n| n as u64)))),
+            Arc::new(Decimal128Array::from_iter(numbers().map(|n| n.map(i128::from)))),
+            Arc::new(StringViewArray::from_iter(numbers().map(|n| n.map(text)))),
+        ];
+        let columns = KEYS.into_iter().zip(columns).map(|(name, column)| (name, column, true));
+        RecordBatch::try_from_iter_with_nullable(columns).unwrap()
+    };
+    (0..12).map(batch).collect()
+}
+
+/// The sorted rows of an aggregate in these steps.
+async fn aggregated(
+    batches: &[RecordBatch],
+    keys: &[&str],
+    modes: &[AggregateMode],
+    choose: fn(AggregateExec) -> Result<Plan>,
+    pool_bytes: usize,
+) -> Vec<Vec<u8>> {
+    let schema = batches[0].schema();
+    let column = |name| col(name, &schema).unwrap();
+    let calls = [count_udaf(), max_udaf()].map(|function| {
+        let call = AggregateExprBuilder::new(function.clone(), vec![column("long")]);
+        Arc::new(call.schema(schema.clone()).alias(function.name()).build().unwrap())
+    });
+    let named = keys.iter().map(|&key| (column(key), key.into())).collect();
+    let mut keys = PhysicalGroupBy::new_single(named);
+    let mut filters = vec![Some(is_not_null(column("text")).unwrap()), None];
+    let mut plan = feed(schema.clone(), stream::iter(Vec::from(batches)).map(Ok).boxed());
+    for &mode in modes {
+        let general = AggregateExec::try_new(
+            mode,
+            keys.clone(),
+            calls.to_vec(),
+            filters,
+            plan,
+            schema.clone(),
+        );
+        (plan, keys, filters) = (choose(general.unwrap()).unwrap(), keys.as_final(), vec![None; 2]);
+    }
+    let runtime = RuntimeEnvBuilder::new().with_memory_limit(pool_bytes, 1.0).build_arc().unwrap();
+    let context = Arc::new(TaskContext::default().with_runtime(runtime));
+    let all = concat_batches(&plan.schema(), &collect(plan, context).await.unwrap()).unwrap();
+    let types = all.columns().iter().map(|it| SortField::new(it.data_type().clone())).collect();
+    let rows = RowConverter::new(types).unwrap().convert_columns(all.columns()).unwrap();
+    let mut rows: Vec<_> = rows.iter().map(|row| row.data().to_vec()).collect();
+    rows.sort();
+    rows
+}
+
+async fn agrees(batches: &[RecordBatch], keys: &[&str], pool_bytes: usize) -> bool {
+    use AggregateMode::{Final, Partial, Single};
+    let expected = aggregated(batches, keys, &[Single], |it| Ok(Arc::new(it)), 1 << 40).await;
+    aggregated(batches, keys, &[Single], accelerated, pool_bytes).await == expected
+        && aggregated(batches, keys, &[Partial, Final], accelerated, pool_bytes).await == expected
+}
+
+#[tokio::test]
+async fn groups_are_datafusions_however_the_keys_spread() {
+    for seed in 0..200 {
+        let random = &mut ChaCha8Rng::seed_from_u64(seed);
+        let batches = random_batches(random, 400);
+        let first = random.random_range(0..KEYS.len());
+        let more = (1..KEYS.len()).filter(|_| random.random_bool(0.3));
+        let keys: Vec<_> = more.chain([0]).map(|at| KEYS[(first + at) % KEYS.len()]).collect();
+        assert!(agrees(&batches, &keys, 1 << 40).await, "seed {seed}");
+    }
+}
+
+#[tokio::test]
+async fn groups_are_whole_after_a_rest_and_after_a_refusal() {
+    let batch = |at: i64| {
+        let keys = (at * 8000..(at + 1) * 8000).map(|row| row % 200_000 * 1001);
+        let texts = std::iter::repeat_n("x", 8000);
+        let columns: [(_, ArrayRef, _); _] = [
+            ("long", Arc::new(Int64Array::from_iter_values(keys)), true),
+            ("text", Arc::new(StringViewArray::from_iter_values(texts)), true),
+        ];
+        RecordBatch::try_from_iter_with_nullable(columns).unwrap()
+    };
+    let batches: Vec<_> = (0..300).map(batch).collect();
+    assert!(agrees(&batches, &["long"], 1 << 40).await);
+    assert!(agrees(&batches[..40], &["long"], 12 << 20).await);
+}
