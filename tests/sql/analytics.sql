@@ -65,3 +65,39 @@ WITH RECURSIVE r(n, x, y) AS (
 -- A window in the order of a span of time.
 SELECT id, rank() OVER (ORDER BY k * INTERVAL '1 day'), count(*) OVER (ORDER BY k * INTERVAL '1 hour') FROM a;
 SELECT id, count(*) OVER (ORDER BY moment - TIMESTAMP '2000-01-01') FROM types;
+
+-- The first few of each partition, of which a shortlist is made before the sort.
+SELECT id, place FROM (
+    SELECT id, row_number() OVER (PARTITION BY k ORDER BY v DESC NULLS FIRST, id) AS place FROM a
+) ranked WHERE place <= 2;
+SELECT id, place, dense FROM (
+    SELECT id, rank() OVER w AS place, dense_rank() OVER w AS dense
+    FROM a WINDOW w AS (PARTITION BY s ORDER BY v NULLS LAST)
+) ranked WHERE 2 > place;
+SELECT id, dense FROM (
+    SELECT id, dense_rank() OVER (ORDER BY v NULLS FIRST) AS dense FROM a
+) ranked WHERE dense = 4;
+SELECT id, total, next FROM (
+    SELECT id, row_number() OVER w AS place, count(*) OVER (PARTITION BY k) AS total,
+        lead(id) OVER w AS next
+    FROM a WINDOW w AS (PARTITION BY k ORDER BY id)
+) ranked WHERE place = 1;
+SELECT id, other FROM (
+    SELECT id, rank() OVER (ORDER BY id) AS place, rank() OVER (ORDER BY id DESC) AS other FROM a
+) ranked WHERE place <= 3 AND other <= 9;
+SELECT id, place FROM (SELECT id, rank() OVER (ORDER BY x) AS place FROM edges) ranked
+WHERE place <= 2;
+SELECT count(*), sum(n), sum(place) FROM (
+    SELECT n, rank() OVER (PARTITION BY n % 1013, n % 3 = 0 ORDER BY n * 7919 % 101 DESC) AS place
+    FROM generate_series(1, 200000) AS numbers (n)
+) ranked WHERE place BETWEEN 2 AND 5;
+SELECT count(*), sum(n), sum(place) FROM (
+    SELECT n, row_number() OVER (
+        PARTITION BY n % 1013 ORDER BY repeat('x', 40) || (n * 7919 % 10007), n DESC
+    ) AS place
+    FROM generate_series(1, 100000) AS numbers (n)
+) ranked WHERE place < 4;
+SELECT count(*), sum(n), sum(place) FROM (
+    SELECT n, rank() OVER (PARTITION BY nullif(n % 1013, 5) ORDER BY n * 7919 % 101) AS place
+    FROM generate_series(1, 200000) AS numbers (n)
+) ranked WHERE place <= 3;

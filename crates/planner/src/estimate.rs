@@ -63,7 +63,7 @@ impl Facts {
                 rows * self.expr(*predicate).selectivity.powi(3)
             }
             Operator::Filter(predicate) => rows * self.expr(*predicate).selectivity,
-            Operator::Project(_) | Operator::Window(_) => rows,
+            Operator::Project(_) | Operator::Window(_) | Operator::Shortlist(_) => rows,
             Operator::PartialAggregate(aggregate) => {
                 let sets = aggregate.sets.as_ref().map_or(1, |sets| sets.nulled.len()) as f64;
                 let tasks = (rows / ROWS_PER_PARTIAL).ceil().max(1.0);
@@ -175,6 +175,10 @@ impl Facts {
             Operator::Window(window) => {
                 let arguments = window.calls.iter().flat_map(|call| read(call.1));
                 besides(arguments.chain(window.partition.iter().copied()).collect())
+            }
+            Operator::Shortlist(list) => {
+                let order = list.order.iter().map(|key| key.column);
+                besides(order.chain(list.partition.iter().copied()).collect())
             }
             Operator::Sort { keys, .. } => besides(keys.iter().map(|key| key.column).collect()),
             Operator::Limit { .. } => needed.clone(),

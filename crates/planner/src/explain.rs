@@ -294,6 +294,9 @@ impl Planner {
             Operator::Window(window) => {
                 format!("Window {}", self.texts(window.calls.iter().map(|call| call.1), ", "))
             }
+            Operator::Shortlist(list) => {
+                format!("Shortlist{}{}", by(&list.partition), first(&Some(list.places)))
+            }
             Operator::Sort { keys, fetch } => format!(
                 "Sort{}{}",
                 by(&keys.iter().map(|key| key.column).collect::<Vec<_>>()),

@@ -77,6 +77,7 @@ pub fn filter_column_below(operator: &Operator, column: ColumnId) -> Option<Colu
             (aggregate.sets.is_none() && aggregate.keys.contains(&column)).then_some(column)
         }
         Operator::Window(_)
+        | Operator::Shortlist(_)
         | Operator::Sort { .. }
         | Operator::Limit { .. }
         | Operator::Unnest { .. } => None,

@@ -192,6 +192,7 @@ impl Pipeline {
                 self.repeatable &= !window.calls.iter().any(|call| volatile(call.1));
                 self.columns.extend(window.calls.iter().map(|call| call.0));
             }
+            Operator::Shortlist(_) => {}
             Operator::Sort { fetch, .. } => self.repeatable &= fetch.is_none(),
             Operator::Limit { .. } => self.repeatable = false,
             Operator::Unnest { lists, .. } => {

@@ -319,9 +319,10 @@ fn gathered(add: impl FnOnce(&mut Vec<ColumnId>)) -> Columns {
 impl Apply {
     fn add_columns(&self, to: &mut Vec<ColumnId>) {
         match &self.operator {
-            Operator::Filter(_) | Operator::Sort { .. } | Operator::Limit { .. } => {
-                self.input.add_columns(to)
-            }
+            Operator::Filter(_)
+            | Operator::Shortlist(_)
+            | Operator::Sort { .. }
+            | Operator::Limit { .. } => self.input.add_columns(to),
             Operator::Project(columns) => to.extend(columns.iter().map(|column| column.0)),
             Operator::PartialAggregate(aggregate) => {
                 let states = aggregate.calls.iter().flat_map(|call| &call.states);

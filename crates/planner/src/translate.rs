@@ -59,9 +59,14 @@ impl Translator<'_> {
                 }
                 aggregated(self.plan(*input), aggregate)
             }
-            Relation::Window { input, window } => self
-                .plan(*input)
-                .apply_after(Layout::Hashed(window.partition.clone()), Operator::Window(window)),
+            Relation::Window { input, window } => {
+                let mut input = self.plan(*input);
+                if let Some(shortlist) = &window.shortlist {
+                    input = input.apply(Operator::Shortlist(shortlist.clone()));
+                }
+                input
+                    .apply_after(Layout::Hashed(window.partition.clone()), Operator::Window(window))
+            }
             Relation::Unnest { input, lists, preserve_nulls } => {
                 self.plan(*input).apply(Operator::Unnest { lists, preserve_nulls })
             }

@@ -98,6 +98,7 @@ pub enum Operator {
     FinalAggregate(Aggregate),
     /// Sorts as the calls need, and yields its input and every call's output.
     Window(Window),
+    Shortlist(Shortlist),
     Sort {
         keys: Vec<SortKey>,
         fetch: Option<u64>,
@@ -159,6 +160,17 @@ pub struct Window {
     /// Columns on which the rows of one window partition all agree.
     pub partition: Vec<ColumnId>,
     pub calls: Vec<(ColumnId, ExprId)>,
+    /// Set if a filter above keeps only the first rows of each partition.
+    pub shortlist: Option<Shortlist>,
+}
+
+/// Permission to drop a row that has at least `places` rows strictly before it in its partition.
+/// It is never a duty: the filter above the window decides.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Shortlist {
+    pub partition: Vec<ColumnId>,
+    pub order: Vec<SortKey>,
+    pub places: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

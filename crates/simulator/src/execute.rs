@@ -131,7 +131,7 @@ impl Execution<'_> {
                     .take(fetch.unwrap_or(u64::MAX) as usize)
                     .collect()
             }
-            Operator::Window(_) | Operator::Unnest { .. } => {
+            Operator::Window(_) | Operator::Shortlist(_) | Operator::Unnest { .. } => {
                 panic!("no simulated query has {operator:?}")
             }
         }

@@ -15,6 +15,7 @@ mod listings;
 mod order;
 mod scan;
 mod sharing;
+mod shortlist;
 mod snapshot;
 mod spans;
 #[cfg(test)]
@@ -206,6 +207,7 @@ impl Lowering {
 
     fn filter(&mut self, mut node: Node, predicate: Expr) -> Result<Node> {
         for conjunct in split_conjunction_owned(predicate) {
+            shortlist::note(&conjunct, &mut node.relation, &self.definitions.program);
             let predicate = self.definitions.predicate(conjunct)?;
             node.relation = Relation::Filter { input: Box::new(node.relation), predicate };
         }

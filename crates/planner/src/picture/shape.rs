@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use pivotwell_protocol::{
     self as protocol, Blocks, ColumnId, ExchangeId, ExprId, JoinId, JoinKey, JoinKind, Operator,
-    Rows, RuntimeFilter, Step, Strategy, TableId,
+    Rows, RuntimeFilter, Step, Strategy, TableId, Window,
 };
 
 use crate::facts::Facts;
@@ -156,7 +156,9 @@ impl Shape {
     /// An operator that yields every row of its input tells the count of the one before it too.
     fn count(&mut self, rows: Rows) {
         self.counted = Some(rows);
-        if let What::Apply(Operator::Sort { fetch: None, .. } | Operator::Window(_)) = self.what
+        if let What::Apply(
+            Operator::Sort { fetch: None, .. } | Operator::Window(Window { shortlist: None, .. }),
+        ) = self.what
             && let [input @ Self { what: What::Apply(_), .. }] = &mut self.inputs[..]
         {
             input.count(rows);

@@ -34,7 +34,9 @@ enum Use {
 pub(super) fn before(next: Option<&Step>, input: Plan) -> Plan {
     let usage = match next {
         None | Some(Step::Join(_)) => Use::Passes,
-        Some(Step::Apply(Operator::Project(_) | Operator::Limit { .. })) => Use::Passes,
+        Some(Step::Apply(
+            Operator::Project(_) | Operator::Shortlist(_) | Operator::Limit { .. },
+        )) => Use::Passes,
         Some(Step::Apply(Operator::Sort { .. } | Operator::Window(_))) => Use::Keeps,
         Some(Step::Apply(_)) => Use::Regroups,
     };

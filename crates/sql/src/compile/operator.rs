@@ -4,17 +4,22 @@ use std::sync::Arc;
 
 use arrow::compute::SortOptions;
 use datafusion::common::{Result, ScalarValue, UnnestOptions};
+use datafusion::execution::memory_pool::MemoryConsumer;
 use datafusion::physical_expr::expressions::lit;
 use datafusion::physical_expr::{LexOrdering, PhysicalSortExpr};
 use datafusion::physical_plan::filter::FilterExec;
 use datafusion::physical_plan::limit::GlobalLimitExec;
 use datafusion::physical_plan::sorts::sort::SortExec;
 use datafusion::physical_plan::unnest::{ListUnnest, UnnestExec};
+use futures::StreamExt;
 use itertools::Itertools;
 use pivotwell_operators::exec::Exec;
-use pivotwell_protocol::{ColumnId, Operator, SortKey, UnnestList, Value};
+use pivotwell_operators::shortlist::Shortlister;
+use pivotwell_operators::sort::sorted;
+use pivotwell_protocol::{ColumnId, Operator, Shortlist, SortKey, UnnestList, Value};
 
 use super::project::ProjectExec;
+use super::stream::StreamExec;
 use super::{Plan, aggregate, column, columns_of, position, window};
 use crate::program::Program;
 
@@ -36,10 +41,12 @@ pub(super) fn apply(
         Operator::Project(columns) => project(program, columns, input),
         Operator::PartialAggregate(spec) => aggregate::partial(program, spec, input, frugal),
         Operator::FinalAggregate(spec) => aggregate::merge(program, spec, input, frugal),
-        Operator::Window(spec) => window::window(program, spec, input),
-        Operator::Sort { keys, fetch } => {
-            sort(keys, *fetch, input, if frugal { 0 } else { LARGEST_TOP_K * batch_rows })
+        Operator::Window(spec) => {
+            let input = spec.shortlist.iter().try_fold(input, |input, it| shortlist(it, input))?;
+            window::window(program, spec, input, frugal)
         }
+        Operator::Shortlist(spec) => shortlist(spec, input),
+        Operator::Sort { keys, fetch } => sort(keys, *fetch, input, batch_rows, frugal),
         Operator::Limit { skip, fetch } => Ok(limit(*skip, *fetch, input)),
         Operator::Unnest { lists, preserve_nulls } => {
             unnest(program, lists, *preserve_nulls, input)
@@ -58,7 +65,13 @@ fn project(program: &Program, columns: &[(ColumnId, Value)], input: Plan) -> Res
     Ok(ProjectExec::try_new(input, values.collect::<Result<_>>()?, output)?.into_plan())
 }
 
-fn sort(keys: &[SortKey], fetch: Option<u64>, input: Plan, largest_heap: usize) -> Result<Plan> {
+fn sort(
+    keys: &[SortKey],
+    fetch: Option<u64>,
+    input: Plan,
+    batch_rows: usize,
+    frugal: bool,
+) -> Result<Plan> {
     let schema = input.schema();
     let keys = keys.iter().map(|key| {
         let options = SortOptions::new(key.descending, key.nulls_first);
@@ -67,13 +80,34 @@ fn sort(keys: &[SortKey], fetch: Option<u64>, input: Plan, largest_heap: usize) 
     let Some(order) = LexOrdering::new(keys.collect::<Result<Vec<_>>>()?) else {
         return Ok(limit(0, fetch, input));
     };
-    let sorted = SortExec::new(order, input);
     Ok(match fetch {
-        Some(rows @ 1..) if rows <= largest_heap as u64 => {
-            Arc::new(sorted.with_fetch(Some(rows as usize)))
+        Some(rows @ 1..) if !frugal && rows <= (LARGEST_TOP_K * batch_rows) as u64 => {
+            Arc::new(SortExec::new(order, input).with_fetch(Some(rows as usize)))
         }
-        _ => limit(0, fetch, Arc::new(sorted)),
+        _ => limit(0, fetch, in_order(order, input, frugal)?),
     })
+}
+
+pub(super) fn in_order(order: LexOrdering, input: Plan, frugal: bool) -> Result<Plan> {
+    if frugal { Ok(Arc::new(SortExec::new(order, input))) } else { sorted(order, input) }
+}
+
+fn shortlist(list: &Shortlist, input: Plan) -> Result<Plan> {
+    let (schema, places) = (input.schema(), list.places as usize);
+    let partition: Vec<_> = list.partition.iter().map(|&id| position(&schema, id)).try_collect()?;
+    let order = list.order.iter().map(|key| {
+        Ok((position(&schema, key.column)?, SortOptions::new(key.descending, key.nulls_first)))
+    });
+    let order = order.collect::<Result<Vec<_>>>()?;
+    let exec = StreamExec::new("ShortlistExec", input, move |input, context| {
+        let consumer = MemoryConsumer::new("a shortlist").with_can_spill(true);
+        let reservation = consumer.register(context.memory_pool());
+        match Shortlister::new(&schema, partition.clone(), &order, places, reservation) {
+            Some(mut own) => input.map(move |batch| own.sift(batch?)).boxed(),
+            None => input.boxed(),
+        }
+    });
+    Ok(exec.into_plan())
 }
 
 fn limit(skip: u64, fetch: Option<u64>, input: Plan) -> Plan {

@@ -1,10 +1,12 @@
 //! Window functions, over rows that are sorted by partition and order.
 //!
-//! Calls that look only a few rows ahead stream through DataFusion's bounded operator. Any others
-//! are evaluated a partition at a time: in memory if it fits, and else from a tape on disk.
+//! Ranks are counted as the rows go by. Other calls that look only a few rows ahead stream through
+//! DataFusion's bounded operator. The rest are evaluated a partition at a time: in memory if it
+//! fits, and else from a tape on disk.
 
 mod giant;
 mod peers;
+mod ranks;
 mod tape;
 
 use std::ops::Range;
@@ -20,7 +22,6 @@ use datafusion::execution::{SendableRecordBatchStream, TaskContext};
 use datafusion::logical_expr::{Expr, WindowFrameUnits, cast};
 use datafusion::physical_expr::{LexOrdering, PhysicalExpr, PhysicalSortExpr};
 use datafusion::physical_plan::metrics::{ExecutionPlanMetricsSet, SpillMetrics};
-use datafusion::physical_plan::sorts::sort::SortExec;
 use datafusion::physical_plan::windows::BoundedWindowAggExec;
 use datafusion::physical_plan::{InputOrderMode, WindowExpr};
 use futures::{StreamExt, TryStreamExt, stream};
@@ -30,6 +31,7 @@ use pivotwell_operators::exec::{Batches, Exec};
 use pivotwell_protocol::{ColumnId, Window};
 
 use self::tape::Tape;
+use super::operator::in_order;
 use super::project::ProjectExec;
 use super::stream::StreamExec;
 use super::{Plan, columns_of, rename};
@@ -38,7 +40,12 @@ use crate::program::{Program, bind, bind_window};
 /// DataFusion makes a partition's results one by one, as scalars.
 const RESULT_BYTES_A_ROW: usize = 128;
 
-pub(super) fn window(program: &Program, window: &Window, input: Plan) -> Result<Plan> {
+pub(super) fn window(
+    program: &Program,
+    window: &Window,
+    input: Plan,
+    frugal: bool,
+) -> Result<Plan> {
     let (written, mut columns) = (input.schema(), columns_of(&input.schema())?);
     // This also hides what DataFusion knows of constants below, for which it would drop keys.
     let schema = without_views(&written);
@@ -54,12 +61,13 @@ pub(super) fn window(program: &Program, window: &Window, input: Plan) -> Result<
     // A key that both partitions and orders is constant in a partition, so its direction is moot.
     let partition = longest.partition_by().iter().cloned().map(PhysicalSortExpr::new_default);
     let input = match LexOrdering::new(partition.chain(longest.order_by().iter().cloned())) {
-        Some(order) => Arc::new(SortExec::new(order, input)),
+        Some(order) => in_order(order, input, frugal)?,
         None => input,
     };
-    let plan = match calls.iter().all(Call::streams) {
-        true => streaming(exprs, input)?,
-        false => by_partition(calls.into(), input)?,
+    let plan = match ranks::wanted(&calls) {
+        Some(wanted) => ranks::ranked(&calls, wanted, input)?,
+        None if calls.iter().all(Call::streams) => streaming(exprs, input)?,
+        None => by_partition(calls.into(), input)?,
     };
     columns.extend(window.calls.iter().map(|call| call.0));
     rename(program, plan, &columns)
@@ -84,10 +92,14 @@ fn streaming(calls: Vec<Arc<dyn WindowExpr>>, input: Plan) -> Result<Plan> {
     Ok(Arc::new(BoundedWindowAggExec::try_new(calls, input, InputOrderMode::Sorted, false)?))
 }
 
-fn by_partition(calls: Arc<[Call]>, input: Plan) -> Result<Plan> {
+fn with_results(calls: &[Call], input: &Plan) -> Result<SchemaRef> {
     let mut fields = input.schema().fields().to_vec();
     fields.extend(calls.iter().map(|call| call.expr.field()).collect::<Result<Vec<_>>>()?);
-    let (schema, metrics) = (Arc::new(Schema::new(fields)), ExecutionPlanMetricsSet::new());
+    Ok(Arc::new(Schema::new(fields)))
+}
+
+fn by_partition(calls: Arc<[Call]>, input: Plan) -> Result<Plan> {
+    let (schema, metrics) = (with_results(&calls, &input)?, ExecutionPlanMetricsSet::new());
     let (output, spills) = (schema.clone(), SpillMetrics::new(&metrics, 0));
     let exec = StreamExec::new("WindowExec", input, move |input, context| {
         let consumer = MemoryConsumer::new("a window's partition").with_can_spill(true);

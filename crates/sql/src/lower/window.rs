@@ -45,7 +45,10 @@ impl Lowering {
             columns.push(output);
             match windows.iter_mut().find(|(own, by)| own.partition == partition && *by == order) {
                 Some((window, _)) => window.calls.push((output, call)),
-                None => windows.push((Window { partition, calls: vec![(output, call)] }, order)),
+                None => {
+                    let calls = vec![(output, call)];
+                    windows.push((Window { partition, calls, shortlist: None }, order))
+                }
             }
         }
         let relation = windows.into_iter().fold(input.with(keys.computed), |input, (window, _)| {
