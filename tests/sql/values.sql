@@ -106,3 +106,10 @@ SELECT id, lpad('a', v, '-'), rpad('ab', -1, '-') FROM a;
 SELECT percentile_cont(0.5) WITHIN GROUP (ORDER BY NULL) FROM a;
 -- error: 42601
 SELECT (SELECT FROM b);
+
+-- Decimals on both sides of 64 bits, in one batch and in another.
+SELECT id, x * y, x + x, 1.50 - x, x * 2.5, id * y FROM (
+    SELECT id, (big * 1000)::decimal(24, 2) AS x, price AS y FROM types
+) wide;
+SELECT sum(price * price), sum(price * small), sum(price * big), sum(1 - price) FROM types;
+SELECT x * x, x - (-x) FROM (VALUES (9223372036854775807::decimal(19, 0)), (-9223372036854775808)) AS t (x);

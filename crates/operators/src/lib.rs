@@ -1,7 +1,9 @@
 //! The physical operators that are our own: the join, the exchange, and what they share.
 
 pub mod aggregate;
+mod bits;
 pub mod csv;
+pub mod decimals;
 pub mod disk;
 pub mod exchange;
 pub mod exec;

@@ -111,17 +111,12 @@ impl KeyFilter {
         if !keys.data_type().equals_datatype(&self.key_type) {
             return internal_err!("a filter of {} met {}", self.key_type, keys.data_type());
         }
-        let mut words = Vec::new();
         Ok(match &self.members {
-            Members::Exact { packing, bits } => {
-                packing.encode(std::slice::from_ref(keys), keys.len(), &mut words);
-                BooleanBuffer::collect_bool(words.len(), |row| {
-                    bits[(words[row] / 64) as usize] >> (words[row] % 64) & 1 == 1
-                })
-            }
+            Members::Exact { packing, bits } => packing.select(keys, bits),
             Members::Bloom(bloom) => {
-                hash_rows(std::slice::from_ref(keys), keys.len(), &mut words)?;
-                bloom.contains(&words)
+                let mut hashes = Vec::new();
+                hash_rows(std::slice::from_ref(keys), keys.len(), &mut hashes)?;
+                bloom.contains(&hashes)
             }
         })
     }

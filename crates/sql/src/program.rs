@@ -24,10 +24,13 @@ use datafusion::execution::{SessionState, TaskContext};
 use datafusion::logical_expr::Expr;
 use datafusion::logical_expr::execution_props::ExecutionProps;
 use datafusion::logical_expr::physical_planning_context::PhysicalPlanningContext;
-use datafusion::physical_expr::aggregate::{LoweredAggregate, LoweredAggregateBuilder};
+use datafusion::physical_expr::aggregate::{
+    AggregatePhysicalExpressions, LoweredAggregate, LoweredAggregateBuilder,
+};
 use datafusion::physical_expr::{PhysicalExpr, create_physical_expr};
 use datafusion::physical_plan::WindowExpr;
 use datafusion::physical_planner::create_window_expr_with_name;
+use pivotwell_operators::decimals;
 use pivotwell_operators::write::WRITTEN_FILE;
 use pivotwell_protocol::{ColumnId, Csv, ExprId, TableId, Target};
 
@@ -138,9 +141,15 @@ impl Program {
     pub fn aggregate(&self, id: ExprId, input: &SchemaRef) -> Result<LoweredAggregate> {
         let logical = DFSchema::try_from(input.clone())?;
         let (props, context) = (ExecutionProps::new(), PhysicalPlanningContext::default());
-        LoweredAggregateBuilder::new(self.expr(id)?, &logical, input, &props, &context)
-            .with_name(id.to_string())
-            .build()
+        let call = LoweredAggregateBuilder::new(self.expr(id)?, &logical, input, &props, &context);
+        let mut call = call.with_name(id.to_string()).build()?;
+        let AggregatePhysicalExpressions { args, order_by_exprs } =
+            call.aggregate.all_expressions();
+        let args = args.into_iter().map(|it| decimals::accelerated(it, input));
+        let faster =
+            call.aggregate.with_new_expressions(args.collect::<Result<_>>()?, order_by_exprs);
+        call.aggregate = faster.map_or(call.aggregate, Arc::new);
+        Ok(call)
     }
 
     /// A window call over `input`, whose result is named after `output`.
@@ -232,7 +241,7 @@ pub fn column_id(name: &str) -> Option<ColumnId> {
 pub(crate) fn bind(expr: &Expr, input: &SchemaRef) -> Result<Arc<dyn PhysicalExpr>> {
     let logical = DFSchema::try_from(input.clone())?;
     let (props, context) = (ExecutionProps::new(), PhysicalPlanningContext::default());
-    create_physical_expr(expr, &logical, &props, &context)
+    decimals::accelerated(create_physical_expr(expr, &logical, &props, &context)?, input)
 }
 
 pub(crate) fn bind_window(

@@ -7,6 +7,7 @@ use hashbrown::HashTable;
 use xxhash_rust::xxh3::xxh3_64;
 
 const RECENT_BITS: u32 = 10;
+const SPREAD: u64 = 0x9e37_79b9_7f4a_7c15;
 /// No string has this view.
 const NONE: (u128, u32) = (u128::MAX, 0);
 
@@ -29,26 +30,41 @@ impl Strings {
 
     /// Calls `found` with each row that is not NULL, and its number.
     #[inline(always)]
-    pub fn number(&mut self, column: &ArrayRef, mut found: impl FnMut(usize, u32)) {
+    pub fn number(&mut self, column: &ArrayRef, found: impl FnMut(usize, u32)) {
         if std::mem::take(&mut self.has_long_views) {
             self.recent.clear();
         }
         self.recent.resize(1 << RECENT_BITS, NONE);
         let column = column.as_string_view();
-        let mut visit = |row: usize, view: u128| {
-            let folded = (view as u64).wrapping_add(((view >> 64) as u64).rotate_left(23));
-            let slot = (folded.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> (64 - RECENT_BITS)) as usize;
-            if self.recent[slot].0 != view {
-                self.has_long_views |= view as u32 > MAX_INLINE_VIEW_LEN;
-                self.recent[slot] = (view, self.intern(column.value(row)));
-            }
-            found(row, self.recent[slot].1);
-        };
         let views: &[u128] = column.views();
+        let rows = views.iter().copied().enumerate();
         match column.nulls().filter(|nulls| nulls.null_count() > 0) {
-            None => views.iter().enumerate().for_each(|(row, &view)| visit(row, view)),
-            Some(nulls) => nulls.valid_indices().for_each(|row| visit(row, views[row])),
+            None => self.visit(column, rows, found),
+            Some(nulls) => {
+                self.visit(column, nulls.valid_indices().map(|at| (at, views[at])), found)
+            }
         }
+    }
+
+    #[inline(always)]
+    fn visit(
+        &mut self,
+        column: &StringViewArray,
+        views: impl Iterator<Item = (usize, u128)>,
+        mut found: impl FnMut(usize, u32),
+    ) {
+        let mut recent = std::mem::take(&mut self.recent);
+        let slots = &mut recent[..1 << RECENT_BITS];
+        for (row, view) in views {
+            let folded = (view as u64).wrapping_add(((view >> 64) as u64).rotate_left(23));
+            let slot = &mut slots[(folded.wrapping_mul(SPREAD) >> (64 - RECENT_BITS)) as usize];
+            if slot.0 != view {
+                self.has_long_views |= view as u32 > MAX_INLINE_VIEW_LEN;
+                *slot = (view, self.intern(column.value(row)));
+            }
+            found(row, slot.1);
+        }
+        self.recent = recent;
     }
 
     #[inline(never)]

@@ -4,7 +4,10 @@
 //! can equal none of those that the packing was made from may get `space` itself.
 
 use arrow::array::{Array, ArrayRef};
+use arrow::buffer::BooleanBuffer;
 use arrow::datatypes::{ArrowNativeType, DataType};
+
+use crate::bits::where_true;
 
 /// Calls `$body` with `$values` bound to the array's integers, or else gives `$otherwise`.
 macro_rules! with_integers {
@@ -117,6 +120,18 @@ impl Packing {
 
     pub fn space(&self) -> u64 {
         self.space
+    }
+
+    /// Which rows of `column` have their code's bit set. It was made [of chunks](Self::of_chunks).
+    pub fn select(&self, column: &ArrayRef, bits: &[u64]) -> BooleanBuffer {
+        let (least, space) = (self.digits[0].least, self.space);
+        let is_set = |code: u64| bits[(code / 64) as usize] >> (code % 64) & 1 == 1;
+        let set = with_integers!(
+            column,
+            values => where_true(values, |value| is_set(value.above(least).min(space))),
+            BooleanBuffer::new_unset(column.len())
+        );
+        column.nulls().map_or(set.clone(), |nulls| &set & nulls.inner())
     }
 
     /// Replaces `codes` with those of `columns`, which have the types that it was made for.

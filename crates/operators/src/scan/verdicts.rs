@@ -6,9 +6,10 @@ use arrow::datatypes::DataType;
 use datafusion::common::Result;
 
 use super::stored_form::expand;
+use crate::bits::where_true;
 
 pub(super) struct Verdicts {
-    by_code: Vec<u8>,
+    by_code: Vec<bool>,
     /// Set if it is the same for every code.
     unanimous: Option<bool>,
     of_null: bool,
@@ -25,21 +26,14 @@ impl Verdicts {
         let of_null = test(new_null_array(data_type, 1)).ok()?.value(0);
         let count = passing.count_set_bits();
         let unanimous = (count == 0 || count == passing.len()).then_some(count > 0);
-        Some(Self { by_code: passing.iter().map(u8::from).collect(), unanimous, of_null })
+        Some(Self { by_code: passing.iter().collect(), unanimous, of_null })
     }
 
     pub fn look_up(&self, codes: &UInt32Array) -> BooleanBuffer {
         let passing = match self.unanimous {
             Some(true) => BooleanBuffer::new_set(codes.len()),
             Some(false) => BooleanBuffer::new_unset(codes.len()),
-            None => {
-                let byte = |codes: &[u32]| {
-                    codes.iter().rfold(0, |byte, &code| 2 * byte + self.by_code[code as usize])
-                };
-                let (eights, rest) = codes.values().as_chunks::<8>();
-                let bytes: Vec<u8> = eights.iter().map(|it| byte(it)).chain([byte(rest)]).collect();
-                BooleanBuffer::new(bytes.into(), 0, codes.len())
-            }
+            None => where_true(codes.values(), |code| self.by_code[code as usize]),
         };
         match codes.nulls() {
             None => passing,
