@@ -18,7 +18,7 @@ import duckdb_extensions
 
 from harness import paths
 
-SUITES = ("tpch", "tpcds", "freight")
+SUITES = ("tpch", "tpcds", "freight", "music")
 FREIGHT_TABLES = (
     *("campaigns", "carriers", "claims", "contracts", "customers", "depots", "documents"),
     *("invoices", "lanes", "payments", "rates", "scans", "shipments", "vehicles"),
@@ -40,7 +40,8 @@ class DataSet:
 
 def dataset(suite: str, scale: float) -> DataSet:
     """The tables of a suite at a scale."""
-    make = _make_freight if suite == "freight" else lambda *args: _make_tpc(suite, *args)
+    own = {"freight": _make_freight, "music": _make_music}
+    make = own.get(suite, lambda *args: _make_tpc(suite, *args))
     return DataSet(cached(f"{suite}-{scale:g}", lambda folder: make(scale, folder)))
 
 
@@ -59,8 +60,8 @@ def from_script(script: Path) -> DataSet:
 
 def queries(suite: str) -> dict[str, str]:
     """The text of each query of a suite, by name."""
-    if suite == "freight":
-        files = sorted((paths.ROOT / "benchmarks" / "freight").glob("*.sql"))
+    if suite not in _TPC_GENERATORS:
+        files = sorted((paths.ROOT / "benchmarks" / suite).glob("*.sql"))
         return {file.stem: file.read_text().strip().rstrip(";") for file in files}
     with _with_extension(suite) as db:
         numbered = db.execute(f"SELECT query_nr, query FROM {suite}_queries()").fetchall()
@@ -114,3 +115,10 @@ def _export_all(db: duckdb.DuckDBPyConnection, folder: Path, least_rows_per_file
 def _make_freight(scale: float, folder: Path) -> None:
     command = [paths.PROGRAM, "generate", "--scale", f"{scale:g}", "--seed", "1", "--out", folder]
     subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
+
+
+def _make_music(scale: float, folder: Path, seed: int = 1) -> None:
+    with duckdb.connect() as db:
+        db.execute(f"CREATE MACRO scale() AS {scale}; CREATE MACRO seed() AS {seed}")
+        db.execute((paths.ROOT / "benchmarks" / "music" / "tables.ddl").read_text())
+        _export_all(db, folder, least_rows_per_file=100_000)
