@@ -104,6 +104,14 @@ def test_runtime_filter(provoke, kind):
     provoke("runtime_filter", digest(join(kind, "little", "large")))
 
 
+def test_a_runtime_filter_passes_a_window_only_on_what_partitions_it(load):
+    database = load(datasets.from_script(TABLES / "pivots.sql"))
+    for partition, filtered in ("k", True), ("v", False):
+        nth = f"row_number() OVER (PARTITION BY {partition} ORDER BY id)"
+        sql = digest(join("inner", "little", f"(SELECT k, {nth} AS id FROM large)"))
+        assert bool(database.check(sql).pivots("runtime_filter")) == filtered
+
+
 @pytest.mark.parametrize("kind", [kind for kind in JOINS if kind != "full"])
 def test_prune(provoke, kind):
     nobody = "(SELECT * FROM little WHERE id + v < 0)"

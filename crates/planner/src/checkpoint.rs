@@ -110,8 +110,7 @@ impl Planner {
             self.facts.table_rows[table.index()] = rows;
             let facts = &mut self.facts.scans[scan.0];
             if narrowed {
-                facts.selectivity = facts.selectivity.max(selectivity);
-                facts.runtime_selectivity = selectivity / facts.selectivity;
+                facts.observe_narrowed(selectivity);
             } else {
                 facts.selectivity = selectivity;
             }
@@ -134,7 +133,8 @@ impl Planner {
             writers.iter().map(|(_, stage)| stage.projected_rows() - stage.counts.written.0 as f64);
         let rows = committed.rows.0 as f64 + to_come.sum::<f64>();
         // One of several writers can show that an estimate is too low, but not that it is too high.
-        if rows < expected.rows.0 as f64 && (writers.len() > 1 || !exchange.intact) {
+        let marks = self.stages[id.index()].joins().any(|join| join.marks.is_some());
+        if rows < expected.rows.0 as f64 && (writers.len() > 1 || marks || !exchange.intact) {
             return false;
         }
         self.facts.observe_width(&columns, committed);

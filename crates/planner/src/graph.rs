@@ -66,7 +66,7 @@ pub struct Member {
 impl Member {
     /// Whether its table has about one row for each of its values.
     pub fn is_key(&self) -> bool {
-        self.grouped || self.domain.distinct > 0.9 * self.domain.table_rows * self.domain.narrowed
+        self.grouped || self.domain.is_key()
     }
 }
 
@@ -386,12 +386,7 @@ fn class_selectivity<'m>(members: impl Iterator<Item = &'m Member>) -> f64 {
     (selectivity * smallest).max(f64::MIN_POSITIVE)
 }
 
-/// A column without trustworthy statistics is taken to refer to the smallest key that it meets.
 fn cap_doubtful_domains(members: &mut [Member]) {
-    let keys =
-        members.iter().filter(|member| member.domain.distinct * 2.0 > member.domain.table_rows);
-    let smallest = keys.map(|member| member.domain.distinct).fold(f64::MAX, f64::min);
-    for member in members.iter_mut().filter(|member| member.domain.doubtful) {
-        member.domain.distinct = member.domain.distinct.min(smallest);
-    }
+    let domains: Vec<_> = members.iter().map(|member| member.domain).collect();
+    members.iter_mut().for_each(|member| member.domain = member.domain.meeting(&domains));
 }

@@ -13,7 +13,7 @@ use pivotwell_protocol::{
     Operator, Rows, Side, Sink, StageId, Strategy, Value,
 };
 
-use crate::cost::SMALLEST_TASK;
+use crate::cost::{self, SMALLEST_TASK};
 use crate::legality;
 use crate::pipeline::{Cut, Pipeline};
 use crate::plan::{Awaited, Columns, Filling, Join, Origin, Plan, Role, Source};
@@ -29,7 +29,22 @@ const CHEAP_WORK: f64 = 4.0 * SMALLEST_TASK;
 #[derive(Clone, Copy)]
 struct Demand<'a> {
     needed: &'a Columns,
+    /// The keys of the joins above, unless nothing is left to decide about them.
+    keys: &'a Columns,
     held_back: bool,
+    /// How many rows it yields may still change the order or the strategy of a join.
+    decisive: bool,
+}
+
+impl<'a> Demand<'a> {
+    fn of(needed: &'a Columns) -> Self {
+        static NONE: Columns = Columns::new();
+        Self { needed, keys: &NONE, held_back: false, decisive: false }
+    }
+
+    fn and_keys(&self, join: &Join, side: Side) -> Columns {
+        self.keys.iter().copied().chain(join.key_columns(side)).collect()
+    }
 }
 
 /// How a subtree must be stored.
@@ -46,7 +61,7 @@ impl Planner {
         let mut plans = take(&mut self.plans);
         self.shared_wanted.fill(None);
         if let Some((result, shared)) = plans.split_last_mut() {
-            self.prepare(result, Demand { needed: &Columns::new(), held_back: false });
+            self.prepare(result, Demand::of(&Columns::new()));
             for (index, plan) in shared.iter_mut().enumerate().rev() {
                 if let Some(held_back) = self.shared_wanted[index] {
                     let needed = &plan.columns();
@@ -55,7 +70,7 @@ impl Planner {
                         strict: false,
                         enough: None,
                     };
-                    self.store(plan, storage, Demand { needed, held_back });
+                    self.store(plan, storage, Demand { held_back, ..Demand::of(needed) });
                 }
             }
         }
@@ -66,6 +81,9 @@ impl Planner {
     fn prepare(&mut self, plan: &mut Plan, demand: Demand<'_>) -> Vec<Pipeline> {
         match plan {
             Plan::Source(source) if source.stage.is_none() => {
+                if demand.decisive && self.awaits_trial(source, demand.held_back) {
+                    return Vec::new();
+                }
                 return vec![Pipeline::new(source, demand.needed, &self.facts)];
             }
             Plan::Union(inputs) => {
@@ -81,6 +99,7 @@ impl Planner {
             Plan::Apply(apply) => {
                 let below = Demand {
                     needed: &self.facts.needed_by(&apply.operator, demand.needed),
+                    decisive: demand.decisive && apply.needs.is_none(),
                     ..demand
                 };
                 let mut pipelines = self.prepare(&mut apply.input, below);
@@ -118,15 +137,28 @@ impl Planner {
 
     fn prepare_join(&mut self, plan: &mut Plan, demand: Demand<'_>) -> Vec<Pipeline> {
         let Plan::Join(join) = plan else { return Vec::new() };
-        self.check_strategy(join, demand.needed);
+        let undecided = self.awaits_probe_side(join, demand.needed);
+        self.check_strategy(join, demand.needed, !undecided);
         let built = self.prepare_build(join, demand);
         let needed = &self.facts.needed_of(join, Side::Probe, demand.needed);
         if built {
             self.add_runtime_filters(join);
         }
-        let below =
-            Demand { needed, held_back: demand.held_back || !built && self.holds_back(join.id) };
+        let may_spare_work = !join.history.build_ruled_out || self.may_yet_filter(join);
+        let below = Demand {
+            needed,
+            keys: &demand.and_keys(join, Side::Probe),
+            held_back: demand.held_back || !built && may_spare_work && self.holds_back(join.id),
+            decisive: demand.decisive || undecided || join.strategy == Strategy::Shuffle,
+        };
         let mut pipelines = self.prepare(&mut join.probe, below);
+        if undecided && !join.history.weighed {
+            if pipelines.is_empty() || below.held_back {
+                return Vec::new();
+            }
+            self.check_strategy(join, demand.needed, true);
+            return self.prepare(plan, demand);
+        }
         let keys = join.key_columns(Side::Probe);
         if join.strategy == Strategy::Shuffle
             && pipelines.first_mut().is_some_and(|pipeline| !pipeline.try_align(&keys))
@@ -135,7 +167,7 @@ impl Planner {
                 self.store(
                     &mut join.probe,
                     Storage { layout: &Layout::Hashed(keys), strict: true, enough: None },
-                    below,
+                    if built { Demand { keys: demand.keys, ..below } } else { below },
                 );
             }
             return Vec::new();
@@ -161,6 +193,21 @@ impl Planner {
         pipelines
     }
 
+    /// Whether to leave the strategy open until the probe side is about to start, when its filters
+    /// have come and have been tried. A shuffle is final, and a large table is dear to copy.
+    fn awaits_probe_side(&self, join: &Join, needed: &Columns) -> bool {
+        let dear = || {
+            let build = self.facts.input(join, Side::Build, needed);
+            cost::moved(build.rows, build.width) * self.costs.slots() as f64 > CHEAP_WORK
+        };
+        !join.history.weighed
+            && join.role == Role::Written
+            && self.holds_back(join.id)
+            && join.build.sealed_parts().is_some()
+            && join.probe.drivers().into_iter().any(|source| self.is_long_scan(source))
+            && dear()
+    }
+
     /// The last chance to change a join whose probe is about to start.
     fn rewrite_at_launch(&mut self, join: &mut Join, demand: Demand<'_>) -> Option<Plan> {
         if demand.held_back {
@@ -180,9 +227,11 @@ impl Planner {
             join.keys.sort_by_key(|key| by.iter().position(|&column| column == key.build));
         }
         let layout = &Layout::Hashed(join.key_columns(Side::Build));
-        let storage = Storage { layout, strict: join.strategy == Strategy::Shuffle, enough: None };
+        let strict = join.strategy == Strategy::Shuffle && join.history.weighed;
+        let storage = Storage { layout, strict, enough: None };
         let needed = &self.facts.needed_of(join, Side::Build, demand.needed);
-        self.store(&mut join.build, storage, Demand { needed, ..demand })
+        let keys = &demand.and_keys(join, Side::Build);
+        self.store(&mut join.build, storage, Demand { needed, keys, decisive: true, ..demand })
     }
 
     /// Whether `plan` is sealed as `storage` asks. If not, starts to write those parts that are not.
@@ -215,6 +264,7 @@ impl Planner {
             let columns: Vec<_> = input.columns().intersection(demand.needed).copied().collect();
             let mut filling = self.new_filling(input, storage.layout.clone(), columns);
             self.facts.exchange_mut(filling.exchange).enough = storage.enough;
+            filling.sketched = demand.keys.clone();
             self.fill(&mut filling);
             kept.push(Plan::Filling(Box::new(filling)));
         }
@@ -229,14 +279,15 @@ impl Planner {
         columns: Vec<ColumnId>,
     ) -> Filling {
         let expected = self.facts.size(self.facts.rows(&input), &columns);
-        Filling { exchange: self.facts.add_exchange(layout, expected), input: Some(input), columns }
+        let exchange = self.facts.add_exchange(layout, expected);
+        Filling { exchange, input: Some(input), columns, sketched: Columns::new() }
     }
 
     fn fill(&mut self, filling: &mut Filling) {
         let Some(input) = &mut filling.input else { return };
         let needed = &filling.columns.iter().copied().collect();
         let layout = self.facts.exchange(filling.exchange).layout.clone();
-        let keys = filling.columns.iter().filter(|column| self.join_keys.contains(column));
+        let keys = filling.columns.iter().filter(|column| filling.sketched.contains(column));
         let sketch =
             keys.copied().filter(|_| self.settings.adaptive && matches!(layout, Layout::Hashed(_)));
         let sink = Sink {
@@ -245,7 +296,9 @@ impl Planner {
             sketch: sketch.collect(),
             layout,
         };
-        for mut pipeline in self.prepare(input, Demand { needed, held_back: false }) {
+        for mut pipeline in
+            self.prepare(input, Demand { keys: &filling.sketched, ..Demand::of(needed) })
+        {
             let fragment = pipeline.fragment(sink.clone());
             let at_least = self.fewest_slices(&pipeline.source);
             let portions = Slicer {

@@ -76,11 +76,10 @@ pub fn filter_column_below(operator: &Operator, column: ColumnId) -> Option<Colu
         Operator::PartialAggregate(aggregate) | Operator::FinalAggregate(aggregate) => {
             (aggregate.sets.is_none() && aggregate.keys.contains(&column)).then_some(column)
         }
-        Operator::Window(_)
-        | Operator::Shortlist(_)
-        | Operator::Sort { .. }
-        | Operator::Limit { .. }
-        | Operator::Unnest { .. } => None,
+        // A partition that loses any row is one that the join drops whole.
+        Operator::Window(window) => window.partition.contains(&column).then_some(column),
+        Operator::Shortlist(list) => list.partition.contains(&column).then_some(column),
+        Operator::Sort { .. } | Operator::Limit { .. } | Operator::Unnest { .. } => None,
     }
 }
 

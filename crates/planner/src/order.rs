@@ -16,7 +16,9 @@ const EXHAUSTIVE_INPUTS: usize = 9;
 /// A join without keys is ruinous if an estimate is wrong, so it is chosen only when it must be.
 const KEYLESS_PENALTY: f64 = 100.0;
 /// So is one in which neither side's column is unique, however few rows the catalog expects.
-const FAN_OUT_RISK: f64 = 2.0 * cost::SMALLEST_TASK;
+const FAN_OUT_RISK: f64 = 2.0 * ROUND;
+/// A build side that is itself a join is one more stage to wait for, and of a size that is a guess.
+const ROUND: f64 = 2.0 * cost::SMALLEST_TASK;
 
 /// A tree, as the probe and build side of each set that it joins.
 pub type Tree = BTreeMap<Set, (Set, Set)>;
@@ -218,7 +220,8 @@ impl<'a> Search<'a> {
             (false, false) => probe.rows * build.rows * KEYLESS_PENALTY,
         };
         let bounded = probe.references & build.set != 0 || build.references & probe.set != 0;
-        let risk = if bounded { 0.0 } else { FAN_OUT_RISK };
+        let risk = if bounded { 0.0 } else { FAN_OUT_RISK }
+            + if build.set.is_power_of_two() { 0.0 } else { ROUND };
         (
             strategy,
             probe.cost

@@ -130,6 +130,8 @@ pub struct Filling {
     /// `None` once every pipeline has committed.
     pub input: Option<Plan>,
     pub columns: Vec<ColumnId>,
+    /// The columns whose values some later decision turns on.
+    pub sketched: Columns,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -54,7 +54,6 @@ pub struct Planner {
     pub(crate) chaos: Option<Chaos>,
     pub(crate) adaptations: Vec<Adaptation>,
     pub(crate) commands: Vec<Command>,
-    pub(crate) join_keys: Columns,
     /// For each shared subplan that is waited for, whether all that wait for it are held back.
     pub(crate) shared_wanted: Vec<Option<bool>>,
     pub(crate) tables: Vec<(protocol::Join, BroadcastId)>,
@@ -73,11 +72,9 @@ impl Planner {
         let mut plans: Vec<_> =
             query.shared.into_iter().map(|shared| translator.plan(shared)).collect();
         plans.push(translator.result(query.root));
-        let keys = plans.iter().flat_map(Plan::joins).flat_map(|join| &join.keys);
         let mut planner = Self {
             costs: Costs::new(capacity, &settings),
             chaos: Chaos::new(&settings),
-            join_keys: keys.flat_map(|key| [key.probe, key.build]).collect(),
             shared_wanted: vec![None; plans.len() - 1],
             settings,
             facts,
@@ -247,7 +244,7 @@ impl Planner {
     }
 
     fn advance(&mut self) -> Vec<Command> {
-        if self.scouts.iter().any(|scout| self.stages[scout.index()].running) {
+        if self.is_opening() {
             return take(&mut self.commands);
         }
         self.settle();

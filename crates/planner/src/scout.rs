@@ -3,22 +3,79 @@
 //! A scout reads only the filters' and the join keys' columns at a few places spread over its table,
 //! and stores nothing. For the price of one short round, every later choice rests on counts: of
 //! the table, of its filters together, and of its keys.
+//!
+//! What runtime filters leave of a table depends on how often each of their keys occurs in it,
+//! which no statistic tells. So a long scan that has got some is scouted again, in a *trial*, if
+//! its size has yet to decide anything.
 
-use pivotwell_protocol::{Layout, Sink, Size, StageId};
+use std::ops::RangeInclusive;
+
+use pivotwell_protocol::{ColumnId, Layout, Sink, Size, StageId};
 
 use crate::pipeline::Pipeline;
-use crate::plan::{Extent, Origin, Plan, Scan, Source};
+use crate::plan::{Columns, Extent, Origin, Plan, Scan, Source};
 use crate::planner::Planner;
 use crate::slicing::{Portion, part_of, rows_of};
+use crate::stage::Launched;
 
 const ROWS_AT_A_PLACE: u64 = 16_384;
 const PLACES: usize = 8;
 /// A table of up to this many rows is counted whole.
-const SMALL_TABLE: u64 = 2 * ROWS_AT_A_PLACE;
+const SMALL_TABLE: u64 = 6 * ROWS_AT_A_PLACE;
 /// Where no scan is longer than this, a wrong plan costs less than the scouts would.
 const WORTH_SCOUTING: u64 = 100_000;
+/// A scan is long if it has so many rows for each slot that one more round is little beside it.
+const LONG_SCAN_ROWS_A_SLOT: f64 = 200_000.0;
+const SLOTS_OF_A_LONG_SCAN: RangeInclusive<usize> = 4..=64;
+/// A round takes this much longer if it waits for a bucket.
+const FAR_ROUND: f64 = 8.0;
 
 impl Planner {
+    /// Whether the first scouts are still out. Nothing else starts until they are back.
+    pub(crate) fn is_opening(&self) -> bool {
+        self.running_scouts().any(|scout| scout.fragment.runtime_filters().is_empty())
+    }
+
+    fn running_scouts(&self) -> impl Iterator<Item = &Launched> {
+        self.scouts.iter().map(|scout| &self.stages[scout.index()]).filter(|scout| scout.running)
+    }
+
+    /// Whether `source` is a long scan that has not begun, so that more may yet be learned of it.
+    pub(crate) fn is_long_scan(&self, source: &Source) -> bool {
+        matches!(&source.origin, Origin::Table(scan)
+            if source.stage.is_none() && rows_of(&*scan.extents) as f64 >= self.long_rows(scan))
+    }
+
+    fn long_rows(&self, scan: &Scan) -> f64 {
+        if self.chaos_tries(scan.id) {
+            return 1.0;
+        }
+        let is_far = scan.extents.first().is_some_and(|extent| extent.rows.file.is_far());
+        let slots =
+            self.costs.slots().clamp(*SLOTS_OF_A_LONG_SCAN.start(), *SLOTS_OF_A_LONG_SCAN.end());
+        LONG_SCAN_ROWS_A_SLOT * slots as f64 * if is_far { FAR_ROUND } else { 1.0 }
+    }
+
+    /// Whether `source` has to wait for a trial. One is launched once all its filters have come.
+    pub(crate) fn awaits_trial(&mut self, source: &Source, held_back: bool) -> bool {
+        let Origin::Table(scan) = &source.origin else { return false };
+        if self.running_scouts().any(|scout| scout.scan == Some(scan.id)) {
+            return true;
+        }
+        let (most, long) = (self.facts.scans[scan.id.0].untried, self.long_rows(scan));
+        if scan.share < 1.0
+            || most.is_none_or(|most| most < long)
+            || (rows_of(&self.facts.sift(scan).0) as f64) < long
+        {
+            return false;
+        }
+        if !held_back {
+            self.facts.scans[scan.id.0].untried = None;
+            self.launch_scout(scan.clone(), Vec::new());
+        }
+        true
+    }
+
     pub(crate) fn launch_scouts(&mut self) {
         let mut scans: Vec<Scan> = Vec::new();
         for plan in &self.plans {
@@ -28,30 +85,30 @@ impl Planner {
                 }
             });
         }
-        let joins = self.plans.iter().any(|plan| !plan.joins().is_empty());
-        if !joins || scans.iter().all(|scan| rows_of(&*scan.extents) <= WORTH_SCOUTING) {
+        let joins: Vec<_> = self.plans.iter().flat_map(Plan::joins).collect();
+        let keys = joins.iter().flat_map(|join| &join.keys);
+        let join_keys: Columns = keys.flat_map(|key| [key.probe, key.build]).collect();
+        if joins.is_empty() || scans.iter().all(|scan| rows_of(&*scan.extents) <= WORTH_SCOUTING) {
             return;
         }
         for scan in scans {
             let known = self.facts.scans[scan.id.0].exact && !self.facts.doubts(scan.table);
             if !known && !scan.extents.is_empty() {
-                self.launch_scout(scan);
+                let columns = scan.fields.iter().map(|field| field.1);
+                let keys = columns.filter(|column| join_keys.contains(column)).collect();
+                self.launch_scout(scan, keys);
             }
         }
     }
 
-    fn launch_scout(&mut self, scan: Scan) {
-        let keys: Vec<_> = scan
-            .fields
-            .iter()
-            .map(|field| field.1)
-            .filter(|column| self.join_keys.contains(column))
-            .collect();
+    fn launch_scout(&mut self, scan: Scan, keys: Vec<ColumnId>) {
         // Only the row groups that can hold a match are tried, and they stand for all.
         let (wanted, _) = self.facts.sift(&scan);
         let (all, left) = (rows_of(&*scan.extents) as f64, rows_of(&wanted) as f64);
-        let facts = &mut self.facts.scans[scan.id.0];
-        facts.selectivity = facts.selectivity.min(left / all);
+        if scan.runtime_filters.is_empty() {
+            let facts = &mut self.facts.scans[scan.id.0];
+            facts.selectivity = facts.selectivity.min(left / all);
+        }
         let portions = places(&wanted).into_iter().map(Portion::of_extents).map(|it| Portion {
             rows: if left == it.rows { all } else { it.rows / left * all },
             ..it
@@ -79,21 +136,30 @@ impl Planner {
         let facts = &self.facts.scans[scan.0];
         let (table, columns) = (facts.table, facts.columns.clone());
         let share_read = read / self.facts.listed_rows(table).0 as f64;
-        let selectivity = match passed.0 {
+        let passing = match passed.0 {
             // The rows that pass may lie together, between the places that were read.
-            0 if share_read < 1.0 => facts.selectivity.min(0.5 / stage.portions.len() as f64),
+            0 if share_read < 1.0 => (facts.selectivity * facts.runtime_selectivity)
+                .min(0.5 / stage.portions.len() as f64),
             passed => passed as f64 / read,
         };
-        let facts = &mut self.facts.scans[scan.0];
-        facts.selectivity = selectivity;
-        facts.counted = facts.counted.max(passed);
-        facts.exact |= share_read >= 1.0;
+        let is_trial = !stage.fragment.runtime_filters().is_empty();
         self.facts.table_rows[table.index()] = read / share_read;
+        let facts = &mut self.facts.scans[scan.0];
+        if is_trial {
+            facts.observe_narrowed(passing);
+        } else {
+            facts.selectivity = passing;
+            facts.counted = facts.counted.max(passed);
+            facts.exact |= share_read >= 1.0;
+        }
         let rows = self.facts.scan_rows(scan);
         self.compare(self.facts.size(believed, &columns), self.facts.size(rows, &columns), |planner| {
             let (name, percent) = (&planner.facts.tables[table.index()].name, 100.0 * share_read);
-            format!("{percent:.1}% of {name} yielded {passed} rows, so all of it has about {rows:.0} and not {believed:.0}")
+            let filters = if is_trial { " through its runtime filters" } else { "" };
+            format!("{percent:.1}% of {name} yielded {passed} rows{filters}, so all of it has about {rows:.0} and not {believed:.0}")
         });
+        let sketches = self.facts.exchange(exchange).sketches.clone();
+        self.facts.observe_sample(table, &sketches, passed);
         self.observe_keys(exchange);
     }
 }

@@ -201,6 +201,28 @@ fn inverted_sizes_are_swapped_before_the_large_side_is_written() {
 }
 
 #[test]
+fn few_keys_that_have_all_the_rows_are_found_out_before_any_is_written() {
+    let tables =
+        [("scans", 50_000_000, 50_000_000), ("hubs", 100, 100), ("vans", 2_000_000, 2_000_000)];
+    let mut query = star(&tables);
+    query.columns[0].distinct = Some(1e6);
+    let story = Story::of(query, &tables, Settings::default()).finish();
+    assert_eq!(story.written(), ["hubs", "vans"]);
+    assert!(story.pivots.iter().any(|pivot| pivot.reason.contains("through its runtime filters")));
+}
+
+#[test]
+fn a_reference_that_looked_unique_in_a_smaller_table_changes_nothing() {
+    let last_stage = |scans, vans| {
+        let tables = [("scans", scans, 50_000_000), ("vans", vans, 1_000_000)];
+        let story = Story::new(&tables, blind()).finish();
+        let fragment = &story.probing().unwrap().fragment;
+        (story.written(), fragment.runtime_filters().len())
+    };
+    assert_eq!(last_stage(500, 10), last_stage(50_000_000, 1_000_000));
+}
+
+#[test]
 fn a_partial_count_proves_a_broadcast_too_large() {
     let mut story =
         Story::new(&[("scans", 900_000, 900_000_000), ("invoices", 100, 100_000_000)], blind());

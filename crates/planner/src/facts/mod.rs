@@ -3,10 +3,12 @@
 //! Beliefs change speed, never answers. Only an [`Exchange`]'s committed sizes and spans, and
 //! the zones of files, are ever relied on.
 
+mod domain;
 mod exchange;
 
 use std::collections::BTreeMap;
 
+pub use domain::Domain;
 pub use exchange::{Exchange, in_buckets, restricted, selected_buckets};
 use pivotwell_protocol::{
     Blocks, Bytes, ColumnId, ExchangeId, ExprId, JoinId, Layout, Rows, Selection, Size, Sketch,
@@ -41,6 +43,8 @@ pub struct Facts {
     listed_rows: Vec<Rows>,
     lineage: BTreeMap<ColumnId, Lineage>,
     seen: BTreeMap<ColumnId, Seen>,
+    /// The fewest and the most values that a column can have, by a sample of its table.
+    sampled: BTreeMap<ColumnId, (f64, f64)>,
     /// Columns that a runtime filter has confined to this many values.
     narrowed: BTreeMap<ColumnId, f64>,
 }
@@ -53,10 +57,20 @@ pub struct ScanFacts {
     pub selectivity: f64,
     /// Of the rows that pass the filters, the share that pass the runtime filters too.
     pub runtime_selectivity: f64,
+    /// If runtime filters have come since it was last counted: the rows that it had without them.
+    pub untried: Option<f64>,
     /// Rows that are known to pass the filters.
     pub counted: Rows,
     /// There are no others.
     pub exact: bool,
+}
+
+impl ScanFacts {
+    /// Learns that this `share` of the rows pass the filters and the runtime filters together.
+    pub fn observe_narrowed(&mut self, share: f64) {
+        self.selectivity = self.selectivity.max(share);
+        self.runtime_selectivity = share / self.selectivity.max(f64::MIN_POSITIVE);
+    }
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -72,18 +86,6 @@ struct Seen {
     distinct: f64,
     null_share: f64,
     heavy: Vec<(u64, f64)>,
-}
-
-/// The values that a join key is drawn from, before any filter.
-#[derive(Clone, Copy, Debug)]
-pub struct Domain {
-    pub distinct: f64,
-    /// The rows of the table that the column comes from.
-    pub table_rows: f64,
-    /// The share of the values that runtime filters have left.
-    pub narrowed: f64,
-    /// It was scaled from a catalog that turned out to be wrong.
-    pub doubtful: bool,
 }
 
 impl Facts {
@@ -111,6 +113,7 @@ impl Facts {
             filtered,
             selectivity,
             runtime_selectivity: 1.0,
+            untried: None,
             counted: Rows(0),
             exact: false,
         });
@@ -257,7 +260,9 @@ impl Facts {
 
     pub fn forget_runtime_filters(&mut self) {
         self.narrowed.clear();
-        self.scans.iter_mut().for_each(|scan| scan.runtime_selectivity = 1.0);
+        self.scans
+            .iter_mut()
+            .for_each(|scan| (scan.runtime_selectivity, scan.untried) = (1.0, None));
     }
 
     pub fn seen_distinct(&self, column: ColumnId) -> Option<f64> {
@@ -273,50 +278,6 @@ impl Facts {
         self.seen
             .get(&column)
             .map_or(self.columns[column.index()].null_share, |seen| seen.null_share)
-    }
-
-    /// The domain of a column in a relation of `rows` rows. Knowing nothing, it takes it for a key.
-    pub fn domain(&self, column: ColumnId, rows: f64) -> Domain {
-        let mut domain = Domain { distinct: rows, table_rows: rows, narrowed: 1.0, doubtful: true };
-        let root = self.ancestry(column).last().unwrap_or(column);
-        if let Some(&Lineage::Scanned(table)) = self.lineage.get(&root) {
-            domain = self.scanned_domain(root, table);
-        }
-        for ancestor in self.ancestry(column) {
-            let limit = self.columns[ancestor.index()].distinct_limit;
-            domain.distinct = domain.distinct.min(limit.unwrap_or(f64::MAX));
-        }
-        if let Some(seen) = self.seen.get(&column) {
-            // Values that repeat this often in what was seen have mostly shown themselves.
-            if domain.doubtful && seen.rows > 20.0 * seen.distinct {
-                domain.distinct = domain.distinct.min(2.0 * seen.distinct);
-            }
-            domain.distinct = domain.distinct.max(seen.distinct);
-        }
-        if let Some(&narrowed) = self.narrowed.get(&column) {
-            domain.narrowed = (narrowed / domain.distinct).min(1.0);
-            domain.distinct = domain.distinct.min(narrowed);
-        }
-        domain.distinct = domain.distinct.max(1.0);
-        domain
-    }
-
-    fn scanned_domain(&self, column: ColumnId, table: TableId) -> Domain {
-        let table_rows = self.table_rows[table.index()].max(1.0);
-        let catalog_rows = (self.tables[table.index()].catalog_rows.0 as f64).max(1.0);
-        let Some(distinct) = self.columns[column.index()].distinct else {
-            return Domain { distinct: table_rows, table_rows, narrowed: 1.0, doubtful: true };
-        };
-        // A column that was nearly a key has grown or shrunk with its table. Others have not.
-        let key_like = distinct * 10.0 > catalog_rows || catalog_rows <= 1.0;
-        let distinct =
-            if key_like { distinct.max(1.0) * table_rows / catalog_rows } else { distinct };
-        Domain {
-            distinct: distinct.min(table_rows),
-            table_rows,
-            narrowed: 1.0,
-            doubtful: self.doubts(table),
-        }
     }
 }
 

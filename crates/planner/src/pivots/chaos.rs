@@ -11,7 +11,7 @@ use rand_chacha::ChaCha8Rng;
 use super::swap::may_swap;
 use crate::graph::Set;
 use crate::legality;
-use crate::plan::{Join, Plan};
+use crate::plan::{Join, Plan, ScanId};
 use crate::planner::Planner;
 
 const REASON: &str = "pivot_chaos chose this moment";
@@ -68,9 +68,14 @@ impl Planner {
         self.chaos.as_ref().is_some_and(|chaos| draw(!chaos.seed, stage.0.into()) < 0.2)
     }
 
+    /// Whether a scan is worth a trial however short it is.
+    pub(crate) fn chaos_tries(&self, scan: ScanId) -> bool {
+        self.chaos.as_ref().is_some_and(|chaos| draw(chaos.seed, (scan.0 as u128 + 1) << 64) < 0.3)
+    }
+
     /// Perhaps makes a pivot, and says whether the plan may have changed. Most are aimed at joins that are running.
     pub(crate) fn cause_chaos(&mut self) -> bool {
-        if self.scouts.iter().any(|scout| self.stages[scout.index()].running) || !self.chance(0.3) {
+        if self.is_opening() || !self.chance(0.3) {
             return false;
         }
         self.settle();

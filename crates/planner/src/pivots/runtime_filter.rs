@@ -13,17 +13,20 @@ use crate::planner::Planner;
 const MOST_PASSING: f64 = 0.4;
 const FEWEST_ROWS_SCANNED: f64 = 50_000.0;
 /// Nanoseconds saved by a dropped row that would have been probed, or else stored or grouped.
-const SAVED_IF_PROBED: f64 = 5.0;
+const SAVED_IF_PROBED: f64 = 2.5;
 const SAVED_IF_STORED: f64 = 40.0;
 /// Nanoseconds for a worker to take one key into its filter.
-const COST_OF_A_KEY: f64 = 8.0;
+const COST_OF_A_KEY: f64 = 16.0;
 
 /// A filter on its way down.
 struct Offer<'a> {
     side: &'a [Blocks],
     key: ColumnId,
     rows: Rows,
+    distinct: f64,
+    /// The share of the rows that is expected to pass, and the least that may.
     selectivity: f64,
+    hoped: f64,
     /// The columns that it has been tested on or has passed through.
     narrowed: Vec<ColumnId>,
     tables: Vec<String>,
@@ -31,44 +34,25 @@ struct Offer<'a> {
 
 impl Planner {
     pub(crate) fn add_runtime_filters(&mut self, join: &mut Join) {
-        if !self.settings.adaptive
-            || !legality::may_flip(join)
-            || std::mem::replace(&mut join.history.filtered, true)
-        {
+        if !self.settings.adaptive || !legality::may_flip(join) || join.history.filtered {
             return;
         }
         let Some(side) = join.build.sealed_parts() else { return };
-        let (moment, size) = (self.moment(join), self.facts.parts_bound(&side));
+        let moment = self.moment(join);
+        let keys = join.keys.iter().filter(|key| legality::may_filter_probe(join, key));
+        let mut offers: Vec<_> = keys.map(|key| (key.probe, self.filter_on(key, &side))).collect();
+        // Each makes the next less worthwhile.
+        offers.sort_by(|a, b| a.1.selectivity.total_cmp(&b.1.selectivity));
         let mut reached = Vec::new();
-        let keys: Vec<JoinKey> =
-            join.keys.iter().filter(|key| legality::may_filter_probe(join, key)).copied().collect();
-        for key in keys {
-            let rows = size.rows.0 as f64;
-            let distinct = self.facts.seen_distinct(key.build).map_or(rows, |seen| seen.min(rows));
-            let values =
-                [key.probe, key.build].map(|column| self.facts.domain(column, rows).distinct);
-            let selectivity = distinct / values[0].max(values[1]);
-            let too_large =
-                rows * self.facts.width(&[key.build]) > self.costs.broadcast_limit.0 as f64;
-            if too_large || selectivity > MOST_PASSING && !self.chaos_insists() {
+        for (column, mut offer) in offers {
+            let Offer { key, distinct, .. } = offer;
+            if self.too_many(key, offer.rows) || offer.hoped > MOST_PASSING && !self.chaos_insists()
+            {
                 continue;
             }
-            let mut offer = Offer {
-                side: &side,
-                key: key.build,
-                rows: size.rows,
-                selectivity,
-                narrowed: vec![key.build],
-                tables: Vec::new(),
-            };
-            if self.offer(
-                &mut offer,
-                &mut join.probe,
-                key.probe,
-                join.strategy == Strategy::Shuffle,
-            ) {
+            if self.offer(&mut offer, &mut join.probe, column, join.strategy == Strategy::Shuffle) {
                 offer.narrowed.iter().for_each(|&column| self.facts.narrow(column, distinct));
-                let name = &self.facts.columns[key.build.index()].name;
+                let name = &self.facts.columns[key.index()].name;
                 reached.push(format!(
                     "about {distinct:.0} values of {name} now filter {}",
                     offer.tables.join(" and ")
@@ -76,12 +60,42 @@ impl Planner {
             }
         }
         if !reached.is_empty() {
+            join.history.filtered = true;
             self.record(
                 PivotKind::RuntimeFilter,
                 moment,
                 join.strategy,
                 self.about_build(join, reached.join("; ")),
             );
+        }
+    }
+
+    /// Whether the build side may yet become a filter, for all that it has committed so far.
+    pub(crate) fn may_yet_filter(&self, join: &Join) -> bool {
+        let rows = self.facts.committed(&join.build).rows;
+        let mut keys = join.keys.iter();
+        keys.any(|key| legality::may_filter_probe(join, key) && !self.too_many(key.build, rows))
+    }
+
+    fn too_many(&self, key: ColumnId, rows: Rows) -> bool {
+        rows.0 as f64 * self.facts.width(&[key]) > self.costs.broadcast_limit.0 as f64
+    }
+
+    fn filter_on<'a>(&self, key: &JoinKey, side: &'a [Blocks]) -> Offer<'a> {
+        let rows = self.facts.parts_bound(side).rows;
+        let most = rows.0 as f64;
+        let distinct = self.facts.seen_distinct(key.build).map_or(most, |seen| seen.min(most));
+        let [probe, build] = [key.probe, key.build].map(|column| self.facts.domain(column, most));
+        let built = build.meeting(&[probe]).distinct;
+        Offer {
+            side,
+            key: key.build,
+            rows,
+            distinct,
+            selectivity: distinct / probe.meeting(&[build]).distinct.max(built),
+            hoped: distinct / probe.distinct.max(built),
+            narrowed: vec![key.build],
+            tables: Vec::new(),
         }
     }
 
@@ -149,9 +163,14 @@ impl Planner {
         stored: bool,
     ) -> bool {
         let rows = self.facts.scan_rows(scan.id) * scan.share;
-        let saved = rows
-            * (1.0 - offer.selectivity)
-            * if stored { SAVED_IF_STORED } else { SAVED_IF_PROBED };
+        // A filter that is missing costs far more than a vain one, where rows would be stored.
+        let (least, each) = if stored {
+            (offer.hoped, SAVED_IF_STORED)
+        } else {
+            (offer.selectivity, SAVED_IF_PROBED)
+        };
+        let dropped = 1.0 - (least + offer.selectivity) / 2.0;
+        let saved = if least > MOST_PASSING { 0.0 } else { rows * dropped * each };
         let scanned = self.facts.table_rows[scan.table.index()] * scan.share;
         let waiting = self.costs.slots().min(self.costs.widest(scanned * SAVED_IF_STORED));
         let cost = offer.rows.0 as f64 * COST_OF_A_KEY * waiting as f64;
@@ -166,7 +185,9 @@ impl Planner {
             key: offer.key,
             rows: offer.rows,
         });
-        self.facts.scans[scan.id.0].runtime_selectivity *= offer.selectivity.min(1.0);
+        let facts = &mut self.facts.scans[scan.id.0];
+        facts.runtime_selectivity *= offer.selectivity.min(1.0);
+        facts.untried.get_or_insert(rows);
         offer.tables.push(self.facts.tables[scan.table.index()].name.clone());
         true
     }

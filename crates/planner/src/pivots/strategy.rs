@@ -22,8 +22,9 @@ impl Planner {
     }
 
     /// Weighs the strategy of a join that has not started against what its build side has committed.
-    /// The strategy that it had counts for nothing, or a lie would live on in it.
-    pub(crate) fn check_strategy(&mut self, join: &mut Join, needed: &Columns) {
+    /// The strategy that it had counts for nothing, or a lie would live on in it. Until it is
+    /// time to `decide`, only a side that is too large changes anything.
+    pub(crate) fn check_strategy(&mut self, join: &mut Join, needed: &Columns, decide: bool) {
         if join.history.weighed || !legality::may_change_strategy(join) {
             return;
         }
@@ -31,7 +32,6 @@ impl Planner {
             join.expected_build = Some(self.expected_build(join, needed));
         }
         let sealed = join.build.sealed_parts();
-        join.history.weighed = sealed.is_some();
         let size = sealed.as_ref().map_or_else(
             || self.facts.committed(&join.build),
             |parts| self.facts.parts_bound(parts),
@@ -40,11 +40,12 @@ impl Planner {
             self.costs.broadcast_limit,
             if sealed.is_some() { "sealed at" } else { "has reached" },
         );
+        join.history.weighed = sealed.is_some() && (decide || size.bytes > limit);
         let found = format!("the build side {state} {} rows and {}", size.rows, size.bytes);
         let (to, reason) = if size.bytes > limit {
             join.history.build_ruled_out = true;
             (Strategy::Shuffle, format!("{found}, above the broadcast limit of {limit}"))
-        } else if sealed.is_none()
+        } else if !join.history.weighed
             || !self.settings.adaptive && join.role == Role::Written
             || self.chaos_defers()
         {

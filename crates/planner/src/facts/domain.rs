@@ -1,0 +1,111 @@
+//! How many values a column is drawn from. Every estimate of a join or of its groups rests on this.
+//!
+//! A catalog that is wrong about a table's rows still tells most of its columns' values. It tells
+//! nothing of a column that had no repeats while the table was smaller: that may be a key, or may
+//! refer to one. Such a column is *doubtful*, and is bounded by a sample and by the keys that it meets.
+
+use pivotwell_protocol::{ColumnId, Rows, Sketch, TableId};
+
+use super::{Facts, Lineage};
+
+/// A sketch's count of values may be too high by this factor.
+const SKETCH_ERROR: f64 = 1.05;
+/// A sample overrules a catalog that claims this many times the values that it allows.
+const REFUTED: f64 = 1.15;
+
+/// The values that a join key is drawn from, before any filter.
+#[derive(Clone, Copy, Debug)]
+pub struct Domain {
+    pub distinct: f64,
+    /// The rows of the table that the column comes from.
+    pub table_rows: f64,
+    /// The share of the values that runtime filters have left.
+    pub narrowed: f64,
+    /// Unless `distinct` can be trusted: the fewest values that there can be instead.
+    least: Option<f64>,
+}
+
+impl Domain {
+    /// A doubtful column is taken to refer to the smallest key that it meets and that has room for
+    /// it. If it is no key itself, any column will do for one.
+    pub fn meeting(mut self, others: &[Self]) -> Self {
+        let Some(least) = self.least else { return self };
+        let keys = others.iter().filter(|it| 2.0 * it.values() > it.table_rows || !self.is_key());
+        let roomy = keys.map(Self::values).filter(|values| REFUTED * values > least);
+        self.distinct = roomy.fold(self.distinct, f64::min);
+        self
+    }
+
+    /// Whether its table has about one row for each of its values.
+    pub fn is_key(&self) -> bool {
+        self.values() > 0.9 * self.table_rows
+    }
+
+    fn values(&self) -> f64 {
+        self.distinct / self.narrowed
+    }
+}
+
+impl Facts {
+    /// The domain of a column in a relation of `rows` rows. Knowing nothing, it takes it for a key.
+    pub fn domain(&self, column: ColumnId, rows: f64) -> Domain {
+        let root = self.ancestry(column).last().unwrap_or(column);
+        let mut domain = match self.lineage.get(&root) {
+            Some(&Lineage::Scanned(table)) => self.scanned_domain(root, table),
+            _ => Domain { distinct: rows, table_rows: rows, narrowed: 1.0, least: Some(1.0) },
+        };
+        for ancestor in self.ancestry(column) {
+            let limit = self.columns[ancestor.index()].distinct_limit;
+            domain.distinct = domain.distinct.min(limit.unwrap_or(f64::MAX));
+        }
+        if let Some(seen) = self.seen.get(&column) {
+            // Values that repeat this often in what was seen have mostly shown themselves.
+            if domain.least.is_some() && seen.rows > 20.0 * seen.distinct {
+                domain.distinct = domain.distinct.min(2.0 * seen.distinct);
+            }
+            domain.distinct = domain.distinct.max(seen.distinct);
+            domain.least = domain.least.map(|least| least.max(seen.distinct));
+        }
+        if let Some(&narrowed) = self.narrowed.get(&column) {
+            domain.narrowed = (narrowed / domain.distinct).min(1.0);
+            domain.distinct = domain.distinct.min(narrowed);
+        }
+        domain.distinct = domain.distinct.max(1.0);
+        domain
+    }
+
+    fn scanned_domain(&self, column: ColumnId, table: TableId) -> Domain {
+        let table_rows = self.table_rows[table.index()].max(1.0);
+        let catalog_rows = (self.tables[table.index()].catalog_rows.0 as f64).max(1.0);
+        let (distinct, doubtful) = match self.columns[column.index()].distinct {
+            None => (table_rows, true),
+            // A column that was nearly a key has grown or shrunk with its table. Others have not.
+            Some(distinct) if distinct * 10.0 > catalog_rows || catalog_rows <= 1.0 => (
+                distinct.max(1.0) * table_rows / catalog_rows,
+                self.doubts(table) && table_rows > catalog_rows,
+            ),
+            Some(distinct) => (distinct, false),
+        };
+        let (least, most) = self.sampled.get(&column).copied().unwrap_or((1.0, table_rows));
+        let distinct = if doubtful && distinct > REFUTED * most { most } else { distinct };
+        let distinct = distinct.min(table_rows);
+        Domain { distinct, table_rows, narrowed: 1.0, least: doubtful.then_some(least) }
+    }
+
+    /// Learns what a sample of `rows` rows of a table proves about its columns' values.
+    pub fn observe_sample(&mut self, table: TableId, sketches: &[Sketch], rows: Rows) {
+        for sketch in sketches.iter().filter(|sketch| rows > sketch.nulls) {
+            let present = (rows.0 - sketch.nulls.0) as f64;
+            let distinct = sketch.distinct.estimate().clamp(1.0, present);
+            // The rest of the table repeats its values at least as often as the sample does.
+            let most = self.table_rows[table.index()] * distinct / rows.0 as f64;
+            let least = drawn_from(present, distinct / SKETCH_ERROR).min(most);
+            self.sampled.insert(sketch.column, (least, most));
+        }
+    }
+}
+
+/// How many equally common values give `distinct` in `draws`. Skew or order would take more.
+fn drawn_from(draws: f64, distinct: f64) -> f64 {
+    (0..100).fold(distinct, |values, _| distinct / -(-draws / values).exp_m1())
+}
