@@ -1,9 +1,11 @@
 //! Compares counts with estimates. Every count corrects the planner's beliefs, and one that is off
 //! by the divergence threshold also asks for a new plan.
 
-use pivotwell_protocol::{ColumnId, ExchangeId, JoinKind, Layout, Rows, Size, StageId, TableId};
+use pivotwell_protocol::{
+    ColumnId, ExchangeId, JoinKind, Layout, Rows, Size, Sketch, StageId, TableId,
+};
 
-use crate::facts::factor_between;
+use crate::facts::{Exchange, factor_between};
 use crate::plan::Plan;
 use crate::planner::Planner;
 
@@ -23,7 +25,7 @@ pub struct Trigger {
 impl Trigger {
     fn factor(&self) -> f64 {
         const NOTEWORTHY_BYTES: f64 = 1e6;
-        let (estimated, observed) = (self.estimated.unwrap_or_default(), self.observed);
+        let (estimated, observed) = (self.estimated.unwrap_or(self.observed), self.observed);
         let bytes = |size: Size| (size.bytes.0 as f64).max(NOTEWORTHY_BYTES);
         factor_between(estimated.rows.0 as f64, observed.rows.0 as f64)
             .max(factor_between(bytes(estimated), bytes(observed)))
@@ -160,6 +162,7 @@ impl Planner {
         if self.settings.adaptive && matches!(exchange.layout, Layout::Hashed(_)) {
             self.facts.observe_width(&columns, size);
             self.observe_keys(id);
+            self.observe_spans(id);
             self.compare(expected, size, |planner| {
                 format!(
                     "{} sealed at {} rows, not {}",
@@ -198,6 +201,27 @@ impl Planner {
             );
         }
         self.facts.observe_sketches(&sketches, rows);
+    }
+
+    /// Confines each key of a whole input to its span. A year is a small part of a calendar, but it
+    /// can be a large part of the days that another table refers to.
+    pub(crate) fn observe_spans(&mut self, id: ExchangeId) {
+        let Exchange { size: observed, ref sketches, .. } = *self.facts.exchange(id);
+        for Sketch { column, span, distinct, .. } in sketches.clone() {
+            let room = span.room();
+            let believed = self.facts.domain(column, observed.rows.0 as f64).distinct;
+            // Long texts can share an ordinal, and then their span has too little room for them.
+            if believed < room * self.settings.divergence_threshold
+                || 2.0 * room < distinct.estimate()
+            {
+                continue;
+            }
+            self.facts.narrow(column, room);
+            let name = &self.facts.columns[column.index()].name;
+            let reason =
+                format!("{name} lies within {room} neighbouring values, not among {believed:.0}");
+            self.surprise.get_or_insert(Trigger { reason, estimated: None, observed });
+        }
     }
 
     /// Compares each running join's fan-out with its estimate, counting uncommitted work too, since

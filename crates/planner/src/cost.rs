@@ -19,6 +19,11 @@ pub const SMALLEST_TASK: f64 = 2e6;
 /// More work than this in one task delays pivots, retries and other queries.
 pub const LARGEST_TASK: f64 = 250e6;
 
+/// A runtime filter that passes more than this share of the rows saves less than it costs.
+pub const MOST_PASSING: f64 = 0.4;
+/// What a row costs that is grouped, or written for another stage to read.
+pub const STORED_ROW: f64 = 40.0;
+
 /// What each further worker of a stage costs those who must deal with them all, one after another.
 const ENLISTING: f64 = 0.4e6;
 /// So many workers are worth enlisting for any stage that has the tasks.

@@ -57,11 +57,13 @@ pub fn may_filter_probe(join: &Join, key: &JoinKey) -> bool {
     dropped && !key.null_safe
 }
 
-/// Whether rows of `side` that a join above will drop can be dropped before this join too.
-pub fn may_filter_through(join: &Join, side: Side) -> bool {
-    may_flip(join)
-        && join.kind != JoinKind::Full
-        && (join.kind == JoinKind::Inner || join.kind.preserves(side))
+/// The side whose rows can be dropped before this join, for a join above that would drop them on
+/// `column`.
+pub fn side_to_filter(join: &Join, column: ColumnId) -> Option<Side> {
+    let kept = |side| join.kind == JoinKind::Inner || join.kind.preserves(side);
+    let owns = |&side: &Side| kept(side) && join.side(side).columns().contains(&column);
+    let open = may_flip(join) && join.kind != JoinKind::Full;
+    [Side::Probe, Side::Build].into_iter().find(owns).filter(|_| open)
 }
 
 /// The input column on which rows can be dropped before `operator`, for a join above that would

@@ -3,10 +3,13 @@
 //! The search is exhaustive over bushy trees and both sides of each join. A larger graph is first
 //! shrunk greedily, so that planning time stays bounded.
 
+mod sparing;
+
 use std::collections::BTreeMap;
 
 use pivotwell_protocol::{JoinKey, JoinKind, Layout, Operator, Side, Strategy};
 
+use self::sparing::Inlet;
 use crate::cost::{self, Costs};
 use crate::graph::{Class, Graph, Member, Set, members, within};
 use crate::plan::{Columns, Join, Plan};
@@ -16,9 +19,7 @@ const EXHAUSTIVE_INPUTS: usize = 9;
 /// A join without keys is ruinous if an estimate is wrong, so it is chosen only when it must be.
 const KEYLESS_PENALTY: f64 = 100.0;
 /// So is one in which neither side's column is unique, however few rows the catalog expects.
-const FAN_OUT_RISK: f64 = 2.0 * ROUND;
-/// A build side that is itself a join is one more stage to wait for, and of a size that is a guess.
-const ROUND: f64 = 2.0 * cost::SMALLEST_TASK;
+const FAN_OUT_RISK: f64 = 2.0 * cost::SMALLEST_TASK;
 
 /// A tree, as the probe and build side of each set that it joins.
 pub type Tree = BTreeMap<Set, (Set, Set)>;
@@ -35,6 +36,7 @@ pub struct Search<'a> {
     /// For each input that has been written, the inputs that it is hashed to meet.
     written: Vec<Option<Set>>,
     attached: Set,
+    inlets: Vec<Inlet>,
 }
 
 /// A set of inputs, joined in the best way found.
@@ -45,6 +47,8 @@ struct Joined {
     width: f64,
     neighbours: Set,
     references: Set,
+    /// The inputs that a filter has been counted on for.
+    spared: Set,
     cost: f64,
 }
 
@@ -78,6 +82,7 @@ impl<'a> Search<'a> {
             references,
             written,
             attached,
+            inlets: sparing::inlets(graph),
         }
     }
 
@@ -100,8 +105,7 @@ impl<'a> Search<'a> {
     fn evaluate(&self, tree: &Tree, set: Set) -> Joined {
         let mut joined = self.describe(set);
         if let Some(&(probe, build)) = tree.get(&set) {
-            joined.cost =
-                self.join(&joined, &self.evaluate(tree, probe), &self.evaluate(tree, build)).1;
+            joined = self.join(&joined, &self.evaluate(tree, probe), &self.evaluate(tree, build)).1;
         }
         joined
     }
@@ -128,11 +132,14 @@ impl<'a> Search<'a> {
             let mut left = (choice - 1) & choice;
             while left > 0 {
                 if let (Some((probe, _)), Some((build, _))) = (&best[left], &best[choice ^ left])
-                    && best[choice].is_none_or(|known| probe.cost + build.cost < known.0.cost)
+                    && best[choice].is_none_or(|known| {
+                        probe.cost + build.cost - self.spares(probe, build).1 < known.0.cost
+                    })
                 {
-                    let cost = self.join(&whole, probe, build).1 * bias(probe.set, build.set);
+                    let joined = self.join(&whole, probe, build).1;
+                    let cost = joined.cost * bias(probe.set, build.set);
                     if cost < best[choice].map_or(f64::INFINITY, |known| known.0.cost) {
-                        best[choice] = Some((Joined { cost, ..whole }, left));
+                        best[choice] = Some((Joined { cost, ..joined }, left));
                     }
                 }
                 left = (left - 1) & choice;
@@ -164,8 +171,7 @@ impl<'a> Search<'a> {
         let candidates = pairs().filter(possible).filter(|(a, b)| keyed(a, b) || !any_keyed);
         let (_, joined, probe, build) = candidates
             .map(|(probe, build)| {
-                let mut joined = self.describe(probe.set | build.set);
-                joined.cost = self.join(&joined, &probe, &build).1;
+                let joined = self.join(&self.describe(probe.set | build.set), &probe, &build).1;
                 let growth = joined.rows / probe.rows.max(build.rows);
                 ((joined.cost - probe.cost - build.cost) * growth, joined, probe.set, build.set)
             })
@@ -198,12 +204,32 @@ impl<'a> Search<'a> {
                 + KEY_WIDTH * open as f64,
             neighbours: members(set).fold(0, |all, index| all | self.neighbours[index]),
             references: members(set).fold(0, |all, index| all | self.references[index]),
-            cost: 0.0,
+            spared: 0,
+            cost: self
+                .inlets
+                .iter()
+                .filter(|it| it.input == set)
+                .map(|it| it.work)
+                .fold(0.0, f64::max),
         }
     }
 
-    /// The better strategy for a join, and the cost of the join with all below it.
-    fn join(&self, whole: &Joined, probe: &Joined, build: &Joined) -> (Strategy, f64) {
+    /// The inputs of `probe` that the keys of `build` are the first to filter, and the work spared.
+    fn spares(&self, probe: &Joined, build: &Joined) -> (Set, f64) {
+        let (mut spared, mut work) = (0, 0.0);
+        for inlet in &self.inlets {
+            let passing = build.rows / inlet.values;
+            let open = inlet.input & probe.set & !(probe.spared | spared) != 0;
+            if open && inlet.senders & build.set != 0 && passing < cost::MOST_PASSING {
+                spared |= inlet.input;
+                work += inlet.work * (1.0 - passing);
+            }
+        }
+        (spared, work)
+    }
+
+    /// The better strategy for a join, and the join with the cost of all below it.
+    fn join(&self, whole: &Joined, probe: &Joined, build: &Joined) -> (Strategy, Joined) {
         let input = |side: &Joined, other: &Joined| {
             let written = self.written[side.set.trailing_zeros() as usize]
                 .filter(|_| side.set.is_power_of_two());
@@ -220,17 +246,11 @@ impl<'a> Search<'a> {
             (false, false) => probe.rows * build.rows * KEYLESS_PENALTY,
         };
         let bounded = probe.references & build.set != 0 || build.references & probe.set != 0;
-        let risk = if bounded { 0.0 } else { FAN_OUT_RISK }
-            + if build.set.is_power_of_two() { 0.0 } else { ROUND };
-        (
-            strategy,
-            probe.cost
-                + build.cost
-                + matching
-                + risk
-                + pairs
-                + cost::gather(whole.rows, whole.width),
-        )
+        let risk = if bounded { 0.0 } else { FAN_OUT_RISK };
+        let (spared, saved) = self.spares(probe, build);
+        let own = matching + risk + pairs + cost::gather(whole.rows, whole.width);
+        let cost = probe.cost + build.cost + own - saved;
+        (strategy, Joined { cost, spared: spared | probe.spared | build.spared, ..*whole })
     }
 
     /// The plan for `tree`. A join that is still between the same inputs keeps its id and history.

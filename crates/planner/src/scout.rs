@@ -161,6 +161,9 @@ impl Planner {
         let sketches = self.facts.exchange(exchange).sketches.clone();
         self.facts.observe_sample(table, &sketches, passed);
         self.observe_keys(exchange);
+        if share_read >= 1.0 {
+            self.observe_spans(exchange);
+        }
     }
 }
 

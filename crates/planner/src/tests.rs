@@ -7,9 +7,9 @@ mod wide;
 use std::sync::Arc;
 
 use pivotwell_protocol::{
-    Adaptation, Bytes, ColumnId, Counts, ExprId, Finished, JoinCounts, JoinOrder, JoinStrategy,
-    Layout, Output, Piece, PivotKind, Rows, Settings, Size, Source, Span, Strategy, TableId,
-    WorkerId, Zone, ZoneKey,
+    Adaptation, Aggregate, Bytes, ColumnId, Counts, ExprId, Finished, JoinCounts, JoinOrder,
+    JoinStrategy, Layout, Output, Piece, PivotKind, Rows, Settings, Size, Source, Span, Strategy,
+    TableId, WorkerId, Zone, ZoneKey,
 };
 
 use crate::query::{Column, Equality, Expr, JoinType, ListedFile, Query, Relation, Table};
@@ -220,6 +220,21 @@ fn a_reference_that_looked_unique_in_a_smaller_table_changes_nothing() {
         (story.written(), fragment.runtime_filters().len())
     };
     assert_eq!(last_stage(500, 10), last_stage(50_000_000, 1_000_000));
+}
+
+#[test]
+fn groups_that_look_few_wait_for_the_keys_that_spare_most_of_their_rows() {
+    let tables = [("scans", 50_000_000, 50_000_000), ("vans", 100_000, 100_000)];
+    let mut query = star(&tables);
+    query.columns[0].distinct = Some(5e6);
+    query.exprs.push(Expr { selectivity: 0.1, ..Expr::default() });
+    let Relation::Join { left, .. } = &mut query.root else { panic!() };
+    let aggregate = Aggregate { keys: vec![ColumnId(0)], sets: None, calls: Vec::new() };
+    let input = Box::new(Relation::Aggregate { input: left.clone(), aggregate });
+    **left = Relation::Filter { input, predicate: ExprId(0) };
+    let story = Story::of(query, &tables, Settings::default()).finish();
+    assert_eq!(story.written(), ["vans", "scans"]);
+    assert_eq!(story.pivots[0].kind, PivotKind::RuntimeFilter);
 }
 
 #[test]

@@ -26,6 +26,11 @@ impl Span {
         self.least.max(other.least) <= self.most.min(other.most)
     }
 
+    /// How many ordinals it holds, and at least one.
+    pub fn room(self) -> f64 {
+        self.most.saturating_sub(self.least) as f64 + 1.0
+    }
+
     /// The smallest span that holds both.
     pub fn and(self, other: Self) -> Self {
         Self { least: self.least.min(other.least), most: self.most.max(other.most) }

@@ -6,7 +6,7 @@
 
 use pivotwell_protocol::{ColumnId, Rows, Sketch, TableId};
 
-use super::{Facts, Lineage};
+use super::{DOUBT_FACTOR, Facts, Lineage};
 
 /// A sketch's count of values may be too high by this factor.
 const SKETCH_ERROR: f64 = 1.05;
@@ -19,10 +19,19 @@ pub struct Domain {
     pub distinct: f64,
     /// The rows of the table that the column comes from.
     pub table_rows: f64,
-    /// The share of the values that runtime filters have left.
+    /// The share of the values that filters are known to have left.
     pub narrowed: f64,
     /// Unless `distinct` can be trusted: the fewest values that there can be instead.
     least: Option<f64>,
+}
+
+/// What a sample of its table proves about how many values a column has.
+#[derive(Clone, Copy, Debug)]
+pub struct Sampled {
+    least: f64,
+    most: f64,
+    /// How many would fit between the smallest and the largest that were seen.
+    room: f64,
 }
 
 impl Domain {
@@ -54,10 +63,7 @@ impl Facts {
             Some(&Lineage::Scanned(table)) => self.scanned_domain(root, table),
             _ => Domain { distinct: rows, table_rows: rows, narrowed: 1.0, least: Some(1.0) },
         };
-        for ancestor in self.ancestry(column) {
-            let limit = self.columns[ancestor.index()].distinct_limit;
-            domain.distinct = domain.distinct.min(limit.unwrap_or(f64::MAX));
-        }
+        domain.distinct = domain.distinct.min(self.limit(column, root));
         if let Some(seen) = self.seen.get(&column) {
             // Values that repeat this often in what was seen have mostly shown themselves.
             if domain.least.is_some() && seen.rows > 20.0 * seen.distinct {
@@ -74,6 +80,14 @@ impl Facts {
         domain
     }
 
+    /// The most values that a column's type and range allow. A table can outgrow its known range.
+    fn limit(&self, column: ColumnId, root: ColumnId) -> f64 {
+        let of = |column: ColumnId| self.columns[column.index()].distinct_limit.unwrap_or(f64::MAX);
+        let room = self.sampled.get(&root).map_or(0.0, |sampled| sampled.room);
+        let limit = self.ancestry(column).map(of).fold(f64::MAX, f64::min);
+        if limit < of(root) { limit } else { limit.max(room) }
+    }
+
     fn scanned_domain(&self, column: ColumnId, table: TableId) -> Domain {
         let table_rows = self.table_rows[table.index()].max(1.0);
         let catalog_rows = (self.tables[table.index()].catalog_rows.0 as f64).max(1.0);
@@ -86,10 +100,17 @@ impl Facts {
             ),
             Some(distinct) => (distinct, false),
         };
-        let (least, most) = self.sampled.get(&column).copied().unwrap_or((1.0, table_rows));
-        let distinct = if doubtful && distinct > REFUTED * most { most } else { distinct };
-        let distinct = distinct.min(table_rows);
-        Domain { distinct, table_rows, narrowed: 1.0, least: doubtful.then_some(least) }
+        let sampled = self.sampled.get(&column);
+        let (least, most) = sampled.map_or((1.0, table_rows), |it| (it.least, it.most));
+        let outgrown = least > DOUBT_FACTOR * distinct;
+        let refuted = outgrown || doubtful && distinct > REFUTED * most;
+        let distinct = table_rows.min(if refuted { most } else { distinct });
+        Domain {
+            distinct,
+            table_rows,
+            narrowed: 1.0,
+            least: (doubtful || outgrown).then_some(least),
+        }
     }
 
     /// Learns what a sample of `rows` rows of a table proves about its columns' values.
@@ -100,7 +121,7 @@ impl Facts {
             // The rest of the table repeats its values at least as often as the sample does.
             let most = self.table_rows[table.index()] * distinct / rows.0 as f64;
             let least = drawn_from(present, distinct / SKETCH_ERROR).min(most);
-            self.sampled.insert(sketch.column, (least, most));
+            self.sampled.insert(sketch.column, Sampled { least, most, room: sketch.span.room() });
         }
     }
 }

@@ -9,6 +9,7 @@ mod exchange;
 use std::collections::BTreeMap;
 
 pub use domain::Domain;
+use domain::Sampled;
 pub use exchange::{Exchange, in_buckets, restricted, selected_buckets};
 use pivotwell_protocol::{
     Blocks, Bytes, ColumnId, ExchangeId, ExprId, JoinId, Layout, Rows, Selection, Size, Sketch,
@@ -43,9 +44,8 @@ pub struct Facts {
     listed_rows: Vec<Rows>,
     lineage: BTreeMap<ColumnId, Lineage>,
     seen: BTreeMap<ColumnId, Seen>,
-    /// The fewest and the most values that a column can have, by a sample of its table.
-    sampled: BTreeMap<ColumnId, (f64, f64)>,
-    /// Columns that a runtime filter has confined to this many values.
+    sampled: BTreeMap<ColumnId, Sampled>,
+    /// Columns that a filter has confined to this many values.
     narrowed: BTreeMap<ColumnId, f64>,
 }
 

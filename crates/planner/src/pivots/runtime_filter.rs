@@ -5,18 +5,34 @@ use pivotwell_protocol::{
     Blocks, ColumnId, JoinKey, PivotKind, Rows, RuntimeFilter, Side, Strategy,
 };
 
+use crate::cost::{self, MOST_PASSING};
 use crate::legality;
 use crate::plan::{Join, Origin, Plan, Scan, Source, other};
 use crate::planner::Planner;
 
-/// A filter that passes more than this share of the rows saves less than it costs.
-const MOST_PASSING: f64 = 0.4;
 const FEWEST_ROWS_SCANNED: f64 = 50_000.0;
-/// Nanoseconds saved by a dropped row that would have been probed, or else stored or grouped.
-const SAVED_IF_PROBED: f64 = 2.5;
-const SAVED_IF_STORED: f64 = 40.0;
 /// Nanoseconds for a worker to take one key into its filter.
 const COST_OF_A_KEY: f64 = 16.0;
+
+/// What would become of a row that a filter drops, the cheapest first.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Fate {
+    /// It is looked up by that key alone, which is much like testing it.
+    LookedUp,
+    Joined,
+    /// It is written or grouped.
+    Stored,
+}
+
+impl Fate {
+    fn nanoseconds(self) -> f64 {
+        match self {
+            Self::LookedUp => 2.5,
+            Self::Joined => 6.0,
+            Self::Stored => cost::STORED_ROW,
+        }
+    }
+}
 
 /// A filter on its way down.
 struct Offer<'a> {
@@ -43,6 +59,11 @@ impl Planner {
         let mut offers: Vec<_> = keys.map(|key| (key.probe, self.filter_on(key, &side))).collect();
         // Each makes the next less worthwhile.
         offers.sort_by(|a, b| a.1.selectivity.total_cmp(&b.1.selectivity));
+        let fate = match (join.strategy, join.keys.len()) {
+            (Strategy::Shuffle, _) => Fate::Stored,
+            (Strategy::Broadcast, 1) => Fate::LookedUp,
+            (Strategy::Broadcast, _) => Fate::Joined,
+        };
         let mut reached = Vec::new();
         for (column, mut offer) in offers {
             let Offer { key, distinct, .. } = offer;
@@ -50,7 +71,7 @@ impl Planner {
             {
                 continue;
             }
-            if self.offer(&mut offer, &mut join.probe, column, join.strategy == Strategy::Shuffle) {
+            if self.offer(&mut offer, &mut join.probe, column, fate) {
                 offer.narrowed.iter().for_each(|&column| self.facts.narrow(column, distinct));
                 let name = &self.facts.columns[key.index()].name;
                 reached.push(format!(
@@ -99,32 +120,32 @@ impl Planner {
         }
     }
 
-    /// Whether a scan in `plan` took the filter. `stored` says that its rows would be written or
-    /// grouped on their way to the join. Nothing that has started is touched.
+    /// Whether a scan in `plan` took the filter. Nothing that has started is touched.
     fn offer(
         &mut self,
         offer: &mut Offer<'_>,
         plan: &mut Plan,
         column: ColumnId,
-        stored: bool,
+        fate: Fate,
     ) -> bool {
         let taken = match plan {
             Plan::Source(Source { origin: Origin::Table(scan), stage: None, .. }) => {
-                self.offer_to_scan(offer, scan, column, stored)
+                self.offer_to_scan(offer, scan, column, fate)
             }
             Plan::Apply(apply) => legality::filter_column_below(&apply.operator, column)
                 .is_some_and(|below| {
-                    self.offer(offer, &mut apply.input, below, stored || apply.needs.is_some())
+                    let fate = if apply.needs.is_some() { Fate::Stored } else { fate };
+                    self.offer(offer, &mut apply.input, below, fate)
                 }),
             Plan::Union(inputs) => {
                 inputs
                     .iter_mut()
-                    .map(|input| self.offer(offer, input, column, stored))
+                    .map(|input| self.offer(offer, input, column, fate))
                     .filter(|&taken| taken)
                     .count()
                     > 0
             }
-            Plan::Join(join) => self.offer_through_join(offer, join, column, stored),
+            Plan::Join(join) => self.offer_through_join(offer, join, column, fate),
             _ => false,
         };
         if taken {
@@ -138,19 +159,17 @@ impl Planner {
         offer: &mut Offer<'_>,
         join: &mut Join,
         column: ColumnId,
-        stored: bool,
+        fate: Fate,
     ) -> bool {
-        let owns = |&side: &Side| {
-            legality::may_filter_through(join, side) && join.side(side).columns().contains(&column)
-        };
-        let Some(owner) = [Side::Probe, Side::Build].into_iter().find(owns) else { return false };
+        let Some(owner) = legality::side_to_filter(join, column) else { return false };
         let pairs = join.key_columns(owner).into_iter().zip(join.key_columns(other(owner)));
         let twins = pairs.filter(|pair| pair.0 == column).map(|pair| (other(owner), pair.1));
         let mut taken = false;
         for (side, column) in twins.chain([(owner, column)]).collect::<Vec<_>>() {
-            let stored = stored || side == Side::Build || join.strategy == Strategy::Shuffle;
+            let stored = side == Side::Build || join.strategy == Strategy::Shuffle;
+            let fate = fate.max(if stored { Fate::Stored } else { Fate::Joined });
             let plan = if side == Side::Probe { &mut join.probe } else { &mut join.build };
-            taken |= self.offer(offer, plan, column, stored);
+            taken |= self.offer(offer, plan, column, fate);
         }
         taken
     }
@@ -160,19 +179,15 @@ impl Planner {
         offer: &mut Offer<'_>,
         scan: &mut Scan,
         column: ColumnId,
-        stored: bool,
+        fate: Fate,
     ) -> bool {
         let rows = self.facts.scan_rows(scan.id) * scan.share;
         // A filter that is missing costs far more than a vain one, where rows would be stored.
-        let (least, each) = if stored {
-            (offer.hoped, SAVED_IF_STORED)
-        } else {
-            (offer.selectivity, SAVED_IF_PROBED)
-        };
+        let least = if fate == Fate::Stored { offer.hoped } else { offer.selectivity };
         let dropped = 1.0 - (least + offer.selectivity) / 2.0;
-        let saved = if least > MOST_PASSING { 0.0 } else { rows * dropped * each };
+        let saved = if least > MOST_PASSING { 0.0 } else { rows * dropped * fate.nanoseconds() };
         let scanned = self.facts.table_rows[scan.table.index()] * scan.share;
-        let waiting = self.costs.slots().min(self.costs.widest(scanned * SAVED_IF_STORED));
+        let waiting = self.costs.slots().min(self.costs.widest(scanned * cost::STORED_ROW));
         let cost = offer.rows.0 as f64 * COST_OF_A_KEY * waiting as f64;
         if (scanned < FEWEST_ROWS_SCANNED || saved < cost) && !self.chaos_insists() {
             return false;

@@ -1,0 +1,66 @@
+//! The work inside an input that a runtime filter could spare it.
+//!
+//! An aggregate or a window may read a whole table and yield few rows, which makes it look like a
+//! good build side. But a build side runs first, and so runs in full. On the probe side it waits for
+//! the keys of a small input, and groups only the rows that have them.
+
+use pivotwell_protocol::{ColumnId, Operator};
+
+use crate::cost::STORED_ROW;
+use crate::facts::Facts;
+use crate::graph::{Graph, Set};
+use crate::legality;
+use crate::plan::{Origin, Plan};
+
+/// A key by which an input can be filtered below its aggregates and windows.
+pub struct Inlet {
+    pub input: Set,
+    /// The inputs that could send the filter.
+    pub senders: Set,
+    pub values: f64,
+    pub work: f64,
+}
+
+pub fn inlets(graph: &Graph<'_>) -> Vec<Inlet> {
+    let classes = graph.classes.iter().filter(|class| !class.null_safe);
+    let equated = classes
+        .flat_map(|class| class.members.iter().map(|it| (it.input, it.column, class.inputs)));
+    let attached = graph.inputs.iter().enumerate().flat_map(|(index, input)| {
+        input.attachment.iter().flat_map(move |attachment| {
+            let keys = attachment.join.key_columns(attachment.side);
+            keys.into_iter().map(move |column| (index, column, attachment.needs))
+        })
+    });
+    let inlet = |(index, column, senders): (usize, ColumnId, Set)| {
+        let input = &graph.inputs[index];
+        let work = stored_below(graph.facts, input.plan, column).filter(|&work| work > 0.0)?;
+        let values = graph.facts.domain(column, input.rows).distinct;
+        Some(Inlet { input: 1 << index, senders, values, work })
+    };
+    equated.chain(attached).filter_map(inlet).collect()
+}
+
+/// The work on the way up from the scans that a filter on `column` would reach, if there are any.
+fn stored_below(facts: &Facts, plan: &Plan, column: ColumnId) -> Option<f64> {
+    match plan {
+        Plan::Source(source) => {
+            (matches!(source.origin, Origin::Table(_)) && source.stage.is_none()).then_some(0.0)
+        }
+        Plan::Apply(apply) => {
+            let column = legality::filter_column_below(&apply.operator, column)?;
+            let below = stored_below(facts, &apply.input, column)?;
+            let stores =
+                matches!(apply.operator, Operator::PartialAggregate(_) | Operator::Window(_));
+            Some(below + if stores { facts.rows(&apply.input) * STORED_ROW } else { 0.0 })
+        }
+        Plan::Union(inputs) => inputs
+            .iter()
+            .filter_map(|input| stored_below(facts, input, column))
+            .reduce(|a, b| a + b),
+        Plan::Join(join) => {
+            let side = legality::side_to_filter(join, column)?;
+            stored_below(facts, join.side(side), column)
+        }
+        Plan::Filling(_) | Plan::Awaited(..) | Plan::Recursive(_) => None,
+    }
+}
