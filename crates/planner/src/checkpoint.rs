@@ -9,8 +9,6 @@ use crate::facts::{Exchange, factor_between};
 use crate::plan::Plan;
 use crate::planner::Planner;
 
-/// A stage is extrapolated once its sample has this many slices, or half of all.
-const SLICES_TO_EXTRAPOLATE: usize = 8;
 /// A join's fan-out is believed once it has taken in or yielded this many rows.
 const ROWS_TO_JUDGE_A_JOIN: f64 = 100_000.0;
 
@@ -83,9 +81,7 @@ impl Planner {
             self.observe_scout(id);
             return false;
         }
-        let stage = &self.stages[id.index()];
-        let telling =
-            stage.sample.slices >= SLICES_TO_EXTRAPOLATE.min(stage.portions.len().div_ceil(2));
+        let telling = self.stages[id.index()].is_telling();
         let diverged = telling && self.observe_source(id) | self.extrapolate(id);
         diverged | self.watch_joins(id)
     }
@@ -233,6 +229,10 @@ impl Planner {
             let stage = &self.stages[id.index()];
             let ((probed, yielded), believed) = (stage.seen[index], stage.fanouts[index]);
             if probed == 0.0 || probed.max(yielded) < ROWS_TO_JUDGE_A_JOIN || believed == 0.0 {
+                continue;
+            }
+            // The rows that match may lie together, in slices that are still to come.
+            if yielded < probed * believed && !stage.is_telling() {
                 continue;
             }
             let (estimated, observed) = (

@@ -16,9 +16,10 @@ use pivotwell_protocol::{
 use crate::cost::{self, SMALLEST_TASK};
 use crate::legality;
 use crate::pipeline::{Cut, Pipeline};
+use crate::pivots::FEWEST_ROWS_SCANNED;
 use crate::plan::{Awaited, Columns, Filling, Join, Origin, Plan, Role, Source};
 use crate::planner::{Command, Planner};
-use crate::slicing::{Portion, Slicer};
+use crate::slicing::{Portion, Slicer, rows_of};
 use crate::stage::{Launched, Stage};
 use crate::translate::added_join;
 
@@ -31,6 +32,8 @@ struct Demand<'a> {
     needed: &'a Columns,
     /// The keys of the joins above, unless nothing is left to decide about them.
     keys: &'a Columns,
+    /// The columns on which a build side that is still running may send a runtime filter.
+    awaited: &'a Columns,
     held_back: bool,
     /// How many rows it yields may still change the order or the strategy of a join.
     decisive: bool,
@@ -39,7 +42,7 @@ struct Demand<'a> {
 impl<'a> Demand<'a> {
     fn of(needed: &'a Columns) -> Self {
         static NONE: Columns = Columns::new();
-        Self { needed, keys: &NONE, held_back: false, decisive: false }
+        Self { needed, keys: &NONE, awaited: &NONE, held_back: false, decisive: false }
     }
 
     fn and_keys(&self, join: &Join, side: Side) -> Columns {
@@ -81,7 +84,9 @@ impl Planner {
     fn prepare(&mut self, plan: &mut Plan, demand: Demand<'_>) -> Vec<Pipeline> {
         match plan {
             Plan::Source(source) if source.stage.is_none() => {
-                if demand.decisive && self.awaits_trial(source, demand.held_back) {
+                if awaits_filter(source, demand.awaited)
+                    || demand.decisive && self.awaits_trial(source, demand.held_back)
+                {
                     return Vec::new();
                 }
                 return vec![Pipeline::new(source, demand.needed, &self.facts)];
@@ -97,7 +102,9 @@ impl Planner {
                 return pipelines;
             }
             Plan::Apply(apply) => {
+                let passed = |&column| legality::filter_column_below(&apply.operator, column);
                 let below = Demand {
+                    awaited: &demand.awaited.iter().filter_map(passed).collect(),
                     needed: &self.facts.needed_by(&apply.operator, demand.needed),
                     decisive: demand.decisive && apply.needs.is_none(),
                     ..demand
@@ -145,10 +152,14 @@ impl Planner {
             self.add_runtime_filters(join);
         }
         let may_spare_work = !join.history.build_ruled_out || self.may_yet_filter(join);
+        let holds = !built && may_spare_work && self.holds_back(join.id);
+        let filtering =
+            join.keys.iter().filter(|key| holds && legality::may_filter_probe(join, key));
         let below = Demand {
             needed,
+            awaited: &filtering.map(|key| key.probe).chain(demand.awaited.clone()).collect(),
             keys: &demand.and_keys(join, Side::Probe),
-            held_back: demand.held_back || !built && may_spare_work && self.holds_back(join.id),
+            held_back: demand.held_back || holds,
             decisive: demand.decisive || undecided || join.strategy == Strategy::Shuffle,
         };
         let mut pipelines = self.prepare(&mut join.probe, below);
@@ -450,6 +461,13 @@ impl Planner {
         let marking = Join { marks: Some(Marks { exchange, columns }), ..join.clone() };
         Plan::Union(vec![Plan::Join(Box::new(marking)), verdicts])
     }
+}
+
+/// Even cheap work waits for a filter of its own, since what it yields may filter a larger table.
+fn awaits_filter(source: &Source, awaited: &Columns) -> bool {
+    matches!(&source.origin, Origin::Table(scan)
+        if scan.fields.iter().any(|field| awaited.contains(&field.1))
+            && rows_of(&*scan.extents) as f64 >= FEWEST_ROWS_SCANNED)
 }
 
 fn enough_for(operator: &Operator) -> Option<Rows> {

@@ -21,7 +21,7 @@ use crate::stage::Launched;
 const ROWS_AT_A_PLACE: u64 = 16_384;
 const PLACES: usize = 8;
 /// A table of up to this many rows is counted whole.
-const SMALL_TABLE: u64 = 6 * ROWS_AT_A_PLACE;
+const SMALL_TABLE: u64 = PLACES as u64 * ROWS_AT_A_PLACE;
 /// Where no scan is longer than this, a wrong plan costs less than the scouts would.
 const WORTH_SCOUTING: u64 = 100_000;
 /// A scan is long if it has so many rows for each slot that one more round is little beside it.
@@ -158,8 +158,7 @@ impl Planner {
             let filters = if is_trial { " through its runtime filters" } else { "" };
             format!("{percent:.1}% of {name} yielded {passed} rows{filters}, so all of it has about {rows:.0} and not {believed:.0}")
         });
-        let sketches = self.facts.exchange(exchange).sketches.clone();
-        self.facts.observe_sample(table, &sketches, passed);
+        self.facts.observe_sample(table, exchange);
         self.observe_keys(exchange);
         if share_read >= 1.0 {
             self.observe_spans(exchange);

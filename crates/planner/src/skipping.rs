@@ -4,7 +4,7 @@
 //! Each slice still answers for its part of what was left out, which keeps its counts a fair sample
 //! of the whole table.
 
-use pivotwell_protocol::{ColumnId, RuntimeFilter, Span, ZoneKey};
+use pivotwell_protocol::{Blocks, ColumnId, Span, ZoneKey};
 
 use crate::facts::Facts;
 use crate::plan::{Extent, Scan};
@@ -14,7 +14,8 @@ impl Facts {
     /// The extents that must be read, and those that need not.
     pub(crate) fn sift(&self, scan: &Scan) -> (Vec<Extent>, Vec<Extent>) {
         let written = scan.filters.iter().filter_map(|&filter| self.expr(filter).confines);
-        let learned = scan.runtime_filters.iter().map(|it| (it.column, self.span_of_keys(it)));
+        let learned =
+            scan.runtime_filters.iter().map(|it| (it.column, self.span_of(&it.side, it.key)));
         let keyed =
             |(column, span): (ColumnId, _)| Some((self.columns[column.index()].zone?, span));
         let wanted: Vec<(ZoneKey, Span)> = written.chain(learned).filter_map(keyed).collect();
@@ -24,8 +25,8 @@ impl Facts {
         })
     }
 
-    fn span_of_keys(&self, filter: &RuntimeFilter) -> Span {
-        let spans = filter.side.iter().map(|part| self.exchange(part.exchange).span(filter.key));
+    pub(crate) fn span_of(&self, side: &[Blocks], key: ColumnId) -> Span {
+        let spans = side.iter().map(|part| self.exchange(part.exchange).span(key));
         spans.fold(Span::NONE, Span::and)
     }
 }

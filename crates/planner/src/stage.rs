@@ -12,6 +12,9 @@ use crate::pipeline::Cut;
 use crate::plan::ScanId;
 use crate::slicing::Portion;
 
+/// A stage is extrapolated once its sample has this many slices, or half of all.
+const SLICES_TO_EXTRAPOLATE: usize = 8;
+
 #[derive(Clone, Debug)]
 pub struct Stage {
     pub id: StageId,
@@ -117,6 +120,11 @@ impl Launched {
             sum.probed += join.probed;
             sum.yielded += join.yielded;
         }
+    }
+
+    /// Whether its sample can stand for all of it.
+    pub fn is_telling(&self) -> bool {
+        self.sample.slices >= SLICES_TO_EXTRAPOLATE.min(self.portions.len().div_ceil(2))
     }
 
     /// The rows that it is on course to write in all.

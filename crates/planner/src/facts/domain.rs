@@ -4,7 +4,7 @@
 //! nothing of a column that had no repeats while the table was smaller: that may be a key, or may
 //! refer to one. Such a column is *doubtful*, and is bounded by a sample and by the keys that it meets.
 
-use pivotwell_protocol::{ColumnId, Rows, Sketch, TableId};
+use pivotwell_protocol::{ColumnId, ExchangeId, TableId};
 
 use super::{DOUBT_FACTOR, Facts, Lineage};
 
@@ -32,6 +32,8 @@ pub struct Sampled {
     most: f64,
     /// How many would fit between the smallest and the largest that were seen.
     room: f64,
+    /// Each place had values of its own, so the places that were not read have others again.
+    clustered: bool,
 }
 
 impl Domain {
@@ -66,7 +68,8 @@ impl Facts {
         domain.distinct = domain.distinct.min(self.limit(column, root));
         if let Some(seen) = self.seen.get(&column) {
             // Values that repeat this often in what was seen have mostly shown themselves.
-            if domain.least.is_some() && seen.rows > 20.0 * seen.distinct {
+            let clustered = self.sampled.get(&root).is_some_and(|sampled| sampled.clustered);
+            if domain.least.is_some() && !clustered && seen.rows > 20.0 * seen.distinct {
                 domain.distinct = domain.distinct.min(2.0 * seen.distinct);
             }
             domain.distinct = domain.distinct.max(seen.distinct);
@@ -113,15 +116,19 @@ impl Facts {
         }
     }
 
-    /// Learns what a sample of `rows` rows of a table proves about its columns' values.
-    pub fn observe_sample(&mut self, table: TableId, sketches: &[Sketch], rows: Rows) {
-        for sketch in sketches.iter().filter(|sketch| rows > sketch.nulls) {
+    /// Learns what a sample of a table proves about its columns' values.
+    pub fn observe_sample(&mut self, table: TableId, sample: ExchangeId) {
+        let sample = &self.exchanges[sample.index()];
+        let rows = sample.size.rows;
+        for sketch in sample.sketches.iter().filter(|sketch| rows > sketch.nulls) {
             let present = (rows.0 - sketch.nulls.0) as f64;
             let distinct = sketch.distinct.estimate().clamp(1.0, present);
             // The rest of the table repeats its values at least as often as the sample does.
             let most = self.table_rows[table.index()] * distinct / rows.0 as f64;
             let least = drawn_from(present, distinct / SKETCH_ERROR).min(most);
-            self.sampled.insert(sketch.column, Sampled { least, most, room: sketch.span.room() });
+            let clustered = 2.0 * distinct > sample.values_apart[&sketch.column];
+            let room = sketch.span.room();
+            self.sampled.insert(sketch.column, Sampled { least, most, room, clustered });
         }
     }
 }

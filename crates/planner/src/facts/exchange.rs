@@ -19,6 +19,8 @@ pub struct Exchange {
     pub sketches: Vec<Sketch>,
     /// How many rows each column's sketch has seen.
     sketched: BTreeMap<ColumnId, Rows>,
+    /// For each sketched column, the sum of its outputs' own counts of values.
+    pub values_apart: BTreeMap<ColumnId, f64>,
     /// Lower bounds: only the outputs in which a bucket stood out are counted.
     pub hot_buckets: BTreeMap<u16, Size>,
     /// Sort keys, each with the number of rows that it stands for.
@@ -47,6 +49,7 @@ impl Exchange {
             outputs: Vec::new(),
             sketches: Vec::new(),
             sketched: BTreeMap::new(),
+            values_apart: BTreeMap::new(),
             hot_buckets: BTreeMap::new(),
             samples: Vec::new(),
             enough: None,
@@ -69,6 +72,7 @@ impl Exchange {
         self.samples.extend(output.samples.iter().map(|sample| (sample.clone(), weight)));
         for sketch in &output.sketches {
             *self.sketched.entry(sketch.column).or_default() += output.size.rows;
+            *self.values_apart.entry(sketch.column).or_default() += sketch.distinct.estimate();
             match self.sketches.iter_mut().find(|merged| merged.column == sketch.column) {
                 Some(merged) => merge(merged, sketch),
                 None => self.sketches.push(sketch.clone()),

@@ -15,6 +15,7 @@ mod swap;
 
 pub use chaos::Chaos;
 use pivotwell_protocol::{Adaptation, JoinId, PivotKind, Rows, Strategy};
+pub use runtime_filter::FEWEST_ROWS_SCANNED;
 
 use crate::checkpoint::Trigger;
 use crate::plan::{Join, Origin, Plan};

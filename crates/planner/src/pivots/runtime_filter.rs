@@ -10,7 +10,9 @@ use crate::legality;
 use crate::plan::{Join, Origin, Plan, Scan, Source, other};
 use crate::planner::Planner;
 
-const FEWEST_ROWS_SCANNED: f64 = 50_000.0;
+/// Keys that fill a range may rule out whole row groups, so such a filter pays sooner.
+const MOST_PASSING_A_RANGE: f64 = 0.8;
+pub const FEWEST_ROWS_SCANNED: f64 = 50_000.0;
 /// Nanoseconds for a worker to take one key into its filter.
 const COST_OF_A_KEY: f64 = 16.0;
 
@@ -43,6 +45,7 @@ struct Offer<'a> {
     /// The share of the rows that is expected to pass, and the least that may.
     selectivity: f64,
     hoped: f64,
+    most_passing: f64,
     /// The columns that it has been tested on or has passed through.
     narrowed: Vec<ColumnId>,
     tables: Vec<String>,
@@ -67,7 +70,8 @@ impl Planner {
         let mut reached = Vec::new();
         for (column, mut offer) in offers {
             let Offer { key, distinct, .. } = offer;
-            if self.too_many(key, offer.rows) || offer.hoped > MOST_PASSING && !self.chaos_insists()
+            if self.too_many(key, offer.rows)
+                || offer.hoped > offer.most_passing && !self.chaos_insists()
             {
                 continue;
             }
@@ -108,6 +112,7 @@ impl Planner {
         let distinct = self.facts.seen_distinct(key.build).map_or(most, |seen| seen.min(most));
         let [probe, build] = [key.probe, key.build].map(|column| self.facts.domain(column, most));
         let built = build.meeting(&[probe]).distinct;
+        let room = self.facts.span_of(side, key.build).room();
         Offer {
             side,
             key: key.build,
@@ -115,6 +120,7 @@ impl Planner {
             distinct,
             selectivity: distinct / probe.meeting(&[build]).distinct.max(built),
             hoped: distinct / probe.distinct.max(built),
+            most_passing: if 2.0 * distinct > room { MOST_PASSING_A_RANGE } else { MOST_PASSING },
             narrowed: vec![key.build],
             tables: Vec::new(),
         }
@@ -185,7 +191,8 @@ impl Planner {
         // A filter that is missing costs far more than a vain one, where rows would be stored.
         let least = if fate == Fate::Stored { offer.hoped } else { offer.selectivity };
         let dropped = 1.0 - (least + offer.selectivity) / 2.0;
-        let saved = if least > MOST_PASSING { 0.0 } else { rows * dropped * fate.nanoseconds() };
+        let saved =
+            if least > offer.most_passing { 0.0 } else { rows * dropped * fate.nanoseconds() };
         let scanned = self.facts.table_rows[scan.table.index()] * scan.share;
         let waiting = self.costs.slots().min(self.costs.widest(scanned * cost::STORED_ROW));
         let cost = offer.rows.0 as f64 * COST_OF_A_KEY * waiting as f64;
