@@ -117,8 +117,8 @@ def _make_freight(scale: float, folder: Path) -> None:
     subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
 
 
-def _make_music(scale: float, folder: Path, seed: int = 1) -> None:
+def _make_music(scale: float, folder: Path) -> None:
     with duckdb.connect() as db:
-        db.execute(f"CREATE MACRO scale() AS {scale}; CREATE MACRO seed() AS {seed}")
+        db.execute(f"CREATE MACRO scale() AS {scale}; CREATE MACRO seed() AS 1")
         db.execute((paths.ROOT / "benchmarks" / "music" / "tables.ddl").read_text())
         _export_all(db, folder, least_rows_per_file=100_000)

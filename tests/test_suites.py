@@ -1,4 +1,4 @@
-"""TPC-H, TPC-DS and the freight joins equal DuckDB's answers, whatever the catalog says."""
+"""TPC-H, TPC-DS and our own suites equal DuckDB's answers, whatever the catalog says."""
 
 import pytest
 
@@ -6,7 +6,7 @@ from harness import datasets
 from harness.statistics import LIES
 
 # Below scale 1, many TPC-DS queries return no rows, and would prove little.
-SCALES = {"tpch": 0.1, "tpcds": 1, "freight": 0.1}
+SCALES = {"tpch": 0.1, "tpcds": 1, "freight": 0.1, "music": 0.1}
 
 # A lie, and the settings to run under it. A plan that trusts a lie may be very slow, but not wrong.
 CONDITIONS = {
