@@ -15,6 +15,7 @@ use std::task::{Context, Poll};
 use arrow::array::RecordBatch;
 use futures::stream::{self, BoxStream};
 use futures::{Stream, StreamExt};
+use pivotwell_operators::disk::empty_folder;
 use pivotwell_operators::exchange::{Frame, Receiver, Remote, Request, ResultDecoder};
 use pivotwell_protocol::{
     AttemptId, Bytes, Error, ExchangeId, Failure, QueryId, Result, Rows, SqlState,
@@ -41,10 +42,7 @@ impl Spool {
     /// Empties `dir`. Must be called on the runtime that is to carry the connections to workers.
     pub fn new(dir: impl Into<PathBuf>, memory_limit: Bytes) -> Result<Self> {
         let dir = dir.into();
-        if dir.exists() {
-            std::fs::remove_dir_all(&dir).map_err(disk_error)?;
-        }
-        std::fs::create_dir_all(&dir).map_err(disk_error)?;
+        empty_folder(&dir).map_err(disk_error)?;
         let permits = (memory_limit.0 as usize).min(Semaphore::MAX_PERMITS);
         let workers = flight::Client::new(tokio::runtime::Handle::current());
         Ok(Self { dir: dir.into(), memory: Arc::new(Semaphore::new(permits)), workers })

@@ -5,7 +5,7 @@
 //! Stored files leave a part of the budget to queries, so that a full disk can still be read.
 
 use std::collections::HashMap;
-use std::fs::File;
+use std::fs::{self, File};
 use std::io::{self, Read, Write};
 use std::path::{Path, PathBuf};
 use std::pin::Pin;
@@ -23,6 +23,17 @@ use crate::failure::raise;
 
 const KEPT_FROM_LARGEST_PERCENT: u64 = 10;
 const KEPT_FROM_TABLES_PERCENT: u64 = 15;
+
+/// Creates a folder for files that need not outlive the process, or empties it.
+///
+/// The folder itself stays, because it may be a scratch disk's mount point or a link to one.
+pub fn empty_folder(folder: &Path) -> io::Result<()> {
+    fs::create_dir_all(folder)?;
+    fs::read_dir(folder)?.try_for_each(|entry| match entry? {
+        entry if entry.file_type()?.is_dir() => fs::remove_dir_all(entry.path()),
+        entry => fs::remove_file(entry.path()),
+    })
+}
 const READ_BYTES: usize = 128 << 10;
 
 #[derive(Debug)]
@@ -267,6 +278,18 @@ impl SpillWriter for Appender {
 mod tests {
     use super::*;
     use crate::failure::find;
+
+    #[test]
+    fn an_emptied_folder_can_still_be_a_link_to_another_disk() {
+        let (home, scratch) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
+        let link = home.path().join("spills");
+        std::os::unix::fs::symlink(scratch.path(), &link).unwrap();
+        fs::create_dir(link.join("folder")).unwrap();
+        fs::write(link.join("file"), "left behind").unwrap();
+        empty_folder(&link).unwrap();
+        assert!(link.is_symlink());
+        assert_eq!(fs::read_dir(scratch.path()).unwrap().count(), 0);
+    }
 
     #[test]
     fn the_query_that_has_most_fails_whoever_fills_the_disk() {

@@ -3,7 +3,7 @@
 //! Three sets of threads keep three kinds of work from starving each other. The caller's runtime
 //! talks to coordinators, `network` moves outputs, and `compute` has one thread for each slot.
 
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::sync::atomic::AtomicUsize;
 use std::sync::{Arc, Weak};
 
@@ -12,7 +12,7 @@ use datafusion::execution::runtime_env::RuntimeEnv;
 use datafusion::execution::{DiskManager, SessionState, TaskContext};
 use parking_lot::Mutex;
 use pivotwell_filestore::FileStore;
-use pivotwell_operators::disk::Disk;
+use pivotwell_operators::disk::{Disk, empty_folder};
 use pivotwell_operators::exchange::{ExchangeReader, OutputStore};
 use pivotwell_operators::failure::raise;
 use pivotwell_operators::scan::{Files, Kept};
@@ -71,7 +71,9 @@ impl Node {
         let (pool, disk) = (Arc::new(Pool::new(budget)), Disk::new(config.disk));
         let (outputs, spills) = (config.dir.join("outputs"), config.dir.join("spills"));
         let store = OutputStore::on_disk(&outputs, pool.clone(), budget.outputs(), disk.clone())?;
-        empty(&spills)?;
+        empty_folder(&spills).map_err(|cause| {
+            Error::new(SqlState::IO_ERROR, format!("cannot prepare {}: {cause}", spills.display()))
+        })?;
         let mut state = pivotwell_dialect::session_state();
         state.config_mut().options_mut().execution.sort_spill_reservation_bytes = budget.batch();
         let remote = flight::Client::new(network.handle.clone()).keeping(most_peers(config.memory));
@@ -180,16 +182,6 @@ fn destinations(
         Target::Folder(folder) => {
             Ok(Arc::new(Export::new(folder, &folders, &buckets, &network).map_err(raise)?))
         }
-    })
-}
-
-fn empty(folder: &Path) -> Result<()> {
-    let emptied = match std::fs::remove_dir_all(folder) {
-        Err(cause) if cause.kind() != std::io::ErrorKind::NotFound => Err(cause),
-        _ => std::fs::create_dir_all(folder),
-    };
-    emptied.map_err(|cause| {
-        Error::new(SqlState::IO_ERROR, format!("cannot prepare {}: {cause}", folder.display()))
     })
 }
 

@@ -22,7 +22,7 @@ use super::packed::Packed;
 use super::run::Run;
 use super::size::Limit;
 use super::store::StoredOutput;
-use crate::disk::Claim;
+use crate::disk::{Claim, empty_folder};
 
 /// The least that a reader of one bucket must read and verify.
 const BLOCK: Limit = Limit { rows: 1 << 20, bytes: 32 << 10 };
@@ -42,10 +42,7 @@ pub(super) struct Folder {
 impl Folder {
     /// Creates the folder, or empties it.
     pub fn open(path: &Path) -> std::io::Result<Self> {
-        if path.exists() {
-            std::fs::remove_dir_all(path)?;
-        }
-        std::fs::create_dir_all(path)?;
+        empty_folder(path)?;
         let (unwanted, files) = mpsc::channel();
         let janitor = std::thread::Builder::new().name("exchange-janitor".into());
         janitor.spawn(move || files.into_iter().for_each(drop))?;
