@@ -5,12 +5,13 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, BooleanArray, UInt64Array};
-use arrow::datatypes::SchemaRef;
+use arrow::datatypes::{DataType, Schema, SchemaRef};
 use datafusion::common::pruning::PruningStatistics;
+use datafusion::common::tree_node::TreeNode;
 use datafusion::common::{Column, Result, ScalarValue};
 use datafusion::logical_expr::Operator;
-use datafusion::physical_expr::PhysicalExpr;
-use datafusion::physical_expr::expressions::{BinaryExpr, lit};
+use datafusion::physical_expr::expressions::{BinaryExpr, CastExpr, TryCastExpr, lit};
+use datafusion::physical_expr::{PhysicalExpr, conjunction, split_conjunction};
 use datafusion::physical_optimizer::pruning::{PruningPredicate, PruningPredicateBuilder};
 use parquet::arrow::arrow_reader::RowSelection;
 use parquet::arrow::arrow_reader::statistics::StatisticsConverter;
@@ -34,6 +35,25 @@ pub(super) fn between(
     Arc::new(BinaryExpr::new(Arc::new(from), Operator::And, Arc::new(to)))
 }
 
+/// DataFusion casts the bounds of a column along with its values. But the earliest timestamp need
+/// not have the earliest time of day, and the least integer need not be false.
+fn casts_out_of_order(test: &Arc<dyn PhysicalExpr>, fields: &Schema) -> bool {
+    let is_instant =
+        |it: &DataType| matches!(it, DataType::Date32 | DataType::Date64 | DataType::Timestamp(..));
+    let is_clock = |it: &DataType| matches!(it, DataType::Time32(_) | DataType::Time64(_));
+    let kinds =
+        [DataType::is_numeric, DataType::is_string, DataType::is_binary, is_instant, is_clock];
+    let search = test.exists(|part| {
+        if part.downcast_ref::<CastExpr>().is_none() && part.downcast_ref::<TryCastExpr>().is_none()
+        {
+            return Ok(false);
+        }
+        let (from, to) = (part.children()[0].data_type(fields)?, part.data_type(fields)?);
+        Ok(from != to && !kinds.iter().any(|is| is(&from) && is(&to)))
+    });
+    search.unwrap_or(true)
+}
+
 pub(super) struct Pruner {
     fields: SchemaRef,
     predicates: Vec<Arc<PruningPredicate>>,
@@ -43,6 +63,8 @@ impl Pruner {
     /// A row matters only if it meets all of the `conditions`.
     pub fn new(fields: &SchemaRef, conditions: Vec<Arc<dyn PhysicalExpr>>) -> Self {
         let predicates = conditions.into_iter().filter_map(|filter| {
+            let tests = split_conjunction(&filter).into_iter().cloned();
+            let filter = conjunction(tests.filter(|test| !casts_out_of_order(test, fields)));
             PruningPredicateBuilder::new().with_file_schema(fields.clone()).build(filter)
         });
         Self { fields: fields.clone(), predicates: predicates.collect() }
