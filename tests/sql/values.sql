@@ -113,3 +113,28 @@ SELECT id, x * y, x + x, 1.50 - x, x * 2.5, id * y FROM (
 ) wide;
 SELECT sum(price * price), sum(price * small), sum(price * big), sum(1 - price) FROM types;
 SELECT x * x, x - (-x) FROM (VALUES (9223372036854775807::decimal(19, 0)), (-9223372036854775808)) AS t (x);
+
+-- The bounds of a column say nothing of these casts of it.
+SELECT id FROM types WHERE moment::time = TIME '12:30:45.123456';
+SELECT id FROM types WHERE moment::time > TIME '12:00';
+SELECT id FROM types WHERE small::boolean = false;
+-- duckdb: SELECT id, CASE WHEN big < 1e9 THEN big > 0 END, CASE WHEN price < 10 THEN price > 0 END FROM types
+SELECT id, TRY_CAST(big AS integer) > 0, TRY_CAST(price AS decimal(3, 2)) > 0 FROM types;
+SELECT id, flag = 't', 'false' <> flag, label ^@ 'Ham', ifnull(NULL, moment) FROM types;
+-- duckdb: SELECT id, coalesce(lead(k) OVER (ORDER BY id), -1.4) FROM c
+SELECT id, lead(k, 1, -1.4) OVER (ORDER BY id) FROM c;
+-- duckdb: SELECT id, count(*) OVER (ORDER BY day RANGE INTERVAL '25 years' PRECEDING) FROM types
+SELECT id, count(*) OVER (ORDER BY day RANGE '25 years'::interval PRECEDING) FROM types;
+-- duckdb: SELECT id, (id || ' days')::interval + INTERVAL '02:03:04' + moment FROM types
+SELECT id, (id || ' days 02:03:04')::interval + moment FROM types;
+
+-- duckdb: SELECT string_agg(s, ',' ORDER BY id DESC), array_agg(k ORDER BY id DESC) FROM c
+SELECT string_agg(s, ','), array_agg(k) FROM (SELECT * FROM c ORDER BY id DESC) AS sorted;
+-- duckdb: SELECT k, string_agg(DISTINCT s, ',' ORDER BY s), array_agg(DISTINCT v ORDER BY v) FROM a GROUP BY k
+SELECT k, string_agg(DISTINCT s, ','), array_agg(DISTINCT v) FROM a GROUP BY k;
+
+-- Lists whose items vary, two lists inside another expression, and zero with either sign.
+SELECT id, v IN (100, CASE WHEN k = 1 THEN 10 WHEN k = 2 THEN 30 ELSE 99 END, 7, 8) FROM a;
+SELECT id, (k IN (1, 2) AND k IN (3, 4)) IS NULL, (k IN (1, 2) AND k NOT IN (3, NULL)) = false FROM a;
+SELECT id FROM edges WHERE x IN (0, 5, 6, 7, 8);
+SELECT ceil(0.50), floor(-9.99), ceil(99.99::decimal(4, 2));

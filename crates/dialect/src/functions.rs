@@ -2,6 +2,7 @@
 //! PostgreSQL that DataFusion lacks or defines otherwise.
 
 mod conversion;
+mod interval;
 mod json;
 mod numeric;
 mod pattern;
@@ -27,18 +28,19 @@ pub use self::conversion::{
     FLOAT_TO_DECIMAL, ROUND_TO_BIGINT, TO_BYTEA, TO_NUMERIC, TO_TEXT, prints_differently,
     read_bytea,
 };
+pub use self::interval::{TO_INTERVAL, respell_interval};
 pub use self::numeric::{
     ADD, DIVIDE, MULTIPLY, ONE_NAN, QUOTIENT_SCALE, REMAINDER, SUBTRACT, scaled_quotient,
 };
 pub use self::pattern::{LIKE_PATTERN, SIMILAR_PATTERN};
 pub use self::text::quote_name;
-pub use self::time::{INTERVAL_SPAN, JUSTIFY_HOURS, SCALE_INTERVAL};
+pub use self::time::{INTERVAL, INTERVAL_SPAN, JUSTIFY_HOURS, SCALE_INTERVAL};
 use crate::error::raise;
 
 type Function = LazyLock<Arc<ScalarUDF>>;
 
 pub fn all() -> Vec<Arc<ScalarUDF>> {
-    let own = [&SINGLE_VALUE, &ROW, &NAMED_CAST, &MOST_FREQUENT].into_iter();
+    let own = [&SINGLE_VALUE, &ROW, &NAMED_CAST, &MOST_FREQUENT, &TO_INTERVAL].into_iter();
     let all = own.chain(numeric::ALL).chain(conversion::ALL).chain(time::ALL).chain(template::ALL);
     let all = all.chain(text::ALL).chain(json::ALL).chain(picture::ALL).chain(pattern::ALL);
     all.map(|function| Arc::clone(function)).collect()
@@ -90,7 +92,8 @@ pub static ROW: Function = LazyLock::new(|| {
         .build()
 });
 
-/// `__cast(value, type)` is `value`. It shows a cast in the name of a column, until typing.
+/// `__cast(value, type)` is `value`. It shows a cast in the name of a column, or hides one from
+/// DataFusion's simplifier, and is in no finished plan.
 pub static NAMED_CAST: Function = LazyLock::new(|| {
     define("__cast", as_given, |types| Ok(types[0].clone()), |args, _| Ok(args[0].clone()))
 });

@@ -1,6 +1,6 @@
 //! Text to statements, with PostgreSQL's precedence of operators.
 //!
-//! The parser lets `IS DISTINCT FROM` swallow everything to its right, and binds `^` and `||`
+//! The parser lets `IS DISTINCT FROM` swallow everything to its right, and binds `^`, `||` and `&`
 //! differently. Parentheses are nodes of their own, so the tree can be rotated into shape.
 
 mod steps;
@@ -136,7 +136,8 @@ fn precedence(expr: &Expr) -> Option<u8> {
         Expr::UnaryOp { op: UnaryOperator::Not, .. } => 3,
         Expr::IsDistinctFrom(..) | Expr::IsNotDistinctFrom(..) => 4,
         Expr::BinaryOp { op: Eq | NotEq | Lt | LtEq | Gt | GtEq, .. } => 5,
-        Expr::BinaryOp { op: StringConcat, .. } => 6,
+        Expr::BinaryOp { op: StringConcat | BitwiseAnd | BitwiseOr, .. } => 6,
+        Expr::BinaryOp { op: PGBitwiseShiftLeft | PGBitwiseShiftRight, .. } => 6,
         Expr::BinaryOp { op: Plus | Minus, .. } => 7,
         Expr::BinaryOp { op: Multiply | Divide | Modulo, .. } => 8,
         Expr::BinaryOp { op: BitwiseXor, .. } => 9,

@@ -12,6 +12,7 @@ use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan, Operator, binar
 use datafusion::optimizer::simplify_expressions::ExprSimplifier;
 
 use crate::algebra::{contains, map_exprs, map_inputs, mentions};
+use crate::functions::NAMED_CAST;
 use crate::pushdown::cannot_fail;
 use crate::typing::input_schema;
 
@@ -73,7 +74,10 @@ impl Simplifier {
         let guarded = expr.transform_up(|part| Ok(keep_guards(part, schema)))?.data;
         let simplifier = ExprSimplifier::new(context);
         let guarded = guarded.transform_up(|part| keep_fraction(part, schema, &simplifier))?.data;
-        let simplified = simplifier.simplify(guarded)?;
+        let guarded = guarded.transform_up(|part| Ok(keep_attempt(part, schema)))?.data;
+        let guarded = guarded.transform_up(keep_apart)?.data;
+        let simplified =
+            simplifier.simplify(guarded)?.transform_up(|part| Ok(unwrapped(part)))?.data;
         let compared = simplified.transform_up(|part| {
             Ok(compare_as_dates(&part, schema).map_or(Transformed::no(part), Transformed::yes))
         })?;
@@ -91,6 +95,37 @@ fn keep_guards(mut expr: Expr, schema: &DFSchemaRef) -> Transformed<Expr> {
         case.expr = Some(Box::new(lit(true)));
     }
     Transformed::new_transformed(expr, is_at_risk)
+}
+
+/// DataFusion drops a `TRY_CAST` that is compared with a constant, and with it the NULLs that it
+/// yields. It does not look into a call. Only a count, which is unsigned, always fits.
+fn keep_attempt(expr: Expr, schema: &DFSchemaRef) -> Transformed<Expr> {
+    let may_yield_null = matches!(&expr, Expr::TryCast(cast) if expr.any_column_refs()
+        && !matches!(cast.expr.get_type(schema), Ok(DataType::UInt64)));
+    match may_yield_null {
+        true => Transformed::yes(NAMED_CAST.call(vec![expr])),
+        false => Transformed::no(expr),
+    }
+}
+
+/// For the same reason as in [`Simplifier::expr`], where `AND` or `OR` is inside another expression.
+fn keep_apart(expr: Expr) -> Result<Transformed<Expr>> {
+    if !matches!(&expr, Expr::BinaryExpr(pair) if pair.op.is_logic_operator()) {
+        return Ok(Transformed::no(expr));
+    }
+    expr.map_children(|operand| {
+        let is_hidden = operand.any_column_refs();
+        Ok(Transformed::yes(if is_hidden { NAMED_CAST.call(vec![operand]) } else { operand }))
+    })
+}
+
+fn unwrapped(expr: Expr) -> Transformed<Expr> {
+    match expr {
+        Expr::ScalarFunction(mut call) if call.func == *NAMED_CAST => {
+            Transformed::yes(call.args.swap_remove(0))
+        }
+        other => Transformed::no(other),
+    }
 }
 
 /// DataFusion compares a timestamp in seconds or milliseconds with a finer constant by cutting the

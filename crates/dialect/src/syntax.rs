@@ -5,6 +5,8 @@ mod grouping_sets;
 mod hooks;
 mod macros;
 mod pattern;
+mod rows;
+mod scopes;
 mod select_list;
 mod tables;
 mod using;
@@ -41,13 +43,17 @@ pub enum Naming {
 pub fn rewrite(statement: &mut Statement, naming: Naming) -> Result<()> {
     let Some(statement) = crate::parse::standard_part(statement) else { return Ok(()) };
     let columns_read = tables::columns_read(&*statement);
-    let mut rewriter = Rewriter { naming, columns_read, depth: 0, aliases_given: 0 };
-    statement.visit(&mut rewriter).break_value().map_or(Ok(()), Err)
+    let shared = scopes::Shared::default();
+    let mut rewriter = Rewriter { naming, columns_read, shared, depth: 0, aliases_given: 0 };
+    statement.visit(&mut rewriter).break_value().map_or(Ok(()), Err)?;
+    scopes::mark(statement, &rewriter.shared);
+    Ok(())
 }
 
 struct Rewriter {
     naming: Naming,
     columns_read: HashSet<String>,
+    shared: scopes::Shared,
     /// How many queries enclose the node at hand.
     depth: usize,
     aliases_given: usize,
@@ -73,19 +79,21 @@ impl VisitorMut for Rewriter {
 
     fn post_visit_query(&mut self, query: &mut Query) -> ControlFlow<Error> {
         self.depth -= 1;
-        let SetExpr::Select(select) = query.body.as_ref() else { return ControlFlow::Continue(()) };
-        flow(windows::inherit_in(&mut query.order_by, &select.named_window))
+        if let SetExpr::Select(select) = query.body.as_ref() {
+            flow(windows::inherit_in(&mut query.order_by, &select.named_window))?;
+        }
+        flow(if self.depth > 0 { using::enclose(query) } else { Ok(()) })
     }
 
     fn post_visit_select(&mut self, select: &mut Select) -> ControlFlow<Error> {
-        using::mark_shared_names(select);
+        using::mark_shared_names(select, &mut self.shared);
         select.from.iter_mut().for_each(using::isolate);
         flow(windows::inherit_in_select(select))
     }
 
     fn pre_visit_table_factor(&mut self, table: &mut TableFactor) -> ControlFlow<Error> {
         tables::as_unnest(table);
-        ControlFlow::Continue(())
+        flow(using::aliased_as_query(table))
     }
 
     fn post_visit_table_factor(&mut self, table: &mut TableFactor) -> ControlFlow<Error> {

@@ -5,6 +5,7 @@
 //! comparison in `IN`, `ANY` and `ALL`, for which there is [`compare`].
 
 mod arithmetic;
+mod collecting;
 mod expr;
 mod floats;
 mod moment;
@@ -13,8 +14,12 @@ mod unify;
 
 use std::sync::Arc;
 
+use datafusion::arrow::datatypes::{DataType, FieldRef};
 use datafusion::common::tree_node::{Transformed, TreeNode};
-use datafusion::common::{Column, DFSchema, DFSchemaRef, NullEquality, Result, ScalarValue};
+use datafusion::common::{
+    Column, DFSchema, DFSchemaRef, NullEquality, Result, ScalarValue, TableReference, not_impl_err,
+    unqualified_field_not_found,
+};
 use datafusion::logical_expr::{
     Distinct, Expr, ExprSchemable, Join, Limit, LogicalPlan, Operator, Subquery, binary_expr,
 };
@@ -76,6 +81,7 @@ impl Typing<'_> {
             LogicalPlan::Values(node) => {
                 sets::values(node, |value| self.expr(value, &Arc::new(DFSchema::empty())))
             }
+            LogicalPlan::Aggregate(_) => collecting::in_order(self.exprs(plan)?),
             _ => self.exprs(plan),
         }
     }
@@ -116,13 +122,10 @@ impl Typing<'_> {
         let schema = Arc::new(DFSchema::empty());
         map_exprs(LogicalPlan::Limit(node), |count| {
             if varies(&count) {
-                return datafusion::common::not_impl_err!("LIMIT and OFFSET must be constants");
+                return not_impl_err!("LIMIT and OFFSET must be constants");
             }
             let count = self.expr(count, &schema)?;
-            self.simplifier.expr(
-                count.cast_to(&datafusion::arrow::datatypes::DataType::Int64, &schema)?,
-                &schema,
-            )
+            self.simplifier.expr(count.cast_to(&DataType::Int64, &schema)?, &schema)
         })
     }
 
@@ -140,6 +143,26 @@ impl Typing<'_> {
         Ok(expr.transform_up(|part| self.part(part, schema).map(Transformed::yes))?.data)
     }
 
+    /// The column of the innermost scope that has it. Of a `USING` join's, the first is meant.
+    fn outer(&self, field: FieldRef, column: Column) -> Result<Expr> {
+        let is_meant = |(table, own): &(Option<&TableReference>, &FieldRef)| {
+            *own.name() == column.name
+                && column
+                    .relation
+                    .as_ref()
+                    .is_none_or(|it| table.is_some_and(|t| it.resolved_eq(t)))
+        };
+        let (field, column) = match self.scopes.iter().rev().find_map(|it| it.iter().find(is_meant))
+        {
+            Some(found) => (found.1.clone(), Column::from(found)),
+            None if column.relation.is_none() => {
+                return Err(unqualified_field_not_found(&column.name, &DFSchema::empty()));
+            }
+            None => (field, column),
+        };
+        Ok(Expr::OuterReferenceColumn(Arc::new(field.as_ref().clone().with_nullable(true)), column))
+    }
+
     /// Types one node of an expression, whose operands are done.
     fn part(&mut self, expr: Expr, schema: &DFSchemaRef) -> Result<Expr> {
         crate::limits::go_on()?;
@@ -147,17 +170,11 @@ impl Typing<'_> {
         Ok(match expr {
             Expr::Alias(alias) => *alias.expr,
             Expr::Column(column) => schema.qualified_field_from_column(&column)?.into(),
-            Expr::OuterReferenceColumn(field, column) => {
-                let mut scopes = self.scopes.iter().rev().filter(|scope| scope.has_column(&column));
-                let (field, column) =
-                    match scopes.next().map(|scope| scope.qualified_field_from_column(&column)) {
-                        Some(found) => found.map(|found| (found.1.clone(), Column::from(found)))?,
-                        None => (field, column),
-                    };
-                Expr::OuterReferenceColumn(
-                    Arc::new(field.as_ref().clone().with_nullable(true)),
-                    column,
-                )
+            Expr::OuterReferenceColumn(field, column) => self.outer(field, column)?,
+            Expr::AggregateFunction(_) if reads_only_outer(&expr) => {
+                return not_impl_err!(
+                    "an aggregate of an enclosing query's columns must be written in that query"
+                );
             }
             Expr::Literal(
                 value @ (ScalarValue::Decimal128(..) | ScalarValue::Decimal256(..)),
@@ -180,6 +197,11 @@ impl Typing<'_> {
             other => floats::with_one_nan(expr::typed(other, schema)?, schema)?,
         })
     }
+}
+
+/// By the standard, such a call aggregates the rows of the enclosing query.
+fn reads_only_outer(call: &Expr) -> bool {
+    contains(call, is_outer) && !call.any_column_refs() && !contains(call, is_subquery)
 }
 
 fn varies(expr: &Expr) -> bool {

@@ -7,7 +7,7 @@ use std::fmt::Write;
 use std::sync::{Arc, LazyLock};
 
 use chrono::format::{Parsed, StrftimeItems, parse_and_remainder};
-use chrono::{NaiveDate, NaiveDateTime};
+use chrono::{Datelike, NaiveDate, NaiveDateTime, Timelike};
 use datafusion::arrow::array::{ArrayRef, AsArray, StringViewArray, TimestampMicrosecondArray};
 use datafusion::arrow::datatypes::DataType;
 use datafusion::common::Result;
@@ -22,13 +22,20 @@ use crate::error::raise;
 
 pub const ALL: [&Function; 3] = [&FORMAT_MOMENT, &PARSE_DATE, &PARSE_TIMESTAMP];
 
+/// In place of a format, for the patterns that `strftime` lacks.
+const OWN: &str = "";
+
 /// A pattern comes before those that it starts with.
 #[rustfmt::skip]
 const PATTERNS: &[(&str, &str)] = &[
-    ("YYYY", "%Y"), ("IYYY", "%G"), ("YY", "%y"), ("MONTH", "%B"), ("MON", "%b"), ("MM", "%m"),
-    ("DAY", "%A"), ("DY", "%a"), ("DDD", "%j"), ("DD", "%d"), ("ID", "%u"), ("IW", "%V"),
-    ("HH24", "%H"), ("HH12", "%I"), ("HH", "%I"), ("MI", "%M"), ("SS", "%S"), ("MS", "%3f"),
-    ("US", "%6f"), ("AM", "%p"), ("PM", "%p"), ("TZ", "UTC"), ("OF", "+00"), ("Q", "%q"),
+    ("YYYY", "%Y"), ("IYYY", "%G"), ("YY", "%y"), ("IY", "%g"), ("MONTH", "%B"), ("MON", "%b"),
+    ("MM", "%m"), ("DAY", "%A"), ("DY", "%a"), ("DDD", "%j"), ("DD", "%d"), ("ID", "%u"),
+    ("IW", "%V"), ("HH24", "%H"), ("HH12", "%I"), ("HH", "%I"), ("MI", "%M"),
+    ("SSSSS", OWN), ("SSSS", OWN), ("SS", "%S"), ("MS", "%3f"), ("US", "%6f"),
+    ("FF1", OWN), ("FF2", OWN), ("FF3", OWN), ("FF4", OWN), ("FF5", OWN), ("FF6", OWN),
+    ("AM", "%p"), ("PM", "%p"), ("A.M.", OWN), ("P.M.", OWN), ("TZH", "+00"), ("TZM", "00"),
+    ("TZ", "UTC"), ("OF", "+00"), ("Q", "%q"), ("WW", OWN), ("W", OWN), ("D", OWN), ("CC", OWN),
+    ("J", OWN), ("TH", OWN),
 ];
 
 /// One field of a template, or text to copy.
@@ -49,6 +56,9 @@ fn pieces(template: &str) -> Vec<Piece> {
         rest = if padded { rest } else { &rest[2..] };
         let (format, written, length) =
             match PATTERNS.iter().find(|(pattern, _)| starts_with(rest, pattern)) {
+                Some(("TH", _)) if pieces.last().is_none_or(|it: &Piece| it.written.is_empty()) => {
+                    (&rest[..1], "", 1)
+                }
                 Some((pattern, format)) => (*format, &rest[..pattern.len()], pattern.len()),
                 None if !padded => continue,
                 None if first == '"' => {
@@ -70,7 +80,10 @@ fn pieces(template: &str) -> Vec<Piece> {
 fn print(moment: NaiveDateTime, pieces: &[Piece]) -> String {
     let mut text = String::new();
     for Piece { format, written, padded } in pieces {
-        let mut field = moment.format(format).to_string();
+        let mut field = match format.as_str() {
+            OWN => print_own(moment, &written.to_ascii_uppercase(), &text),
+            format => moment.format(format).to_string(),
+        };
         if !written.is_empty() && written.bytes().all(|letter| letter.is_ascii_lowercase()) {
             field.make_ascii_lowercase();
         } else if !written.is_empty() && written.bytes().all(|letter| letter.is_ascii_uppercase()) {
@@ -86,6 +99,42 @@ fn print(moment: NaiveDateTime, pieces: &[Piece]) -> String {
     text
 }
 
+/// `before` is what has been printed so far.
+fn print_own(moment: NaiveDateTime, pattern: &str, before: &str) -> String {
+    const JULIAN_DAYS_BEFORE_CHRIST: i32 = 1_721_425;
+    match pattern {
+        "SSSS" | "SSSSS" => moment.num_seconds_from_midnight().to_string(),
+        "A.M." | "P.M." => if moment.hour() < 12 { "A.M." } else { "P.M." }.into(),
+        "WW" => format!("{:02}", moment.ordinal0() / 7 + 1),
+        "W" => (moment.day0() / 7 + 1).to_string(),
+        "D" => moment.weekday().number_from_sunday().to_string(),
+        "CC" => format!("{:02}", (moment.year() + 99) / 100),
+        "J" => (moment.num_days_from_ce() + JULIAN_DAYS_BEFORE_CHRIST).to_string(),
+        "TH" => match before.as_bytes() {
+            [.., b'1', b'0'..=b'9'] => "th",
+            [.., b'1'] => "st",
+            [.., b'2'] => "nd",
+            [.., b'3'] => "rd",
+            [.., b'0'..=b'9'] => "th",
+            _ => "",
+        }
+        .into(),
+        fraction => {
+            format!("{:09}", moment.nanosecond()).chars().take(decimals(fraction)).collect()
+        }
+    }
+}
+
+/// How many digits of a second a pattern stands for.
+fn decimals(pattern: &str) -> usize {
+    match pattern.to_ascii_uppercase().as_bytes() {
+        b"MS" => 3,
+        b"US" => 6,
+        [b'F', b'F', digit] => usize::from(digit - b'0'),
+        _ => 0,
+    }
+}
+
 /// Fields that the text lacks are the first of their range.
 fn read(text: &str, pieces: &[Piece]) -> Option<NaiveDateTime> {
     let (mut fields, mut rest) = (Parsed::new(), text.trim());
@@ -97,6 +146,13 @@ fn read(text: &str, pieces: &[Piece]) -> Option<NaiveDateTime> {
                     piece.format.chars().zip(rest.chars()).take_while(|(_, c)| !c.is_ascii_digit());
                 &rest[separator.map(|(_, c)| c.len_utf8()).sum()..]
             }
+            _ if decimals(&piece.written) > 0 => {
+                let digits = rest.bytes().take(6).take_while(u8::is_ascii_digit).count();
+                fields.set_nanosecond(format!("{:0<9}", &rest[..digits]).parse().ok()?).ok()?;
+                &rest[digits..]
+            }
+            OWN if piece.written.eq_ignore_ascii_case("th") => rest.get(2..)?,
+            OWN => return None,
             format => {
                 parse_and_remainder(&mut fields, rest.trim_start(), StrftimeItems::new(format))
                     .ok()?

@@ -20,7 +20,7 @@ use super::{Function, as_given, define};
 use crate::error::{division_by_zero, raise};
 use crate::session::UTC;
 
-const INTERVAL: DataType = DataType::Interval(IntervalUnit::MonthDayNano);
+pub const INTERVAL: DataType = DataType::Interval(IntervalUnit::MonthDayNano);
 pub const TIMESTAMP: DataType = DataType::Timestamp(TimeUnit::Microsecond, None);
 const NANOSECONDS_A_DAY: i64 = 86_400_000_000_000;
 const DAYS_A_MONTH: i32 = 30;

@@ -53,11 +53,16 @@ impl Dialect for Counted {
         GenericDialect.is_identifier_part(character)
     }
 
-    // Each that `GenericDialect` overrides.
+    /// So that `a JOIN b JOIN c ON … ON …` joins `b` and `c` first.
+    fn supports_left_associative_joins_without_parens(&self) -> bool {
+        false
+    }
+
+    // Each other that `GenericDialect` overrides.
     as_generic! {
         supports_unicode_string_literal supports_partition_by_after_order_by
         supports_array_join_syntax supports_group_by_expr supports_group_by_with_modifier
-        supports_left_associative_joins_without_parens supports_connect_by supports_match_recognize
+        supports_connect_by supports_match_recognize
         supports_pipe_operator supports_start_transaction_modifier
         supports_window_function_null_treatment_arg supports_dictionary_syntax
         supports_window_clause_named_window_reference supports_parenthesized_set_variables

@@ -3,7 +3,9 @@
 use datafusion::sql::sqlparser::dialect::GenericDialect;
 use datafusion::sql::sqlparser::keywords::Keyword;
 use datafusion::sql::sqlparser::parser::ParserError;
-use datafusion::sql::sqlparser::tokenizer::{Location, Span, Token, TokenWithSpan, Tokenizer};
+use datafusion::sql::sqlparser::tokenizer::{
+    Location, Span, Token, TokenWithSpan, Tokenizer, Word,
+};
 use pivotwell_protocol::Result;
 
 use crate::{limits, to_error};
@@ -64,7 +66,8 @@ fn is_foreign(keyword: Keyword) -> bool {
         || matches!(keyword, SAMPLE | SETTINGS | SORT | START | TOP | VIEW)
 }
 
-/// What `pg_catalog` has is found without naming it, and an empty list is an empty subquery.
+/// What `pg_catalog` has is found without naming it, a hint is dropped, `ISNULL` is no alias, a frame's offset is a
+/// constant, and an empty list is an empty subquery.
 fn respell_end(tokens: &mut Vec<TokenWithSpan>) -> Result<()> {
     let is = |token: &Token, text: &str| match token {
         Token::Word(word) if word.quote_style.is_some() => word.value == text,
@@ -85,6 +88,29 @@ fn respell_end(tokens: &mut Vec<TokenWithSpan>) -> Result<()> {
         {
             tokens.swap(count - 4, count - 2);
             tokens.truncate(count - 3);
+        }
+        [_, r#as, hint, Token::LParen] if is(r#as, "as") && is(hint, "materialized") => {
+            tokens.remove(count - 2);
+        }
+        [r#as, not, hint, Token::LParen]
+            if is(r#as, "as") && is(not, "not") && is(hint, "materialized") =>
+        {
+            tokens.drain(count - 3..count - 1);
+        }
+        [Token::SingleQuotedString(_), Token::DoubleColon, kind, edge]
+            if is(kind, "interval") && (is(edge, "preceding") || is(edge, "following")) =>
+        {
+            tokens.swap(count - 4, count - 2);
+            tokens.remove(count - 3);
+        }
+        [.., operand, test @ Token::Word(Word { quote_style: None, .. })]
+            if (is(test, "isnull") || is(test, "notnull"))
+                && !is(operand, "as")
+                && *operand != Token::Period =>
+        {
+            let words = tokenize(if is(test, "isnull") { "IS NULL" } else { "IS NOT NULL" })?;
+            let span = tokens[count - 1].span;
+            tokens.splice(count - 1.., words.into_iter().map(|it| TokenWithSpan { span, ..it }));
         }
         [_, test, Token::LParen, Token::RParen] if is(test, "in") => {
             let span = tokens[count - 1].span;

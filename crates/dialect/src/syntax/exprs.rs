@@ -5,22 +5,24 @@ use std::ops::ControlFlow;
 use datafusion::sql::sqlparser::ast::{
     AccessExpr, BinaryOperator, CastKind, CharacterLength, DataType, ExactNumberInfo, Expr,
     Function, FunctionArg, FunctionArgExpr, FunctionArgumentList, FunctionArguments, Ident,
-    ObjectName, Query, SelectItem, SetExpr, TableFactor, UnaryOperator, Value, visit_expressions,
-    visit_expressions_mut,
+    ObjectName, UnaryOperator, Value, visit_expressions, visit_expressions_mut,
 };
-use datafusion::sql::sqlparser::dialect::GenericDialect;
-use datafusion::sql::sqlparser::parser::Parser;
 use pivotwell_protocol::{Error, Result, SqlState};
 
-use crate::functions::{NAMED_CAST, QUOTIENT_SCALE, ROW, TO_NUMERIC};
+use super::macros::quoted;
+use super::rows::{self, compare_rows, in_subquery, is_written_out, membership, row_in_list};
+use crate::functions::{NAMED_CAST, QUOTIENT_SCALE, TO_NUMERIC, respell_interval};
 use crate::names::folded;
 use crate::parse::take;
 
 /// PostgreSQL's name, and DataFusion's for the same function.
 const SYNONYMS: &[(&str, &str)] = &[
     ("any_value", "max"),
+    ("array_replace", "array_replace_all"),
     ("ceiling", "ceil"),
     ("every", "bool_and"),
+    ("ifnull", "coalesce"),
+    ("nvl", "coalesce"),
     ("pow", "power"),
     ("quantile_cont", "percentile_cont"),
     ("sign", "signum"),
@@ -45,7 +47,11 @@ const COUNTS: &[&str] = &[
 
 /// Respells one node, whose operands are done.
 pub fn respell(expr: &mut Expr) -> Result<()> {
+    rows::without_keyword(expr);
     *expr = match take(expr) {
+        Expr::BinaryOp { left, op: BinaryOperator::PGStartsWith, right } => {
+            call("starts_with", vec![*left, *right])
+        }
         Expr::BinaryOp { left, op: BinaryOperator::BitwiseXor, right } => {
             call("power", vec![*left, *right])
         }
@@ -94,6 +100,18 @@ pub fn respell(expr: &mut Expr) -> Result<()> {
         }
         pattern @ (Expr::Like { .. } | Expr::ILike { .. } | Expr::SimilarTo { .. }) => {
             super::pattern::respell(pattern)
+        }
+        // The planner would put the sign before an interval's first part only.
+        Expr::UnaryOp { op: UnaryOperator::Minus, expr } if matches!(*expr, Expr::Interval(_)) => {
+            Expr::UnaryOp { op: UnaryOperator::Minus, expr: Box::new(Expr::Nested(expr)) }
+        }
+        Expr::Interval(mut interval) if interval.leading_field.is_none() => {
+            if let Expr::Value(constant) = interval.value.as_mut()
+                && let Value::SingleQuotedString(text) = &mut constant.value
+            {
+                *text = respell_interval(text)?;
+            }
+            Expr::Interval(interval)
         }
         Expr::Value(constant) if is_beyond_numeric(&constant.value) => {
             let digits = Expr::value(Value::SingleQuotedString(constant.value.to_string()));
@@ -189,10 +207,6 @@ pub fn call(name: &str, args: Vec<Expr>) -> Expr {
 
 pub fn binary(left: Expr, op: BinaryOperator, right: Expr) -> Expr {
     Expr::BinaryOp { left: Box::new(left), op, right: Box::new(right) }
-}
-
-fn not(expr: Expr, negated: bool) -> Expr {
-    if negated { Expr::UnaryOp { op: UnaryOperator::Not, expr: Box::new(expr) } } else { expr }
 }
 
 pub fn cast(value: Expr, data_type: DataType) -> Expr {
@@ -306,6 +320,15 @@ fn function_call(mut function: Function) -> Result<Expr> {
         ("to_timestamp", [text, template]) if is_template(template) => {
             call("parse_timestamp", vec![take(text), take(template)])
         }
+        ("encode", [value, format]) => {
+            let value = match take(value) {
+                constant @ Expr::Value(_) => cast(constant, DataType::Bytea),
+                other => other,
+            };
+            let padded = Expr::value(Value::SingleQuotedString("base64pad".into()));
+            let is_base64 = quoted(format).is_some_and(|it| it.eq_ignore_ascii_case("base64"));
+            call("encode", vec![value, if is_base64 { padded } else { take(format) }])
+        }
         ("date", [value]) => cast(take(value), DataType::Date),
         ("age", [since]) => call("age", vec![call("current_date", vec![]), take(since)]),
         ("localtimestamp", []) => call(
@@ -365,83 +388,4 @@ pub fn unnamed(arg: &mut FunctionArg) -> Option<&mut Expr> {
         FunctionArg::Unnamed(FunctionArgExpr::Expr(expr)) => Some(expr),
         _ => None,
     }
-}
-
-fn unequal_rows() -> Error {
-    Error::new(SqlState::SYNTAX_ERROR, "unequal number of entries in row expressions")
-}
-
-/// Rows compare field by field, with three-valued logic.
-fn compare_rows(left: Vec<Expr>, op: &BinaryOperator, right: Vec<Expr>) -> Result<Expr> {
-    use BinaryOperator::{And, Eq, Gt, GtEq, Lt, LtEq, NotEq, Or};
-    if left.len() != right.len() {
-        return Err(unequal_rows());
-    }
-    let mut pairs = left.into_iter().zip(right).rev();
-    let last = pairs
-        .next()
-        .map(|(left, right)| binary(left, op.clone(), right))
-        .ok_or_else(unequal_rows)?;
-    pairs.try_fold(last, |rest, (left, right)| {
-        let strictly = match op {
-            Eq => return Ok(binary(binary(left, Eq, right), And, rest)),
-            NotEq => return Ok(binary(binary(left, NotEq, right), Or, rest)),
-            Lt | LtEq => Lt,
-            Gt | GtEq => Gt,
-            _ => {
-                return Err(Error::new(
-                    SqlState::UNDEFINED_FUNCTION,
-                    format!("rows have no operator {op}"),
-                ));
-            }
-        };
-        let tied = binary(binary(left.clone(), Eq, right.clone()), And, rest);
-        Ok(binary(binary(left, strictly, right), Or, tied))
-    })
-}
-
-fn row_in_list(row: &Expr, list: Vec<Expr>, negated: bool) -> Result<Expr> {
-    let equals = |item| match (row, item) {
-        (Expr::Tuple(row), Expr::Tuple(item)) => {
-            compare_rows(row.clone(), &BinaryOperator::Eq, item)
-        }
-        _ => Err(unequal_rows()),
-    };
-    let tests = list.into_iter().map(equals).collect::<Result<_>>()?;
-    let any =
-        crate::algebra::balanced(tests, |left, right| binary(left, BinaryOperator::Or, right));
-    Ok(not(any.ok_or_else(unequal_rows)?, negated))
-}
-
-fn is_written_out(operand: &Expr, set: &Expr) -> bool {
-    match set {
-        Expr::Array(array) => !array.elem.is_empty(),
-        Expr::Subquery(_) => matches!(operand, Expr::Tuple(_)),
-        _ => false,
-    }
-}
-
-/// `= ANY` and `<> ALL`, as `IN` and `NOT IN`.
-fn membership(operand: Box<Expr>, set: Expr, negated: bool) -> Result<Expr> {
-    match set {
-        Expr::Subquery(subquery) => in_subquery(*operand, subquery, negated),
-        Expr::Array(array) => Ok(Expr::InList { expr: operand, list: array.elem, negated }),
-        other => Err(Error::internal(format!("{other} is not a set"))),
-    }
-}
-
-/// The planner takes only one column on either side, so rows are packed into one.
-fn in_subquery(operand: Expr, subquery: Box<Query>, negated: bool) -> Result<Expr> {
-    let Expr::Tuple(fields) = operand else {
-        return Ok(Expr::InSubquery { expr: Box::new(operand), subquery, negated });
-    };
-    let parser = Parser::new(&GenericDialect).try_with_sql("SELECT 1 FROM (SELECT 1) AS __rows");
-    let mut packed = parser.and_then(|mut parser| parser.parse_query()).map_err(Error::internal)?;
-    if let SetExpr::Select(select) = packed.body.as_mut()
-        && let TableFactor::Derived { subquery: rows, .. } = &mut select.from[0].relation
-    {
-        *rows = subquery;
-        select.projection = vec![SelectItem::UnnamedExpr(call(ROW.name(), vec![]))];
-    }
-    Ok(Expr::InSubquery { expr: Box::new(call(ROW.name(), fields)), subquery: packed, negated })
 }

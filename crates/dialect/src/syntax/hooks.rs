@@ -8,14 +8,14 @@ use datafusion::logical_expr::planner::{
     ExprPlanner, PlannedRelation, PlannerResult, RawAggregateExpr, RawBinaryExpr, RawWindowExpr,
     RelationPlanner, RelationPlannerContext, RelationPlanning, TypePlanner,
 };
-use datafusion::logical_expr::{Expr, ExprSchemable, lit};
+use datafusion::logical_expr::{Expr, ExprSchemable, cast, lit};
 use datafusion::sql::sqlparser::ast::{
     self, BinaryOperator, ExactNumberInfo, TableFactor, TimezoneInfo,
 };
 
-use super::using;
+use super::{scopes, using};
 use crate::algebra::contains;
-use crate::functions::SCALE_INTERVAL;
+use crate::functions::{INTERVAL, SCALE_INTERVAL};
 use crate::limits::go_on;
 use crate::names::folded;
 use crate::subquery::is_subquery;
@@ -54,7 +54,7 @@ impl TypePlanner for Hooks {
 impl RelationPlanner for Hooks {
     fn plan_relation(
         &self,
-        relation: TableFactor,
+        mut relation: TableFactor,
         context: &mut dyn RelationPlannerContext,
     ) -> Result<RelationPlanning> {
         go_on()?;
@@ -66,7 +66,26 @@ impl RelationPlanner for Hooks {
                 alias.clone(),
             ))));
         }
-        Ok(RelationPlanning::Original(Box::new(relation)))
+        let alias = match &mut relation {
+            TableFactor::Derived { alias, .. } => alias.take(),
+            TableFactor::Table { alias, .. } => alias.take_if(|alias| !alias.columns.is_empty()),
+            _ => None,
+        };
+        let Some(mut alias) = alias else {
+            return Ok(RelationPlanning::Original(Box::new(relation)));
+        };
+        let plan = using::without_markers(context.plan(relation)?)?;
+        name_the_rest(&mut alias, plan.schema());
+        Ok(RelationPlanning::Planned(Box::new(PlannedRelation::new(plan, Some(alias)))))
+    }
+}
+
+/// An alias may rename only the first of a table's columns.
+fn name_the_rest(alias: &mut ast::TableAlias, table: &DFSchema) {
+    if !alias.columns.is_empty() {
+        let rest = table.fields().iter().skip(alias.columns.len());
+        let names = rest.map(|field| ast::Ident::with_quote('"', field.name()));
+        alias.columns.extend(names.map(|name| ast::TableAliasColumnDef { name, data_type: None }));
     }
 }
 
@@ -76,7 +95,7 @@ impl ExprPlanner for Hooks {
         pair: RawBinaryExpr,
         schema: &DFSchema,
     ) -> Result<PlannerResult<RawBinaryExpr>> {
-        use BinaryOperator::{Custom, Divide, Multiply};
+        use BinaryOperator::{Custom, Divide, Eq, Gt, GtEq, Lt, LtEq, Multiply, NotEq};
         go_on()?;
         let is_span = |operand: &Expr| {
             matches!(operand.get_type(schema), Ok(DataType::Interval(_) | DataType::Duration(_)))
@@ -84,6 +103,14 @@ impl ExprPlanner for Hooks {
         let scaled = |span, times, over| SCALE_INTERVAL.call(vec![span, times, over]);
         Ok(PlannerResult::Planned(match &pair.op {
             Custom(name) if name == using::SHARED => using::shared_column(pair.left, schema),
+            Custom(name) if name == scopes::PLAIN => scopes::plain(pair.left, schema),
+            Custom(name) if name == scopes::MAYBE_SHARED => scopes::maybe_shared(pair.left, schema),
+            Custom(name) if name == scopes::SELECTED => scopes::selected(pair.left),
+            Eq | NotEq | Lt | LtEq | Gt | GtEq => {
+                let left = read_as(pair.left, &pair.right, schema);
+                let right = read_as(pair.right, &left, schema);
+                return Ok(PlannerResult::Original(RawBinaryExpr { left, right, ..pair }));
+            }
             Multiply if is_span(&pair.left) => scaled(pair.left, pair.right, lit(1.0)),
             Multiply if is_span(&pair.right) => scaled(pair.right, pair.left, lit(1.0)),
             Divide if is_span(&pair.left) && !is_span(&pair.right) => {
@@ -107,6 +134,18 @@ impl ExprPlanner for Hooks {
     fn plan_window(&self, mut call: RawWindowExpr) -> Result<PlannerResult<RawWindowExpr>> {
         call.args.iter_mut().filter(|arg| arg.any_column_refs()).for_each(tell_apart);
         Ok(PlannerResult::Original(call))
+    }
+}
+
+/// The planner refuses to compare a quoted constant with a boolean or a length of time.
+fn read_as(operand: Expr, other: &Expr, schema: &DFSchema) -> Expr {
+    if !operand.as_literal().is_some_and(|constant| constant.data_type().is_string()) {
+        return operand;
+    }
+    match other.get_type(schema) {
+        Ok(DataType::Boolean) => cast(operand, DataType::Boolean),
+        Ok(DataType::Duration(_) | DataType::Interval(_)) => cast(operand, INTERVAL),
+        _ => operand,
     }
 }
 

@@ -22,6 +22,7 @@ use crate::parse::take;
 #[rustfmt::skip]
 const MACROS: &[(&str, usize, &str)] = &[
     ("array_lower", 2, "CASE WHEN array_length($1, $2) > 0 THEN 1 END"),
+    ("array_remove", 2, "CASE WHEN $2 IS NULL THEN array_compact($1) ELSE array_remove_all($1, $2) END"),
     ("array_upper", 2, "nullif(array_length($1, $2), 0)"),
     ("clock_timestamp", 0, "now()"),
     ("date_add", 2, "$1 + $2"),
@@ -39,6 +40,8 @@ const MACROS: &[(&str, usize, &str)] = &[
     ("quote_ident", 1, "CASE WHEN $1 IS NOT NULL THEN format('%I', $1) END"),
     ("quote_literal", 1, "nullif(format('%L', $1), 'NULL')"),
     ("quote_nullable", 1, "format('%L', $1)"),
+    ("regexp_match", 2, "array_element(regexp_all($1, $2, ''), 1)"),
+    ("regexp_match", 3, "array_element(regexp_all($1, $2, $3), 1)"),
     ("regexp_matches", 2, "unnest(regexp_all($1, $2, ''))"),
     ("regexp_matches", 3, "unnest(regexp_all($1, $2, $3))"),
     ("regexp_split_to_array", 2, "regexp_split($1, $2, '')"),
@@ -50,6 +53,10 @@ const MACROS: &[(&str, usize, &str)] = &[
     ("string_to_table", 3, "unnest(string_to_array($1, $2, $3))"),
     ("trim_array", 2, "array_slice($1, 1, cardinality($1) - $2)"),
 ];
+
+/// Fields of several years: how many, and the year that the first of them begins with.
+const ERAS: [(&str, i32, i32); 3] =
+    [("decade", 10, 0), ("century", 100, 1), ("millennium", 1000, 1)];
 
 /// The parameters of `make_interval`, and the unit of each.
 const INTERVAL_PARTS: [(&str, &str); 7] = [
@@ -79,6 +86,7 @@ pub fn expand(expr: &mut Expr) -> Result<()> {
         {
             Some(fill("array_element(regexp_match($1, $2), 1)", &[take(expr), take(pattern)])?)
         }
+        Expr::Extract { field, expr, .. } => of_era("date_part", &field.to_string(), expr)?,
         Expr::Cast { expr, data_type: DataType::Array(_), .. } => {
             read_array(expr)?;
             None
@@ -151,12 +159,30 @@ fn function_call(function: &mut Function) -> Result<Option<Expr>> {
         ("make_interval", _) => make_interval(list).map(Some),
         _ if !is_plain => Ok(None),
         (_, Some(body)) => fill(body, &args(list)).map(Some),
+        ("date_part" | "date_trunc", _) => {
+            match &mut *list.iter_mut().filter_map(unnamed).collect::<Vec<_>>() {
+                [field, moment] => of_era(&name, quoted(field).unwrap_or_default(), moment),
+                _ => Ok(None),
+            }
+        }
         ("num_nulls", _) => sum("CAST($1 IS NULL AS bigint)", args(list)),
         ("num_nonnulls", _) => sum("CAST($1 IS NOT NULL AS bigint)", args(list)),
         ("percentile_cont" | "percentile_disc", _) => each_fraction(function),
         _ if name != written => Ok(Some(call(&name, args(list)))),
         _ => Ok(None),
     }
+}
+
+/// `date_part` or `date_trunc`, if the field is one of several years.
+fn of_era(function: &str, field: &str, moment: &mut Expr) -> Result<Option<Expr>> {
+    let era = ERAS.iter().find(|(name, ..)| name.eq_ignore_ascii_case(field));
+    let Some((_, years, first)) = era else { return Ok(None) };
+    let elapsed = format!("(date_part('year', $1) - {first})");
+    let body = match function {
+        "date_part" => format!("{elapsed} / {years} + {first}"),
+        _ => format!("date_trunc('year', $1) - {elapsed} % {years} * INTERVAL '1 year'"),
+    };
+    fill(&body, &[take(moment)]).map(Some)
 }
 
 fn make_interval(args: &mut [FunctionArg]) -> Result<Expr> {
@@ -217,7 +243,7 @@ fn json_operator(left: &mut Expr, right: &mut Expr) -> Result<Option<Expr>> {
     Ok(Some(call(function, [take(left)].into_iter().chain(path).collect())))
 }
 
-fn quoted(expr: &Expr) -> Option<&str> {
+pub fn quoted(expr: &Expr) -> Option<&str> {
     let Expr::Value(constant) = expr else { return None };
     let Value::SingleQuotedString(text) = &constant.value else { return None };
     Some(text)

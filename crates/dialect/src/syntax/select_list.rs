@@ -3,8 +3,8 @@
 use std::ops::ControlFlow;
 
 use datafusion::sql::sqlparser::ast::{
-    Distinct, Expr, GroupByExpr, Ident, OrderBy, OrderByExpr, OrderByKind, Select, SelectItem,
-    SelectItemQualifiedWildcardKind, Value, visit_expressions,
+    Distinct, Expr, GroupByExpr, Ident, OrderBy, OrderByExpr, OrderByKind, Select, SelectFlavor,
+    SelectItem, SelectItemQualifiedWildcardKind, Value, visit_expressions,
 };
 use pivotwell_protocol::{Error, Result, SqlState};
 
@@ -18,6 +18,7 @@ pub fn name(
     order_by: Option<&mut OrderBy>,
     naming: Option<Naming>,
 ) -> Result<()> {
+    check_wildcards(select)?;
     let sort_keys = match order_by {
         Some(OrderBy { kind: OrderByKind::Expressions(keys), .. }) => keys.as_mut_slice(),
         _ => &mut [],
@@ -66,6 +67,22 @@ pub fn name(
         }
     }
     Ok(())
+}
+
+/// The planner takes a lone `FROM` for a list of no columns, and ignores a wildcard's pattern.
+fn check_wildcards(select: &mut Select) -> Result<()> {
+    if select.flavor == SelectFlavor::FromFirstNoSelect {
+        select.flavor = SelectFlavor::Standard;
+        select.projection = vec![SelectItem::Wildcard(Default::default())];
+    }
+    let has_pattern = |item: &SelectItem| match item {
+        SelectItem::Wildcard(it) | SelectItem::QualifiedWildcard(_, it) => it.opt_ilike.is_some(),
+        _ => false,
+    };
+    match select.projection.iter().any(has_pattern) {
+        true => Err(Error::new(SqlState::FEATURE_NOT_SUPPORTED, "* ILIKE is not supported")),
+        false => Ok(()),
+    }
 }
 
 /// The item that a sort key stands for. Of those with its name, an alias comes before a column, and

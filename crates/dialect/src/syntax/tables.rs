@@ -8,23 +8,32 @@ use datafusion::common::tree_node::TreeNodeRecursion;
 use datafusion::logical_expr::{self, LogicalPlan};
 use datafusion::sql::parser::Statement;
 use datafusion::sql::sqlparser::ast::{
-    Expr, FunctionArg, Ident, ObjectName, Select, SelectItem, SelectItemQualifiedWildcardKind,
-    TableAlias, TableAliasColumnDef, TableFactor, Value, Visit, VisitMut, VisitorMut,
-    visit_expressions,
+    Expr, FunctionArg, Ident, Interval, ObjectName, Query, Select, SelectItem,
+    SelectItemQualifiedWildcardKind, SetExpr, TableAlias, TableAliasColumnDef, TableFactor, Value,
+    Visit, VisitMut, VisitorMut, visit_expressions,
 };
+use datafusion::sql::sqlparser::dialect::GenericDialect;
+use datafusion::sql::sqlparser::parser::Parser;
+use pivotwell_protocol::Error;
 
 use super::exprs::{call, reads_column, unnamed};
+use super::macros::quoted;
 use crate::algebra::mentions;
 use crate::names::{folded, numbered};
-use crate::parse::standard_part;
+use crate::parse::{standard_part, take};
+
+const SERIES: &str = "generate_series";
 
 /// Only `UNNEST` can read the tables to its left, and it cannot number its rows.
 pub fn as_unnest(table: &mut TableFactor) {
-    let list = |name: &ObjectName, args: &mut [FunctionArg]| {
+    let list = |name: &ObjectName, args: &mut [FunctionArg], numbered: bool| {
+        if let (Some(SERIES), [_, _, step]) = (last_part(name).as_deref(), &mut *args) {
+            unnamed(step).into_iter().for_each(read_step);
+        }
         let args: Vec<Expr> = args.iter_mut().filter_map(unnamed).map(|arg| arg.clone()).collect();
         match last_part(name)?.as_str() {
             "unnest" => Some(args),
-            name @ ("generate_series" | "range") if args.iter().any(reads_column) => {
+            name @ (SERIES | "range") if numbered || args.iter().any(reads_column) => {
                 Some(vec![call(name, args)])
             }
             name => super::macros::rows_of(name, &args).map(|list| vec![list]),
@@ -32,10 +41,11 @@ pub fn as_unnest(table: &mut TableFactor) {
     };
     let found = match table {
         TableFactor::Function { name, args, alias, with_ordinality, .. } => {
-            list(name, args).map(|lists| (lists, alias.take(), *with_ordinality))
+            list(name, args, *with_ordinality).map(|lists| (lists, alias.take(), *with_ordinality))
         }
         TableFactor::Table { name, args: Some(args), alias, with_ordinality, .. } => {
-            list(name, &mut args.args).map(|lists| (lists, alias.take(), *with_ordinality))
+            list(name, &mut args.args, *with_ordinality)
+                .map(|lists| (lists, alias.take(), *with_ordinality))
         }
         _ => None,
     };
@@ -54,8 +64,21 @@ pub fn as_unnest(table: &mut TableFactor) {
     {
         let one = Expr::value(Value::Number("1".into(), false));
         let length = call("array_length", vec![list.clone()]);
-        array_exprs.push(call("generate_series", vec![one, length]));
+        array_exprs.push(call(SERIES, vec![one, length]));
         *numbers = false;
+    }
+}
+
+/// A quoted step is an interval, unless it is a number.
+fn read_step(step: &mut Expr) {
+    if quoted(step).is_some_and(|text| text.trim().parse::<f64>().is_err()) {
+        *step = Expr::Interval(Interval {
+            value: Box::new(take(step)),
+            leading_field: None,
+            leading_precision: None,
+            last_field: None,
+            fractional_seconds_precision: None,
+        });
     }
 }
 
@@ -67,16 +90,32 @@ pub fn name_only_column(table: &mut TableFactor, reads: impl Fn(&str) -> bool) {
             alias
         }
         TableFactor::Table { name, args: Some(_), alias: Some(alias), .. }
-            if matches!(last_part(name).as_deref(), Some("generate_series" | "range"))
+            if matches!(last_part(name).as_deref(), Some(SERIES | "range"))
                 && reads(&folded(&alias.name)) =>
         {
             alias
+        }
+        TableFactor::Table { name, args: Some(_), alias: missing @ None, .. }
+            if last_part(name).as_deref() == Some(SERIES) && reads(SERIES) =>
+        {
+            let name = Ident::new(SERIES);
+            missing.insert(TableAlias { explicit: true, name, columns: vec![], at: None })
         }
         _ => return,
     };
     if alias.columns.is_empty() {
         alias.columns.push(TableAliasColumnDef { name: alias.name.clone(), data_type: None });
     }
+}
+
+/// `SELECT * FROM table`.
+pub fn all_of(table: TableFactor) -> pivotwell_protocol::Result<Box<Query>> {
+    let parser = Parser::new(&GenericDialect).try_with_sql("SELECT * FROM t");
+    let mut query = parser.and_then(|mut parser| parser.parse_query()).map_err(Error::internal)?;
+    if let SetExpr::Select(select) = query.body.as_mut() {
+        select.from[0].relation = table;
+    }
+    Ok(query)
 }
 
 /// The names of the columns that a statement's expressions read.

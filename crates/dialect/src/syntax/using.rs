@@ -5,23 +5,28 @@
 //! any `USING` join in the plan. Among those, a bare name means the first in the schema, and `*`
 //! keeps the first in sort order. So the right value is made first in both, and a marker join,
 //! which typing removes again, declares them all to be one.
+//!
+//! Enclosing queries would take a marker for their own, so it is also removed when its query has
+//! been planned.
 
 use std::mem;
 use std::ops::ControlFlow;
 use std::sync::Arc;
 
+use datafusion::common::tree_node::Transformed;
 use datafusion::common::{self, Column, DFSchema, JoinType, NullEquality, Result};
 use datafusion::functions::expr_fn::coalesce;
 use datafusion::logical_expr::planner::RelationPlannerContext;
 use datafusion::logical_expr::{Expr, Join, LogicalPlan};
 use datafusion::sql::sqlparser::ast::{
-    self, BinaryOperator, JoinConstraint, JoinOperator, ObjectName, Select, TableFactor,
+    self, JoinConstraint, JoinOperator, ObjectName, Query, Select, SetExpr, TableFactor,
     TableWithJoins, visit_expressions_mut,
 };
 
-use crate::algebra::{columns, join, named, one_row, project};
+use super::scopes::{self, Shared};
+use super::tables::all_of;
+use crate::algebra::{columns, join, named, one_row, project, take};
 use crate::names::folded;
-use crate::parse::take;
 
 fn shared_columns(operator: &JoinOperator) -> Option<(JoinType, &JoinConstraint)> {
     use JoinOperator as Op;
@@ -69,16 +74,35 @@ pub fn isolate(from: &mut TableWithJoins) {
 pub const SHARED: &str = "shared";
 
 /// In `WHERE` and `ON`, the planner takes the bare name of a shared column for ambiguous.
-pub fn mark_shared_names(select: &mut Select) {
-    let (mut names, mut is_natural) = (vec![], false);
-    let mut pending: Vec<&TableWithJoins> = select.from.iter().collect();
+pub fn mark_shared_names(select: &mut Select, in_statement: &mut Shared) {
+    let shared = shared_in(&select.from);
+    if shared.is_empty() {
+        return;
+    }
+    let mut mark = |expr: &mut ast::Expr| {
+        if matches!(expr, ast::Expr::Identifier(name) if shared.has(&folded(name))) {
+            scopes::marked(expr, SHARED);
+        }
+        ControlFlow::<()>::Continue(())
+    };
+    let _ = visit_expressions_mut(&mut select.selection, &mut mark);
+    for join in select.from.iter_mut().flat_map(|from| &mut from.joins) {
+        let _ = visit_expressions_mut(&mut join.join_operator, &mut mark);
+    }
+    in_statement.any |= shared.any;
+    in_statement.listed.extend(shared.listed);
+}
+
+fn shared_in(from: &[TableWithJoins]) -> Shared {
+    let mut shared = Shared::default();
+    let mut pending: Vec<&TableWithJoins> = from.iter().collect();
     while let Some(from) = pending.pop() {
         for (_, constraint) in
             from.joins.iter().filter_map(|join| shared_columns(&join.join_operator))
         {
             match constraint {
-                JoinConstraint::Using(listed) => names.extend(listed_names(listed)),
-                _ => is_natural = true,
+                JoinConstraint::Using(listed) => shared.listed.extend(listed_names(listed)),
+                _ => shared.any = true,
             }
         }
         for table in from.joins.iter().map(|join| &join.relation).chain([&from.relation]) {
@@ -87,21 +111,60 @@ pub fn mark_shared_names(select: &mut Select) {
             }
         }
     }
-    if names.is_empty() && !is_natural {
-        return;
-    }
-    let mut mark = |expr: &mut ast::Expr| {
-        if matches!(expr, ast::Expr::Identifier(name) if is_natural || names.contains(&folded(name)))
-        {
-            let (left, right) = (Box::new(take(expr)), Box::new(take(expr)));
-            *expr = ast::Expr::BinaryOp { left, op: BinaryOperator::Custom(SHARED.into()), right };
+    shared
+}
+
+/// Makes a nested query that has such a join a derived table, for [`without_markers`] to meet.
+pub fn enclose(query: &mut Query) -> pivotwell_protocol::Result<()> {
+    match query.body.as_mut() {
+        SetExpr::Select(select) if !shared_in(&select.from).is_empty() => {
+            *query = *all_of(derived(query.clone()))?;
+            Ok(())
         }
-        ControlFlow::<()>::Continue(())
-    };
-    let _ = visit_expressions_mut(&mut select.selection, &mut mark);
-    for join in select.from.iter_mut().flat_map(|from| &mut from.joins) {
-        let _ = visit_expressions_mut(&mut join.join_operator, &mut mark);
+        other => enclose_operands(other),
     }
+}
+
+fn enclose_operands(operation: &mut SetExpr) -> pivotwell_protocol::Result<()> {
+    match operation {
+        SetExpr::SetOperation { left, right, .. } => {
+            enclose_operands(left)?;
+            enclose_operands(right)?;
+        }
+        SetExpr::Select(select) if !shared_in(&select.from).is_empty() => {
+            let mut query = all_of(select.from[0].relation.clone())?;
+            mem::swap(query.body.as_mut(), operation);
+            *operation = *all_of(derived(*query))?.body;
+        }
+        _ => {}
+    }
+    Ok(())
+}
+
+fn derived(query: Query) -> TableFactor {
+    let name = ast::Ident::new("__joined");
+    let alias = Some(ast::TableAlias { explicit: true, name, columns: vec![], at: None });
+    TableFactor::Derived { lateral: false, subquery: Box::new(query), alias, sample: None }
+}
+
+/// Under an alias such a join has only the columns that `*` shows.
+pub fn aliased_as_query(table: &mut TableFactor) -> pivotwell_protocol::Result<()> {
+    if let TableFactor::NestedJoin { table_with_joins, alias: alias @ Some(_) } = table
+        && !shared_in(std::slice::from_ref(table_with_joins)).is_empty()
+    {
+        let alias = alias.take();
+        let subquery = all_of(table.clone())?;
+        *table = TableFactor::Derived { lateral: false, subquery, alias, sample: None };
+    }
+    Ok(())
+}
+
+pub fn without_markers(plan: LogicalPlan) -> Result<LogicalPlan> {
+    let unmarked = plan.transform_down_with_subqueries(|node| match node {
+        LogicalPlan::Join(join) if is_using_marker(&join) => Ok(Transformed::yes(take(join.left))),
+        other => Ok(Transformed::no(other)),
+    });
+    Ok(unmarked?.data)
 }
 
 pub fn shared_column(name: Expr, schema: &DFSchema) -> Expr {

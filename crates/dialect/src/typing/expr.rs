@@ -14,10 +14,11 @@ use datafusion::optimizer::analyzer::type_coercion::TypeCoercionRewriter;
 use super::arithmetic::{arithmetic, fits_integer, negation};
 use super::floats::{allow_any_nan, unsign_zero};
 use super::moment;
-use super::unify::{is_coarse, unify, unify_typed};
+use super::unify::{common_type, is_coarse, unify, unify_typed};
 use crate::aggregates::SUM_BIGINT;
 use crate::functions::{
-    FLOAT_TO_DECIMAL, INTERVAL_SPAN, JUSTIFY_HOURS, ROUND_TO_BIGINT, TO_BYTEA, TO_NUMERIC, TO_TEXT,
+    FLOAT_TO_DECIMAL, INTERVAL, INTERVAL_SPAN, JUSTIFY_HOURS, ROUND_TO_BIGINT, TO_BYTEA,
+    TO_INTERVAL, TO_NUMERIC, TO_TEXT,
 };
 
 pub fn typed(expr: Expr, schema: &DFSchema) -> Result<Expr> {
@@ -25,11 +26,7 @@ pub fn typed(expr: Expr, schema: &DFSchema) -> Result<Expr> {
         Expr::Literal(..) | Expr::Placeholder(_) => return Ok(expr),
         Expr::BinaryExpr(pair) => return binary(*pair.left, pair.op, *pair.right, schema),
         Expr::Between(range) if !range.expr.is_volatile() => return between(range, schema),
-        Expr::InList(test)
-            if is_coarse(&test.expr.get_type(schema)?) && !test.expr.is_volatile() =>
-        {
-            return one_by_one(test, schema);
-        }
+        Expr::InList(test) if needs_equalities(&test, schema)? => return one_by_one(test, schema),
         Expr::Negative(operand) => return negation(*operand, schema),
         Expr::Cast(node) => {
             let from = node.expr.get_type(schema)?;
@@ -46,6 +43,9 @@ pub fn typed(expr: Expr, schema: &DFSchema) -> Result<Expr> {
             unify([&mut *test.expr].into_iter().chain(&mut test.list).collect(), schema)?
         }
         Expr::Case(case) => unify_case(case, schema)?,
+        Expr::WindowFunction(call) if matches!(call.fun.name(), "lag" | "lead") => {
+            hold_default(&mut call.params.args, schema)?
+        }
         Expr::AggregateFunction(call)
             if sums_bigints(call.func.name(), &call.params.args, schema)? =>
         {
@@ -79,6 +79,10 @@ pub fn typed(expr: Expr, schema: &DFSchema) -> Result<Expr> {
             }
             _ => {}
         },
+        Expr::InList(test) => {
+            let mut operands = [&mut *test.expr].into_iter().chain(&mut test.list);
+            operands.try_for_each(|operand| unsign_zero(operand, schema))?
+        }
         Expr::WindowFunction(call) => window_keys(&mut call.params, schema)?,
         _ => {}
     }
@@ -176,6 +180,9 @@ pub fn convert(value: Expr, from: &DataType, to: &DataType) -> Expr {
         _ if to.is_binary() && from.is_string() => {
             (TO_BYTEA.call(vec![folded(cast(value, DataType::Utf8View))]), DataType::Binary)
         }
+        (_, DataType::Interval(_)) if from.is_string() && value.any_column_refs() => {
+            (TO_INTERVAL.call(vec![cast(value, DataType::Utf8View)]), INTERVAL)
+        }
         _ if to.is_string() && crate::functions::prints_differently(from) => {
             (TO_TEXT.call(vec![value]), DataType::Utf8View)
         }
@@ -236,9 +243,25 @@ fn binary(left: Expr, op: Operator, right: Expr, schema: &DFSchema) -> Result<Ex
                 BinaryExpr::new(printed(left, schema)?.into(), op, printed(right, schema)?.into());
             return coerce(Expr::BinaryExpr(pair), schema);
         }
+        Operator::RegexMatch
+        | Operator::RegexIMatch
+        | Operator::RegexNotMatch
+        | Operator::RegexNotIMatch => {
+            return coerce(binary_expr(left, op, across_lines(right)), schema);
+        }
         _ => return coerce(binary_expr(left, op, right), schema),
     };
     Ok(binary_expr(left, op, right))
+}
+
+/// A dot matches a newline too. Spelled so, `.*` is also safe from DataFusion, which takes it to
+/// be false of NULL.
+fn across_lines(pattern: Expr) -> Expr {
+    match pattern.as_literal().map(|constant| constant.try_as_str().flatten()) {
+        Some(Some(text)) if text.contains('.') => lit(format!("(?s){text}")),
+        Some(_) => pattern,
+        None => binary_expr(lit("(?s)"), Operator::StringConcat, cast(pattern, DataType::Utf8)),
+    }
 }
 
 fn printed(value: Expr, schema: &DFSchema) -> Result<Expr> {
@@ -252,6 +275,14 @@ fn between(range: Between, schema: &DFSchema) -> Result<Expr> {
     let low = binary(range.expr.as_ref().clone(), from, *range.low, schema)?;
     let high = binary(*range.expr, until, *range.high, schema)?;
     Ok(if range.negated { low.or(high) } else { low.and(high) })
+}
+
+/// DataFusion looks a value up among the constants of a list, and takes any item for a constant
+/// that has one value on no rows, as a `CASE` can.
+fn needs_equalities(test: &InList, schema: &DFSchema) -> Result<bool> {
+    let varies = |item: &Expr| item.any_column_refs() || super::varies(item);
+    let can_look_up = !is_coarse(&test.expr.get_type(schema)?) && !test.list.iter().any(varies);
+    Ok(!can_look_up && !test.expr.is_volatile())
 }
 
 fn one_by_one(test: InList, schema: &DFSchema) -> Result<Expr> {
@@ -270,6 +301,18 @@ fn unify_case(case: &mut Case, schema: &DFSchema) -> Result<()> {
     }
     results.extend(case.else_expr.as_deref_mut());
     unify(results, schema)
+}
+
+/// DataFusion cuts the default of `lag` down to the type of the values.
+fn hold_default(args: &mut [Expr], schema: &DFSchema) -> Result<()> {
+    let [value, _, default] = args else { return Ok(()) };
+    let (own, other) = (value.get_type(schema)?, default.get_type(schema)?);
+    let may_be_cut = own.is_numeric() && other.is_numeric() && !other.is_integer();
+    if let Some(both) = common_type(&own, &other).filter(|_| may_be_cut) {
+        *value = convert(std::mem::take(value), &own, &both);
+        *default = convert(std::mem::take(default), &other, &both);
+    }
+    Ok(())
 }
 
 /// The sum of integers is a `bigint`, and the sum of `bigint`s is a `numeric`.
@@ -297,7 +340,7 @@ fn function(mut call: ScalarFunction, schema: &DFSchema) -> Result<Expr> {
         call.args = operands.collect();
     }
     match call.func.name() {
-        "coalesce" | "nullif" | "nvl" | "greatest" | "least" | "make_array" => {
+        "coalesce" | "nullif" | "greatest" | "least" | "make_array" => {
             unify(call.args.iter_mut().collect(), schema)?;
         }
         "power" | "log" => {
@@ -310,12 +353,28 @@ fn function(mut call: ScalarFunction, schema: &DFSchema) -> Result<Expr> {
             DataType::Int8 => cast(arg, DataType::Int16),
             _ => arg,
         })?,
+        // Rounding away from zero can take another digit.
+        "ceil" | "floor" => map_args(&mut call.args, &|arg, from| match from {
+            DataType::Decimal128(digits @ ..38, scale) => {
+                cast(arg, DataType::Decimal128(digits + 1, scale))
+            }
+            _ => arg,
+        })?,
         // DataFusion takes a negative length for a huge one.
         "lpad" | "rpad"
             if call.args.len() > 1 && call.args[1].get_type(schema)?.is_signed_integer() =>
         {
             let length = cast(std::mem::take(&mut call.args[1]), DataType::Int64);
             call.args[1] = when(length.clone().lt(lit(0_i64)), lit(0_i64)).otherwise(length)?;
+        }
+        "regexp_like" | "regexp_count" | "regexp_instr" | "regexp_replace"
+            if call.args.len() > 1 =>
+        {
+            let flags = call.args[2..].iter().skip(usize::from(call.name() == "regexp_replace"));
+            let mut flags = flags.filter_map(|arg| arg.as_literal()?.try_as_str().flatten());
+            if !flags.any(|flags| flags.contains('m')) {
+                call.args[1] = across_lines(std::mem::take(&mut call.args[1]));
+            }
         }
         "date_part" => return date_part(call, schema),
         _ => {}
@@ -332,7 +391,7 @@ fn date_part(mut call: ScalarFunction, schema: &DFSchema) -> Result<Expr> {
         *value = JUSTIFY_HOURS.call(vec![std::mem::take(value)]);
     }
     let microseconds_in_part =
-        match part.to_string().to_lowercase().trim_matches('\'').trim_end_matches('s') {
+        match part.to_string().to_lowercase().trim_matches(['\'', '"']).trim_end_matches('s') {
             "second" => 1e6,
             "millisecond" => 1e3,
             _ => return coerce(Expr::ScalarFunction(call), schema),

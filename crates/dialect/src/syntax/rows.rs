@@ -1,0 +1,119 @@
+//! Comparisons of rows, such as `(a, b) < (1, 2)` and `(a, b) IN (SELECT …)`.
+
+use datafusion::sql::sqlparser::ast::{
+    BinaryOperator, Expr, FunctionArguments, Ident, Query, SelectItem, SetExpr, TableAlias,
+    TableFactor, UnaryOperator,
+};
+use pivotwell_protocol::{Error, Result, SqlState};
+
+use super::exprs::{binary, call, unnamed};
+use super::tables::all_of;
+use crate::functions::ROW;
+
+/// Where rows are compared, `ROW(a, b)` is `(a, b)`. The planner would make a struct of it, whose
+/// NULLs compare as values.
+pub fn without_keyword(test: &mut Expr) {
+    use BinaryOperator::{Eq, Gt, GtEq, Lt, LtEq, NotEq};
+    let operands: Vec<&mut Expr> = match test {
+        Expr::BinaryOp { left, op: Eq | NotEq | Lt | LtEq | Gt | GtEq, right } => vec![left, right],
+        Expr::InList { expr, list, .. } => list.iter_mut().chain([expr.as_mut()]).collect(),
+        Expr::InSubquery { expr, .. } => vec![expr],
+        _ => return,
+    };
+    if let Some(rows) = operands.iter().map(|it| fields(it)).collect::<Option<Vec<_>>>() {
+        operands.into_iter().zip(rows).for_each(|(operand, row)| *operand = Expr::Tuple(row));
+    }
+}
+
+fn fields(row: &Expr) -> Option<Vec<Expr>> {
+    match row {
+        Expr::Tuple(fields) => Some(fields.clone()),
+        Expr::Function(call) if call.name.to_string().eq_ignore_ascii_case("row") => {
+            let FunctionArguments::List(list) = &call.args else { return None };
+            list.args.clone().iter_mut().map(|arg| unnamed(arg).cloned()).collect()
+        }
+        _ => None,
+    }
+}
+
+fn not(expr: Expr, negated: bool) -> Expr {
+    if negated { Expr::UnaryOp { op: UnaryOperator::Not, expr: Box::new(expr) } } else { expr }
+}
+
+fn unequal_rows() -> Error {
+    Error::new(SqlState::SYNTAX_ERROR, "unequal number of entries in row expressions")
+}
+
+/// Rows compare field by field, with three-valued logic.
+pub fn compare_rows(left: Vec<Expr>, op: &BinaryOperator, right: Vec<Expr>) -> Result<Expr> {
+    use BinaryOperator::{And, Eq, Gt, GtEq, Lt, LtEq, NotEq, Or};
+    if left.len() != right.len() {
+        return Err(unequal_rows());
+    }
+    let mut pairs = left.into_iter().zip(right).rev();
+    let last = pairs
+        .next()
+        .map(|(left, right)| binary(left, op.clone(), right))
+        .ok_or_else(unequal_rows)?;
+    pairs.try_fold(last, |rest, (left, right)| {
+        let strictly = match op {
+            Eq => return Ok(binary(binary(left, Eq, right), And, rest)),
+            NotEq => return Ok(binary(binary(left, NotEq, right), Or, rest)),
+            Lt | LtEq => Lt,
+            Gt | GtEq => Gt,
+            _ => {
+                return Err(Error::new(
+                    SqlState::UNDEFINED_FUNCTION,
+                    format!("rows have no operator {op}"),
+                ));
+            }
+        };
+        let tied = binary(binary(left.clone(), Eq, right.clone()), And, rest);
+        Ok(binary(binary(left, strictly, right), Or, tied))
+    })
+}
+
+pub fn row_in_list(row: &Expr, list: Vec<Expr>, negated: bool) -> Result<Expr> {
+    let equals = |item| match (row, item) {
+        (Expr::Tuple(row), Expr::Tuple(item)) => {
+            compare_rows(row.clone(), &BinaryOperator::Eq, item)
+        }
+        _ => Err(unequal_rows()),
+    };
+    let tests = list.into_iter().map(equals).collect::<Result<_>>()?;
+    let any =
+        crate::algebra::balanced(tests, |left, right| binary(left, BinaryOperator::Or, right));
+    Ok(not(any.ok_or_else(unequal_rows)?, negated))
+}
+
+pub fn is_written_out(operand: &Expr, set: &Expr) -> bool {
+    match set {
+        Expr::Array(array) => !array.elem.is_empty(),
+        Expr::Subquery(_) => matches!(operand, Expr::Tuple(_)),
+        _ => false,
+    }
+}
+
+/// `= ANY` and `<> ALL`, as `IN` and `NOT IN`.
+pub fn membership(operand: Box<Expr>, set: Expr, negated: bool) -> Result<Expr> {
+    match set {
+        Expr::Subquery(subquery) => in_subquery(*operand, subquery, negated),
+        Expr::Array(array) => Ok(Expr::InList { expr: operand, list: array.elem, negated }),
+        other => Err(Error::internal(format!("{other} is not a set"))),
+    }
+}
+
+/// The planner takes only one column on either side, so rows are packed into one.
+pub fn in_subquery(operand: Expr, subquery: Box<Query>, negated: bool) -> Result<Expr> {
+    let Expr::Tuple(fields) = operand else {
+        return Ok(Expr::InSubquery { expr: Box::new(operand), subquery, negated });
+    };
+    let name = Ident::new("__rows");
+    let alias = Some(TableAlias { explicit: true, name, columns: vec![], at: None });
+    let mut packed =
+        all_of(TableFactor::Derived { lateral: false, subquery, alias, sample: None })?;
+    if let SetExpr::Select(select) = packed.body.as_mut() {
+        select.projection = vec![SelectItem::UnnamedExpr(call(ROW.name(), vec![]))];
+    }
+    Ok(Expr::InSubquery { expr: Box::new(call(ROW.name(), fields)), subquery: packed, negated })
+}
