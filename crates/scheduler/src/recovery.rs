@@ -64,6 +64,12 @@ impl Suspicions {
         }
     }
 
+    /// When every worker has failed, the trouble was not theirs, and all are tried again in turn.
+    fn forgive_all_but(&mut self, worker: WorkerId) {
+        self.broken.retain(|(reader, holder)| reader != holder);
+        self.add(worker, worker);
+    }
+
     fn add(&mut self, reader: WorkerId, holder: WorkerId) {
         self.broken.insert((reader, holder));
         self.shunned =
@@ -106,10 +112,12 @@ impl Run {
             }
             Failure::Worker(error) => {
                 self.suspicions.add(attempt.worker, attempt.worker);
-                // Waiting makes no room for a table, so each worker is tried only once.
-                let no_room = error.state == SqlState::DISK_FULL && self.planner.writes_files();
-                if no_room && self.trusted(cx).next().is_none() {
-                    return self.fail(error);
+                if self.trusted(cx).next().is_none() {
+                    // Waiting makes no room for a table, so each worker is tried only once.
+                    if error.state == SqlState::DISK_FULL && self.planner.writes_files() {
+                        return self.fail(error);
+                    }
+                    self.suspicions.forgive_all_but(attempt.worker);
                 }
                 error
             }
@@ -128,7 +136,8 @@ impl Run {
             });
             self.fail(error.with_detail(detail));
         } else if *failures > 1 {
-            stage.not_before = cx.now + LONGEST_BACKOFF.min(FIRST_BACKOFF * (1 << (*failures - 2)));
+            let backoff = LONGEST_BACKOFF.min(FIRST_BACKOFF * (1 << (*failures - 2)));
+            stage.not_before = stage.not_before.max(cx.now + backoff);
         }
     }
 

@@ -8,9 +8,9 @@ use std::time::Duration;
 use pivotwell_planner::query::{Equality, JoinType, ListedFile, Query};
 use pivotwell_planner::{Capacity, Planner};
 use pivotwell_protocol::{
-    AttemptId, Bytes, DiskId, Failure, File, FileId, Finished, Heartbeat, Hello, Holder, Layout,
-    Mount, Order, Output, Piece, PivotKind, QueryId, Report, Rows, Settings, Size, SqlState,
-    Stored, Task, WorkerId,
+    AttemptId, Bytes, DiskId, Error, Failure, File, FileId, Finished, Heartbeat, Hello, Holder,
+    Layout, Mount, Order, Output, Piece, PivotKind, QueryId, Report, Rows, Settings, Size,
+    SqlState, Stored, Task, WorkerId,
 };
 use pivotwell_scheduler::{Action, Event, Limits, Scheduler};
 use rand::SeedableRng;
@@ -246,6 +246,26 @@ fn stored_files_are_scanned_where_they_lie_while_their_holders_keep_up() {
         story.finish(worker, &task);
     }
     assert!(story.released.len() >= 12);
+}
+
+/// Each worker fails once, and the first one always, as if it could reach no other.
+#[test]
+fn a_worker_that_failed_in_passing_is_preferred_to_one_that_keeps_failing() {
+    let (mut story, mut failed) = (Story::in_stored_scan(), Vec::new());
+    while story.outcome.is_none() {
+        while !story.running.is_empty() {
+            let (worker, task) = story.running.remove(0);
+            if failed.contains(&worker) && (worker != WORKERS[0] || is_at_home(worker, &task)) {
+                story.finish(worker, &task);
+            } else {
+                failed.extend(Some(worker).filter(|it| !failed.contains(it)));
+                let error = Error::new(SqlState::IO_ERROR, "no copy can be reached");
+                story.end(worker, &task, Err(Failure::Worker(error)));
+            }
+        }
+        story.hear_only(&WORKERS);
+    }
+    assert_eq!(story.outcome, Some(Ok(())));
 }
 
 #[test]
