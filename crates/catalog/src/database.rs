@@ -44,6 +44,8 @@ pub enum Durability {
 enum Access {
     /// One snapshot.
     Read,
+    /// One statement that only reads, and so needs no transaction.
+    Glance,
     /// After and before every other of its kind.
     Serial,
     /// Ordered only by the locks on the rows that it changes.
@@ -151,6 +153,16 @@ impl Database {
         self.transact(Access::Read, query)
     }
 
+    /// What `read` makes of each row of one query.
+    pub(crate) fn glance<T>(
+        &self,
+        sql: &str,
+        parameters: &[Value],
+        read: impl Fn(&Row) -> Result<T>,
+    ) -> Result<Vec<T>> {
+        self.transact(Access::Glance, |db| db.map(sql, parameters, &read))
+    }
+
     /// Runs `change` as one transaction, which an error rolls back. Such writes run one at a time
     /// in the whole cluster, so what `change` reads stays true until it commits: keep it short.
     /// It may be called twice, so it must have no other effect.
@@ -173,18 +185,16 @@ impl Database {
         self.write_with(Access::Rows, durability, change)
     }
 
-    /// Like [`Self::write_rows`], for statements that are known beforehand. A shared file is then
-    /// never locked while this process waits for a core. Returns how many rows each run changed.
+    /// Like [`Self::write_rows`], for statements that are known beforehand. They take one round trip,
+    /// so nothing is locked while this process waits for a core. Returns how many rows each run changed.
     pub(crate) fn write_at_once(&self, statements: &[Runs]) -> Result<Vec<Vec<u64>>> {
         self.write_rows(Durability::Soon, |db| db.connection.borrow_mut().conclude(statements))
     }
 
     /// Looks at all counters, so that caches see what other coordinators have changed.
     pub(crate) fn observe(&self) -> Result<()> {
-        let counters = self.read(|db| {
-            db.map("SELECT name, value FROM counters", &[], |row| Ok((row.get(0)?, row.get(1)?)))
-        })?;
-        self.saw(counters);
+        let counter = |row: &Row| Ok((row.get(0)?, row.get(1)?));
+        self.saw(self.glance("SELECT name, value FROM counters", &[], counter)?);
         Ok(())
     }
 

@@ -156,24 +156,22 @@ impl Catalog {
     /// The queries that pass `filter`, oldest first, and at most `limit` of them.
     pub fn queries(&self, filter: &QueryFilter, limit: usize) -> Result<Vec<QueryRecord>> {
         let state = filter.state.map(|state| state.to_string());
-        self.0.database.read(|db| {
-            db.map(
-                &(select_queries("sql")
-                    + " WHERE query_id >= $1 AND query_id < $2
+        self.0.database.glance(
+            &(select_queries("sql")
+                + " WHERE query_id >= $1 AND query_id < $2
                      AND ($3 IS NULL OR application_name = $3) AND ($4 IS NULL OR state = $4)
                      AND ($6 IS NULL OR user_name = $6)
                  ORDER BY query_id LIMIT $5"),
-                &values![
-                    filter.ids.start,
-                    filter.ids.end,
-                    filter.application_name,
-                    state,
-                    limit,
-                    filter.user_name
-                ],
-                read_query,
-            )
-        })
+            &values![
+                filter.ids.start,
+                filter.ids.end,
+                filter.application_name,
+                state,
+                limit,
+                filter.user_name
+            ],
+            read_query,
+        )
     }
 
     /// The adaptations of the first `limit` queries among `ids` that have any, as they occurred.

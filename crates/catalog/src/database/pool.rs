@@ -34,7 +34,7 @@ pub struct Loan<'a> {
 impl Pool {
     pub fn lend(&self, access: Access, patience: Duration) -> Option<Loan<'_>> {
         let (most, freed) = match access {
-            Access::Read => (CONNECTIONS - KEPT_FOR_WRITES, &self.freed_for_reads),
+            Access::Read | Access::Glance => (CONNECTIONS - KEPT_FOR_WRITES, &self.freed_for_reads),
             Access::Serial | Access::Rows => (CONNECTIONS, &self.freed_for_writes),
         };
         let mut state = self.state.lock();

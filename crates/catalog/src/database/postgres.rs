@@ -10,7 +10,7 @@ use std::sync::{Arc, LazyLock};
 use std::task::{Context, Poll, Wake, Waker};
 use std::time::{Duration, Instant};
 
-use futures::future::try_join_all;
+use futures::future::{ready, try_join_all};
 use futures::{FutureExt, TryStreamExt};
 use pivotwell_protocol::{Error, Result, SqlState};
 use tokio::runtime::Runtime;
@@ -19,7 +19,8 @@ use tokio_postgres::{Client, Config, Statement};
 use tokio_postgres_rustls::MakeRustlsConnect;
 
 use super::{
-    Access, Backend, Connection, Durability, PATIENCE, Row, Value, patiently, tls, unavailable,
+    Access, Backend, Connection, Durability, PATIENCE, Row, Runs, Value, patiently, tls,
+    unavailable,
 };
 
 const TIME_BETWEEN_TRIES: Duration = Duration::from_millis(100);
@@ -53,6 +54,7 @@ struct Session {
     place: Arc<str>,
     prepared: HashMap<(String, Vec<Type>), Statement>,
     time_to_answer: Duration,
+    /// Of its transaction. `Glance` if it has none.
     access: Access,
     /// No later than its last answer.
     answered_at: Cell<Instant>,
@@ -146,8 +148,20 @@ impl Session {
 
     /// Sends a statement that fails only if all after it do, and saves its round trip.
     fn send_ahead(&self, sql: &str) -> Result<()> {
-        let sent = self.client.batch_execute(sql).now_or_never();
-        sent.unwrap_or(Ok(())).map_err(|error| failed(&self.place, &error))
+        self.sent(self.client.batch_execute(sql)).map(drop)
+    }
+
+    /// Sends a request now, after all earlier ones. What it returns waits for the answer.
+    fn sent<T, F>(&self, request: F) -> Result<impl Future<Output = F::Output> + use<T, F>>
+    where
+        F: Future<Output = Result<T, tokio_postgres::Error>>,
+    {
+        let mut request = Box::pin(request);
+        match request.as_mut().now_or_never().transpose() {
+            Ok(Some(answer)) => Ok(ready(Ok(answer)).left_future()),
+            Ok(None) => Ok(request.right_future()),
+            Err(error) => Err(failed(&self.place, &error)),
+        }
     }
 
     fn prepare(&mut self, sql: &str, parameters: &[Value]) -> Result<Statement> {
@@ -166,7 +180,10 @@ impl Session {
 impl Connection for Session {
     fn begin(&mut self, access: Access) -> Result<()> {
         (self.access, self.time_to_answer) = (access, TIME_TO_ANSWER);
+        let fresh = self.answered_at.get().elapsed() < FRESH;
         let sql = match access {
+            Access::Glance if fresh => return Ok(()),
+            Access::Glance => "SELECT 1",
             // It holds up nobody, so it may outlast a stall.
             Access::Read => {
                 "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY;
@@ -178,7 +195,7 @@ impl Connection for Session {
                  SELECT pg_advisory_xact_lock(hashtext('pivotwell'), hashtext(current_schema()))"
             }
         };
-        match access != Access::Serial && self.answered_at.get().elapsed() < FRESH {
+        match access != Access::Serial && fresh {
             true => self.send_ahead(sql),
             false => self.script(sql),
         }
@@ -206,8 +223,29 @@ impl Connection for Session {
         Ok(changed)
     }
 
+    fn conclude(&mut self, statements: &[Runs]) -> Result<Vec<Vec<u64>>> {
+        let mut prepared = Vec::new();
+        for (sql, each) in statements {
+            prepared.push(each.first().map(|first| self.prepare(sql, first)).transpose()?);
+        }
+        self.access = Access::Glance;
+        let runs = prepared.iter().zip(statements).flat_map(|(statement, (_, each))| {
+            statement.iter().flat_map(move |statement| each.iter().map(move |it| (statement, it)))
+        });
+        let mut changes = Vec::new();
+        for (statement, parameters) in runs {
+            changes.push(self.sent(self.client.execute_raw(statement, parameters))?);
+        }
+        // After a failure, it rolls back.
+        let commit = self.sent(self.client.batch_execute("COMMIT"))?;
+        let changed = self.wait(async { Ok((try_join_all(changes).await?, commit.await?).0) });
+        let mut changed = changed.map_err(super::unresolved)?.into_iter();
+        Ok(statements.iter().map(|(_, each)| changed.by_ref().take(each.len()).collect()).collect())
+    }
+
     fn commit(&mut self) -> Result<()> {
         match self.access {
+            Access::Glance => Ok(()),
             Access::Read => self.send_ahead("COMMIT"),
             Access::Serial | Access::Rows => {
                 // After a stall the session may have been ended. Asking first leaves no doubt.

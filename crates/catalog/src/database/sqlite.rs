@@ -114,7 +114,7 @@ impl Desk {
 
 impl Connection for Desk {
     fn begin(&mut self, access: Access) -> Result<()> {
-        if access != Access::Read && self.sharing.shared.load(Relaxed) {
+        if matches!(access, Access::Serial | Access::Rows) && self.sharing.shared.load(Relaxed) {
             let idle = self.sharing.idle_scribe.lock().take_if(Scribe::is_alive);
             self.scribe = Some(idle.map_or_else(|| Scribe::start(&self.own.path), Ok)?);
         }
@@ -166,7 +166,10 @@ impl Handle {
 
 impl Connection for Handle {
     fn begin(&mut self, access: Access) -> Result<()> {
-        let sql = if access == Access::Read { "BEGIN" } else { "BEGIN IMMEDIATE" };
+        let sql = match access {
+            Access::Glance | Access::Read => "BEGIN",
+            Access::Serial | Access::Rows => "BEGIN IMMEDIATE",
+        };
         self.execute(sql, &[&[]]).map(drop)
     }
 

@@ -25,6 +25,23 @@ fn every_type_comes_back_as_it_went_in() {
 }
 
 #[test]
+fn statements_that_are_sent_at_once_run_in_order_and_commit_all_or_none() {
+    on_each_backend(|location| {
+        let database = Database::open(location).unwrap();
+        let runs = |sql: &str, names: &[&str]| {
+            (sql.to_owned(), names.iter().map(|name| values![name].into()).collect())
+        };
+        let insert = |names| runs("INSERT INTO counters VALUES ($1, 1)", names);
+        let double = runs("UPDATE counters SET value = 2 * value WHERE name = $1", &["b", "z"]);
+        let changed = database.write_at_once(&[insert(&["a", "b"]), insert(&[]), double.clone()]);
+        assert_eq!(changed.unwrap(), [vec![1, 1], vec![], vec![1, 0]]);
+        database.write_at_once(&[double, insert(&["c", "a"])]).unwrap_err();
+        database.observe().unwrap();
+        assert_eq!(["b", "c"].map(|name| database.observed(name)), [2, 0]);
+    });
+}
+
+#[test]
 fn writes_of_two_processes_are_serial_and_an_error_rolls_back() {
     on_each_backend(|location| {
         let add_one = |db: &Transaction| {
