@@ -31,7 +31,8 @@ pub struct Member {
 pub struct Coordinator {
     pub id: u64,
     pub member: Member,
-    /// Since it last renewed its lease, by the database's clock.
+    /// When it last renewed its lease, and how long ago that was, by the database's clock.
+    pub renewed_at: DateTime<Utc>,
     pub silence: Duration,
     /// It has stopped, or another of its name has started.
     pub gone: bool,
@@ -192,7 +193,7 @@ impl Catalog {
 }
 
 const COORDINATORS: &str = "SELECT id, name, version, address, sql, flight, http,
-        now_micros() - renewed_at, gone, seats, news
+        now_micros() - renewed_at, gone, seats, news, renewed_at
     FROM coordinators ORDER BY id";
 
 fn read_coordinator(row: &Row) -> Result<Coordinator> {
@@ -210,6 +211,7 @@ fn read_coordinator(row: &Row) -> Result<Coordinator> {
         gone: row.get(8)?,
         seats: row.get(9)?,
         news: row.get(10)?,
+        renewed_at: row.get(11)?,
     })
 }
 

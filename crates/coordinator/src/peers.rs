@@ -11,6 +11,7 @@
 //! back, or the machine wakes, nobody is blamed for the time in between.
 
 mod seats;
+mod silences;
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -68,6 +69,7 @@ struct Rounds {
     reached_workers_at: Instant,
     /// Queries that the roll gives to this coordinator, and that nobody here runs.
     strays: HashMap<Tenure, Instant>,
+    silences: silences::Silences,
     runtime: tokio::runtime::Handle,
 }
 
@@ -126,6 +128,7 @@ pub fn start(engine: Arc<Engine>, id: u64) -> Result<()> {
         last_round: now,
         reached_workers_at: now,
         strays: HashMap::new(),
+        silences: Default::default(),
         runtime: tokio::runtime::Handle::current(),
     };
     rounds.make()?;
@@ -174,7 +177,8 @@ impl Rounds {
         // Before the roll, so that none of them can be newer than it.
         let owned = self.engine.driver.tenures.all();
         let began = Instant::now();
-        let roll = self.catalog.roll()?;
+        let mut roll = self.catalog.roll()?;
+        self.silences.measure(&mut roll.coordinators, Instant::now());
         if std::mem::replace(&mut self.last_round, began).elapsed() > LEASE / 2 {
             self.witness_since = Instant::now();
             self.strays.clear();
