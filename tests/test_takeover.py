@@ -255,6 +255,31 @@ def test_a_query_is_adopted_before_its_client_comes(tmp_path):
         assert record_of(database.client, shell.tag).takeovers == 2
 
 
+@pytest.mark.parametrize("how", ["kill", "disconnect"])
+def test_a_shell_whose_reader_dawdles_keeps_its_query(tmp_path, how):
+    """For longer than a query waits for a client that says nothing."""
+
+    @contextlib.contextmanager
+    def fault():
+        owner = database.cluster.coordinator
+        if how == "kill":
+            owner.kill()
+            time.sleep(37)
+        else:
+            owner.pause()
+            time.sleep(3.3)
+            owner.resume()
+            time.sleep(13)
+        yield
+
+    with tpch(tmp_path) as database, Shell(database.cluster.coordinators, JOIN) as shell:
+        stream = shell.rows(*COLUMNS)
+        rows = [next(stream)]
+        with fault():
+            database.expect(JOIN).check(rows + list(stream))
+        assert record_of(database.client, shell.tag).state == "finished"
+
+
 def test_a_plain_flight_client_redeems_its_ticket_at_another_location(tmp_path):
     sql = "SELECT n FROM generate_series(1, 100000) t(n)"
     with Cluster(tmp_path, workers=2, coordinators=2) as cluster:

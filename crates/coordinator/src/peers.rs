@@ -47,6 +47,8 @@ pub struct Peers {
     view: RwLock<View>,
     /// Held during each round. Once it is true, there are no more.
     left: Mutex<bool>,
+    /// When each query's client last said that it will come.
+    reminders: Mutex<HashMap<QueryId, Instant>>,
 }
 
 #[derive(Default)]
@@ -100,6 +102,17 @@ impl Peers {
         let others =
             view.coordinators.iter().filter(|it| it.0.id != view.own_id && it.0.is_alive());
         others.filter_map(|(_, news)| news.queries.get(&query)).next().cloned()
+    }
+
+    pub fn note_reminder(&self, query: QueryId) {
+        let mut reminders = self.reminders.lock();
+        reminders.retain(|_, at| at.elapsed() < TIME_TO_RETURN);
+        reminders.insert(query, Instant::now());
+    }
+
+    /// How much longer the query's last reminder holds.
+    pub fn patience_with(&self, query: QueryId) -> Option<Duration> {
+        TIME_TO_RETURN.checked_sub(self.reminders.lock().get(&query)?.elapsed())
     }
 
     /// Sends a client that can move to a coordinator that can serve it better.
@@ -244,7 +257,8 @@ impl Rounds {
         }
         self.strays.retain(|tenure, _| listed.contains_key(tenure));
         for &tenure in listed.keys() {
-            if self.strays.entry(tenure).or_insert_with(Instant::now).elapsed() > TIME_TO_RETURN {
+            let waited = self.strays.entry(tenure).or_insert_with(Instant::now).elapsed();
+            if waited > TIME_TO_RETURN && self.engine.peers.patience_with(tenure.query).is_none() {
                 self.fail(tenure, orphaned());
             }
         }

@@ -54,7 +54,7 @@ use pg_catalog::Assignment;
 use prepared::Prepared;
 pub use prepared::{duplicate_statement, no_statement};
 use query::PLAN_COLUMN;
-pub use resume::{TIME_TO_RETURN, adopt, orphaned};
+pub use resume::{TIME_TO_RETURN, adopt, orphaned, remind};
 pub use script::number_placeholders;
 use statement::Command;
 pub use statement::Statement;

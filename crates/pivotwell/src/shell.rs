@@ -11,6 +11,7 @@ mod format;
 mod link;
 mod progress;
 mod prompt;
+mod reminder;
 mod script;
 mod table;
 

@@ -14,13 +14,14 @@ use bytes::Bytes;
 use pivotwell_protocol::{Error, Result};
 use prost::Message;
 
-use super::contract::{INTERRUPT, PROGRESS, Position, malformed};
+use super::contract::{INTERRUPT, PROGRESS, Position, REMIND, ResultId, malformed};
 use super::guest::Guest;
 use super::options;
 use super::prepared::Prepared;
 use super::service::Service;
+use crate::session::remind;
 
-pub const ACTIONS: [(&str, &str); 11] = [
+pub const ACTIONS: [(&str, &str); 12] = [
     ("CreatePreparedStatement", "Prepares a statement. Its parameters are $1, $2, or ?."),
     ("ClosePreparedStatement", "Has nothing to free."),
     ("BeginTransaction", "Runs BEGIN."),
@@ -32,6 +33,7 @@ pub const ACTIONS: [(&str, &str); 11] = [
     ("CloseSession", "Runs DISCARD ALL."),
     (INTERRUPT, "Cancels this connection's latest statement."),
     (PROGRESS, "Tells how far this connection's latest statement is, and its pivots."),
+    (REMIND, "Has a ticket's answer wait longer for its reader."),
 ];
 
 impl Service {
@@ -77,8 +79,18 @@ impl Service {
                 return Ok(None);
             }
             PROGRESS => serde_json::to_vec(&guest.progress().await?).map_err(Error::internal)?,
+            REMIND => return self.remind(Position::of_ticket(&body)?.result).await.map(|()| None),
             other => return Err(Error::unsupported(format!("the action \"{other}\""))),
         }))
+    }
+
+    async fn remind(&self, result: ResultId) -> Result<()> {
+        let identity = &self.guest.identity;
+        self.server.results.find(identity, result).inspect(|delivery| delivery.remind());
+        match result {
+            ResultId::Query(query) => remind(&self.server.engine, query, &identity.name).await,
+            ResultId::Local(_) => Ok(()),
+        }
     }
 
     async fn cancel(&self, info: &FlightInfo) -> Result<CancelStatus> {

@@ -29,6 +29,8 @@ use tonic::{Code, Status};
 pub const INTERRUPT: &str = "pivotwell.Interrupt";
 /// An action that answers with the [`Progress`] of the connection's latest statement, as JSON.
 pub const PROGRESS: &str = "pivotwell.Progress";
+/// An action with a ticket as its body. Its answer is still wanted, though nobody may be reading it.
+pub const REMIND: &str = "pivotwell.Remind";
 
 /// Names a client that needs no password, since there are no users.
 pub const USER_HEADER: &str = "user";

@@ -8,6 +8,7 @@ mod reading;
 use std::collections::HashMap;
 use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use arrow::datatypes::SchemaRef;
@@ -57,6 +58,8 @@ pub struct Delivery {
     turn: Mutex<CancellationToken>,
     backlog: tokio::sync::Mutex<Backlog>,
     confirmed: watch::Sender<u64>,
+    /// Its client has said that it will come, since the timer last looked.
+    reminded: AtomicBool,
     /// The workers keep the rows until they are confirmed here, for another coordinator.
     pub receipts: Option<Receipts>,
 }
@@ -89,6 +92,7 @@ impl Results {
             turn: Mutex::default(),
             backlog: Backlog::new(coming, rows).into(),
             confirmed: watch::Sender::new(rows),
+            reminded: AtomicBool::new(false),
             receipts: answer.receipts().await,
         });
         self.tasks.spawn(delivery.pump(answer, pages, self.shutdown.clone()));
@@ -140,7 +144,13 @@ impl Results {
     }
 
     async fn expire(self, delivery: Arc<Delivery>, turn: CancellationToken, after: Duration) {
-        if turn.run_until_cancelled(tokio::time::sleep(after)).await.is_some() {
+        let waiting = async {
+            tokio::time::sleep(after).await;
+            while delivery.reminded.swap(false, Relaxed) {
+                tokio::time::sleep(after).await;
+            }
+        };
+        if turn.run_until_cancelled(waiting).await.is_some() {
             let mut open = self.open.lock();
             if open.get(&delivery.id).is_some_and(|it| Arc::ptr_eq(it, &delivery)) {
                 open.remove(&delivery.id);
@@ -151,6 +161,10 @@ impl Results {
 }
 
 impl Delivery {
+    pub fn remind(&self) {
+        self.reminded.store(true, Relaxed);
+    }
+
     fn take_turn(&self) -> CancellationToken {
         let turn = CancellationToken::new();
         std::mem::replace(&mut *self.turn.lock(), turn.clone()).cancel();

@@ -19,7 +19,7 @@ use super::history::Record;
 use super::{Answer, Engine, Session};
 use crate::driver::RunningQuery;
 
-/// How long an adopted query waits for its client.
+/// How long an adopted query waits for its client, or for a reminder from it.
 pub const TIME_TO_RETURN: Duration = Duration::from_secs(30);
 
 impl Session {
@@ -61,13 +61,31 @@ pub async fn adopt(engine: Arc<Engine>, from: Tenure, user: String) {
     let taking = engine.threads.finish(async move { take_over(&adopter, from, user, None).await });
     let Ok((mut running, record)) = taking.await else { return };
     let _nothing_is_confirmed = running.receipts();
-    let waiting = async {
+    let working = async {
         while running.next().await.transpose()?.is_some() {}
         Ok(())
     };
-    let outcome = tokio::time::timeout(TIME_TO_RETURN, waiting).await;
-    let error = outcome.unwrap_or_else(|_| Err(orphaned())).err();
+    let waiting = async {
+        let mut patience = Some(TIME_TO_RETURN);
+        while let Some(time) = patience {
+            tokio::time::sleep(time).await;
+            patience = engine.peers.patience_with(from.query);
+        }
+    };
+    let error = tokio::select! {
+        outcome = working => outcome.err(),
+        () = waiting => Some(orphaned()),
+    };
     let _ = record.end(Source::Cluster(Box::new(running)).stop(), error.as_ref()).await;
+}
+
+/// The user's client will come for the query, should it be waiting here.
+pub async fn remind(engine: &Engine, query: QueryId, user: &str) -> Result<()> {
+    let catalog = engine.catalog().clone();
+    let found = engine.threads.finish(async move { catalog.query(query) }).await?;
+    found.filter(|it| it.user_name == user).ok_or_else(|| unknown(query))?;
+    engine.peers.note_reminder(query);
+    Ok(())
 }
 
 /// Runs on a planning thread.

@@ -21,6 +21,7 @@ use tokio_util::task::AbortOnDropHandle;
 use tonic::{Code, Status};
 
 use super::link::{Link, Login, Pass};
+use super::reminder::remind;
 use super::script;
 
 /// How long a ping may go unanswered if there is another coordinator to turn to, and if not.
@@ -165,6 +166,9 @@ impl Client {
         let first = messages.message().await?.unwrap_or_default();
         let columns = Arc::new(Schema::try_from(&first).map_err(fatal)?);
         journey.served_since = Some(Instant::now());
+        let (reading, is_reading) = watch::channel(true);
+        let who = (self.login.clone(), self.pass.clone());
+        let _reminder = remind(self.servers.clone(), who, position, is_reading);
         let (mut held, mut bytes, mut since) = (Vec::new(), 0, None);
         while let Some(message) = messages.message().await? {
             let batch = flight_data_to_arrow_batch(&message, columns.clone(), &HashMap::new());
@@ -176,9 +180,11 @@ impl Client {
             let waited = since.get_or_insert_with(Instant::now).elapsed();
             if is_whole || bytes > MOST_BYTES_HELD || waited > LONGEST_HOLD {
                 (journey.rows, bytes, since) = (*received.borrow(), 0, None);
+                reading.send_replace(false);
                 for batch in held.drain(..) {
                     pass_on(&batch, sink, &link).await?;
                 }
+                reading.send_replace(true);
             }
         }
         Ok(())
@@ -260,7 +266,7 @@ impl Journey {
 /// Cancels the statement if its rows cannot be taken.
 async fn pass_on(batch: &RecordBatch, sink: &mut Sink<'_>, link: &Link) -> Result<(), Trouble> {
     let Err(error) = sink(batch) else { return Ok(()) };
-    let _ = tokio::time::timeout(SILENCE, link.act(INTERRUPT)).await;
+    let _ = tokio::time::timeout(SILENCE, link.act(INTERRUPT, Default::default())).await;
     Err(Trouble::Final(error))
 }
 
@@ -275,7 +281,7 @@ fn cancel_on_interrupt(
         loop {
             let link = links.borrow().clone();
             if let Some(link) = link {
-                let _ = link.act(INTERRUPT).await;
+                let _ = link.act(INTERRUPT, Default::default()).await;
             }
             tokio::time::sleep(TIME_BETWEEN_TRIES).await;
         }

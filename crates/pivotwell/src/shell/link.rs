@@ -111,8 +111,8 @@ impl Link {
         Ok(self.calls.clone().do_exchange(request).await?.into_inner())
     }
 
-    pub async fn act(&self, action: &str) -> Result<Bytes, Status> {
-        let replies = self.calls.clone().do_action(self.request(Action::new(action, ""))).await?;
+    pub async fn act(&self, action: &str, body: Bytes) -> Result<Bytes, Status> {
+        let replies = self.calls.clone().do_action(self.request(Action::new(action, body))).await?;
         Ok(replies.into_inner().message().await?.unwrap_or_default().body)
     }
 

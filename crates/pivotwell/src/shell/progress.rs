@@ -79,7 +79,9 @@ async fn watch(
     loop {
         let is_last = ended.run_until_cancelled(tokio::time::sleep(TIME_BETWEEN_LOOKS)).await;
         let link = links.borrow().clone();
-        let reply = async { serde_json::from_slice(&link?.act(PROGRESS).await.ok()?).ok() };
+        let reply = async {
+            serde_json::from_slice(&link?.act(PROGRESS, Default::default()).await.ok()?).ok()
+        };
         let progress: Progress = reply.await.unwrap_or_default();
         if progress.query.is_some() {
             let seen = if told.0 == progress.query { told.1 } else { 0 };
