@@ -123,8 +123,6 @@ def test_a_half_read_page_goes_on_at_its_next_row_or_fails_without_delay(tmp_pat
     sql = "SELECT n FROM generate_series(1, 100000) t(n)"
     with Cluster(tmp_path, workers=1, coordinators=2) as cluster:
         with cluster.connect() as connection:
-            peers = "SELECT 1 FROM system.coordinators"
-            wait_until(lambda: len(connection.execute(peers).fetchall()) == 2, "the roll")
             first = flight.bare(cluster)
             first.get_flight_info(flight.query(sql))
             ((query_id,),) = connection.execute("SELECT query_id FROM system.queries").fetchall()
@@ -283,9 +281,6 @@ def test_a_shell_whose_reader_dawdles_keeps_its_query(tmp_path, how):
 def test_a_plain_flight_client_redeems_its_ticket_at_another_location(tmp_path):
     sql = "SELECT n FROM generate_series(1, 100000) t(n)"
     with Cluster(tmp_path, workers=2, coordinators=2) as cluster:
-        with cluster.connect() as connection:
-            peers = "SELECT 1 FROM system.coordinators"
-            wait_until(lambda: len(connection.execute(peers).fetchall()) == 2, "the roll")
         (endpoint,) = flight.bare(cluster).get_flight_info(flight.query(sql)).endpoints
         cluster.coordinator.kill()
         table = pyarrow.flight.connect(endpoint.locations[1]).do_get(endpoint.ticket).read_all()

@@ -190,7 +190,8 @@ impl Cluster {
         let deadline = Instant::now() + TIME_TO_START;
         loop {
             let doors = self.description.nodes.iter().filter_map(|node| node.doors.as_ref());
-            let asking = join_all(doors.map(|doors| active_workers(&doors.http)));
+            let coordinators = doors.clone().count();
+            let asking = join_all(doors.map(|doors| active_workers(&doors.http, coordinators)));
             let asking = async { asking.await.into_iter().min().flatten() };
             let active = tokio::time::timeout(Duration::from_secs(1), asking).await.ok().flatten();
             if let Some((name, status)) = self.next_death() {
@@ -258,15 +259,17 @@ fn ensure_certificates(dir: &Path) -> Result<()> {
     Ok(())
 }
 
-/// Asks `/health`, which unlike a query leaves no trace in the history.
-async fn active_workers(http: &str) -> Option<usize> {
+/// Asks `/health`, which unlike a query leaves no trace in the history. A coordinator is not ready
+/// until it knows of all the `coordinators`, since its queries could not be taken over.
+async fn active_workers(http: &str, coordinators: usize) -> Option<usize> {
     let mut stream = TcpStream::connect(http).await.ok()?;
     stream.write_all(b"GET /health HTTP/1.0\r\n\r\n").await.ok()?;
     let mut response = String::new();
     stream.read_to_string(&mut response).await.ok()?;
     let health: serde_json::Value =
         serde_json::from_str(response.split_once("\r\n\r\n")?.1).ok()?;
-    health["active_workers"].as_u64().map(|count| count as usize)
+    let count = |what: &str| health[what].as_u64().map(|count| count as usize);
+    count("active_workers").filter(|_| count("coordinators") >= Some(coordinators))
 }
 
 fn log_file(dir: &Path, name: &str) -> PathBuf {

@@ -43,7 +43,13 @@ fn examine(site: &Site, further: impl FnOnce(usize) -> Option<&'static str>) -> 
     let trouble = workers.map_or(Some("the scheduler is stuck"), further);
     let code = if trouble.is_some() { StatusCode::SERVICE_UNAVAILABLE } else { StatusCode::OK };
     let status = trouble.unwrap_or("ok");
-    (code, Json(json!({ "status": status, "version": VERSION, "active_workers": workers })))
+    let verdict = json!({
+        "status": status,
+        "version": VERSION,
+        "active_workers": workers,
+        "coordinators": site.engine.peers.alive().len(),
+    });
+    (code, Json(verdict))
 }
 
 pub async fn metrics(State(site): State<Site>) -> Reply<impl IntoResponse> {
