@@ -115,3 +115,9 @@ dictionary, so nothing pays for the checks. The last column is their price, with
 The outside checker found the first four. The last is our reading of one failed read in
 `tests/test_stored_load.py`, and a test of it failed before the change. None lost a row, but the second
 would make a client that retries write its rows twice.
+
+One more `58030` was seen once, and left no log. Reading found two ways to a needless one, and we do not
+know whether it was either. A worker that could not reach a file was shunned for the rest of the query, and
+once all were, every further try went to the same worker, even if a holder could have read its own disk.
+And a slice's wait between tries was cut short by the next failure of another. Both are mended, and the
+first has a story in the simulator.

@@ -57,36 +57,31 @@ stalled coordinator each got the lock in turn, and each had to time out (ee904f3
 
 ## Figures
 
-All are from a lightly optimized build, on 32 cores with a load of 35 to 110 from other work. They
-are rough. The command is `scripts/python -m benchmarks.coordinators`.
+`scripts/python -m benchmarks.coordinators` at 26c7d3a, on 16 cores of a machine that ran one other
+benchmark on its other 16. [The docs](../docs/coordinators.md#what-it-costs) have the table. All three targets
+are met.
 
-**A takeover**, on a join of 2 to 4 s (`--parts delay --repeats 2`): four kills added 0.5 to 2.8 s,
-and three pauses 4.2 to 4.5 s, of which the shell's wait for a silent server is 3 s. A fourth pause
-came too late to matter.
+Before, we had only a machine with a load of 35 to 110. There three coordinators gave 1.5x to 2.96x, and
+the journal cost -1% to +11% and 1.6 to 10 ms. We took the catalog to be the bottleneck, and it was the
+other work: each of the three used 0.53 to 0.92 of its core there, and over 0.9 here.
 
-**Short joins a second**, with each coordinator held to one core (`--parts throughput`):
+## What a short query costs its coordinator
 
-| Run | SQLite: one, three | PostgreSQL: one, three | Share of its core that each of three used |
-|---|---|---|---|
-| 16 clients each, scribes on other cores | 383, 877: 2.29x | 228, 676: 2.96x | 0.86, 0.92 |
-| 32 clients each | 248, 546: 2.20x | 238, 439: 1.85x | 0.64, 0.64 |
-| Again | 347, 527: 1.52x | 260, 595: 2.29x | 0.63, 0.75 |
-| After d0c74d9 | 163, 339: 2.08x | 207, 391: 1.88x | 0.53, 0.63 |
+`perf record --call-graph dwarf` on one of three coordinators, held to one core, under the benchmark's
+join. It used 3.8 ms of processor time a query on a busy machine, and its scribe 0.4 ms.
 
-The target is 2.4x, and seven of eight miss it. The three were never the bottleneck on this machine,
-and we did not tell other work apart from waiting for the catalog.
-
-**The journal**, two coordinators against one, over Flight SQL (`--parts journal --scale 1`). The
-queries take about 0.1 s, so fixed costs weigh more than at a larger scale.
-
-| | 30 freight joins | Median of a point lookup |
+| Threads | Share | The largest parts, as shares of the whole |
 |---|---|---|
-| SQLite, before d0c74d9 | +8.7% | +6.9 ms |
-| SQLite, after | -1.1% | +2.6 ms |
-| PostgreSQL, before | +11.3% | +10.4 ms |
-| PostgreSQL, after | +1.4% | +1.6 ms |
+| Planning | 48% | Lowering 12%, binding 9%, parsing twice 5%, rewrites 4%, copying the functions 3% |
+| Sockets | 33% | HTTP/2 to the workers 8%, drawing the query's picture 3% |
+| The scheduler | 12% | |
+| The recorder | 7% | |
 
-That commit changed little for PostgreSQL, so the difference between the two runs may all be noise.
+We had expected one large cost, and there is none. A cache of plans would not help queries whose constants
+differ. So we left the processor time alone, and shortened what coordinators share: a query has one read
+and three commits in the catalog (its row, its release, its end), and one more of each if it can be taken
+over. On PostgreSQL a commit took a round trip for each kind of statement in it and one for `COMMIT`, and now
+takes one in all.
 
 ## What we got wrong
 
@@ -104,3 +99,13 @@ The simulator does not encode a query's origin, and the first real takeover fail
 outside checker then found needless errors, and no wrong row. Among them were waits for the catalog
 that counted the coordinator's own pause, a shutdown that was reported as a cancellation, and a query
 begun under a lease that had lapsed.
+
+Then we tried 21 further faults by hand on a half-printed answer: every node killed and emptied at once,
+every process paused for 30 s, the new owner killed or paused in its takeover, the database frozen, and so
+on. Nineteen gave the whole answer. With all coordinators dead for 10 s the shell gave up, as it should.
+The last was a defect: a shell that is blocked by its own reader, such as a pager, cannot see its connection
+break, and its query was given up after 30 s. It now reminds all coordinators while it is blocked.
+
+Reading found two more. Leases were judged by the database's clock, so a step of 10 s in it would have
+failed the healthy queries of other coordinators. And a coordinator learned of its peers up to 0.2 s after
+`cluster.json` was written, and until then kept no journals.
