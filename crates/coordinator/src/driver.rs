@@ -25,6 +25,7 @@ use futures::StreamExt;
 use futures::stream::BoxStream;
 use parking_lot::Mutex;
 use pivotwell_catalog::{Catalog, QueryChange, patiently};
+use pivotwell_operators::storage::Tails;
 use pivotwell_planner::query::Query;
 use pivotwell_planner::{Capacity, Planner};
 use pivotwell_protocol::{
@@ -61,6 +62,7 @@ const SMALLEST_CLUSTER: Capacity =
 pub struct Driver {
     pub tenures: Arc<Tenures>,
     pub whereabouts: Arc<whereabouts::Whereabouts>,
+    tails: Arc<Tails>,
     catalog: Catalog,
     scheduler: Arc<Mutex<Scheduler>>,
     mailbox: mpsc::Sender<Message>,
@@ -76,6 +78,7 @@ impl Driver {
         id: u64,
         limits: Limits,
         spool_dir: PathBuf,
+        tails: Arc<Tails>,
         workers: TcpListener,
     ) -> Result<Self> {
         let (mailbox, messages) = mpsc::channel();
@@ -84,6 +87,7 @@ impl Driver {
         let driver = Self {
             tenures: Arc::default(),
             whereabouts: Arc::default(),
+            tails,
             catalog,
             scheduler: Arc::new(Mutex::new(Scheduler::new(limits))),
             mailbox,

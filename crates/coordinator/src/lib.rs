@@ -87,8 +87,14 @@ pub async fn run(config: Config, shutdown: impl Future<Output = ()>) -> Result<(
     let base = pivotwell_dialect::session_state();
     let tables = Tables::new(catalog.clone(), base, &config.allow_paths)?;
     tables.analyze_automatically(config.auto_analyze);
-    let driver =
-        Driver::start(catalog.clone(), id, config.limits, config.dir.join("spool"), workers)?;
+    let driver = Driver::start(
+        catalog.clone(),
+        id,
+        config.limits,
+        config.dir.join("spool"),
+        tables.tails(),
+        workers,
+    )?;
     let storage = Storage::start(catalog.clone(), driver.clone(), config.repair_after)?;
     let engine = Arc::new(Engine::new(tables.clone(), driver, storage, doors, logins)?);
     peers::start(engine.clone(), id)?;

@@ -8,6 +8,7 @@ mod credentials;
 mod drafts;
 mod export;
 mod folders;
+mod tails;
 
 use std::ops::Range;
 use std::panic::{AssertUnwindSafe, catch_unwind};
@@ -24,6 +25,7 @@ pub use self::bucket::{Buckets, Object, is_in_bucket};
 pub use self::drafts::{LocalDraft, Upload};
 pub use self::export::Export;
 pub use self::folders::Folders;
+pub use self::tails::Tails;
 
 /// So much of the end of a far file is asked for at once, in the hope that the footer is in it.
 const TAIL_BYTES: Range<u64> = 64 << 10..512 << 10;
@@ -59,18 +61,22 @@ pub enum FooterError {
 }
 
 /// The footer of a Parquet file of `size` bytes, and as much of the file's end as was fetched.
+/// That is `tail`, unless it is empty.
 pub async fn read_footer(
     ranges: &dyn Ranges,
     size: u64,
     page_index: PageIndexPolicy,
+    mut tail: Bytes,
 ) -> Result<(ParquetMetaData, Bytes), FooterError> {
     use FooterError::{Corrupt, Unreadable};
     let decoder = ParquetMetaDataPushDecoder::try_new(size).map_err(Corrupt)?;
-    let (mut decoder, mut tail) = (decoder.with_page_index_policy(page_index), Bytes::new());
+    let mut decoder = decoder.with_page_index_policy(page_index);
     if !ranges.is_near() {
-        let length = (size / TAILS_IN_FILE).clamp(TAIL_BYTES.start, TAIL_BYTES.end);
-        let range = size.saturating_sub(length)..size;
-        tail = ranges.read(range.clone()).await.map_err(Unreadable)?;
+        if tail.is_empty() {
+            let length = (size / TAILS_IN_FILE).clamp(TAIL_BYTES.start, TAIL_BYTES.end);
+            tail = ranges.read(size.saturating_sub(length)..size).await.map_err(Unreadable)?;
+        }
+        let range = size.saturating_sub(tail.len() as u64)..size;
         decoder.push_range(range, tail.clone()).map_err(Corrupt)?;
     }
     let nonsense = || ParquetError::General("its footer makes no sense".into());

@@ -68,6 +68,8 @@ pub struct File {
     pub constants: Arc<[(String, Option<String>)]>,
     /// The positions of its deleted rows, as a 64-bit Roaring bitmap. Empty if there are none.
     pub deleted: bytes::Bytes,
+    /// Of a far file, on the way to a worker: its last bytes, if the coordinator has them.
+    pub tail: bytes::Bytes,
     /// Of a large CSV file: the part that stands for all of it here.
     pub part: Option<TextPart>,
 }
@@ -87,8 +89,8 @@ impl File {
 
     /// What tells its bytes from those of any other file, and from its own at any other time.
     pub fn identity(&self) -> Self {
-        let (nominal_rows, constants, deleted) = Default::default();
-        Self { nominal_rows, constants, deleted, ..self.clone() }
+        let (nominal_rows, constants, deleted, tail) = Default::default();
+        Self { nominal_rows, constants, deleted, tail, ..self.clone() }
     }
 }
 

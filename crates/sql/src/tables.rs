@@ -44,6 +44,7 @@ use parking_lot::Mutex;
 use pivotwell_catalog::{Catalog, Table};
 pub use pivotwell_catalog::{ColumnStatistics, Statistics};
 use pivotwell_dialect::{CATALOG, SCHEMA};
+use pivotwell_operators::storage::Tails;
 use pivotwell_protocol::{Error, Format, Result, SqlState};
 
 use access::Places;
@@ -100,6 +101,10 @@ impl Tables {
 
     pub fn catalog(&self) -> &Catalog {
         &self.0.catalog
+    }
+
+    pub fn tails(&self) -> Arc<Tails> {
+        self.0.places.tails.clone()
     }
 
     /// Adds a schema beside `public`, such as `system` or `pg_catalog`.

@@ -185,7 +185,8 @@ impl Incarnation {
         self.send(Report::Taken(later))
     }
 
-    fn start(&mut self, task: Task) -> Result<()> {
+    fn start(&mut self, mut task: Task) -> Result<()> {
+        self.node.files.take_tails(&mut task.slice);
         let (id, attempt) = (task.query, task.attempt);
         let Some(query) = self.queries.get(&id) else {
             let outcome = Err(Failure::Query(Error::internal(format!("{id} is not open"))));

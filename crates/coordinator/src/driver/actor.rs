@@ -221,6 +221,7 @@ impl Actor {
     fn send(&self, worker: WorkerId, mut order: Order) {
         if let Order::Run(task) = &mut order {
             self.driver.whereabouts.tell(task);
+            self.driver.tails.attach(&mut task.slice, worker);
         }
         if let Order::Pace(pace) = &order {
             // The coordinator fetches results from the same workers.

@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use parquet::arrow::arrow_reader::{ArrowReaderMetadata, ArrowReaderOptions};
 use parquet::errors::ParquetError;
 use parquet::file::metadata::{PageIndexPolicy, ParquetMetaData};
-use pivotwell_protocol::{Error, Failure, File};
+use pivotwell_protocol::{Error, Failure, File, Piece, Slice};
 
 use super::binding::{Binding, Stored};
 use super::handle::Handle;
@@ -46,6 +46,21 @@ impl Files {
         footers.bytes = 0;
     }
 
+    /// Takes the ends of files that came with a slice. Later slices come without them.
+    pub fn take_tails(&self, slice: &mut Slice) {
+        for piece in &mut slice.pieces {
+            if let Piece::Rows(rows) = piece
+                && !rows.file.tail.is_empty()
+            {
+                let tail = std::mem::take(&mut Arc::make_mut(&mut rows.file).tail);
+                let (identity, mut footers) = (Arc::new(rows.file.identity()), self.footers.lock());
+                if !footers.recent.contains_key(&identity) {
+                    footers.insert(identity, Known::Tail(tail));
+                }
+            }
+        }
+    }
+
     pub(super) fn handle(&self, file: &Arc<File>) -> Result<Handle> {
         let storage = self.storages.iter().find(|storage| storage.keeps(file));
         let unknown = || fail(Error::internal(format!("nothing keeps {}", file.location)));
@@ -57,11 +72,12 @@ impl Files {
     pub(super) async fn open(&self, mut handle: Handle, stored: &Stored) -> Result<OpenFile> {
         let identity = Arc::new(handle.file().identity());
         let cached = self.footers.lock().recent.get(&identity).cloned();
-        let footer = match cached {
-            Some(footer) => footer,
-            None => {
+        let footer = match cached.unwrap_or(Known::Tail(Bytes::new())) {
+            Known::Footer(footer) => footer,
+            Known::Tail(tail) => {
                 let size = identity.size.0;
-                let read = storage::read_footer(handle.ranges(), size, PageIndexPolicy::Optional);
+                let read =
+                    storage::read_footer(handle.ranges(), size, PageIndexPolicy::Optional, tail);
                 let (metadata, tail) = read.await.map_err(|error| match error {
                     FooterError::Unreadable(failure) => raise(failure),
                     FooterError::Corrupt(cause) => handle.undecodable(cause.to_string()),
@@ -70,7 +86,7 @@ impl Files {
                     handle = handle.holding([(0, tail)]);
                 }
                 let footer = handle.decode(|| with_views(metadata))?;
-                self.footers.lock().insert(identity, footer.clone());
+                self.footers.lock().insert(identity, Known::Footer(footer.clone()));
                 footer
             }
         };
@@ -81,15 +97,23 @@ impl Files {
 
 /// Footers by the file's identity, so that a rewritten file never meets an old one.
 struct Footers {
-    recent: LruQueue<Arc<File>, ArrowReaderMetadata>,
+    recent: LruQueue<Arc<File>, Known>,
     bytes: usize,
     limit: usize,
 }
 
+#[derive(Clone)]
+enum Known {
+    /// Not yet decoded.
+    Tail(Bytes),
+    Footer(ArrowReaderMetadata),
+}
+
 impl Footers {
-    fn insert(&mut self, file: Arc<File>, footer: ArrowReaderMetadata) {
-        let size = |footer: &ArrowReaderMetadata| {
-            footer.metadata().memory_size() + footer.schema().fields().size()
+    fn insert(&mut self, file: Arc<File>, footer: Known) {
+        let size = |known: &Known| match known {
+            Known::Tail(tail) => tail.len(),
+            Known::Footer(it) => it.metadata().memory_size() + it.schema().fields().size(),
         };
         self.bytes += size(&footer);
         self.bytes -= self.recent.put(file, footer).as_ref().map_or(0, size);

@@ -8,7 +8,9 @@ use std::sync::Arc;
 
 use itertools::Itertools;
 use object_store::ObjectStoreExt;
-use pivotwell_operators::storage::{self, Buckets, Folders, Object, Ranges, Storage, is_in_bucket};
+use pivotwell_operators::storage::{
+    self, Buckets, Folders, Object, Ranges, Storage, Tails, is_in_bucket,
+};
 use pivotwell_protocol::{Error, File, Result, SqlState};
 use url::Url;
 
@@ -18,6 +20,7 @@ const MOST_LINKS: u32 = 40;
 /// All that `--allow-path` has opened.
 pub struct Places {
     pub allowed: AllowList,
+    pub tails: Arc<Tails>,
     folders: Folders,
     buckets: Buckets,
     catalogs: Vec<Url>,
@@ -39,6 +42,7 @@ impl Places {
             folders: Folders::new(&allowed.roots),
             buckets: Buckets::new(&urls)?,
             catalogs: catalogs.map(|url| catalog_url(&url)).try_collect()?,
+            tails: Arc::default(),
             allowed,
         })
     }

@@ -134,8 +134,10 @@ impl Footer {
     async fn read(file: File, places: Arc<Places>) -> Result<Self> {
         let file = Arc::new(File { nominal_rows: None, ..file });
         let ranges = places.open(&file)?;
-        let read = storage::read_footer(&*ranges, file.size.0, PageIndexPolicy::Skip).await;
-        let (metadata, _) = read.map_err(|error| match error {
+        let read =
+            storage::read_footer(&*ranges, file.size.0, PageIndexPolicy::Skip, Default::default())
+                .await;
+        let (metadata, tail) = read.map_err(|error| match error {
             FooterError::Unreadable(failure) => storage::to_error(failure),
             FooterError::Corrupt(cause) => corrupt(&file, &cause),
         })?;
@@ -143,6 +145,9 @@ impl Footer {
         let loaded = std::panic::catch_unwind(std::panic::AssertUnwindSafe(load))
             .map_err(|_| corrupt(&file, &"its schema makes no sense"))?
             .map_err(|cause| corrupt(&file, &cause))?;
+        if !tail.is_empty() {
+            places.tails.keep(&file, &tail);
+        }
         Ok(Self {
             row_groups: row_groups(loaded.metadata())
                 .ok_or_else(|| corrupt(&file, &"its footer has a negative count"))?,
