@@ -11,6 +11,7 @@ mod csv;
 mod ddl;
 mod export;
 mod footer;
+mod growth;
 mod health;
 mod hive;
 mod iceberg;
@@ -72,6 +73,7 @@ struct Shared {
     catalog: Catalog,
     base: SessionState,
     places: Arc<Places>,
+    growth: Arc<growth::Growth>,
     other_schemas: Schemas,
     stored: OnceLock<Arc<dyn StoredFiles>>,
     notes: health::Notes,
@@ -89,6 +91,7 @@ impl Tables {
         base.register_catalog_list(Namespace::list(&catalog, &other_schemas, HashMap::new()));
         let places = Arc::new(Places::new(allow_paths)?);
         Ok(Self(Arc::new(Shared {
+            growth: Arc::new(growth::Growth::new(catalog.clone())),
             catalog,
             base,
             places,
@@ -119,6 +122,21 @@ impl Tables {
 
     /// The state in which to plan `statement` for one run. Running it again takes a new one.
     pub async fn state_for(&self, statement: &Statement) -> Result<SessionState> {
+        let (stored, external): (Vec<_>, Vec<_>) =
+            self.named_in(statement)?.into_iter().partition(|table| table.definition.is_stored());
+        let mut pinned = try_join_all(external.into_iter().map(|table| self.pin(table))).await?;
+        pinned.extend(self.pin_stored(stored).await?);
+        let pinned = pinned.into_iter().map(|it| (it.name().to_owned(), Arc::new(it))).collect();
+        let mut state = self.0.base.clone();
+        state.register_catalog_list(Namespace::list(
+            &self.0.catalog,
+            &self.0.other_schemas,
+            pinned,
+        ));
+        Ok(state)
+    }
+
+    fn named_in(&self, statement: &Statement) -> Result<Vec<Arc<Table>>> {
         let references =
             match statement {
                 // It may replace a table whose files are gone.
@@ -130,18 +148,7 @@ impl Tables {
         let named = references.iter().filter(|it| is_public(it));
         let named: HashMap<_, _> =
             named.filter_map(|it| Some((it.table(), self.0.catalog.table(it.table())?))).collect();
-        let (stored, external): (Vec<_>, Vec<_>) =
-            named.into_values().partition(|table| table.definition.is_stored());
-        let mut pinned = try_join_all(external.into_iter().map(|table| self.pin(table))).await?;
-        pinned.extend(self.pin_stored(stored).await?);
-        let pinned = pinned.into_iter().map(|it| (it.name().to_owned(), Arc::new(it))).collect();
-        let mut state = self.0.base.clone();
-        state.register_catalog_list(Namespace::list(
-            &self.0.catalog,
-            &self.0.other_schemas,
-            pinned,
-        ));
-        Ok(state)
+        Ok(named.into_values().collect())
     }
 
     /// The table as a query that starts now sees it.
@@ -196,7 +203,11 @@ impl Tables {
 
     fn lister(&self, table: &Table) -> Lister {
         let remembered = self.0.remembered.lock().entry(table.id).or_default().clone();
-        Lister { places: self.0.places.clone(), remembered }
+        self.lister_with(remembered)
+    }
+
+    fn lister_with(&self, remembered: Arc<Remembered>) -> Lister {
+        Lister { places: self.0.places.clone(), growth: self.0.growth.clone(), remembered }
     }
 
     pub(crate) fn downgrade(&self) -> WeakTables {

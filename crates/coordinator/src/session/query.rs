@@ -153,6 +153,7 @@ impl Session {
             parameters,
             settings: self.variables.settings.clone(),
             viewer,
+            expanded: None,
         }
     }
 }

@@ -10,11 +10,13 @@ use arrow::datatypes::{DataType, Schema, SchemaRef};
 use datafusion::execution::{SessionState, TaskContext};
 use datafusion::logical_expr::LogicalPlan;
 use datafusion::physical_plan::execute_stream;
+use datafusion::sql::parser::Statement as Parsed;
 use datafusion::sql::sqlparser::ast;
-use futures::{Stream, StreamExt};
+use futures::future::BoxFuture;
+use futures::{FutureExt, Stream, StreamExt};
 use pivotwell_dialect::{self as dialect, to_error};
 use pivotwell_protocol::{Error, QueryId, Result, Settings, SqlState};
-use pivotwell_sql::lower::lower;
+use pivotwell_sql::lower::{Lowered, lower};
 use tokio::sync::mpsc;
 
 use super::answer::Source;
@@ -30,6 +32,8 @@ pub struct Request {
     pub parameters: Vec<Parameter>,
     pub settings: Settings,
     pub viewer: Viewer,
+    /// What was pinned last, with its views expanded.
+    pub expanded: Option<Parsed>,
 }
 
 /// A query with its tables pinned.
@@ -49,6 +53,10 @@ struct Planned {
 impl Request {
     /// The types of its parameters, whose values are NULL, and of its columns.
     pub async fn describe(mut self) -> Result<(Vec<DataType>, SchemaRef)> {
+        self.with_new_columns(|it| it.describe_once().boxed()).await
+    }
+
+    async fn describe_once(&mut self) -> Result<(Vec<DataType>, SchemaRef)> {
         let pinned = self.pin().await?;
         let untyped_is_text =
             |it: &mut Parameter| it.data_type.get_or_insert(DataType::Utf8).clone();
@@ -58,35 +66,56 @@ impl Request {
 
     /// With an id, it runs on the cluster. Without, it runs here.
     pub async fn start(mut self, id: Option<QueryId>) -> Result<(SchemaRef, Source)> {
-        let pinned = self.pin().await?;
-        let planned = self.plan(pinned).await?;
-        let schema = planned.schema.clone();
-        let source = match id {
-            Some(id) => {
-                let lowered = lower(&planned.plan, &planned.state).await?;
-                self.engine.tables.note_counts(id, &lowered.counted);
-                let running = self.engine.driver.submit(
-                    id,
-                    self.viewer.identity.name,
-                    lowered,
-                    self.settings,
-                )?;
-                Source::Cluster(Box::new(running))
-            }
-            None => Source::Coordinator(run_here(planned, &self.engine).boxed()),
+        let Some(id) = id else {
+            let planned = self.pin_and_plan().await?;
+            let schema = planned.schema.clone();
+            return Ok((schema, Source::Coordinator(run_here(planned, &self.engine).boxed())));
         };
-        Ok((schema, source))
+        let (lowered, schema) = self.lower().await?;
+        self.engine.tables.note_counts(id, &lowered.counted);
+        let user = self.viewer.identity.name;
+        let running = self.engine.driver.submit(id, user, lowered, self.settings)?;
+        Ok((schema, Source::Cluster(Box::new(running))))
     }
 
     pub async fn explain(mut self) -> Result<String> {
+        if self.statement.place() != Some(Place::Cluster) {
+            let plan = self.pin_and_plan().await?.plan;
+            return Ok(format!("On the coordinator:\n{}", plan.display_indent()));
+        }
+        let (lowered, _) = self.lower().await?;
+        Ok(self.engine.driver.explain(&lowered.query, &self.settings))
+    }
+
+    async fn lower(&mut self) -> Result<(Lowered, SchemaRef)> {
+        self.with_new_columns(|it| it.lower_once().boxed()).await
+    }
+
+    async fn lower_once(&mut self) -> Result<(Lowered, SchemaRef)> {
+        let Planned { state, plan, schema } = self.pin_and_plan().await?;
+        Ok((lower(&plan, &state).await?, schema))
+    }
+
+    /// Plans a second time if the tables' files turn out to have added columns. They are found when
+    /// the files are listed, which is after planning, and looked for when a name is unknown.
+    async fn with_new_columns<T>(
+        &mut self,
+        plan: impl Fn(&mut Self) -> BoxFuture<'_, Result<T>>,
+    ) -> Result<T> {
+        let tables = self.engine.tables.clone();
+        let before = tables.times_grown();
+        let planned = plan(self).await;
+        if planned.as_ref().is_err_and(|error| error.state == SqlState::UNDEFINED_COLUMN)
+            && let Some(statement) = &self.expanded
+        {
+            tables.look_for_columns(statement).await;
+        }
+        if tables.times_grown() == before { planned } else { plan(self).await }
+    }
+
+    async fn pin_and_plan(&mut self) -> Result<Planned> {
         let pinned = self.pin().await?;
-        let Planned { state, plan, .. } = self.plan(pinned).await?;
-        Ok(match self.statement.place() {
-            Some(Place::Cluster) => {
-                self.engine.driver.explain(&lower(&plan, &state).await?.query, &self.settings)
-            }
-            _ => format!("On the coordinator:\n{}", plan.display_indent()),
-        })
+        self.plan(pinned).await
     }
 
     async fn pin(&mut self) -> Result<Pinned> {
@@ -100,7 +129,7 @@ impl Request {
         access::check_reads(tables.catalog(), &self.viewer.identity, &query, &self.parameters)?;
         views::expand(&mut query, &*tables.catalog().views()?)?;
         let named = pg_catalog::rewrite(&mut query);
-        let state = tables.state_for(&as_statement(query.clone())).await?;
+        let state = tables.state_for(self.expanded.insert(as_statement(query.clone()))).await?;
         let mut state = access::confine(state, &self.viewer.identity)?;
         pg_catalog::provide(&mut state, named, tables, &self.viewer).await?;
         if self.parameters.iter().any(|parameter| parameter.data_type.is_none()) {

@@ -27,7 +27,7 @@ impl Tables {
         if command.if_not_exists && self.0.catalog.table(&name).is_some() {
             return Ok(());
         }
-        let lister = Lister { places: self.0.places.clone(), remembered: Arc::default() };
+        let lister = self.lister_with(Arc::default());
         let location = match format {
             Format::Iceberg(_) => lister.places.catalog(location)?,
             _ => lister.places.locate(location)?.to_string(),

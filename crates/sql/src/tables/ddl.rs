@@ -86,6 +86,8 @@ impl Tables {
             None => self.0.catalog.tables(),
         };
         for table in tables {
+            self.grow(&table).await;
+            let table = self.0.catalog.table(&table.definition.name).unwrap_or(table);
             let table = self.pin(table).await?.table().clone();
             let found = statistics::analyze(&table, &run).await?;
             self.off_the_runtime(move |it| it.catalog.record_analysis(&table, found)).await?;

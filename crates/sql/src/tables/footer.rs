@@ -43,20 +43,18 @@ pub struct Footer {
 pub struct Footers(Mutex<HashMap<String, Arc<Footer>>>);
 
 impl Footers {
-    /// Gives each file its rows, in the same order. A footer that is read now must pass `check`.
-    pub async fn measure(
-        &self,
-        files: Vec<File>,
-        places: &Arc<Places>,
-        check: impl Fn(&Footer) -> Result<()>,
-    ) -> Result<Vec<ListedFile>> {
+    /// The footers that are worth waiting for, of those of `files` that are not known.
+    pub async fn read_new(&self, files: &[File], places: &Arc<Places>) -> Result<Vec<Arc<Footer>>> {
         let chosen = {
             let known = self.0.lock();
             let unknown: Vec<_> = files.iter().filter(|it| of(&known, it).is_none()).collect();
-            worth_reading(unknown, files.len())
+            worth_reading(unknown, files)
         };
-        let read = read_all(chosen, places).await?;
-        read.iter().try_for_each(|footer| check(footer))?;
+        read_all(chosen, places).await
+    }
+
+    /// Remembers the footers that were `read`, and gives each file its rows, in the same order.
+    pub fn measure(&self, files: Vec<File>, read: Vec<Arc<Footer>>) -> Vec<ListedFile> {
         let mut known = self.0.lock();
         known.extend(read.into_iter().map(|footer| (footer.file.location.clone(), footer)));
         let footers: Vec<_> = files.iter().map(|file| of(&known, file).cloned()).collect();
@@ -66,7 +64,7 @@ impl Footers {
             Some(footer) => footer.list(file),
             None => density.list(file),
         });
-        Ok(listed.collect())
+        listed.collect()
     }
 
     pub fn add(&self, footers: Vec<Arc<Footer>>) {
@@ -90,15 +88,19 @@ fn of<'a>(known: &'a HashMap<String, Arc<Footer>>, file: &File) -> Option<&'a Ar
         .filter(|it| version(&it.file) == version(file) && it.file.tag == file.tag)
 }
 
-fn worth_reading(mut unknown: Vec<&File>, all: usize) -> Vec<File> {
+fn worth_reading<'a>(mut unknown: Vec<&'a File>, all: &'a [File]) -> Vec<File> {
     let is_far = unknown.first().is_some_and(|file| is_in_bucket(&file.location));
     let most = if is_far { MOST_FAR } else { MOST_NEAR };
     if unknown.len() > most {
-        let wanted = SAMPLE.saturating_sub(all - unknown.len());
+        let wanted = SAMPLE.saturating_sub(all.len() - unknown.len());
+        // If columns have been added, it has them.
+        let newest =
+            all.iter().max_by_key(|file| file.modified_ns).filter(|it| unknown.contains(it));
         let sample: Vec<_> = (0..wanted).map(|at| unknown[at * unknown.len() / wanted]).collect();
         unknown.retain(|file| file.size >= LARGE_FILE);
         unknown.sort_by_key(|file| std::cmp::Reverse(file.size));
-        let chosen = sample.into_iter().chain(unknown).unique_by(|file| &file.location);
+        let chosen =
+            newest.into_iter().chain(sample).chain(unknown).unique_by(|file| &file.location);
         unknown = chosen.take(most).collect();
     }
     unknown.into_iter().cloned().collect()

@@ -153,7 +153,8 @@ impl Snapshot {
         if pruned == Pruned::No {
             lister.remember_all(&files);
         }
-        let files = lister.remembered.footers.measure(files, &lister.places, |_| Ok(())).await?;
+        let read = lister.remembered.footers.read_new(&files, &lister.places).await?;
+        let files = lister.remembered.footers.measure(files, read);
         Ok(Selection { files: Arc::new(files), pruned })
     }
 

@@ -9,14 +9,15 @@ use std::sync::Arc;
 use datafusion::logical_expr::Expr;
 use itertools::Itertools;
 use parking_lot::Mutex;
-use pivotwell_catalog::TableDefinition;
+use pivotwell_catalog::Table;
 use pivotwell_planner::query::ListedFile;
 use pivotwell_protocol::{Error, File, Format, Result};
 
 use super::access::{Place, Places};
-use super::footer::{Footer, Footers};
+use super::footer::Footers;
+use super::growth::Growth;
 use super::search::Search;
-use super::{csv, iceberg, keys, schema, walk};
+use super::{csv, iceberg, keys, walk};
 
 /// What one scan reads.
 #[derive(Clone, Debug, Default)]
@@ -48,24 +49,23 @@ pub struct Remembered {
 #[derive(Clone)]
 pub struct Lister {
     pub places: Arc<Places>,
+    pub growth: Arc<Growth>,
     pub remembered: Arc<Remembered>,
 }
 
 impl Lister {
     /// For a table that is a folder. `scans` has the filters of each.
-    pub async fn select(
-        &self,
-        table: &TableDefinition,
-        scans: &[&[Expr]],
-    ) -> Result<Vec<Selection>> {
+    pub async fn select(&self, pinned: &Arc<Table>, scans: &[&[Expr]]) -> Result<Vec<Selection>> {
+        let table = &pinned.definition;
         if let Format::Csv(dialect) = &table.format {
             let files = Arc::new(csv::list(table, dialect, self).await?);
             return Ok(vec![Selection { files, pruned: Pruned::No }; scans.len()]);
         }
         let search = Arc::new(Search::for_scans(table, scans));
         let files = self.find(&table.location, &search).await?;
-        let check = |footer: &Footer| schema::check_fit(table, footer);
-        let all = Arc::new(self.remembered.footers.measure(files, &self.places, check).await?);
+        let read = self.remembered.footers.read_new(&files, &self.places).await?;
+        self.growth.admit(pinned, &read).await?;
+        let all = Arc::new(self.remembered.footers.measure(files, read));
         let selections = search.scans.iter().map(|scan| match scan.positions() {
             none if none.is_empty() => Selection { files: all.clone(), pruned: Pruned::No },
             filters => {

@@ -12,7 +12,6 @@ use pivotwell_dialect::to_error;
 use pivotwell_protocol::{Format, Result};
 
 use super::ddl::parse_name;
-use super::listing::Lister;
 use super::{Insertion, PinnedTable, Tables, create};
 
 impl Tables {
@@ -34,7 +33,7 @@ impl Tables {
                 Arc::new(Schema::new(fields.cloned().collect::<Vec<_>>()))
             }
         };
-        let lister = Lister { places: self.0.places.clone(), remembered: Arc::default() };
+        let lister = self.lister_with(Arc::default());
         let location = lister.places.locate(location)?.to_string();
         let name = format!("the files for {name}");
         let mut definition = TableDefinition { name, location, schema, declared: true, format };

@@ -70,7 +70,7 @@ impl PinnedTable {
     pub async fn select(&self, scans: &[&[Expr]]) -> pivotwell_protocol::Result<Vec<Selection>> {
         let selections = match &self.files {
             Files::Known(all) => Ok(vec![all.clone(); scans.len()]),
-            Files::InFolder(lister) => lister.select(&self.table.definition, scans).await,
+            Files::InFolder(lister) => lister.select(&self.table, scans).await,
             Files::InSnapshot(snapshot, lister) => {
                 let mut selections = Vec::new();
                 for filters in scans {

@@ -39,6 +39,19 @@ pub fn infer(footers: &[Arc<Footer>]) -> Result<SchemaRef> {
     Ok(Arc::new(Schema::new(fields)))
 }
 
+/// The columns that files have and their table is to gain. One that has only held NULLs, and no
+/// type, waits for a file that gives it one.
+pub fn added(table: &TableDefinition, footers: &[Arc<Footer>]) -> Result<Vec<FieldRef>> {
+    let is_new = |field: &FieldRef| {
+        !table.declared
+            && !field.data_type().is_null()
+            && table.schema.fields().find(field.name()).is_none()
+    };
+    let schemas = footers.iter().unique_by(|footer| &footer.schema);
+    let with_more = schemas.filter(|it| it.schema.fields().iter().any(is_new)).cloned();
+    Ok(infer(&with_more.collect_vec())?.fields().iter().filter(|it| is_new(it)).cloned().collect())
+}
+
 /// The files' columns, and then the others of `in_folders`, in the types that were `given` if any.
 pub fn with_partitions(in_files: &Schema, in_folders: &[Field], given: &Schema) -> SchemaRef {
     let fields = in_files.fields().iter().map(AsRef::as_ref).chain(in_folders);

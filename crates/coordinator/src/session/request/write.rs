@@ -5,6 +5,7 @@ use std::sync::Arc;
 use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
 use datafusion::sql::parser::Statement as Parsed;
 use datafusion::sql::sqlparser::ast;
+use futures::FutureExt;
 use pivotwell_catalog::{Change, duplicate_table};
 use pivotwell_protocol::{Error, Result};
 use pivotwell_sql::lower::{Lowered, lower};
@@ -32,6 +33,10 @@ impl Request {
 
     /// `None` if the table exists, and the statement is content with that.
     pub async fn plan_write(mut self) -> Result<Option<Writing>> {
+        self.with_new_columns(|it| it.plan_write_once().boxed()).await
+    }
+
+    async fn plan_write_once(&mut self) -> Result<Option<Writing>> {
         match self.kind()? {
             Kind::Create(creation, source) => self.plan_creation(creation, source).await,
             Kind::Insert(insertion, query) => {
@@ -65,15 +70,14 @@ impl Request {
 
     /// A query for the cluster, whatever it reads, and the columns of a file of its rows.
     pub async fn plan_rows(mut self) -> Result<(Lowered, SchemaRef)> {
-        let pinned = self.pin().await?;
-        let Planned { state, plan, schema } = self.plan(pinned).await?;
+        let (lowered, schema) = self.lower().await?;
         let fields =
             schema.fields().iter().map(|it| Field::new(it.name(), it.data_type().clone(), true));
-        Ok((lower(&plan, &state).await?, Arc::new(Schema::new(fields.collect::<Vec<_>>()))))
+        Ok((lowered, Arc::new(Schema::new(fields.collect::<Vec<_>>()))))
     }
 
     async fn plan_creation(
-        mut self,
+        &mut self,
         creation: Creation,
         source: Source,
     ) -> Result<Option<Writing>> {

@@ -1,0 +1,83 @@
+//! Gives a table the columns that new files have added, unless its columns were declared.
+//!
+//! A footer is remembered only once the table has all of its columns, so none is ever overlooked.
+//! A column never changes its type this way, and never goes.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+use arrow::datatypes::{FieldRef, Schema};
+use datafusion::sql::parser::Statement;
+use itertools::Itertools;
+use pivotwell_catalog::{Catalog, Table};
+use pivotwell_protocol::{Error, Format, Result};
+
+use super::footer::Footer;
+use super::{Tables, schema};
+use crate::statistics;
+
+pub struct Growth {
+    catalog: Catalog,
+    times: AtomicU64,
+}
+
+impl Growth {
+    pub fn new(catalog: Catalog) -> Self {
+        Self { catalog, times: AtomicU64::new(0) }
+    }
+
+    /// Checks the `footers` of new files, and takes up their columns for later plans.
+    pub async fn admit(&self, table: &Arc<Table>, footers: &[Arc<Footer>]) -> Result<()> {
+        let mut table = table.clone();
+        loop {
+            footers.iter().try_for_each(|footer| schema::check_fit(&table.definition, footer))?;
+            let added = schema::added(&table.definition, footers)?;
+            if added.is_empty() {
+                return Ok(());
+            }
+            let (catalog, known) = (self.catalog.clone(), table.clone());
+            let revise = move || {
+                let revised = catalog.revise_columns(&known, &with_columns(&known, &added));
+                catalog.refresh().and(revised)
+            };
+            let revised = tokio::task::spawn_blocking(revise).await.map_err(Error::internal)?;
+            self.times.fetch_add(1, Relaxed);
+            match self.catalog.table(&table.definition.name).filter(|it| it.id == table.id) {
+                // Another statement may have been first, with other columns or other types.
+                Some(latest) if latest.definition != table.definition => table = latest,
+                Some(_) => return revised,
+                None => return Ok(()),
+            }
+        }
+    }
+}
+
+fn with_columns(table: &Table, added: &[FieldRef]) -> Table {
+    let fields = table.definition.schema.fields().iter().chain(added);
+    let schema = Schema::new(fields.cloned().collect_vec());
+    let mut grown = Table { statistics: statistics::for_columns(table, &schema), ..table.clone() };
+    grown.definition.schema = Arc::new(schema);
+    grown
+}
+
+impl Tables {
+    /// Rises whenever a table gains a column here. A plan from before may lack it.
+    pub fn times_grown(&self) -> u64 {
+        self.0.growth.times.load(Relaxed)
+    }
+
+    /// Looks at the new files of the tables in `statement`.
+    pub async fn look_for_columns(&self, statement: &Statement) {
+        let tables = self.named_in(statement).unwrap_or_default();
+        futures::future::join_all(tables.iter().map(|table| self.grow(table))).await;
+    }
+
+    /// A table that cannot be read stays as it is. Whatever reads it next will say why.
+    pub(super) async fn grow(&self, table: &Arc<Table>) {
+        let definition = &table.definition;
+        let is_parquet = matches!(definition.format, Format::Parquet { .. });
+        if is_parquet && !definition.declared && !definition.is_stored() {
+            drop(self.lister(table).select(table, &[&[]]).await);
+        }
+    }
+}

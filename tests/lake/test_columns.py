@@ -1,0 +1,74 @@
+"""Files add columns over time, and a table takes them up unasked."""
+
+import concurrent.futures
+import os
+
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+
+from tests.lake.conftest import assert_fails, create
+
+
+@pytest.fixture
+def add(client, name, tmp_path):
+    """Writes one more file of the table `name`, which begins with the column `id`."""
+
+    def add(file: str, **columns) -> None:
+        pq.write_table(pa.table(columns), tmp_path / f"{file}.parquet")
+
+    add("first", id=[1])
+    client.execute(create(name, tmp_path))
+    return add
+
+
+def test_the_first_query_has_a_new_column(client, name, add):
+    client.execute(f"CREATE VIEW {name}_view AS SELECT * FROM {name}")
+    add("a", id=[2], city=["Oslo"], untyped=[None])
+    assert client.run(f"SELECT * FROM {name} ORDER BY id").rows == [(1, None), (2, "Oslo")]
+    add("b", id=[3], untyped=[7])
+    assert client.run(f"SELECT id FROM {name}_view WHERE untyped = 7").rows == [(3,)]
+    add("c", id=[4], weight=[0.5])
+    found = client.connection.execute(f"SELECT id FROM {name} WHERE weight = %s", ["0.5"])
+    assert found.fetchall() == [(4,)]
+    add("d", id=[5], gate=[9])
+    client.execute(f"CREATE TABLE {name}_gates AS SELECT gate FROM {name} WHERE gate > 0")
+    assert client.run(f"SELECT * FROM {name}_gates").rows == [(9,)]
+    add("e", id=[6], late=[True])
+    client.execute(f"ANALYZE {name}")
+    columns = f"SELECT count(*) FROM information_schema.columns WHERE table_name = '{name}'"
+    assert client.run(columns).rows == [(6,)]
+    assert_fails(client, f"SELECT nowhere FROM {name}", "42703", "nowhere")
+
+
+def test_declared_columns_stay_as_they_are(client, name, add, tmp_path):
+    client.execute(create(f"{name}_declared (id BIGINT)", tmp_path))
+    add("a", id=[2], city=["Oslo"])
+    assert client.run(f"SELECT * FROM {name}_declared ORDER BY id").rows == [(1,), (2,)]
+
+
+def test_new_columns_that_conflict_change_nothing(client, name, add, tmp_path):
+    add("a", id=[2], gate=[9])
+    add("b", id=[3], gate=["north"])
+    assert_fails(client, f"SELECT * FROM {name}", "42804", "gate", "b.parquet")
+    (tmp_path / "a.parquet").unlink()
+    assert client.run(f"SELECT * FROM {name} ORDER BY id").rows == [(1, None), (3, "north")]
+
+
+def test_queries_that_find_a_column_together(cluster, name, add):
+    add("a", id=[2], city=["Oslo"])
+
+    def cities(_):
+        with cluster.connect() as connection:
+            return connection.execute(f"SELECT max(city) FROM {name}").fetchall()
+
+    with concurrent.futures.ThreadPoolExecutor(8) as threads:
+        assert list(threads.map(cities, range(8))) == [[("Oslo",)]] * 8
+
+
+def test_the_newest_of_more_files_than_a_query_opens(client, name, add, tmp_path):
+    for number in range(4_200):
+        os.link(tmp_path / "first.parquet", tmp_path / f"{number}.parquet")
+    os.utime(tmp_path / "first.parquet", (0, 0))
+    add("2100a", id=[2], city=["Oslo"])
+    assert client.run(f"SELECT count(*), max(city) FROM {name}").rows == [(4_202, "Oslo")]
