@@ -33,7 +33,8 @@ impl Slice {
     }
 }
 
-/// So many tasks that read far files are sent for each slot. The others fetch while one computes.
+/// A short scan of far files is cut into about so many tasks a slot, and so many may wait for their
+/// bytes beside each that computes. So all are sent at once, though row groups make them a few more.
 pub const FAR_TASKS_A_SLOT: usize = 3;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -129,7 +129,7 @@ impl Run {
         let extra = usize::from(entry.waiting.len() > cx.workers.slots() as usize);
         let rank = |query| cx.shares.rank(query, cx.workers.slots());
         let own = rank(self.id);
-        let ahead = if entry.stage.slices[first].slice.is_far() { FAR_TASKS_A_SLOT - 1 } else { 0 };
+        let ahead = if entry.stage.slices[first].slice.is_far() { FAR_TASKS_A_SLOT } else { 0 };
         let has_room = |worker: &Worker| {
             let extra = extra.max(ahead * worker.hello.slots as usize);
             worker.has_room(extra, |query| query != self.id && rank(query) > own)
