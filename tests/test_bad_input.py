@@ -105,6 +105,18 @@ def test_sql_that_is_too_complex(connection, name):
     assert error_of(connection, TOO_COMPLEX[name]).sqlstate == "54001"
 
 
+@pytest.mark.parametrize(
+    ("sql", "answer"),
+    [
+        (f"({listed('SELECT id FROM a WHERE id < 9 - {} * 99', 200, ' EXCEPT ALL ')}) t", 8),
+        (f"a {listed('FULL JOIN a t{0} ON t{0}.id = a.id', 200, ' ')}", 10),
+    ],
+    ids=["except", "full"],
+)
+def test_a_tall_plan_is_planned_again_cheaply(connection, sql, answer):
+    assert connection.execute(f"SELECT count(*) FROM {sql}").fetchone() == (answer,)
+
+
 def test_sql_that_is_only_long(connection):
     for condition in [f"id IN ({listed('{}', 50_000)})", f"{nested('coalesce({}, k)', 'id')} > 0"]:
         assert connection.execute(f"SELECT count(*) FROM a WHERE {condition}").fetchone() == (10,)

@@ -14,6 +14,22 @@ const ROWS_PER_PARTIAL: f64 = 500_000.0;
 const ELEMENTS_PER_LIST: f64 = 4.0;
 const ROUNDS_PER_RECURSION: f64 = 10.0;
 
+/// A join on top of more than this many is taken to yield as many rows as its largest source. Each
+/// join asks for an estimate of all below it, at every checkpoint, on the thread of all queries.
+const TALLEST_ESTIMATE: usize = 24;
+
+/// Whether some path down from `plan` has more than `most` joins.
+fn tops_more_joins(plan: &Plan, most: usize) -> bool {
+    match plan {
+        Plan::Apply(apply) => tops_more_joins(&apply.input, most),
+        Plan::Join(join) => {
+            most == 0 || [&join.probe, &join.build].iter().any(|it| tops_more_joins(it, most - 1))
+        }
+        Plan::Union(inputs) => inputs.iter().any(|input| tops_more_joins(input, most)),
+        _ => false,
+    }
+}
+
 /// Rows that a plan certainly has, and certainly does not exceed.
 #[derive(Clone, Copy, Debug)]
 pub struct Bounds {
@@ -45,8 +61,26 @@ impl Facts {
         if join.marks.is_some() && !join.kind.yields_pairs() {
             return 0.0;
         }
+        if tops_more_joins(&join.probe, TALLEST_ESTIMATE)
+            || tops_more_joins(&join.build, TALLEST_ESTIMATE)
+        {
+            return self.largest_source(&join.probe).max(self.largest_source(&join.build));
+        }
         let graph = Graph::new(join, self);
         graph.rows(graph.all())
+    }
+
+    fn largest_source(&self, plan: &Plan) -> f64 {
+        match plan {
+            Plan::Apply(apply) => self.largest_source(&apply.input),
+            Plan::Join(join) => {
+                self.largest_source(&join.probe).max(self.largest_source(&join.build))
+            }
+            Plan::Union(inputs) => {
+                inputs.iter().map(|it| self.largest_source(it)).fold(0.0, f64::max)
+            }
+            source => self.rows(source),
+        }
     }
 
     fn filling_rows(&self, filling: &Filling) -> f64 {
