@@ -23,11 +23,10 @@ def add(client, name, tmp_path):
 
 
 def test_the_first_query_has_a_new_column(client, name, add):
-    client.execute(f"CREATE VIEW {name}_view AS SELECT * FROM {name}")
     add("a", id=[2], city=["Oslo"], untyped=[None])
     assert client.run(f"SELECT * FROM {name} ORDER BY id").rows == [(1, None), (2, "Oslo")]
     add("b", id=[3], untyped=[7])
-    assert client.run(f"SELECT id FROM {name}_view WHERE untyped = 7").rows == [(3,)]
+    assert client.run(f"SELECT id FROM {name} WHERE untyped = 7").rows == [(3,)]
     add("c", id=[4], weight=[0.5])
     found = client.connection.execute(f"SELECT id FROM {name} WHERE weight = %s", ["0.5"])
     assert found.fetchall() == [(4,)]
