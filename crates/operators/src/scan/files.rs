@@ -75,14 +75,15 @@ impl Files {
         let footer = match cached.unwrap_or(Known::Tail(Bytes::new())) {
             Known::Footer(footer) => footer,
             Known::Tail(tail) => {
-                let size = identity.size.0;
+                // Rows come only from the store, on this worker's own credentials.
+                let (size, fetches) = (identity.size.0, tail.is_empty());
                 let read =
                     storage::read_footer(handle.ranges(), size, PageIndexPolicy::Optional, tail);
                 let (metadata, tail) = read.await.map_err(|error| match error {
                     FooterError::Unreadable(failure) => raise(failure),
                     FooterError::Corrupt(cause) => handle.undecodable(cause.to_string()),
                 })?;
-                if tail.len() as u64 == size {
+                if fetches && tail.len() as u64 == size {
                     handle = handle.holding([(0, tail)]);
                 }
                 let footer = handle.decode(|| with_views(metadata))?;
