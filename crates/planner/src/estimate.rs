@@ -14,18 +14,20 @@ const ROWS_PER_PARTIAL: f64 = 500_000.0;
 const ELEMENTS_PER_LIST: f64 = 4.0;
 const ROUNDS_PER_RECURSION: f64 = 10.0;
 
-/// A join on top of more than this many is taken to yield as many rows as its largest source. Each
-/// join asks for an estimate of all below it, at every checkpoint, on the thread of all queries.
-const TALLEST_ESTIMATE: usize = 24;
+/// A plan with more joins and exchanges on top of each other is taken to yield as many rows as its
+/// largest source. Each of them asks for an estimate of all below it, at every checkpoint, on
+/// the thread that serves all queries.
+const TALLEST_ESTIMATE: usize = 32;
 
-/// Whether some path down from `plan` has more than `most` joins.
-fn tops_more_joins(plan: &Plan, most: usize) -> bool {
+/// Whether some path down from `plan` has more than `most` joins and exchanges.
+fn is_taller(plan: &Plan, most: usize) -> bool {
     match plan {
-        Plan::Apply(apply) => tops_more_joins(&apply.input, most),
+        Plan::Apply(apply) if apply.needs.is_none() => is_taller(&apply.input, most),
+        Plan::Apply(apply) => most == 0 || is_taller(&apply.input, most - 1),
         Plan::Join(join) => {
-            most == 0 || [&join.probe, &join.build].iter().any(|it| tops_more_joins(it, most - 1))
+            most == 0 || [&join.probe, &join.build].iter().any(|it| is_taller(it, most - 1))
         }
-        Plan::Union(inputs) => inputs.iter().any(|input| tops_more_joins(input, most)),
+        Plan::Union(inputs) => inputs.iter().any(|input| is_taller(input, most)),
         _ => false,
     }
 }
@@ -61,9 +63,7 @@ impl Facts {
         if join.marks.is_some() && !join.kind.yields_pairs() {
             return 0.0;
         }
-        if tops_more_joins(&join.probe, TALLEST_ESTIMATE)
-            || tops_more_joins(&join.build, TALLEST_ESTIMATE)
-        {
+        if is_taller(&join.probe, TALLEST_ESTIMATE) || is_taller(&join.build, TALLEST_ESTIMATE) {
             return self.largest_source(&join.probe).max(self.largest_source(&join.build));
         }
         let graph = Graph::new(join, self);
@@ -89,7 +89,10 @@ impl Facts {
     }
 
     fn applied_rows(&self, apply: &Apply) -> f64 {
-        let rows = self.rows(&apply.input);
+        let rows = match apply.needs.is_some() && is_taller(&apply.input, TALLEST_ESTIMATE) {
+            true => self.largest_source(&apply.input),
+            false => self.rows(&apply.input),
+        };
         match &apply.operator {
             // Nothing short of running it tells what a filter on groups leaves. Hoping for little has
             // it run first, which costs little if the hope is vain.
