@@ -2,6 +2,7 @@
 
 import pytest
 
+from tests.fuzz import conditions
 from tests.fuzz.rounds import play
 
 ROUNDS = 4
@@ -13,3 +14,9 @@ def test_random_queries(tmp_path, first_seed):
     assert not tally.failures, "\n".join(tally.failures[:3])
     assert not tally.disputed, tally
     assert tally.pivots["broadcast_to_shuffle"] and tally.pivots["shuffle_to_broadcast"], tally
+
+
+def test_random_conditions(tmp_path):
+    answered, wrong = conditions.compare(tmp_path, seed=1, count=500)
+    assert not wrong, "\n".join(wrong[:3])
+    assert answered > 1400
