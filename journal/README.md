@@ -19,6 +19,7 @@ what holds now, and [the benchmarks](../benchmarks/README.md) have the latest fi
 | Question | Outcome |
 |---|---|
 | [DataFusion's optimizer, or our own passes?](dialect.md) | Our own, with one algorithm for every subquery, and a supervisor that bounds planning. |
+| [How do we find wrong answers that we cannot think of?](second-judge.md) | With other engines' tests and random conditions, judged by PostgreSQL. All were where we had trusted a library. |
 | [Which subplans are computed once?](shared-subplans.md) | Volatile `WITH` queries by name, and equal aggregates by meaning. |
 | [What is a worker sent?](worker-loop.md) | Fragments of ids that it compiles itself, over one stream that is its incarnation. |
 | [Whose Parquet scan?](scan.md) | Ours, which defers late columns only when few rows survive. |

@@ -11,7 +11,7 @@ nests conditions shallowly, and it compares only with DuckDB.
 | | Queries that PostgreSQL answered too | What it found |
 |---|---:|---|
 | **Other engines' regression tests**, with their tables copied to Parquet and PostgreSQL 15 as judge | PostgreSQL's 3,064, DuckDB's 4,084, DataFusion's 2,690, Materialize's 3,834 | Names and spellings, below |
-| **Random conditions** over row groups of one or two values | 9,000 at seed 1 | 98 wrong, of five causes |
+| **Random conditions** over row groups of one or two values | 9,000 at seed 1 | 98 wrong |
 | Random joins, windows and groups over such conditions | 10,762 | Nothing, after those fixes |
 | More of the join fuzzer | Not run | |
 
