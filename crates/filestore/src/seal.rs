@@ -15,9 +15,9 @@ use std::ops::Range;
 use std::os::unix::fs::FileExt;
 
 use bytes::Bytes;
+use pivotwell_operators::disk::read_range;
 use pivotwell_protocol::FileId;
-use rustix::buffer::spare_capacity;
-use rustix::io::{Errno, pread};
+use rustix::io::Errno;
 use xxhash_rust::xxh3::{Xxh3, xxh3_64_with_seed};
 
 const BLOCK_BYTES: u64 = 8 << 10;
@@ -141,19 +141,7 @@ fn number(bytes: &[u8]) -> u64 {
 }
 
 fn read(file: &File, range: Range<u64>) -> io::Result<Bytes> {
-    let length = (range.end - range.start) as usize;
-    // Not zeroed first: the allocator would do that by giving the pages back to the system.
-    let mut bytes = Vec::with_capacity(length);
-    while bytes.len() < length {
-        let position = range.start + bytes.len() as u64;
-        match pread(file, spare_capacity(&mut bytes), position) {
-            Ok(0) => return Err(damaged("it has been cut short")),
-            Ok(_) | Err(Errno::INTR) => {}
-            Err(cause) => return Err(cause.into()),
-        }
-    }
-    bytes.truncate(length);
-    Ok(bytes.into())
+    read_range(file, range)?.ok_or_else(|| damaged("it has been cut short"))
 }
 
 #[cfg(test)]

@@ -7,6 +7,7 @@
 use std::collections::HashMap;
 use std::fs::{self, File};
 use std::io::{self, Read, Write};
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::pin::Pin;
 use std::sync::Arc;
@@ -17,6 +18,8 @@ use datafusion::execution::spill_file::{SpillFile, SpillWriter, TempFileFactory}
 use futures::{Stream, stream};
 use parking_lot::Mutex;
 use pivotwell_protocol::{Bytes, Error, Failure, QueryId, SqlState};
+use rustix::buffer::spare_capacity;
+use rustix::io::{Errno, pread};
 use tempfile::TempPath;
 
 use crate::failure::raise;
@@ -193,6 +196,23 @@ impl Drop for Kept {
         usage.total -= self.bytes;
         usage.kept -= self.bytes;
     }
+}
+
+/// All of `range`, or `None` if the file ends before that.
+pub fn read_range(file: &File, range: Range<u64>) -> io::Result<Option<bytes::Bytes>> {
+    let length = (range.end - range.start) as usize;
+    // Not zeroed first: the allocator would do that by giving the pages back to the system.
+    let mut bytes = Vec::with_capacity(length);
+    while bytes.len() < length {
+        let position = range.start + bytes.len() as u64;
+        match pread(file, spare_capacity(&mut bytes), position) {
+            Ok(0) => return Ok(None),
+            Ok(_) | Err(Errno::INTR) => {}
+            Err(cause) => return Err(cause.into()),
+        }
+    }
+    bytes.truncate(length);
+    Ok(Some(bytes.into()))
 }
 
 /// The failure of a write that the budget allowed. Another worker may do better.

@@ -12,8 +12,6 @@ use std::sync::mpsc;
 use arrow::datatypes::SchemaRef;
 use datafusion::common::Result;
 use pivotwell_protocol::{Selection, SortBoundary};
-use rustix::buffer::spare_capacity;
-use rustix::io::{Errno, pread};
 use tempfile::TempPath;
 
 use super::frame::Frame;
@@ -22,7 +20,7 @@ use super::packed::Packed;
 use super::run::Run;
 use super::size::Limit;
 use super::store::StoredOutput;
-use crate::disk::{Claim, empty_folder};
+use crate::disk::{Claim, empty_folder, read_range};
 
 /// The least that a reader of one bucket must read and verify.
 const BLOCK: Limit = Limit { rows: 1 << 20, bytes: 32 << 10 };
@@ -123,26 +121,12 @@ impl DiskRun {
     /// Reads and verifies one block of the opened `file`.
     pub fn read(&self, file: &File, block: usize, schema: &SchemaRef) -> Result<Run> {
         let Range { start, end } = self.blocks[block].bytes;
-        let bytes = read_range(file, start, (end - start) as usize)?;
-        let frame = Frame::split_from(&mut bytes.into())?;
+        let bytes = read_range(file, start..end)?;
+        let mut bytes = bytes.ok_or(std::io::Error::from(std::io::ErrorKind::UnexpectedEof))?;
+        let frame = Frame::split_from(&mut bytes)?;
         let (index, codes) = frame.open(start)?;
         Ok(Run { index, rows: Packed::assemble(codes, schema, |plain| frame.rows(plain))? })
     }
-}
-
-/// Not into zeroed memory: the allocator makes that by giving pages back to the system.
-fn read_range(file: &File, start: u64, length: usize) -> std::io::Result<Vec<u8>> {
-    let mut bytes = Vec::with_capacity(length);
-    while bytes.len() < length {
-        let position = start + bytes.len() as u64;
-        match pread(file, spare_capacity(&mut bytes), position) {
-            Ok(0) => return Err(std::io::ErrorKind::UnexpectedEof.into()),
-            Ok(_) | Err(Errno::INTR) => {}
-            Err(cause) => return Err(cause.into()),
-        }
-    }
-    bytes.truncate(length);
-    Ok(bytes)
 }
 
 impl Drop for DiskRun {

@@ -11,10 +11,9 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::future::{BoxFuture, ready};
 use pivotwell_protocol::{Error, Failure, File, SqlState};
-use rustix::buffer::spare_capacity;
-use rustix::io::{Errno, pread};
 
 use super::{Ranges, Storage, changed, is_in_bucket, vanished};
+use crate::disk::read_range;
 
 pub struct Folders {
     allowed: Vec<PathBuf>,
@@ -64,19 +63,9 @@ struct OnDisk {
 
 impl OnDisk {
     fn read_now(&self, range: Range<u64>) -> Result<Bytes, Failure> {
-        let length = (range.end - range.start) as usize;
-        // Not zeroed first: the allocator would do that by giving the pages back to the system.
-        let mut bytes = Vec::with_capacity(length);
-        while bytes.len() < length {
-            let position = range.start + bytes.len() as u64;
-            match pread(&self.opened, spare_capacity(&mut bytes), position) {
-                Ok(0) => return Err(changed(&self.listed)),
-                Ok(_) | Err(Errno::INTR) => {}
-                Err(cause) => return Err(unreadable(&self.listed.location, &cause.into())),
-            }
-        }
-        bytes.truncate(length);
-        Ok(bytes.into())
+        let read = read_range(&self.opened, range);
+        read.map_err(|e| unreadable(&self.listed.location, &e))?
+            .ok_or_else(|| changed(&self.listed))
     }
 }
 
