@@ -1,6 +1,7 @@
 //! The physical operators that are our own: the join, the exchange, and what they share.
 
 pub mod aggregate;
+pub mod batch;
 mod bits;
 pub mod csv;
 pub mod decimals;

@@ -8,7 +8,6 @@ use std::io::{self, Write};
 use std::sync::Arc;
 
 use arrow::array::{AsArray, BinaryArray, RecordBatch};
-use arrow::compute::{CastOptions, cast_with_options};
 use arrow::datatypes::{DataType, SchemaRef};
 use datafusion::common::{DataFusionError, Result};
 use datafusion::execution::memory_pool::{MemoryConsumer, MemoryReservation};
@@ -22,6 +21,7 @@ use parquet::file::metadata::{ColumnChunkMetaData, ParquetMetaData};
 use parquet::file::properties::{WriterProperties, WriterPropertiesBuilder};
 use pivotwell_protocol::{Bytes, Csv, Error, Failure, File, Rows, SqlState, WrittenFile};
 
+use crate::batch::cast_strictly;
 use crate::csv::{encode_header, encode_rows};
 use crate::disk::unwritable;
 use crate::failure::raise;
@@ -232,10 +232,8 @@ fn named(batch: RecordBatch, schema: &SchemaRef) -> Result<RecordBatch> {
             format!("null value in column \"{}\" violates not-null constraint", field.name());
         return Err(raise(Failure::Query(Error::new(SqlState::NOT_NULL_VIOLATION, message))));
     }
-    let strictly = CastOptions { safe: false, ..CastOptions::default() };
     let columns = batch.columns().iter().zip(schema.fields());
-    let columns =
-        columns.map(|(column, field)| cast_with_options(column, field.data_type(), &strictly));
+    let columns = columns.map(|(column, field)| cast_strictly(column, field.data_type()));
     Ok(RecordBatch::try_new(schema.clone(), columns.collect::<Result<_, _>>()?)?)
 }
 

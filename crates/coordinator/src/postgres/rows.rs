@@ -4,13 +4,13 @@
 //! values. Writing cannot fail, so the output only ever holds whole messages.
 
 use arrow::array::{Array, ArrayRef, AsArray, RecordBatch, StringViewArray};
-use arrow::compute::{CastOptions, cast_with_options};
 use arrow::datatypes::*;
 use arrow::error::ArrowError;
 use arrow::util::display::{ArrayFormatter, FormatOptions};
 use bytes::BufMut;
 use pgwire::api::Type;
 use pgwire::messages::data::MESSAGE_TYPE_BYTE_DATA_ROW;
+use pivotwell_operators::batch::cast_strictly;
 use pivotwell_protocol::{Error, Result, SqlState};
 
 use super::types::{EPOCH_DAYS, Format, MICROS_PER_DAY, column_types, list_element, postgres_type};
@@ -308,10 +308,8 @@ fn list(array: &ArrayRef, element: &DataType, format: Format) -> Result<Writer> 
     }))
 }
 
-/// Fails where Arrow's default would make a NULL.
 fn cast(array: &ArrayRef, to: &DataType) -> Result<ArrayRef> {
-    let options = CastOptions { safe: false, ..CastOptions::default() };
-    cast_with_options(array, to, &options).map_err(unsendable)
+    cast_strictly(array, to).map_err(unsendable)
 }
 
 fn unsendable(error: ArrowError) -> Error {

@@ -3,8 +3,7 @@
 use std::sync::Arc;
 
 use arrow::array::{
-    Array, ArrayRef, BinaryViewArray, RecordBatch, RecordBatchOptions, StringViewArray,
-    StringViewBuilder,
+    Array, ArrayRef, BinaryViewArray, RecordBatch, StringViewArray, StringViewBuilder,
 };
 use arrow::compute::cast;
 use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
@@ -12,6 +11,7 @@ use memchr::memchr2;
 use pivotwell_protocol::{Csv, Error, File, Result, SqlState};
 
 use super::{Record, bad_line, closing_quote, is_escape};
+use crate::batch::batch_of;
 
 const SHOWN_CHARS: usize = 60;
 
@@ -81,9 +81,7 @@ impl Decoder {
             }
         });
         let columns = columns.collect::<Result<_>>()?;
-        let options = RecordBatchOptions::new().with_row_count(Some(lines.len()));
-        RecordBatch::try_new_with_options(self.output.clone(), columns, &options)
-            .map_err(Error::internal)
+        batch_of(self.output.clone(), columns, lines.len()).map_err(Error::internal)
     }
 }
 

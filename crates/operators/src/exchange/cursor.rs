@@ -22,6 +22,7 @@ use super::packed::{Packed, unpack};
 use super::run::{Run, share};
 use super::store::{OutputStore, Place, StoredOutput};
 use super::wire::{Request, broken};
+use crate::batch::{batch_of, cast_strictly};
 
 /// Smaller stretches are unpacked together, since a batch for each would cost more than its rows.
 const GATHERED_BYTES: usize = 16 << 10;
@@ -219,7 +220,7 @@ pub(super) fn conform(rows: RecordBatch, flat: &SchemaRef) -> Result<RecordBatch
             let message = format!("{name} was written as {written} and is read as {read}");
             return Err(Failure::Query(Error::internal(message)));
         }
-        flat::cast(column, read).map_err(broken)
+        cast_strictly(column, read).map_err(broken)
     });
-    flat::batch(flat, columns.collect::<Result<_, _>>()?, rows.num_rows()).map_err(broken)
+    batch_of(flat.clone(), columns.collect::<Result<_, _>>()?, rows.num_rows()).map_err(broken)
 }

@@ -7,10 +7,10 @@ use std::sync::Arc;
 
 use arrow::array::{
     Array, ArrayRef, AsArray, GenericByteArray, GenericByteViewArray, MAX_INLINE_VIEW_LEN,
-    NullBufferBuilder, RecordBatch, RecordBatchOptions,
+    NullBufferBuilder, RecordBatch,
 };
 use arrow::buffer::{Buffer, OffsetBuffer};
-use arrow::compute::{CastOptions, cast_with_options, concat};
+use arrow::compute::concat;
 use arrow::datatypes::{
     BinaryType, BinaryViewType, ByteArrayType, ByteViewType, DataType, Field, FieldRef, Schema,
     SchemaRef, StringViewType, Utf8Type,
@@ -18,6 +18,7 @@ use arrow::datatypes::{
 use arrow::error::ArrowError;
 
 use super::size::array_bytes;
+use crate::batch::{batch_of, cast_strictly};
 
 type Result<T> = std::result::Result<T, ArrowError>;
 
@@ -47,16 +48,6 @@ fn data_type(data_type: &DataType) -> DataType {
     }
 }
 
-/// A batch that keeps its row count even with no columns.
-pub(super) fn batch(
-    schema: &SchemaRef,
-    columns: Vec<ArrayRef>,
-    rows: usize,
-) -> Result<RecordBatch> {
-    let options = RecordBatchOptions::new().with_row_count(Some(rows));
-    RecordBatch::try_new_with_options(Arc::clone(schema), columns, &options)
-}
-
 /// `array` in the flat type `flat`, holding on to little more memory than its own rows need.
 pub(super) fn flatten(array: &ArrayRef, flat: &DataType) -> Result<ArrayRef> {
     match (array.data_type(), flat) {
@@ -64,8 +55,8 @@ pub(super) fn flatten(array: &ArrayRef, flat: &DataType) -> Result<ArrayRef> {
         (DataType::BinaryView, DataType::Binary) => {
             from_views::<_, BinaryType>(array.as_binary_view())
         }
-        (DataType::Dictionary(..), _) => cast(array, flat),
-        (own, _) if own != flat => cast(&copy(&[array])?, flat),
+        (DataType::Dictionary(..), _) => cast_strictly(array, flat),
+        (own, _) if own != flat => cast_strictly(&copy(&[array])?, flat),
         _ if array.get_buffer_memory_size() > 2 * array_bytes(array, 0..array.len()) => {
             copy(&[array])
         }
@@ -81,17 +72,17 @@ pub(super) fn restore(pieces: &[RecordBatch], schema: &SchemaRef) -> Result<Reco
         match field.data_type() {
             DataType::Utf8View => to_views::<Utf8Type, StringViewType>(&arrays, rows),
             DataType::BinaryView => to_views::<BinaryType, BinaryViewType>(&arrays, rows),
-            wanted => cast(&copy(&arrays)?, wanted),
+            wanted => cast_strictly(&copy(&arrays)?, wanted),
         }
     });
-    batch(schema, columns.collect::<Result<_>>()?, rows)
+    batch_of(schema.clone(), columns.collect::<Result<_>>()?, rows)
 }
 
 /// The same rows under the names and types of `schema`, in the same buffers where that can be.
 pub fn retyped(rows: &RecordBatch, schema: &SchemaRef) -> Result<RecordBatch> {
     let columns = rows.columns().iter().zip(schema.fields());
-    let columns = columns.map(|(array, field)| cast(array, field.data_type()));
-    batch(schema, columns.collect::<Result<_>>()?, rows.num_rows())
+    let columns = columns.map(|(array, field)| cast_strictly(array, field.data_type()));
+    batch_of(schema.clone(), columns.collect::<Result<_>>()?, rows.num_rows())
 }
 
 /// Concatenates into new buffers. Arrow's kernel alone would share those of a single array.
@@ -100,14 +91,6 @@ pub(super) fn copy(arrays: &[&dyn Array]) -> Result<ArrayRef> {
         [only] => concat(&[*only, &only.slice(0, 0)]),
         many => concat(many),
     }
-}
-
-/// Fails rather than turn a value into NULL.
-pub(super) fn cast(array: &ArrayRef, to: &DataType) -> Result<ArrayRef> {
-    if array.data_type() == to {
-        return Ok(Arc::clone(array));
-    }
-    cast_with_options(array, to, &CastOptions { safe: false, ..CastOptions::default() })
 }
 
 fn from_views<V, F>(array: &GenericByteViewArray<V>) -> Result<ArrayRef>

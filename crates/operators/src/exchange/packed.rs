@@ -19,6 +19,7 @@ use serde::{Deserialize, Serialize};
 use super::flat;
 use super::numbers::Numbers;
 use super::size::bytes_of;
+use crate::batch::batch_of;
 
 type Result<T> = std::result::Result<T, ArrowError>;
 
@@ -130,7 +131,7 @@ pub(super) fn unpack(
     };
     let arrays = columns.zip(schema.fields()).map(|(at, field)| array(at, field.data_type()));
     let rows = stretches.iter().map(|stretch| stretch.1.len()).sum();
-    flat::batch(schema, arrays.collect::<Result<_>>()?, rows)
+    batch_of(schema.clone(), arrays.collect::<Result<_>>()?, rows)
 }
 
 /// The bytes of a value, if its type is stored as an integer worth packing.

@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 use super::flat;
 use super::keys::KeyOrder;
 use super::packed::Packed;
+use crate::batch::batch_of;
 use crate::hash::hash_rows;
 
 pub(super) struct Run {
@@ -99,7 +100,7 @@ impl Run {
                 None => column,
             });
         }
-        Ok(Self { rows: Packed::plain(flat::batch(schema, columns, count)?), index })
+        Ok(Self { rows: Packed::plain(batch_of(schema.clone(), columns, count)?), index })
     }
 
     pub fn memory_bytes(&self) -> usize {

@@ -22,6 +22,7 @@ use super::packed::Packed;
 use super::run::{BucketIndex, Run};
 use super::size::{Limit, array_bytes, bytes_of};
 use super::store::{OutputKey, OutputStore, Place, StoredOutput};
+use crate::batch::batch_of;
 use crate::failure::raise;
 use crate::hash::hash_rows;
 use crate::sketch::Sketcher;
@@ -201,7 +202,7 @@ impl OutputWriter {
         let stored = &self.output.stored;
         let columns = self.columns.iter().zip(stored.fields());
         let columns = columns.map(|(&i, field)| flat::flatten(batch.column(i), field.data_type()));
-        let flat = flat::batch(stored, columns.collect::<Result<Vec<ArrayRef>, _>>()?, rows)?;
+        let flat = batch_of(stored.clone(), columns.collect::<Result<Vec<ArrayRef>, _>>()?, rows)?;
         self.pending_bytes += flat.get_array_memory_size() + size_of_val(&flat) + rows * sort_bytes;
         self.pending.push(flat);
 

@@ -6,14 +6,14 @@ use std::sync::Arc;
 use arrow::array::cast::AsArray;
 use arrow::array::types::ByteViewType;
 use arrow::array::{
-    Array, ArrayRef, GenericByteViewArray, OffsetSizeTrait, RecordBatch, RecordBatchOptions,
-    new_empty_array,
+    Array, ArrayRef, GenericByteViewArray, OffsetSizeTrait, RecordBatch, new_empty_array,
 };
 use arrow::compute::concat;
 use arrow::datatypes::{DataType, SchemaRef};
 use datafusion::common::Result;
 
 use super::NO_ROW;
+use crate::batch::batch_of;
 use crate::pace::Pace;
 
 /// The join makes no batch larger than about this, unless a single row is.
@@ -21,12 +21,6 @@ pub const MAX_BATCH_BYTES: usize = 2 << 20;
 
 /// Up to this many bytes, all rows are taken to be as wide as the widest.
 const NARROW_BYTES: u32 = 128;
-
-/// A batch that also works with no columns.
-pub fn batch_of(schema: SchemaRef, columns: Vec<ArrayRef>, rows: usize) -> Result<RecordBatch> {
-    let options = RecordBatchOptions::new().with_row_count(Some(rows));
-    Ok(RecordBatch::try_new_with_options(schema, columns, &options)?)
-}
 
 /// A batch, and how many bytes its rows have.
 pub struct Measured {
@@ -164,7 +158,7 @@ pub fn compact(batch: &RecordBatch) -> Result<RecordBatch> {
         Ok(concat(&[&column, &new_empty_array(column.data_type())])?)
     };
     let columns = batch.columns().iter().map(compact).collect::<Result<_>>()?;
-    batch_of(batch.schema(), columns, batch.num_rows())
+    Ok(batch_of(batch.schema(), columns, batch.num_rows())?)
 }
 
 /// Concatenates a column at a time, so that only one is ever in memory twice.
@@ -187,7 +181,7 @@ pub async fn concat_releasing(
         });
         pace.tick().await;
     }
-    batch_of(schema, columns, rows)
+    Ok(batch_of(schema, columns, rows)?)
 }
 
 /// Merges short batches, and lets others through uncopied. It does not keep their order.

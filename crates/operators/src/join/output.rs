@@ -10,8 +10,9 @@ use datafusion::common::{Result, internal_err};
 use pivotwell_protocol::Side;
 
 use super::NO_ROW;
-use super::batches::{batch_of, shed_strings};
+use super::batches::shed_strings;
 use super::candidates::Pairs;
+use crate::batch::batch_of;
 
 #[derive(Clone, Copy)]
 pub enum Origin {
@@ -84,7 +85,7 @@ impl Projection {
                 (Origin::Matched, _, None) => return internal_err!("a pair has no mark"),
             });
         }
-        batch_of(self.schema.clone(), columns, rows)
+        Ok(batch_of(self.schema.clone(), columns, rows)?)
     }
 }
 

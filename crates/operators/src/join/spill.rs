@@ -13,8 +13,9 @@ use datafusion::physical_plan::metrics::{ExecutionPlanMetricsSet, SpillMetrics};
 use datafusion::physical_plan::{EmptyRecordBatchStream, SpillManager};
 
 use super::JoinCounters;
-use super::batches::{Coalescer, MAX_BATCH_BYTES, batch_of};
+use super::batches::{Coalescer, MAX_BATCH_BYTES};
 use super::keys::KeyColumns;
+use crate::batch::batch_of;
 use crate::hash::{absorb, hash_rows};
 
 /// How many ways a side is divided at once.

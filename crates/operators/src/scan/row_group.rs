@@ -11,7 +11,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use arrow::array::{BooleanBufferBuilder, RecordBatch, RecordBatchOptions};
+use arrow::array::{BooleanBufferBuilder, RecordBatch};
 use arrow::compute::BatchCoalescer;
 use datafusion::common::{Result, internal_datafusion_err};
 use parquet::arrow::arrow_reader::RowSelection;
@@ -22,6 +22,7 @@ use super::files::OpenFile;
 use super::prune::Wanted;
 use super::sieve::{Sieve, Sifted};
 use super::stored_form::expand;
+use crate::batch::batch_of;
 
 /// Late columns are deferred if fewer than one row in this many survives.
 const DEFER_BELOW_ONE_IN: usize = 64;
@@ -223,7 +224,6 @@ impl Deferred {
             Ok(expand(column, field.data_type())?)
         });
         let output = output.collect::<Result<_>>()?;
-        let options = RecordBatchOptions::new().with_row_count(Some(rows));
-        Ok(Some(RecordBatch::try_new_with_options(shape.output.clone(), output, &options)?))
+        Ok(Some(batch_of(shape.output.clone(), output, rows)?))
     }
 }

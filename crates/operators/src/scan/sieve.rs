@@ -7,8 +7,8 @@
 
 use std::sync::Arc;
 
+use arrow::array::AsArray;
 use arrow::array::{Array, ArrayRef, BooleanArray, BooleanBufferBuilder, RecordBatch};
-use arrow::array::{AsArray, RecordBatchOptions};
 use arrow::buffer::BooleanBuffer;
 use arrow::compute::{FilterBuilder, FilterPredicate};
 use arrow::datatypes::{DataType, SchemaRef};
@@ -22,6 +22,7 @@ use parking_lot::Mutex;
 
 use super::stored_form::{codes, expand};
 use super::verdicts::Verdicts;
+use crate::batch::batch_of;
 
 /// The survivors are copied out before the next filter once they are fewer than one in this many.
 const COMPACT_BELOW_ONE_IN: usize = 4;
@@ -236,7 +237,6 @@ impl Sifted {
         let columns = fields.iter().zip(schema.fields());
         let columns = columns.map(|(&at, field)| self.column(at, field.data_type()));
         let columns = columns.collect::<Result<_>>()?;
-        let options = RecordBatchOptions::new().with_row_count(Some(self.candidate_count()));
-        Ok(RecordBatch::try_new_with_options(schema.clone(), columns, &options)?)
+        Ok(batch_of(schema.clone(), columns, self.candidate_count())?)
     }
 }

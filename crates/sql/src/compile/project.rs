@@ -8,8 +8,7 @@ use std::fmt;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use arrow::array::{RecordBatch, RecordBatchOptions};
-use arrow::compute::{CastOptions, cast_with_options};
+use arrow::array::RecordBatch;
 use arrow::datatypes::SchemaRef;
 use datafusion::common::{Result, internal_err};
 use datafusion::execution::TaskContext;
@@ -17,6 +16,7 @@ use datafusion::physical_expr::PhysicalExpr;
 use datafusion::physical_expr::expressions::Column;
 use futures::StreamExt;
 use itertools::Itertools;
+use pivotwell_operators::batch::{batch_of, cast_strictly};
 use pivotwell_operators::exec::{Batches, Exec, Plan};
 
 #[derive(Clone)]
@@ -57,16 +57,11 @@ impl ProjectExec {
         let (schema, rows) = (self.schema(), batch.num_rows());
         let columns = self.values.iter().zip(schema.fields()).map(|(value, field)| {
             let column = value.evaluate(batch)?.into_array(rows)?;
-            if column.data_type() == field.data_type() {
-                return Ok(column);
-            }
-            let strict = CastOptions { safe: false, ..CastOptions::default() };
-            Ok(cast_with_options(&column, field.data_type(), &strict)?)
+            Ok(cast_strictly(&column, field.data_type())?)
         });
         let columns = columns.collect::<Result<_>>()?;
         self.rows.fetch_add(rows as u64, Ordering::Relaxed);
-        let options = RecordBatchOptions::new().with_row_count(Some(rows));
-        Ok(RecordBatch::try_new_with_options(schema, columns, &options)?)
+        Ok(batch_of(schema, columns, rows)?)
     }
 }
 

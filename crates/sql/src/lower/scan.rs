@@ -4,7 +4,7 @@
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
-use arrow::array::{RecordBatch, RecordBatchOptions, new_null_array};
+use arrow::array::new_null_array;
 use arrow::datatypes::Schema;
 use datafusion::catalog::cte_worktable::CteWorkTable;
 use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
@@ -15,6 +15,7 @@ use datafusion::datasource::source_as_provider;
 use datafusion::logical_expr::utils::split_conjunction;
 use datafusion::logical_expr::{EmptyRelation, Expr, LogicalPlan, TableScan, Values};
 use itertools::Itertools;
+use pivotwell_operators::batch::batch_of;
 use pivotwell_operators::zones;
 use pivotwell_planner::query::{self, ListedFile, Relation};
 use pivotwell_protocol::{Bytes, Rows, TableId};
@@ -241,8 +242,7 @@ fn constant(cell: &Expr) -> Result<ScalarValue> {
         return Ok(value.clone());
     }
     let cell = resolve(cell, |column| internal_err!("VALUES reads {column}"))?;
-    let options = RecordBatchOptions::new().with_row_count(Some(1));
-    let row = RecordBatch::try_new_with_options(Arc::new(Schema::empty()), Vec::new(), &options)?;
+    let row = batch_of(Arc::new(Schema::empty()), Vec::new(), 1)?;
     let value = program::bind(&cell, row.schema_ref())?.evaluate(&row)?;
     ScalarValue::try_from_array(&value.into_array(1)?, 0)
 }
@@ -252,7 +252,6 @@ fn batch(schema: &DFSchema, arrays: Vec<arrow::array::ArrayRef>, rows: usize) ->
         arrow::datatypes::Field::new(field.name(), array.data_type().clone(), true)
     });
     let schema = Arc::new(Schema::new(fields.collect_vec()));
-    let options = RecordBatchOptions::new().with_row_count(Some(rows));
-    let batch = RecordBatch::try_new_with_options(schema, arrays, &options)?;
+    let batch = batch_of(schema, arrays, rows)?;
     Ok(Snapshot { table: Table::Batch(batch), rows: rows as u64 })
 }

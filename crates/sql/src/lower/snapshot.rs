@@ -3,7 +3,6 @@
 
 use std::collections::HashMap;
 
-use arrow::array::{RecordBatch, RecordBatchOptions};
 use arrow::compute::concat_batches;
 use datafusion::catalog::cte_worktable::CteWorkTable;
 use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
@@ -16,6 +15,7 @@ use datafusion::logical_expr::{LogicalPlan, TableScan};
 use datafusion::physical_plan::execute_stream;
 use futures::TryStreamExt;
 use pivotwell_dialect::raise;
+use pivotwell_operators::batch::batch_of;
 use pivotwell_protocol::{Bytes, Error, SqlState};
 
 use super::address;
@@ -103,9 +103,8 @@ async fn read(
         Some(positions) if batch.num_columns() != wanted.len() => batch.project(positions)?,
         _ => batch,
     };
-    let options = RecordBatchOptions::new().with_row_count(Some(rows));
     let (schema, arrays, _) = columns.into_parts();
-    let batch = RecordBatch::try_new_with_options(schema, arrays, &options)?;
+    let batch = batch_of(schema, arrays, rows)?;
     Ok(Snapshot { table: Table::Batch(batch), rows: rows as u64 })
 }
 

@@ -21,8 +21,8 @@ use futures::TryStreamExt;
 use parking_lot::Mutex;
 use pivotwell_protocol::{Build, ColumnId, Join, JoinId, JoinKey, JoinKind, Size};
 
-use super::batches::batch_of;
 use super::{BuildSide, JoinCounters, JoinExec, JoinTable, MarkSink};
+use crate::batch::batch_of;
 use crate::exec::Exec;
 
 fn batch(rows: usize, columns: Vec<(u32, ArrayRef)>) -> RecordBatch {
