@@ -20,6 +20,7 @@ mod dictionary;
 mod files;
 mod flat;
 mod handle;
+mod hybrid;
 mod kept;
 mod pages;
 mod prune;

@@ -10,8 +10,7 @@ use parquet::column::page::{Page, PageMetadata, PageReader};
 use parquet::errors::Result;
 use parquet::file::metadata::ColumnChunkMetaData;
 
-use super::dictionary::read_u32;
-use super::pages::{signed, varint};
+use super::pages::{read_u32, signed, varint};
 
 /// No common writer puts more in a page.
 const USUAL_PAGE_VALUES: i64 = 1 << 20;

@@ -1,4 +1,4 @@
-//! A dictionary of large strings, kept on disk, and the encoding of the numbers that point into it.
+//! A dictionary of large strings, kept on disk.
 
 use std::fs::File;
 use std::io::{self, BufWriter, Read, Write};
@@ -6,10 +6,13 @@ use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 
+use bytes::{Buf, Bytes};
 use datafusion::execution::DiskManager;
 use datafusion::execution::spill_file::SpillFile;
+use parquet::errors::Result;
 
-use super::pages::varint;
+use super::hybrid::Hybrid;
+use super::pages::read_u32;
 
 const WRITE_BYTES: usize = 256 << 10;
 
@@ -42,10 +45,10 @@ impl Dictionary {
     }
 
     /// The plain encoding of `count` values, whose numbers are in `page`.
-    pub fn look_up(self: &Arc<Self>, mut page: &[u8], count: usize) -> io::Result<Lookups> {
-        let width = page.split_off_first().copied().unwrap_or(0);
-        let numbers = read_hybrid(&mut page, width.into(), count)?.into_iter();
-        Ok(Lookups { dictionary: self.clone(), numbers, unread: 0..0 })
+    pub fn look_up(self: &Arc<Self>, mut page: Bytes, count: usize) -> Result<Lookups> {
+        let (width, mut numbers) = (page.try_get_u8().unwrap_or(0), vec![0; count]);
+        Hybrid::new(page, width)?.read(&mut numbers)?;
+        Ok(Lookups { dictionary: self.clone(), numbers: numbers.into_iter(), unread: 0..0 })
     }
 }
 
@@ -67,37 +70,4 @@ impl Read for Lookups {
         self.unread.start += count as u64;
         Ok(count)
     }
-}
-
-pub(super) fn read_u32(input: &mut impl Read) -> io::Result<u32> {
-    let mut bytes = [0; 4];
-    input.read_exact(&mut bytes).map(|()| u32::from_le_bytes(bytes))
-}
-
-/// Numbers of `width` bits, in Parquet's hybrid of runs and packed groups of eight.
-pub(super) fn read_hybrid(
-    input: &mut impl Read,
-    width: usize,
-    count: usize,
-) -> io::Result<Vec<u32>> {
-    if width > 32 {
-        return Err(io::ErrorKind::InvalidData.into());
-    }
-    let mut numbers = Vec::new();
-    while numbers.len() < count {
-        let (head, left) = (varint(input)? as usize, count - numbers.len());
-        if head & 1 == 0 {
-            let mut value = [0; 4];
-            input.read_exact(&mut value[..width.div_ceil(8)])?;
-            numbers.extend(std::iter::repeat_n(u32::from_le_bytes(value), left.min(head >> 1)));
-            continue;
-        }
-        let packed = (head >> 1).saturating_mul(8).min(left);
-        let mut bytes = vec![0; (packed * width).div_ceil(8)];
-        input.read_exact(&mut bytes)?;
-        let bit = |at: usize| u32::from(bytes[at / 8] >> (at % 8) & 1);
-        let number = |index: usize| (0..width).map(|at| bit(index * width + at) << at).sum::<u32>();
-        numbers.extend((0..packed).map(number));
-    }
-    Ok(numbers)
 }

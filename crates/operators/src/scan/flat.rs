@@ -3,7 +3,6 @@
 //! Unlike the library's decoder, which takes all other kinds, it leaves values in their
 //! [stored form](super::stored_form). It reads the pages that the library's would, and no others.
 
-mod hybrid;
 mod snappy;
 #[cfg(test)]
 mod tests;
@@ -24,8 +23,9 @@ use parquet::file::metadata::ColumnChunkMetaData;
 use parquet::file::reader::ChunkReader;
 use parquet::file::serialized_reader::SerializedPageReader;
 
-use self::hybrid::Hybrid;
 use self::values::{Plain, Values};
+use super::hybrid::Hybrid;
+use super::pages::damaged;
 use super::stored_form::expand;
 
 /// A dictionary of up to this many decimals is widened once, rather than its rows again and again.
@@ -53,10 +53,6 @@ struct DataPage {
 enum Body {
     Coded(Hybrid),
     Plain { whole: Buffer, unread: Bytes },
-}
-
-fn damaged() -> ParquetError {
-    ParquetError::General("a page contradicts itself".into())
 }
 
 impl FlatColumn {

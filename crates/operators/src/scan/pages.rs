@@ -7,6 +7,7 @@ use std::io::{self, Read};
 use std::ops::Range;
 
 use parquet::basic::Type;
+use parquet::errors::ParquetError;
 use parquet::file::metadata::ColumnChunkMetaData;
 use parquet::file::reader::ChunkReader;
 
@@ -186,6 +187,15 @@ fn read_struct(
 
 pub(super) fn signed(zigzag: u64) -> i64 {
     (zigzag >> 1) as i64 ^ -((zigzag & 1) as i64)
+}
+
+pub(super) fn damaged() -> ParquetError {
+    ParquetError::General("a page contradicts itself".into())
+}
+
+pub(super) fn read_u32(input: &mut impl Read) -> io::Result<u32> {
+    let mut bytes = [0; 4];
+    input.read_exact(&mut bytes).map(|()| u32::from_le_bytes(bytes))
 }
 
 pub(super) fn varint(input: &mut impl Read) -> io::Result<u64> {

@@ -19,9 +19,10 @@ use parquet::file::serialized_reader::SerializedPageReader;
 use pivotwell_protocol::Bytes;
 
 use super::deltas::{Mended, may_need_mending};
-use super::dictionary::{Dictionary, read_hybrid, read_u32};
+use super::dictionary::Dictionary;
 use super::handle::Handle;
-use super::pages::{Header, Kind};
+use super::hybrid::Hybrid;
+use super::pages::{Header, Kind, read_u32};
 use super::snappy::Snappy;
 
 /// A page is cut once it has this much, so it can be one value larger.
@@ -162,10 +163,9 @@ impl Splitter {
             return Ok(BooleanBuffer::new_set(rows));
         }
         let length = length.map_or_else(|| read_u32(page), Ok)?;
-        let mut encoded = page.take(length.into());
-        let levels = read_hybrid(&mut encoded, 1, rows)?;
-        io::copy(&mut encoded, &mut io::sink())?;
-        Ok(levels.iter().map(|&level| level != 0).collect())
+        let mut encoded = Vec::new();
+        page.take(length.into()).read_to_end(&mut encoded)?;
+        Hybrid::new(encoded.into(), 1)?.bits(rows)
     }
 
     /// Puts the dictionary on disk, and returns an empty one for the decoder.
@@ -195,7 +195,8 @@ impl Splitter {
         };
         let mut rest = page.buffer().as_ref();
         let present = self.levels(&mut rest, length, page.num_values() as usize)?;
-        let values = Box::new(dictionary.look_up(rest, present.count_set_bits())?);
+        let values =
+            Box::new(dictionary.look_up(page.buffer().slice_ref(rest), present.count_set_bits())?);
         self.cut(LargePage { values, present })
     }
 

@@ -11,8 +11,8 @@ use arrow::datatypes::{ArrowNativeType, DataType};
 use bytes::{Buf, Bytes};
 use parquet::errors::ParquetError;
 
-use super::hybrid::Hybrid;
 use super::{Result, damaged};
+use crate::scan::hybrid::Hybrid;
 
 /// How a value is written in a plain page.
 #[derive(Clone, Debug, PartialEq)]

@@ -3,9 +3,9 @@
 use arrow::array::BooleanBufferBuilder;
 use arrow::buffer::BooleanBuffer;
 use bytes::Bytes;
+use parquet::errors::Result;
 
-use super::{Result, damaged};
-use crate::scan::pages::varint;
+use super::pages::{damaged, varint};
 
 pub(super) struct Hybrid {
     bytes: Bytes,
