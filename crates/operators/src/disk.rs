@@ -26,6 +26,7 @@ use crate::failure::raise;
 
 const KEPT_FROM_LARGEST_PERCENT: u64 = 10;
 const KEPT_FROM_TABLES_PERCENT: u64 = 15;
+const READ_BYTES: usize = 128 << 10;
 
 /// Creates a folder for files that need not outlive the process, or empties it.
 ///
@@ -37,7 +38,6 @@ pub fn empty_folder(folder: &Path) -> io::Result<()> {
         entry => fs::remove_file(entry.path()),
     })
 }
-const READ_BYTES: usize = 128 << 10;
 
 #[derive(Debug)]
 pub struct Disk {
