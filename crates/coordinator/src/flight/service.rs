@@ -79,13 +79,13 @@ impl Service {
 
     async fn find(&self, position: Position) -> Result<Arc<Delivery>> {
         let results = &self.server.results;
-        let here = results.find(&self.guest.identity, position.result);
-        let mut here = here.filter(|delivery| !delivery.is_taken_back(position.rows));
+        let mut here = results.find(&self.guest.identity, position.result);
         if let Some(receipts) = here.as_ref().and_then(|delivery| delivery.receipts.as_ref())
             && receipts.are_outdated().await?
         {
             here = None;
         }
+        let here = here.filter(|delivery| !delivery.is_taken_back(position.rows));
         let delivery = match (here, position.result) {
             (Some(delivery), _) => delivery,
             (None, ResultId::Query(query)) => self.guest.resume(query, position.rows).await?,
@@ -175,8 +175,11 @@ impl Service {
         confirmations: Option<Confirmations>,
     ) -> Result<Messages<FlightData>> {
         let position = Position::of_ticket(ticket)?;
+        // What an earlier reader has yet to confirm must not count once this one has been let in.
+        let results = &self.server.results;
+        results.find(&self.guest.identity, position.result).inspect(|it| results.renew(it));
         let delivery = self.find(position).await?;
-        Ok(self.server.results.read(delivery, position.rows, confirmations).map_err(status).boxed())
+        Ok(results.read(delivery, position.rows, confirmations).map_err(status).boxed())
     }
 
     async fn put(&self, mut incoming: Streaming<FlightData>) -> Result<Vec<u8>> {
