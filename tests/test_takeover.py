@@ -293,6 +293,10 @@ def test_queries_wait_or_are_refused_while_the_database_is_down(tmp_path):
         with Shell(cluster.coordinators, JOIN, pivot_chaos=7) as shell:
             stream = shell.rows(*COLUMNS)
             rows = [next(stream)]
+            # Only saved pages go out, and a coordinator's saves are confirmed in their order.
+            wait_until(lambda: record_of(database.client, shell.tag).rows_streamed > 1000, "rows")
+            with cluster.connect(cluster.coordinator) as connection:
+                connection.execute("SELECT count(*) FROM nation")
             log = log_of(database.client, shell.tag)
             cluster.postgres.crash()
             with pytest.raises(psycopg.errors.CannotConnectNow, match="catalog database"):
