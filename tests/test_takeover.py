@@ -86,6 +86,15 @@ def test_a_stream_goes_on_at_its_next_row(tmp_path, catalog, how):
         stream_through(database, signalled(database.cluster.coordinator, how), pivot_chaos=1)
 
 
+def test_a_shell_that_was_given_one_coordinator_learns_of_the_others(tmp_path):
+    with tpch(tmp_path) as database, Shell([database.cluster.coordinator], JOIN) as shell:
+        stream = shell.rows(*COLUMNS)
+        rows = [next(stream)]
+        database.cluster.coordinator.kill()
+        database.expect(JOIN).check(rows + list(stream))
+        assert record_of(database.client, shell.tag).takeovers > 0
+
+
 def test_an_ordered_answer_outlives_two_coordinators_in_turn(tmp_path):
     sql = JOIN + " ORDER BY l_comment, l_orderkey, l_linenumber"
     with tpch(tmp_path) as database:

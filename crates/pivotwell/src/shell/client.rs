@@ -157,7 +157,9 @@ impl Client {
         journey.served_since = None;
         let link = self.linked(say).await?;
         if journey.result.is_none() {
-            journey.start(&link, sql, sink).await?;
+            let mut others = journey.start(&link, sql, sink).await?;
+            others.retain(|other| !self.servers.contains(other));
+            self.servers.extend(others);
         }
         let Some(result) = journey.result else { return Ok(()) };
         let (received, confirmations) = watch::channel(journey.rows);
@@ -219,8 +221,14 @@ impl Client {
 }
 
 impl Journey {
-    /// Sends the statement. If it has rows, `result` then names them.
-    async fn start(&mut self, link: &Link, sql: &str, sink: &mut Sink<'_>) -> Result<(), Trouble> {
+    /// Sends the statement. If it has rows, `result` then names them. Returns the coordinators that
+    /// are said to serve them.
+    async fn start(
+        &mut self,
+        link: &Link,
+        sql: &str,
+        sink: &mut Sink<'_>,
+    ) -> Result<Vec<String>, Trouble> {
         if !script::is_repeatable(sql) {
             // It has one try, which a link that broke while idle would waste.
             link.greet().await?;
@@ -228,11 +236,13 @@ impl Journey {
         self.sent = true;
         let info = link.start(sql).await?;
         let Some(ticket) = info.endpoint.iter().find_map(|it| it.ticket.as_ref()) else {
-            return Ok(());
+            return Ok(Vec::new());
         };
         self.result = Some(Position::of_ticket(&ticket.ticket).map_err(fatal)?.result);
+        let locations = info.endpoint.iter().flat_map(|endpoint| &endpoint.location);
+        let servers = locations.filter_map(|it| Some(it.uri.split_once("://")?.1.into())).collect();
         let columns = Arc::new(info.try_decode_schema().map_err(fatal)?);
-        pass_on(&RecordBatch::new_empty(columns), sink, link).await
+        pass_on(&RecordBatch::new_empty(columns), sink, link).await.map(|()| servers)
     }
 
     /// Fails if the statement must, and otherwise returns why this try did.
