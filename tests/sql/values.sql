@@ -138,3 +138,5 @@ SELECT id, v IN (100, CASE WHEN k = 1 THEN 10 WHEN k = 2 THEN 30 ELSE 99 END, 7,
 SELECT id, (k IN (1, 2) AND k IN (3, 4)) IS NULL, (k IN (1, 2) AND k NOT IN (3, NULL)) = false FROM a;
 SELECT id FROM edges WHERE x IN (0, 5, 6, 7, 8);
 SELECT ceil(0.50), floor(-9.99), ceil(99.99::decimal(4, 2));
+SELECT id, nullif(x, 0) IS NULL, CASE x WHEN 0 THEN 'zero' END FROM edges;
+SELECT k, v, count(*) FROM a GROUP BY ROLLUP (k, v, k);

@@ -1,4 +1,5 @@
-//! Spells out the grouping sets that the planner lacks: nested ones, and those over several keys.
+//! Spells out the grouping sets that the planner lacks: nested ones, and those whose parts
+//! have several keys or repeat.
 
 use datafusion::sql::sqlparser::ast::{Expr, FunctionArguments, SelectItem};
 use pivotwell_protocol::Result;
@@ -43,7 +44,9 @@ fn count(key: &mut Expr) -> usize {
 }
 
 fn spell_out_key(key: &mut Expr, items: &[SelectItem]) {
-    let is_composite = |parts: &Sets| parts.iter().any(|part| part.len() != 1);
+    let is_composite = |parts: &Sets| {
+        parts.iter().enumerate().any(|(at, part)| part.len() != 1 || parts[..at].contains(part))
+    };
     match key {
         Expr::Tuple(keys) => *key = Expr::GroupingSets(vec![std::mem::take(keys)]),
         Expr::Rollup(parts) if is_composite(parts) => *key = Expr::GroupingSets(rollup(parts)),

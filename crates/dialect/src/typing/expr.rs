@@ -297,7 +297,8 @@ fn unify_case(case: &mut Case, schema: &DFSchema) -> Result<()> {
         case.when_then_expr.iter_mut().map(|(test, result)| (&mut **test, &mut **result)).unzip();
     if let Some(operand) = case.expr.as_deref_mut() {
         tests.insert(0, operand);
-        unify(tests, schema)?;
+        unify(tests.iter_mut().map(|test| &mut **test).collect(), schema)?;
+        tests.into_iter().try_for_each(|test| unsign_zero(test, schema))?;
     }
     results.extend(case.else_expr.as_deref_mut());
     unify(results, schema)
@@ -340,7 +341,11 @@ fn function(mut call: ScalarFunction, schema: &DFSchema) -> Result<Expr> {
         call.args = operands.collect();
     }
     match call.func.name() {
-        "coalesce" | "nullif" | "greatest" | "least" | "make_array" => {
+        "nullif" => {
+            unify(call.args.iter_mut().collect(), schema)?;
+            call.args.iter_mut().try_for_each(|arg| unsign_zero(arg, schema))?;
+        }
+        "coalesce" | "greatest" | "least" | "make_array" => {
             unify(call.args.iter_mut().collect(), schema)?;
         }
         "power" | "log" => {
