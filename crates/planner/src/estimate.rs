@@ -115,8 +115,7 @@ impl Facts {
     }
 
     fn groups(&self, aggregate: &Aggregate, rows: f64) -> f64 {
-        let distinct = aggregate.keys.iter().map(|&key| self.domain(key, rows).distinct);
-        distinct.product::<f64>().min(rows).max(1.0)
+        self.combinations(&aggregate.keys, rows).min(rows).max(1.0)
     }
 
     /// The estimated size of those columns of `plan` that are `needed`.

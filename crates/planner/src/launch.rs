@@ -5,50 +5,24 @@
 //! that has sealed. Only then is it known whether the probe side need be shuffled at all, and which
 //! of its rows can be dropped at the scan.
 
+mod demand;
+mod step;
+
 use std::mem::take;
 use std::sync::Arc;
 
 use pivotwell_protocol::{
-    self as protocol, Blocks, BroadcastId, Build, ColumnId, Counts, JoinKind, Layout, Marks,
-    Operator, Rows, Side, Sink, StageId, Strategy, Value,
+    self as protocol, Blocks, ColumnId, Counts, Layout, Operator, Rows, Side, Sink, StageId,
+    Strategy,
 };
 
-use crate::cost::{self, SMALLEST_TASK};
+use self::demand::{CHEAP_WORK, Demand, awaits_filter};
 use crate::legality;
 use crate::pipeline::{Cut, Pipeline};
-use crate::pivots::FEWEST_ROWS_SCANNED;
 use crate::plan::{Awaited, Columns, Filling, Join, Origin, Plan, Role, Source};
 use crate::planner::{Command, Planner};
-use crate::slicing::{Portion, Slicer, rows_of};
+use crate::slicing::{Portion, Slicer};
 use crate::stage::{Launched, Stage};
-use crate::translate::added_join;
-
-/// Work that is launched even while held back: to wait would cost more than it could save.
-const CHEAP_WORK: f64 = 4.0 * SMALLEST_TASK;
-
-/// What the plan above asks of a subtree.
-#[derive(Clone, Copy)]
-struct Demand<'a> {
-    needed: &'a Columns,
-    /// The keys of the joins above, unless nothing is left to decide about them.
-    keys: &'a Columns,
-    /// The columns on which a build side that is still running may send a runtime filter.
-    awaited: &'a Columns,
-    held_back: bool,
-    /// How many rows it yields may still change the order or the strategy of a join.
-    decisive: bool,
-}
-
-impl<'a> Demand<'a> {
-    fn of(needed: &'a Columns) -> Self {
-        static NONE: Columns = Columns::new();
-        Self { needed, keys: &NONE, awaited: &NONE, held_back: false, decisive: false }
-    }
-
-    fn and_keys(&self, join: &Join, side: Side) -> Columns {
-        self.keys.iter().copied().chain(join.key_columns(side)).collect()
-    }
-}
 
 /// How a subtree must be stored.
 #[derive(Clone, Copy)]
@@ -202,21 +176,6 @@ impl Planner {
             pipeline.join(step, fanout, &self.facts);
         }
         pipelines
-    }
-
-    /// Whether to leave the strategy open until the probe side is about to start, when its filters
-    /// have come and have been tried. A shuffle is final, and a large table is dear to copy.
-    fn awaits_probe_side(&self, join: &Join, needed: &Columns) -> bool {
-        let dear = || {
-            let build = self.facts.input(join, Side::Build, needed);
-            cost::moved(build.rows, build.width) * self.costs.slots() as f64 > CHEAP_WORK
-        };
-        !join.history.weighed
-            && join.role == Role::Written
-            && self.holds_back(join.id)
-            && join.build.sealed_parts().is_some()
-            && join.probe.drivers().into_iter().any(|source| self.is_long_scan(source))
-            && dear()
     }
 
     /// The last chance to change a join whose probe is about to start.
@@ -378,96 +337,6 @@ impl Planner {
         });
         id
     }
-
-    fn join_step(
-        &mut self,
-        join: &Join,
-        probe_columns: &Columns,
-        needed: &Columns,
-    ) -> protocol::Join {
-        let side = join.build.sealed_parts().unwrap_or_default();
-        let columns = &join.build.columns() & &self.facts.needed_of(join, Side::Build, needed);
-        let shown = [(Side::Probe, probe_columns), (Side::Build, &columns)]
-            .into_iter()
-            .filter(|side| join.shows(side.0));
-        let mut output: Vec<_> =
-            shown.flat_map(|side| side.1.intersection(needed)).copied().collect();
-        if let JoinKind::Mark(_, mark) = join.kind {
-            output.push(mark);
-        }
-        let build = Build {
-            size: self.facts.parts_bound(&side),
-            side,
-            columns: columns.into_iter().collect(),
-            broadcast: None,
-        };
-        let Join { id, kind, ref keys, ref residual, ref marks, .. } = *join;
-        let mut step = protocol::Join {
-            id,
-            kind,
-            keys: keys.clone(),
-            residual: residual.clone(),
-            build,
-            marks: marks.clone(),
-            output,
-        };
-        if join.strategy == Strategy::Broadcast {
-            step.build.broadcast = Some(self.table_for(&step));
-        }
-        step
-    }
-
-    /// A table that the workers may still hold from before a pivot is used again.
-    fn table_for(&mut self, step: &protocol::Join) -> BroadcastId {
-        if let Some(known) = self.tables.iter().find(|known| known.0 == *step) {
-            return known.1;
-        }
-        let id = self.next_broadcast.advance();
-        self.tables.push((step.clone(), id));
-        id
-    }
-
-    /// Splits a join that preserves a replicated build side in two: one that yields what can be
-    /// decided from the probe side and writes marks, and one that gives the build rows their verdict.
-    fn with_marks(&mut self, join: &Join, needed: &Columns) -> Plan {
-        let own = join.build.columns();
-        let mut columns = join.key_columns(Side::Build);
-        columns.extend(
-            join.residual
-                .iter()
-                .flat_map(|&expr| &self.facts.expr(expr).columns)
-                .filter(|column| own.contains(column)),
-        );
-        let mut distinct = Columns::new();
-        columns.retain(|&column| distinct.insert(column));
-        let expected = self.facts.size(self.facts.rows(&join.build), &columns);
-        let exchange = self.facts.add_exchange(Layout::Hashed(columns.clone()), expected);
-
-        let kind = match join.kind {
-            JoinKind::Semi(_) => JoinKind::Semi(Side::Probe),
-            JoinKind::Mark(_, mark) => JoinKind::Mark(Side::Probe, mark),
-            _ => JoinKind::Anti(Side::Probe),
-        };
-        let marks = Plan::Awaited(Awaited::Marks(exchange), columns.clone());
-        let mut verdicts =
-            added_join(self.next_join.advance(), kind, join.build.clone(), marks, &columns);
-        if join.kind.yields_pairs() {
-            let value =
-                |column| if own.contains(&column) { Value::Column(column) } else { Value::Null };
-            let padded =
-                (&join.columns() & needed).into_iter().map(|column| (column, value(column)));
-            verdicts = verdicts.apply(Operator::Project(padded.collect()));
-        }
-        let marking = Join { marks: Some(Marks { exchange, columns }), ..join.clone() };
-        Plan::Union(vec![Plan::Join(Box::new(marking)), verdicts])
-    }
-}
-
-/// Even cheap work waits for a filter of its own, since what it yields may filter a larger table.
-fn awaits_filter(source: &Source, awaited: &Columns) -> bool {
-    matches!(&source.origin, Origin::Table(scan)
-        if scan.fields.iter().any(|field| awaited.contains(&field.1))
-            && rows_of(&*scan.extents) as f64 >= FEWEST_ROWS_SCANNED)
 }
 
 fn enough_for(operator: &Operator) -> Option<Rows> {

@@ -47,8 +47,8 @@ struct Joined {
     width: f64,
     neighbours: Set,
     references: Set,
-    /// The inputs that a filter has been counted on for.
-    spared: Set,
+    /// The part of the cost that filters from above could still spare.
+    sparable: f64,
     cost: f64,
 }
 
@@ -133,7 +133,7 @@ impl<'a> Search<'a> {
             while left > 0 {
                 if let (Some((probe, _)), Some((build, _))) = (&best[left], &best[choice ^ left])
                     && best[choice].is_none_or(|known| {
-                        probe.cost + build.cost - self.spares(probe, build).1 < known.0.cost
+                        probe.cost + build.cost - self.spared(probe, build) < known.0.cost
                     })
                 {
                     let joined = self.join(&whole, probe, build).1;
@@ -197,6 +197,8 @@ impl<'a> Search<'a> {
             + members(self.attached)
                 .filter(|&index| crossing(self.neighbours[index] | 1 << index))
                 .count();
+        let inlets = self.inlets.iter().filter(|inlet| inlet.input == set);
+        let sparable = inlets.map(|inlet| inlet.work).fold(0.0, f64::max);
         Joined {
             set,
             rows: self.graph.rows(set),
@@ -204,28 +206,20 @@ impl<'a> Search<'a> {
                 + KEY_WIDTH * open as f64,
             neighbours: members(set).fold(0, |all, index| all | self.neighbours[index]),
             references: members(set).fold(0, |all, index| all | self.references[index]),
-            spared: 0,
-            cost: self
-                .inlets
-                .iter()
-                .filter(|it| it.input == set)
-                .map(|it| it.work)
-                .fold(0.0, f64::max),
+            sparable,
+            cost: sparable,
         }
     }
 
-    /// The inputs of `probe` that the keys of `build` are the first to filter, and the work spared.
-    fn spares(&self, probe: &Joined, build: &Joined) -> (Set, f64) {
-        let (mut spared, mut work) = (0, 0.0);
-        for inlet in &self.inlets {
-            let passing = build.rows / inlet.values;
-            let open = inlet.input & probe.set & !(probe.spared | spared) != 0;
-            if open && inlet.senders & build.set != 0 && passing < cost::MOST_PASSING {
-                spared |= inlet.input;
-                work += inlet.work * (1.0 - passing);
-            }
+    /// The work inside the inputs of `probe` that the keys of `build` would spare them.
+    fn spared(&self, probe: &Joined, build: &Joined) -> f64 {
+        let (mut all, mut spared) = (0.0, 0.0);
+        let inside = self.inlets.chunk_by(|a, b| a.input == b.input);
+        for inlets in inside.filter(|inlets| inlets[0].input & probe.set != 0) {
+            all += inlets.iter().map(|inlet| inlet.work).fold(0.0, f64::max);
+            spared += inlets.iter().map(|it| it.spared(build.set, build.rows)).fold(0.0, f64::max);
         }
-        (spared, work)
+        probe.sparable * spared / f64::max(all, 1.0)
     }
 
     /// The better strategy for a join, and the join with the cost of all below it.
@@ -247,10 +241,11 @@ impl<'a> Search<'a> {
         };
         let bounded = probe.references & build.set != 0 || build.references & probe.set != 0;
         let risk = if bounded { 0.0 } else { FAN_OUT_RISK };
-        let (spared, saved) = self.spares(probe, build);
+        let spared = self.spared(probe, build);
         let own = matching + risk + pairs + cost::gather(whole.rows, whole.width);
-        let cost = probe.cost + build.cost + own - saved;
-        (strategy, Joined { cost, spared: spared | probe.spared | build.spared, ..*whole })
+        let cost = probe.cost + build.cost + own - spared;
+        let sparable = probe.sparable + build.sparable - spared;
+        (strategy, Joined { cost, sparable, ..*whole })
     }
 
     /// The plan for `tree`. A join that is still between the same inputs keeps its id and history.

@@ -4,9 +4,12 @@
 //! nothing of a column that had no repeats while the table was smaller: that may be a key, or may
 //! refer to one. Such a column is *doubtful*, and is bounded by a sample and by the keys that it meets.
 
+use std::collections::BTreeMap;
+
 use pivotwell_protocol::{ColumnId, ExchangeId, TableId};
 
 use super::{DOUBT_FACTOR, Facts, Lineage};
+use crate::plan::ScanId;
 
 /// A sketch's count of values may be too high by this factor.
 const SKETCH_ERROR: f64 = 1.05;
@@ -81,6 +84,18 @@ impl Facts {
         }
         domain.distinct = domain.distinct.max(1.0);
         domain
+    }
+
+    /// How many values some columns have together. Those of one scan have no more than it has rows.
+    pub fn combinations(&self, columns: &[ColumnId], rows: f64) -> f64 {
+        let mut by_scan = BTreeMap::new();
+        for &column in columns {
+            let root = self.ancestry(column).last().unwrap_or(column);
+            let scan = self.scans.iter().position(|scan| scan.columns.contains(&root));
+            *by_scan.entry(scan).or_insert(1.0) *= self.domain(column, rows).distinct;
+        }
+        let most = |scan: Option<usize>| scan.map_or(rows, |scan| self.scan_rows(ScanId(scan)));
+        by_scan.into_iter().map(|(scan, values)| most(scan).clamp(1.0, values)).product()
     }
 
     /// The most values that a column's type and range allow. A table can outgrow its known range.

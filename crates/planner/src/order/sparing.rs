@@ -6,7 +6,7 @@
 
 use pivotwell_protocol::{ColumnId, Operator};
 
-use crate::cost::STORED_ROW;
+use crate::cost::{MOST_PASSING, STORED_ROW};
 use crate::facts::Facts;
 use crate::graph::{Graph, Set};
 use crate::legality;
@@ -16,11 +16,24 @@ use crate::plan::{Origin, Plan};
 pub struct Inlet {
     pub input: Set,
     /// The inputs that could send the filter.
-    pub senders: Set,
-    pub values: f64,
+    senders: Set,
+    values: f64,
     pub work: f64,
 }
 
+impl Inlet {
+    /// The work that a build side of these inputs and so many rows would spare.
+    pub fn spared(&self, build: Set, rows: f64) -> f64 {
+        let passing = rows / self.values;
+        if self.senders & build != 0 && passing < MOST_PASSING {
+            self.work * (1.0 - passing)
+        } else {
+            0.0
+        }
+    }
+}
+
+/// Those of one input lie together.
 pub fn inlets(graph: &Graph<'_>) -> Vec<Inlet> {
     let classes = graph.classes.iter().filter(|class| !class.null_safe);
     let equated = classes
@@ -37,7 +50,9 @@ pub fn inlets(graph: &Graph<'_>) -> Vec<Inlet> {
         let values = graph.facts.domain(column, input.rows).distinct;
         Some(Inlet { input: 1 << index, senders, values, work })
     };
-    equated.chain(attached).filter_map(inlet).collect()
+    let mut inlets: Vec<_> = equated.chain(attached).filter_map(inlet).collect();
+    inlets.sort_by_key(|inlet| inlet.input);
+    inlets
 }
 
 /// The work on the way up from the scans that a filter on `column` would reach, if there are any.

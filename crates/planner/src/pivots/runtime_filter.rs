@@ -1,11 +1,10 @@
 //! Sends the keys of a sealed build side to the scans below the probe side, through any joins and
 //! aggregates in between, so that rows which cannot match are never decoded, joined or shuffled.
 
-use pivotwell_protocol::{
-    Blocks, ColumnId, JoinKey, PivotKind, Rows, RuntimeFilter, Side, Strategy,
-};
+use pivotwell_protocol::{Blocks, ColumnId, PivotKind, Rows, RuntimeFilter, Side, Strategy};
 
 use crate::cost::{self, MOST_PASSING};
+use crate::facts::{Domain, Facts};
 use crate::legality;
 use crate::plan::{Join, Origin, Plan, Scan, Source, other};
 use crate::planner::Planner;
@@ -42,13 +41,21 @@ struct Offer<'a> {
     key: ColumnId,
     rows: Rows,
     distinct: f64,
-    /// The share of the rows that is expected to pass, and the least that may.
-    selectivity: f64,
-    hoped: f64,
+    domain: Domain,
     most_passing: f64,
     /// The columns that it has been tested on or has passed through.
     narrowed: Vec<ColumnId>,
     tables: Vec<String>,
+}
+
+impl Offer<'_> {
+    /// The least share of the rows that may pass it on `column`, and the share that is expected to.
+    fn passing(&self, facts: &Facts, column: ColumnId) -> (f64, f64) {
+        let tested = facts.domain(column, self.rows.0 as f64);
+        let built = self.domain.meeting(&[tested]).distinct;
+        let share = |tested: Domain| (self.distinct / tested.distinct.max(built)).min(1.0);
+        (share(tested), share(tested.meeting(&[self.domain])))
+    }
 }
 
 impl Planner {
@@ -59,9 +66,11 @@ impl Planner {
         let Some(side) = join.build.sealed_parts() else { return };
         let moment = self.moment(join);
         let keys = join.keys.iter().filter(|key| legality::may_filter_probe(join, key));
-        let mut offers: Vec<_> = keys.map(|key| (key.probe, self.filter_on(key, &side))).collect();
+        let mut offers: Vec<_> =
+            keys.map(|key| (key.probe, self.filter_on(key.build, &side))).collect();
         // Each makes the next less worthwhile.
-        offers.sort_by(|a, b| a.1.selectivity.total_cmp(&b.1.selectivity));
+        let share = |(column, offer): &(_, Offer<'_>)| offer.passing(&self.facts, *column).1;
+        offers.sort_by(|a, b| share(a).total_cmp(&share(b)));
         let fate = match (join.strategy, join.keys.len()) {
             (Strategy::Shuffle, _) => Fate::Stored,
             (Strategy::Broadcast, 1) => Fate::LookedUp,
@@ -70,12 +79,9 @@ impl Planner {
         let mut reached = Vec::new();
         for (column, mut offer) in offers {
             let Offer { key, distinct, .. } = offer;
-            if self.too_many(key, offer.rows)
-                || offer.hoped > offer.most_passing && !self.chaos_insists()
+            if !self.too_many(key, offer.rows)
+                && self.offer(&mut offer, &mut join.probe, column, fate)
             {
-                continue;
-            }
-            if self.offer(&mut offer, &mut join.probe, column, fate) {
                 offer.narrowed.iter().for_each(|&column| self.facts.narrow(column, distinct));
                 let name = &self.facts.columns[key.index()].name;
                 reached.push(format!(
@@ -106,22 +112,19 @@ impl Planner {
         rows.0 as f64 * self.facts.width(&[key]) > self.costs.broadcast_limit.0 as f64
     }
 
-    fn filter_on<'a>(&self, key: &JoinKey, side: &'a [Blocks]) -> Offer<'a> {
+    fn filter_on<'a>(&self, key: ColumnId, side: &'a [Blocks]) -> Offer<'a> {
         let rows = self.facts.parts_bound(side).rows;
         let most = rows.0 as f64;
-        let distinct = self.facts.seen_distinct(key.build).map_or(most, |seen| seen.min(most));
-        let [probe, build] = [key.probe, key.build].map(|column| self.facts.domain(column, most));
-        let built = build.meeting(&[probe]).distinct;
-        let room = self.facts.span_of(side, key.build).room();
+        let distinct = self.facts.seen_distinct(key).map_or(most, |seen| seen.min(most));
+        let room = self.facts.span_of(side, key).room();
         Offer {
             side,
-            key: key.build,
+            key,
             rows,
             distinct,
-            selectivity: distinct / probe.meeting(&[build]).distinct.max(built),
-            hoped: distinct / probe.distinct.max(built),
+            domain: self.facts.domain(key, most),
             most_passing: if 2.0 * distinct > room { MOST_PASSING_A_RANGE } else { MOST_PASSING },
-            narrowed: vec![key.build],
+            narrowed: vec![key],
             tables: Vec::new(),
         }
     }
@@ -188,9 +191,10 @@ impl Planner {
         fate: Fate,
     ) -> bool {
         let rows = self.facts.scan_rows(scan.id) * scan.share;
+        let (hoped, expected) = offer.passing(&self.facts, column);
         // A filter that is missing costs far more than a vain one, where rows would be stored.
-        let least = if fate == Fate::Stored { offer.hoped } else { offer.selectivity };
-        let dropped = 1.0 - (least + offer.selectivity) / 2.0;
+        let least = if fate == Fate::Stored { hoped } else { expected };
+        let dropped = 1.0 - (least + expected) / 2.0;
         let saved =
             if least > offer.most_passing { 0.0 } else { rows * dropped * fate.nanoseconds() };
         let scanned = self.facts.table_rows[scan.table.index()] * scan.share;
@@ -208,7 +212,7 @@ impl Planner {
             rows: offer.rows,
         });
         let facts = &mut self.facts.scans[scan.id.0];
-        facts.runtime_selectivity *= offer.selectivity.min(1.0);
+        facts.runtime_selectivity *= expected;
         facts.untried.get_or_insert(rows);
         offer.tables.push(self.facts.tables[scan.table.index()].name.clone());
         true
