@@ -89,7 +89,6 @@ impl Planner {
     fn observe_source(&mut self, id: StageId) -> bool {
         let stage = &self.stages[id.index()];
         let limited = self.facts.exchange(stage.fragment.sink.exchange).enough.is_some();
-        let narrowed = !stage.fragment.runtime_filters().is_empty();
         let Some(scan) = stage.scan.filter(|_| !limited) else {
             return false;
         };
@@ -107,7 +106,7 @@ impl Planner {
         if diverged {
             self.facts.table_rows[table.index()] = rows;
             let facts = &mut self.facts.scans[scan.0];
-            if narrowed {
+            if facts.runtime_selectivity < 1.0 {
                 facts.observe_narrowed(selectivity);
             } else {
                 facts.selectivity = selectivity;

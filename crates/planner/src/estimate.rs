@@ -1,7 +1,7 @@
 //! Estimates for a plan, and the little that is certain about it.
 
 use pivotwell_protocol::{
-    ALL_BUCKETS, Aggregate, Blocks, ColumnId, Layout, Operator, Selection, Side, Size, Value,
+    ALL_BUCKETS, Aggregate, Blocks, ColumnId, Layout, Operator, Selection, Side, Size, Span, Value,
 };
 
 use crate::cost::Input;
@@ -138,7 +138,9 @@ impl Facts {
             Plan::Source(source) => match &source.origin {
                 Origin::Table(scan) => {
                     let facts = &self.scans[scan.id.0];
-                    let whole = scan.share == 1.0 && scan.runtime_filters.is_empty();
+                    let whole = scan.share == 1.0
+                        && scan.runtime_filters.is_empty()
+                        && scan.spans.values().all(|&span| span == Span::ALL);
                     Bounds {
                         least: if whole { facts.counted.0 } else { 0 },
                         most: if facts.exact { facts.counted.0 } else { u64::MAX },

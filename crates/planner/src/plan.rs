@@ -4,12 +4,12 @@
 //! the nearest [`Filling`]. Exchanges are not planned ahead: a subtree is wrapped in a `Filling`
 //! at the moment it is launched, so until then nothing stands in the way of a better idea.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use pivotwell_protocol::{
     Blocks, Bytes, ColumnId, ExchangeId, ExprId, FileRows, JoinId, JoinKey, JoinKind, Layout,
-    Marks, Operator, RuntimeFilter, Side, Size, StageId, Strategy, TableId, Zone,
+    Marks, Operator, RuntimeFilter, Side, Size, Span, StageId, Strategy, TableId, Zone,
 };
 
 use crate::legality;
@@ -58,6 +58,8 @@ pub struct Scan {
     pub fields: Vec<(usize, ColumnId)>,
     pub filters: Vec<ExprId>,
     pub runtime_filters: Vec<RuntimeFilter>,
+    /// For each pair of a column and a build side's key that it has met: where a match can lie.
+    pub spans: BTreeMap<(ColumnId, ColumnId), Span>,
     pub extents: Arc<[Extent]>,
     /// The share of the table that the extents cover.
     pub share: f64,

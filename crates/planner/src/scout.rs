@@ -27,6 +27,8 @@ const WORTH_SCOUTING: u64 = 100_000;
 /// A scan is long if it has so many rows for each slot that one more round is little beside it.
 const LONG_SCAN_ROWS_A_SLOT: f64 = 200_000.0;
 const SLOTS_OF_A_LONG_SCAN: RangeInclusive<usize> = 4..=64;
+/// A row that the filters let through costs this much more than one that they drop.
+const STORED_OVER_SCANNED: f64 = 4.0;
 /// A round takes this much longer if it waits for a bucket.
 const FAR_ROUND: f64 = 8.0;
 
@@ -64,7 +66,7 @@ impl Planner {
         }
         let (most, long) = (self.facts.scans[scan.id.0].untried, self.long_rows(scan));
         if scan.share < 1.0
-            || most.is_none_or(|most| most < long)
+            || most.is_none_or(|most| most * STORED_OVER_SCANNED < long)
             || (rows_of(&self.facts.sift(scan).0) as f64) < long
         {
             return false;

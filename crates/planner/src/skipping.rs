@@ -16,6 +16,7 @@ impl Facts {
         let written = scan.filters.iter().filter_map(|&filter| self.expr(filter).confines);
         let learned =
             scan.runtime_filters.iter().map(|it| (it.column, self.span_of(&it.side, it.key)));
+        let learned = learned.chain(scan.spans.iter().map(|(pair, &span)| (pair.0, span)));
         let keyed =
             |(column, span): (ColumnId, _)| Some((self.columns[column.index()].zone?, span));
         let wanted: Vec<(ZoneKey, Span)> = written.chain(learned).filter_map(keyed).collect();

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use pivotwell_protocol::{
     Adaptation, Aggregate, Bytes, ColumnId, Counts, ExprId, Finished, JoinCounts, JoinOrder,
-    JoinStrategy, Layout, Output, Piece, PivotKind, Rows, Settings, Size, Source, Span, Strategy,
+    JoinStrategy, Layout, Output, Piece, PivotKind, Rows, Settings, Size, Sketch, Source, Span, Strategy,
     TableId, WorkerId, Zone, ZoneKey,
 };
 
@@ -69,6 +69,8 @@ struct Story {
     pending: Vec<(usize, usize)>,
     pivots: Vec<Adaptation>,
     versions: Versions,
+    /// If set, the workers sketch their keys, and find them here.
+    keys_lie_in: Option<Span>,
 }
 
 impl Story {
@@ -80,7 +82,7 @@ impl Story {
         let planner = Planner::new(query, settings, CLUSTER);
         let names = tables.iter().map(|table| table.0).collect();
         let (stages, pending, pivots, versions) = Default::default();
-        let mut story = Self { planner, names, stages, pending, pivots, versions };
+        let mut story = Self { planner, names, stages, pending, pivots, versions, keys_lie_in: None };
         story.obey(Vec::new());
         let commands = story.planner.start();
         story.obey(commands);
@@ -125,8 +127,12 @@ impl Story {
             let counts =
                 Counts { source: rows, joins: joins.collect(), written: rows, ..Counts::default() };
             let size = Size { rows, bytes: Bytes(rows.0 * ROW_BYTES) };
-            let outputs =
-                vec![Output { exchange: fragment.sink.exchange, size, ..Output::default() }];
+            let sketches = fragment.sink.sketch.iter().filter_map(|&column| {
+                let (nulls, distinct, heavy) = Default::default();
+                Some(Sketch { column, nulls, distinct, span: self.keys_lie_in?, heavy })
+            });
+            let (exchange, sketches) = (fragment.sink.exchange, sketches.collect());
+            let outputs = vec![Output { exchange, size, sketches, ..Output::default() }];
             let commands = self.planner.commit(
                 id,
                 slice,
@@ -319,6 +325,21 @@ fn a_join_of_sixty_tables_is_planned_around_its_largest() {
     tables.extend((1..60).map(|number| ("depots", 10 * number, 10 * number)));
     let story = Story::new(&tables, Settings::default()).finish();
     assert!(!story.written().contains(&"scans"));
+}
+
+#[test]
+fn keys_that_are_too_many_to_send_still_rule_out_row_groups() {
+    let tables = [("scans", 100_000_000, 100_000_000), ("vans", 40_000_000, 40_000_000)];
+    let (mut query, key) = (star(&tables), ZoneKey(1));
+    let zone = |group| Zone(vec![(key, Span { least: group << 30, most: (group << 30) + 9 })]);
+    query.tables[0].files[0].zones = (0..1000).map(zone).collect();
+    query.columns[0].zone = Some(key);
+    let mut story = Story::of(query, &tables, Settings::default());
+    story.keys_lie_in = Some(Span { least: 0, most: (500 << 30) - 1 });
+    let story = story.finish();
+    let scan = story.planner.stages.iter().rfind(|stage| stage.scan.is_some()).unwrap();
+    assert!(scan.fragment.runtime_filters().is_empty());
+    assert_eq!(scan.portions.iter().map(|portion| portion.extents.len()).sum::<usize>(), 500);
 }
 
 #[test]

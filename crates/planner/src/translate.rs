@@ -119,6 +119,7 @@ impl Translator<'_> {
             fields,
             filters,
             runtime_filters: Vec::new(),
+            spans: Default::default(),
             extents: extents.into(),
             share: 1.0,
         }))

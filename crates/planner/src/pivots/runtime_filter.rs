@@ -1,13 +1,14 @@
 //! Sends the keys of a sealed build side to the scans below the probe side, through any joins and
 //! aggregates in between, so that rows which cannot match are never decoded, joined or shuffled.
 
-use pivotwell_protocol::{Blocks, ColumnId, PivotKind, Rows, RuntimeFilter, Side, Strategy};
+use pivotwell_protocol::{Blocks, ColumnId, PivotKind, Rows, RuntimeFilter, Side, Span, Strategy};
 
 use crate::cost::{self, MOST_PASSING};
 use crate::facts::{Domain, Facts};
 use crate::legality;
 use crate::plan::{Join, Origin, Plan, Scan, Source, other};
 use crate::planner::Planner;
+use crate::slicing::rows_of;
 
 /// Keys that fill a range may rule out whole row groups, so such a filter pays sooner.
 const MOST_PASSING_A_RANGE: f64 = 0.8;
@@ -42,7 +43,7 @@ struct Offer<'a> {
     rows: Rows,
     distinct: f64,
     domain: Domain,
-    most_passing: f64,
+    span: Span,
     /// The columns that it has been tested on or has passed through.
     narrowed: Vec<ColumnId>,
     tables: Vec<String>,
@@ -79,8 +80,7 @@ impl Planner {
         let mut reached = Vec::new();
         for (column, mut offer) in offers {
             let Offer { key, distinct, .. } = offer;
-            if !self.too_many(key, offer.rows)
-                && self.offer(&mut offer, &mut join.probe, column, fate)
+            if self.offer(&mut offer, &mut join.probe, column, fate)
             {
                 offer.narrowed.iter().for_each(|&column| self.facts.narrow(column, distinct));
                 let name = &self.facts.columns[key.index()].name;
@@ -116,14 +116,13 @@ impl Planner {
         let rows = self.facts.parts_bound(side).rows;
         let most = rows.0 as f64;
         let distinct = self.facts.seen_distinct(key).map_or(most, |seen| seen.min(most));
-        let room = self.facts.span_of(side, key).room();
         Offer {
             side,
             key,
             rows,
             distinct,
             domain: self.facts.domain(key, most),
-            most_passing: if 2.0 * distinct > room { MOST_PASSING_A_RANGE } else { MOST_PASSING },
+            span: self.facts.span_of(side, key),
             narrowed: vec![key],
             tables: Vec::new(),
         }
@@ -139,7 +138,9 @@ impl Planner {
     ) -> bool {
         let taken = match plan {
             Plan::Source(Source { origin: Origin::Table(scan), stage: None, .. }) => {
-                self.offer_to_scan(offer, scan, column, fate)
+                let taken = self.offer_keys(offer, scan, column, fate) || self.offer_span(offer, scan, column);
+                offer.tables.extend(taken.then(|| self.facts.tables[scan.table.index()].name.clone()));
+                taken
             }
             Plan::Apply(apply) => legality::filter_column_below(&apply.operator, column)
                 .is_some_and(|below| {
@@ -183,7 +184,7 @@ impl Planner {
         taken
     }
 
-    fn offer_to_scan(
+    fn offer_keys(
         &mut self,
         offer: &mut Offer<'_>,
         scan: &mut Scan,
@@ -195,12 +196,13 @@ impl Planner {
         // A filter that is missing costs far more than a vain one, where rows would be stored.
         let least = if fate == Fate::Stored { hoped } else { expected };
         let dropped = 1.0 - (least + expected) / 2.0;
-        let saved =
-            if least > offer.most_passing { 0.0 } else { rows * dropped * fate.nanoseconds() };
+        let fills_range = 2.0 * offer.distinct > offer.span.room();
+        let most = if fills_range { MOST_PASSING_A_RANGE } else { MOST_PASSING };
+        let saved = if least > most { 0.0 } else { rows * dropped * fate.nanoseconds() };
         let scanned = self.facts.table_rows[scan.table.index()] * scan.share;
         let waiting = self.costs.slots().min(self.costs.widest(scanned * cost::STORED_ROW));
         let cost = offer.rows.0 as f64 * COST_OF_A_KEY * waiting as f64;
-        if (scanned < FEWEST_ROWS_SCANNED || saved < cost) && !self.chaos_insists() {
+        if self.too_many(offer.key, offer.rows) || (scanned < FEWEST_ROWS_SCANNED || saved < cost) && !self.chaos_insists() {
             return false;
         }
         let id = self.next_broadcast.advance();
@@ -214,7 +216,24 @@ impl Planner {
         let facts = &mut self.facts.scans[scan.id.0];
         facts.runtime_selectivity *= expected;
         facts.untried.get_or_insert(rows);
-        offer.tables.push(self.facts.tables[scan.table.index()].name.clone());
         true
+    }
+
+    /// Keys that are too many to send may still rule out row groups, which costs the workers nothing.
+    fn offer_span(&mut self, offer: &Offer<'_>, scan: &mut Scan, column: ColumnId) -> bool {
+        let pair = (column, offer.key);
+        if scan.spans.contains_key(&pair) {
+            return false;
+        }
+        let before = rows_of(&self.facts.sift(scan).0) as f64;
+        scan.spans.insert(pair, offer.span);
+        let left = rows_of(&self.facts.sift(scan).0) as f64 / before.max(1.0);
+        let pays = before >= FEWEST_ROWS_SCANNED && left <= MOST_PASSING_A_RANGE;
+        if pays {
+            self.facts.scans[scan.id.0].runtime_selectivity *= left;
+        } else {
+            scan.spans.insert(pair, Span::ALL);
+        }
+        pays
     }
 }
