@@ -1,11 +1,14 @@
 //! Compares counts with estimates. Every count corrects the planner's beliefs, and one that is off
 //! by the divergence threshold also asks for a new plan.
 
+use std::collections::BTreeMap;
+
 use pivotwell_protocol::{
-    ColumnId, ExchangeId, JoinKind, Layout, Rows, Size, Sketch, StageId, TableId,
+    ColumnId, ExchangeId, JoinId, JoinKind, Layout, Rows, Size, Sketch, StageId, TableId,
 };
 
 use crate::facts::{Exchange, factor_between};
+use crate::legality;
 use crate::plan::Plan;
 use crate::planner::Planner;
 
@@ -46,6 +49,28 @@ impl Planner {
             self.surprise = Some(trigger);
         }
         diverges
+    }
+
+    /// Counts that each stay near their estimates can together take a later join far above its own.
+    pub(crate) fn drift(&self) -> Option<Trigger> {
+        const NOTEWORTHY_ROWS: f64 = 100_000.0;
+        if !self.settings.adaptive {
+            return None;
+        }
+        self.join_estimates().into_iter().find_map(|(join, rows)| {
+            let believed = *self.considered.get(&join)?;
+            let size = |rows: f64| Size { rows: Rows(rows as u64), ..Size::default() };
+            (rows > NOTEWORTHY_ROWS.max(believed * self.settings.divergence_threshold)).then(|| Trigger {
+                reason: format!("by the counts so far, {join} will make {rows:.0} rows and not {believed:.0}"),
+                estimated: Some(size(believed)),
+                observed: size(rows),
+            })
+        })
+    }
+
+    pub(crate) fn join_estimates(&self) -> BTreeMap<JoinId, f64> {
+        let joins = self.plans.iter().flat_map(Plan::joins).filter(|join| legality::may_flip(join));
+        joins.map(|join| (join.id, self.facts.join_rows(join))).collect()
     }
 
     /// The first checkpoint: the footers of the pinned files say how many rows each table has.

@@ -361,7 +361,10 @@ impl<'a> Graph<'a> {
             .ln();
         }
         for predicate in self.predicates.iter().filter(|predicate| within(predicate.needs, set)) {
-            log_rows += self.facts.expr(predicate.expr).selectivity.ln();
+            // What would leave less than a row of its own inputs must not shrink all that joins them.
+            let pairs: f64 =
+                members(predicate.needs).map(|index| self.inputs[index].rows).product();
+            log_rows += self.facts.expr(predicate.expr).selectivity.max(1.0 / pairs).ln();
         }
         log_rows.exp().clamp(1.0, 1e30)
     }

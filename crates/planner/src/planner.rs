@@ -1,6 +1,6 @@
 //! One query's planner: events in, commands out.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::mem::take;
 
 use pivotwell_protocol::{
@@ -51,6 +51,8 @@ pub struct Planner {
     pub(crate) scouts: Vec<StageId>,
     /// The largest divergence that the plan has not been reconsidered for.
     pub(crate) surprise: Option<Trigger>,
+    /// What each join was expected to yield when the order was last considered.
+    pub(crate) considered: BTreeMap<JoinId, f64>,
     pub(crate) chaos: Option<Chaos>,
     pub(crate) adaptations: Vec<Adaptation>,
     pub(crate) commands: Vec<Command>,
@@ -86,6 +88,7 @@ impl Planner {
             stages: Vec::new(),
             scouts: Vec::new(),
             surprise: None,
+            considered: BTreeMap::new(),
             adaptations: Vec::new(),
             commands: Vec::new(),
             tables: Vec::new(),
@@ -109,6 +112,7 @@ impl Planner {
         }
         self.first_plans = plans.clone();
         self.begin(plans);
+        self.considered = self.join_estimates();
     }
 
     fn begin(&mut self, mut plans: Vec<Plan>) {
@@ -248,10 +252,11 @@ impl Planner {
             return take(&mut self.commands);
         }
         self.settle();
-        if let Some(trigger) = self.surprise.take() {
+        if let Some(trigger) = self.surprise.take().or_else(|| self.drift()) {
             self.estimate_shared();
             self.reorder(&trigger);
             self.settle();
+            self.considered = self.join_estimates();
         }
         // A pivot on the way down may have left nothing to launch until the plan has settled again.
         for _ in 0..2 {

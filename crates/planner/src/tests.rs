@@ -8,8 +8,8 @@ use std::sync::Arc;
 
 use pivotwell_protocol::{
     Adaptation, Aggregate, Bytes, ColumnId, Counts, ExprId, Finished, JoinCounts, JoinOrder,
-    JoinStrategy, Layout, Output, Piece, PivotKind, Rows, Settings, Size, Sketch, Source, Span, Strategy,
-    TableId, WorkerId, Zone, ZoneKey,
+    JoinStrategy, Layout, Output, Piece, PivotKind, Rows, Settings, Size, Sketch, Source, Span,
+    Strategy, TableId, WorkerId, Zone, ZoneKey,
 };
 
 use crate::query::{Column, Equality, Expr, JoinType, ListedFile, Query, Relation, Table};
@@ -82,7 +82,8 @@ impl Story {
         let planner = Planner::new(query, settings, CLUSTER);
         let names = tables.iter().map(|table| table.0).collect();
         let (stages, pending, pivots, versions) = Default::default();
-        let mut story = Self { planner, names, stages, pending, pivots, versions, keys_lie_in: None };
+        let mut story =
+            Self { planner, names, stages, pending, pivots, versions, keys_lie_in: None };
         story.obey(Vec::new());
         let commands = story.planner.start();
         story.obey(commands);
@@ -241,6 +242,17 @@ fn groups_that_look_few_wait_for_the_keys_that_spare_most_of_their_rows() {
     let story = Story::of(query, &tables, Settings::default()).finish();
     assert_eq!(story.written(), ["vans", "scans"]);
     assert_eq!(story.pivots[0].kind, PivotKind::RuntimeFilter);
+}
+
+#[test]
+fn small_errors_that_multiply_ask_for_a_new_plan() {
+    let tables = [("scans", 1_000_000, 3_000_000), ("vans", 900_000, 2_700_000)];
+    let mut query = star(&tables);
+    query.columns.iter_mut().for_each(|column| column.distinct = Some(1000.0));
+    let mut planner = Planner::new(query, Settings::default(), CLUSTER);
+    planner.observe_listing();
+    assert!(planner.surprise.is_none());
+    assert!(planner.drift().is_some());
 }
 
 #[test]

@@ -80,8 +80,7 @@ impl Planner {
         let mut reached = Vec::new();
         for (column, mut offer) in offers {
             let Offer { key, distinct, .. } = offer;
-            if self.offer(&mut offer, &mut join.probe, column, fate)
-            {
+            if self.offer(&mut offer, &mut join.probe, column, fate) {
                 offer.narrowed.iter().for_each(|&column| self.facts.narrow(column, distinct));
                 let name = &self.facts.columns[key.index()].name;
                 reached.push(format!(
@@ -138,8 +137,11 @@ impl Planner {
     ) -> bool {
         let taken = match plan {
             Plan::Source(Source { origin: Origin::Table(scan), stage: None, .. }) => {
-                let taken = self.offer_keys(offer, scan, column, fate) || self.offer_span(offer, scan, column);
-                offer.tables.extend(taken.then(|| self.facts.tables[scan.table.index()].name.clone()));
+                let taken = self.offer_keys(offer, scan, column, fate)
+                    || self.offer_span(offer, scan, column);
+                offer
+                    .tables
+                    .extend(taken.then(|| self.facts.tables[scan.table.index()].name.clone()));
                 taken
             }
             Plan::Apply(apply) => legality::filter_column_below(&apply.operator, column)
@@ -202,7 +204,9 @@ impl Planner {
         let scanned = self.facts.table_rows[scan.table.index()] * scan.share;
         let waiting = self.costs.slots().min(self.costs.widest(scanned * cost::STORED_ROW));
         let cost = offer.rows.0 as f64 * COST_OF_A_KEY * waiting as f64;
-        if self.too_many(offer.key, offer.rows) || (scanned < FEWEST_ROWS_SCANNED || saved < cost) && !self.chaos_insists() {
+        if self.too_many(offer.key, offer.rows)
+            || (scanned < FEWEST_ROWS_SCANNED || saved < cost) && !self.chaos_insists()
+        {
             return false;
         }
         let id = self.next_broadcast.advance();
