@@ -343,7 +343,8 @@ fn a_join_of_sixty_tables_is_planned_around_its_largest() {
 fn keys_that_are_too_many_to_send_still_rule_out_row_groups() {
     let tables = [("scans", 100_000_000, 100_000_000), ("vans", 40_000_000, 40_000_000)];
     let (mut query, key) = (star(&tables), ZoneKey(1));
-    let zone = |group| Zone(vec![(key, Span { least: group << 30, most: (group << 30) + 9 })]);
+    let zone =
+        |group: u128| Zone(vec![(key, Span { least: group << 30, most: (group << 30) + 9 })]);
     query.tables[0].files[0].zones = (0..1000).map(zone).collect();
     query.columns[0].zone = Some(key);
     let mut story = Story::of(query, &tables, Settings::default());
