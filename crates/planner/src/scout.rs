@@ -89,7 +89,8 @@ impl Planner {
         }
         let joins: Vec<_> = self.plans.iter().flat_map(Plan::joins).collect();
         let keys = joins.iter().flat_map(|join| &join.keys);
-        let join_keys: Columns = keys.flat_map(|key| [key.probe, key.build]).collect();
+        let keys = keys.flat_map(|key| [key.probe, key.build]);
+        let join_keys: Columns = keys.map(|column| self.facts.root(column)).collect();
         if joins.is_empty() || scans.iter().all(|scan| rows_of(&*scan.extents) <= WORTH_SCOUTING) {
             return;
         }

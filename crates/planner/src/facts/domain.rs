@@ -63,7 +63,7 @@ impl Domain {
 impl Facts {
     /// The domain of a column in a relation of `rows` rows. Knowing nothing, it takes it for a key.
     pub fn domain(&self, column: ColumnId, rows: f64) -> Domain {
-        let root = self.ancestry(column).last().unwrap_or(column);
+        let root = self.root(column);
         let mut domain = match self.lineage.get(&root) {
             Some(&Lineage::Scanned(table)) => self.scanned_domain(root, table),
             _ => Domain { distinct: rows, table_rows: rows, narrowed: 1.0, least: Some(1.0) },
@@ -90,7 +90,7 @@ impl Facts {
     pub fn combinations(&self, columns: &[ColumnId], rows: f64) -> f64 {
         let mut by_scan = BTreeMap::new();
         for &column in columns {
-            let root = self.ancestry(column).last().unwrap_or(column);
+            let root = self.root(column);
             let scan = self.scans.iter().position(|scan| scan.columns.contains(&root));
             *by_scan.entry(scan).or_insert(1.0) *= self.domain(column, rows).distinct;
         }

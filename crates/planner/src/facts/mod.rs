@@ -127,6 +127,11 @@ impl Facts {
         }
     }
 
+    /// The column that this one is a function of, through any views and casts.
+    pub fn root(&self, column: ColumnId) -> ColumnId {
+        self.ancestry(column).last().unwrap_or(column)
+    }
+
     fn ancestry(&self, column: ColumnId) -> impl Iterator<Item = ColumnId> {
         std::iter::successors(Some(column), |column| match self.lineage.get(column) {
             Some(Lineage::Derived(source)) => Some(*source),
