@@ -18,7 +18,7 @@ use parquet::arrow::{ArrowSchemaConverter, ArrowWriter};
 use parquet::basic::{Compression, Encoding, Type};
 use parquet::errors::ParquetError;
 use parquet::file::metadata::{ColumnChunkMetaData, ParquetMetaData};
-use parquet::file::properties::{WriterProperties, WriterPropertiesBuilder};
+use parquet::file::properties::{WriterProperties, WriterPropertiesBuilder, WriterVersion};
 use pivotwell_protocol::{Bytes, Csv, Error, Failure, File, Rows, SqlState, WrittenFile};
 
 use crate::batch::cast_strictly;
@@ -37,6 +37,8 @@ const ROW_GROUP_ROWS: usize = 1 << 18;
 const ROW_GROUP_BYTES: usize = 32 << 20;
 const DICTIONARY_BYTES: usize = 128 << 10;
 const INTEGER_DICTIONARY_BYTES: usize = 16 << 10;
+/// A stored page is compressed only if that leaves less than this share of it.
+const WORTH_COMPRESSING: f64 = 0.9;
 
 /// Where files are made.
 pub trait Destination: Send + Sync {
@@ -216,7 +218,13 @@ fn for_scans(
 ) -> Result<WriterPropertiesBuilder> {
     let leaves = ArrowSchemaConverter::new().convert(schema).map_err(failed)?;
     let integers = leaves.columns().iter().filter(|it| it.physical_type() == Type::INT64);
-    Ok(integers.fold(portable.set_compression(Compression::LZ4_RAW), |properties, leaf| {
+    // Only a page of the second version can stay uncompressed, as packed numbers mostly should.
+    let quick = portable
+        .set_compression(Compression::LZ4_RAW)
+        .set_writer_version(WriterVersion::PARQUET_2_0)
+        .set_encoding(Encoding::PLAIN)
+        .set_data_page_v2_compression_ratio_threshold(WORTH_COMPRESSING);
+    Ok(integers.fold(quick, |properties, leaf| {
         properties
             .set_column_encoding(leaf.path().clone(), Encoding::DELTA_BINARY_PACKED)
             .set_column_dictionary_page_size_limit(leaf.path().clone(), INTEGER_DICTIONARY_BYTES)
