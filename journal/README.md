@@ -12,6 +12,7 @@ what holds now, and [the benchmarks](../benchmarks/README.md) have the latest fi
 | [What runs first?](what-runs-first.md) | Scouts, and then build sides. Under random lies TPC-H moved 3.3 GB, against 16.3 with all at once. |
 | [Which join order survives being wrong?](join-order.md) | An exhaustive search of bushy trees, on each key's domain. A rule for calendars was built and taken out. |
 | [Which Bloom filter?](runtime-filter.md) | Our own, of one word a key. It took 382 ms where a library's took 1,062. |
+| [What keeps a tall plan from stalling all queries?](tall-plans.md) | Rough estimates above 32 levels. 255 full joins held the scheduler for 106 s, and now for 4. |
 | [Where are row groups ruled out?](skipping.md) | In the planner, before a scan is cut. A lookup's processor time fell from 63 to 23 ms. |
 
 ## Running a query
@@ -44,7 +45,8 @@ what holds now, and [the benchmarks](../benchmarks/README.md) have the latest fi
 |---|---|
 | [What does the catalog cost a query?](catalog.md) | Two commits that are synced 0.2 s later, in 35 µs together. |
 | [How is a stored table written once, and kept?](stored-tables.md) | A write is a query whose result is its files, and a keeper with no memory repairs them. |
-| [How are an object store's delays hidden?](far-files.md) | By fetching ahead for the same decoder, and keeping short slices' bytes. |
+| [How are an object store's delays hidden?](far-files.md) | By fetching ahead for the same decoder, keeping short slices' bytes, and handing over footers. |
+| [What do other programs' files get wrong, or we about them?](other-writers.md) | Three wrong answers and two unreadable encodings, found by writing the same rows ten ways. |
 | [How is a table of 100,000 files planned?](many-files.md) | An unread file gets a nominal count of rows, which the worker scales. |
 | [How do rows get in and out?](copy-and-deletes.md) | Through a staging folder. The coordinator cuts CSV, and reads Iceberg's deletes once. |
 

@@ -72,5 +72,5 @@ trying two dozen other shapes on a lightly optimized build, showed that they did
 
 Both of the last two are in use. The supervisor reads the planning thread's own processor time and
 jemalloc's counters for that thread, so load does not fail a statement. A shape that doubles inside
-DataFusion and that nobody has counted would still get through. So does a chain of 200 `EXCEPT ALL`,
-which keeps the join planner busy for about 10 s.
+DataFusion and that nobody has counted would still get through. The join planner has no supervisor,
+and [its own remedy](tall-plans.md).

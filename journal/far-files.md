@@ -55,7 +55,27 @@ so [the ratios are worse](../benchmarks/README.md#other-figures): 1.41 warm and 
 That more tasks would be enough. They hide the waits inside a stage, which is most of the cost of a
 long query, and none of the waits between stages, which is all of the cost of a short one.
 
+## Counting round trips
+
+A busy machine hides 30 ms in its noise. So we set the delay to 250 ms, logged the store's requests,
+and counted how many waves of them each of the 30 joins waited for. Two kinds were needless.
+
+| | Warm | Cold | Requests, cold |
+|---|---|---|---|
+| Before | 104 | 301 | 12,774 |
+| The coordinator hands a worker each footer with its first slice of that file (e6f6e33) | | 185 | 10,756 |
+| And a fourth task a slot may wait (4f9d31f) | 96 | 159 | 10,736 |
+
+- Each worker fetched each footer that the coordinator had just read, in every stage that met a new file.
+- A scan was cut for 36 places, and whole row groups made that 41 slices. The last five waited alone.
+
+A small file is all in its tail, and at first workers took its rows from there too. That answered a
+query whose worker the store would have refused, so now only the footer is used, which costs a few of
+the round trips above again.
+
 ## Left
 
-Cold, each stage waits for footers and then for data. The coordinator has read those footers already,
-and could send the ranges with the slice.
+Of the 159, 30 are listings and 30 the coordinator's footers. Nearly all the others are one for each
+scan that waits for another, so only fetching for later stages can remove them. Starting a query on
+the last listing, and holding its rows until a new one agrees, would hide the first 30. It needs a
+query that can begin twice under one id, and was not built.
