@@ -55,3 +55,28 @@ MB/s of Arrow. Our crates were at `opt-level = 1`, and other work kept 13 to 20 
 
 The window's gain is within the noise of these runs. With 40 to 130 threads runnable, the three versions
 gave 120 to 284 MB/s, in no steady order.
+
+### A miss on the quiet machine
+
+There the same code gave 412 MB/s. Narrow and wide rows came at the same rate of bytes, so we looked
+for what is paid by the byte, in one place. ADBC itself is not the limit: from a pyarrow server that
+repeats one batch, it took 900 to 1,150 MB/s (and once 491).
+
+| Found | Change (288c4ba, a724d66) |
+|---|---|
+| gRPC clients take frames of 16 KiB, and `h2` writes and flushes each: 100,000 writes and wakings for this answer, on one task. | What a connection writes in one turn is gathered, up to 256 KiB. |
+| Strings arrived flat, were copied into views on that answer's one task, and were cast back. | Rows stay flat, and are cast only for a reader that wants views. |
+| 6,643 messages of 260 KB, each a batch in Go and in Python. | About 850 of 2 MB. None spans two slices. |
+| The window widened only after the client had run dry, and then it waited 0.2 s for a wave of slices. | It widens by what the client reads in a second. |
+
+With the first three, 16 columns, a partly optimized build against a fully optimized one, at a load of
+16 to 21:
+
+| | MB/s, each run | Processor seconds: coordinator | Client |
+|---|---|---|---|
+| Before | 615, 619, 457, 597 | 9.4 to 11.3 | 7.3 to 8.3 |
+| After | 462, 682, 862, 776, and later 779, 662, 593, 464, 709, 552, 614, 704 | 7.3 to 10.6 | 4.1 to 5.1 |
+
+The changes were not timed apart, and the fourth not at all on a machine that could have shown it. We
+also cut result slices to 24 MB. That gave 287 to 309 MB/s against 266 to 381 at a load of 105, and was
+not kept.

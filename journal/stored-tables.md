@@ -93,6 +93,12 @@ One run of the same command at `34804b0`, on the busy machine, with every answer
 Five of six are quicker. **One column of few values is a miss, by 9% here**: both kinds keep it in a
 dictionary, so nothing pays for the checks. The last column is their price, with placement's: 1 to 16%.
 
+Blaming the checks alone was wrong. In a `perf record` of that scan they were 2.6%, and LZ4 was 6.1%,
+for pages of packed numbers that it shrank by 1.5%. So stored files now have pages of the second
+version, which stay uncompressed unless that saves a tenth. Over 100 scans each, in turns on the busy
+machine, the workers' processor time went from 1.12 to 1.05 times the external table's, and the
+medians were 50.3 and 50.2 ms. The table grew from 257 to 258 MB.
+
 | In that run | |
 |---|---|
 | Load, two copies, the generator included | 40 million rows and 475 MB in 3.4 s on 8 cores: 1.5 million rows a core-second |
