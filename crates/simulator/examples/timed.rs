@@ -1,31 +1,32 @@
-//! `timed alone|rush WORKERS ROWS_A_WORKER SEEDS` times the scheduler on simulated machines: each kind
-//! of query alone, or the peak hour's mix from 200 clients that never pause.
+//! `timed PLAY WORKERS ROWS_A_WORKER SEEDS` times the scheduler on simulated machines. The plays are
+//! `alone`, for each kind of query, and the peak hour's mix as a `rush` of 200 clients that never
+//! pause, or `steady` at 60% of what 24 such clients get through.
 
 use std::collections::BTreeMap;
 use std::process::ExitCode;
 use std::time::Duration;
 
-use pivotwell_simulator::timed::{Cluster, Kind, PEAK_HOUR, Setup};
+use pivotwell_simulator::timed::{Arrivals, Cluster, Ended, Kind, PEAK_HOUR, Setup};
 use rayon::prelude::*;
 
-const CLIENTS: usize = 200;
-const RUSH: Duration = Duration::from_secs(30);
+const RUSH: Arrivals = Arrivals::Clients(200);
+const LASTING: Duration = Duration::from_secs(60);
 /// A slowdown is over the query's time alone, or over this if that is more.
-const FLOOR_SECONDS: f64 = 0.1;
+const FLOOR: Duration = Duration::from_millis(100);
 
 type Figures = BTreeMap<String, Vec<f64>>;
 
 fn main() -> ExitCode {
     let words: Vec<_> = std::env::args().skip(1).collect();
     let numbers: Result<Vec<u64>, _> = words.iter().skip(1).map(|word| word.parse()).collect();
-    let (play, &[workers, rows_a_worker, seeds]): (fn(&mut Cluster, &mut Figures), _) = (
-        match words.first().map(String::as_str) {
-            Some("rush") => rush,
-            _ => alone,
-        },
-        numbers.as_deref().unwrap_or_default(),
-    ) else {
-        eprintln!("usage: timed alone|rush WORKERS ROWS_A_WORKER SEEDS");
+    let play: Option<fn(&mut Cluster, &mut Figures)> = match words.first().map(String::as_str) {
+        Some("alone") => Some(alone),
+        Some("rush") => Some(|cluster, figures| peak_hour(cluster, figures, RUSH)),
+        Some("steady") => Some(steady),
+        _ => None,
+    };
+    let (Some(play), Ok(&[workers, rows_a_worker, seeds])) = (play, numbers.as_deref()) else {
+        eprintln!("usage: timed alone|rush|steady WORKERS ROWS_A_WORKER SEEDS");
         return ExitCode::FAILURE;
     };
     let played = (0..seeds).into_par_iter().map(|seed| {
@@ -61,15 +62,22 @@ fn alone(cluster: &mut Cluster, figures: &mut Figures) {
     }
 }
 
-fn rush(cluster: &mut Cluster, figures: &mut Figures) {
+fn steady(cluster: &mut Cluster, figures: &mut Figures) {
+    let began = cluster.now;
+    let answered = cluster.peak_hour(Arrivals::Clients(24), LASTING).len();
+    let capacity = answered as f64 / (cluster.now - began).as_secs_f64();
+    peak_hour(cluster, figures, Arrivals::PerSecond(0.6 * capacity));
+}
+
+fn peak_hour(cluster: &mut Cluster, figures: &mut Figures, arrivals: Arrivals) {
     let mut best = |kind| (0..3).map(|_| cluster.alone(kind).took).min().unwrap_or_default();
     let alone: BTreeMap<_, _> = PEAK_HOUR.iter().map(|&(kind, _)| (kind, best(kind))).collect();
     let began = cluster.now;
-    let all = cluster.rush(&PEAK_HOUR, CLIENTS, RUSH);
+    let all = cluster.peak_hour(arrivals, LASTING);
     note(figures, "queries a second", all.len() as f64 / (cluster.now - began).as_secs_f64());
-    for ended in all {
-        let (kind, seconds) = (ended.kind, ended.took.as_secs_f64());
-        note(figures, format!("{kind:?}: seconds"), seconds);
-        note(figures, "slowdown", seconds / alone[&kind].as_secs_f64().max(FLOOR_SECONDS));
+    for Ended { kind, took } in all {
+        let slowdown = took.div_duration_f64(alone[&kind].max(FLOOR));
+        note(figures, format!("slowdown: {kind:?}"), slowdown);
+        note(figures, "slowdown", slowdown);
     }
 }

@@ -14,11 +14,10 @@ use machine::Machine;
 use mix::{Case, Tables};
 pub use mix::{Kind, PEAK_HOUR};
 use pivotwell_planner::Planner;
-use pivotwell_protocol::picture::Timeline;
 use pivotwell_protocol::{Order, QueryId, Report, Settings, WorkerId};
 use pivotwell_scheduler::{Action, Event, Scheduler};
-use rand::SeedableRng;
 use rand::seq::IndexedRandom;
+use rand::{RngExt, SeedableRng};
 
 use crate::Random;
 
@@ -34,11 +33,17 @@ pub struct Setup {
     pub seed: u64,
 }
 
+#[derive(Clone, Copy, Debug)]
+pub enum Arrivals {
+    /// Each sends its next query as soon as its last has ended.
+    Clients(usize),
+    PerSecond(f64),
+}
+
 #[derive(Debug)]
 pub struct Ended {
     pub kind: Kind,
     pub took: Duration,
-    pub timeline: Timeline,
 }
 
 pub struct Cluster {
@@ -88,13 +93,19 @@ impl Cluster {
         }
     }
 
-    /// Clients that never pause draw from the `mix` for so long, and then wait for their answers.
-    pub fn rush(&mut self, mix: &[(Kind, u32)], clients: usize, lasting: Duration) -> Vec<Ended> {
+    /// The peak hour's queries arrive for so long, and are then waited for.
+    pub fn peak_hour(&mut self, arrivals: Arrivals, lasting: Duration) -> Vec<Ended> {
         let (end, mut ended) = (self.now + lasting, Vec::new());
         while self.now < end || !self.cases.is_empty() {
-            if self.now < end
-                && self.cases.len() < clients
-                && let Ok(&(kind, _)) = mix.choose_weighted(&mut self.random, |it| it.1)
+            let arrives = match arrivals {
+                _ if self.now >= end => false,
+                Arrivals::Clients(clients) => self.cases.len() < clients,
+                Arrivals::PerSecond(rate) => {
+                    self.random.random_bool((rate * STEP.as_secs_f64()).min(1.0))
+                }
+            };
+            if arrives
+                && let Ok(&(kind, _)) = PEAK_HOUR.choose_weighted(&mut self.random, |it| it.1)
             {
                 self.submit(kind);
             }
@@ -140,11 +151,10 @@ impl Cluster {
             Action::Release { query, rows_streamed: rows, .. } => {
                 self.events.push(Event::Consumed { query, rows });
             }
-            Action::End { query, outcome, planner, trace, .. } => {
+            Action::End { query, outcome, .. } => {
                 assert_eq!(outcome, Ok(()), "nothing fails here");
                 let (case, submitted) = self.cases.remove(&query)?;
-                let timeline = trace.picture(&planner, self.now)?.timeline;
-                return Some(Ended { kind: case.kind, took: self.now - submitted, timeline });
+                return Some(Ended { kind: case.kind, took: self.now - submitted });
             }
             Action::Disconnect { .. } | Action::Start { .. } | Action::Discard { .. } => {}
         }

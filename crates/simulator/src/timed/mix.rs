@@ -23,14 +23,21 @@ pub enum Kind {
     Lookup,
     /// A large table against a few rows.
     Sieve,
+    /// The largest table against a few rows of the second largest.
+    History,
     /// The largest table against two broadcasts.
     Star,
     /// The two largest tables, shuffled.
     Join,
 }
 
-pub const PEAK_HOUR: [(Kind, u32); 4] =
-    [(Kind::Lookup, 860), (Kind::Sieve, 110), (Kind::Star, 20), (Kind::Join, 10)];
+pub const PEAK_HOUR: [(Kind, u32); 5] = [
+    (Kind::Lookup, 860),
+    (Kind::Sieve, 60),
+    (Kind::History, 50),
+    (Kind::Star, 20),
+    (Kind::Join, 10),
+];
 
 /// What is true of one query.
 pub struct Case {
@@ -66,6 +73,7 @@ impl Tables {
         let tables: &[(&[ListedFile], f64)] = match kind {
             Kind::Lookup => &[(&found, 1e-4), (&self.depots, 1.0)],
             Kind::Sieve => &[(&self.shipments, 1.0), (&self.depots, 0.05)],
+            Kind::History => &[(&self.scans, 1.0), (&self.shipments, 1e-4), (&self.depots, 1.0)],
             Kind::Star => &[(&self.scans, 1.0), (&self.customers, 1.0), (&self.depots, 1.0)],
             Kind::Join => &[(&self.scans, 1.0), (&self.shipments, 1.0)],
         };
