@@ -269,9 +269,7 @@ impl Scheduler {
         }
         self.with_each_run(actions, Run::tend_takeover);
         self.admit_and_place(actions, usize::MAX);
-        if self.workers.by_load().next().is_some_and(|(_, worker)| worker.is_idle()) {
-            self.with_each_run(actions, Run::race_stragglers);
-        }
+        self.with_each_run(actions, Run::race_stragglers);
     }
 
     fn admit(&mut self, actions: &mut Vec<Action>) {

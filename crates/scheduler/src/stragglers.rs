@@ -23,6 +23,8 @@ const OVERDUE: f64 = 2.0;
 const WARMING_UP: f64 = 0.25;
 /// A slice that waits is expected to end this many usual times after the last one has been sent.
 const LAST_WAVE: f64 = 1.5;
+const CHEAP_SLICE: Duration = Duration::from_millis(50);
+const SLOTS_FOR_A_GUESS: usize = 24;
 /// Shorter tasks, and stages with fewer commits, tell nothing of a worker.
 const SHORTEST_TELLING: Duration = Duration::from_millis(10);
 const FEWEST_TELLING: u32 = 3;
@@ -78,18 +80,28 @@ impl StageEntry {
         (total > 0.0).then(|| total * self.slices[slice].weight / self.timing.weight)
     }
 
+    /// The most that a slice should take, if none has committed and it is too small for a needless
+    /// rival to matter.
+    fn guess(&self, slice: usize, cx: &Context<'_>) -> Option<f64> {
+        let expected = cx.workers.dearness.expect(self.stage.usual);
+        let cheap = expected < CHEAP_SLICE && !self.stage.slices[slice].slice.is_far();
+        let few = self.slices.len() * SLOTS_FOR_A_GUESS <= cx.workers.slots() as usize;
+        (cheap && few && self.is_planned()).then_some(CHEAP_SLICE.as_secs_f64())
+    }
+
     /// The seconds that an attempt is expected still to take, if a rival would be well ahead of that.
-    fn lateness(&self, attempt: &Attempt, slowness: Slowness, now: Duration) -> Option<f64> {
-        let (slice, age) = (&self.slices[attempt.slice], now - attempt.started_at);
+    fn lateness(&self, attempt: &Attempt, cx: &Context<'_>) -> Option<f64> {
+        let (slice, age) = (&self.slices[attempt.slice], cx.now - attempt.started_at);
         let alone = matches!(&slice.state, Slice::Running { attempts } if attempts.len() == 1);
-        let usual = self.usual(attempt.slice, self.timing.took.as_secs_f64())?;
+        let usual = self.usual(attempt.slice, self.timing.took.as_secs_f64());
+        let usual = usual.or_else(|| self.guess(attempt.slice, cx))?;
         if !alone || age < SHORTEST_STRAGGLER.max(Duration::from_secs_f64(usual * WARMING_UP)) {
             return None;
         }
         let age = age.as_secs_f64();
         let whole = match self.usual(attempt.slice, self.timing.shuffled.0 as f64) {
             Some(bytes) if slice.shuffled.0 > 0 => age * bytes / slice.shuffled.0 as f64,
-            _ => usual * slowness.factor(),
+            _ => usual * cx.workers.get(attempt.worker)?.slowness.factor(),
         };
         let left = (whole - age).max(if age > usual * OVERDUE { age } else { 0.0 });
         (left > usual * RIVALS_LEAD).then_some(left)
@@ -125,11 +137,7 @@ impl Run {
             return;
         }
         let late = self.ledger.attempts.values().filter_map(|attempt| {
-            let slowness = cx.workers.get(attempt.worker)?.slowness;
-            Some((
-                self.ledger.stages[&attempt.stage].lateness(attempt, slowness, cx.now)?,
-                *attempt,
-            ))
+            Some((self.ledger.stages[&attempt.stage].lateness(attempt, cx)?, *attempt))
         });
         let mut late: Vec<_> = late.collect();
         late.sort_by(|a, b| b.0.total_cmp(&a.0));
@@ -139,11 +147,17 @@ impl Run {
                     && self.suspicions.favours(id, cx.now)
                     && it.slowness.factor() < LAST_WAVE
             };
+            let rank = |query| cx.shares.rank(query, cx.workers.slots());
+            let own = rank(self.id);
+            let has_room = |it: &Worker| {
+                it.running_for_others == 0 && it.has_room(0, |query| rank(query) > own)
+                    || it.is_idle()
+            };
             let holder =
-                self.holders_of(cx, &attempt).find(|&(id, it)| wanted(id, it) && it.is_idle());
+                self.holders_of(cx, &attempt).find(|&(id, it)| wanted(id, it) && has_room(it));
             let holder = holder.map(|(id, _)| id);
-            if let Some(worker) = holder
-                .or_else(|| self.free_worker(cx, wanted, Worker::is_idle, Some(attempt.worker)))
+            if let Some(worker) =
+                holder.or_else(|| self.free_worker(cx, wanted, has_room, Some(attempt.worker)))
             {
                 self.dispatch(cx, attempt.stage, attempt.slice, worker);
             }
