@@ -2,8 +2,8 @@
 //!
 //! The cluster remembers how each worker's tasks have compared with the others of their stages. A slow
 //! worker is not given a slice that it would end after all the others. An attempt that will end late
-//! all the same gets a rival, as soon as that is likely to win and a slot is idle. So nothing here
-//! takes a core from a query that could use it.
+//! all the same gets a rival as soon as that is likely to win. A rival takes an idle slot, or that of
+//! a query which is due far later, so racing costs a crowded cluster little.
 
 use std::time::Duration;
 
@@ -23,8 +23,12 @@ const OVERDUE: f64 = 2.0;
 const WARMING_UP: f64 = 0.25;
 /// A slice that waits is expected to end this many usual times after the last one has been sent.
 const LAST_WAVE: f64 = 1.5;
+/// Before its first commit, a stage is raced only if its slices should take less than this, and the
+/// cluster has so many slots for each.
 const CHEAP_SLICE: Duration = Duration::from_millis(50);
 const SLOTS_FOR_A_GUESS: usize = 24;
+/// A rival takes the core of a query only if that is due this many times later.
+const FAR_LATER: u32 = 16;
 /// Shorter tasks, and stages with fewer commits, tell nothing of a worker.
 const SHORTEST_TELLING: Duration = Duration::from_millis(10);
 const FEWEST_TELLING: u32 = 3;
@@ -131,7 +135,7 @@ impl Run {
         }
     }
 
-    /// Gives rivals to the attempts that will end last, while slots are idle.
+    /// Gives rivals to the attempts that will end last.
     pub fn race_stragglers(&mut self, cx: &mut Context<'_>) {
         if self.journal.has_unsaved_pivot() {
             return;
@@ -147,11 +151,10 @@ impl Run {
                     && self.suspicions.favours(id, cx.now)
                     && it.slowness.factor() < LAST_WAVE
             };
-            let rank = |query| cx.shares.rank(query, cx.workers.slots());
-            let own = rank(self.id);
+            let due = |query| cx.shares.rank(query, cx.workers.slots()).0;
+            let gives_way = |query| due(query) / FAR_LATER > due(self.id);
             let has_room = |it: &Worker| {
-                it.running_for_others == 0 && it.has_room(0, |query| rank(query) > own)
-                    || it.is_idle()
+                it.is_idle() || it.running_for_others == 0 && it.has_room(0, gives_way)
             };
             let holder =
                 self.holders_of(cx, &attempt).find(|&(id, it)| wanted(id, it) && has_room(it));
