@@ -6,6 +6,8 @@
 
 mod machine;
 mod mix;
+#[cfg(test)]
+mod tests;
 
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};

@@ -35,7 +35,7 @@ const SPELL: Duration = Duration::from_secs(3);
 
 pub struct Machine {
     id: u32,
-    speed: f64,
+    pub speed: f64,
     slow_until: Duration,
     beat: Duration,
     queries: HashMap<QueryId, Open>,
