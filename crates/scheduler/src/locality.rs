@@ -21,6 +21,8 @@ use crate::workers::Worker;
 const PATIENCE: Duration = Duration::from_millis(30);
 /// So many of a stage's slices are the planner's first sample, and are not put off for balance.
 const SAMPLE: usize = 16;
+/// A worker puts its own slices off for a holder who has more than this many more. Less is chance.
+const FAR_BEHIND: u32 = 2;
 
 /// Where the slices of one stage lie.
 #[derive(Debug, Default)]
@@ -86,7 +88,7 @@ impl Locality {
             cx.workers.with_disk(disk).map_or(f64::MAX, |(_, it)| slices * pace(it))
         };
         let others = from(1).take(LOOKAHEAD).map(|(_, it)| (time_for(self.disks[it][0], 0), it));
-        let own = (choice == 0).then(|| (time_for(disk, 1), next));
+        let own = (choice == 0).then(|| (time_for(disk, FAR_BEHIND), next));
         Some(own.into_iter().chain(others).min_by(|a, b| b.0.total_cmp(&a.0))?.1)
     }
 }
