@@ -34,6 +34,8 @@ what holds now, and [the benchmarks](../benchmarks/README.md) have the latest fi
 | Question | Outcome |
 |---|---|
 | [Whose task runs next?](fair-shares.md) | That of the query which would finish first under even shares, in turns of a core. |
+| [Why did lookups wait for 23 seconds?](overdue-queries.md) | Underestimated queries were all overdue, and were served as they came. Now the shortest go first. |
+| [Why did stages end late?](stragglers.md) | They waited for slow workers, which are now remembered, relieved of their files and raced early. |
 | [How long to wait for a silent worker?](recovery.md) | Hardly at all, since a second attempt is harmless. With what the simulator found. |
 | [How does a query outlive its coordinator?](takeover.md) | A journal of the state machines' inputs is replayed, and the workers say what still exists. |
 | [Who is a member, and how does one leave?](membership.md) | Whoever has the one certificate. A drain is one report. |
