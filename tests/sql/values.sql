@@ -140,3 +140,8 @@ SELECT id FROM edges WHERE x IN (0, 5, 6, 7, 8);
 SELECT ceil(0.50), floor(-9.99), ceil(99.99::decimal(4, 2));
 SELECT id, nullif(x, 0) IS NULL, CASE x WHEN 0 THEN 'zero' END FROM edges;
 SELECT k, v, count(*) FROM a GROUP BY ROLLUP (k, v, k);
+
+-- Patterns of several pieces, and a search for another column.
+SELECT id, s LIKE '%a%n%', s NOT LIKE '%t%e%es', s LIKE '%ee%e', s LIKE '%%g%l%%', s LIKE '%e%e' FROM a;
+SELECT id, label LIKE '%ã%o', label LIKE '%o%o%o%' FROM types;
+SELECT a.id, t.id, strpos(a.s, substr(t.label, 2, 1)), strpos(t.label, substr(a.s, 2, 1)) FROM a, types t;

@@ -12,6 +12,7 @@
 
 mod digit;
 mod groups;
+mod sets;
 mod strings;
 mod table;
 #[cfg(test)]
@@ -29,10 +30,13 @@ use datafusion::logical_expr::{EmitTo, GroupsAccumulator};
 use datafusion::physical_expr::PhysicalExpr;
 use datafusion::physical_expr::aggregate::AggregateFunctionExpr;
 use datafusion::physical_plan::ExecutionPlan;
-use datafusion::physical_plan::aggregates::{AggregateExec, AggregateMode, aggregate_expressions};
+use datafusion::physical_plan::aggregates::{
+    AggregateExec, AggregateMode, PhysicalGroupBy, aggregate_expressions,
+};
 use futures::{StreamExt, TryStreamExt, stream};
 
 pub(crate) use self::groups::Groups;
+use self::sets::SetsExec;
 use crate::exec::{Batches, Exec, Plan};
 use crate::handover::{Handover, feed, in_batches};
 
@@ -50,10 +54,17 @@ pub fn accelerated(general: AggregateExec) -> Result<Plan> {
     let is_plain = |call: &Arc<AggregateFunctionExpr>| {
         call.groups_accumulator_supported() && call.order_bys().is_empty() && !call.is_distinct()
     };
-    let suits = !types.is_empty() && keys.is_single() && Groups::new(&types).is_some();
-    let reduces = *general.mode() == AggregateMode::PartialReduce;
-    if !suits || reduces || !general.aggr_expr().iter().all(is_plain) {
+    let suits = match general.mode() {
+        AggregateMode::Partial => true,
+        AggregateMode::Final | AggregateMode::Single => keys.is_single(),
+        _ => false,
+    };
+    let has_digits = !types.is_empty() && Groups::new(&types).is_some();
+    if !suits || !has_digits || !general.aggr_expr().iter().all(is_plain) {
         return Ok(Arc::new(general));
+    }
+    if !keys.is_single() {
+        return Ok(SetsExec::try_new(general, types)?.into_plan());
     }
     let arguments = aggregate_expressions(general.aggr_expr(), general.mode(), types.len())?;
     let shape = Shape { general, types, arguments, handover: Handover::default() };
@@ -122,17 +133,25 @@ impl Shape {
         Ok((arguments.collect::<Result<_>>()?, filter))
     }
 
-    /// DataFusion's aggregate of the same calls.
     fn general(&self, mode: AggregateMode, input: Plan) -> Result<Plan> {
-        let Self { general, .. } = self;
-        let (keys, calls) = (general.group_expr(), general.aggr_expr().to_vec());
-        let (keys, filters) = match mode {
-            AggregateMode::Final => (keys.as_final(), vec![None; calls.len()]),
-            _ => (keys.clone(), general.filter_expr().to_vec()),
-        };
-        let schema = general.input_schema();
-        Ok(Arc::new(AggregateExec::try_new(mode, keys, calls, filters, input, schema)?))
+        let keys = self.general.group_expr();
+        let keys = if mode == AggregateMode::Final { keys.as_final() } else { keys.clone() };
+        Ok(Arc::new(same_calls(&self.general, mode, keys, input)?))
     }
+}
+
+fn same_calls(
+    like: &AggregateExec,
+    mode: AggregateMode,
+    keys: PhysicalGroupBy,
+    input: Plan,
+) -> Result<AggregateExec> {
+    let calls = like.aggr_expr().to_vec();
+    let filters = match mode {
+        AggregateMode::Final => vec![None; calls.len()],
+        _ => like.filter_expr().to_vec(),
+    };
+    AggregateExec::try_new(mode, keys, calls, filters, input, like.input_schema())
 }
 
 fn values(expr: &Arc<dyn PhysicalExpr>, batch: &RecordBatch) -> Result<ArrayRef> {
@@ -162,7 +181,7 @@ impl Grouping {
                 self.resting_rows = self.resting_rows.saturating_sub(batch.num_rows());
                 return Ok((stream::iter([self.ungrouped(keys, &batch)]).boxed(), Some(self)));
             }
-            if !self.groups.find(&keys, &mut found) {
+            if !self.groups.find(&keys, batch.num_rows(), &mut found) {
                 return Ok((self.hand_over(Some(batch))?, None));
             }
             self.accumulate(&batch, &found)?;

@@ -64,12 +64,12 @@ impl Shortlister {
         let columns = |at: &[usize]| -> Vec<ArrayRef> {
             at.iter().map(|&at| batch.column(at).clone()).collect()
         };
-        let mut found = vec![0; batch.num_rows()];
-        if !self.partition.is_empty() && !self.groups.find(&columns(&self.partition), &mut found) {
+        let mut found = Vec::new();
+        if !self.groups.find(&columns(&self.partition), batch.num_rows(), &mut found) {
             self.forget();
             return Ok(batch);
         }
-        self.best.resize_with(self.groups.len().max(1), BinaryHeap::new);
+        self.best.resize_with(self.groups.len(), BinaryHeap::new);
         let keys = self.converter.convert_columns(&columns(&self.order))?;
         let keys: Vec<Prefix> = keys.iter().map(|key| prefix(key.data())).collect();
         for (&group, &key) in found.iter().zip(&keys) {

@@ -120,8 +120,10 @@ pub fn compile(
     SinkExec::try_new(plan, &sink, compiler.outputs, progress.clone())
 }
 
+/// Not with grouping sets: DataFusion fails if it must spill them in one step.
 fn merges(step: &Step, partial: &Aggregate) -> bool {
-    matches!(step, Step::Apply(Operator::FinalAggregate(merged)) if merged == partial)
+    partial.sets.is_none()
+        && matches!(step, Step::Apply(Operator::FinalAggregate(merged)) if merged == partial)
 }
 
 struct Compiler<'a> {

@@ -30,7 +30,7 @@ use datafusion::physical_expr::aggregate::{
 use datafusion::physical_expr::{PhysicalExpr, create_physical_expr};
 use datafusion::physical_plan::WindowExpr;
 use datafusion::physical_planner::create_window_expr_with_name;
-use pivotwell_operators::decimals;
+use pivotwell_operators::kernels;
 use pivotwell_operators::write::WRITTEN_FILE;
 use pivotwell_protocol::{ColumnId, Csv, ExprId, TableId, Target};
 
@@ -145,7 +145,7 @@ impl Program {
         let mut call = call.with_name(id.to_string()).build()?;
         let AggregatePhysicalExpressions { args, order_by_exprs } =
             call.aggregate.all_expressions();
-        let args = args.into_iter().map(|it| decimals::accelerated(it, input));
+        let args = args.into_iter().map(|it| kernels::accelerated(it, input));
         let faster =
             call.aggregate.with_new_expressions(args.collect::<Result<_>>()?, order_by_exprs);
         call.aggregate = faster.map_or(call.aggregate, Arc::new);
@@ -241,7 +241,7 @@ pub fn column_id(name: &str) -> Option<ColumnId> {
 pub(crate) fn bind(expr: &Expr, input: &SchemaRef) -> Result<Arc<dyn PhysicalExpr>> {
     let logical = DFSchema::try_from(input.clone())?;
     let (props, context) = (ExecutionProps::new(), PhysicalPlanningContext::default());
-    decimals::accelerated(create_physical_expr(expr, &logical, &props, &context)?, input)
+    kernels::accelerated(create_physical_expr(expr, &logical, &props, &context)?, input)
 }
 
 pub(crate) fn bind_window(

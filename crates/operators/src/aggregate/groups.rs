@@ -36,8 +36,7 @@ impl Groups {
 
     /// Replaces `found` with each row's group. Returns false, and adds no group, if the keys no
     /// longer fit in a code.
-    pub fn find(&mut self, keys: &[ArrayRef], found: &mut Vec<usize>) -> bool {
-        let rows = keys.first().map_or(0, |key| key.len());
+    pub fn find(&mut self, keys: &[ArrayRef], rows: usize, found: &mut Vec<usize>) -> bool {
         self.row_codes.clear();
         self.row_codes.resize(rows, 0);
         let mut shift = 0;

@@ -7,13 +7,14 @@ use hashbrown::HashTable;
 use xxhash_rust::xxh3::xxh3_64;
 
 const RECENT_BITS: u32 = 10;
-const SPREAD: u64 = 0x9e37_79b9_7f4a_7c15;
 /// No string has this view.
 const NONE: (u128, u32) = (u128::MAX, 0);
 
 #[derive(Default)]
 pub(super) struct Strings {
     values: StringViewBuilder,
+    /// By number. A short string has no other view.
+    first_views: Vec<u128>,
     /// Each string's number, and half of its hash.
     numbers: HashTable<(u32, u32)>,
     /// The numbers of some views. Rows that come from a dictionary or a join repeat their views, so
@@ -56,11 +57,10 @@ impl Strings {
         let mut recent = std::mem::take(&mut self.recent);
         let slots = &mut recent[..1 << RECENT_BITS];
         for (row, view) in views {
-            let folded = (view as u64).wrapping_add(((view >> 64) as u64).rotate_left(23));
-            let slot = &mut slots[(folded.wrapping_mul(SPREAD) >> (64 - RECENT_BITS)) as usize];
+            let slot = &mut slots[(mixed(view) >> (64 - RECENT_BITS)) as usize];
             if slot.0 != view {
                 self.has_long_views |= view as u32 > MAX_INLINE_VIEW_LEN;
-                *slot = (view, self.intern(column.value(row)));
+                *slot = (view, self.intern(column.value(row), view));
             }
             found(row, slot.1);
         }
@@ -68,25 +68,37 @@ impl Strings {
     }
 
     #[inline(never)]
-    fn intern(&mut self, value: &str) -> u32 {
-        let (half, next) = (xxh3_64(value.as_bytes()) as u32, self.numbers.len() as u32);
+    fn intern(&mut self, value: &str, view: u128) -> u32 {
+        let (is_short, next) = (view as u32 <= MAX_INLINE_VIEW_LEN, self.numbers.len() as u32);
+        let half = if is_short { mixed(view) >> 32 } else { xxh3_64(value.as_bytes()) } as u32;
         let hash = |half: u32| u64::from(half) << 32 | u64::from(half);
-        let is_it = |&(number, own): &(u32, u32)| {
-            own == half && self.values.get_value(number as usize) == value.as_bytes()
+        let is_it = |&(number, own): &(u32, u32)| match is_short {
+            _ if own != half => false,
+            true => self.first_views[number as usize] == view,
+            false => self.values.get_value(number as usize) == value.as_bytes(),
         };
         let entry = self.numbers.entry(hash(half), is_it, |own| hash(own.1));
         let number = entry.or_insert((next, half)).get().0;
         if number == next {
             self.values.append_value(value);
+            self.first_views.push(view);
         }
         number
     }
 
     pub fn bytes(&self) -> usize {
-        self.values.allocated_size() + self.numbers.allocation_size() + size_of_val(&*self.recent)
+        let views = size_of_val(&*self.first_views) + size_of_val(&*self.recent);
+        self.values.allocated_size() + self.numbers.allocation_size() + views
     }
 
     pub fn finish(mut self) -> StringViewArray {
         self.values.finish()
     }
+}
+
+/// Its high bits depend on all of the view.
+#[inline(always)]
+fn mixed(view: u128) -> u64 {
+    let high = ((view >> 64) as u64).wrapping_mul(0xd6e8_feb8_6659_fd93).rotate_left(32);
+    (view as u64 ^ high).wrapping_mul(0x9e37_79b9_7f4a_7c15)
 }

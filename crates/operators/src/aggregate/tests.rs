@@ -1,12 +1,12 @@
 use arrow::array::{Decimal128Array, Int8Array, Int64Array, StringViewArray, UInt64Array};
 use arrow::compute::concat_batches;
 use arrow::row::{RowConverter, SortField};
+use datafusion::common::ScalarValue;
 use datafusion::execution::runtime_env::RuntimeEnvBuilder;
 use datafusion::functions_aggregate::count::count_udaf;
 use datafusion::functions_aggregate::min_max::max_udaf;
 use datafusion::physical_expr::aggregate::AggregateExprBuilder;
-use datafusion::physical_expr::expressions::{col, is_not_null};
-use datafusion::physical_plan::aggregates::PhysicalGroupBy;
+use datafusion::physical_expr::expressions::{col, is_not_null, lit};
 use datafusion::physical_plan::collect;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -45,7 +45,7 @@ fn random_batches(random: &mut ChaCha8Rng, most_rows: usize) -> Vec<RecordBatch>
 /// The sorted rows of an aggregate in these steps.
 async fn aggregated(
     batches: &[RecordBatch],
-    keys: &[&str],
+    (keys, sets): (&[&str], &[Vec<bool>]),
     modes: &[AggregateMode],
     choose: fn(AggregateExec) -> Result<Plan>,
     pool_bytes: usize,
@@ -57,7 +57,12 @@ async fn aggregated(
         Arc::new(call.schema(schema.clone()).alias(function.name()).build().unwrap())
     });
     let named = keys.iter().map(|&key| (column(key), key.into())).collect();
-    let mut keys = PhysicalGroupBy::new_single(named);
+    let null = |key| lit(ScalarValue::try_from(column(key).data_type(&schema).unwrap()).unwrap());
+    let nulls = keys.iter().map(|&key| (null(key), key.into())).collect();
+    let mut keys = match sets {
+        [] => PhysicalGroupBy::new_single(named),
+        sets => PhysicalGroupBy::new(named, nulls, sets.to_vec(), true),
+    };
     let mut filters = vec![Some(is_not_null(column("text")).unwrap()), None];
     let mut plan = feed(schema.clone(), stream::iter(Vec::from(batches)).map(Ok).boxed());
     for &mode in modes {
@@ -81,11 +86,14 @@ async fn aggregated(
     rows
 }
 
-async fn agrees(batches: &[RecordBatch], keys: &[&str], pool_bytes: usize) -> bool {
+async fn agrees(batches: &[RecordBatch], keys: (&[&str], &[Vec<bool>]), pool_bytes: usize) -> bool {
     use AggregateMode::{Final, Partial, Single};
     let expected = aggregated(batches, keys, &[Single], |it| Ok(Arc::new(it)), 1 << 40).await;
-    aggregated(batches, keys, &[Single], accelerated, pool_bytes).await == expected
-        && aggregated(batches, keys, &[Partial, Final], accelerated, pool_bytes).await == expected
+    let in_steps = aggregated(batches, keys, &[Partial, Final], accelerated, pool_bytes).await;
+    let has_sets = !keys.1.is_empty();
+    in_steps == expected
+        && (has_sets
+            || aggregated(batches, keys, &[Single], accelerated, pool_bytes).await == expected)
 }
 
 #[tokio::test]
@@ -96,7 +104,11 @@ async fn groups_are_datafusions_however_the_keys_spread() {
         let first = random.random_range(0..KEYS.len());
         let more = (1..KEYS.len()).filter(|_| random.random_bool(0.3));
         let keys: Vec<_> = more.chain([0]).map(|at| KEYS[(first + at) % KEYS.len()]).collect();
-        assert!(agrees(&batches, &keys, 1 << 40).await, "seed {seed}");
+        assert!(agrees(&batches, (&keys, &[]), 1 << 40).await, "seed {seed}");
+        let set = |_| keys.iter().map(|_| random.random()).collect();
+        let sets: Vec<_> = (0..=seed % 5).map(set).collect();
+        let batches = if seed % 10 == 0 { vec![batches[0].slice(0, 0)] } else { batches };
+        assert!(agrees(&batches, (&keys, &sets), 1 << 40).await, "seed {seed}");
     }
 }
 
@@ -112,6 +124,8 @@ async fn groups_are_whole_after_a_rest_and_after_a_refusal() {
         RecordBatch::try_from_iter_with_nullable(columns).unwrap()
     };
     let batches: Vec<_> = (0..300).map(batch).collect();
-    assert!(agrees(&batches, &["long"], 1 << 40).await);
-    assert!(agrees(&batches[..40], &["long"], 12 << 20).await);
+    assert!(agrees(&batches, (&["long"], &[]), 1 << 40).await);
+    assert!(agrees(&batches[..40], (&["long"], &[]), 12 << 20).await);
+    let rollup = [vec![false, false], vec![false, true], vec![true, true]];
+    assert!(agrees(&batches[..40], (&["long", "text"], &rollup), 16 << 20).await);
 }

@@ -7,10 +7,10 @@ use std::sync::Arc;
 
 use arrow::array::{
     Array, ArrayRef, AsArray, GenericByteArray, GenericByteViewArray, MAX_INLINE_VIEW_LEN,
-    NullBufferBuilder, RecordBatch,
+    NullBufferBuilder, RecordBatch, StringArray, UInt32Array,
 };
-use arrow::buffer::{Buffer, OffsetBuffer};
-use arrow::compute::concat;
+use arrow::buffer::{BooleanBuffer, Buffer, NullBuffer, OffsetBuffer};
+use arrow::compute::{concat, take};
 use arrow::datatypes::{
     BinaryType, BinaryViewType, ByteArrayType, ByteViewType, DataType, Field, FieldRef, Schema,
     SchemaRef, StringViewType, Utf8Type,
@@ -91,6 +91,32 @@ pub(super) fn copy(arrays: &[&dyn Array]) -> Result<ArrayRef> {
         [only] => concat(&[*only, &only.slice(0, 0)]),
         many => concat(many),
     }
+}
+
+/// The rows of a flat `array` in this `order`, which has each of them once.
+pub(super) fn reorder(array: &ArrayRef, order: &UInt32Array) -> Result<ArrayRef> {
+    let Some(strings) = array.as_string_opt::<i32>() else { return take(array, order, None) };
+    let (values, ends) = (strings.value_data(), strings.value_offsets());
+    let (mut data, mut offsets) = (vec![0; values.len() + size_of::<u128>()], vec![0]);
+    let mut end = 0;
+    offsets.extend(order.values().iter().map(|&row| {
+        let (start, length) = (ends[row as usize] as usize, strings.value_length(row as usize));
+        match length as usize {
+            ..=16 => data[end..][..16].copy_from_slice(&word_at(values, start).to_le_bytes()),
+            length => data[end..][..length].copy_from_slice(&values[start..][..length]),
+        }
+        end += length as usize;
+        end as i32
+    }));
+    data.truncate(end);
+    let nulls = strings.nulls().map(|nulls| {
+        let is_valid = |at| nulls.is_valid(order.value(at) as usize);
+        NullBuffer::new(BooleanBuffer::collect_bool(order.len(), is_valid))
+    });
+    // SAFETY: the offsets rise from 0 to the end of `data`, with one whole string between each two.
+    Ok(Arc::new(unsafe {
+        StringArray::new_unchecked(OffsetBuffer::new_unchecked(offsets.into()), data.into(), nulls)
+    }))
 }
 
 fn from_views<V, F>(array: &GenericByteViewArray<V>) -> Result<ArrayRef>

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use arrow::array::{BooleanArray, RecordBatch, UInt32Array};
-use arrow::compute::{filter_record_batch, take};
+use arrow::compute::filter_record_batch;
 use arrow::datatypes::SchemaRef;
 use datafusion::common::{Result, internal_datafusion_err};
 use pivotwell_protocol::{BUCKETS, Selection, SortBoundary};
@@ -96,7 +96,7 @@ impl Run {
             let column = flat::copy(&pieces.iter().map(AsRef::as_ref).collect::<Vec<_>>())?;
             drop(pieces);
             columns.push(match &order {
-                Some(order) => take(&column, order, None)?,
+                Some(order) => flat::reorder(&column, order)?,
                 None => column,
             });
         }

@@ -2,8 +2,10 @@
 
 use std::ops::Range;
 
-use arrow::array::{Array, ArrowNativeTypeOp, AsArray, MAX_INLINE_VIEW_LEN, RecordBatch};
-use arrow::datatypes::DataType;
+use arrow::array::{
+    Array, ArrowNativeTypeOp, AsArray, GenericByteViewArray, MAX_INLINE_VIEW_LEN, RecordBatch,
+};
+use arrow::datatypes::{ByteViewType, DataType};
 
 /// The bytes that `batch` would take in memory if it were copied to arrays of its own.
 pub fn compact_bytes(batch: &RecordBatch) -> usize {
@@ -26,8 +28,8 @@ pub(super) fn array_bytes(array: &dyn Array, rows: Range<usize>) -> usize {
         DataType::Binary => 4 * count + span(array.as_binary::<i32>().offsets(), rows).len(),
         DataType::LargeUtf8 => 8 * count + span(array.as_string::<i64>().offsets(), rows).len(),
         DataType::LargeBinary => 8 * count + span(array.as_binary::<i64>().offsets(), rows).len(),
-        DataType::Utf8View => 16 * count + long_bytes(&array.as_string_view().views()[rows]),
-        DataType::BinaryView => 16 * count + long_bytes(&array.as_binary_view().views()[rows]),
+        DataType::Utf8View => 16 * count + long_bytes(array.as_string_view(), rows),
+        DataType::BinaryView => 16 * count + long_bytes(array.as_binary_view(), rows),
         DataType::FixedSizeBinary(width) => count * *width as usize,
         DataType::List(_) => {
             let list = array.as_list::<i32>();
@@ -65,8 +67,11 @@ fn span<O: ArrowNativeTypeOp>(offsets: &[O], rows: Range<usize>) -> Range<usize>
 }
 
 /// The bytes of the values that do not fit in their views.
-fn long_bytes(views: &[u128]) -> usize {
-    let lengths = views.iter().map(|&view| view as u32);
+fn long_bytes<T: ByteViewType>(array: &GenericByteViewArray<T>, rows: Range<usize>) -> usize {
+    if array.data_buffers().is_empty() {
+        return 0;
+    }
+    let lengths = array.views()[rows].iter().map(|&view| view as u32);
     lengths.map(|length| if length > MAX_INLINE_VIEW_LEN { length as usize } else { 0 }).sum()
 }
 

@@ -36,6 +36,7 @@ pub(super) struct FlatColumn {
     /// `pages` then yields them still compressed.
     is_snappy: bool,
     is_optional: bool,
+    rows: usize,
     plain: Plain,
     data_type: DataType,
     dictionary: ArrayRef,
@@ -80,6 +81,7 @@ impl FlatColumn {
             pages: Box::new(pages),
             is_snappy,
             is_optional: chunk.column_descr().max_def_level() > 0,
+            rows,
             plain,
             dictionary: new_empty_array(&data_type),
             data_type,
@@ -171,6 +173,9 @@ impl FlatColumn {
                 (levels, if is_compressed { self.decompress(bytes)? } else { bytes })
             }
         };
+        if rows > self.rows {
+            return Err(damaged());
+        }
         let present = self.is_optional.then(|| Hybrid::new(levels, 1)?.bits(rows)).transpose()?;
         let present = present.filter(|present| present.count_set_bits() < rows);
         let body = match page.encoding() {

@@ -3,12 +3,12 @@
 //! They stay so while rows are being rejected, and only the survivors are expanded. An array is in
 //! stored form exactly if its type is not its field's.
 
-use std::sync::Arc;
-
 use arrow::array::{Array, ArrayRef, AsArray, DictionaryArray, new_null_array};
 use arrow::compute::take;
-use arrow::datatypes::{DataType, Decimal128Type, Int32Type, Int64Type, UInt32Type};
+use arrow::datatypes::{DataType, UInt32Type};
 use arrow::error::ArrowError;
+
+use crate::kernels::widen;
 
 pub(super) fn expand(array: &ArrayRef, to: &DataType) -> Result<ArrayRef, ArrowError> {
     if let Some(coded) = codes(array, to) {
@@ -17,16 +17,10 @@ pub(super) fn expand(array: &ArrayRef, to: &DataType) -> Result<ArrayRef, ArrowE
             false => expand(&take(coded.values(), coded.keys(), None)?, to),
         };
     }
-    let wide = match (array.data_type(), to) {
-        (DataType::Int32, DataType::Decimal128(..)) => {
-            array.as_primitive::<Int32Type>().unary::<_, Decimal128Type>(i128::from)
-        }
-        (DataType::Int64, DataType::Decimal128(..)) => {
-            array.as_primitive::<Int64Type>().unary(i128::from)
-        }
-        _ => return Ok(array.clone()),
-    };
-    Ok(Arc::new(wide.with_data_type(to.clone())))
+    Ok(match (array.data_type(), to) {
+        (DataType::Int32 | DataType::Int64, DataType::Decimal128(..)) => widen(array, to),
+        _ => array.clone(),
+    })
 }
 
 /// If `array` is coded. The code of a NULL is 0.

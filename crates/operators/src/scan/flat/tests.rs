@@ -16,7 +16,7 @@ const ROWS: usize = 3000;
 
 /// Columns of every type that is decoded here, and a file of them with random settings.
 fn random_file(random: &mut ChaCha8Rng) -> (RecordBatch, Bytes, ArrowReaderMetadata) {
-    let (span, nulls) = (1i64 << random.random_range(0..20), [0.0, 0.0, 0.1, 0.9, 1.0]);
+    let (span, nulls) = (1i64 << random.random_range(0..20), [0.0, 0.03, 0.2, 0.9, 1.0]);
     let (nulls, repeats) = (nulls[random.random_range(0..5)], random.random_range(1..40));
     let mut draw = || (!random.random_bool(nulls)).then(|| random.random_range(-span..span));
     let runs =

@@ -14,6 +14,9 @@ use parquet::errors::ParquetError;
 use super::{Result, damaged};
 use crate::scan::hybrid::Hybrid;
 
+/// Below this share of NULLs, the values between them are worth copying as stretches.
+const FEW_NULLS_ONE_IN: usize = 12;
+
 /// How a value is written in a plain page.
 #[derive(Clone, Debug, PartialEq)]
 pub(super) enum Plain {
@@ -113,10 +116,9 @@ impl Values {
         count: usize,
         is_text: bool,
     ) -> Result<usize> {
-        if !self.pages.last().is_some_and(|last| last.ptr_eq(page)) {
-            self.pages.push(page.clone());
-        }
-        let (index, bytes, mut at) = (self.pages.len() as u32 - 1, page.as_slice(), start);
+        let is_held = self.pages.last().is_some_and(|last| last.ptr_eq(page));
+        let index = self.pages.len() as u32 - u32::from(is_held);
+        let (bytes, mut at, mut longest) = (page.as_slice(), start, 0);
         for _ in 0..count {
             let end = end_of_value(bytes, at)?;
             let (value, offset) = (&bytes[at + 4..end], at as u32 + 4);
@@ -126,7 +128,10 @@ impl Values {
                 }
                 _ => make_view(value, index, offset),
             });
-            at = end;
+            (at, longest) = (end, longest.max(value.len()));
+        }
+        if longest > 12 && !is_held {
+            self.pages.push(page.clone());
         }
         let mut checked = if !is_text || bytes[start..at].is_ascii() { at } else { start };
         while checked < at {
@@ -185,6 +190,13 @@ fn spread<T: ArrowNativeType>(
 ) -> ScalarBuffer<T> {
     let Some(nulls) = nulls else { return dense };
     let mut values = vec![T::default(); nulls.len()];
-    nulls.valid_indices().zip(dense.iter()).for_each(|(row, &value)| values[row] = value);
+    if nulls.null_count() * FEW_NULLS_ONE_IN < nulls.len() {
+        nulls.valid_slices().fold(0, |taken, (start, end)| {
+            values[start..end].copy_from_slice(&dense[taken..][..end - start]);
+            taken + end - start
+        });
+    } else {
+        nulls.valid_indices().zip(dense.iter()).for_each(|(row, &value)| values[row] = value);
+    }
     values.into()
 }

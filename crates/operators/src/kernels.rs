@@ -1,0 +1,134 @@
+//! Our own kernels, for the common expressions on which Arrow's or DataFusion's waste most time.
+
+mod decimals;
+mod text;
+
+use std::fmt;
+use std::sync::Arc;
+
+use arrow::array::RecordBatch;
+use arrow::datatypes::{DataType, Schema};
+use datafusion::common::tree_node::{Transformed, TreeNode};
+use datafusion::common::{Result, internal_err};
+use datafusion::logical_expr::{ColumnarValue, Operator};
+use datafusion::physical_expr::expressions::{BinaryExpr, CastExpr, LikeExpr, Literal};
+use datafusion::physical_expr::{PhysicalExpr, ScalarFunctionExpr};
+
+pub(crate) use self::decimals::widen;
+
+type Expr = Arc<dyn PhysicalExpr>;
+
+/// An expression with the same values and errors. Nothing that a scan could skip by is replaced.
+pub fn accelerated(expr: Expr, input: &Schema) -> Result<Expr> {
+    let rewritten = expr.transform_up(|expr| {
+        let own = arithmetic(&expr, input).or_else(|| search(&expr, input));
+        Ok(match own {
+            Some((kernel, operands)) => {
+                let data_type = expr.data_type(input)?;
+                Transformed::yes(Arc::new(KernelExpr { kernel, operands, data_type }) as Expr)
+            }
+            None => Transformed::no(expr),
+        })
+    });
+    Ok(rewritten?.data)
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+struct KernelExpr {
+    kernel: Kernel,
+    operands: Vec<Expr>,
+    data_type: DataType,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+enum Kernel {
+    /// Of decimals: a product, or a sum or difference of two with the same scale.
+    Arithmetic(Operator),
+    /// Of an integer, to a decimal that has room for any.
+    Widen,
+    Like {
+        pieces: Vec<String>,
+        negated: bool,
+    },
+    Position,
+}
+
+fn arithmetic(expr: &Expr, input: &Schema) -> Option<(Kernel, Vec<Expr>)> {
+    use DataType::Decimal128;
+    let pair = expr.downcast_ref::<BinaryExpr>().filter(|it| it.op().is_numerical_operators())?;
+    match (pair.left().data_type(input).ok()?, pair.op(), pair.right().data_type(input).ok()?) {
+        (Decimal128(..), Operator::Multiply, Decimal128(..)) => {}
+        (Decimal128(_, a), Operator::Plus | Operator::Minus, Decimal128(_, b)) if a == b => {}
+        _ => return None,
+    }
+    let operand = |it: &Expr| widening(it, input).unwrap_or_else(|| it.clone());
+    Some((Kernel::Arithmetic(*pair.op()), vec![operand(pair.left()), operand(pair.right())]))
+}
+
+fn widening(expr: &Expr, input: &Schema) -> Option<Expr> {
+    use DataType::{Decimal128, Int32, Int64};
+    let cast = expr.downcast_ref::<CastExpr>()?;
+    let (operands, data_type) = (vec![cast.expr().clone()], cast.cast_type().clone());
+    let types = (cast.expr().data_type(input).ok()?, &data_type);
+    let fits = matches!(types, (Int32, Decimal128(10.., 0)) | (Int64, Decimal128(19.., 0)));
+    fits.then(|| Arc::new(KernelExpr { kernel: Kernel::Widen, operands, data_type }) as Expr)
+}
+
+fn search(expr: &Expr, input: &Schema) -> Option<(Kernel, Vec<Expr>)> {
+    let is_text = |it: &Expr| it.data_type(input).is_ok_and(|it| it == DataType::Utf8View);
+    if let Some(like) = expr.downcast_ref::<LikeExpr>() {
+        let pattern = like.pattern().downcast_ref::<Literal>()?.value().try_as_str()??;
+        let kernel = Kernel::Like { pieces: text::pieces(pattern)?, negated: like.negated() };
+        let suits = !like.case_insensitive() && is_text(like.expr());
+        return suits.then(|| (kernel, vec![like.expr().clone()]));
+    }
+    let call = expr.downcast_ref::<ScalarFunctionExpr>().filter(|it| it.name() == "strpos")?;
+    // DataFusion searches well for a constant.
+    let is_column_of_text = |it: &Expr| is_text(it) && it.downcast_ref::<Literal>().is_none();
+    let suits = call.return_type() == &DataType::Int32 && call.args().iter().all(is_column_of_text);
+    suits.then(|| (Kernel::Position, call.args().to_vec()))
+}
+
+impl PhysicalExpr for KernelExpr {
+    fn data_type(&self, _: &Schema) -> Result<DataType> {
+        Ok(self.data_type.clone())
+    }
+
+    fn nullable(&self, input: &Schema) -> Result<bool> {
+        self.operands.iter().try_fold(false, |any, operand| Ok(any || operand.nullable(input)?))
+    }
+
+    fn evaluate(&self, batch: &RecordBatch) -> Result<ColumnarValue> {
+        let values = self.operands.iter().map(|operand| operand.evaluate(batch));
+        let array = |value: &ColumnarValue| value.to_array(batch.num_rows());
+        let result = match (&self.kernel, &values.collect::<Result<Vec<_>>>()?[..]) {
+            (Kernel::Arithmetic(op), [a, b]) => {
+                return decimals::compute(a, *op, b, &self.data_type);
+            }
+            (Kernel::Widen, [integers]) => decimals::widen(&array(integers)?, &self.data_type),
+            (Kernel::Like { pieces, negated }, [it]) => text::like(&array(it)?, pieces, *negated),
+            (Kernel::Position, [texts, wanted]) => text::positions(&array(texts)?, &array(wanted)?),
+            _ => return internal_err!("{self} has the wrong number of operands"),
+        };
+        Ok(ColumnarValue::Array(result))
+    }
+
+    fn children(&self) -> Vec<&Expr> {
+        self.operands.iter().collect()
+    }
+
+    fn with_new_children(self: Arc<Self>, operands: Vec<Expr>) -> Result<Expr> {
+        Ok(Arc::new(Self { operands, ..Self::clone(&self) }))
+    }
+
+    fn fmt_sql(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        fmt::Display::fmt(self, f)
+    }
+}
+
+impl fmt::Display for KernelExpr {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let operands: Vec<_> = self.operands.iter().map(ToString::to_string).collect();
+        write!(f, "{:?}({})", self.kernel, operands.join(", "))
+    }
+}
