@@ -24,6 +24,7 @@ what holds now, and [the benchmarks](../benchmarks/README.md) have the latest fi
 | [Which subplans are computed once?](shared-subplans.md) | Volatile `WITH` queries by name, and equal aggregates by meaning. |
 | [What is a worker sent?](worker-loop.md) | Fragments of ids that it compiles itself, over one stream that is its incarnation. |
 | [Whose Parquet scan?](scan.md) | Ours, which defers late columns only when few rows survive. |
+| [Where did the processor time go?](operators.md) | To Snappy, finding groups and one sort. Ours now do the common case, and hand the rest to DataFusion. |
 | [Whose hash join?](join-table.md) | Ours, which spills, and chooses among four layouts by the spread of its keys. |
 | [Whose exchange?](exchange.md) | Ours, verified and in memory while it is small. Scattering and LZ4 were built and taken out. |
 | [What keeps a worker within its memory?](memory-governor.md) | Reservations that never wait, backed by a look at the real process. |

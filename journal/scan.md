@@ -51,6 +51,8 @@ keeps abreast or waits for the survivors.
 
 ## What is left
 
+Since this was written, [the common columns have a decoder of our own](operators.md).
+
 Before that change, Snappy was 19% of all the workers' samples over TPC-H at scale 10, four times
 the next symbol. In these files a column chunk is often a single page, so deferring saves decoding
 but seldom decompression.
