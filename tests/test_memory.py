@@ -102,6 +102,10 @@ FITTING = {
     "groups": "SELECT count(*), max(n) FROM (SELECT text, count(*) AS n FROM facts GROUP BY 1) t",
     "distinct": """SELECT third, count(DISTINCT text), count(*), min(sparse), sum(DISTINCT sparse),
         count(DISTINCT id) FILTER (WHERE amount > 9) FROM facts GROUP BY 1""",
+    "rollup": """SELECT count(*), sum(n) FROM
+        (SELECT count(*) AS n FROM facts GROUP BY ROLLUP (third, id / 3, text)) t""",
+    "first_of_each": """SELECT count(*), sum(amount) FROM (SELECT amount,
+        row_number() OVER (PARTITION BY id / 4 ORDER BY text, id) AS n FROM facts) t WHERE n < 3""",
     "order": "SELECT * FROM (SELECT id, text FROM facts ORDER BY text LIMIT 5 OFFSET 5000000) t",
     "no_equality": """SELECT count(*), max(a.text) FROM facts a
         FULL JOIN few b ON a.id < b.bound AND length(a.text) > b.id""",
