@@ -56,9 +56,15 @@ In a profile of the model with 1,000 workers, most of the scheduler's time was o
 the planner added up the rows of all of the table's row groups. Each heartbeat also summed the counts
 of all running slices, and ranked all queries again. Without these (`fcca395`, `0dde414`) the scheduler
 takes 109 real microseconds for a task on 1,000 workers, against 728, on a busy machine. That leaves
-out the sockets.
+out the sockets. With 1,000 real processes on that machine, a scan of a series in about 2,400 attempts
+cost the coordinator 1.2 and 1.9 s in two runs. At most 0.25 s of that was beyond its heartbeats, which
+take a fifth of a core. A series has no row groups, so this checks only the rest.
 
 ## Not solved
 
 - A scan reports no progress if its filters pass nothing, so it is raced only at twice the usual time.
+- On six real workers with one slowed tenfold, no gain could be seen through the noise of a busy
+  machine: 1.13x in the median and 1.67x at worst, against 1.17x and 1.46x before, while some slowed
+  runs were a third *faster* (`benchmarks.faults --scale 10 --queries 09 --faults slow --repeats 8`).
+  Its "retried" counts failures, and never rivals.
 - A slow worker still serves its outputs slowly, and serves all queries alike.
