@@ -70,7 +70,8 @@ impl Planner {
         let mut facts = Facts::new(query.columns, query.exprs, query.tables);
         facts.filing = query.filing;
         let mut next_join = JoinId(1);
-        let mut translator = Translator { facts: &mut facts, next_join: &mut next_join };
+        let mut translator =
+            Translator { facts: &mut facts, next_join: &mut next_join, padded: Columns::new() };
         let mut plans: Vec<_> =
             query.shared.into_iter().map(|shared| translator.plan(shared)).collect();
         plans.push(translator.result(query.root));

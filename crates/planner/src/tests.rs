@@ -256,6 +256,18 @@ fn small_errors_that_multiply_ask_for_a_new_plan() {
 }
 
 #[test]
+fn a_test_for_null_above_an_outer_join_expects_rows_without_a_match() {
+    let tables = [("scans", 1_000_000, 1_000_000), ("vans", 1000, 1000)];
+    let mut query = star(&tables);
+    query.exprs.push(Expr { columns: vec![ColumnId(1)], selectivity: 1e-9, ..Expr::default() });
+    let Relation::Join { kind, .. } = &mut query.root else { panic!() };
+    *kind = JoinType::Left;
+    query.root = Relation::Filter { input: Box::new(query.root), predicate: ExprId(0) };
+    let planner = Planner::new(query, Settings::default(), CLUSTER);
+    assert!(planner.facts.rows(&planner.plans[0]) > 100_000.0);
+}
+
+#[test]
 fn a_partial_count_proves_a_broadcast_too_large() {
     let mut story =
         Story::new(&[("scans", 900_000, 900_000_000), ("invoices", 100, 100_000_000)], blind());

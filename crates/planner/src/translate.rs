@@ -6,12 +6,17 @@ use pivotwell_protocol::{
 };
 
 use crate::facts::Facts;
-use crate::plan::{Awaited, Extent, History, Join, Origin, Plan, Recursive, Role, Scan};
+use crate::plan::{Awaited, Columns, Extent, History, Join, Origin, Plan, Recursive, Role, Scan};
 use crate::query::{JoinType, Relation};
+
+/// The least share of an outer join's rows that is taken to have found no match.
+const UNMATCHED: f64 = 0.3;
 
 pub struct Translator<'a> {
     pub facts: &'a mut Facts,
     pub next_join: &'a mut JoinId,
+    /// The columns that an outer join fills with NULL.
+    pub padded: Columns,
 }
 
 impl Translator<'_> {
@@ -35,7 +40,9 @@ impl Translator<'_> {
                 self.scan(table, fields, filters, selectivity)
             }
             Relation::Filter { input, predicate } => {
-                self.plan(*input).apply(Operator::Filter(predicate))
+                let input = self.plan(*input);
+                self.expect_padding(predicate);
+                input.apply(Operator::Filter(predicate))
             }
             Relation::Project { input, columns } => {
                 let input = self.plan(*input);
@@ -43,6 +50,12 @@ impl Translator<'_> {
             }
             Relation::Join { kind, left, right, keys, residual } => {
                 let (probe, build) = (self.plan(*left), self.plan(*right));
+                match kind {
+                    JoinType::Inner => residual.iter().for_each(|&expr| self.expect_padding(expr)),
+                    JoinType::Left => self.padded.extend(build.columns()),
+                    JoinType::Full => self.padded.extend(&probe.columns() | &build.columns()),
+                    JoinType::Semi | JoinType::Anti | JoinType::Mark(_) => {}
+                }
                 let keys = keys.iter().map(|key| JoinKey {
                     probe: key.left,
                     build: key.right,
@@ -92,6 +105,15 @@ impl Translator<'_> {
                     seen: distinct.then(Vec::new),
                 }))
             }
+        }
+    }
+
+    /// A condition on padded columns alone passes the padding, or the join would not be an outer
+    /// one. The statistics of those columns know nothing of such rows.
+    fn expect_padding(&mut self, predicate: ExprId) {
+        let expr = &mut self.facts.exprs[predicate.index()];
+        if !expr.columns.is_empty() && expr.columns.iter().all(|it| self.padded.contains(it)) {
+            expr.selectivity = expr.selectivity.max(UNMATCHED);
         }
     }
 
