@@ -322,7 +322,7 @@ impl<'a> Graph<'a> {
             if !a.grouped && !b.grouped {
                 factor = (both.sum::<f64>() * values(pair)).max(1.0);
             }
-        } else if !pairs.is_empty() {
+        } else if !pairs.is_empty() && (0..2).all(|side| self.is_one_key(pairs, side)) {
             // The columns of a composite key are not independent: it has no more values than rows.
             let rows = |side: usize| {
                 let domains = || pairs.iter().map(|pair| pair[side].domain);
@@ -336,6 +336,12 @@ impl<'a> Graph<'a> {
             self.facts.corrections.get(&(a.column.min(b.column), a.column.max(b.column)))
         };
         factor * pairs.iter().filter_map(learned).product::<f64>()
+    }
+
+    /// Columns that only a join has brought together are as independent as they were before it.
+    fn is_one_key(&self, pairs: &[[Member; 2]], side: usize) -> bool {
+        let scan = |pair: &[Member; 2]| self.facts.scan_of(pair[side].column);
+        pairs[0][side].grouped || pairs.iter().all(|pair| scan(pair) == scan(&pairs[0]))
     }
 
     /// The estimated rows of the join of `set`, with every condition that can be tested there.

@@ -90,12 +90,16 @@ impl Facts {
     pub fn combinations(&self, columns: &[ColumnId], rows: f64) -> f64 {
         let mut by_scan = BTreeMap::new();
         for &column in columns {
-            let root = self.root(column);
-            let scan = self.scans.iter().position(|scan| scan.columns.contains(&root));
-            *by_scan.entry(scan).or_insert(1.0) *= self.domain(column, rows).distinct;
+            *by_scan.entry(self.scan_of(column)).or_insert(1.0) *=
+                self.domain(column, rows).distinct;
         }
-        let most = |scan: Option<usize>| scan.map_or(rows, |scan| self.scan_rows(ScanId(scan)));
+        let most = |scan: Option<ScanId>| scan.map_or(rows, |scan| self.scan_rows(scan));
         by_scan.into_iter().map(|(scan, values)| most(scan).clamp(1.0, values)).product()
+    }
+
+    pub fn scan_of(&self, column: ColumnId) -> Option<ScanId> {
+        let root = self.root(column);
+        self.scans.iter().position(|scan| scan.columns.contains(&root)).map(ScanId)
     }
 
     /// The most values that a column's type and range allow. A table can outgrow its known range.
