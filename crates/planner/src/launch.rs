@@ -125,6 +125,9 @@ impl Planner {
         if built {
             self.add_runtime_filters(join);
         }
+        if self.surprise.is_some() {
+            return Vec::new();
+        }
         let may_spare_work = !join.history.build_ruled_out || self.may_yet_filter(join);
         let holds = !built && may_spare_work && self.holds_back(join.id);
         let filtering =

@@ -252,16 +252,9 @@ impl Planner {
         if self.is_opening() {
             return take(&mut self.commands);
         }
-        self.settle();
-        if let Some(trigger) = self.surprise.take().or_else(|| self.drift()) {
-            self.estimate_shared();
-            self.reorder(&trigger);
-            self.settle();
-            self.considered = self.join_estimates();
-        }
         // A pivot on the way down may have left nothing to launch until the plan has settled again.
         for _ in 0..2 {
-            self.launch_ready();
+            self.reconsider_and_launch();
             if self.running().next().is_some() {
                 break;
             }
@@ -275,6 +268,23 @@ impl Planner {
                 .push(Command::Fail(Error::internal("the plan has work left, but none can start")));
         }
         take(&mut self.commands)
+    }
+
+    /// A runtime filter that is sent on the way down can ask for another order in its turn.
+    fn reconsider_and_launch(&mut self) {
+        loop {
+            self.settle();
+            if let Some(trigger) = self.surprise.take().or_else(|| self.drift()) {
+                self.estimate_shared();
+                self.reorder(&trigger);
+                self.settle();
+                self.considered = self.join_estimates();
+            }
+            self.launch_ready();
+            if self.surprise.is_none() {
+                break;
+            }
+        }
     }
 
     fn release_broadcasts(&mut self) {

@@ -47,6 +47,8 @@ struct Offer<'a> {
     /// The columns that it has been tested on or has passed through.
     narrowed: Vec<ColumnId>,
     tables: Vec<String>,
+    /// It has reached joins below an aggregate, whose order was chosen without it.
+    upsets_order: bool,
 }
 
 impl Offer<'_> {
@@ -77,10 +79,11 @@ impl Planner {
             (Strategy::Broadcast, 1) => Fate::LookedUp,
             (Strategy::Broadcast, _) => Fate::Joined,
         };
-        let mut reached = Vec::new();
+        let (mut reached, mut upsets_order) = (Vec::new(), false);
         for (column, mut offer) in offers {
             let Offer { key, distinct, .. } = offer;
             if self.offer(&mut offer, &mut join.probe, column, fate) {
+                upsets_order |= offer.upsets_order;
                 offer.narrowed.iter().for_each(|&column| self.facts.narrow(column, distinct));
                 let name = &self.facts.columns[key.index()].name;
                 reached.push(format!(
@@ -91,12 +94,11 @@ impl Planner {
         }
         if !reached.is_empty() {
             join.history.filtered = true;
-            self.record(
-                PivotKind::RuntimeFilter,
-                moment,
-                join.strategy,
-                self.about_build(join, reached.join("; ")),
-            );
+            let trigger = self.about_build(join, reached.join("; "));
+            if upsets_order {
+                self.surprise.get_or_insert(trigger.clone());
+            }
+            self.record(PivotKind::RuntimeFilter, moment, join.strategy, trigger);
         }
     }
 
@@ -124,6 +126,7 @@ impl Planner {
             span: self.facts.span_of(side, key),
             narrowed: vec![key],
             tables: Vec::new(),
+            upsets_order: false,
         }
     }
 
@@ -147,7 +150,10 @@ impl Planner {
             Plan::Apply(apply) => legality::filter_column_below(&apply.operator, column)
                 .is_some_and(|below| {
                     let fate = if apply.needs.is_some() { Fate::Stored } else { fate };
-                    self.offer(offer, &mut apply.input, below, fate)
+                    let taken = self.offer(offer, &mut apply.input, below, fate);
+                    offer.upsets_order |=
+                        taken && apply.needs.is_some() && !apply.input.joins().is_empty();
+                    taken
                 }),
             Plan::Union(inputs) => {
                 inputs
@@ -232,7 +238,8 @@ impl Planner {
         let before = rows_of(&self.facts.sift(scan).0) as f64;
         scan.spans.insert(pair, offer.span);
         let left = rows_of(&self.facts.sift(scan).0) as f64 / before.max(1.0);
-        let pays = before >= FEWEST_ROWS_SCANNED && left <= MOST_PASSING_A_RANGE;
+        let pays =
+            left <= MOST_PASSING_A_RANGE && (before >= FEWEST_ROWS_SCANNED || self.chaos.is_some());
         if pays {
             self.facts.scans[scan.id.0].runtime_selectivity *= left;
         } else {
