@@ -11,6 +11,7 @@ what holds now, and [the benchmarks](../benchmarks/README.md) have the latest fi
 | [How can a running join change its plan?](remaining-work.md) | The plan is rewritten to be only the work that remains, so a pivot has nothing to compensate. |
 | [What runs first?](what-runs-first.md) | Scouts, and then build sides. Under random lies TPC-H moved 3.3 GB, against 16.3 with all at once. |
 | [Which join order survives being wrong?](join-order.md) | An exhaustive search of bushy trees, on each key's domain. A rule for calendars was built and taken out. |
+| [Where did a lie outlive the counts?](regret.md) | In eight places, found by comparing plans on a new schema. A trial now counts what runtime filters leave. |
 | [Which Bloom filter?](runtime-filter.md) | Our own, of one word a key. It took 382 ms where a library's took 1,062. |
 | [What keeps a tall plan from stalling all queries?](tall-plans.md) | Rough estimates above 32 levels. 255 full joins held the scheduler for 106 s, and now for 4. |
 | [Where are row groups ruled out?](skipping.md) | In the planner, before a scan is cut. A lookup's processor time fell from 63 to 23 ms. |

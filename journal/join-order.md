@@ -37,4 +37,5 @@ and may be written out as a build side before any count says otherwise.
 `dc61b94` took a filter's keys to lie within the range that refers to them. Over TPC-DS at scale 1 (medians
 of three, in turns, on a busy machine) ten queries needed a fifth to two thirds less CPU, and six needed
 30 to 75% more. The total was 43.7 s against 44.2. We did not find out why the six lost, and a change
-that only moves the cost about is not worth its assumption, so `81d20be` took it out. The underestimate stands.
+that only moves the cost about is not worth its assumption, so `81d20be` took it out.
+[A later rule](regret.md) goes by the span of the keys that pass.
