@@ -170,6 +170,18 @@ def test_a_write_that_meets_a_fault_is_whole_and_has_all_its_copies(cluster, fau
     check(cluster)
 
 
+def test_a_write_that_loses_every_copy_of_a_new_file_asks_to_be_run_again(cluster):
+    with in_mid_write(cluster, f"CREATE TABLE t AS {SLOW_SERIES}") as writing:
+        for copy in [copy for worker in cluster.workers for copy in disks.copies_on(worker)]:
+            copy.unlink(missing_ok=True)
+        error = writing.exception()
+    # Files whose slices had not yet committed are simply written again.
+    if error:
+        assert error.sqlstate == "40001"
+        run(cluster, f"CREATE TABLE t AS {SERIES}")
+    check(cluster)
+
+
 def test_a_write_waits_for_workers_that_are_all_silent_for_a_while(cluster):
     run(cluster, "CREATE TABLE t (n BIGINT, m BIGINT)")
     for worker in cluster.workers:

@@ -86,7 +86,8 @@ impl Write {
             let mut secured = files.to_vec();
             let Err(error) = self.try_to_secure(&mut secured).await else { return Ok(secured) };
             let is_alone = self.storage.0.roster.borrow().writable().is_empty();
-            let is_final = [SqlState::DISK_FULL, SqlState::DATA_CORRUPTED].contains(&error.state);
+            let is_final =
+                [SqlState::DISK_FULL, SqlState::SERIALIZATION_FAILURE].contains(&error.state);
             if is_final || began.elapsed() > if is_alone { FOR_ANY_WORKER } else { FOR_A_WORKER } {
                 return Err(error);
             }
@@ -136,8 +137,11 @@ impl Write {
                 return Ok(());
             }
         }
-        Err(failure
-            .with_hint("Workers failed during the write. Nothing has changed: run it again."))
+        // No table has the file yet, so no data is lost with it.
+        if failure.state == SqlState::DATA_CORRUPTED {
+            failure.state = SqlState::SERIALIZATION_FAILURE;
+        }
+        Err(failure.with_hint("Nodes failed during the write. Nothing has changed: run it again."))
     }
 
     /// Goes on to its end, whether or not anyone waits.
