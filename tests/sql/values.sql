@@ -145,3 +145,9 @@ SELECT k, v, count(*) FROM a GROUP BY ROLLUP (k, v, k);
 SELECT id, s LIKE '%a%n%', s NOT LIKE '%t%e%es', s LIKE '%ee%e', s LIKE '%%g%l%%', s LIKE '%e%e' FROM a;
 SELECT id, label LIKE '%ã%o', label LIKE '%o%o%o%' FROM types;
 SELECT a.id, t.id, strpos(a.s, substr(t.label, 2, 1)), strpos(t.label, substr(a.s, 2, 1)) FROM a, types t;
+
+SELECT k, array_agg(s ORDER BY v DESC NULLS LAST, id), string_agg(s, '-' ORDER BY s DESC), count(*),
+    string_agg(s, ',' ORDER BY id) FILTER (WHERE v > 10), array_agg(DISTINCT v ORDER BY v DESC)
+FROM a GROUP BY ROLLUP (k);
+SELECT array_agg(tags ORDER BY id DESC), array_agg(price ORDER BY moment, id), string_agg(label, '' ORDER BY id) FROM types;
+SELECT array_agg(k ORDER BY v), string_agg(s, ',' ORDER BY v) FROM nothing;

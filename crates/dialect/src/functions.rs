@@ -7,6 +7,7 @@ mod json;
 mod numeric;
 mod pattern;
 mod picture;
+mod sorting;
 mod template;
 mod text;
 mod time;
@@ -33,6 +34,7 @@ pub use self::numeric::{
     ADD, DIVIDE, MULTIPLY, ONE_NAN, QUOTIENT_SCALE, REMAINDER, SUBTRACT, scaled_quotient,
 };
 pub use self::pattern::{LIKE_PATTERN, SIMILAR_PATTERN};
+pub use self::sorting::{SORT_LIST, SORT_RECORDS, directions};
 pub use self::text::quote_name;
 pub use self::time::{INTERVAL, INTERVAL_SPAN, JUSTIFY_HOURS, SCALE_INTERVAL};
 use crate::error::raise;
@@ -43,6 +45,7 @@ pub fn all() -> Vec<Arc<ScalarUDF>> {
     let own = [&SINGLE_VALUE, &ROW, &NAMED_CAST, &MOST_FREQUENT, &TO_INTERVAL].into_iter();
     let all = own.chain(numeric::ALL).chain(conversion::ALL).chain(time::ALL).chain(template::ALL);
     let all = all.chain(text::ALL).chain(json::ALL).chain(picture::ALL).chain(pattern::ALL);
+    let all = all.chain(sorting::ALL);
     all.map(|function| Arc::clone(function)).collect()
 }
 

@@ -5,12 +5,14 @@
 //! |--------------|-----------------------------------------------------------|---------------------|
 //! | [`parse`]    | `parse`, `limits`                                         | statements          |
 //! | [`plan`]     | `syntax`, DataFusion's SQL planner, `with`                | the plan as written |
-//! | [`optimize`] | `typing`, `subquery`, `simplify`, `pushdown`, `grouping`  | a plan to lower     |
+//! | [`optimize`] | `typing`, `subquery`, `simplify`, `pushdown`,             | a plan to lower     |
+//! |              | `collecting`, `grouping`                                  |                     |
 //!
 //! Plans call the `functions` and `aggregates` of [`session_state`], which workers find by name.
 
 mod aggregates;
 mod algebra;
+mod collecting;
 mod empty;
 mod error;
 mod functions;

@@ -6,7 +6,7 @@ use pivotwell_protocol::Result;
 
 use crate::limits::{check_plan, with_deep_stack};
 use crate::simplify::Simplifier;
-use crate::{grouping, pushdown, subquery, to_error, typing};
+use crate::{collecting, grouping, pushdown, subquery, to_error, typing};
 
 /// Rewrites a plan whose parameters are bound, and pins `now()` in it.
 ///
@@ -20,6 +20,7 @@ pub fn optimize(state: &SessionState, plan: LogicalPlan) -> Result<LogicalPlan> 
             .and_then(|plan| check_plan(&plan).map(|()| plan))
             .and_then(|plan| simplifier.plan(plan))
             .and_then(|plan| pushdown::push_down(plan, &simplifier))
+            .and_then(collecting::sort_afterwards)
             .and_then(grouping::improve)
             .and_then(grouping::correct_extremes)
     });

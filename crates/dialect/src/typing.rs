@@ -5,7 +5,6 @@
 //! comparison in `IN`, `ANY` and `ALL`, for which there is [`compare`].
 
 mod arithmetic;
-mod collecting;
 mod expr;
 mod floats;
 mod moment;
@@ -81,7 +80,7 @@ impl Typing<'_> {
             LogicalPlan::Values(node) => {
                 sets::values(node, |value| self.expr(value, &Arc::new(DFSchema::empty())))
             }
-            LogicalPlan::Aggregate(_) => collecting::in_order(self.exprs(plan)?),
+            LogicalPlan::Aggregate(_) => crate::collecting::imply_order(self.exprs(plan)?),
             _ => self.exprs(plan),
         }
     }

@@ -1,0 +1,123 @@
+//! `array_agg` and `string_agg` in an order.
+//!
+//! DataFusion's keep each value and key as an object of its own, slowly and with more memory than
+//! they reserve. So the values are collected in any order, and each group's list is then sorted.
+
+use std::sync::Arc;
+
+use datafusion::common::{Column, DFSchema, Result, ScalarValue};
+use datafusion::functions::core::expr_fn::r#struct;
+use datafusion::functions_aggregate::array_agg::array_agg_udaf;
+use datafusion::functions_nested::expr_fn::{array_compact, array_to_string, cardinality};
+use datafusion::logical_expr::expr::{AggregateFunction, Sort};
+use datafusion::logical_expr::{Aggregate, Expr, ExprSchemable, LogicalPlan, lit, when};
+
+use crate::algebra::{columns, map_exprs, map_inputs, named, project};
+use crate::functions::{SORT_LIST, SORT_RECORDS, directions};
+use crate::typing::has_order;
+
+fn collects(call: &AggregateFunction) -> bool {
+    matches!(call.func.name(), "array_agg" | "string_agg")
+}
+
+#[recursive::recursive]
+pub fn sort_afterwards(plan: LogicalPlan) -> Result<LogicalPlan> {
+    let node = match map_inputs(plan, sort_afterwards)? {
+        LogicalPlan::Aggregate(node) => node,
+        other => return Ok(other),
+    };
+    let (mut calls, mut results) = (node.aggr_expr.clone(), columns(&node.schema));
+    let first_call = results.len() - calls.len();
+    for (at, call) in calls.iter_mut().enumerate() {
+        let list = Column::from_name(format!("__list{at}"));
+        if let Expr::AggregateFunction(ordered) = call.clone().unalias()
+            && let Some((unordered, sorted)) = split(ordered, &list, node.input.schema())?
+        {
+            (*call, results[first_call + at]) = (named(unordered, &list), sorted);
+        }
+    }
+    if calls == node.aggr_expr {
+        return Ok(LogicalPlan::Aggregate(node));
+    }
+    let lists = Aggregate::try_new(Arc::clone(&node.input), node.group_expr, calls)?;
+    let results = results.into_iter().zip(node.schema.iter()).map(|(result, wanted)| {
+        Ok(named(result.cast_to(wanted.1.data_type(), &lists.schema)?, &wanted.into()))
+    });
+    let results = results.collect::<Result<_>>()?;
+    project(LogicalPlan::Aggregate(lists), results)
+}
+
+/// A call that collects into `list` in any order, and the result in terms of that.
+fn split(
+    mut call: AggregateFunction,
+    list: &Column,
+    input: &DFSchema,
+) -> Result<Option<(Expr, Expr)>> {
+    let is_ordered = !call.params.order_by.is_empty() && call.params.null_treatment.is_none();
+    let [value, separator @ ..] = &call.params.args.clone()[..] else { return Ok(None) };
+    if !(collects(&call) && is_ordered && has_order(&value.get_type(input)?)) {
+        return Ok(None);
+    }
+    let keys = std::mem::take(&mut call.params.order_by);
+    let (item, sort) = match &keys[..] {
+        [key, ..] if key.expr == *value => (value.clone(), &SORT_LIST),
+        _ if call.params.distinct => return Ok(None),
+        _ => {
+            let fields = keys.iter().map(|key| &key.expr).chain([value]);
+            (r#struct(fields.cloned().collect()), &SORT_RECORDS)
+        }
+    };
+    let mut sorted = sort.call(vec![list.clone().into(), lit(ScalarValue::Utf8View(Some(directions(&keys))))]);
+    if let [separator] = separator {
+        let Some(constant) = separator.as_literal() else { return Ok(None) };
+        let separator = lit(constant.try_as_str().flatten().unwrap_or_default());
+        let has_text = cardinality(array_compact(sorted.clone())).gt(lit(0_u64));
+        sorted = when(has_text, array_to_string(sorted, separator)).end()?;
+    }
+    (call.func, call.params.args) = (array_agg_udaf(), vec![item]);
+    Ok(Some((Expr::AggregateFunction(call), sorted)))
+}
+
+/// Where a call names no order, SQL leaves it open. But PostgreSQL's users count on that of a
+/// sorted subquery, and on `DISTINCT` values being sorted.
+pub fn imply_order(plan: LogicalPlan) -> Result<LogicalPlan> {
+    let LogicalPlan::Aggregate(node) = &plan else { return Ok(plan) };
+    let input = node.input.clone();
+    map_exprs(plan, |mut expr| {
+        if let Expr::AggregateFunction(call) = &mut expr
+            && collects(call)
+            && call.params.order_by.is_empty()
+            && let Some(value) = call.params.args.first()
+            && value.any_column_refs()
+            && !value.is_volatile()
+        {
+            call.params.order_by = match call.params.distinct {
+                true if has_order(&value.get_type(input.schema())?) => {
+                    vec![value.clone().sort(true, false)]
+                }
+                true => vec![],
+                false => order_of(&input),
+            };
+        }
+        Ok(expr)
+    })
+}
+
+/// The leading keys that a plan's rows are sorted by, as far as its columns still show them.
+fn order_of(plan: &LogicalPlan) -> Vec<Sort> {
+    let (input, values) = match plan {
+        LogicalPlan::Sort(sort) => return sort.expr.clone(),
+        LogicalPlan::Filter(node) => return order_of(&node.input),
+        LogicalPlan::Limit(node) => return order_of(&node.input),
+        LogicalPlan::SubqueryAlias(node) => (&node.input, columns(node.input.schema())),
+        LogicalPlan::Projection(node) => (&node.input, node.expr.clone()),
+        _ => return vec![],
+    };
+    let outputs: Vec<_> =
+        values.into_iter().map(Expr::unalias).zip(columns(plan.schema())).collect();
+    let shown = |key: Sort| {
+        let (_, column) = outputs.iter().find(|(value, _)| *value == key.expr)?;
+        Some(key.with_expr(column.clone()))
+    };
+    order_of(input).into_iter().map_while(shown).collect()
+}

@@ -1,0 +1,79 @@
+//! Sorts the items of each list, for the aggregates that collect in an order.
+
+use std::sync::{Arc, LazyLock};
+
+use datafusion::arrow::array::{Array, ArrayRef, AsArray, ListArray, UInt32Array};
+use datafusion::arrow::buffer::OffsetBuffer;
+use datafusion::arrow::compute::{SortOptions, take};
+use datafusion::arrow::datatypes::DataType;
+use datafusion::arrow::row::{RowConverter, SortField};
+use datafusion::common::{Result, plan_err};
+use datafusion::logical_expr::expr::Sort;
+
+use super::{Function, define};
+
+pub const ALL: [&Function; 2] = [&SORT_LIST, &SORT_RECORDS];
+
+const DESCENDING: u8 = 1;
+const NULLS_FIRST: u8 = 2;
+
+/// The second argument of either function: a digit for each key.
+pub fn directions(keys: &[Sort]) -> String {
+    let digit =
+        |key: &Sort| DESCENDING * u8::from(!key.asc) + NULLS_FIRST * u8::from(key.nulls_first);
+    keys.iter().map(|key| char::from(b'0' + digit(key))).collect()
+}
+
+fn list_and_directions(types: &[DataType]) -> Option<Vec<DataType>> {
+    let [list @ DataType::List(_), _] = types else { return None };
+    Some(vec![list.clone(), DataType::Utf8View])
+}
+
+/// Each item is its own key.
+pub static SORT_LIST: Function = LazyLock::new(|| {
+    let returns = |types: &[DataType]| Ok(types[0].clone());
+    define("sort_list", list_and_directions, returns, |args, to| {
+        sort(args, to, |items| vec![items])
+    })
+});
+
+/// Each item is a struct of keys and, last, the value that is kept, which also breaks ties.
+pub static SORT_RECORDS: Function = LazyLock::new(|| {
+    let returns = |types: &[DataType]| {
+        if let DataType::List(item) = &types[0]
+            && let DataType::Struct(fields) = item.data_type()
+            && let Some(value) = fields.last()
+        {
+            return Ok(DataType::new_list(value.data_type().clone(), true));
+        }
+        plan_err!("no function matches the arguments of sort_records")
+    };
+    define("sort_records", list_and_directions, returns, |args, to| {
+        sort(args, to, |items| items.as_struct().columns().to_vec())
+    })
+});
+
+fn sort(
+    args: &[ArrayRef],
+    to: &DataType,
+    keys_of: fn(ArrayRef) -> Vec<ArrayRef>,
+) -> Result<ArrayRef> {
+    let (lists, DataType::List(item)) = (args[0].as_list::<i32>(), to) else {
+        return plan_err!("{to} is not a list");
+    };
+    let directions = args[1].as_string_view().iter().next().flatten().unwrap_or_default();
+    let (start, end) = (lists.offsets()[0] as usize, lists.offsets()[lists.len()] as usize);
+    let keys = keys_of(lists.values().slice(start, end - start));
+    let fields = keys.iter().zip(directions.bytes().chain([b'0'])).map(|(key, digit)| {
+        let options = SortOptions::new(digit & DESCENDING != 0, digit & NULLS_FIRST != 0);
+        SortField::new_with_options(key.data_type().clone(), options)
+    });
+    let rows = RowConverter::new(fields.collect())?.convert_columns(&keys)?;
+    let offsets = OffsetBuffer::<i32>::from_lengths(lists.offsets().lengths());
+    let mut order: Vec<u32> = (0..rows.num_rows() as u32).collect();
+    for list in offsets.windows(2) {
+        order[list[0] as usize..list[1] as usize].sort_unstable_by_key(|at| rows.row(*at as usize));
+    }
+    let values = take(&keys[keys.len() - 1], &UInt32Array::from(order), None)?;
+    Ok(Arc::new(ListArray::try_new(item.clone(), offsets, values, lists.nulls().cloned())?))
+}
