@@ -34,6 +34,12 @@ on `26c7d3a`, and none since `3687152`.
 
 None of them was in a join, a pivot or an exchange. All were in what we had trusted a library for.
 
+The same kind of probe, of two dozen odd queries on workers of 200 MiB, found one that broke the budget:
+`array_agg(l_comment ORDER BY l_orderkey)` peaked at 213 MiB and then failed. DataFusion keeps each value of
+an ordered aggregate as an object. Now the values are collected in any order, and each list is sorted
+afterwards (`collecting.rs`). That query takes 3 s within 175 MiB, and a `string_agg(DISTINCT …)` fell from
+60 s to 3 (TPC-H at scale 1, one run each, on a busy machine).
+
 ## Names: two designs
 
 1. **Give a `USING` join one column of the shared name**, under a table name of its own. Every lookup

@@ -79,6 +79,10 @@ SPILLING = {
         FROM facts a FULL JOIN facts b ON a.id = b.skewed""",
     "sort": """SELECT sum(n * amount), max(text) FROM
         (SELECT row_number() OVER (ORDER BY text, id) AS n, amount, text FROM facts) AS t""",
+    "ordered_lists": """SELECT count(*), max(md5(texts)), sum(amounts[1]) FROM
+        (SELECT string_agg(text, ',' ORDER BY id DESC) AS texts,
+        array_agg(amount ORDER BY id) AS amounts
+        FROM facts WHERE third = 0 GROUP BY id % 20000) AS t""",
     "whole_partition": over_one_partition(
         "sum(amount) OVER ()", "count(sparse) FILTER (WHERE third = 1) OVER ()"
     ),
