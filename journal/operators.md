@@ -88,6 +88,18 @@ pieces of a `LIKE` without a regular expression, and for one column in another w
 13 went from 2.9 to 0.5 s. The first `LIKE` was slower than Arrow's. It compared each row with an empty
 prefix, and `memcmp` with an empty slice's dangling pointer took 37% of TPC-H 13.
 
+## In all
+
+Medians of three, before the first of these commits and after the last. The later side also has the
+packed exchange and the planner's changes of the same hours, and we did not take them apart.
+
+| Processor time | Before | After | Least gain |
+|---|---|---|---|
+| TPC-H | 69.6 s | 48.0 s | 21: 5.5 to 5.3 s |
+| Freight | 57.2 s | 41.6 s | 7 and 12: none |
+
+TPC-DS at scale 1, in one run with the first four commits, went only from 46.2 to 42.4 s.
+
 ## What was there already
 
 Chains of broadcast joins are one stage, a partitioning is reused, aggregates are partial before the
