@@ -77,6 +77,10 @@ With the first three, 16 columns, a partly optimized build against a fully optim
 | Before | 615, 619, 457, 597 | 9.4 to 11.3 | 7.3 to 8.3 |
 | After | 462, 682, 862, 776, and later 779, 662, 593, 464, 709, 552, 614, 704 | 7.3 to 10.6 | 4.1 to 5.1 |
 
-The changes were not timed apart, and the fourth not at all on a machine that could have shown it. We
+With all four, `python -m benchmarks.delivery --readers ADBC --repeats 5` at a load of 44 to 52, one
+build after the other: 597 MB/s (slowest 417) against 302 (213) with 16 columns, and 433 (262) against
+315 (253) with 4. The coordinator peaked at 498 and 497 MB in the two halves, against 502 and 521.
+
+The changes were not timed apart, and the fourth on no machine quiet enough to show it. We
 also cut result slices to 24 MB. That gave 287 to 309 MB/s against 266 to 381 at a load of 105, and was
 not kept.
