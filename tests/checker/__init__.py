@@ -13,8 +13,8 @@ run       puts these together
 command   gives a scenario its command line
 several   what changes with several coordinators
 
-Two more scenarios stand on these: `writes` for stored tables, and `takeover` for coordinators.
-`everything` runs all three at length.
+Three more scenarios stand on these: `writes` for stored tables, `takeover` for coordinators, and
+`operators` for grouping and sorting. `everything` runs all four at length.
 
 A seed fixes the queries and the faults, but not how they interleave.
 """

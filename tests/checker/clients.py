@@ -5,27 +5,26 @@ import itertools
 import threading
 import time
 from collections.abc import Callable
-from pathlib import Path
 
 import psycopg
 
 from harness.cluster import Cluster, wait_until
-from tests.checker import history, workload
-from tests.checker.record import Error, Query, Record
+from tests.checker import history
+from tests.checker.record import ROWS_PER_CHUNK, Error, Query, Record
+from tests.checker.workload import Workload
 
-_ROWS_PER_CHUNK = 100
 _QUERIES_PER_NEW_TABLE = 10
 
 
 class Clients:
     """Each thread that calls `work` is one client."""
 
-    def __init__(self, cluster: Cluster, record: Record, seed: int, some_table: Path):
+    def __init__(self, cluster: Cluster, record: Record, seed: int, workload: Workload):
         #: Set whenever a client receives the first rows of an answer.
         self.streaming = threading.Event()
         self.stop = threading.Event()
         self._cluster, self._record, self._seed = cluster, record, seed
-        self._some_table = some_table
+        self._workload, self._some_table = workload, workload.data().tables["depots"]
         self._numbers = itertools.count()
         # Equal rows share one object, so that a long run's record fits in memory.
         self._known = {row: row for answer in record.answers.values() for row in answer.rows}
@@ -36,11 +35,14 @@ class Clients:
             number = next(self._numbers)
             if number % _QUERIES_PER_NEW_TABLE == 0:
                 self._create_table(f"saved_{number}")
-            query = workload.draw(self._seed, number)
-            ask(self._cluster, query, self.streaming.set, self._known)
+            query = self._workload.draw(self._seed, number)
+            self._ask(number, query)
             with contextlib.suppress(psycopg.OperationalError):
                 query.entries_at_end = history.entries(self._cluster, query.tag)[query.tag]
             self._record.queries.append(query)
+
+    def _ask(self, number: int, query: Query) -> None:
+        ask(self._cluster, query, self.streaming.set, self._known)
 
     def _reachable(self) -> bool:
         with contextlib.suppress(psycopg.OperationalError), history.connect(self._cluster):
@@ -58,7 +60,7 @@ def ask(cluster: Cluster, query: Query, on_first_row: Callable[[], None], known:
     """Sends a query on a PostgreSQL connection of its own. `known` has rows to share."""
 
     def read(connection: psycopg.Connection) -> None:
-        for row in connection.cursor().stream(query.sql, size=_ROWS_PER_CHUNK):
+        for row in connection.cursor().stream(query.sql, size=ROWS_PER_CHUNK):
             if not query.rows:
                 query.first_row_at = time.time()
                 on_first_row()

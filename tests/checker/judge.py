@@ -8,12 +8,13 @@ from collections import Counter
 from collections.abc import Callable, Iterator
 
 from tests.checker.faults import COORDINATOR_DEATHS
-from tests.checker.record import Answer, Entry, Query, Record
+from tests.checker.record import ROWS_PER_CHUNK, Answer, Entry, Query, Record
 
 _UNREPEATABLE_ROWS_LOST = "40001"
 #: A broken connection, and the classes "connection exception" and "operator intervention".
 _COORDINATOR_GONE = ("08", "57P")
 _ROWS_SHOWN = 3
+_MOST_BEGINNINGS = 8
 
 Check = Callable[[Record], Iterator[str]]
 
@@ -38,6 +39,17 @@ def no_needless_failure(record: Record) -> Iterator[str]:
     for query in record.queries:
         if query.error and not query.hung and not excused(query, record):
             yield f"{query} failed with {query.error}, under {named_faults(query, record)}"
+
+
+def errors_follow_rows(record: Record) -> Iterator[str]:
+    """A read whose client has no row starts over, up to eight times, rather than lose rows."""
+    for query in record.queries:
+        if query.error and query.error.sqlstate == _UNREPEATABLE_ROWS_LOST and not query.rows:
+            for entry in query.entries:
+                in_first_chunk = 0 < entry.rows_streamed < ROWS_PER_CHUNK
+                gave_up = not entry.rows_streamed and entry.attempts_retried >= _MOST_BEGINNINGS - 1
+                if not in_first_chunk and not gave_up:
+                    yield f"{query} failed before a row with {query.error}, as {entry}"
 
 
 def no_hang(record: Record) -> Iterator[str]:

@@ -5,6 +5,9 @@ from dataclasses import dataclass, field
 from functools import cached_property
 from typing import NamedTuple
 
+#: How many rows a PostgreSQL client takes at a time. An error discards an unfinished chunk.
+ROWS_PER_CHUNK = 100
+
 
 @dataclass
 class Answer:
@@ -70,6 +73,8 @@ class Query:
     coordinator: str | None = None
     sent_at: float = 0
     first_row_at: float | None = None
+    #: Only the shell's clients note it.
+    last_row_at: float = 0
     ended_at: float = 0
     rows: list[tuple] = field(default_factory=list)
     error: Error | None = None

@@ -7,16 +7,14 @@ from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, field
 from pathlib import Path
 
-from harness import datasets, paths
 from harness.client import Client
 from harness.cluster import Cluster, RemoteCluster, wait_until
-from tests.checker import history, network, workload
+from tests.checker import history, network
 from tests.checker.clients import Clients
 from tests.checker.faults import KINDS, Kind
 from tests.checker.nemesis import Nemesis, note_memory
 from tests.checker.record import Record
-
-TABLES = paths.ROOT / "tests" / "tables" / "faults.sql"
+from tests.checker.workload import JOINS, Workload
 
 _MEMORY_READING_SECONDS = 0.1
 _CLEANING_SECONDS = 60
@@ -38,14 +36,14 @@ class Plan:
     memory_mib: int = 192
 
 
-def run(plan: Plan, folder: Path) -> Record:
-    data = datasets.from_script(TABLES)
+def run(plan: Plan, folder: Path, workload: Workload = JOINS, clients_type=Clients) -> Record:
+    data = workload.data()
     record = Record(workload.answers(data), plan.memory_mib << 20)
     with stage(plan, KINDS, folder, allow=[data.folder]) as cluster:
         with contextlib.closing(Client(cluster)) as client:
             workload.create_tables(client, data)
         own_files = files(cluster)
-        clients = Clients(cluster, record, plan.seed, data.tables["depots"])
+        clients = clients_type(cluster, record, plan.seed, workload)
         play(plan, cluster, record, clients, Nemesis)
         look_for_leftovers(cluster, record, lambda: files(cluster) - own_files)
         read_history(cluster, record)

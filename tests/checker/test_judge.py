@@ -4,7 +4,7 @@ import copy
 
 import pytest
 
-from tests.checker.judge import judge
+from tests.checker.judge import errors_follow_rows, judge
 from tests.checker.record import Answer, Entry, Error, Fault, Pivot, Query, Record
 
 ROWS = [(1, "a"), (2, "b"), (2, "b"), (3, None)]
@@ -102,6 +102,16 @@ def test_only_unrepeatable_rows_may_be_lost_and_only_with_both_copies(
     add_query(record, ROWS[:1], UNREPEATABLE).unrepeatable = unrepeatable
     record.faults.append(Fault("kill", [second_victim], began_at=17, ended_at=18))
     assert list(judge(record)) == ([] if excused else ["no_needless_failure"])
+
+
+@pytest.mark.parametrize(
+    ("received", "released", "retried", "right"),
+    [(1, 500, 0, 1), (0, 99, 0, 1), (0, 0, 7, 1), (0, 500, 7, 0), (0, 0, 6, 0)],
+)
+def test_rows_are_called_lost_only_after_some_came(record, received, released, retried, right):
+    (entry,) = add_query(record, ROWS[:received], UNREPEATABLE).entries
+    entry.rows_streamed, entry.attempts_retried = released, retried
+    assert bool(judge(record, [errors_follow_rows])) != right
 
 
 def test_a_hang(record):

@@ -1,4 +1,4 @@
-"""The queries that clients send, over the tables of `tables/faults.sql`.
+"""The queries that clients send, and their tables.
 
 Each table is in the catalog three times: with its true size, and 1,000 times too small and too
 large. So concurrent queries can be told different lies about the same files.
@@ -7,13 +7,13 @@ large. So concurrent queries can be told different lies about the same files.
 import random
 from dataclasses import dataclass
 
+from harness import datasets, paths
 from harness.client import Client
 from harness.datasets import DataSet
 from harness.oracle import Oracle
 from harness.statistics import Size
 from tests.checker.record import Answer, Query
 
-_TABLES = ("parcels", "legs", "depots")
 _LIES = {"true": 1, "small": 1 / 1000, "large": 1000}
 
 
@@ -33,7 +33,7 @@ _PARCEL = "EXISTS (SELECT 1 FROM {parcels} p WHERE p.route = l.route)"
 
 # The unrepeatable cases route each row by what may differ, and show only its id. So their answers
 # are known, and a row is lost or doubled if two readers see different computations.
-CASES = {
+_CASES = {
     "extract": Case(f"SELECT p.id, l.id, p.label, l.note FROM {_PAIRS} WHERE p.class < 3"),
     "duplicates": Case(f"SELECT p.class, l.day FROM {_PAIRS} WHERE p.class < 2"),
     "left": Case(
@@ -92,43 +92,56 @@ CASES = {
 }
 
 
-def draw(seed: int, number: int) -> Query:
-    """The same query for the same arguments, whichever client asks."""
-    rng = random.Random(f"{seed} query {number}")
-    name, case = rng.choice(list(CASES.items()))
-    tables = {table: f"{table}_{rng.choice(list(_LIES))}" for table in _TABLES}
-    settings = {
-        "adaptive": rng.choice(["on"] * 9 + ["off"]),
-        "file_statistics": rng.choice(["on", "off", "off"]),
-        "join_strategy": rng.choice(["auto", "auto", "broadcast", "shuffle"]),
-        "pivot_chaos": rng.choice([0, rng.randrange(1, 10**6), rng.randrange(1, 10**6)]),
-    }
-    sql = case.sql.format(**tables, limit=f"LIMIT {case.limit}")
-    return Query(f"query-{number}", name, sql, settings, case.unrepeatable)
+@dataclass(frozen=True)
+class Workload:
+    #: Its file in `tables/`.
+    script: str
+    tables: tuple[str, ...]
+    cases: dict[str, Case]
+
+    def data(self) -> DataSet:
+        return datasets.from_script(paths.ROOT / "tests" / "tables" / self.script)
+
+    def draw(self, seed: int, number: int) -> Query:
+        """The same query for the same arguments, whichever client asks."""
+        rng = random.Random(f"{seed} query {number}")
+        name, case = rng.choice(list(self.cases.items()))
+        tables = {table: f"{table}_{rng.choice(list(_LIES))}" for table in self.tables}
+        settings = {
+            "adaptive": rng.choice(["on"] * 9 + ["off"]),
+            "file_statistics": rng.choice(["on", "off", "off"]),
+            "join_strategy": rng.choice(["auto", "auto", "broadcast", "shuffle"]),
+            "pivot_chaos": rng.choice([0, rng.randrange(1, 10**6), rng.randrange(1, 10**6)]),
+        }
+        sql = case.sql.format(**tables, limit=f"LIMIT {case.limit}")
+        return Query(f"query-{number}", name, sql, settings, case.unrepeatable)
+
+    def answers(self, data: DataSet) -> dict[str, Answer]:
+        """What DuckDB answers to each case."""
+        oracle = Oracle(data.tables)
+        found = {}
+        for name, case in self.cases.items():
+            sql = case.sql.format(**{table: table for table in self.tables}, limit="")
+            rows = oracle.db.execute(sql).fetchall()
+            found[name] = Answer(rows, case.limit or len(rows), case.ordered)
+        oracle.close()
+        return found
+
+    def create_tables(self, client: Client, data: DataSet) -> None:
+        for table, folder in data.tables.items():
+            for lie, factor in _LIES.items():
+                name = f"{table}_{lie}"
+                client.execute(
+                    f"CREATE EXTERNAL TABLE {name} STORED AS PARQUET LOCATION '{folder}/'"
+                )
+                client.execute(f"ANALYZE {name}")
+                (true,) = client.records(
+                    f"SELECT row_count, size_bytes FROM system.tables WHERE name = '{name}'"
+                )
+                size = Size(*true).times(factor)
+                client.execute(
+                    f"ALTER TABLE {name} SET (row_count = {size.rows}, size_bytes = {size.bytes})"
+                )
 
 
-def answers(data: DataSet) -> dict[str, Answer]:
-    """What DuckDB answers to each case."""
-    oracle = Oracle(data.tables)
-    found = {}
-    for name, case in CASES.items():
-        sql = case.sql.format(**{table: table for table in _TABLES}, limit="")
-        rows = oracle.db.execute(sql).fetchall()
-        found[name] = Answer(rows, case.limit or len(rows), case.ordered)
-    oracle.close()
-    return found
-
-
-def create_tables(client: Client, data: DataSet) -> None:
-    for table, folder in data.tables.items():
-        for lie, factor in _LIES.items():
-            name = f"{table}_{lie}"
-            client.execute(f"CREATE EXTERNAL TABLE {name} STORED AS PARQUET LOCATION '{folder}/'")
-            client.execute(f"ANALYZE {name}")
-            (true,) = client.records(
-                f"SELECT row_count, size_bytes FROM system.tables WHERE name = '{name}'"
-            )
-            size = Size(*true).times(factor)
-            client.execute(
-                f"ALTER TABLE {name} SET (row_count = {size.rows}, size_bytes = {size.bytes})"
-            )
+JOINS = Workload("faults.sql", ("parcels", "legs", "depots"), _CASES)

@@ -13,10 +13,11 @@ import psycopg
 
 from harness import paths
 from harness.cluster import Cluster
-from tests.checker import history, workload
+from tests.checker import history
 from tests.checker.clients import ask
 from tests.checker.record import Error, Query, Record
 from tests.checker.several import Doors
+from tests.checker.workload import JOINS
 
 _DAWDLING_SECONDS = 0.2
 _TRIES_WHOEVER_IS_FIRST = 0.1
@@ -40,7 +41,7 @@ class Clients:
 
     def work(self) -> None:
         while not self.stop.is_set():
-            query, order = workload.draw(self._seed, next(self._numbers)), self.doors.ranked()
+            query, order = JOINS.draw(self._seed, next(self._numbers)), self.doors.ranked()
             if uses_shell(query):
                 if random.random() < _TRIES_WHOEVER_IS_FIRST:
                     random.shuffle(order)
@@ -84,6 +85,7 @@ class Clients:
                 self.doors.busy[query.coordinator].set()
                 time.sleep(_DAWDLING_SECONDS)
             query.rows.append(self._known_lines.get(line) or (line,))
+            query.last_row_at = time.time()
 
 
 def _csv(row: tuple) -> str:

@@ -4,9 +4,8 @@ import contextlib
 from dataclasses import dataclass, field
 from pathlib import Path
 
-from harness import datasets
 from harness.client import Client
-from tests.checker import report, workload
+from tests.checker import report
 from tests.checker import run as first
 from tests.checker.command import Scenario
 from tests.checker.record import Record
@@ -14,6 +13,7 @@ from tests.checker.several import await_every_end
 from tests.checker.takeover.clients import Clients, uses_shell
 from tests.checker.takeover.faults import KINDS, NEED_POSTGRES, Nemesis
 from tests.checker.takeover.judge import CHECKS, resumed_in_mid_stream
+from tests.checker.workload import JOINS
 
 
 @dataclass
@@ -34,12 +34,12 @@ class Plan(first.Plan):
 
 
 def run(plan: Plan, folder: Path) -> Record:
-    data = datasets.from_script(first.TABLES)
-    record = Record(workload.answers(data), plan.memory_mib << 20)
+    data = JOINS.data()
+    record = Record(JOINS.answers(data), plan.memory_mib << 20)
     options = {"allow": [data.folder], "coordinators": plan.coordinators, "catalog": plan.catalog}
     with first.stage(plan, KINDS, folder, **options) as cluster:
         with contextlib.closing(Client(cluster)) as client:
-            workload.create_tables(client, data)
+            JOINS.create_tables(client, data)
         own_files = first.files(cluster)
         first.play(plan, cluster, record, Clients(cluster, record, plan.seed), Nemesis)
         await_every_end(cluster)
