@@ -9,6 +9,8 @@ from tests.checker.several import lost_its_coordinator, met_no_database
 from tests.checker.takeover.clients import uses_shell
 
 _ROWS_LOST = "40001"
+#: The shell prints a part of a page only if the page has been arriving for this long.
+_SLOW_PAGE_SECONDS = 5
 
 
 def unbroken_answers(record: Record) -> Iterator[str]:
@@ -81,7 +83,10 @@ def _may_break(query: Query, record: Record) -> bool:
     struck = {node for fault in record.faults_during(query) for node in fault.nodes}
     with_coordinator = any(node.startswith("coordinator") for node in struck)
     lost_a_page = with_coordinator and record.workers_struck_during(query) > 0 and bool(query.rows)
-    return lost_a_page or first.excused(query, record)
+    may_be_half_printed = query.last_row_at - query.sent_at >= _SLOW_PAGE_SECONDS
+    return (lost_a_page and (query.unrepeatable or may_be_half_printed)) or first.excused(
+        query, record
+    )
 
 
 def _history_flaw(query: Query, record: Record) -> str | None:

@@ -52,7 +52,7 @@ def test_a_row_is_resent_or_skipped_or_a_second_header_is_printed(record, rows):
         ("08006", None, False),
         ("55006", None, False),
         ("40001", None, False),
-        ("40001", "worker-0", True),
+        ("40001", "worker-0", False),
         ("57P03", None, False),
         ("57P03", "database", True),
         ("XX000", "database", False),
@@ -63,6 +63,15 @@ def test_the_shell_outlives_any_coordinator(record, sqlstate, also, excused):
     if also:
         strike(record, "kill", also)
     assert found(record) == ([] if excused else ["unbroken_answers"])
+
+
+@pytest.mark.parametrize(("name", "value"), [("unrepeatable", True), ("last_row_at", 14)])
+def test_a_page_may_be_lost_twice_only_if_it_is_unrepeatable_or_slow(record, name, value):
+    fail(record, SHELL, "40001")
+    setattr(record.queries[-1], name, value)
+    assert found(record) == ["unbroken_answers"]
+    strike(record, "kill", "worker-0")
+    assert found(record) == []
 
 
 @pytest.mark.parametrize(
