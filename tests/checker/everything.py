@@ -7,9 +7,12 @@ import time
 from concurrent.futures import ThreadPoolExecutor, as_completed
 
 from harness import paths
-from tests.checker.writes.faults import DATABASE_KINDS
+from tests.checker.writes.faults import DATABASE_KINDS, LAGGING_KINDS
 
 _OF_CATALOG = [*DATABASE_KINDS, "kill_and_empty"]
+_OF_RACES = [*LAGGING_KINDS, "pause", "spoil_copies"]
+_OF_PAGES = ["kill", "kill_coordinator", "kill_and_empty_coordinator"]
+_AT_ONCE = 6
 RUNS = [
     ["tests.checker"],
     ["tests.checker.writes"],
@@ -17,6 +20,9 @@ RUNS = [
     ["tests.checker.writes", "--catalog", "postgres", "--faults", "50", "--kinds", *_OF_CATALOG],
     ["tests.checker.takeover"],
     ["tests.checker.takeover", "--catalog", "postgres"],
+    ["tests.checker.operators"],
+    ["tests.checker.takeover", "--queries", "200", "--faults", "100", "--kinds", *_OF_PAGES],
+    ["tests.checker.writes", "--queries", "1000", "--faults", "30", "--kinds", *_OF_RACES],
 ]
 
 
@@ -26,7 +32,7 @@ def main() -> int:
     seed, started = str(parser.parse_args().seed), time.monotonic()
     options = {"cwd": paths.ROOT, "stdout": subprocess.PIPE, "stderr": subprocess.STDOUT}
     commands = [[sys.executable, "-m", *run, "--seed", seed] for run in RUNS]
-    with ThreadPoolExecutor(len(RUNS)) as threads:
+    with ThreadPoolExecutor(_AT_ONCE) as threads:
         jobs = [threads.submit(subprocess.run, it, text=True, **options) for it in commands]
         for job in as_completed(jobs):
             print(f"== {' '.join(job.result().args[2:])}\n{job.result().stdout}", flush=True)

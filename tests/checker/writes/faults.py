@@ -83,6 +83,10 @@ USUAL_KINDS = list(KINDS)
 DATABASE_KINDS = ["restart_database", "cut_coordinator_from_database", "cut_coordinator_from_all"]
 KINDS |= {name: of_coordinators.KINDS[name] for name in DATABASE_KINDS}
 
+#: These make a holder late rather than absent, so that it is raced. They too must be asked for.
+LAGGING_KINDS = ["slow", "cut_one_link"]
+KINDS |= {name: faults.KINDS[name] for name in LAGGING_KINDS}
+
 
 class Nemesis(NemesisOfSeveral):
     KINDS = KINDS
