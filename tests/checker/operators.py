@@ -49,6 +49,11 @@ _CASES = {
         "SELECT code, place, count(*) AS n, max(id) AS most FROM {scans} GROUP BY code, place",
         *("n", "most % 1009 * length(place) * ascii(code)"),
     ),
+    "rollup": _digest(
+        "SELECT status, depot, count(*) AS n, max(id) AS most FROM {scans} "
+        "GROUP BY ROLLUP (status, depot, day)",
+        *("n * n", "most % 1009 * depot", "length(status)"),
+    ),
     "dictionary_filter": Case(
         "SELECT id, status, place, seen, day, weight, fee FROM {scans} "
         "WHERE place LIKE '%77' AND (status <> 'in' OR status IS NULL)"
