@@ -197,10 +197,11 @@ impl Planner {
     fn prepare_build(&mut self, join: &mut Join, demand: Demand<'_>) -> bool {
         let sealed = join.build.sealed_parts().unwrap_or_default();
         if let Some(Layout::Hashed(by)) = self.facts.parts_layout(&sealed) {
-            join.keys.sort_by_key(|key| by.iter().position(|&column| column == key.build));
+            join.order_keys(by);
         }
         let layout = &Layout::Hashed(join.key_columns(Side::Build));
-        let strict = join.strategy == Strategy::Shuffle && join.history.weighed;
+        let decided = join.history.weighed || !legality::may_change_strategy(join);
+        let strict = join.strategy == Strategy::Shuffle && decided;
         let storage = Storage { layout, strict, enough: None };
         let needed = &self.facts.needed_of(join, Side::Build, demand.needed);
         let keys = &demand.and_keys(join, Side::Build);

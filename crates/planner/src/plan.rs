@@ -392,6 +392,16 @@ impl Join {
             self.strategy = Strategy::Shuffle;
         }
     }
+
+    /// Puts the keys in the order of these build columns, among which one may come more than once.
+    pub fn order_keys(&mut self, build: &[ColumnId]) {
+        let mut ordered = Vec::new();
+        for &column in build {
+            let next = self.keys.iter().position(|key| key.build == column);
+            ordered.extend(next.map(|next| self.keys.remove(next)));
+        }
+        self.keys.append(&mut ordered);
+    }
 }
 
 impl History {
