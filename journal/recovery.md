@@ -33,6 +33,7 @@ It runs the real planner and scheduler against workers that execute fragments on
 | **Missing rows**, in 1 of 4,000 seeds once the order of service had changed | An unrepeatable output was recomputed if no reader's slice stood committed. But the readers had been lost too, and an empty output of the stage after them stood, made from the old rows | The query starts over if any reader has *ever* committed (`2038958`) |
 | A needless 40001, at the same time | A finished query was still making second copies, and lost their source | Only a real reader has an output recomputed |
 | A needless 40001 after a takeover, in about 1 of 70,000 seeds | The new owner had no worker yet, and took an unrepeatable output that nobody had claimed for lost | It waits 40 s for a claim, as it does for a page |
+| **Missing rows**, in 1 of 200,000 seeds, and then on a real cluster | With a key column that came twice, putting the keys in their layout's order changed it. A hot bucket whose sides had changed places then had only its probe side hashed anew | The order is kept, and both sides of a split join must fit it |
 
 The outside checker found a needless 40001 too. A coordinator was cut off, so every worker fell silent and
 it forgot the first copy of each unrepeatable output. Then the second copy's worker died. A copy on a
@@ -40,7 +41,7 @@ worker that is only silent is now set aside, and taken up again if it is needed.
 
 Two narrower cases were found by reading. Taking a copy up forgot the one that it replaced, and a new
 owner forgot the first copy if its worker took over 1.5 s to speak. `simulator/src/tests/stories/losses.rs`
-tells these and the last three of the table step by step. Each story fails with its fix taken out.
+tells these, and the cases of `2038958` and of the unclaimed output, step by step. Each story fails with its fix taken out.
 
 In seed 249,986 with takeovers, a draining worker was given a task. A print confirmed the cause: its
 `Draining` reached a waking coordinator before its `Hello`, since the simulator lets a fresh report join
