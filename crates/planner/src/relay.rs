@@ -114,7 +114,9 @@ impl Planner {
         let at_once = buckets.len().min(self.costs.slots()) as f64;
         let ranges = join_up(buckets, (at_once / groups).ceil() as u64);
         let waves = (buckets.len() as f64 / at_once).ceil();
-        let copying = bytes / (groups * ranges.len() as f64) / BYTES_OF_A_CALL;
+        // The slices of a hot bucket all read the same relays.
+        let rereads = (buckets.len() / join_up(buckets, buckets.len() as u64).len()) as f64;
+        let copying = rereads * bytes / (groups * ranges.len() as f64) / BYTES_OF_A_CALL;
         let relayed = holders / groups + copying + CALLS_OF_A_STAGE + waves * groups;
         let too_many = holders as usize > most_peers(self.costs.capacity.worker_memory);
         if GAIN * relayed > waves * holders && !too_many && !forced {

@@ -17,6 +17,10 @@ const FEW_HOLDERS: u64 = 16;
 const BYTES_OF_A_CALL: Bytes = Bytes::kib(256);
 /// The first slices are this much larger than the mean, and the last this much smaller.
 const TAPER: f64 = 0.6;
+/// A bucket grows with the cluster. Beyond a few slices, each of a hot one must probe this many rows
+/// for every row that it fetches and builds again.
+const PROBED_FOR_A_BUILT: f64 = 3.0;
+const FEW_REBUILDS: f64 = 64.0;
 
 impl Slicer<'_> {
     fn partitioned_builds(&self) -> Vec<Blocks> {
@@ -103,6 +107,7 @@ impl Slicer<'_> {
     /// Every slice of a hot bucket builds that bucket's table again, which bounds their number.
     pub(super) fn within_buckets(&self, parts: &[Blocks]) -> Vec<Portion> {
         let builds = self.partitioned_builds();
+        let may_multiply = self.facts.hot_buckets(&builds);
         let hot: BTreeSet<u16> =
             parts.iter().flat_map(|part| selected_buckets(&part.selection)).collect();
         let sizes = hot.into_iter().map(|bucket| {
@@ -119,8 +124,14 @@ impl Slicer<'_> {
         for (bucket, built, work) in sizes {
             let share_of = |count: usize| (count as f64 * work / all_work) as usize;
             let worthwhile = (work / SMALLEST_TASK.max(built * 30.0)) as usize;
-            let ways = worthwhile.min(share_of(most)).max(share_of(self.at_least)).max(2);
             let probe = in_buckets(parts, bucket..bucket + 1);
+            let affordable = match may_multiply.contains_key(&bucket) {
+                true => usize::MAX,
+                false => (self.facts.parts_size(&probe).rows.0 as f64 / built / PROBED_FOR_A_BUILT)
+                    .max(FEW_REBUILDS) as usize,
+            };
+            let ways = worthwhile.min(affordable).min(share_of(most));
+            let ways = ways.max(share_of(self.at_least)).max(2);
             portions.extend(self.where_they_lie(&probe, bucket..bucket + 1, ways));
         }
         // A hot bucket is too much for the few workers that wrote most of it.
