@@ -67,7 +67,8 @@ fn split(
             (r#struct(fields.cloned().collect()), &SORT_RECORDS)
         }
     };
-    let mut sorted = sort.call(vec![list.clone().into(), lit(ScalarValue::Utf8View(Some(directions(&keys))))]);
+    let mut sorted =
+        sort.call(vec![list.clone().into(), lit(ScalarValue::Utf8View(Some(directions(&keys))))]);
     if let [separator] = separator {
         let Some(constant) = separator.as_literal() else { return Ok(None) };
         let separator = lit(constant.try_as_str().flatten().unwrap_or_default());

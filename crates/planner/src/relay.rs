@@ -115,7 +115,7 @@ impl Planner {
         let ranges = join_up(buckets, (at_once / groups).ceil() as u64);
         let waves = (buckets.len() as f64 / at_once).ceil();
         // The slices of a hot bucket all read the same relays.
-        let rereads = (buckets.len() / join_up(buckets, buckets.len() as u64).len()) as f64;
+        let rereads = (buckets.len() / join_up(buckets, buckets.len() as u64).len().max(1)) as f64;
         let copying = rereads * bytes / (groups * ranges.len() as f64) / BYTES_OF_A_CALL;
         let relayed = holders / groups + copying + CALLS_OF_A_STAGE + waves * groups;
         let too_many = holders as usize > most_peers(self.costs.capacity.worker_memory);
