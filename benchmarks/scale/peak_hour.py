@@ -2,12 +2,15 @@
 
 import functools
 import itertools
+import math
+import time
 from random import Random
 
 from benchmarks.load import summary
 from benchmarks.load.mix import Mix, Query
-from benchmarks.load.traffic import Traffic
+from benchmarks.load.traffic import Outcome, Traffic
 from benchmarks.load.yardstick import Yardstick, non_adaptive_answer
+from benchmarks.results import FLOOR_SECONDS
 from benchmarks.scale import steps
 from benchmarks.scale.trial import Trial
 from harness.statistics import LIES
@@ -42,7 +45,7 @@ def _timed_queries(trial: Trial) -> tuple[list[Query], Yardstick]:
 def peak_hour(trial: Trial) -> None:
     options, (queries, yardstick) = trial.options, _timed_queries(trial)
     trial.lie(LIES[options.lie](trial.true_sizes()))
-    rng, spent = Random(options.seed), trial.coordinator_seconds()
+    rng, spent, began = Random(options.seed), trial.coordinator_seconds(), time.time()
     endless = itertools.chain.from_iterable(rng.sample(queries, _DRAWN) for _ in itertools.count())
     with Traffic(trial.cluster.connect) as traffic:
         outcomes = traffic.for_a_time(endless, options.clients, trial.seconds)
@@ -50,15 +53,27 @@ def peak_hour(trial: Trial) -> None:
         yardstick.check(outcomes)
     errors = [outcome.error for outcome in outcomes if outcome.error]
     trial.failures += len(errors)
-    slowdowns = list(map(yardstick.slowdown, outcomes))
+
+    def slowdowns(outcomes: list[Outcome]) -> dict:
+        values = list(map(yardstick.slowdown, outcomes)) or [math.nan]
+        return {p: round(summary.percentile(values, p), 1) for p in (50, 90, 99, 100)}
+
+    short = [it for it in outcomes if yardstick.seconds_alone[it.query.sql] < FLOOR_SECONDS]
     trial.save(
         clients=options.clients,
         seconds=round(trial.seconds),
         queries=len(outcomes),
         per_second=round(summary.throughput(outcomes), 1),
-        slowdown={p: round(summary.percentile(slowdowns, p), 1) for p in (50, 90, 99, 100)},
+        slowdown=slowdowns(outcomes),
+        short_queries=len(short),
+        their_slowdown=slowdowns(short),
         errors=len(errors),
         first_errors=errors[:5],
         coordinator_cores=round(spent / max(outcome.ended for outcome in outcomes), 2),
         templates=summary.by_template(outcomes, yardstick),
     )
+    (retried,) = trial.client.records(
+        "SELECT count(*) AS queries FROM system.queries WHERE attempts_retried > 0 "
+        f"AND extract(epoch FROM submitted_at) > {began}"
+    )
+    trial.save(queries_with_retries=retried.queries)

@@ -45,6 +45,8 @@ TABLES = [
 _NUMBERS_PER_WORKER = 10_000_000
 _BLIND = {"file_statistics": "off"}
 _STRATEGY_PIVOTS = ("broadcast_to_shuffle", "shuffle_to_broadcast")
+#: It takes under a second, and one run says little.
+_REPEATS_OF_REVERSE = 5
 _STREAMED_SHIPMENTS = 500_000
 
 
@@ -146,7 +148,13 @@ def wrong_way(trial: Trial) -> None:
         FROM invoices i JOIN payments p ON p.invoice_id = i.invoice_id GROUP BY i.status
     """
     payments = trial.true_sizes()["payments"]
-    _misled(trial, "wrong_way", sql, payments=payments.times(10e6 / payments.bytes))
+    _misled(
+        trial,
+        "wrong_way",
+        sql,
+        trial.options.repeats,
+        payments=payments.times(10e6 / payments.bytes),
+    )
 
 
 def reverse(trial: Trial) -> None:
@@ -155,13 +163,13 @@ def reverse(trial: Trial) -> None:
         FROM invoices i JOIN watched w ON w.shipment_id = i.shipment_id GROUP BY w.reason
     """
     watched = trial.true_sizes()["watched"]
-    _misled(trial, "reverse", sql, watched=watched.times(1e9 / watched.rows))
+    _misled(trial, "reverse", sql, _REPEATS_OF_REVERSE, watched=watched.times(1e9 / watched.rows))
 
 
-def _misled(trial: Trial, name: str, sql: str, **sizes: Size) -> None:
+def _misled(trial: Trial, name: str, sql: str, repeats: int, **sizes: Size) -> None:
     trial.tell_the_truth()
     expected = trial.expect(name, sql)
-    for _ in range(trial.options.repeats):
+    for _ in range(repeats):
         trial.run(name, "true", sql, expected, **_BLIND)
         trial.lie(sizes)
         trial.run(name, "false", sql, expected, **_BLIND)

@@ -106,18 +106,19 @@ class Trial:
         seconds = round(result.seconds, 3)
         figures = {"seconds": seconds, "rows": len(result.rows), **totals, "pivots": pivots}
         with contextlib.suppress(OSError, KeyError, TypeError):
-            figures["stages"] = self._stages(result.record.query_id)
+            figures |= self._timeline(result.record.query_id)
         return figures
 
-    def _stages(self, query: int) -> list[tuple]:
-        """Each one's title, when it began and ended, and its attempts."""
+    def _timeline(self, query: int) -> dict:
+        """Its faults, and each stage's title, when it began and ended, and its attempts."""
         url = f"http://{self.options.console}/api/queries/{query}"
         with urllib.request.urlopen(url, timeout=3) as answer:
-            stages = json.load(answer)["picture"]["timeline"]["stages"]
-        return [
+            timeline = json.load(answer)["picture"]["timeline"]
+        stages = [
             (it["title"], round(it["launched"], 2), round(it["ended"] or 0, 2), it["attempts"])
-            for it in stages
+            for it in timeline["stages"]
         ]
+        return {"faults": timeline["faults_in_all"], "stages": stages}
 
     def true_sizes(self) -> Sizes:
         return self.kept("sizes", self._sizes)
