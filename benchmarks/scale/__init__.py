@@ -10,6 +10,7 @@ Each has a time limit, which STEP=SECONDS changes. One that fails does not stop 
     machines       a fixed computation on every machine, and the raw network; waits for the workers
     network        a shuffle of generated numbers, which also makes the connections
     load           makes the tables from the seed, and analyzes them
+    balance        waits for workers that came after the load to take their share
     joins          five freight joins, with true statistics
     misled_joins   the same with false statistics
     wrong_way      a side that the catalog puts at 10 MB is tens of GB, on 240 workers

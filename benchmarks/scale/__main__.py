@@ -20,6 +20,7 @@ _STEPS = {
         (steps.machines, 300),
         (steps.network, 120),
         (steps.load, 900),
+        (steps.balance, 120),
         (steps.joins, 600),
         (steps.misled_joins, 600),
         (steps.wrong_way, 300),

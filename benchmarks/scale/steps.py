@@ -42,6 +42,7 @@ TABLES = [
     "carriers",
 ]
 
+_BALANCED_SHARE = 0.75
 _NUMBERS_PER_WORKER = 10_000_000
 _BLIND = {"file_statistics": "off"}
 _STRATEGY_PIVOTS = ("broadcast_to_shuffle", "shuffle_to_broadcast")
@@ -103,6 +104,17 @@ def _try_twice(trial: Trial, sql: str) -> None:
         trial.failures += 1
         trial.save(statement=sql, outcome="failed", error=f"{error.sqlstate} {error}")
         trial.client.execute(sql)
+
+
+def balance(trial: Trial) -> None:
+    """Waits until workers that have joined after the load hold most of their share."""
+    while True:
+        workers = trial.client.records("SELECT * FROM system.workers WHERE state = 'active'")
+        held = [worker.stored_bytes for worker in workers]
+        trial.save(stored_bytes={p: percentile(held, p) for p in (1, 10, 50, 90, 100)})
+        if percentile(held, 10) > _BALANCED_SHARE * sum(held) / len(held):
+            return
+        time.sleep(3)
 
 
 def joins(trial: Trial) -> None:
