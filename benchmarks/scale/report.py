@@ -1,6 +1,6 @@
 """Tables and a plot from the scale benchmark's files of results, one for each size of cluster.
 
-python -m benchmarks.scale.report benchmarks/results/scale-*.jsonl --plot scaling.svg
+python -m benchmarks.scale.report benchmarks/results/scale/{16,64,240}.jsonl --plot scaling.svg
 """
 
 import argparse
@@ -36,7 +36,9 @@ def table(sizes: dict[int, list[dict]]) -> str:
 
 
 def cell(true: float, false: float) -> str:
-    return "not run" if math.isnan(true) else f"{true:.1f} s, {false / true:.2f}x"
+    if math.isnan(true):
+        return "not run"
+    return f"{true:.1f} s, " + ("not run" if math.isnan(false) else f"{false / true:.2f}x")
 
 
 def efficiency(sizes: dict[int, list[dict]], queries: tuple[str, ...]) -> list[float]:
@@ -54,7 +56,7 @@ def plot(sizes: dict[int, list[dict]], file: Path) -> None:
         workers, efficiency(sizes, JOINS), "o-", color="black", linewidth=2.5, label="all five"
     )
     axes.plot(*zip(*_TARGETS.items(), strict=True), "x", color="black", label="targets")
-    axes.set(xscale="log", ylim=(0, 1.15), xlabel="one-core workers, each with 105 million rows")
+    axes.set(xscale="log", ylim=(0, 1.15), xlabel="one-core workers, each with 180 million rows")
     axes.set(ylabel=f"efficiency, against {workers[0]} workers")
     ticks = sorted({*workers, *_TARGETS})
     axes.set_xticks(ticks, map(str, ticks))
