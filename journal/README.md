@@ -41,7 +41,7 @@ what holds now, and [the benchmarks](../benchmarks/README.md) have the latest fi
 | [How long to wait for a silent worker?](recovery.md) | Hardly at all, since a second attempt is harmless. With what the simulator found. |
 | [How does a query outlive its coordinator?](takeover.md) | A journal of the state machines' inputs is replayed, and the workers say what still exists. |
 | [Who is a member, and how does one leave?](membership.md) | Whoever has the one certificate. A drain is one report. |
-| [What grows with the square of the workers?](many-workers.md) | Calls and connections. Small stages get few workers, and wide exchanges get relays. |
+| [What grows with the square of the workers?](many-workers.md) | Calls and connections. Small stages get few workers, and wide exchanges get relays. With what failed on 1,000 machines. |
 
 ## Tables and files
 

@@ -16,6 +16,8 @@ Runs hold *flat* types: string views become plain strings on the way in, and vie
 
 ## What it costs
 
+These figures are of plain rows. Most are now [packed](#packing).
+
 `cargo run --release --example exchange`, in milliseconds of CPU for 100 MB. The machine's 32 cores had a load of 50 to 100 from other work, and repeats of a figure differed by up to a factor of two. Trust only large differences.
 
 | Rows | Write, sorted | Write, hashed | Local read | Remote read by 16 tasks | 256 | 4,096 |
@@ -51,6 +53,33 @@ Gathering needs no kernels of our own, so it stayed, with runs of 2 MiB in memor
 | LZ4 | 350 ms, 67 MB | 389 ms, 58 MB | 355 ms, 38 MB |
 
 It spends 4 to 6 ms of CPU for each MB that it saves, so it pays only where a core has less than about 200 MB/s of network. Small virtual machines are near that line, and it has not been measured on them. A reader decodes either form, so a holder could choose by link. Built in `f5c6373` "Compress pages and blocks with LZ4", and removed in `de1ee62` "Send pages uncompressed again: LZ4 costs more than the bytes that it saves".
+
+## Packing
+
+On 240 small machines a shuffle moved 22 MB/s for each, with 45% of the core in the kernel. And with
+2 TB on 1,000 of them, one join would store 2.6 GB on a worker that keeps 0.8 GB in memory. So the bytes
+had to go, from memory as well as from the wire.
+
+| Option | Integers sent | |
+|---|---|---|
+| LZ4, as above | 67 MB of 99 | A stretch of a run cannot be read without its block. |
+| **Bits above the least value, and numbers for few short words** | 40 MB of 99 | Any stretch is unpacked alone, so one form serves memory, disk and the wire. |
+
+The `exchange` example after `eaf6f3f`, in milliseconds for 100 MB, again with a load of over 100:
+
+| Rows | Remote read by 16 tasks | 4,096 | Sent |
+|---|---|---|---|
+| Integers, in memory | 185 | 1,080 | 40 MB |
+| One key in half the rows | 153 | 883 | 35 MB |
+| Strings | 196 | 903 | 63 MB |
+| Integers, on disk | 192 | 1,104 | 40 MB |
+
+Over loopback that is about what plain rows cost in the first table, as far as two busy runs compare: the
+two forms were not timed in turns. Narrow reads from disk, which cost 9,746, gain most. Long text gains
+nothing, and LZ4 did better there. A store keeps its first eighth plain, so small queries do not pay in
+memory, and results and sorts always stay plain. The same commit gathers small stretches of many runs into
+one batch. The engine's bare shuffle on 240 machines went from 10.9 s to 3.5 s, on machines that were
+also faster, and with numbers that pack well.
 
 ## What the fault tests found
 

@@ -104,3 +104,81 @@ tables, and a round was bounded too (`19df9d6`).
 plan after 8 ms, and then took 2.2 s against 0.6 s. Its last attempts were a slow scan and rivals that
 ended with it. We believe that they fetched the file from the slow worker. A rival now goes to the other
 holder (`19df9d6`). Three later pairs gave 1.07x, 1.36x and 2.31x, so that was not the whole cause.
+
+## A hot bucket grows with the cluster
+
+With packed rows, `09_late_skew` took 20 s on 16 machines, 24 s on 64 and 64 s on 237. Its timeline showed
+two stages. The slices of the hot buckets began only after 39 s, behind a relay that had queued, and
+then took 9 to 25 s each while most machines were idle. There were 969 of them, and each fetched and
+built its whole bucket again, 2.1 million rows, from the few relays that held it. A bucket is a
+4,096th of the whole cluster's data, so this grows with the square of the workers.
+
+| Option | |
+|---|---|
+| Split by key, so that a hot key's slices build one row | The right design, but a selection names only buckets. Not built. |
+| Share the bucket's table as a broadcast | Once for each worker is only a quarter as often. Not built. |
+| **Fewer slices, which read from all holders** | Each must probe three rows for every one that it builds, and a relay is charged for being read again (`4858698`). |
+
+It then took 54 s on 240, while 16 went from 20 to 24 s in the same hour. So this was a cause, and not the
+main one. The joins still take 48 s, against 18 s on 16.
+
+## Merging states in a tree
+
+`ANALYZE` sends 16 kB for each column of each slice to one task. For `scans` it took 13 s on 16 machines and
+42 s on 240. We could have sampled, or cut fewer slices, but any aggregate without keys has this shape.
+Relays now merge such states, first on each holder and then in groups (`e89f779`), if the functions'
+states do not grow with their rows. With 1.7 times the rows it took 8.8 s on 16 and 11.5 s on 240, on faster
+machines and with faster scans.
+
+## A holder that cannot be reached
+
+In one trial 2 of 64 machines reached the coordinator and hardly any peer, for over four minutes. The
+quarantine kept tasks off them, but their files were still asked for first, by rivals too: a scan of
+0.2 s took 3.8 s. A read now asks the other holder as well after 0.2 s (`cad659b`). It has no test of its
+own beyond those for paused holders.
+
+## Broken links are found one at a time
+
+On 700 machines and more, a seventh of the links did not come up. Each fault in
+`benchmarks/results/scale/1000-faults.jsonl` is a reader that timed out, each on another holder, and they
+come about 10 s apart, which is a reader's patience at that size:
+
+| Query | Seconds until its limit | Holders found |
+|---|---:|---:|
+| The shuffle of numbers | 120 | 18 |
+| `20_star` | 40 | 3 |
+| `19_chain` | 40 | 2 |
+| `20_star`, on 946 workers | 100 | 10 |
+
+The first report loses that holder's outputs, and that stops every reader of the exchange. Hundreds of
+them must have been about to report other holders. Before the first fault, `20_star` had scanned 36 billion
+rows and begun its last joins after 6.4 s.
+
+Our fault tests break one or two links, and so did not show it. The machines had warned us, at 2 in 64.
+We answered in the benchmark, by leaving such machines out, and should have answered in the engine. None
+of these is built:
+
+- A reader reports every holder that is silent, and not the first. A dismissed one reports them too.
+- Workers tell the coordinator of the connections that fail, whatever query made them.
+- Shuffles go through a fixed grid of relays, so that only about 60 links of each worker need work.
+
+The quarantine's bound of one worker in sixteen would have been too low as well.
+
+## Answers without the engine
+
+A non-adaptive run of the five joins cost more than the runs that it checked. The generator can make any
+row again, and a shipment's scans, invoices and payments lie beside it, so `freight/src/totals.rs` adds up
+the answers with no join, at 0.4 microseconds for each shipment (`29dfff3`).
+
+## Considered and not built
+
+- **A higher price for broadcast bytes.** A shuffle pays for the same network, so the choice between the
+  two hardly moves. `19_chain` still gives each worker 42 MB on 16 machines and 49 to 81 MB on 240.
+- **Buckets by ranges of keys.** Keys that rise with time would send each output to few readers. But every
+  exchange would need its own function, chosen from statistics that lie.
+
+## The last run's own mistake
+
+We had planned on eleven minutes to start 1,000 machines. They came at 2.4 to 3.6 s each, all paid for
+while they waited, and we grew in steps and measured meanwhile. The network's limit lay between 240 and 700
+machines, and we first probed it at 700, with too little left to act on. We should have probed at 540.
