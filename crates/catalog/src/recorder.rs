@@ -81,6 +81,11 @@ impl Recorder {
 
 impl Writer {
     fn write(&mut self, mut batch: Vec<Pending>) {
+        if let Some(late) = first_after_its_end(&batch) {
+            let rest = batch.split_off(late);
+            self.write(batch);
+            return self.write(rest);
+        }
         let after_gap = |it: &mut Pending| {
             matches!(it.change, QueryChange::Save(_)) && self.broken.contains(&it.tenure)
         };
@@ -119,6 +124,15 @@ impl Writer {
             }
         }
     }
+}
+
+/// A transaction has its ends last, so one that held such a change would let it past the fence.
+fn first_after_its_end(batch: &[Pending]) -> Option<usize> {
+    let mut ended = HashSet::new();
+    batch.iter().position(|pending| match pending.change {
+        QueryChange::End { .. } => !ended.insert(pending.tenure),
+        _ => ended.contains(&pending.tenure),
+    })
 }
 
 const BEGIN: &str = "INSERT INTO queries
