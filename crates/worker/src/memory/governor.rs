@@ -178,6 +178,16 @@ fn cost(reservation: &MemoryReservation, bytes: usize) -> usize {
     })
 }
 
+impl Share {
+    /// A sort that the full line has stopped needs a few batches more to merge what it spills. When
+    /// it is alone, refusing those would fail the query, so they may come out of the first margin.
+    fn is_last_resort(&self, reservation: &MemoryReservation, bytes: usize) -> bool {
+        self.company == Company::Alone
+            && !reservation.consumer().can_spill()
+            && reservation.size().saturating_add(bytes) <= 2 * self.governor.budget.floor()
+    }
+}
+
 impl MemoryPool for Share {
     fn name(&self) -> &str {
         "attempt"
@@ -208,6 +218,10 @@ impl MemoryPool for Share {
             return Err(refusal(reservation, bytes));
         }
         let cost = cost(reservation, bytes);
+        if self.is_last_resort(reservation, bytes) && process::excess(cost, budget.stop_line) == 0 {
+            self.grow(reservation, bytes);
+            return Ok(());
+        }
         let ceiling = match self.company {
             _ if can_spill => budget.open(),
             Company::Others => budget.with_slack(),
