@@ -90,7 +90,7 @@ class Attempt:
 
 def test_a_worker_that_wakes_after_a_pivot_adds_no_row_and_loses_none(database):
     expected = Counter(database.oracle.db.execute(JOIN).fetchall())
-    for seed in range(1, 61):
+    for seed in range(1, 201):
         with database.cluster.connect() as connection:
             attempt = Attempt(database, connection, seed)
             was_split = attempt.split(expected.total())
