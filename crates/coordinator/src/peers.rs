@@ -15,6 +15,7 @@ mod silences;
 
 use std::collections::HashMap;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use parking_lot::{Mutex, RwLock};
@@ -47,6 +48,8 @@ pub struct Peers {
     view: RwLock<View>,
     /// Held during each round. Once it is true, there are no more.
     left: Mutex<bool>,
+    /// A query adopted after the others have been handed over would end with this process.
+    stopping: AtomicBool,
     /// When each query's client last said that it will come.
     reminders: Mutex<HashMap<QueryId, Instant>>,
 }
@@ -167,6 +170,7 @@ pub fn start(engine: Arc<Engine>, id: u64) -> Result<()> {
 
 /// Leaves the queries that can be taken over to the other coordinators, if there are any.
 pub fn hand_over(engine: &Engine) {
+    engine.peers.stopping.store(true, Relaxed);
     if engine.peers.has_others() {
         let lasting = engine.driver.tenures.all().into_iter().filter(|owned| owned.lasting);
         lasting.for_each(|owned| engine.driver.stop(&owned, Error::taken_over()));
@@ -198,7 +202,10 @@ impl Rounds {
         }
         self.look_at(&roll);
         self.obey(&roll, &owned);
-        roll.queries.iter().filter(|it| it.owner != self.id).for_each(|it| self.rescue(&roll, it));
+        if !self.engine.peers.stopping.load(Relaxed) {
+            let foreign = roll.queries.iter().filter(|it| it.owner != self.id);
+            foreign.for_each(|it| self.rescue(&roll, it));
+        }
         self.share_limits(&roll)?;
         self.catalog.refresh()
     }
