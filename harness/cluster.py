@@ -37,6 +37,13 @@ def wait_until(condition: Callable[[], object], what: str, seconds: float = _PAT
     return value
 
 
+def _start_of(pid: int) -> str | None:
+    try:
+        return Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[19]
+    except (FileNotFoundError, ProcessLookupError):
+        return None
+
+
 @dataclass
 class Node:
     """One entry of `cluster.json`."""
@@ -52,15 +59,31 @@ class Node:
     #: Of a coordinator: its `sql`, `flight` and `http` addresses.
     doors: dict[str, str] = field(default_factory=dict)
 
+    def __post_init__(self) -> None:
+        self.runs_as(self.pid)
+
+    def runs_as(self, pid: int) -> None:
+        """Once it has ended, its pid may go to a stranger's thread, which began later."""
+        self.pid, self._started = pid, _start_of(pid)
+
+    @property
+    def _has_its_pid(self) -> bool:
+        return _start_of(self.pid) in (self._started, None)
+
+    def _signal(self, number: int) -> None:
+        if not self._has_its_pid:
+            raise ProcessLookupError(f"{self.name} has ended")
+        os.kill(self.pid, number)
+
     def kill(self) -> None:
-        os.kill(self.pid, signal.SIGKILL)
+        self._signal(signal.SIGKILL)
         wait_until(lambda: not self.alive, f"{self.name} to die")
 
     def pause(self) -> None:
-        os.kill(self.pid, signal.SIGSTOP)
+        self._signal(signal.SIGSTOP)
 
     def resume(self) -> None:
-        os.kill(self.pid, signal.SIGCONT)
+        self._signal(signal.SIGCONT)
 
     @contextlib.contextmanager
     def slowed(self, factor: float) -> Iterator[None]:
@@ -100,6 +123,8 @@ class Node:
         try:
             lines = Path(f"/proc/{self.pid}/status").read_text().splitlines()
         except (FileNotFoundError, ProcessLookupError):
+            return {}
+        if not self._has_its_pid:
             return {}
         return {key: value.strip() for key, _, value in (line.partition(":") for line in lines)}
 
@@ -186,7 +211,8 @@ class Cluster:
             with contextlib.suppress(subprocess.TimeoutExpired):
                 process.wait(timeout=15)
             with contextlib.suppress(ProcessLookupError):
-                os.killpg(process.pid, signal.SIGKILL)
+                if process.returncode is None or _start_of(process.pid) is None:
+                    os.killpg(process.pid, signal.SIGKILL)
             process.wait()
         self._processes = []
 
@@ -198,7 +224,7 @@ class Cluster:
             shutil.rmtree(node.dir)
             node.dir.mkdir()
         process = self._spawn(node.command, node.group)
-        node.pid = process.pid
+        node.runs_as(process.pid)
         return process
 
     def log_of(self, node: Node) -> str:
