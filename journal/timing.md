@@ -22,8 +22,7 @@ The first was there, and would have spent about twelve minutes of each four-core
 speed. It does not. With eight clusters on cores of their own, TPC-H 1 took 4,918 ms with true
 statistics and 3,501 ms under `mix_2`. It has no join, so no lie can change it. The last blocks ran
 when some neighbours had finished, and virtual cores probably share real ones. The median regret came
-out as 0.91, which says that lies help. That run is still in [the benchmarks](../benchmarks/README.md),
-marked.
+out as 0.91, which says that lies help.
 
 With the third, at scale 20, the medians are 0.99 to 1.06, and TPC-H 1 stays between 2,957 and
 3,442 ms. It also shows two freight joins above 1.5, where the second showed none. The commit and the
@@ -31,6 +30,17 @@ scale differ too, so the order may not be the only cause.
 
 The price of the third is memory: an idle worker keeps freed memory for a minute, and there are six
 times as many.
+
+## Ratios near their aim
+
+The worst of ten medians of three, over the better of two more, is pushed up by noise. Seven repeats of
+everything would take over twice as long. So `--closer-look 4` runs only both sides of a regret above 1.3
+or an overhead above 3% four times more: 12 of the 30 freight joins, and 6 of TPC-H's 22.
+
+That could be a way to retry until a query passes. So the number is fixed, the thresholds lie below the
+aims, no run is dropped, and both figures are printed. It has moved the verdict both ways. At `9975e28`
+the worst freight regret fell from 1.56 to 1.40, and at `27485e2` it rose from 1.46 to 1.57. TPC-H 13's
+overhead of 38% vanished.
 
 ## The load benchmark
 
@@ -42,3 +52,5 @@ times as many.
   lack the export, which has a weight of one in 1,000.
 - **Throughput counts until the last answer.** Counted only while queries arrive, a scheduler would
   gain by putting the heavy ones off.
+- **Seed 2 seemed to hang**, printing nothing in five minutes. Timestamps showed that it was only long:
+  65 s for DuckDB's answers, 90 s to time each query alone, and two rounds to find the capacity.
