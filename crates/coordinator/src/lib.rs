@@ -112,7 +112,7 @@ pub async fn run(config: Config, shutdown: impl Future<Output = ()>) -> Result<(
         stopping.run_until_cancelled(web),
         async {
             shutdown.await;
-            peers::hand_over(&engine);
+            peers::retire(&engine);
             stopping.cancel();
         }
     );

@@ -168,9 +168,14 @@ pub fn start(engine: Arc<Engine>, id: u64) -> Result<()> {
     std::thread::Builder::new().name("peers".into()).spawn(run).map(drop).map_err(Error::internal)
 }
 
-/// Leaves the queries that can be taken over to the other coordinators, if there are any.
-pub fn hand_over(engine: &Engine) {
+/// Hands over its queries for good, and adopts no more.
+pub fn retire(engine: &Engine) {
     engine.peers.stopping.store(true, Relaxed);
+    hand_over(engine);
+}
+
+/// Leaves the queries that can be taken over to the other coordinators, if there are any.
+fn hand_over(engine: &Engine) {
     if engine.peers.has_others() {
         let lasting = engine.driver.tenures.all().into_iter().filter(|owned| owned.lasting);
         lasting.for_each(|owned| engine.driver.stop(&owned, Error::taken_over()));
