@@ -7,7 +7,7 @@ import re
 from dataclasses import replace
 from random import Random
 
-from tests.fuzz import expressions as exprs
+from tests.fuzz import scalars as exprs
 from tests.fuzz.tables import Column, Kind, Relation
 
 _MOST_JOINED_ROWS = 3000

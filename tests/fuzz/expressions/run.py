@@ -1,0 +1,79 @@
+"""Starts both engines, and plays rounds on them in several processes."""
+
+import contextlib
+import itertools
+import re
+from collections.abc import Iterator
+from concurrent.futures import ProcessPoolExecutor
+from dataclasses import dataclass
+from pathlib import Path
+
+import psycopg
+
+from harness.cluster import Cluster
+from harness.postgres import Postgres
+from tests.fuzz.expressions.engines import Pivotwell, Referee
+from tests.fuzz.expressions.forms import Form, all_forms
+from tests.fuzz.expressions.rounds import Round, Tally
+
+_FORMS_IN_A_ROUND = 250
+
+
+@dataclass(frozen=True)
+class Servers:
+    ours: str
+    referee: str
+    zone: str
+
+    @contextlib.contextmanager
+    def connect(self) -> Iterator[tuple[Pivotwell, Referee]]:
+        options = {"autocommit": True, "prepare_threshold": None}
+        with (
+            psycopg.connect(self.ours, **options) as ours,
+            psycopg.connect(self.referee, **options) as theirs,
+        ):
+            for connection in (ours, theirs):
+                connection.execute(f"SET TIME ZONE '{self.zone}'")
+            referee = Referee(theirs)
+            yield Pivotwell(ours, referee.types), referee
+
+
+@contextlib.contextmanager
+def servers(folder: Path, zone: str = "UTC") -> Iterator[Servers]:
+    with (
+        Cluster(folder / "cluster", workers=2, slots=2) as cluster,
+        contextlib.closing(Postgres(jit="off", fsync="off", log_min_messages="fatal")) as postgres,
+    ):
+        both = Servers(cluster.url, postgres.url, zone)
+        with both.connect() as (_, referee):
+            referee.install()
+        yield both
+
+
+def shared_forms(both: Servers, families: list[str], only: str) -> tuple[list[Form], list[Form]]:
+    """The chosen forms that we accept, and those that we refuse."""
+    with both.connect() as (ours, referee), Round(0, ours, referee) as probe:
+        shared, refused = [], []
+        for form in all_forms(referee.connection):
+            if form.family in families and re.search(only, form.sql):
+                (shared if probe.is_shared(form) else refused).append(form)
+        return shared, refused
+
+
+def play(both: Servers, forms: list[Form], seed: int) -> Tally:
+    with both.connect() as engines, Round(seed, *engines) as round_:
+        round_.play(forms, _FORMS_IN_A_ROUND)
+        return round_.tally
+
+
+def fuzz(both: Servers, forms: list[Form], seed: int, expressions: int, processes: int) -> Tally:
+    """Plays the rounds from `seed` on, until so many expressions of constants are compared."""
+    tally, seeds = Tally(), itertools.count(seed)
+    counted = "constants" if any(form.role == "scalar" for form in forms) else "columns"
+    with ProcessPoolExecutor(processes) as pool:
+        playing = [pool.submit(play, both, forms, next(seeds)) for _ in range(processes)]
+        while playing:
+            tally.add(playing.pop(0).result())
+            if tally.counts[counted] < expressions:
+                playing.append(pool.submit(play, both, forms, next(seeds)))
+    return tally
