@@ -1,7 +1,7 @@
 //! The allocator, set up for a program that frees and allocates large buffers all the time.
 
 #[global_allocator]
-static ALLOCATOR: pivotwell_worker::Allocator = pivotwell_worker::Allocator;
+static ALLOCATOR: pivotwell_containment::Allocator = pivotwell_containment::Allocator;
 
 /// Read by jemalloc before the first allocation. `_RJEM_MALLOC_CONF` overrides it.
 ///

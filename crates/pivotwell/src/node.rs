@@ -188,6 +188,7 @@ fn start_afresh() -> anyhow::Error {
 pub async fn run_worker(flags: WorkerFlags) -> Result<()> {
     let mut requests = Requests::new()?;
     prepare(&flags.node)?;
+    pivotwell_containment::restart::enable()?;
     let name = flags.name.unwrap_or_else(|| default_name(&flags.listen));
     let dir = flags.dir.unwrap_or_else(|| PathBuf::from("pivotwell-data").join(&name));
     let own_disk = || disk_for_workers(&dir).map(|free| free + stored_bytes(&dir));

@@ -20,7 +20,7 @@
 //!                   <- Draining          at most once; the coordinator answers by ending the stream
 //! ```
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -76,6 +76,8 @@ pub enum Order {
     Pace(Pace),
     /// Stops the query's attempts, and keeps its outputs for its next owner.
     Leave { query: QueryId },
+    /// To a worn worker: drain, and then start afresh in the same process.
+    Restart,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -87,6 +89,8 @@ pub struct Task {
     pub slice: Slice,
     /// How long the query would still take with its fair share. The soonest due computes first.
     pub due: Duration,
+    /// An earlier attempt was [fatal](Failure::Fatal), so this one is to have the worker to itself.
+    pub alone: bool,
 }
 
 /// The committed outputs of a sealed exchange. Nothing else is ever read.
@@ -161,6 +165,20 @@ pub struct Heartbeat {
     pub running: Vec<(QueryId, AttemptId, Counts)>,
     /// How many attempts it runs for other coordinators.
     pub running_for_others: u32,
+    /// The queries that have an attempt here which makes very long calls. It makes room beside those.
+    pub stalled: BTreeSet<QueryId>,
+    pub wear: Wear,
+}
+
+/// What attempts that crashed or would not stop have left behind. Only a restart frees it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Wear {
+    #[default]
+    None,
+    /// The restart can wait until no query needs the worker.
+    Light,
+    /// The restart is worth computing the worker's outputs again.
+    Heavy,
 }
 
 /// What an attempt has done so far.
@@ -230,4 +248,8 @@ pub enum Failure {
     /// Any other attempt would end the same way.
     #[error(transparent)]
     Query(Error),
+    /// Its thread or its process died under it, and not by a signal from outside. If the process, other
+    /// attempts may be named too.
+    #[error(transparent)]
+    Fatal(Error),
 }

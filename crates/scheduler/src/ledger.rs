@@ -184,6 +184,11 @@ impl Ledger {
             || self.exchanges.iter().any(|(&id, it)| it.outputs.iter().any(|out| holds(id, out)))
     }
 
+    /// Whether it holds any output that could come out differently if it were computed again.
+    pub fn has_unrepeatable(&self) -> bool {
+        self.exchanges.values().any(|exchange| exchange.unrepeatable)
+    }
+
     /// The attempt, the holder and the address of every output and of every copy.
     pub fn locations(&mut self) -> impl Iterator<Item = (AttemptId, &mut WorkerId, &mut String)> {
         let outputs = self.exchanges.values_mut().flat_map(|exchange| &mut exchange.outputs);

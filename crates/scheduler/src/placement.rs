@@ -6,6 +6,7 @@ use pivotwell_protocol::{FAR_TASKS_A_SLOT, Order, StageId, Task, WorkerId};
 
 use crate::admission::Wait;
 use crate::ledger::{Attempt, StageEntry};
+use crate::poison::Allowed;
 use crate::recovery::without_broadcasts;
 use crate::run::{Context, Run};
 use crate::shares::Need;
@@ -119,7 +120,11 @@ impl Run {
 
     fn choose(&self, cx: &Context<'_>, stage: StageId) -> Option<(usize, WorkerId)> {
         let entry = &self.ledger.stages[&stage];
-        let first = *entry.waiting.first()?;
+        let first = match self.poison.allows(&self.ledger, stage) {
+            Allowed::Any => *entry.waiting.first()?,
+            Allowed::Only(suspect) => return self.choose_for_suspect(cx, stage, suspect),
+            Allowed::None => return None,
+        };
         // The client may itself be waiting, for a page that was lost in a takeover.
         let lost_page = match self.awaits_client(entry) {
             true => Some(self.releases.lost_among(stage, &entry.waiting)?),
@@ -133,6 +138,7 @@ impl Run {
         let has_room = |worker: &Worker| {
             let extra = extra.max(ahead * worker.hello.slots as usize);
             worker.has_room(extra, |query| query != self.id && rank(query) > own)
+                || worker.has_room_beside_stalled() && !worker.stalled.contains(&self.id)
         };
         let wanted = |id, worker: &Worker| {
             self.suspicions.favours(id, cx.now) && entry.suits(worker, cx.workers.slots())
@@ -156,6 +162,17 @@ impl Run {
         }
         let usable = |&id: &_| cx.workers.get(id).is_some_and(|it| wanted(id, it) && has_room(it));
         Some((first, near(first).filter(usable).unwrap_or(free)))
+    }
+
+    /// The worker that is least loaded has to make way for the shortest time.
+    fn choose_for_suspect(
+        &self,
+        cx: &Context<'_>,
+        stage: StageId,
+        slice: usize,
+    ) -> Option<(usize, WorkerId)> {
+        let except = self.ledger.original_holder(&self.ledger.stages[&stage], slice);
+        Some((slice, self.free_worker(cx, |_, _| true, |it| it.has_room(1, |_| false), except)?))
     }
 
     /// The active workers that this query does not shun, the least loaded first.
@@ -208,6 +225,7 @@ impl Run {
             attempt,
             fragment: planned.fragment.clone(),
             slice: planned.slices[slice].slice.clone(),
+            alone: self.poison.begin(attempt, &begun),
             due: cx.shares.rank(query, cx.workers.slots()).0,
         };
         self.order_holders(cx, &mut task, &begun);

@@ -15,6 +15,7 @@ use pivotwell_protocol::{
 use crate::event::Action;
 use crate::journal::{Commit, Entry, Journal};
 use crate::ledger::{Attempt, Dismissed, Ledger};
+use crate::poison::Poison;
 use crate::recovery::Suspicions;
 use crate::release::{Custody, Page, Releases};
 use crate::shares::Shares;
@@ -50,6 +51,7 @@ pub struct Run {
     pub takeover: Option<Takeover>,
     pub releases: Releases,
     pub suspicions: Suspicions,
+    pub poison: Poison,
     pub totals: Totals,
     pub trace: Box<Trace>,
     /// The workers that have been sent the program.
@@ -85,6 +87,7 @@ impl Run {
             takeover: None,
             releases: Releases::default(),
             suspicions: Suspicions::default(),
+            poison: Poison::default(),
             totals: Totals { plan_version: PlanVersion(1), ..Totals::default() },
             trace: Box::default(),
             opened: BTreeSet::new(),
@@ -259,6 +262,7 @@ impl Run {
 
     fn commit(&mut self, cx: &mut Context<'_>, id: AttemptId, finished: &Finished) {
         let Some(&attempt) = self.ledger.attempts.get(&id) else { return };
+        self.poison.acquit(attempt.stage, attempt.slice);
         self.judge(cx, &attempt, &finished.counts);
         let address = cx
             .workers

@@ -17,6 +17,7 @@ use crate::event::{Action, Event};
 use crate::journal::Entry;
 use crate::placement::{Placing, WORKERS_CONSIDERED};
 use crate::recovery::Suspicions;
+use crate::restarts::{self, Reliance, Restarts};
 use crate::run::{Context, Run};
 use crate::shares::Shares;
 use crate::workers::{Worker, Workers};
@@ -36,6 +37,7 @@ pub struct Scheduler {
     wanting: BTreeSet<QueryId>,
     admission: Admission,
     shares: Shares,
+    restarts: Restarts,
     now: Duration,
     /// When there last was an active worker, or nothing to wait for one.
     served_at: Duration,
@@ -181,6 +183,7 @@ impl Scheduler {
                 self.workers.update(worker, |worker| {
                     worker.slowness.fade(worker.pace.beat);
                     worker.running_for_others = heartbeat.running_for_others;
+                    (worker.wear, worker.stalled) = (heartbeat.wear, heartbeat.stalled);
                     worker.memory_peak = heartbeat.memory_peak;
                     worker.memory_resident = heartbeat.memory_resident;
                 });
@@ -209,7 +212,7 @@ impl Scheduler {
                     run.fail(Error::taken_over());
                 }
             }),
-            Report::Draining => self.workers.drain(worker),
+            Report::Draining => self.workers.drain(worker, self.now),
         }
     }
 
@@ -236,14 +239,19 @@ impl Scheduler {
 
     /// Ends the stream of each draining worker that no query would miss, which lets it exit.
     fn dismiss_drained(&mut self, actions: &mut Vec<Action>) {
-        let needed = |id| {
-            self.running.values().filter(|run| run.opened.contains(&id)).any(|run| {
-                run.ledger.relies_on(id) || run.journal.lasting && run.releases.has_page_on(id)
-            })
-        };
-        let idle = self.workers.iter().filter(|(_, it)| it.draining && it.running.is_empty());
-        let drained: Vec<_> = idle.map(|(id, _)| id).filter(|&id| !needed(id)).collect();
+        let drained = self.workers.iter().filter(|&(id, it)| {
+            let elapsed = self.now.saturating_sub(it.draining_since);
+            it.draining && restarts::may_leave(it, elapsed, || reliance(&self.running, id))
+        });
+        let drained: Vec<_> = drained.map(|(id, _)| id).collect();
         drained.into_iter().for_each(|worker| self.remove_worker(worker, actions));
+    }
+
+    fn restart_worn(&mut self, actions: &mut Vec<Action>) {
+        let next = self.restarts.next(self.now, &self.workers, |id| reliance(&self.running, id));
+        if let Some(worker) = next {
+            actions.push(Action::Send { worker, order: Order::Restart });
+        }
     }
 
     fn tick(&mut self, actions: &mut Vec<Action>) {
@@ -252,6 +260,7 @@ impl Scheduler {
             self.with_each_run(actions, |run, cx| run.do_without(cx, worker));
         }
         dead.into_iter().for_each(|worker| self.remove_worker(worker, actions));
+        self.restart_worn(actions);
         self.dismiss_drained(actions);
         for (worker, pace) in self.workers.out_of_pace() {
             actions.push(Action::Send { worker, order: Order::Pace(pace) });
@@ -292,7 +301,10 @@ impl Scheduler {
             let gives_way = |query| self.shares.rank(query, slots) > own;
             let has_room = |extra| {
                 let mut considered = self.workers.by_load().take(WORKERS_CONSIDERED);
-                slots == 0 || considered.any(|(_, worker)| worker.has_room(extra, gives_way))
+                slots == 0
+                    || considered.any(|(_, worker)| {
+                        worker.has_room(extra, gives_way) || worker.has_room_beside_stalled()
+                    })
             };
             if !has_room(1) {
                 break;
@@ -350,4 +362,21 @@ impl Scheduler {
             self.with_run(query, actions, &act);
         }
     }
+}
+
+fn reliance(running: &BTreeMap<QueryId, Run>, worker: WorkerId) -> Reliance {
+    let of_one = |run: &Run| {
+        if run.journal.lasting && run.releases.has_page_on(worker) {
+            return Reliance::Irreplaceable;
+        }
+        match run.ledger.relies_on(worker) {
+            false => Reliance::None,
+            true if run.planner.writes_files() || run.ledger.has_unrepeatable() => {
+                Reliance::Irreplaceable
+            }
+            true => Reliance::Recomputable,
+        }
+    };
+    let opened = running.values().filter(|run| run.opened.contains(&worker));
+    opened.map(of_one).max().unwrap_or(Reliance::None)
 }

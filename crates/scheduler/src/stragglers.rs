@@ -137,7 +137,7 @@ impl Run {
 
     /// Gives rivals to the attempts that will end last.
     pub fn race_stragglers(&mut self, cx: &mut Context<'_>) {
-        if self.journal.has_unsaved_pivot() {
+        if self.journal.has_unsaved_pivot() || self.poison.has_suspects(&self.ledger) {
             return;
         }
         let late = self.ledger.attempts.values().filter_map(|attempt| {

@@ -5,7 +5,7 @@ use std::mem::replace;
 use std::time::Duration;
 
 use pivotwell_planner::Capacity;
-use pivotwell_protocol::{AttemptId, Bytes, DiskId, Hello, Pace, QueryId, WorkerId};
+use pivotwell_protocol::{AttemptId, Bytes, DiskId, Hello, Pace, QueryId, Wear, WorkerId};
 
 use crate::patience::{self, Patience};
 use crate::quarantine::Quarantine;
@@ -23,6 +23,10 @@ pub struct Worker {
     pub liveness: Liveness,
     /// It wants to leave. It gets no tasks, but what it runs and holds is as good as before.
     pub draining: bool,
+    pub draining_since: Duration,
+    pub wear: Wear,
+    /// The queries that are in very long calls here, as of its last heartbeat.
+    pub stalled: BTreeSet<QueryId>,
     pub memory_peak: Bytes,
     pub memory_resident: Bytes,
     /// Attempts that it has been sent and has not reported ended, cancelled ones too.
@@ -74,6 +78,15 @@ impl Worker {
 
     pub fn takes_work(&self) -> bool {
         self.liveness == Liveness::Active && !self.draining
+    }
+
+    /// Whether it can take a task of a query that has not stalled. Those that have can keep their
+    /// slots for ever, and nothing that they report shows that they are long.
+    pub fn has_room_beside_stalled(&self) -> bool {
+        let mut moving = self.running.iter().filter(|(query, _)| !self.stalled.contains(query));
+        !self.stalled.is_empty()
+            && self.takes_work()
+            && moving.nth(self.hello.slots.max(1) as usize - 1).is_none()
     }
 
     /// Whether it can take a task, if `extra` tasks may wait for a slot, and those of the queries
@@ -132,6 +145,9 @@ impl Workers {
                 hello,
                 liveness: Liveness::Silent,
                 draining: self.leaving.contains(&id),
+                draining_since: now,
+                wear: Wear::None,
+                stalled: BTreeSet::new(),
                 memory_peak,
                 memory_resident: Bytes(0),
                 running,
@@ -145,9 +161,9 @@ impl Workers {
         self.hear(id, now);
     }
 
-    pub fn drain(&mut self, id: WorkerId) {
+    pub fn drain(&mut self, id: WorkerId, now: Duration) {
         self.leaving.insert(id);
-        self.update(id, |worker| worker.draining = true);
+        self.update(id, |worker| (worker.draining, worker.draining_since) = (true, now));
     }
 
     pub fn remove(&mut self, id: WorkerId) -> Option<Worker> {

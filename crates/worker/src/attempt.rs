@@ -1,4 +1,4 @@
-//! One attempt, from its order to its outcome. All of this runs on a compute thread.
+//! One attempt, from its order to its outcome. Its work runs in a sandbox, on a compute thread.
 //!
 //! An attempt may start again without the coordinator's knowing: with smaller batches when its
 //! rows turn out wide, and once with the worker to itself when it runs out of memory.
@@ -7,13 +7,16 @@ use std::collections::HashMap;
 use std::panic::AssertUnwindSafe;
 use std::sync::{Arc, OnceLock};
 
+use datafusion::execution::memory_pool::MemoryPool;
 use futures::FutureExt;
 use parking_lot::Mutex;
+use pivotwell_containment::{Breach, Sandbox};
 use pivotwell_dialect::size;
 use pivotwell_operators::failure::raise;
 use pivotwell_operators::join::JoinTable;
 use pivotwell_protocol::{
-    Bytes, Error, ExchangeId, Failure, Finished, Manifest, SqlState, StageId, Task,
+    AttemptId, Bytes, Error, ExchangeId, Failure, Finished, Manifest, Piece, SqlState, StageId,
+    Task, Wear,
 };
 use pivotwell_sql::compile::{Progress, Surroundings, compile};
 use pivotwell_sql::program::Program;
@@ -21,10 +24,15 @@ use tokio::sync::Semaphore;
 use tokio_util::sync::CancellationToken;
 
 use crate::broadcast::{Shelf, Supply};
-use crate::engine::to_failure;
+use crate::engine::{breach_to_failure, to_failure, unwound};
 use crate::memory::{Company, Seat};
 use crate::node::Node;
 use crate::turns::Due;
+
+/// The rows in a batch after an allocation has been refused. A function that makes much of each row
+/// may then fit, and is still not called for every one.
+const NARROW_BATCH_ROWS: usize = 32;
+const MOST_FILES_NAMED: usize = 3;
 
 /// What all of a query's attempts on this worker share.
 pub struct OpenQuery {
@@ -36,6 +44,8 @@ pub struct OpenQuery {
     decoders: Arc<Semaphore>,
     /// Of the stages whose rows have proved too wide for full batches.
     batch_rows: Mutex<HashMap<StageId, usize>>,
+    /// They are kept here so that one can be taken from an attempt whose thread is lost.
+    seats: Mutex<HashMap<AttemptId, Seat>>,
 }
 
 impl OpenQuery {
@@ -47,6 +57,7 @@ impl OpenQuery {
             due: Arc::default(),
             decoders: Arc::new(Semaphore::new(node.hello.slots as usize)),
             batch_rows: Mutex::default(),
+            seats: Mutex::default(),
         }
     }
 
@@ -74,50 +85,92 @@ pub struct Attempt {
     pub manifests: Arc<HashMap<ExchangeId, Arc<Manifest>>>,
     pub progress: Arc<Progress>,
     pub cancelled: CancellationToken,
+    pub sandbox: Arc<Sandbox>,
 }
 
 impl Attempt {
-    /// Unless it finishes, it leaves nothing in the store. A panic fails only its query.
-    pub async fn run(self, node: Arc<Node>) -> Result<Finished, Failure> {
+    /// Unless it finishes, it leaves nothing in the store. Whatever it does fails only its query.
+    /// Once the query is `closed`, it is not waited for even inside one long call.
+    pub async fn run(
+        self,
+        node: Arc<Node>,
+        closed: CancellationToken,
+    ) -> Result<Finished, Failure> {
         self.query.due.set(self.task.due);
         let _busy = node.stored.busy();
-        let work = AssertUnwindSafe(self.persist(&node)).catch_unwind();
-        let (outcome, busy) = node.turns.clone().run(self.query.due.clone(), work).await;
-        let mut outcome = outcome.unwrap_or_else(|panic| {
-            let text = panic.downcast_ref::<String>().map(String::as_str);
-            let text = text.or_else(|| panic.downcast_ref::<&str>().copied());
-            Err(Failure::Query(Error::internal(text.unwrap_or("an attempt panicked"))))
+        let (sandbox, this) = (self.sandbox.clone(), Arc::new(self));
+        let work = this.clone().compute(node.clone());
+        let stop = async {
+            closed.cancelled().await;
+            sandbox.stop();
+            std::future::pending().await
+        };
+        let outcome = tokio::select! {
+            biased;
+            outcome = node.compute.run(&sandbox, work) => outcome,
+            outcome = stop => outcome,
+        };
+        let Task { query, attempt, .. } = this.task;
+        let outcome = outcome.unwrap_or_else(|breach| {
+            tracing::warn!(%query, %attempt, ?breach, "an attempt was ended by force");
+            this.query.seats.lock().remove(&attempt);
+            node.tidy(move |store| store.discard_attempt(query, attempt));
+            Err(match breach_to_failure(&breach) {
+                Failure::Fatal(error) => Failure::Fatal(this.with_its_files(error)),
+                other => other,
+            })
         });
-        match &mut outcome {
-            Ok(finished) => finished.counts.busy = busy,
-            Err(_) => node.store.discard_attempt(self.task.query, self.task.attempt),
+        // The last holder of a query frees its broadcasts, which takes too long for this thread.
+        if Arc::strong_count(&this.query) == 1 {
+            node.tidy(move |_| drop(this));
         }
         outcome
     }
 
+    async fn compute(self: Arc<Self>, node: Arc<Node>) -> Result<Finished, Failure> {
+        let Task { query, attempt, .. } = self.task;
+        let work = self.persist(&node);
+        let (mut outcome, busy) = node.turns.clone().run(self.query.due.clone(), work).await;
+        self.query.seats.lock().remove(&attempt);
+        // A thread that was given up may get here after its query has been discarded.
+        if outcome.is_err() || self.cancelled.is_cancelled() {
+            node.store.discard_attempt(query, attempt);
+        }
+        outcome.iter_mut().for_each(|finished| finished.counts.busy = busy);
+        outcome
+    }
+
     async fn persist(&self, node: &Node) -> Result<Finished, Failure> {
-        let Task { query, stage, attempt, .. } = self.task;
-        let mut wanted = Company::Others;
+        let Task { query, stage, attempt, alone, .. } = self.task;
+        let mut wanted = if alone { Company::Alone } else { Company::Others };
         loop {
             node.disk.check(query)?;
-            let admitted = self.cancelled.run_until_cancelled(node.governor.admit(wanted)).await;
-            let seat = admitted.ok_or(Failure::Cancelled)?;
-            if seat.company == Company::Alone {
-                node.drop_caches();
-            }
-            let (program, batch_rows) = self.query.program(node, stage)?;
-            let frugal = wanted == Company::Alone;
-            let error = match self.execute(node, &seat, program, batch_rows, frugal).await {
-                Ok(finished) => return Ok(finished),
-                Err(error) => error,
+            let (company, pool) = self.take_seat(node, wanted).await?;
+            let mut batch_rows = 0;
+            let tried = AssertUnwindSafe(async {
+                let program;
+                (program, batch_rows) = self.query.program(node, stage).map_err(raise)?;
+                self.execute(node, pool, program, batch_rows, wanted == Company::Alone).await
+            });
+            let error = match tried.catch_unwind().await {
+                Ok(Ok(finished)) => return Ok(finished),
+                Ok(Err(error)) => error,
+                Err(payload) => raise(unwound(&*payload)),
             };
+            // A library may have caught the unwinding, and made some other error of it.
+            let breach = self.sandbox.take_breach();
+            let error = breach.as_ref().map_or(error, |it| raise(breach_to_failure(it)));
+            let narrower = matches!(breach, Some(Breach::Memory { sudden: true, .. }))
+                && batch_rows > NARROW_BATCH_ROWS;
             match (size::fitting_rows(&error), to_failure(error)) {
                 (Some(rows), _) if batch_rows > 1 => {
                     self.query.narrow(stage, rows.min(batch_rows / 2));
                 }
                 (_, Failure::Worker(error)) if error.state == SqlState::OUT_OF_MEMORY => {
-                    if wanted == Company::Alone {
-                        return Err(self.out_of_memory(node, seat.company, error.message));
+                    if narrower {
+                        self.query.narrow(stage, NARROW_BATCH_ROWS);
+                    } else if wanted == Company::Alone {
+                        return Err(self.out_of_memory(node, company, error.message));
                     }
                     tracing::info!(%query, %attempt, cause = error.message, "starts again alone");
                     wanted = Company::Alone;
@@ -129,10 +182,30 @@ impl Attempt {
         }
     }
 
+    /// Gives up any seat that it has, and waits for another. A query that has none does not wait
+    /// behind a long call.
+    async fn take_seat(
+        &self,
+        node: &Node,
+        wanted: Company,
+    ) -> Result<(Company, Arc<dyn MemoryPool>), Failure> {
+        let seats = &self.query.seats;
+        seats.lock().remove(&self.task.attempt);
+        let may_stand = || node.compute.is_stalled() && seats.lock().is_empty();
+        let admitted = self.cancelled.run_until_cancelled(node.governor.admit(wanted, may_stand));
+        let seat = admitted.await.ok_or(Failure::Cancelled)?;
+        let (company, pool) = (seat.company, seat.pool.clone());
+        seats.lock().insert(self.task.attempt, seat);
+        if company == Company::Alone {
+            node.drop_caches();
+        }
+        Ok((company, pool))
+    }
+
     async fn execute(
         &self,
         node: &Node,
-        seat: &Seat,
+        pool: Arc<dyn MemoryPool>,
         program: Arc<Program>,
         batch_rows: usize,
         frugal: bool,
@@ -154,7 +227,7 @@ impl Attempt {
         let loan = self.cancelled.run_until_cancelled(lending).await;
         let loan = loan.unwrap_or(Err(Failure::Cancelled)).map_err(raise)?;
         let plan = compile(&self.task, &supply.surroundings, &loan.broadcasts, &self.progress)?;
-        let context = node.context(self.task.query, seat, batch_rows)?;
+        let context = node.context(self.task.query, pool, batch_rows)?;
         node.engine.run(&self.task, plan, context, &self.cancelled).await
     }
 
@@ -173,9 +246,29 @@ impl Attempt {
             "Look for an aggregate that collects many rows into one value, or for very large \
              values in a file. Else raise --worker-memory.",
         );
-        match company {
-            Company::Alone => Failure::Query(error),
-            Company::Others => Failure::Worker(error),
-        }
+        let had_all = company == Company::Alone
+            && !node.governor.has_anyone_standing()
+            && node.wear() != Wear::Heavy;
+        let error = self.with_its_files(error);
+        if had_all { Failure::Query(error) } else { Failure::Worker(error) }
+    }
+
+    /// A damaged file can be the cause as well as the query.
+    fn with_its_files(&self, error: Error) -> Error {
+        let files = self.task.slice.pieces.iter().filter_map(|piece| match piece {
+            Piece::Rows(rows) if rows.file.stored.is_none() => Some(rows.file.location.as_str()),
+            _ => None,
+        });
+        let mut files: Vec<_> = files.filter(|location| !location.is_empty()).collect();
+        files.dedup();
+        let named = match files.split_at_checked(MOST_FILES_NAMED) {
+            _ if files.is_empty() => return error,
+            Some((first, rest @ [_, ..])) => {
+                format!("{} and {} more", first.join(", "), rest.len())
+            }
+            _ => files.join(", "),
+        };
+        let cause = error.detail.as_ref().map(|it| format!("{it}. ")).unwrap_or_default();
+        error.with_detail(format!("{cause}The task was reading {named}."))
     }
 }

@@ -22,7 +22,7 @@ pub fn ask_for() {
     WANTED.store(true, Relaxed);
 }
 
-/// Each thread that computes calls this whenever it wakes.
+/// Each thread that computes calls this before each turn.
 pub fn observe() {
     // Elsewhere the call would lower the priority of all threads alike.
     if cfg!(target_os = "linux") && WANTED.load(Relaxed) && !GIVES_WAY.replace(true) {

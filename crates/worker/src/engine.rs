@@ -2,6 +2,7 @@
 //!
 //! The executor registers each running attempt, aborts it on request, and catches its panics.
 
+use std::any::Any;
 use std::fmt;
 use std::sync::Arc;
 
@@ -20,6 +21,7 @@ use datafusion::physical_plan::collect;
 use datafusion::physical_plan::display::DisplayableExecutionPlan;
 use datafusion::physical_plan::metrics::MetricsSet;
 use datafusion::prelude::SessionConfig;
+use pivotwell_containment::Breach;
 use pivotwell_operators::exec::{Exec, Plan};
 use pivotwell_operators::failure;
 use pivotwell_protocol::{Failure, Finished, SqlState, Task};
@@ -99,6 +101,24 @@ pub fn to_failure(error: DataFusionError) -> Failure {
             _ => Failure::Query(error),
         }
     })
+}
+
+/// Says whose fault a breach is. Memory may have been short through another attempt's.
+pub fn breach_to_failure(breach: &Breach) -> Failure {
+    let error = breach.to_error();
+    match breach {
+        Breach::Memory { .. } => Failure::Worker(error),
+        Breach::Stack | Breach::Panic(_) => Failure::Query(error),
+        Breach::Stopped | Breach::Stuck => Failure::Cancelled,
+        Breach::Overflow | Breach::Aborted | Breach::Fault | Breach::Emergency => {
+            Failure::Fatal(error)
+        }
+    }
+}
+
+/// The same, for what `catch_unwind` has caught.
+pub fn unwound(payload: &(dyn Any + Send)) -> Failure {
+    breach_to_failure(&Breach::of_panic(payload))
 }
 
 fn from_ballista(error: BallistaError) -> DataFusionError {

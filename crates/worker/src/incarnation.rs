@@ -3,7 +3,8 @@
 //! One task owns this state and does no heavy work, so orders are obeyed at once and heartbeats
 //! go out however busy the compute threads are.
 //!
-//! - Every `Run` gets exactly one `Ended`, and only after the attempt's work has stopped.
+//! - Every `Run` gets exactly one `Ended`, and only after the attempt's work has stopped or its
+//!   thread has been given up.
 //! - An attempt that is cancelled before it is reported is reported as cancelled.
 //! - When the stream breaks, nothing of it is left by the time that the worker connects again, but
 //!   for the outputs of queries that can be taken over.
@@ -14,6 +15,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use futures::{FutureExt, Stream, StreamExt};
+use pivotwell_containment::Sandbox;
 use pivotwell_protocol::{
     AttemptId, Error, ExchangeId, Failure, Finished, Heartbeat, Manifest, Order, Pace, QueryId,
     Report, Result, SqlState, Task, Tenure,
@@ -76,6 +78,7 @@ struct Running {
     attempt: AttemptId,
     progress: Arc<Progress>,
     cancelled: CancellationToken,
+    sandbox: Arc<Sandbox>,
 }
 
 impl Incarnation {
@@ -126,6 +129,7 @@ impl Incarnation {
                 }
             }
             Order::Coordinators(listed) => self.node.coordinators.list(listed),
+            Order::Restart => self.node.wear.order_restart(),
             Order::Run(task) => return self.start(task),
             Order::Cancel { query, attempt } => self.cancel(query, attempt),
             Order::Release { query, broadcast } => {
@@ -193,16 +197,19 @@ impl Incarnation {
             return self.send(Report::Ended { query: id, attempt, outcome });
         };
         let (progress, cancelled) = (Arc::<Progress>::default(), query.closed.child_token());
+        let sandbox = Sandbox::new(None);
         let work = Attempt {
             task,
             query: query.open.clone(),
             manifests: query.manifests.clone(),
             progress: progress.clone(),
             cancelled: cancelled.clone(),
+            sandbox: sandbox.clone(),
         };
-        let handle = self.attempts.spawn_on(work.run(self.node.clone()), &self.node.compute);
+        let handle = self.attempts.spawn(work.run(self.node.clone(), query.closed.clone()));
         self.node.attempts_running.fetch_add(1, Relaxed);
-        self.running.insert(handle.id(), Running { query: id, attempt, progress, cancelled });
+        self.running
+            .insert(handle.id(), Running { query: id, attempt, progress, cancelled, sandbox });
         Ok(())
     }
 
@@ -238,11 +245,14 @@ impl Incarnation {
         }
         let running = self.running.values().map(|it| (it.query, it.attempt, it.progress.counts()));
         let (memory_resident, memory_peak) = memory::resident_and_peak();
+        let stalled = self.running.values().filter(|it| it.sandbox.has_stalled());
         let in_all = self.node.attempts_running.load(Relaxed);
         self.send(Report::Heartbeat(Heartbeat {
             running_for_others: in_all.saturating_sub(self.running.len()) as u32,
             memory_peak,
             memory_resident,
+            stalled: stalled.map(|it| it.query).collect(),
+            wear: self.node.wear(),
             running: running.collect(),
         }))
     }

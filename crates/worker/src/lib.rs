@@ -22,11 +22,13 @@ mod tenures;
 #[cfg(test)]
 mod tests;
 mod turns;
+mod wear;
 
 use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::Arc;
 
+use pivotwell_containment::restart;
 use pivotwell_protocol::{Bytes, Error, Result, SqlState};
 use pivotwell_transport::{flight, monitoring, socket};
 use tokio::task::JoinSet;
@@ -34,7 +36,6 @@ use tokio_util::sync::CancellationToken;
 
 pub use pivotwell_filestore::stored_bytes;
 
-pub use crate::memory::Allocator;
 use crate::metrics::Monitor;
 use crate::node::{Node, Threads};
 
@@ -74,14 +75,14 @@ pub async fn run(mut config: Config, drain: impl Future<Output = ()>) -> Result<
         tracing::warn!("{} is enough for only {slots} of {} slots", config.memory, config.slots);
         config.slots = slots;
     }
-    let (compute, network) = (Threads::compute(config.slots)?, Threads::network(config.slots)?);
+    let network = Threads::network(config.slots)?;
     // A socket is served by the runtime that opened it.
     let listen = config.listen.clone();
     let listener = network.handle.spawn(async move { socket::listen(&listen).await });
     let listener = listener.await.map_err(Error::internal)??;
     let address = config.address(listener.local_addr().map_err(Error::internal)?)?;
 
-    let node = Arc::new(Node::new(&config, address, &compute, &network)?);
+    let node = Arc::new(Node::new(&config, address, &network)?);
     let (outputs, files) = (node.store.clone(), Arc::new(node.stored.clone()));
     let serving =
         network.handle.spawn(flight::serve_with_files(listener, outputs, files, config.slots));
@@ -94,18 +95,26 @@ pub async fn run(mut config: Config, drain: impl Future<Output = ()>) -> Result<
         monitors.spawn(monitoring::serve(socket::listen(address).await?, Arc::new(monitor)));
     }
     let working = coordinators::serve(node.clone(), &config.coordinators, draining.clone());
+    let leaving = CancellationToken::new();
     let told_to_drain = async {
         drain.await;
         tracing::info!("draining");
+        restart::disable();
+        leaving.cancel();
         draining.cancel();
         std::future::pending().await
     };
-    tokio::select! {
+    let outcome = tokio::select! {
+        () = node.wear.drain_for_restart(&draining) => Ok(()),
         outcome = working => outcome.inspect(|()| tracing::info!("drained")),
         outcome = told_to_drain => outcome,
         never = tenures::sweep(node.clone()) => match never {},
         ended = serving => Err(Error::internal(format!("outputs are no longer served: {ended:?}"))),
+    };
+    if node.wear.is_restarting() && !leaving.is_cancelled() {
+        restart::now();
     }
+    outcome
 }
 
 impl Config {

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 
-use pivotwell_protocol::{AttemptId, Failure, Finished, QueryId};
+use pivotwell_protocol::{AttemptId, Failure, Finished, QueryId, Wear};
 use pivotwell_transport::monitoring::Monitored;
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
@@ -47,6 +47,7 @@ impl Metrics {
                 match failure {
                     Failure::Refused { .. } => "refused",
                     Failure::Unreadable { .. } => "unreadable",
+                    Failure::Fatal(_) => "fatal",
                     _ => "failed",
                 }
             }
@@ -62,6 +63,9 @@ pub struct Monitor {
 
 impl Monitored for Monitor {
     fn trouble(&self) -> Option<&'static str> {
+        if self.node.wear.is_restarting() || self.node.wear() == Wear::Heavy {
+            return Some("must restart, after attempts that crashed or would not stop");
+        }
         if self.draining.is_cancelled() {
             return Some("draining");
         }
@@ -73,12 +77,14 @@ impl Monitored for Monitor {
         let mut registry = Registry::with_prefix("pivotwell_worker");
         let ((resident, peak), (disk_used, disk_limit)) =
             (memory::resident_and_peak(), disk.fill());
+        let lost = self.node.compute.lost();
         for (name, help, value) in [
             ("coordinators", "Coordinators that it has joined", metrics.coordinators.get() as u64),
             ("slots", "Cores that it may keep busy", hello.slots.into()),
             ("memory_budget_bytes", "The bound on its resident memory", hello.memory_budget.0),
             ("memory_resident_bytes", "Its resident memory", resident.0),
             ("memory_peak_bytes", "The most that it has had resident", peak.0),
+            ("lost_threads", "Threads that crashed or would not stop", lost.threads as u64),
             ("disk_budget_bytes", "The bound on its files", disk_limit.0),
             ("disk_used_bytes", "Its stored files, exchanges and spills", disk_used.0),
         ] {

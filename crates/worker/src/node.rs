@@ -7,17 +7,20 @@ use std::path::PathBuf;
 use std::sync::atomic::AtomicUsize;
 use std::sync::{Arc, Weak};
 
-use datafusion::execution::memory_pool::MemoryConsumer;
+use datafusion::execution::memory_pool::{MemoryConsumer, MemoryPool};
 use datafusion::execution::runtime_env::RuntimeEnv;
 use datafusion::execution::{DiskManager, SessionState, TaskContext};
 use parking_lot::Mutex;
+use pivotwell_containment::{Executor, Options};
 use pivotwell_filestore::FileStore;
 use pivotwell_operators::disk::{Disk, empty_folder};
 use pivotwell_operators::exchange::{ExchangeReader, OutputStore};
 use pivotwell_operators::failure::raise;
 use pivotwell_operators::scan::{Files, Kept};
 use pivotwell_operators::storage::{Buckets, Export, Folders, Storage};
-use pivotwell_protocol::{Error, Hello, Holder, QueryId, Result, SqlState, Target, most_peers};
+use pivotwell_protocol::{
+    Error, Hello, Holder, QueryId, Result, SqlState, Target, Wear, most_peers,
+};
 use pivotwell_sql::compile::Destinations;
 use pivotwell_transport::{control, flight};
 use tokio::runtime::{Builder, Handle, Runtime};
@@ -27,13 +30,12 @@ use crate::broadcast::Shelf;
 use crate::coordinators::Coordinators;
 use crate::courtesy;
 use crate::engine::Engine;
-use crate::memory::{Budget, Governor, Pool, Seat};
+use crate::memory::{Budget, Governor, Pool};
 use crate::metrics::Metrics;
 use crate::tenures::Tenures;
 use crate::turns::Turns;
+use crate::wear::WearGauge;
 
-/// Plans and expressions are walked by recursion, and a query can make them deep.
-const COMPUTE_STACK_BYTES: usize = 64 << 20;
 const SLOTS_PER_NETWORK_THREAD: usize = 2;
 
 pub struct Node {
@@ -49,7 +51,8 @@ pub struct Node {
     pub destinations: Arc<Destinations>,
     pub store: OutputStore,
     pub reader: ExchangeReader,
-    pub compute: Handle,
+    pub compute: Executor,
+    pub wear: WearGauge,
     pub coordinators: Coordinators,
     pub tenures: Tenures,
     /// For all coordinators together.
@@ -60,12 +63,7 @@ pub struct Node {
 
 impl Node {
     /// `address` is where other nodes reach this one.
-    pub fn new(
-        config: &Config,
-        address: String,
-        compute: &Threads,
-        network: &Threads,
-    ) -> Result<Self> {
+    pub fn new(config: &Config, address: String, network: &Threads) -> Result<Self> {
         let budget = Budget::new(config.memory, config.slots);
         pivotwell_dialect::size::set_limits(budget.batch(), budget.row());
         let (pool, disk) = (Arc::new(Pool::new(budget)), Disk::new(config.disk));
@@ -86,6 +84,7 @@ impl Node {
         let kept = Kept::new(kept, budget.kept());
         let storages: Vec<Arc<dyn Storage>> =
             vec![Arc::new(stored.clone()), folders.clone(), buckets.clone()];
+        let turns = Turns::new(config.slots);
         Ok(Self {
             destinations: destinations(
                 config,
@@ -97,8 +96,9 @@ impl Node {
             engine: Engine::new(config, &state),
             files: Arc::new(Files::new(storages, network.handle.clone(), budget.footers(), kept)),
             reader: ExchangeReader::new(store.clone(), &address, Arc::new(remote)),
-            compute: compute.handle.clone(),
-            turns: Turns::new(config.slots),
+            compute: compute_threads(budget, turns.clone())?,
+            wear: WearGauge::default(),
+            turns,
             hello: Hello {
                 name: config.name.clone(),
                 address,
@@ -125,14 +125,14 @@ impl Node {
     pub fn context(
         &self,
         query: QueryId,
-        seat: &Seat,
+        pool: Arc<dyn MemoryPool>,
         batch_rows: usize,
     ) -> datafusion::common::Result<Arc<TaskContext>> {
         let files = DiskManager::builder()
             .with_temp_file_factory(self.disk.spills(query, &self.spills))
             .with_max_spill_merge_fan_in(self.governor.budget.merge_fan_in());
         let mut runtime = RuntimeEnv::clone(self.state.runtime_env());
-        (runtime.memory_pool, runtime.disk_manager) = (seat.pool.clone(), Arc::new(files.build()?));
+        (runtime.memory_pool, runtime.disk_manager) = (pool, Arc::new(files.build()?));
         let mut options = self.state.config().clone();
         if batch_rows != options.batch_size() {
             options = options.with_batch_size(batch_rows);
@@ -160,11 +160,30 @@ impl Node {
         shelves.iter().for_each(|shelf| shelf.clear());
     }
 
+    pub fn wear(&self) -> Wear {
+        self.wear.read(self.compute.lost(), &self.governor.budget)
+    }
+
     /// Frees memory or deletes files, which can take too long for the caller's thread.
     pub fn tidy(&self, tidy: impl FnOnce(&OutputStore) + Send + 'static) {
         let store = self.store.clone();
         tokio::task::spawn_blocking(move || tidy(&store));
     }
+}
+
+fn compute_threads(budget: Budget, turns: Arc<Turns>) -> Result<Executor> {
+    let options = Options {
+        name: "compute",
+        cores: budget.slots,
+        stack_bytes: budget.stack(),
+        before_turn: courtesy::observe,
+        on_width: Box::new(move |width| turns.set_width(width)),
+    };
+    Executor::start(options).map_err(no_threads)
+}
+
+fn no_threads(cause: std::io::Error) -> Error {
+    Error::new(SqlState::SYSTEM_ERROR, format!("cannot start threads: {cause}"))
 }
 
 fn destinations(
@@ -192,23 +211,10 @@ pub struct Threads {
 }
 
 impl Threads {
-    pub fn compute(slots: usize) -> Result<Self> {
-        let mut builder = Builder::new_multi_thread();
-        builder.thread_name("compute").worker_threads(slots).thread_stack_size(COMPUTE_STACK_BYTES);
-        builder.on_thread_unpark(courtesy::observe);
-        // A poll here takes milliseconds, so new attempts and deadlines are looked for after each.
-        Self::start(builder.global_queue_interval(2).event_interval(1))
-    }
-
     pub fn network(slots: usize) -> Result<Self> {
-        let threads = slots.div_ceil(SLOTS_PER_NETWORK_THREAD);
-        Self::start(Builder::new_multi_thread().thread_name("network").worker_threads(threads))
-    }
-
-    fn start(builder: &mut Builder) -> Result<Self> {
-        let runtime = builder.enable_all().build().map_err(|cause| {
-            Error::new(SqlState::SYSTEM_ERROR, format!("cannot start threads: {cause}"))
-        })?;
+        let mut builder = Builder::new_multi_thread();
+        builder.thread_name("network").worker_threads(slots.div_ceil(SLOTS_PER_NETWORK_THREAD));
+        let runtime = builder.enable_all().build().map_err(no_threads)?;
         Ok(Self { handle: runtime.handle().clone(), runtime: Some(runtime) })
     }
 }

@@ -5,12 +5,15 @@
 //! who waited, and is then forgotten.
 
 use std::collections::HashMap;
+use std::panic::AssertUnwindSafe;
 use std::sync::Arc;
 
 use futures::FutureExt;
 use futures::future::{BoxFuture, WeakShared};
 use parking_lot::Mutex;
 use pivotwell_protocol::{BroadcastId, Failure};
+
+use crate::engine::unwound;
 
 type Build<T> = BoxFuture<'static, Result<T, Failure>>;
 
@@ -50,7 +53,9 @@ impl<T: Clone + Send + Sync + 'static> Once<T> {
                 let record = move |outcome: &Result<T, Failure>| {
                     *slot.lock() = outcome.clone().map_or(Slot::Empty, Slot::Built);
                 };
-                let building = build().inspect(record).boxed().shared();
+                let building = AssertUnwindSafe(build()).catch_unwind();
+                let building = building.map(|built| built.unwrap_or_else(|it| Err(unwound(&*it))));
+                let building = building.inspect(record).boxed().shared();
                 *state = building.downgrade().map_or(Slot::Empty, Slot::Building);
                 building
             })

@@ -77,6 +77,7 @@ impl Coordinator {
     fn run(&self, attempt: u32, fragment: Fragment, rows: u64) {
         let pieces = vec![Piece::Rows(FileRows { file: Arc::default(), rows: 0..rows })];
         self.order(Order::Run(Task {
+            alone: false,
             due: Default::default(),
             query: QUERY,
             stage: StageId(0),

@@ -12,6 +12,7 @@ use std::task::{Context, Poll, Wake, Waker};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
+use pivotwell_containment::shield;
 
 /// An attempt waits for a turn for this part of the time until its query is due, and no longer than
 /// the limit, unless the others' patience has run out too.
@@ -31,7 +32,9 @@ pub struct Due(Mutex<Instant>);
 
 #[derive(Default)]
 struct Queue {
-    free: u32,
+    /// How many attempts may be in a turn at once, and how many are.
+    width: usize,
+    taken: usize,
     next_id: u64,
     attempts: HashMap<u64, (Standing, Waker)>,
     waiting: BTreeSet<(Instant, u64)>,
@@ -79,8 +82,15 @@ impl Due {
 
 impl Turns {
     pub fn new(slots: usize) -> Arc<Self> {
-        let slots = slots as u32;
-        Arc::new(Self { slots, queue: Mutex::new(Queue { free: slots, ..Queue::default() }) })
+        let queue = Mutex::new(Queue { width: slots, ..Queue::default() });
+        Arc::new(Self { slots: slots as u32, queue })
+    }
+
+    /// More attempts than slots are in a turn only while some of those turns do not end.
+    pub fn set_width(&self, width: usize) {
+        let mut queue = self.queue.lock();
+        queue.width = width;
+        queue.call(None);
     }
 
     /// Runs `work` in turns. Returns also how long it computed.
@@ -94,7 +104,7 @@ impl Turns {
         let (ticket, waker) = (&leaving.0, Waker::from(leaving.0.clone()));
         let (mut work, mut busy) = (pin!(work), Duration::ZERO);
         std::future::poll_fn(|outer| {
-            if !ticket.begin_turn(outer.waker()) {
+            if !shield(|| ticket.begin_turn(outer.waker())) {
                 return Poll::Pending;
             }
             let began = Instant::now();
@@ -103,7 +113,7 @@ impl Turns {
             busy += turn;
             *ticket.due.0.lock() += turn * TASKS_TO_FOLLOW / ticket.turns.slots;
             if polled.is_pending() {
-                ticket.end_turn();
+                shield(|| ticket.end_turn());
             }
             polled.map(|outcome| (outcome, busy))
         })
@@ -126,10 +136,10 @@ impl Queue {
 
     /// Gives the free cores away. `polling` need not be woken.
     fn call(&mut self, polling: Option<u64>) {
-        while self.free > 0
+        while self.taken < self.width
             && let Some((_, id)) = self.waiting.pop_first()
         {
-            self.free -= 1;
+            self.taken += 1;
             self.set(id, Standing::Called);
             if Some(id) != polling {
                 self.attempts[&id].1.wake_by_ref();
@@ -160,13 +170,11 @@ impl Ticket {
         let woken = queue.attempts[&self.id].0 == Standing::Computing { woken: true };
         let next = if woken { Standing::Waiting(self.due.deadline()) } else { Standing::Asleep };
         queue.set(self.id, next);
-        queue.free += 1;
+        queue.taken -= 1;
         queue.call(None);
     }
-}
 
-impl Wake for Ticket {
-    fn wake(self: Arc<Self>) {
+    fn ask_for_turn(&self) {
         let mut queue = self.turns.queue.lock();
         let next = match queue.attempts.get(&self.id).map(|attempt| attempt.0) {
             Some(Standing::Asleep) => Standing::Waiting(self.due.deadline()),
@@ -178,12 +186,18 @@ impl Wake for Ticket {
     }
 }
 
+impl Wake for Ticket {
+    fn wake(self: Arc<Self>) {
+        shield(|| self.ask_for_turn());
+    }
+}
+
 impl Drop for Leaving {
     fn drop(&mut self) {
         let Ticket { turns, id, .. } = &*self.0;
         let mut queue = turns.queue.lock();
         match queue.attempts.remove(id).map(|attempt| attempt.0) {
-            Some(Standing::Called | Standing::Computing { .. }) => queue.free += 1,
+            Some(Standing::Called | Standing::Computing { .. }) => queue.taken -= 1,
             Some(Standing::Waiting(deadline)) => drop(queue.waiting.remove(&(deadline, *id))),
             Some(Standing::Asleep) | None => {}
         }

@@ -8,6 +8,7 @@
 //! The slack is for what operators use without reserving it. The margins are for what threads
 //! allocate between two looks at the process.
 
+use pivotwell_containment::budget::Lines;
 use pivotwell_protocol::Bytes;
 
 const MIB: usize = 1 << 20;
@@ -28,6 +29,7 @@ const WORKING_BYTES: usize = 48 * MIB;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Budget {
+    pub total: usize,
     /// What can be reserved.
     pub pool: usize,
     /// Past this much resident memory, nothing large grows. Soon after it, free pages go back.
@@ -47,7 +49,20 @@ impl Budget {
         let full_line = total.saturating_sub(2 * margin);
         let pool = full_line.saturating_sub(OVERHEAD_BYTES) / 100 * POOL_PERCENT;
         let seats = (pool / SEAT_BYTES).max(1);
-        Self { pool, full_line, stop_line: full_line + margin, seats, slots: slots.min(seats) }
+        let stop_line = full_line + margin;
+        Self { total, pool, full_line, stop_line, seats, slots: slots.min(seats) }
+    }
+
+    pub fn lines(&self) -> Lines {
+        // Each slot has a thread that computes, one that serves, and at most one for sockets.
+        let threads = 3 * self.slots;
+        Lines { full: self.full_line, stop: self.stop_line, total: self.total, threads }
+    }
+
+    /// Of each thread that computes. Expressions are walked by recursion, and a query can make them
+    /// deep. But a stack is resident too, and no allocator sees it grow.
+    pub fn stack(&self) -> usize {
+        (self.total / 16 / self.slots).clamp(8 * MIB, 64 * MIB)
     }
 
     /// Consumers that could spill stop here, so that there is room for those that cannot.

@@ -16,15 +16,18 @@ use std::time::Duration;
 use datafusion::common::Result;
 use datafusion::execution::memory_pool::{MemoryLimit, MemoryPool, MemoryReservation};
 use parking_lot::Mutex;
+use pivotwell_containment::budget as process;
 use pivotwell_operators::exchange::OutputStore;
 use pivotwell_protocol::Bytes;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::sync::{AcquireError, OwnedSemaphorePermit, Semaphore};
 
 use super::pool::refusal;
-use super::{Budget, Pool, process};
+use super::{Budget, Pool};
 
 /// Later attempts queue behind one that waits to be alone, so it gives up after this long.
 const PATIENCE: Duration = Duration::from_secs(15);
+/// How often an attempt that waits for a seat looks whether it may stand instead.
+const TIME_BETWEEN_LOOKS: Duration = Duration::from_millis(100);
 
 pub struct Governor {
     pub budget: Budget,
@@ -34,6 +37,8 @@ pub struct Governor {
     evicting: Mutex<()>,
     broadcast_bytes: AtomicUsize,
     seats: Arc<Semaphore>,
+    /// For attempts that run with no seat, beside a long call that keeps them from one.
+    standing_room: Arc<Semaphore>,
     shares: Mutex<Vec<Weak<Share>>>,
 }
 
@@ -62,6 +67,7 @@ impl Governor {
         Self {
             budget: pool.budget,
             seats: Arc::new(Semaphore::new(pool.budget.seats)),
+            standing_room: Arc::new(Semaphore::new(pool.budget.seats)),
             pool,
             store,
             evicting: Mutex::default(),
@@ -70,8 +76,9 @@ impl Governor {
         }
     }
 
-    /// Waits for a seat, in the order of arrival. The caller must hold no other.
-    pub async fn admit(self: &Arc<Self>, wanted: Company) -> Seat {
+    /// Waits for a seat, in the order of arrival. The caller must hold no other. It goes on
+    /// without one as soon as it `may_stand`.
+    pub async fn admit(self: &Arc<Self>, wanted: Company, may_stand: impl Fn() -> bool) -> Seat {
         let all = self.seats.clone().acquire_many_owned(self.budget.seats as u32);
         let alone = match wanted {
             Company::Alone => tokio::time::timeout(PATIENCE, all).await.ok(),
@@ -79,7 +86,7 @@ impl Governor {
         };
         let (company, permit) = match alone {
             Some(permit) => (Company::Alone, permit),
-            None => (Company::Others, self.seats.clone().acquire_owned().await),
+            None => (Company::Others, self.seat_among_others(may_stand).await),
         };
         let (held, must_spill) = Default::default();
         let share = Arc::new(Share { governor: self.clone(), company, held, must_spill });
@@ -87,6 +94,27 @@ impl Governor {
         shares.retain(|share| share.strong_count() > 0);
         shares.push(Arc::downgrade(&share));
         Seat { company, pool: share, _permit: permit.ok() }
+    }
+
+    async fn seat_among_others(
+        &self,
+        may_stand: impl Fn() -> bool,
+    ) -> Result<OwnedSemaphorePermit, AcquireError> {
+        let standing = async {
+            while !may_stand() {
+                tokio::time::sleep(TIME_BETWEEN_LOOKS).await;
+            }
+            self.standing_room.clone().acquire_owned().await
+        };
+        tokio::select! {
+            biased;
+            seat = self.seats.clone().acquire_owned() => seat,
+            room = standing => room,
+        }
+    }
+
+    pub fn has_anyone_standing(&self) -> bool {
+        self.standing_room.available_permits() < self.budget.seats
     }
 
     /// Memory for a broadcast, or else how much it could have had.

@@ -8,9 +8,10 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use datafusion::common::{DataFusionError, Result, resources_datafusion_err};
 use datafusion::execution::memory_pool::{MemoryLimit, MemoryPool, MemoryReservation};
+use pivotwell_containment::budget as process;
 use pivotwell_protocol::Bytes;
 
-use super::{Budget, process};
+use super::Budget;
 
 #[derive(Debug)]
 pub struct Pool {
@@ -20,7 +21,7 @@ pub struct Pool {
 
 impl Pool {
     pub fn new(budget: Budget) -> Self {
-        process::watch(budget);
+        process::enforce(budget.lines());
         Self { budget, reserved: AtomicUsize::new(0) }
     }
 

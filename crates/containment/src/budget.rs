@@ -1,0 +1,335 @@
+//! The process's bound on its resident memory, by the kernel's count and the allocator's.
+//!
+//! ```text
+//!   |------------ in use ------------|--- margin ---|--- margin ---|
+//!                                full line      stop line   |    total
+//!                                                        hard line
+//! ```
+//!
+//! **Pages are given back in time.** Each thread looks at the process whenever it has allocated
+//! another stride, and returns the allocator's free pages before they carry it over a line. The
+//! stride shrinks with the room that is left, so this is nearly free while memory is ample. If that
+//! is not enough, the pages of the program's code go too. They come back from the page cache.
+//!
+//! **No allocation passes the hard line.** The kernel counts a page only once it is touched, which is
+//! too late, so this goes by what the process *would* hold if every page were. That is measured
+//! only when the bytes allocated since the last measurement, freed or not, could have used up the room.
+//!
+//! Nothing here may allocate.
+
+use std::fs::File;
+use std::ops::Range;
+use std::os::unix::fs::FileExt;
+use std::ptr::null_mut;
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicUsize};
+use std::sync::{Mutex, OnceLock, PoisonError};
+use std::time::Duration;
+
+use nix::libc;
+use pivotwell_protocol::Bytes;
+
+use crate::restart;
+
+const SHORTEST_STRIDE_BYTES: usize = 512 << 10;
+const LONGEST_STRIDE_BYTES: usize = 64 << 20;
+
+/// After an allocation this large, the allocator's count is asked for too, which takes longer.
+const LARGE_BYTES: usize = 4 << 20;
+
+/// An allocation that cannot be refused waits this long for sandboxes to be unwound.
+const ESSENTIAL_WAIT: Duration = Duration::from_millis(5);
+const ESSENTIAL_TRIES: usize = 100;
+
+static INSTALLED: AtomicBool = AtomicBool::new(false);
+static WATCH: OnceLock<Watch> = OnceLock::new();
+
+thread_local! {
+    static SINCE_LOOK: std::cell::Cell<usize> = const { std::cell::Cell::new(0) };
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Lines {
+    /// Soon after this, free pages go back.
+    pub full: usize,
+    /// No sudden growth passes this.
+    pub stop: usize,
+    pub total: usize,
+    /// How many threads may allocate at once.
+    pub threads: usize,
+}
+
+impl Lines {
+    fn margin(&self) -> usize {
+        self.total - self.stop
+    }
+
+    fn limit(&self, priority: Priority) -> usize {
+        match priority {
+            Priority::Sudden => self.stop,
+            Priority::Gradual => self.total - self.margin() / 2,
+            Priority::Small => self.total - self.margin() / 8 * 3,
+            Priority::Essential => self.total - self.margin() / 4,
+        }
+    }
+}
+
+/// Who is refused first. Work that has grown by much within one turn is likely the cause of the
+/// shortage, and is stopped while there is still room for the others.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Priority {
+    Sudden,
+    Gradual,
+    /// The nodes of maps and queues, which may be shared. Unwinding from those is the last resort.
+    Small,
+    /// It is outside any sandbox, and cannot be refused.
+    Essential,
+}
+
+struct Watch {
+    statm: File,
+    page_bytes: usize,
+    lines: Lines,
+    /// The addresses of the program's code.
+    code: Option<Range<usize>>,
+    /// The most that pages of files have taken.
+    file_bytes: AtomicUsize,
+    stride: AtomicUsize,
+    /// As of the last look.
+    resident: AtomicUsize,
+    /// No less than the process would hold with every page touched: the last measurement, and all
+    /// that has been allocated since.
+    ceiling: AtomicUsize,
+    /// Claimed, and not yet in the allocator's count.
+    in_flight: AtomicUsize,
+    measuring: Mutex<()>,
+}
+
+/// The right to make one allocation. It must be held until that is made.
+pub(crate) struct Claim(usize);
+
+impl Drop for Claim {
+    fn drop(&mut self) {
+        if let Some(watch) = WATCH.get().filter(|_| self.0 > 0) {
+            watch.in_flight.fetch_sub(self.0, SeqCst);
+        }
+    }
+}
+
+/// Keeps the process within `lines` from now on, if its allocator is [`crate::Allocator`].
+pub fn enforce(lines: Lines) {
+    if INSTALLED.load(Relaxed)
+        && let Ok(statm) = File::open("/proc/self/statm")
+    {
+        let watch = Watch {
+            statm,
+            // SAFETY: it only returns a number.
+            page_bytes: unsafe { libc::sysconf(libc::_SC_PAGESIZE) } as usize,
+            lines,
+            code: code_addresses(),
+            file_bytes: AtomicUsize::new(0),
+            stride: AtomicUsize::new(0),
+            resident: AtomicUsize::new(0),
+            ceiling: AtomicUsize::new(lines.total),
+            in_flight: AtomicUsize::new(0),
+            measuring: Mutex::new(()),
+        };
+        WATCH.get_or_init(|| watch).measure();
+    }
+}
+
+pub(crate) fn is_sudden(growth: usize) -> bool {
+    WATCH.get().is_none_or(|watch| growth > watch.lines.margin())
+}
+
+/// Asks for `bytes`. `owed` is those, and all that the thread has allocated since it last asked.
+pub(crate) fn claim(bytes: usize, owed: usize, priority: Priority) -> Option<Claim> {
+    let Some(watch) = WATCH.get() else {
+        if !INSTALLED.load(Relaxed) {
+            INSTALLED.store(true, Relaxed);
+        }
+        return Some(Claim(0));
+    };
+    for _ in 0..ESSENTIAL_TRIES {
+        if let Some(claim) = watch.claim(bytes, owed, watch.lines.limit(priority)) {
+            watch.look(bytes, owed);
+            return Some(claim);
+        }
+        if priority != Priority::Essential {
+            return None;
+        }
+        // A thread that is unwinding is about to free memory, and must not be kept from that.
+        if bytes < SHORTEST_STRIDE_BYTES && !watch.is_critical() {
+            return Some(Claim(0));
+        }
+        std::thread::sleep(ESSENTIAL_WAIT);
+    }
+    restart::emergency()
+}
+
+/// Whether the process is about to pass its budget, by what it has touched. Allocations cannot bring
+/// it there, but stacks and C libraries can.
+pub(crate) fn is_critical() -> bool {
+    WATCH.get().is_some_and(Watch::is_critical)
+}
+
+/// The mapping that holds this function, if it is a file's and cannot be written.
+fn code_addresses() -> Option<Range<usize>> {
+    let maps = std::fs::read_to_string("/proc/self/maps").ok()?;
+    let mut code = maps.lines().filter(|line| line.contains('/')).filter_map(|line| {
+        let (start, end) = line.split_once(" r-xp ")?.0.split_once('-')?;
+        Some(usize::from_str_radix(start, 16).ok()?..usize::from_str_radix(end, 16).ok()?)
+    });
+    code.find(|addresses| addresses.contains(&(code_addresses as *const () as usize)))
+}
+
+/// By how much `bytes` more would carry the process past `line`, were free pages given back.
+/// They are not, since each would soon be needed again, at the price of a fault.
+pub fn excess(bytes: usize, line: usize) -> usize {
+    let over = |resident: usize| resident.saturating_add(bytes).saturating_sub(line);
+    match WATCH.get() {
+        Some(watch) if over(watch.resident.load(Relaxed)) > 0 => {
+            over(watch.measure().saturating_sub(Heap::now().free))
+        }
+        _ => 0,
+    }
+}
+
+/// Whether the process is past `line` even after it has given back its free pages.
+pub fn is_past(line: usize) -> bool {
+    WATCH.get().is_some_and(|watch| watch.resident.load(Relaxed) > line && watch.purge() > line)
+}
+
+impl Watch {
+    fn claim(&self, bytes: usize, owed: usize, limit: usize) -> Option<Claim> {
+        if bytes > limit {
+            return None;
+        }
+        self.in_flight.fetch_add(bytes, SeqCst);
+        let claim = Claim(bytes);
+        if self.ceiling.fetch_add(owed, SeqCst) + owed <= limit {
+            return Some(claim);
+        }
+        // A claim that waits here must not count against the one that is being judged.
+        drop(claim);
+        let _alone = self.measuring.lock().unwrap_or_else(PoisonError::into_inner);
+        self.in_flight.fetch_add(bytes, SeqCst);
+        let claim = Claim(bytes);
+        let mut ceiling = self.lower_ceiling();
+        if ceiling > limit {
+            self.purge();
+            ceiling = self.lower_ceiling();
+        }
+        if ceiling > limit && ceiling - limit < self.file_bytes.load(Relaxed) / 2 {
+            self.drop_code();
+            ceiling = self.lower_ceiling();
+        }
+        (ceiling <= limit).then_some(claim)
+    }
+
+    /// Measures what the process would hold with every page touched and every claim made good.
+    fn lower_ceiling(&self) -> usize {
+        // In this order, whatever other threads claim meanwhile is counted at least once.
+        let (before, in_flight) = (self.ceiling.load(SeqCst), self.in_flight.load(SeqCst));
+        let (resident, of_files) = self.read();
+        // Dropped code comes back as it is used, but never all of it at once.
+        let code = of_files.max(self.file_bytes.load(Relaxed) / 2);
+        let measured = code + (resident - of_files).max(Heap::now().bytes) + in_flight;
+        self.ceiling.fetch_add(measured.wrapping_sub(before), SeqCst);
+        measured
+    }
+
+    /// Gives pages back if the thread has allocated another stride, and they are needed.
+    fn look(&self, bytes: usize, owed: usize) {
+        let since = SINCE_LOOK.take() + owed;
+        if since < self.stride.load(Relaxed) {
+            return SINCE_LOOK.set(since);
+        }
+        let expected = |resident: usize| match bytes {
+            LARGE_BYTES.. => {
+                bytes + resident.max(self.file_bytes.load(Relaxed) + Heap::now().bytes)
+            }
+            _ => bytes + resident,
+        };
+        let Lines { full, stop, .. } = self.lines;
+        // Reservations stop at the line, so what is in use may stay just below it for long.
+        let trigger = full + (stop - full) / 2;
+        if expected(self.measure()) > trigger && expected(self.purge()) > stop {
+            self.drop_code();
+        }
+    }
+
+    fn is_critical(&self) -> bool {
+        if self.read().0 > self.lines.limit(Priority::Gradual) {
+            self.purge();
+            self.drop_code();
+        }
+        self.read().0 > self.lines.limit(Priority::Essential)
+    }
+
+    /// The resident bytes, and how many of those are pages of files.
+    fn read(&self) -> (usize, usize) {
+        let mut text = [0; 128];
+        let length = self.statm.read_at(&mut text, 0).unwrap_or(0);
+        let mut fields = std::str::from_utf8(&text[..length]).unwrap_or("").split(' ').skip(1);
+        let mut next = || fields.next().and_then(|pages| pages.parse().ok()).unwrap_or(0usize);
+        let (resident, of_files) = (next() * self.page_bytes, next() * self.page_bytes);
+        self.file_bytes.fetch_max(of_files, Relaxed);
+        (resident, of_files.min(resident))
+    }
+
+    /// The resident bytes, with any pages of code that have been dropped.
+    fn measure(&self) -> usize {
+        let (resident, of_files) = self.read();
+        let resident = resident - of_files + self.file_bytes.load(Relaxed);
+        let stride = self.lines.full.saturating_sub(resident) / (2 * self.lines.threads);
+        self.stride.store(stride.clamp(SHORTEST_STRIDE_BYTES, LONGEST_STRIDE_BYTES), Relaxed);
+        self.resident.store(resident, Relaxed);
+        resident
+    }
+
+    /// Gives all free pages back to the system, and returns what is still resident.
+    fn purge(&self) -> usize {
+        // jemalloc's name for all arenas is 4096.
+        let name = c"arena.4096.purge".as_ptr();
+        // SAFETY: the name ends in a zero, and this control reads and writes no value.
+        unsafe { tikv_jemalloc_sys::mallctl(name, null_mut(), null_mut(), null_mut(), 0) };
+        self.measure()
+    }
+
+    fn drop_code(&self) {
+        if let Some(code) = &self.code {
+            // SAFETY: these pages are never written, so they are read again from their file.
+            unsafe { libc::madvise(code.start as *mut _, code.len(), libc::MADV_DONTNEED) };
+        }
+    }
+}
+
+struct Heap {
+    /// What would be resident if every page that it has handed out were touched.
+    bytes: usize,
+    /// Of that, what is kept for reuse.
+    free: usize,
+}
+
+impl Heap {
+    fn now() -> Self {
+        use tikv_jemalloc_ctl::{epoch, stats};
+        let bytes = epoch::advance().and_then(|_| stats::resident::read()).unwrap_or(0);
+        let used = stats::active::read().and_then(|active| Ok(active + stats::metadata::read()?));
+        Self { bytes, free: bytes.saturating_sub(used.unwrap_or(bytes)) }
+    }
+}
+
+/// This process's resident memory, and the most that it has had, also before it restarted. Zero
+/// where the system does not say.
+pub fn resident_and_peak() -> (Bytes, Bytes) {
+    let mut text = [0; 2048];
+    let length = File::open("/proc/self/status").and_then(|it| it.read_at(&mut text, 0));
+    let status = std::str::from_utf8(&text[..length.unwrap_or(0)]).unwrap_or("");
+    let field = |name| {
+        let line = status.lines().find_map(|line| line.strip_prefix(name));
+        Bytes::kib(line.and_then(|line| line.split_whitespace().next()?.parse().ok()).unwrap_or(0))
+    };
+    (field("VmRSS:"), field("VmHWM:").max(restart::earlier_peak()))
+}

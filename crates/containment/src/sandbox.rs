@@ -1,0 +1,182 @@
+//! One piece of work that is not trusted, and the ways in which it can be ended.
+
+use std::any::Any;
+use std::cell::Cell;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::atomic::{AtomicBool, AtomicIsize, Ordering::Relaxed};
+use std::sync::{Arc, Once};
+
+use parking_lot::Mutex;
+use pivotwell_protocol::{Bytes, Error, SqlState};
+use tikv_jemalloc_ctl::thread::{ThreadLocal, allocatedp, deallocatedp};
+use tokio_util::sync::CancellationToken;
+
+use crate::allocator;
+
+thread_local! {
+    static TURN: Cell<Option<Turn>> = const { Cell::new(None) };
+    /// jemalloc's counts of the bytes that this thread has allocated and freed.
+    static COUNTERS: Cell<Option<[ThreadLocal<u64>; 2]>> = const { Cell::new(None) };
+}
+
+#[derive(Default)]
+pub struct Sandbox {
+    limit: Option<usize>,
+    /// What its finished turns have allocated, less what they have freed.
+    held: AtomicIsize,
+    pub(crate) told_to_stop: AtomicBool,
+    /// It was told to stop and has not, so its allocations fail.
+    pub(crate) overdue: AtomicBool,
+    pub(crate) stalled: AtomicBool,
+    breach: Mutex<Option<Breach>>,
+    /// Its thread has been given up.
+    pub(crate) lost: CancellationToken,
+}
+
+/// Why work was ended.
+#[derive(Clone, Debug, PartialEq)]
+pub enum Breach {
+    /// An allocation was refused. It is `sudden` if the work grew by much within one turn. If not,
+    /// other work may be what filled the process.
+    Memory {
+        wanted: usize,
+        sudden: bool,
+    },
+    /// It came near the end of its stack, and was unwound.
+    Stack,
+    /// It was told to stop, and was unwound from inside a long call.
+    Stopped,
+    Panic(String),
+    /// It was told to stop, and would not. Its thread is lost.
+    Stuck,
+    /// It overflowed its stack. Its thread is lost.
+    Overflow,
+    /// It called `abort`. Its thread is lost.
+    Aborted,
+    /// It touched memory that is not its own, or ran an illegal instruction. The process restarts.
+    Fault,
+    /// It was running when the process was about to pass its budget by allocations that cannot be
+    /// refused. The process restarts.
+    Emergency,
+}
+
+impl Breach {
+    /// Of what `catch_unwind` has caught.
+    pub fn of_panic(payload: &(dyn Any + Send)) -> Self {
+        let text = payload.downcast_ref::<String>().map(String::as_str);
+        let text = text.or_else(|| payload.downcast_ref::<&str>().copied());
+        let panic = || Self::Panic(text.unwrap_or("a panic with no message").to_owned());
+        payload.downcast_ref().cloned().unwrap_or_else(panic)
+    }
+
+    pub fn to_error(&self) -> Error {
+        let crash = |what| Error::new(SqlState::INTERNAL_ERROR, what);
+        match self {
+            Self::Memory { wanted, .. } => {
+                let message = format!("an allocation of {} was refused", Bytes(*wanted as u64));
+                Error::new(SqlState::OUT_OF_MEMORY, message)
+            }
+            Self::Emergency => Error::new(SqlState::OUT_OF_MEMORY, "the process ran out of memory"),
+            Self::Stack | Self::Overflow => {
+                Error::new(SqlState::STATEMENT_TOO_COMPLEX, "stack depth limit exceeded")
+            }
+            Self::Stopped | Self::Stuck => Error::cancelled(),
+            Self::Panic(text) => Error::internal(text),
+            Self::Aborted => crash("a function aborted"),
+            Self::Fault => crash("a function made an illegal access"),
+        }
+    }
+}
+
+impl Sandbox {
+    /// `limit` bounds the bytes that it allocates and has not freed. The process's budget holds too.
+    pub fn new(limit: Option<usize>) -> Arc<Self> {
+        static HOOK: Once = Once::new();
+        HOOK.call_once(|| alloc_error_hook::set(allocator::unwind));
+        Arc::new(Self { limit, ..Self::default() })
+    }
+
+    /// Runs one turn on this thread. After a breach, whatever `work` was changing may be half done.
+    pub fn enter<T>(&self, work: impl FnOnce() -> T) -> Result<T, Breach> {
+        if COUNTERS.get().is_none() {
+            COUNTERS.set(allocatedp::read().and_then(|it| Ok([it, deallocatedp::read()?])).ok());
+        }
+        let turn = Turn { sandbox: self, net_at_start: net_bytes() };
+        let outer = TURN.replace(Some(turn));
+        let outcome = catch_unwind(AssertUnwindSafe(work));
+        TURN.set(outer);
+        self.held.fetch_add(turn.net(), Relaxed);
+        outcome.map_err(|panic| self.take_breach().unwrap_or_else(|| Breach::of_panic(&*panic)))
+    }
+
+    /// Says that its work is no longer wanted. The work should see to that itself, when it next
+    /// yields. An [`Executor`](crate::Executor) insists if it stays in one turn for long.
+    pub fn stop(&self) {
+        self.told_to_stop.store(true, Relaxed);
+    }
+
+    /// The last breach, even if some library has caught the unwinding and made an error of it.
+    pub fn take_breach(&self) -> Option<Breach> {
+        self.breach.lock().take()
+    }
+
+    /// Whether it has ever stayed in one turn for very long.
+    pub fn has_stalled(&self) -> bool {
+        self.stalled.load(Relaxed)
+    }
+
+    /// Between turns, about how much memory it holds.
+    pub fn held(&self) -> usize {
+        self.held.load(Relaxed).max(0) as usize
+    }
+
+    pub(crate) fn give_up(&self, breach: Breach) {
+        *self.breach.lock() = Some(breach);
+        self.lost.cancel();
+    }
+}
+
+/// A sandbox's time on this thread.
+#[derive(Clone, Copy)]
+pub(crate) struct Turn {
+    sandbox: *const Sandbox,
+    net_at_start: isize,
+}
+
+pub(crate) fn current_turn() -> Option<Turn> {
+    TURN.get()
+}
+
+fn net_bytes() -> isize {
+    COUNTERS.get().map_or(0, |[taken, freed]| taken.get().wrapping_sub(freed.get()) as isize)
+}
+
+impl Turn {
+    fn sandbox(&self) -> &Sandbox {
+        // SAFETY: a turn is current only while `Sandbox::enter` borrows its sandbox further up this
+        // thread's stack, and no caller keeps one.
+        unsafe { &*self.sandbox }
+    }
+
+    fn net(self) -> isize {
+        net_bytes() - self.net_at_start
+    }
+
+    /// How much more it holds than when the turn began.
+    pub fn growth(self) -> usize {
+        self.net().max(0) as usize
+    }
+
+    pub fn exceeds_limit(self, bytes: usize) -> bool {
+        let held = || (self.sandbox().held.load(Relaxed) + self.net()).max(0) as usize;
+        self.sandbox().limit.is_some_and(|limit| held().saturating_add(bytes) > limit)
+    }
+
+    pub fn must_stop(self) -> bool {
+        self.sandbox().overdue.load(Relaxed)
+    }
+
+    pub fn record(self, breach: Breach) {
+        *self.sandbox().breach.lock() = Some(breach);
+    }
+}
