@@ -119,6 +119,17 @@ class Node:
         fields = Path(f"/proc/{self.pid}/stat").read_text().rpartition(")")[2].split()
         return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
 
+    @property
+    def sandboxes(self) -> list[int]:
+        """The pids of the processes in which a coordinator runs statements."""
+        found = []
+        for process in Path("/proc").glob("[0-9]*"):
+            with contextlib.suppress(OSError):
+                parent = int((process / "stat").read_text().rpartition(")")[2].split()[1])
+                if parent == self.pid and b"sandbox" in (process / "cmdline").read_bytes():
+                    found.append(int(process.name))
+        return found
+
     def _status(self) -> dict[str, str]:
         try:
             lines = Path(f"/proc/{self.pid}/status").read_text().splitlines()

@@ -14,6 +14,7 @@ use derive_more::{Display, FromStr};
 use pivotwell_protocol::{
     Adaptation, Error, JoinId, PlanVersion, QueryId, Result, Rows, Size, Tenure, Totals,
 };
+use serde::{Deserialize, Serialize};
 
 use crate::{Catalog, Database, Durability, QueryChange, Row, Transaction, patiently, values};
 pub use recent::Shown;
@@ -29,6 +30,7 @@ const TIME_TO_RECORD: Duration = Duration::from_secs(6);
 
 #[derive(Clone, Copy, Debug, Display, FromStr, PartialEq, Eq)]
 #[display(rename_all = "snake_case")]
+#[derive(Serialize, Deserialize)]
 pub enum QueryState {
     Queued,
     Running,
@@ -64,7 +66,7 @@ pub struct AdaptationRecord {
 }
 
 /// Which part of the history to read. The default is all of it.
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct QueryFilter {
     pub ids: Range<u64>,
     pub application_name: Option<String>,

@@ -9,6 +9,7 @@ mod backup;
 mod cached;
 mod counts;
 mod database;
+pub mod encoding;
 mod history;
 mod lease;
 mod manifests;

@@ -43,7 +43,7 @@ pub struct Manifest {
 }
 
 /// What `CREATE TABLE` fixes, beyond the schema.
-#[derive(Clone, Debug, Default, PartialEq)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Layout {
     pub copies: usize,
     /// One for each column.

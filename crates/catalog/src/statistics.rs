@@ -109,13 +109,13 @@ pub(crate) fn decode_schema(encoded: &[u8]) -> Result<SchemaRef, Error> {
     Ok(decode_batch(encoded).map_err(Error::internal)?.schema())
 }
 
-fn encode_batch(batch: &RecordBatch) -> Result<Vec<u8>, ArrowError> {
+pub(crate) fn encode_batch(batch: &RecordBatch) -> Result<Vec<u8>, ArrowError> {
     let mut writer = StreamWriter::try_new(Vec::new(), batch.schema_ref())?;
     writer.write(batch)?;
     writer.into_inner()
 }
 
-fn decode_batch(encoded: &[u8]) -> Result<RecordBatch, ArrowError> {
+pub(crate) fn decode_batch(encoded: &[u8]) -> Result<RecordBatch, ArrowError> {
     let mut reader = StreamReader::try_new(encoded, None)?;
     reader.next().unwrap_or_else(|| Ok(RecordBatch::new_empty(reader.schema())))
 }

@@ -10,6 +10,7 @@ use arrow::datatypes::SchemaRef;
 use chrono::{DateTime, SubsecRound, Utc};
 use parking_lot::{Mutex, RwLock};
 use pivotwell_protocol::{Error, Format, Result, SqlState};
+use serde::{Deserialize, Serialize};
 
 use crate::statistics::{decode_schema, encode_schema};
 use crate::{Catalog, Database, Durability, Row, Statistics, Transaction, values};
@@ -18,18 +19,19 @@ use crate::{Catalog, Database, Durability, Row, Statistics, Transaction, values}
 const VERSION: &str = "tables";
 
 /// What creating a table fixes for good.
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct TableDefinition {
     pub name: String,
     /// A folder or a file. A stored table has none.
     pub location: String,
+    #[serde(with = "crate::encoding::schema")]
     pub schema: SchemaRef,
     /// The statement gave the schema, so the files' values are cast to it.
     pub declared: bool,
     pub format: Format,
 }
 
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Table {
     /// Tells this table from every earlier and later one of the same name.
     pub id: i64,

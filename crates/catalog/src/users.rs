@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use pivotwell_protocol::{Error, Identity, Result, SqlState};
+use serde::{Deserialize, Serialize};
 
 use crate::{Cached, Catalog, Durability, Transaction, values};
 
@@ -15,40 +16,45 @@ const VERSION: &str = "users";
 pub const PUBLIC: &str = "public";
 const PUBLIC_ID: i64 = 0;
 
+#[derive(Serialize, Deserialize)]
 pub struct User {
     pub id: i64,
     pub name: String,
     /// Without one, they cannot log in.
+    #[serde(skip)]
     pub verifier: Option<String>,
     pub admin: bool,
     /// Every table, also those made later.
     pub reads_all: bool,
     /// Signs their tokens, and changes with their password.
+    #[serde(skip)]
     pub token_key: Vec<u8>,
 }
 
-/// All users at one moment.
+/// All users at one moment. Their secrets are not serialized.
+#[derive(Serialize, Deserialize)]
 pub struct Users {
     by_name: BTreeMap<String, User>,
     grants: BTreeSet<(String, i64)>,
     /// From which the salts of users who do not exist are made, alike on every coordinator.
+    #[serde(skip)]
     pub decoy_key: Vec<u8>,
 }
 
 /// `None` leaves a property as it is.
-#[derive(Clone, Debug, Default, PartialEq)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct UserOptions {
     pub verifier: Option<Option<String>>,
     pub admin: Option<bool>,
 }
 
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Readable {
     Relations(Vec<String>),
     Everything,
 }
 
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum UserChange {
     Create { name: String, options: UserOptions },
     Alter { name: String, options: UserOptions },

@@ -5,13 +5,14 @@ use std::sync::Arc;
 
 use arrow::datatypes::SchemaRef;
 use pivotwell_protocol::{Error, Result, SqlState};
+use serde::{Deserialize, Serialize};
 
 use crate::statistics::{decode_schema, encode_schema};
 use crate::{Cached, Catalog, Transaction, values};
 
 const VERSION: &str = "views";
 
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct View {
     pub name: String,
     pub owner: String,
@@ -19,6 +20,7 @@ pub struct View {
     pub definition: String,
     /// What stands in the view's place: its definition, held to the columns that it first had.
     pub query: String,
+    #[serde(with = "crate::encoding::schema")]
     pub schema: SchemaRef,
 }
 

@@ -175,6 +175,7 @@ impl Driver {
             .catalog
             .record_now(owned.tenure, QueryChange::End { totals, error: Some(Error::cancelled()) });
         self.stop(owned, Error::cancelled());
+        owned.cancelled.cancel();
     }
 
     pub fn explain(&self, query: &Query, settings: &Settings) -> String {

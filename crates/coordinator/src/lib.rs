@@ -2,8 +2,9 @@
 //!
 //! ```text
 //! client -> door -> postgres or flight -> session -> driver -> workers
-//!                           |                |         |
-//!                        logins --------- catalog -----+
+//!                           |             |     |       |
+//!                           |        sandboxes  |       |
+//!                        logins ------------ catalog ---+
 //! ```
 
 mod blocking;
@@ -15,6 +16,7 @@ mod logins;
 mod metrics;
 mod peers;
 mod postgres;
+mod sandbox;
 mod session;
 mod storage;
 
@@ -29,7 +31,7 @@ use std::time::Duration;
 
 use pivotwell_catalog::{Catalog, Member};
 pub use pivotwell_catalog::{Retention, SCRIBE_COMMAND, serve_as_scribe};
-use pivotwell_protocol::Result;
+use pivotwell_protocol::{Bytes, Result};
 pub use pivotwell_scheduler::Limits;
 use pivotwell_sql::tables::Tables;
 use pivotwell_transport::{control, socket};
@@ -40,7 +42,10 @@ use driver::Driver;
 pub use http::{ConsoleConfig, ConsoleFile};
 use logins::Logins;
 pub use postgres::TextColumn;
+pub use sandbox::SANDBOX_COMMAND;
+use sandbox::Sandboxes;
 use session::Engine;
+pub use session::serve_as_sandbox;
 use storage::Storage;
 
 #[derive(Clone, Debug)]
@@ -51,6 +56,8 @@ pub struct Config {
     pub advertise: String,
     /// Of the whole cluster.
     pub limits: Limits,
+    /// What one statement may take to be planned, or to run without tables.
+    pub statement_memory: Bytes,
     /// Where clients connect, with the PostgreSQL protocol.
     pub sql: SocketAddr,
     /// Where clients connect, with Flight SQL.
@@ -80,6 +87,7 @@ pub async fn run(config: Config, shutdown: impl Future<Output = ()>) -> Result<(
     let http = doors.open(config.http)?;
     let workers = socket::listen(&config.workers.to_string()).await?;
 
+    let sandboxes = Sandboxes::start(config.statement_memory)?;
     let catalog = Catalog::open(&config.catalog)?;
     let logins = Logins::new(catalog.clone());
     logins.prepare(&config.doors, &[config.sql, config.flight, config.http]).await?;
@@ -96,7 +104,7 @@ pub async fn run(config: Config, shutdown: impl Future<Output = ()>) -> Result<(
         workers,
     )?;
     let storage = Storage::start(catalog.clone(), driver.clone(), config.repair_after)?;
-    let engine = Arc::new(Engine::new(tables.clone(), driver, storage, doors, logins)?);
+    let engine = Arc::new(Engine::new(tables.clone(), driver, storage, doors, logins, sandboxes)?);
     peers::start(engine.clone(), id)?;
     tokio::spawn(engine.clone().merge_small_files());
     tokio::spawn(healing::run(engine.clone(), tables));

@@ -15,17 +15,19 @@ mod definitions;
 mod engine;
 mod exports;
 mod history;
+mod host;
 mod interrupt;
+mod jobs;
 mod merging;
 mod parameters;
 mod pg_catalog;
+mod planning;
 mod prepared;
 mod query;
 mod request;
 mod resume;
 mod script;
 mod statement;
-mod supervisor;
 mod threads;
 mod transaction;
 mod upkeep;
@@ -48,6 +50,7 @@ pub use apart::LatestQuery;
 pub use copy_out::{CopyFormat, CopyOptions};
 use cursors::Cursor;
 pub use engine::Engine;
+pub use host::serve_as_sandbox;
 pub use interrupt::Interrupt;
 pub use parameters::{Parameter, Value};
 use pg_catalog::Assignment;
@@ -55,7 +58,6 @@ use prepared::Prepared;
 pub use prepared::{duplicate_statement, no_statement};
 use query::PLAN_COLUMN;
 pub use resume::{TIME_TO_RETURN, adopt, orphaned, remind};
-pub use script::number_placeholders;
 use statement::Command;
 pub use statement::Statement;
 use transaction::Transaction;
@@ -158,8 +160,12 @@ impl Session {
     }
 
     pub async fn parse(&self, sql: &str) -> Result<Vec<Statement>> {
-        let sql = sql.to_owned();
-        self.off_thread(async move { Statement::parse_all(&sql) }).await
+        self.interrupt.guard(planning::parse(&self.engine, &self.identity, sql, false)).await
+    }
+
+    /// Like [`Self::parse`], but each `?` is the next parameter.
+    pub async fn parse_with_marks(&self, sql: &str) -> Result<Vec<Statement>> {
+        self.interrupt.guard(planning::parse(&self.engine, &self.identity, sql, true)).await
     }
 
     /// `declared` has an entry for each parameter, with its type if the client gave one.
@@ -175,7 +181,7 @@ impl Session {
             self.authorize(statement).await?;
             let request =
                 self.request(statement, declared.into_iter().map(Parameter::null).collect());
-            (self.off_thread(request.describe_write()).await?, None)
+            (self.interrupt.guard(request.describe_write()).await?, None)
         } else {
             (declared.into_iter().map(|given| given.unwrap_or(DataType::Utf8)).collect(), None)
         };
@@ -252,7 +258,7 @@ impl Session {
             Command::Export(export) => &self.export(statement, *export).await?,
             Command::Upkeep(upkeep) => self.upkeep(upkeep).await?,
             Command::Define => self.define(statement).await?,
-            Command::Analyze(analyze) => self.analyze(statement, &analyze).await?,
+            Command::Analyze => self.analyze(statement).await?,
             Command::Set { name, value, local } => self.set(&name, value, local)?,
             Command::Users(command) => self.change_users(command).await?,
             Command::ResetAll => self.reset_all(),
@@ -271,7 +277,7 @@ impl Session {
                 self.prepared.clear();
                 return done("DISCARD ALL", vec![Release::Prepared(None), Release::Answers]);
             }
-            Command::Nothing(tag) => tag,
+            Command::Nothing(tag) => return done(&tag, Vec::new()),
         };
         done(tag, Vec::new())
     }

@@ -38,7 +38,7 @@ pub use aggregates::is_exact_aggregate;
 pub use empty::assume_empty;
 pub use error::{raise, to_error};
 pub use functions::{operator_of, quote_name, read_bytea};
-pub use limits::supervised;
+pub use limits::{check_length, supervised};
 pub use names::{column_names, folded, of_item as item_name, quote_identifier};
 pub use optimize::optimize;
 pub use parse::{parse, tokenize};

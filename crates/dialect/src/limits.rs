@@ -25,6 +25,8 @@ const MOST_WINDOW_CALLS: usize = 256;
 /// Of the text. Its tokens and its tree take up to some hundred times as much.
 const MOST_BYTES: usize = 4 << 20;
 const STACK_BYTES: usize = 64 << 20;
+/// A longer chain of operators than this holds overflows it, and ends the process that parses it.
+const LARGEST_STACK_BYTES: usize = 256 << 20;
 
 type Supervisor = Box<dyn FnMut() -> Result<()>>;
 
@@ -85,7 +87,7 @@ pub fn with_deep_stack<T>(work: impl FnOnce() -> T) -> T {
 
 /// A chain of operators nests as deeply as its text is long, until it has been checked.
 pub fn with_stack_for<T>(text_bytes: usize, work: impl FnOnce() -> T) -> T {
-    let bytes = STACK_BYTES + 256 * text_bytes;
+    let bytes = (STACK_BYTES + 256 * text_bytes).min(LARGEST_STACK_BYTES);
     stacker::maybe_grow(bytes / 2, bytes, work)
 }
 

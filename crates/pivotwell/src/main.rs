@@ -45,6 +45,9 @@ enum Command {
     /// Coordinators that share a SQLite file start this by themselves.
     #[command(name = pivotwell_coordinator::SCRIBE_COMMAND, hide = true)]
     Scribe { catalog: std::path::PathBuf },
+    /// A coordinator starts this by itself, to parse and plan in.
+    #[command(name = pivotwell_coordinator::SANDBOX_COMMAND, hide = true)]
+    Sandbox { memory: pivotwell_protocol::Bytes },
     /// Copy the catalog into one file. Coordinators may go on running.
     Backup(backup::BackupFlags),
     /// Fill a new catalog from a backup, while no coordinator uses it.
@@ -73,6 +76,7 @@ fn run() -> anyhow::Result<()> {
         Command::Scribe { catalog } => {
             pivotwell_coordinator::serve_as_scribe(&catalog).map_err(Into::into)
         }
+        Command::Sandbox { memory } => Ok(pivotwell_coordinator::serve_as_sandbox(memory)?),
         Command::Generate(flags) => generate::run(flags),
         Command::Backup(flags) => backup::back_up(flags),
         Command::Restore(flags) => backup::restore(flags),

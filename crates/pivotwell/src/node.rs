@@ -151,6 +151,7 @@ pub async fn run_coordinator(flags: CoordinatorFlags) -> Result<()> {
         name: flags.name.unwrap_or_else(|| default_name(&flags.listen.to_string())),
         advertise: flags.advertise.or_else(host_name).unwrap_or("localhost".into()),
         limits: flags.operations.limits(),
+        statement_memory: flags.operations.statement_memory,
         sql: flags.sql,
         flight: flags.flight,
         doors: flags.doors.config()?,

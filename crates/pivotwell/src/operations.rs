@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use clap::{ArgAction, Args, Parser};
 use pivotwell_coordinator::{ConsoleConfig, Limits, Retention};
+use pivotwell_protocol::Bytes;
 
 use crate::machine::host_name;
 
@@ -34,6 +35,10 @@ pub struct OperationFlags {
     #[arg(long, env = "PIVOTWELL_MAX_QUEUED", value_name = "COUNT")]
     #[arg(default_value_t = Limits::default().queued)]
     max_queued: usize,
+    /// The memory that one statement may take on a coordinator, to be planned or to run without
+    /// tables. All together may take twice as much.
+    #[arg(long, env = "PIVOTWELL_STATEMENT_MEMORY", value_name = "SIZE", default_value = "1GiB")]
+    pub statement_memory: Bytes,
     /// Analyze a table when queries find its statistics wrong, unless ALTER TABLE says otherwise.
     #[arg(long, env = "PIVOTWELL_AUTO_ANALYZE", value_name = "BOOLEAN", action = ArgAction::Set)]
     #[arg(num_args = 0..=1, default_value_t = false, default_missing_value = "true")]
@@ -78,6 +83,7 @@ impl OperationFlags {
             ("--history-plans", self.history_plans.to_string()),
             ("--max-running", self.max_running.to_string()),
             ("--max-queued", self.max_queued.to_string()),
+            ("--statement-memory", self.statement_memory.0.to_string()),
             ("--auto-analyze", self.auto_analyze.to_string()),
         ])
     }

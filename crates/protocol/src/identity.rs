@@ -1,8 +1,10 @@
 //! Who is asking, whichever protocol they came by.
 
+use serde::{Deserialize, Serialize};
+
 use crate::{Error, Result, SqlState};
 
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Identity {
     pub name: String,
     /// An administrator may do anything. Others read what they were granted.

@@ -33,6 +33,7 @@ use datafusion::physical_planner::create_window_expr_with_name;
 use pivotwell_operators::kernels;
 use pivotwell_operators::write::WRITTEN_FILE;
 use pivotwell_protocol::{ColumnId, Csv, ExprId, TableId, Target};
+use serde::{Deserialize, Serialize};
 
 use crate::generator::Generated;
 
@@ -75,6 +76,33 @@ pub struct Writing {
     pub schema: SchemaRef,
     /// The result's one column, which describes them.
     pub files: ColumnId,
+}
+
+/// An expression, for another process.
+#[derive(Serialize, Deserialize)]
+pub struct SentExpr(wire::EncodedExpr);
+
+#[derive(Serialize, Deserialize)]
+pub struct SentTable(wire::EncodedTable);
+
+impl SentExpr {
+    pub fn of(expr: &Expr) -> Result<Self> {
+        wire::encode_expr(expr).map(Self)
+    }
+
+    pub fn decode(&self, functions: &TaskContext) -> Result<Expr> {
+        wire::decode_expr(&self.0, functions)
+    }
+}
+
+impl SentTable {
+    pub fn of(table: &Table) -> Result<Self> {
+        wire::encode_table(table).map(Self)
+    }
+
+    pub fn decode(&self) -> Result<Table> {
+        wire::decode_table(&self.0)
+    }
 }
 
 impl Table {
@@ -211,14 +239,20 @@ impl Program {
         self.encoded.to_bytes()
     }
 
-    pub fn decode(bytes: &[u8], state: &SessionState) -> Result<Self> {
+    /// A program that knows only its columns. It can be given a target, and be encoded again.
+    pub fn unread(bytes: &[u8]) -> Result<Self> {
         let encoded = wire::Encoded::from_bytes(bytes)?;
-        let functions = state.task_ctx();
         let fields = (encoded.columns.iter().zip(0..))
             .map(|(bytes, id)| Ok(field(ColumnId(id), wire::decode_type(bytes)?)));
+        Ok(Self { fields: fields.collect::<Result<_>>()?, encoded, ..Self::default() })
+    }
+
+    pub fn decode(bytes: &[u8], state: &SessionState) -> Result<Self> {
+        let Self { fields, encoded, .. } = Self::unread(bytes)?;
+        let functions = state.task_ctx();
         let exprs = encoded.exprs.iter().map(|expr| wire::decode_expr(expr, &functions));
         Ok(Self {
-            fields: fields.collect::<Result<_>>()?,
+            fields,
             exprs: exprs.collect::<Result<_>>()?,
             tables: encoded.tables.iter().map(wire::decode_table).collect::<Result<_>>()?,
             writing: encoded.writing.as_ref().map(wire::decode_writing).transpose()?,

@@ -1,33 +1,30 @@
 //! The schema `system`: what the cluster is doing and has done, as tables.
 //!
-//! A scan takes its rows when it is planned, from the catalog and from the running cluster. It
+//! A scan takes its rows a page at a time, from the catalog and from the running cluster. It
 //! shows the [`Identity`] in the statement's configuration only what they may see, and fails without one.
 
 mod filter;
 mod rows;
+mod scan;
 #[cfg(test)]
 mod tests;
 
 use std::sync::Arc;
 
 use arrow::array::RecordBatch;
-use arrow::datatypes::SchemaRef;
-use async_trait::async_trait;
-use datafusion::catalog::{MemorySchemaProvider, SchemaProvider, Session, TableProvider};
-use datafusion::datasource::memory::MemorySourceConfig;
-use datafusion::error::DataFusionError;
-use datafusion::logical_expr::{Expr, TableProviderFilterPushDown, TableType};
-use datafusion::physical_plan::ExecutionPlan;
+use datafusion::catalog::{MemorySchemaProvider, SchemaProvider};
 use futures::StreamExt;
 use pivotwell_catalog::{Catalog, Coordinator, PUBLIC, QueryFilter};
 use pivotwell_protocol::{Bytes, Error, Identity, Mount, QueryId, Result, Totals};
 
+use self::scan::{Provider, Source};
+pub(crate) use self::scan::{page, remote_schema, schemas};
 use crate::tables::Tables;
 
 pub const SYSTEM: &str = "system";
 
 /// How many queries are read from the history at a time.
-const QUERIES_A_BATCH: usize = 4096;
+const QUERIES_A_BATCH: usize = 1024;
 const TABLES_LISTED_AT_ONCE: usize = 16;
 
 /// What only the running coordinator knows.
@@ -105,7 +102,8 @@ pub fn register(tables: &Tables, live: Arc<dyn Live>) -> Result<()> {
     ];
     for (name, kind, no_rows) in kinds {
         let (tables, live) = (tables.downgrade(), Arc::clone(&live));
-        let table = SystemTable { kind, schema: no_rows.schema(), tables, live };
+        let source = Source::Here(Arc::new(SystemTable { kind, tables, live }));
+        let table = Provider { name: name.into(), schema: no_rows.schema(), source };
         schema.register_table(name.to_owned(), Arc::new(table)).map_err(Error::internal)?;
     }
     tables.register_schema(SYSTEM, Arc::new(schema));
@@ -126,16 +124,16 @@ enum Kind {
 
 struct SystemTable {
     kind: Kind,
-    schema: SchemaRef,
     /// Weak, since the tables hold this schema.
     tables: crate::tables::WeakTables,
     live: Arc<dyn Live>,
 }
 
 impl SystemTable {
+    /// Of the history, only the first page that passes `filter`.
     async fn read(
         &self,
-        filters: &[Expr],
+        filter: QueryFilter,
         reader: Option<Arc<Identity>>,
     ) -> Result<Vec<RecordBatch>> {
         let tables = self.tables.upgrade()?;
@@ -143,7 +141,7 @@ impl SystemTable {
         let reader = || reader.ok_or_else(|| Error::internal("a system table has no reader"));
         let narrowed = |reader: Arc<Identity>| {
             let user_name = (!reader.admin).then(|| reader.name.clone());
-            QueryFilter { user_name, ..filter::narrowest(filters) }
+            QueryFilter { user_name, ..filter }
         };
         let reading = match self.kind {
             Kind::Workers => return Ok(vec![rows::workers(&live.workers())?]),
@@ -172,28 +170,23 @@ impl SystemTable {
 fn read_queries(
     catalog: &Catalog,
     live: &dyn Live,
-    mut filter: QueryFilter,
+    filter: QueryFilter,
 ) -> Result<Vec<RecordBatch>> {
-    let mut batches = Vec::new();
-    loop {
-        let mut records = catalog.queries(&filter, QUERIES_A_BATCH)?;
-        let Some(last) = records.last() else { return Ok(batches) };
-        filter.ids.start = last.id.0 + 1;
-        for record in records.iter_mut().filter(|record| record.finished_at.is_none()) {
-            if let Some(totals) = live.totals(record.id) {
-                // The recorded version is the one whose adaptations are sure to be readable.
-                record.totals = Totals { plan_version: record.totals.plan_version, ..totals };
-            }
+    let mut records = catalog.queries(&filter, QUERIES_A_BATCH)?;
+    for record in records.iter_mut().filter(|record| record.finished_at.is_none()) {
+        if let Some(totals) = live.totals(record.id) {
+            // The recorded version is the one whose adaptations are sure to be readable.
+            record.totals = Totals { plan_version: record.totals.plan_version, ..totals };
         }
-        batches.push(rows::queries(&records, live)?);
     }
+    Ok(vec![rows::queries(&records, live)?])
 }
 
 fn read_adaptations(catalog: &Catalog, filter: QueryFilter) -> Result<Vec<RecordBatch>> {
-    let (mut ids, mut batches) = (filter.ids, Vec::new());
+    let mut ids = filter.ids;
     loop {
         let mut records = catalog.adaptations(ids.clone(), QUERIES_A_BATCH)?;
-        let Some(last) = records.last() else { return Ok(batches) };
+        let Some(last) = records.last() else { return Ok(Vec::new()) };
         let read = ids.start..last.query.0 + 1;
         ids.start = read.end;
         if let Some(user_name) = filter.user_name.clone() {
@@ -201,7 +194,9 @@ fn read_adaptations(catalog: &Catalog, filter: QueryFilter) -> Result<Vec<Record
             let own = catalog.queries(&own, u32::MAX as usize)?;
             records.retain(|record| own.binary_search_by_key(&record.query, |it| it.id).is_ok());
         }
-        batches.push(rows::adaptations(&records)?);
+        if !records.is_empty() {
+            return Ok(vec![rows::adaptations(&records)?]);
+        }
     }
 }
 
@@ -222,45 +217,4 @@ async fn read_tables(tables: &Tables) -> Result<RecordBatch> {
     });
     let counting = futures::stream::iter(counting.collect::<Vec<_>>());
     rows::tables(&counting.buffered(TABLES_LISTED_AT_ONCE).collect::<Vec<_>>().await)
-}
-
-#[async_trait]
-impl TableProvider for SystemTable {
-    fn schema(&self) -> SchemaRef {
-        Arc::clone(&self.schema)
-    }
-
-    fn table_type(&self) -> TableType {
-        TableType::View
-    }
-
-    fn supports_filters_pushdown(
-        &self,
-        filters: &[&Expr],
-    ) -> Result<Vec<TableProviderFilterPushDown>, DataFusionError> {
-        let is_history = matches!(self.kind, Kind::Queries | Kind::Adaptations);
-        let support = filters.iter().map(|it| match is_history && filter::narrows(it) {
-            true => TableProviderFilterPushDown::Inexact,
-            false => TableProviderFilterPushDown::Unsupported,
-        });
-        Ok(support.collect())
-    }
-
-    async fn scan(
-        &self,
-        state: &dyn Session,
-        projection: Option<&Vec<usize>>,
-        filters: &[Expr],
-        _limit: Option<usize>,
-    ) -> Result<Arc<dyn ExecutionPlan>, DataFusionError> {
-        let read = self.read(filters, state.config().get_extension()).await;
-        let batches = read.map_err(pivotwell_dialect::raise)?;
-        Ok(MemorySourceConfig::try_new_exec(&[batches], self.schema(), projection.cloned())?)
-    }
-}
-
-impl std::fmt::Debug for SystemTable {
-    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        f.debug_tuple("SystemTable").field(&self.kind).finish()
-    }
 }

@@ -22,6 +22,7 @@ mod load;
 mod namespace;
 mod options;
 mod pinned;
+pub mod remote;
 mod schema;
 mod search;
 mod stored;
@@ -38,7 +39,7 @@ use std::sync::{Arc, OnceLock, Weak};
 use arrow::datatypes::SchemaRef;
 use datafusion::catalog::{CatalogProviderList, SchemaProvider};
 use datafusion::common::TableReference;
-use datafusion::execution::{SessionState, SessionStateBuilder};
+use datafusion::execution::{SessionState, SessionStateBuilder, TaskContext};
 use datafusion::sql::parser::Statement;
 use futures::future::try_join_all;
 use parking_lot::Mutex;
@@ -53,6 +54,7 @@ pub use creation::{Creation, Source};
 pub use export::{Outlet, Staging};
 pub(crate) use health::rows_in;
 pub use insertion::Insertion;
+use itertools::Itertools;
 use listing::{Lister, Remembered};
 pub use listing::{Pruned, Selection};
 use namespace::{Namespace, Schemas};
@@ -72,6 +74,8 @@ pub(crate) struct WeakTables(Weak<Shared>);
 struct Shared {
     catalog: Catalog,
     base: SessionState,
+    /// For decoding expressions that must call nothing.
+    no_functions: Arc<TaskContext>,
     places: Arc<Places>,
     growth: Arc<growth::Growth>,
     other_schemas: Schemas,
@@ -84,9 +88,7 @@ struct Shared {
 impl Tables {
     /// `base` has the functions, rules and options. Fails if an allowed path cannot be resolved.
     pub fn new(catalog: Catalog, base: SessionState, allow_paths: &[PathBuf]) -> Result<Self> {
-        let mut builder = SessionStateBuilder::new_from_existing(base);
-        builder.table_functions().get_or_insert_default().extend([crate::generator::function()]);
-        let mut base = builder.build();
+        let mut base = with_generator(base);
         let other_schemas = Schemas::default();
         base.register_catalog_list(Namespace::list(&catalog, &other_schemas, HashMap::new()));
         let places = Arc::new(Places::new(allow_paths)?);
@@ -94,6 +96,7 @@ impl Tables {
             growth: Arc::new(growth::Growth::new(catalog.clone())),
             catalog,
             base,
+            no_functions: Arc::default(),
             places,
             other_schemas,
             stored: OnceLock::new(),
@@ -122,10 +125,7 @@ impl Tables {
 
     /// The state in which to plan `statement` for one run. Running it again takes a new one.
     pub async fn state_for(&self, statement: &Statement) -> Result<SessionState> {
-        let (stored, external): (Vec<_>, Vec<_>) =
-            self.named_in(statement)?.into_iter().partition(|table| table.definition.is_stored());
-        let mut pinned = try_join_all(external.into_iter().map(|table| self.pin(table))).await?;
-        pinned.extend(self.pin_stored(stored).await?);
+        let pinned = self.pin_named(&names_in(&self.0.base, statement)?).await?;
         let pinned = pinned.into_iter().map(|it| (it.name().to_owned(), Arc::new(it))).collect();
         let mut state = self.0.base.clone();
         state.register_catalog_list(Namespace::list(
@@ -136,19 +136,17 @@ impl Tables {
         Ok(state)
     }
 
-    fn named_in(&self, statement: &Statement) -> Result<Vec<Arc<Table>>> {
-        let references =
-            match statement {
-                // It may replace a table whose files are gone.
-                Statement::CreateExternalTable(_) => Vec::new(),
-                _ => self.0.base.resolve_table_references(statement).map_err(|error| {
-                    Error::new(SqlState::SYNTAX_OR_ACCESS_RULE, error.message())
-                })?,
-            };
-        let named = references.iter().filter(|it| is_public(it));
-        let named: HashMap<_, _> =
-            named.filter_map(|it| Some((it.table(), self.0.catalog.table(it.table())?))).collect();
-        Ok(named.into_values().collect())
+    /// Names that are no tables are passed over.
+    async fn pin_named(&self, names: &[String]) -> Result<Vec<PinnedTable>> {
+        let named = names.iter().filter_map(|name| self.0.catalog.table(name));
+        let (stored, external): (Vec<_>, Vec<_>) = named.partition(|it| it.definition.is_stored());
+        let mut pinned = try_join_all(external.into_iter().map(|table| self.pin(table))).await?;
+        pinned.extend(self.pin_stored(stored).await?);
+        Ok(pinned)
+    }
+
+    pub(crate) fn schema_named(&self, name: &str) -> Option<Arc<dyn SchemaProvider>> {
+        self.0.other_schemas.read().get(name).cloned()
     }
 
     /// The table as a query that starts now sees it.
@@ -235,6 +233,24 @@ impl std::fmt::Debug for Tables {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         f.debug_tuple("Tables").field(&self.0.catalog).finish()
     }
+}
+
+fn with_generator(base: SessionState) -> SessionState {
+    let mut builder = SessionStateBuilder::new_from_existing(base);
+    builder.table_functions().get_or_insert_default().extend([crate::generator::function()]);
+    builder.build()
+}
+
+/// Those in the schema `public`, each once.
+fn names_in(state: &SessionState, statement: &Statement) -> Result<Vec<String>> {
+    // It may replace a table whose files are gone.
+    if matches!(statement, Statement::CreateExternalTable(_)) {
+        return Ok(Vec::new());
+    }
+    let references = state.resolve_table_references(statement);
+    let references =
+        references.map_err(|error| Error::new(SqlState::SYNTAX_OR_ACCESS_RULE, error.message()))?;
+    Ok(references.iter().filter(|it| is_public(it)).map(|it| it.table().into()).unique().collect())
 }
 
 fn is_public(reference: &TableReference) -> bool {

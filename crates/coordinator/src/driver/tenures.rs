@@ -5,7 +5,8 @@ use std::collections::HashMap;
 use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
-use pivotwell_protocol::{Error, QueryId, Tenure};
+use pivotwell_protocol::{Error, QueryId, Result, Tenure};
+use tokio_util::sync::CancellationToken;
 
 pub struct Owned {
     pub tenure: Tenure,
@@ -13,6 +14,14 @@ pub struct Owned {
     pub lasting: bool,
     /// Why it was stopped from outside its session. Its reader gets no more rows.
     pub stopped: OnceLock<Error>,
+    /// Somebody has asked for its end, which must also reach it before it is with the scheduler.
+    pub cancelled: CancellationToken,
+}
+
+impl Owned {
+    pub async fn until_cancelled<T>(&self, work: impl Future<Output = Result<T>>) -> Result<T> {
+        self.cancelled.run_until_cancelled(work).await.ok_or_else(Error::cancelled)?
+    }
 }
 
 #[derive(Default)]
@@ -21,7 +30,8 @@ pub struct Tenures(Mutex<HashMap<QueryId, Arc<Owned>>>);
 impl Tenures {
     /// Of two tenures of one query, only the later stays.
     pub fn begin(&self, tenure: Tenure, lasting: bool) -> Arc<Owned> {
-        let owned = Arc::new(Owned { tenure, lasting, stopped: OnceLock::new() });
+        let (stopped, cancelled) = Default::default();
+        let owned = Arc::new(Owned { tenure, lasting, stopped, cancelled });
         let mut all = self.0.lock();
         let displaced = match all.get(&tenure.query) {
             Some(other) if other.tenure.epoch > tenure.epoch => Some(owned.clone()),

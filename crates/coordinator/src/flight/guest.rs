@@ -122,7 +122,7 @@ impl Guest {
     ) -> Result<(Outcome, Interrupt)> {
         let work = |mut session: OwnedMutexGuard<Session>| async move {
             let mut outcome = Outcome::Done(Done { tag: String::new(), releases: Vec::new() });
-            let statements = session.parse(&sql).await?;
+            let statements = session.parse_with_marks(&sql).await?;
             let wanted = statements.iter().map(|it| it.parameter_count()).max().unwrap_or(0);
             if parameters.len() != wanted {
                 let given = parameters.len();

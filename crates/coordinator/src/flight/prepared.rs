@@ -16,7 +16,7 @@ use super::guest::Guest;
 use super::pages::{client_schema, schema_bytes};
 use super::parameters;
 use crate::blocking::blocking;
-use crate::session::{Description, Parameter, Session, number_placeholders};
+use crate::session::{Description, Parameter, Session};
 
 #[derive(Message)]
 pub struct Prepared {
@@ -28,7 +28,7 @@ pub struct Prepared {
 
 impl Prepared {
     pub fn new(sql: &str) -> Self {
-        Self { sql: number_placeholders(sql), values: Vec::new() }
+        Self { sql: sql.into(), values: Vec::new() }
     }
 
     pub fn of_handle(handle: Bytes) -> Result<Self> {
@@ -64,7 +64,7 @@ impl Prepared {
     pub async fn describe(&self, guest: &Arc<Guest>) -> Result<Description> {
         let (sql, bound) = (self.sql.clone(), self.only_run().await?);
         let work = |session: OwnedMutexGuard<Session>| async move {
-            let [statement] = &session.parse(&sql).await?[..] else {
+            let [statement] = &session.parse_with_marks(&sql).await?[..] else {
                 return Ok(Description { parameters: Vec::new(), columns: None });
             };
             let mut declared: Vec<_> = bound.into_iter().map(|it| it.data_type).collect();
@@ -77,7 +77,10 @@ impl Prepared {
     pub async fn created(&self, guest: &Arc<Guest>) -> Result<ActionCreatePreparedStatementResult> {
         let Description { parameters, columns } = match self.describe(guest).await {
             // The types of the values may yet settle what the text alone leaves open.
-            Err(error) if self.sql.contains("$1") && depends_on_types(&error) => {
+            Err(error)
+                if (self.sql.contains("$1") || self.sql.contains('?'))
+                    && depends_on_types(&error) =>
+            {
                 let prepared_statement_handle = self.handle();
                 return Ok(ActionCreatePreparedStatementResult {
                     prepared_statement_handle,

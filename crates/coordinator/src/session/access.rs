@@ -7,9 +7,9 @@ use std::sync::Arc;
 use datafusion::execution::SessionState;
 use datafusion::sql::resolve::resolve_table_references;
 use datafusion::sql::sqlparser::ast;
-use pivotwell_catalog::Catalog;
 use pivotwell_dialect::{SCHEMA, name_with_queries_in, to_error};
 use pivotwell_protocol::{Error, Identity, Result, SqlState};
+use pivotwell_sql::tables::remote::RemoteTables;
 
 use super::statement::{Command, as_statement};
 use super::{Parameter, Session, Statement, parameters};
@@ -46,7 +46,7 @@ impl Session {
 
 /// Checks the names that `query` is written with. So a view is read with its author's rights.
 pub fn check_reads(
-    catalog: &Catalog,
+    catalog: &RemoteTables,
     reader: &Identity,
     query: &ast::Query,
     parameters: &[Parameter],

@@ -13,6 +13,7 @@ use pivotwell_protocol::{Error, QueryId, Result, Totals};
 use tokio::sync::Mutex;
 
 use super::history::{Record, abandoned};
+use super::planning::LateRecord;
 use super::{CopyOptions, Interrupt};
 use crate::driver::{Receipts, RunningQuery};
 
@@ -36,7 +37,7 @@ pub(super) enum Verb {
 
 pub(super) enum Source {
     Cluster(Box<RunningQuery>),
-    Coordinator(BoxStream<'static, Result<RecordBatch>>),
+    Coordinator(BoxStream<'static, Result<RecordBatch>>, LateRecord),
 }
 
 struct Reader {
@@ -70,7 +71,8 @@ impl Answer {
         let arrays =
             columns.into_iter().map(|(_, values)| Arc::new(StringArray::from(values)) as ArrayRef);
         let batch = RecordBatch::try_new(schema.clone(), arrays.collect()).map_err(Error::internal);
-        let source = Source::Coordinator(futures::stream::iter([batch]).boxed());
+        let source =
+            Source::Coordinator(futures::stream::iter([batch]).boxed(), LateRecord::default());
         Self::new(Verb::Other(tag), schema, source, None, Interrupt::default())
     }
 
@@ -189,7 +191,9 @@ impl Reader {
         }
         self.held = None;
         let state = std::mem::replace(&mut self.state, State::Ended(outcome.clone()));
-        if let State::Open { source, record: Some(record) } = state {
+        if let State::Open { source, record } = state
+            && let Some(record) = record.or_else(|| source.take_record())
+        {
             // Should the caller stop waiting, the answer must not look complete.
             self.state = State::Ended(outcome.clone().and(Err(abandoned())));
             let recorded = record.end(source.stop(), outcome.as_ref().err()).await;
@@ -202,8 +206,13 @@ impl Source {
     pub async fn next(&mut self) -> Result<Option<RecordBatch>> {
         match self {
             Self::Cluster(running) => running.next().await.transpose(),
-            Self::Coordinator(batches) => batches.next().await.transpose(),
+            Self::Coordinator(batches, _) => batches.next().await.transpose(),
         }
+    }
+
+    /// The row in the history that a query in a sandbox has got by now, if any.
+    pub fn take_record(&self) -> Option<Record> {
+        if let Self::Coordinator(_, late) = self { late.lock().take() } else { None }
     }
 
     pub fn stop(self) -> Totals {
@@ -214,7 +223,7 @@ impl Source {
                 tokio::task::spawn_blocking(move || drop(running));
                 totals
             }
-            Self::Coordinator(_) => Totals::default(),
+            Self::Coordinator(..) => Totals::default(),
         }
     }
 }

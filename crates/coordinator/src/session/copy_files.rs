@@ -7,6 +7,7 @@ use datafusion::sql::sqlparser::tokenizer::Token;
 use pivotwell_dialect::folded;
 use pivotwell_protocol::{Csv, Error, Format, Result, SqlState};
 use pivotwell_sql::tables::Options;
+use serde::{Deserialize, Serialize};
 
 use super::Statement;
 use super::copy_out::source;
@@ -17,8 +18,9 @@ use super::utility::syntax;
 const DATA_EXTENSIONS: [&str; 7] = ["csv", "tsv", "txt", "tbl", "parquet", "parq", "pq"];
 
 /// `COPY table FROM 'location'`.
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Load {
+    #[serde(with = "super::jobs::object_name")]
     pub table: ObjectName,
     pub columns: Vec<String>,
     pub location: String,
@@ -26,7 +28,7 @@ pub struct Load {
 }
 
 /// `COPY … TO 'location'`.
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Export {
     pub query: Statement,
     pub location: String,

@@ -5,13 +5,14 @@ use datafusion::sql::sqlparser::parser::{IsOptional, Parser};
 use datafusion::sql::sqlparser::tokenizer::Token;
 use pivotwell_dialect::folded;
 use pivotwell_protocol::{Error, Result, SqlState};
+use serde::{Deserialize, Serialize};
 
 use super::script::Piece;
 use super::statement::Command;
 use super::utility::{query_in, syntax};
 use super::{Statement, copy_files};
 
-#[derive(Clone, Copy, Debug, Default, PartialEq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub enum CopyFormat {
     #[default]
     Text,
@@ -19,7 +20,7 @@ pub enum CopyFormat {
     Binary,
 }
 
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct CopyOptions {
     pub format: CopyFormat,
     pub header: bool,

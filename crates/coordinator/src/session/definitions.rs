@@ -11,18 +11,24 @@ use super::{Session, Statement};
 impl Session {
     /// Is not interrupted, so that an error always means that nothing changed.
     pub(super) async fn define(&self, statement: &Statement) -> Result<&'static str> {
+        self.interrupt.guard(self.request(statement, Vec::new()).rehearse()).await?;
         let (tables, statement) = (self.engine.tables.clone(), statement.clone());
         self.engine.threads.finish(async move { define(&tables, statement.syntax()?).await }).await
     }
 
     /// Each of its queries is in the history, under the text of the statement.
-    pub(super) async fn analyze(
-        &self,
-        statement: &Statement,
-        analyze: &ast::Analyze,
-    ) -> Result<&'static str> {
-        let catalog = self.engine.catalog().clone();
-        self.off_thread(async move { catalog.refresh() }).await?;
+    pub(super) async fn analyze(&self, statement: &Statement) -> Result<&'static str> {
+        let (catalog, written) = (self.engine.catalog().clone(), statement.clone());
+        let analyze = self.off_thread(async move {
+            catalog.refresh()?;
+            match &written.syntax()? {
+                Parsed::Statement(it) if let ast::Statement::Analyze(analyze) = &**it => {
+                    Ok(analyze.clone())
+                }
+                _ => Err(Error::internal("a statement analyzes no table")),
+            }
+        });
+        let analyze = &analyze.await?;
         let run = async |sql: String| {
             let query = self.parse(&sql).await?.pop();
             let query = query.ok_or_else(|| Error::internal("ANALYZE made an empty query"))?;

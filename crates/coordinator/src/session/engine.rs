@@ -2,10 +2,8 @@
 
 use std::sync::Arc;
 
-use datafusion::execution::disk_manager::{DiskManagerBuilder, DiskManagerMode};
-use datafusion::execution::runtime_env::{RuntimeEnv, RuntimeEnvBuilder};
+use datafusion::execution::memory_pool::{GreedyMemoryPool, MemoryPool};
 use pivotwell_catalog::{Catalog, Coordinator};
-use pivotwell_dialect::to_error;
 use pivotwell_protocol::{QueryId, Result, Totals};
 use pivotwell_sql::system::{self, WorkerRow};
 use pivotwell_sql::tables::Tables;
@@ -16,10 +14,11 @@ use crate::driver::Driver;
 use crate::logins::Logins;
 use crate::metrics::Metrics;
 use crate::peers::Peers;
+use crate::sandbox::Sandboxes;
 use crate::storage::Storage;
 
-/// For the operators of all queries that run on the coordinator itself.
-const LOCAL_MEMORY_BYTES: usize = 1 << 30;
+/// For all files that the coordinator itself writes for `COPY`.
+const EXPORT_MEMORY_BYTES: usize = 1 << 30;
 
 pub struct Engine {
     pub doors: Doors,
@@ -30,7 +29,8 @@ pub struct Engine {
     pub metrics: Metrics,
     pub(super) tables: Tables,
     pub(super) threads: Threads,
-    pub(super) local_runtime: Arc<RuntimeEnv>,
+    pub(super) sandboxes: Arc<Sandboxes>,
+    pub(super) export_memory: Arc<dyn MemoryPool>,
 }
 
 impl Engine {
@@ -40,6 +40,7 @@ impl Engine {
         storage: Storage,
         doors: Doors,
         logins: Logins,
+        sandboxes: Arc<Sandboxes>,
     ) -> Result<Self> {
         tables.find_stored_files_with(Arc::new(storage.clone()));
         let peers = Arc::<Peers>::default();
@@ -51,14 +52,20 @@ impl Engine {
                 peers: peers.clone(),
             }),
         )?;
-        let no_disk = DiskManagerBuilder::default().with_mode(DiskManagerMode::Disabled);
-        let local_runtime = RuntimeEnvBuilder::new()
-            .with_memory_limit(LOCAL_MEMORY_BYTES, 1.0)
-            .with_disk_manager_builder(no_disk)
-            .build_arc()
-            .map_err(to_error)?;
+        let export_memory = Arc::new(GreedyMemoryPool::new(EXPORT_MEMORY_BYTES));
         let (metrics, threads) = (Metrics::new(&driver), Threads::new()?);
-        Ok(Self { doors, logins, driver, storage, peers, metrics, tables, threads, local_runtime })
+        Ok(Self {
+            doors,
+            logins,
+            driver,
+            storage,
+            peers,
+            metrics,
+            tables,
+            threads,
+            sandboxes,
+            export_memory,
+        })
     }
 
     pub fn catalog(&self) -> &Catalog {

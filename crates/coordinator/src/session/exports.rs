@@ -6,7 +6,7 @@
 
 use std::sync::Arc;
 
-use arrow::datatypes::SchemaRef;
+use arrow::datatypes::{Field, Schema, SchemaRef};
 use datafusion::execution::memory_pool::{MemoryConsumer, MemoryReservation};
 use futures::TryStreamExt;
 use itertools::Itertools;
@@ -38,13 +38,15 @@ impl Session {
         let outlet = self.engine.tables.outlet(&export.location)?;
         export.check_extension()?;
         let writer = self.writer(statement).await?;
-        let planned = self.off_thread(self.request(&export.query, Vec::new()).plan_rows()).await;
+        let planned = writer.plan(self.request(&export.query, Vec::new()).lower()).await;
         let (rows, schema) = match planned.map_err(|error| export.query.locate(error)) {
             Ok(planned) => planned,
             Err(error) => return writer.run(Err(error)).await.map(|_| String::new()),
         };
-        let pool = Arc::clone(&self.engine.local_runtime.memory_pool);
-        let reservation = MemoryConsumer::new("COPY").register(&pool);
+        let fields = schema.fields().iter();
+        let fields = fields.map(|it| Field::new(it.name(), it.data_type().clone(), true));
+        let schema = Arc::new(Schema::new(fields.collect_vec()));
+        let reservation = MemoryConsumer::new("COPY").register(&self.engine.export_memory);
         let unwanted = CancellationToken::new();
         let _waiting = unwanted.clone().drop_guard();
         let exporter = Exporter { writer, export, schema, reservation, unwanted };

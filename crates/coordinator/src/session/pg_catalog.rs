@@ -26,11 +26,11 @@ use datafusion::common::TableReference;
 use datafusion::execution::{FunctionRegistry, SessionState};
 use pivotwell_dialect::{CATALOG, to_error};
 use pivotwell_protocol::{Error, Result};
-use pivotwell_sql::tables::Tables;
 
 pub use self::rewrite::{Named, rewrite};
 use self::snapshot::Snapshot;
 pub use self::snapshot::{Assignment, Viewer};
+use super::host::Host;
 
 const PG_CATALOG: &str = "pg_catalog";
 const INFORMATION_SCHEMA: &str = "information_schema";
@@ -62,13 +62,13 @@ pub fn has(table: &TableReference) -> bool {
 pub async fn provide(
     state: &mut SessionState,
     named: Named,
-    tables: &Tables,
+    host: &Host,
     viewer: &Viewer,
 ) -> Result<()> {
     if named.tables.is_empty() && named.functions.is_empty() {
         return Ok(());
     }
-    let snapshot = Arc::new(Snapshot::take(tables, viewer).await?);
+    let snapshot = Arc::new(Snapshot::take(host, viewer).await?);
     for function in named.functions {
         state.register_udf(function.bind(snapshot.clone())).map_err(to_error)?;
     }

@@ -6,13 +6,14 @@ use datafusion::sql::sqlparser::parser::Parser;
 use datafusion::sql::sqlparser::tokenizer::Token;
 use pivotwell_dialect::folded;
 use pivotwell_protocol::{Error, Result, SqlState};
+use serde::{Deserialize, Serialize};
 
 use super::script::Piece;
 use super::statement::Command;
 use super::utility::{query_after, syntax};
 use super::{Parameter, Session, Statement, Value};
 
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(super) struct Prepared {
     pub query: Statement,
     /// Those of the first parameters, in SQL.

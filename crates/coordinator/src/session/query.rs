@@ -1,13 +1,16 @@
 //! Running, describing and explaining queries. Each that is meant for the cluster gets its row in
 //! the history before it is planned, so one that fails or is cancelled there has a row too.
 
+use std::sync::Arc;
+
 use arrow::datatypes::{DataType, SchemaRef};
 use pivotwell_protocol::{Result, Totals};
 
 use super::answer::{Source, Verb};
 use super::history::Record;
+use super::jobs::Inputs;
 use super::pg_catalog::Viewer;
-use super::request::Request;
+use super::planning::{LateRecord, Planning};
 use super::statement::Place;
 use super::{Answer, Parameter, Session, Statement};
 
@@ -49,7 +52,7 @@ impl Session {
         statement: &Statement,
         parameters: Vec<Parameter>,
     ) -> Result<(Vec<DataType>, SchemaRef)> {
-        let described = self.off_thread(self.request(statement, parameters).describe()).await;
+        let described = self.interrupt.guard(self.request(statement, parameters).describe()).await;
         if let Err(error) = &described
             && let Some(record) = self.record(statement, &statement.text, false).await?
         {
@@ -70,7 +73,7 @@ impl Session {
         };
         let text = match analysis {
             Some(analysis) => analysis,
-            None => self.off_thread(self.request(statement, parameters).explain()).await?,
+            None => self.interrupt.guard(self.request(statement, parameters).explain()).await?,
         };
         let lines = text.lines().map(String::from).collect();
         Ok(Answer::of_text("EXPLAIN", vec![(PLAN_COLUMN, lines)]))
@@ -90,11 +93,11 @@ impl Session {
             }
             Ok(match &source {
                 Source::Cluster(running) => Some(running.analysis()),
-                Source::Coordinator(_) => None,
+                Source::Coordinator(..) => None,
             })
         };
         let analysis = self.interrupt.guard(draining).await;
-        let Some(record) = record else { return analysis };
+        let Some(record) = record.or_else(|| source.take_record()) else { return analysis };
         let recorded = record.end(source.stop(), analysis.as_ref().err()).await;
         analysis.and_then(|analysis| recorded.map(|()| analysis))
     }
@@ -110,11 +113,17 @@ impl Session {
             self.engine.peers.check_fitness()?;
         }
         let record = self.record(statement, text, lasting).await?;
-        let id = record.as_ref().map(|record| record.id);
-        match self.off_thread(self.request(statement, parameters).start(id)).await {
+        let (request, late) = (self.request(statement, parameters), LateRecord::default());
+        let starting = async {
+            match &record {
+                Some(record) => record.owned.until_cancelled(request.submit(record.id)).await,
+                None => request.run_here(text, late.clone()).await,
+            }
+        };
+        match self.interrupt.guard(starting).await {
             Ok((schema, source)) => Ok((schema, source, record)),
             Err(error) => {
-                if let Some(record) = record {
+                if let Some(record) = record.or_else(|| late.lock().take()) {
                     let _ = record.end(Totals::default(), Some(&error)).await;
                 }
                 Err(error)
@@ -138,22 +147,19 @@ impl Session {
         Ok(Some(record))
     }
 
-    pub(super) fn request(&self, statement: &Statement, parameters: Vec<Parameter>) -> Request {
+    pub(super) fn request(&self, statement: &Statement, parameters: Vec<Parameter>) -> Planning {
         let prepared = self.prepared.iter().map(|(name, it)| (name.clone(), it.query.text.clone()));
         let viewer = Viewer {
             identity: self.identity.clone(),
             variables: self.variables.clone(),
             cursors: self.cursors.keys().cloned().collect(),
+            assignments: Arc::default(),
+        };
+        Planning {
+            engine: self.engine.clone(),
+            inputs: Arc::new(Inputs { statement: statement.clone(), parameters, viewer }),
             prepared: prepared.collect(),
             assignments: self.assignments.clone(),
-        };
-        Request {
-            engine: self.engine.clone(),
-            statement: statement.clone(),
-            parameters,
-            settings: self.variables.settings.clone(),
-            viewer,
-            expanded: None,
         }
     }
 }

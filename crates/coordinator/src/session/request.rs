@@ -1,36 +1,35 @@
-//! From a query's text to its running plan. All of this runs on the planning
-//! [`threads`](super::threads).
+//! From a query's text to its plan, and to its rows if it needs no worker. All of this runs in a
+//! [sandbox](crate::sandbox).
 
 mod write;
 
 use std::sync::Arc;
 
-use arrow::array::RecordBatch;
 use arrow::datatypes::{DataType, Schema, SchemaRef};
-use datafusion::execution::{SessionState, TaskContext};
+use datafusion::execution::SessionState;
 use datafusion::logical_expr::LogicalPlan;
 use datafusion::physical_plan::execute_stream;
 use datafusion::sql::parser::Statement as Parsed;
 use datafusion::sql::sqlparser::ast;
 use futures::future::BoxFuture;
-use futures::{FutureExt, Stream, StreamExt};
+use futures::{FutureExt, TryStreamExt};
+use pivotwell_catalog::encoding::{SentBatch, SentSchema};
 use pivotwell_dialect::{self as dialect, to_error};
-use pivotwell_protocol::{Error, QueryId, Result, Settings, SqlState};
+use pivotwell_protocol::{Error, Result, SqlState};
 use pivotwell_sql::lower::{Lowered, lower};
-use tokio::sync::mpsc;
 
-use super::answer::Source;
+use super::host::Host;
+use super::jobs::Report;
 use super::parameters::{self, Parameter};
 use super::pg_catalog::{self, Viewer};
-use super::statement::{Place, Statement, as_statement};
-use super::{Engine, access, views};
+use super::statement::{Statement, as_statement};
+use super::{access, views};
 
 /// A query, with all that planning needs of its session.
 pub struct Request {
-    pub engine: Arc<Engine>,
+    pub host: Host,
     pub statement: Statement,
     pub parameters: Vec<Parameter>,
-    pub settings: Settings,
     pub viewer: Viewer,
     /// What was pinned last, with its views expanded.
     pub expanded: Option<Parsed>,
@@ -51,6 +50,15 @@ struct Planned {
 }
 
 impl Request {
+    pub fn new(
+        host: Host,
+        statement: Statement,
+        parameters: Vec<Parameter>,
+        viewer: Viewer,
+    ) -> Self {
+        Self { host, statement, parameters, viewer, expanded: None }
+    }
+
     /// The types of its parameters, whose values are NULL, and of its columns.
     pub async fn describe(mut self) -> Result<(Vec<DataType>, SchemaRef)> {
         self.with_new_columns(|it| it.describe_once().boxed()).await
@@ -64,30 +72,38 @@ impl Request {
         Ok((types, self.plan(pinned).await?.schema))
     }
 
-    /// With an id, it runs on the cluster. Without, it runs here.
-    pub async fn start(mut self, id: Option<QueryId>) -> Result<(SchemaRef, Source)> {
-        let Some(id) = id else {
-            let planned = self.pin_and_plan().await?;
-            let schema = planned.schema.clone();
-            return Ok((schema, Source::Coordinator(run_here(planned, &self.engine).boxed())));
-        };
-        let (lowered, schema) = self.lower().await?;
-        self.engine.tables.note_counts(id, &lowered.counted);
-        let user = self.viewer.identity.name;
-        let running = self.engine.driver.submit(id, user, lowered, self.settings)?;
-        Ok((schema, Source::Cluster(Box::new(running))))
+    /// Sends its rows to the coordinator, as fast as that takes them.
+    pub async fn run(mut self) -> Result<()> {
+        let Planned { mut state, plan, schema } = self.pin_and_plan().await?;
+        let assignments = std::mem::take(&mut *self.viewer.assignments.lock());
+        self.host.channel.send(&Report::Running { schema: SentSchema(schema), assignments })?;
+        state.config_mut().options_mut().execution.target_partitions = 1;
+        let physical = state.query_planner().create_physical_plan(&plan, &state).await;
+        let batches = physical.and_then(|plan| execute_stream(plan, state.task_ctx()));
+        let mut batches = batches.map_err(to_error)?;
+        while let Some(batch) = batches.try_next().await.map_err(to_error)? {
+            if batch.num_rows() > 0 {
+                self.host.channel.send(&Report::Rows(SentBatch(batch)))?;
+            }
+        }
+        Ok(())
     }
 
     pub async fn explain(mut self) -> Result<String> {
-        if self.statement.place() != Some(Place::Cluster) {
-            let plan = self.pin_and_plan().await?.plan;
-            return Ok(format!("On the coordinator:\n{}", plan.display_indent()));
-        }
-        let (lowered, _) = self.lower().await?;
-        Ok(self.engine.driver.explain(&lowered.query, &self.settings))
+        let plan = self.pin_and_plan().await?.plan;
+        Ok(format!("On the coordinator:\n{}", plan.display_indent()))
     }
 
-    async fn lower(&mut self) -> Result<(Lowered, SchemaRef)> {
+    /// Does what the coordinator will do for a definition. Its errors are for that to find.
+    pub async fn rehearse(self) -> Result<()> {
+        if let Ok(parsed @ Parsed::CreateExternalTable(_)) = self.statement.syntax() {
+            drop(dialect::plan(&self.host.tables.state_for(&parsed)?, parsed).await);
+        }
+        Ok(())
+    }
+
+    /// A query for the cluster, whatever it reads, and its columns.
+    pub async fn lower(mut self) -> Result<(Lowered, SchemaRef)> {
         self.with_new_columns(|it| it.lower_once().boxed()).await
     }
 
@@ -102,13 +118,13 @@ impl Request {
         &mut self,
         plan: impl Fn(&mut Self) -> BoxFuture<'_, Result<T>>,
     ) -> Result<T> {
-        let tables = self.engine.tables.clone();
+        let tables = self.host.tables.clone();
         let before = tables.times_grown();
         let planned = plan(self).await;
         if planned.as_ref().is_err_and(|error| error.state == SqlState::UNDEFINED_COLUMN)
             && let Some(statement) = &self.expanded
         {
-            tables.look_for_columns(statement).await;
+            tables.look_for_columns(statement)?;
         }
         if tables.times_grown() == before { planned } else { plan(self).await }
     }
@@ -119,19 +135,18 @@ impl Request {
     }
 
     async fn pin(&mut self) -> Result<Pinned> {
-        self.engine.catalog().refresh()?;
         self.pin_query(self.statement.query()?).await
     }
 
     /// Also finds the types of the parameters that have none.
     async fn pin_query(&mut self, mut query: Box<ast::Query>) -> Result<Pinned> {
-        let tables = &self.engine.tables;
-        access::check_reads(tables.catalog(), &self.viewer.identity, &query, &self.parameters)?;
-        views::expand(&mut query, &*tables.catalog().views()?)?;
+        let tables = &self.host.tables;
+        access::check_reads(tables, &self.viewer.identity, &query, &self.parameters)?;
+        views::expand(&mut query, &*tables.views()?)?;
         let named = pg_catalog::rewrite(&mut query);
-        let state = tables.state_for(self.expanded.insert(as_statement(query.clone()))).await?;
+        let state = tables.state_for(self.expanded.insert(as_statement(query.clone())))?;
         let mut state = access::confine(state, &self.viewer.identity)?;
-        pg_catalog::provide(&mut state, named, tables, &self.viewer).await?;
+        pg_catalog::provide(&mut state, named, &self.host, &self.viewer).await?;
         if self.parameters.iter().any(|parameter| parameter.data_type.is_none()) {
             let plan = |query| dialect::plan(&state, as_statement(query));
             parameters::infer(query.clone(), &mut self.parameters, plan).await?;
@@ -166,30 +181,4 @@ impl Request {
         let schema = Arc::new(Schema::new(fields.collect::<Vec<_>>()));
         Ok(Planned { state, plan, schema })
     }
-}
-
-/// Runs on a thread of its own, one batch ahead of the reader.
-fn run_here(planned: Planned, engine: &Engine) -> impl Stream<Item = Result<RecordBatch>> + use<> {
-    let (sender, mut receiver) = mpsc::channel(1);
-    let runtime = engine.local_runtime.clone();
-    let running = engine.threads.finish(async move {
-        let Planned { mut state, plan, .. } = planned;
-        state.config_mut().options_mut().execution.target_partitions = 1;
-        let produce = async {
-            let physical = state.query_planner().create_physical_plan(&plan, &state).await;
-            let context = Arc::new(TaskContext::from(&state).with_runtime(runtime));
-            let mut batches = execute_stream(physical?, context)?;
-            while let Some(batch) = batches.next().await {
-                let _ = sender.send(batch?).await;
-            }
-            Ok(())
-        };
-        tokio::select! {
-            biased;
-            () = sender.closed() => Ok(()),
-            produced = produce => produced.map_err(to_error),
-        }
-    });
-    let batches = futures::stream::poll_fn(move |context| receiver.poll_recv(context)).map(Ok);
-    batches.chain(futures::stream::once(running).filter_map(async |end| end.err().map(Err)))
 }

@@ -47,7 +47,8 @@ impl Session {
                 (running.schema().clone(), Source::Cluster(Box::new(running)), Some(record))
             }
             None => {
-                let no_rows = Source::Coordinator(futures::stream::empty().boxed());
+                let no_rows =
+                    Source::Coordinator(futures::stream::empty().boxed(), Default::default());
                 (Arc::new(Schema::empty()), no_rows, None)
             }
         };

@@ -11,6 +11,7 @@ use datafusion::sql::sqlparser::tokenizer::Token;
 use pivotwell_dialect::{self as dialect, folded, to_error};
 use pivotwell_protocol::{Error, QueryId, Result, SqlState};
 use pivotwell_sql::system::SYSTEM;
+use serde::{Deserialize, Serialize};
 
 use super::copy_files::{Export, Load};
 use super::copy_out::CopyOptions;
@@ -23,8 +24,8 @@ use super::{parameters, pg_catalog, users, utility};
 const SHOW_TABLES: &str = "SELECT table_schema, table_name FROM information_schema.tables
     WHERE table_schema IN ('public', 'system') ORDER BY table_schema, table_name";
 
-/// Holds no syntax tree of a query: see [`super::threads`].
-#[derive(Clone, Debug, PartialEq)]
+/// Holds no syntax tree, since it is made in a [sandbox](crate::sandbox).
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Statement {
     pub(super) text: Arc<str>,
     /// How many characters come before it, in the client's text or in the statement that holds it.
@@ -34,7 +35,7 @@ pub struct Statement {
     parameter_count: usize,
 }
 
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(super) enum Command {
     Query(Place),
     Explain {
@@ -47,7 +48,7 @@ pub(super) enum Command {
     Write,
     Upkeep(Upkeep),
     Cancel(QueryId),
-    Analyze(ast::Analyze),
+    Analyze,
     Users(users::UserCommand),
     /// With no value, it resets.
     Set {
@@ -95,11 +96,11 @@ pub(super) enum Command {
     Deallocate(Option<String>),
     DiscardAll,
     /// Has nothing to do here, but for answering with this tag.
-    Nothing(&'static str),
+    Nothing(String),
 }
 
 /// Where a query runs.
-#[derive(Clone, Copy, Debug, PartialEq)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub(super) enum Place {
     /// It names system tables or none. It is left out of the history.
     Coordinator,
@@ -255,13 +256,13 @@ fn classify(parsed: Parsed) -> Result<Option<Command>> {
         },
         Drop { object_type: ast::ObjectType::Table, .. } | AlterTable(_) => Some(Command::Define),
         CreateTable(_) | Insert(_) => Some(Command::Write),
-        Analyze(analyze) if analyze.partitions.is_none() => Some(Command::Analyze(analyze.clone())),
+        Analyze(analyze) if analyze.partitions.is_none() => Some(Command::Analyze),
         StartTransaction { statements, .. } if statements.is_empty() => Some(Command::Begin),
         Commit { chain, .. } => Some(Command::End { commit: true, chain: *chain }),
         Rollback { savepoint: None, chain } => Some(Command::End { commit: false, chain: *chain }),
-        Rollback { .. } => Some(Command::Nothing("ROLLBACK")),
-        Savepoint { .. } => Some(Command::Nothing("SAVEPOINT")),
-        ReleaseSavepoint { .. } => Some(Command::Nothing("RELEASE")),
+        Rollback { .. } => Some(Command::Nothing("ROLLBACK".into())),
+        Savepoint { .. } => Some(Command::Nothing("SAVEPOINT".into())),
+        ReleaseSavepoint { .. } => Some(Command::Nothing("RELEASE".into())),
         Close { cursor: ast::CloseCursor::All } => Some(Command::Close(None)),
         Close { cursor: ast::CloseCursor::Specific { name } } => {
             Some(Command::Close(Some(folded(name))))
@@ -270,8 +271,8 @@ fn classify(parsed: Parsed) -> Result<Option<Command>> {
             Some(Command::Deallocate(Some(folded(name)).filter(|name| name != "all")))
         }
         Discard { object_type: ast::DiscardObject::ALL } => Some(Command::DiscardAll),
-        Discard { .. } => Some(Command::Nothing("DISCARD")),
-        UNLISTEN { .. } => Some(Command::Nothing("UNLISTEN")),
+        Discard { .. } => Some(Command::Nothing("DISCARD".into())),
+        UNLISTEN { .. } => Some(Command::Nothing("UNLISTEN".into())),
         _ => None,
     })
 }

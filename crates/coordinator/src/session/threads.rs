@@ -1,17 +1,15 @@
-//! Threads for parsing, planning and the catalog, apart from those that serve sockets.
+//! Threads that wait for the catalog or for a [sandbox](crate::sandbox), apart from those that serve
+//! sockets.
 //!
-//! Each piece of work has a thread to itself, so a slow plan delays nobody, and that thread has a
-//! stack for the deepest statement that is accepted. Syntax trees and logical plans never leave
-//! these threads, since even dropping one recurses.
+//! Each piece of work has a thread to itself, so a slow one delays nobody. That thread has a stack as
+//! large as a sandbox's, so it can read again the definition of a table or a view that one has read.
 
 use pivotwell_protocol::{Error, Result};
 use tokio::runtime::{Builder, Handle, Runtime};
 use tokio_util::sync::CancellationToken;
 
-use super::supervisor::{Supervisor, not_wanted};
+use crate::sandbox::STACK_BYTES;
 
-/// Address space, of which only what is used takes memory.
-const STACK_BYTES: usize = 128 << 20;
 const MAX_THREADS: usize = 4096;
 
 pub struct Threads {
@@ -37,7 +35,13 @@ impl Threads {
         T: Send + 'static,
         F: Future<Output = Result<T>> + Send + 'static,
     {
-        self.spawn(work, None)
+        let sockets = self.sockets.clone();
+        let task =
+            self.pool.as_ref().map(|pool| pool.spawn_blocking(move || sockets.block_on(work)));
+        async move {
+            let task = task.ok_or_else(|| Error::internal("the planning threads have stopped"))?;
+            task.await.map_err(Error::internal)?
+        }
     }
 
     /// Like [`Self::finish`], but `work` ends soon after nobody wants its result.
@@ -46,30 +50,10 @@ impl Threads {
         work: impl Future<Output = Result<T>> + Send + 'static,
     ) -> Result<T> {
         let unwanted = CancellationToken::new();
-        let (_wanted, stop) = (unwanted.clone().drop_guard(), unwanted.clone());
-        let work = async move { stop.run_until_cancelled(work).await.ok_or_else(not_wanted)? };
-        self.spawn(work, Some(unwanted)).await
-    }
-
-    fn spawn<T, F>(
-        &self,
-        work: F,
-        unwanted: Option<CancellationToken>,
-    ) -> impl Future<Output = Result<T>> + use<T, F>
-    where
-        T: Send + 'static,
-        F: Future<Output = Result<T>> + Send + 'static,
-    {
-        let sockets = self.sockets.clone();
-        let supervised = move || {
-            let mut supervisor = Supervisor::new(unwanted);
-            pivotwell_dialect::supervised(move || supervisor.check(), || sockets.block_on(work))
-        };
-        let task = self.pool.as_ref().map(|pool| pool.spawn_blocking(supervised));
-        async move {
-            let task = task.ok_or_else(|| Error::internal("the planning threads have stopped"))?;
-            task.await.map_err(Error::internal)?
-        }
+        let _wanted = unwanted.clone().drop_guard();
+        let not_wanted = || Error::internal("nobody waits for this work");
+        self.finish(async move { unwanted.run_until_cancelled(work).await.ok_or_else(not_wanted)? })
+            .await
     }
 }
 

@@ -7,6 +7,7 @@ use datafusion::sql::sqlparser::tokenizer::Token;
 use pivotwell_catalog::{Readable, UserChange, UserOptions};
 use pivotwell_dialect::SCHEMA;
 use pivotwell_protocol::{Error, Result, SqlState};
+use serde::{Deserialize, Serialize};
 
 use super::Session;
 use crate::logins::Verifier;
@@ -20,7 +21,7 @@ const USER_FORM: &str = "CREATE USER or ALTER USER name [WITH] [SUPERUSER | NOSU
 const GRANT_FORM: &str = "GRANT SELECT ON {table [, …] | ALL TABLES} TO {user [, …] | PUBLIC}, \
     or GRANT pg_read_all_data TO user. REVOKE … FROM takes either back.";
 
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct UserCommand {
     change: UserChange,
     /// The relations are those that exist when it runs.

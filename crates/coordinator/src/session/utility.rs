@@ -74,7 +74,7 @@ fn set(parser: &mut Parser) -> Result<Command> {
         || parser.parse_keywords(&[K::CHARACTERISTICS, K::AS, K::TRANSACTION])
     {
         parser.parse_transaction_modes().map_err(syntax)?;
-        return Ok(Command::Nothing("SET"));
+        return Ok(Command::Nothing("SET".into()));
     }
     let name = variable(parser)?.unwrap_or_else(|| "all".into());
     let _ = parser.consume_token(&Token::Eq) || parser.parse_keyword(K::TO);

@@ -8,17 +8,18 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use pivotwell_protocol::{Bytes, Error, JoinOrder, JoinStrategy, Result, Settings, SqlState};
+use serde::{Deserialize, Serialize};
 
 /// Drivers choose their behavior by the number at its start.
 pub const SERVER_VERSION: &str = concat!("16.0 (Pivotwell ", env!("CARGO_PKG_VERSION"), ")");
 
-#[derive(Clone, Default)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Variables {
     pub settings: Settings,
     pub statement_timeout: Option<Duration>,
     /// As of the login.
     admin: bool,
-    remembered: BTreeMap<&'static str, String>,
+    remembered: BTreeMap<String, String>,
 }
 
 struct Variable {
@@ -193,7 +194,7 @@ impl Variables {
                 Error::new(SqlState::INVALID_PARAMETER_VALUE, message)
                     .with_hint(format!("It takes {takes}."))
             })?,
-            Kind::Remembered { .. } => drop(self.remembered.insert(name, text.into())),
+            Kind::Remembered { .. } => drop(self.remembered.insert((*name).into(), text.into())),
             Kind::Fixed { value, spellings } => {
                 if !value.eq_ignore_ascii_case(&folded) && !spellings.contains(&&*folded) {
                     let message =
@@ -226,7 +227,7 @@ impl Variables {
         let value = match kind {
             Kind::Typed { show, .. } => show(self),
             Kind::Remembered { default } => {
-                self.remembered.get(name).map_or(*default, String::as_str).into()
+                self.remembered.get(*name).map_or(*default, String::as_str).into()
             }
             Kind::Fixed { value, .. } => (*value).into(),
         };

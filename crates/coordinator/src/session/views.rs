@@ -12,13 +12,14 @@ use itertools::Itertools;
 use pivotwell_catalog::{View, Views};
 use pivotwell_dialect::{self as dialect, SCHEMA, folded, quote_identifier};
 use pivotwell_protocol::{Error, Result, SqlState};
+use serde::{Deserialize, Serialize};
 
 use super::script::Piece;
 use super::statement::Command;
 use super::utility::{query_after, syntax};
 use super::{Session, Statement, pg_catalog};
 
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(super) struct CreateView {
     name: String,
     columns: Vec<String>,

@@ -10,8 +10,8 @@ use futures::TryStreamExt;
 use pivotwell_catalog::{Change, Layout};
 use pivotwell_operators::write::written_files;
 use pivotwell_protocol::{Result, Rows, Settings, SqlState, Totals, WrittenFile, Zone};
-use pivotwell_sql::lower::Lowered;
-use pivotwell_sql::tables::file_schema;
+use pivotwell_sql::lower::{Lowered, lower};
+use pivotwell_sql::tables::{Insertion, Tables, file_schema};
 
 use super::copy_files::Load;
 use super::history::Record;
@@ -49,7 +49,7 @@ impl Session {
         parameters: Vec<Parameter>,
     ) -> Result<String> {
         let writer = self.writer(statement).await?;
-        let planned = self.off_thread(self.request(statement, parameters).plan_write()).await;
+        let planned = writer.plan(self.request(statement, parameters).plan_write()).await;
         let verb = planned.as_ref().ok().and_then(Option::as_ref).and_then(|it| match it.change {
             Change::Create { .. } => it.rows.as_ref().map(|_| "SELECT"),
             _ => Some("INSERT 0"),
@@ -62,7 +62,7 @@ impl Session {
     /// `COPY table FROM`. Returns PostgreSQL's tag.
     pub(super) async fn load(&mut self, statement: &Statement, load: Load) -> Result<String> {
         let writer = self.writer(statement).await?;
-        let planned = self.off_thread(self.request(statement, Vec::new()).plan_load(load)).await;
+        let planned = self.off_thread(plan_load(self.engine.tables.clone(), load)).await;
         let rows = writer.run(planned.map(Some)).await?;
         self.note_write(rows);
         Ok(format!("COPY {rows}"))
@@ -78,7 +78,23 @@ impl Session {
     }
 }
 
+/// It is planned here, since its only expressions are the columns' defaults, which a sandbox
+/// planned when the table was made.
+async fn plan_load(tables: Tables, load: Load) -> Result<Writing> {
+    let Load { table, columns, location, format } = load;
+    tables.catalog().refresh()?;
+    let (insertion, state, files) = tables.load(&table, &columns, &location, format).await?;
+    let plan = pivotwell_dialect::optimize(&state, insertion.assign(files, &state).await?)?;
+    let (Insertion { table, layout, .. }, rows) = (insertion, Some(lower(&plan, &state).await?));
+    Ok(Writing { change: Change::Append(table), layout, rows, if_not_exists: false })
+}
+
 impl Writer {
+    /// Waits for `planning`, unless the statement is interrupted or its query cancelled.
+    pub async fn plan<T>(&self, planning: impl Future<Output = Result<T>>) -> Result<T> {
+        self.interrupt.guard(self.record.owned.until_cancelled(planning)).await
+    }
+
     /// Returns how many rows it wrote. The history is told how it ended, also if planning failed.
     pub async fn run(self, planned: Result<Option<Writing>>) -> Result<Rows> {
         let mut totals = Totals::default();

@@ -5,8 +5,7 @@ use std::collections::HashMap;
 use datafusion::common::Result;
 use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
 use datafusion::datasource::source_as_provider;
-use datafusion::logical_expr::LogicalPlan;
-use futures::future::try_join_all;
+use datafusion::logical_expr::{LogicalPlan, TableScan};
 use itertools::Itertools;
 
 use super::address;
@@ -29,14 +28,10 @@ pub(super) async fn take_all(plan: &LogicalPlan) -> Result<Listings> {
             by_table.entry(table.name()).or_insert((table, Vec::new())).1.push(*scan);
         }
     }
-    let mut listings = Vec::new();
-    for (table, scans) in by_table.into_values() {
-        listings.push(async move {
-            let filters = scans.iter().map(|scan| &scan.filters[..]).collect_vec();
-            let selections = table.select(&filters).await?;
-            Ok(scans.into_iter().map(address).zip(selections).collect_vec())
-        });
-    }
-    let listed: pivotwell_protocol::Result<_> = try_join_all(listings).await;
-    Ok(listed.map_err(pivotwell_dialect::raise)?.into_iter().flatten().collect())
+    let (tables, scans): (Vec<_>, Vec<Vec<&TableScan>>) = by_table.into_values().unzip();
+    let filters = scans.iter().map(|scans| scans.iter().map(|it| &it.filters[..]).collect_vec());
+    let filters = filters.collect_vec();
+    let wanted = tables.into_iter().zip(filters.iter().map(Vec::as_slice)).collect_vec();
+    let listed = PinnedTable::select_all(&wanted).await.map_err(pivotwell_dialect::raise)?;
+    Ok(scans.iter().flatten().map(|&scan| address(scan)).zip(listed.concat()).collect())
 }

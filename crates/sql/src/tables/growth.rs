@@ -7,7 +7,6 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use arrow::datatypes::{FieldRef, Schema};
-use datafusion::sql::parser::Statement;
 use itertools::Itertools;
 use pivotwell_catalog::{Catalog, Table};
 use pivotwell_protocol::{Error, Format, Result};
@@ -64,12 +63,6 @@ impl Tables {
     /// Rises whenever a table gains a column here. A plan from before may lack it.
     pub fn times_grown(&self) -> u64 {
         self.0.growth.times.load(Relaxed)
-    }
-
-    /// Looks at the new files of the tables in `statement`.
-    pub async fn look_for_columns(&self, statement: &Statement) {
-        let tables = self.named_in(statement).unwrap_or_default();
-        futures::future::join_all(tables.iter().map(|table| self.grow(table))).await;
     }
 
     /// A table that cannot be read stays as it is. Whatever reads it next will say why.

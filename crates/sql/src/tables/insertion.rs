@@ -20,6 +20,7 @@ use pivotwell_protocol::{Error, Result, SqlState};
 use super::Tables;
 use super::creation::query;
 use super::ddl::parse_name;
+use super::remote::RemoteTables;
 
 pub struct Insertion {
     pub table: Arc<Table>,
@@ -31,7 +32,20 @@ pub struct Insertion {
 }
 
 impl Tables {
-    /// An insertion, and the query for its rows. It may wait for the catalog.
+    /// A table that can be written to. It may wait for the catalog.
+    pub fn stored_table(&self, name: &str) -> Result<(Arc<Table>, Layout)> {
+        let table = self.0.catalog.existing_table(name)?;
+        let layout = self.0.catalog.manifests()?.tables.get(&table.id).map(|it| it.layout.clone());
+        let layout = layout.ok_or_else(|| {
+            Error::new(SqlState::WRONG_OBJECT_TYPE, format!("\"{name}\" is not a stored table"))
+                .with_hint("Only a table that CREATE TABLE made can be written to.")
+        })?;
+        Ok((table, layout))
+    }
+}
+
+impl RemoteTables {
+    /// An insertion, and the query for its rows.
     pub fn insertion(&self, insert: Insert) -> Result<(Insertion, Box<ast::Query>)> {
         let plain = insert.on.is_none() && insert.returning.is_none() && insert.or.is_none();
         let plain = plain && !insert.overwrite && !insert.replace_into && !insert.ignore;
@@ -41,25 +55,17 @@ impl Tables {
                 .with_hint("Write INSERT INTO t (columns), and then VALUES or a query."));
         };
         let names: Vec<_> = insert.columns.iter().map(column_name).try_collect()?;
-        let insertion = self.insertion_into(&parse_name(name)?, &names)?;
+        let insertion = Insertion::new(self.stored_table(&parse_name(name)?)?, &names)?;
         let mut source = insert.source.map_or_else(|| query("VALUES (DEFAULT)"), Ok)?;
         insertion.type_values(&mut source)?;
         Ok((insertion, source))
     }
+}
 
+impl Insertion {
     /// With no `columns`, a query fills the table's first ones.
-    pub fn insertion_into(&self, table: &str, columns: &[String]) -> Result<Insertion> {
-        let table = self.0.catalog.existing_table(table)?;
+    pub fn new((table, layout): (Arc<Table>, Layout), columns: &[String]) -> Result<Self> {
         let (name, schema) = (&table.definition.name, &table.definition.schema);
-        let Some(layout) =
-            self.0.catalog.manifests()?.tables.get(&table.id).map(|it| it.layout.clone())
-        else {
-            return Err(Error::new(
-                SqlState::WRONG_OBJECT_TYPE,
-                format!("\"{name}\" is not a stored table"),
-            )
-            .with_hint("Only a table that CREATE TABLE made can be written to."));
-        };
         if let Some(twice) = columns.iter().duplicates().next() {
             return Err(Error::duplicate_column(twice));
         }
@@ -71,11 +77,9 @@ impl Tables {
             true => (0..schema.fields().len()).collect(),
             false => columns.iter().map(position).try_collect()?,
         };
-        Ok(Insertion { layout, positions, are_listed: !columns.is_empty(), table })
+        Ok(Self { layout, positions, are_listed: !columns.is_empty(), table })
     }
-}
 
-impl Insertion {
     /// Into all columns of a table that is being created.
     pub fn into_new(definition: TableDefinition, layout: Layout) -> Self {
         let positions = (0..definition.schema.fields().len()).collect();

@@ -12,6 +12,7 @@ use parking_lot::Mutex;
 use pivotwell_catalog::Table;
 use pivotwell_planner::query::ListedFile;
 use pivotwell_protocol::{Error, File, Format, Result};
+use serde::{Deserialize, Serialize};
 
 use super::access::{Place, Places};
 use super::footer::Footers;
@@ -20,14 +21,14 @@ use super::search::Search;
 use super::{csv, iceberg, keys, walk};
 
 /// What one scan reads.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Selection {
     pub files: Arc<Vec<ListedFile>>,
     pub pruned: Pruned,
 }
 
 /// How to tell what share of its table a [`Selection`] is.
-#[derive(Clone, Debug, Default, PartialEq)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub enum Pruned {
     #[default]
     No,

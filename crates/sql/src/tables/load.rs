@@ -24,7 +24,7 @@ impl Tables {
         location: &str,
         format: Format,
     ) -> Result<(Insertion, SessionState, LogicalPlan)> {
-        let insertion = self.insertion_into(&parse_name(table)?, columns)?;
+        let insertion = Insertion::new(self.stored_table(&parse_name(table)?)?, columns)?;
         let TableDefinition { name, schema, .. } = &insertion.table.definition;
         let schema = match columns {
             [] => Arc::clone(schema),

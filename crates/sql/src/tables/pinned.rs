@@ -16,6 +16,7 @@ use pivotwell_protocol::Format;
 
 use super::iceberg::Snapshot;
 use super::listing::{self, Lister, Selection};
+use super::remote::RemoteFiles;
 use super::schema::DECLARED;
 use crate::program;
 
@@ -30,6 +31,7 @@ pub struct PinnedTable {
 #[derive(Debug)]
 enum Files {
     Known(Selection),
+    Remote(RemoteFiles),
     InFolder(Lister),
     InSnapshot(Snapshot, Lister),
 }
@@ -48,6 +50,33 @@ impl PinnedTable {
         Self { table, files: Files::InSnapshot(snapshot, lister) }
     }
 
+    pub(super) fn remote(table: Arc<Table>, files: RemoteFiles) -> Self {
+        Self { table, files: Files::Remote(files) }
+    }
+
+    /// Its files, if they were fixed when it was pinned.
+    pub(super) fn known_files(&self) -> Option<&Selection> {
+        if let Files::Known(all) = &self.files { Some(all) } else { None }
+    }
+
+    /// [`Self::select`], for all of a query's tables at once.
+    pub async fn select_all(
+        tables: &[(&Self, &[&[Expr]])],
+    ) -> pivotwell_protocol::Result<Vec<Vec<Selection>>> {
+        let remote = tables.iter().map(|(table, scans)| match &table.files {
+            Files::Remote(files) => Some((files, *scans)),
+            _ => None,
+        });
+        if let Some(remote) = remote.collect::<Option<Vec<_>>>() {
+            return RemoteFiles::select_all(&remote);
+        }
+        let mut selections = Vec::new();
+        for (table, scans) in tables {
+            selections.push(table.select(scans));
+        }
+        try_join_all(selections).await
+    }
+
     pub fn table(&self) -> &Arc<Table> {
         &self.table
     }
@@ -63,6 +92,9 @@ impl PinnedTable {
 
     /// Whether each of its columns is the one of the same name in its files.
     pub fn binds_by_name(&self) -> bool {
+        if let Files::Remote(files) = &self.files {
+            return files.binds_by_name;
+        }
         !matches!(self.files, Files::InSnapshot(..))
     }
 
@@ -70,6 +102,7 @@ impl PinnedTable {
     pub async fn select(&self, scans: &[&[Expr]]) -> pivotwell_protocol::Result<Vec<Selection>> {
         let selections = match &self.files {
             Files::Known(all) => Ok(vec![all.clone(); scans.len()]),
+            Files::Remote(files) => return Ok(RemoteFiles::select_all(&[(files, scans)])?.concat()),
             Files::InFolder(lister) => lister.select(&self.table, scans).await,
             Files::InSnapshot(snapshot, lister) => {
                 let mut selections = Vec::new();
@@ -84,6 +117,9 @@ impl PinnedTable {
 
     /// What a worker needs to know of it.
     pub fn for_program(&self) -> pivotwell_protocol::Result<program::Table> {
+        if let Files::Remote(files) = &self.files {
+            return files.for_program.clone();
+        }
         let definition = &self.table.definition;
         if let Format::Csv(csv) = &definition.format {
             return Ok(program::Table::Csv { schema: self.schema(), csv: csv.clone() });

@@ -79,7 +79,7 @@ static FUNCTIONS: &[Function] = &[
     text("version", |_| Ok(Some(format!("PostgreSQL {SERVER_VERSION}")))),
     text("current_setting", current_setting),
     text("set_config", set_config),
-    number("pg_backend_pid", |_| Ok(Some(std::process::id().into()))),
+    number("pg_backend_pid", |_| Ok(Some(std::os::unix::process::parent_id().into()))),
     truth("pg_is_in_recovery", |_| Some(false)),
     text("pg_client_encoding", |_| Ok(Some("UTF8".into()))),
     text("pg_encoding_to_char", |_| Ok(Some("UTF8".into()))),

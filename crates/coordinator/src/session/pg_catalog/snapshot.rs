@@ -8,12 +8,13 @@ use std::sync::Arc;
 use arrow::datatypes::SchemaRef;
 use parking_lot::Mutex;
 use pivotwell_dialect::{CATALOG, SCHEMA, to_error};
-use pivotwell_protocol::{Error, Identity, Result};
+use pivotwell_protocol::{Identity, Result};
 use pivotwell_sql::system::SYSTEM;
-use pivotwell_sql::tables::Tables;
+use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::{INFORMATION_SCHEMA, PG_CATALOG, tables};
+use crate::session::host::Host;
 use crate::session::variables::Variables;
 
 pub const NAMESPACES: [(i32, &str); 4] =
@@ -24,17 +25,17 @@ pub const OWNER: i32 = 10;
 const FIRST_OID: i32 = 16_384;
 
 /// What the catalog shows of the session that asks.
-#[derive(Clone)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Viewer {
     pub identity: Identity,
     pub variables: Variables,
     pub cursors: Vec<String>,
-    /// The name and text of each prepared statement.
-    pub prepared: Vec<(String, Arc<str>)>,
     /// Where `set_config` leaves what the session is to do.
+    #[serde(skip)]
     pub assignments: Arc<Mutex<Vec<Assignment>>>,
 }
 
+#[derive(Serialize, Deserialize)]
 pub struct Assignment {
     pub name: String,
     pub value: Option<String>,
@@ -55,6 +56,7 @@ pub struct Relation {
 
 pub struct Snapshot {
     pub viewer: Viewer,
+    pub host: Host,
     /// By their oids.
     pub relations: BTreeMap<i32, Relation>,
     /// By their oids, with whether each is an administrator.
@@ -62,30 +64,30 @@ pub struct Snapshot {
 }
 
 impl Snapshot {
-    pub async fn take(tables: &Tables, viewer: &Viewer) -> Result<Self> {
+    pub async fn take(host: &Host, viewer: &Viewer) -> Result<Self> {
+        let tables = &host.tables;
         let roles = BTreeMap::from([(OWNER, (CATALOG.to_owned(), true))]);
-        let mut snapshot = Self { viewer: viewer.clone(), relations: BTreeMap::new(), roles };
+        let mut snapshot =
+            Self { viewer: viewer.clone(), host: host.clone(), relations: BTreeMap::new(), roles };
         snapshot.add_role(&viewer.identity.name, viewer.identity.admin);
-        let users = tables.catalog().users()?;
+        let users = tables.users()?;
         for user in users.all().filter(|user| viewer.identity.may_see(&user.name)) {
             snapshot.add_role(&user.name, user.admin);
         }
         for (name, schema) in tables::layouts()? {
             snapshot.add(NAMESPACES[0], name, schema.clone());
         }
-        let system = tables.catalog_list().catalog(CATALOG).and_then(|all| all.schema(SYSTEM));
-        let system = system.ok_or_else(|| Error::internal("there are no system tables"))?;
+        let system = tables.system_schema()?;
         for name in system.table_names() {
             if let Some(table) = system.table(&name).await.map_err(to_error)? {
                 snapshot.add(NAMESPACES[3], &name, table.schema());
             }
         }
-        for table in tables.catalog().tables() {
-            let definition = &table.definition;
-            let added = snapshot.add(NAMESPACES[1], &definition.name, definition.schema.clone());
-            (added.rows, added.bytes) = (table.statistics.rows.0, table.statistics.bytes.0);
+        for table in tables.outlines()? {
+            let added = snapshot.add(NAMESPACES[1], &table.name, table.schema);
+            (added.rows, added.bytes) = (table.rows.0, table.bytes.0);
         }
-        for view in tables.catalog().views()?.values() {
+        for view in tables.views()?.values() {
             let owner = snapshot.add_role(&view.owner, true);
             let added = snapshot.add(NAMESPACES[1], &view.name, view.schema.clone());
             (added.owner, added.definition) = (owner, Some(view.definition.clone()));

@@ -142,10 +142,11 @@ pub fn read(name: &str, snapshot: &Snapshot) -> Result<RecordBatch> {
             ("nspname", texts(NAMESPACES.map(|(_, name)| name))),
             ("nspowner", numbers([OWNER])),
         ],
-        "pg_prepared_statements" => vec![
-            ("name", texts(viewer.prepared.iter().map(|(name, _)| name))),
-            ("statement", texts(viewer.prepared.iter().map(|(_, text)| text))),
-        ],
+        "pg_prepared_statements" => {
+            let (names, statements): (Vec<_>, Vec<_>) =
+                snapshot.host.prepared()?.into_iter().unzip();
+            vec![("name", texts(names)), ("statement", texts(statements))]
+        }
         "pg_proc" => procedures(),
         "pg_roles" => vec![
             ("oid", numbers(snapshot.roles.keys().copied())),

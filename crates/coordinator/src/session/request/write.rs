@@ -1,19 +1,16 @@
-//! From the text of `CREATE TABLE`, `INSERT` or `COPY` to the query that writes its files.
+//! From the text of `CREATE TABLE` or `INSERT` to the query that writes its files.
 
-use std::sync::Arc;
-
-use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
+use arrow::datatypes::DataType;
 use datafusion::sql::parser::Statement as Parsed;
 use datafusion::sql::sqlparser::ast;
 use futures::FutureExt;
-use pivotwell_catalog::{Change, duplicate_table};
+use pivotwell_catalog::duplicate_table;
 use pivotwell_protocol::{Error, Result};
 use pivotwell_sql::lower::{Lowered, lower};
 use pivotwell_sql::tables::{Creation, Insertion, Source};
 
 use super::{Planned, Request};
-use crate::session::copy_files::Load;
-use crate::session::writes::Writing;
+use crate::session::jobs::SentWrite;
 
 enum Kind {
     Create(Creation, Source),
@@ -32,57 +29,28 @@ impl Request {
     }
 
     /// `None` if the table exists, and the statement is content with that.
-    pub async fn plan_write(mut self) -> Result<Option<Writing>> {
+    pub async fn plan_write(mut self) -> Result<Option<SentWrite>> {
         self.with_new_columns(|it| it.plan_write_once().boxed()).await
     }
 
-    async fn plan_write_once(&mut self) -> Result<Option<Writing>> {
+    async fn plan_write_once(&mut self) -> Result<Option<SentWrite>> {
         match self.kind()? {
             Kind::Create(creation, source) => self.plan_creation(creation, source).await,
             Kind::Insert(insertion, query) => {
-                let rows = Some(self.assigned(&insertion, query).await?);
-                let Insertion { table, layout, .. } = insertion;
-                Ok(Some(Writing {
-                    change: Change::Append(table),
-                    layout,
-                    rows,
-                    if_not_exists: false,
-                }))
+                let rows = Some(self.assigned(&insertion, query).await?.into());
+                let layout = insertion.layout;
+                Ok(Some(SentWrite { creates: None, layout, rows, if_not_exists: false }))
             }
         }
-    }
-
-    pub async fn plan_load(self, load: Load) -> Result<Writing> {
-        let Load { table, columns, location, format } = load;
-        let tables = &self.engine.tables;
-        tables.catalog().refresh()?;
-        let (insertion, state, files) = tables.load(&table, &columns, &location, format).await?;
-        let assigned = insertion.assign(files, &state).await?;
-        let Planned { state, plan, .. } = self.optimize(state, assigned)?;
-        let (Insertion { table, layout, .. }, rows) = (insertion, lower(&plan, &state).await?);
-        Ok(Writing {
-            change: Change::Append(table),
-            layout,
-            rows: Some(rows),
-            if_not_exists: false,
-        })
-    }
-
-    /// A query for the cluster, whatever it reads, and the columns of a file of its rows.
-    pub async fn plan_rows(mut self) -> Result<(Lowered, SchemaRef)> {
-        let (lowered, schema) = self.lower().await?;
-        let fields =
-            schema.fields().iter().map(|it| Field::new(it.name(), it.data_type().clone(), true));
-        Ok((lowered, Arc::new(Schema::new(fields.collect::<Vec<_>>()))))
     }
 
     async fn plan_creation(
         &mut self,
         creation: Creation,
         source: Source,
-    ) -> Result<Option<Writing>> {
+    ) -> Result<Option<SentWrite>> {
         let Creation { ref name, replace, if_not_exists, .. } = creation;
-        if !replace && self.engine.catalog().table(name).is_some() {
+        if !replace && self.host.tables.exists(name)? {
             return if_not_exists.then_some(None).ok_or(duplicate_table(name));
         }
         let (Source::Query(query) | Source::Listed { columns: query, .. }) = &source;
@@ -98,8 +66,8 @@ impl Request {
                 Some(self.assigned(&insertion, rows).await?)
             }
         };
-        let change = Change::Create { definition, layout: layout.clone(), replace };
-        Ok(Some(Writing { change, layout, rows, if_not_exists }))
+        let (creates, rows) = (Some((definition, replace)), rows.map(Into::into));
+        Ok(Some(SentWrite { creates, layout, rows, if_not_exists }))
     }
 
     async fn assigned(&mut self, insertion: &Insertion, query: Box<ast::Query>) -> Result<Lowered> {
@@ -111,7 +79,6 @@ impl Request {
     }
 
     fn kind(&self) -> Result<Kind> {
-        self.engine.catalog().refresh()?;
         let no_write = || Error::internal("a statement writes no table");
         let Parsed::Statement(statement) = self.statement.syntax()? else { return Err(no_write()) };
         match *statement {
@@ -119,7 +86,7 @@ impl Request {
                 Creation::of(create).map(|(it, source)| Kind::Create(it, source))
             }
             ast::Statement::Insert(insert) => {
-                self.engine.tables.insertion(insert).map(|(it, query)| Kind::Insert(it, query))
+                self.host.tables.insertion(insert).map(|(it, query)| Kind::Insert(it, query))
             }
             _ => Err(no_write()),
         }

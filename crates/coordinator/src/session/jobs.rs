@@ -1,0 +1,132 @@
+//! What a session and its [sandbox](crate::sandbox) say to each other.
+//!
+//! ```text
+//!   Job ->    <- any number of calls, each answered    <- Running, Rows...    <- Done
+//! ```
+
+use std::sync::Arc;
+
+use arrow::datatypes::{DataType, Field, Schema};
+use bytes::Bytes;
+use datafusion::sql::sqlparser::ast;
+use datafusion::sql::sqlparser::dialect::GenericDialect;
+use datafusion::sql::sqlparser::parser::Parser;
+use pivotwell_catalog::encoding::{SentBatch, SentSchema};
+use pivotwell_catalog::{Layout, TableDefinition};
+use pivotwell_protocol::Result;
+use pivotwell_sql::tables::remote::{Changes, Question, SentQuery};
+use serde::de::Error as _;
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+use super::pg_catalog::{Assignment, Viewer};
+use super::{Parameter, Statement};
+
+#[derive(Serialize, Deserialize)]
+pub enum Job {
+    /// Yields `Vec<Statement>`. With `marks`, each `?` is the next parameter.
+    Parse {
+        sql: Arc<str>,
+        marks: bool,
+    },
+    Plan {
+        task: Task,
+        inputs: Arc<Inputs>,
+        changes: Changes,
+    },
+}
+
+/// What to do with a statement, and what that yields.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub enum Task {
+    /// `(Vec<SentType>, SentSchema)`: its parameters and its columns.
+    Describe,
+    /// `Vec<SentType>`, of its parameters.
+    DescribeWrite,
+    /// `(SentQuery, SentSchema)`, with the columns as the client sees them.
+    Lower,
+    /// `Option<SentWrite>`.
+    PlanWrite,
+    /// The text of the plan of a query that runs in the sandbox.
+    Explain,
+    /// Nothing, after its rows.
+    Run,
+    /// Nothing. It shows that the coordinator can plan this definition of a table without harm.
+    Rehearse,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Inputs {
+    pub statement: Statement,
+    pub parameters: Vec<Parameter>,
+    pub viewer: Viewer,
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum Report {
+    /// Answered with a `Reply`.
+    Tables(Question),
+    /// Answered with the name and the text of each of the session's prepared statements.
+    Prepared,
+    /// The planning of [`Task::Run`] is over.
+    Running {
+        schema: SentSchema,
+        assignments: Vec<Assignment>,
+    },
+    Rows(SentBatch),
+    Done {
+        encoded: Result<Bytes>,
+        assignments: Vec<Assignment>,
+    },
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct SentWrite {
+    /// The table to make, and whether it may replace another. Otherwise the rows are appended.
+    pub creates: Option<(TableDefinition, bool)>,
+    pub layout: Layout,
+    pub rows: Option<SentQuery>,
+    pub if_not_exists: bool,
+}
+
+/// As a schema of one field.
+#[derive(Serialize, Deserialize)]
+pub struct SentType(SentSchema);
+
+impl From<DataType> for SentType {
+    fn from(data_type: DataType) -> Self {
+        Self(SentSchema(Arc::new(Schema::new(vec![Field::new("", data_type, true)]))))
+    }
+}
+
+impl From<SentType> for DataType {
+    fn from(SentType(SentSchema(schema)): SentType) -> Self {
+        schema.fields().first().map_or(Self::Null, |field| field.data_type().clone())
+    }
+}
+
+/// For `#[serde(with)]`.
+pub mod optional_type {
+    use super::*;
+
+    pub fn serialize<S: Serializer>(it: &Option<DataType>, to: S) -> Result<S::Ok, S::Error> {
+        it.clone().map(SentType::from).serialize(to)
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(from: D) -> Result<Option<DataType>, D::Error> {
+        Ok(Option::<SentType>::deserialize(from)?.map(DataType::from))
+    }
+}
+
+/// For `#[serde(with)]`: a name travels as it is written.
+pub mod object_name {
+    use super::*;
+
+    pub fn serialize<S: Serializer>(name: &ast::ObjectName, to: S) -> Result<S::Ok, S::Error> {
+        to.collect_str(name)
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(from: D) -> Result<ast::ObjectName, D::Error> {
+        let parser = Parser::new(&GenericDialect).try_with_sql(&String::deserialize(from)?);
+        parser.and_then(|mut it| it.parse_object_name(false)).map_err(D::Error::custom)
+    }
+}

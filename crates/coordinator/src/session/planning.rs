@@ -1,0 +1,329 @@
+//! A session's side of a [job](super::jobs): it lends the statement a sandbox, answers its calls on a
+//! planning thread, and takes its result. Dropping any future in here kills the sandbox.
+
+use std::sync::Arc;
+
+use arrow::array::RecordBatch;
+use arrow::datatypes::{DataType, SchemaRef};
+use futures::StreamExt;
+use parking_lot::Mutex;
+use pivotwell_catalog::Change;
+use pivotwell_catalog::encoding::SentSchema;
+use pivotwell_protocol::{Error, Identity, QueryId, Result, SqlState};
+use pivotwell_sql::lower::Lowered;
+use pivotwell_sql::tables::remote::{SentQuery, TableServer};
+use serde::de::DeserializeOwned;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
+use tokio_util::task::AbortOnDropHandle;
+
+use super::answer::Source;
+use super::history::{Record, abandoned};
+use super::jobs::{Inputs, Job, Report, SentType, SentWrite, Task};
+use super::pg_catalog::Assignment;
+use super::statement::Place;
+use super::writes::Writing;
+use super::{Engine, Statement};
+use crate::sandbox::{Death, Lease, Occupant, Turn, decode};
+
+/// How much of a result waits here for its client. A longer one keeps its sandbox until it is read.
+const ROWS_AHEAD_BYTES: u32 = 1 << 20;
+/// Of a statement whose sandboxes are killed from outside.
+const MOST_TRIES: usize = 3;
+
+/// A statement, with all that planning needs of its session.
+pub struct Planning {
+    pub engine: Arc<Engine>,
+    pub inputs: Arc<Inputs>,
+    pub prepared: Vec<(String, Arc<str>)>,
+    /// Where to leave what the statement asks of `set_config`.
+    pub assignments: Arc<Mutex<Vec<Assignment>>>,
+}
+
+/// Where a query that runs in a sandbox leaves its row in the history, once it has one.
+pub type LateRecord = Arc<Mutex<Option<Record>>>;
+
+struct Conversation {
+    engine: Arc<Engine>,
+    occupant: Arc<Occupant>,
+    tables: TableServer,
+    planning: Option<Planning>,
+    rows: Option<RowSink>,
+}
+
+struct RowSink {
+    schema: Option<oneshot::Sender<SchemaRef>>,
+    batches: mpsc::UnboundedSender<(RecordBatch, OwnedSemaphorePermit)>,
+    /// One permit for each of [`ROWS_AHEAD_BYTES`].
+    room: Arc<Semaphore>,
+}
+
+enum Wanted {
+    Parse { sql: Arc<str>, marks: bool },
+    Plan(Task, Arc<Inputs>),
+}
+
+pub async fn parse(
+    engine: &Arc<Engine>,
+    user: &Identity,
+    sql: &str,
+    marks: bool,
+) -> Result<Vec<Statement>> {
+    pivotwell_dialect::check_length(sql)?;
+    let wanted = Wanted::Parse { sql: sql.into(), marks };
+    Conversation::new(engine.clone(), user).hold(wanted, |parsed, _| Ok(parsed)).await
+}
+
+impl Planning {
+    /// The types of its parameters, whose values are NULL, and of its columns.
+    pub async fn describe(self) -> Result<(Vec<DataType>, SchemaRef)> {
+        self.run(Task::Describe, |(types, SentSchema(columns)), _| Ok((received(types), columns)))
+            .await
+    }
+
+    /// The types of its parameters.
+    pub async fn describe_write(self) -> Result<Vec<DataType>> {
+        self.run(Task::DescribeWrite, |types, _| Ok(received(types))).await
+    }
+
+    pub async fn explain(self) -> Result<String> {
+        if self.inputs.statement.place() != Some(Place::Cluster) {
+            return self.run(Task::Explain, |text, _| Ok(text)).await;
+        }
+        let (driver, settings) = (self.engine.driver.clone(), self.settings());
+        self.lower_then(move |lowered, _| Ok(driver.explain(&lowered.query, &settings))).await
+    }
+
+    /// Starts it on the cluster.
+    pub async fn submit(self, id: QueryId) -> Result<(SchemaRef, Source)> {
+        let (engine, settings) = (self.engine.clone(), self.settings());
+        let user = self.inputs.viewer.identity.name.clone();
+        let submit = move |lowered: Lowered, schema| {
+            engine.tables.note_counts(id, &lowered.counted);
+            let running = engine.driver.submit(id, user, lowered, settings)?;
+            Ok((schema, Source::Cluster(Box::new(running))))
+        };
+        self.lower_then(submit).await
+    }
+
+    /// A query for the cluster, whatever it reads, and its columns.
+    pub async fn lower(self) -> Result<(Lowered, SchemaRef)> {
+        self.lower_then(|lowered, schema| Ok((lowered, schema))).await
+    }
+
+    /// `None` if the table exists, and the statement is content with that.
+    pub async fn plan_write(self) -> Result<Option<Writing>> {
+        let restore = |write: SentWrite, tables: &TableServer| {
+            let SentWrite { creates, layout, rows, if_not_exists } = write;
+            let change = match creates {
+                Some((definition, replace)) => {
+                    Change::Create { definition, layout: layout.clone(), replace }
+                }
+                None => Change::Append(tables.written()?),
+            };
+            let rows = rows.map(|rows| tables.restore(rows)).transpose()?;
+            Ok(Writing { change, layout, rows, if_not_exists })
+        };
+        self.run(Task::PlanWrite, move |write: Option<_>, tables| {
+            write.map(|write| restore(write, tables)).transpose()
+        })
+        .await
+    }
+
+    /// Fails only if planning the definition of a table would harm whoever does it.
+    pub async fn rehearse(self) -> Result<()> {
+        self.run(Task::Rehearse, |(), _| Ok(())).await
+    }
+
+    /// Runs it in its sandbox. If it turns out heavy, it gets a row in the history under `text`.
+    pub async fn run_here(self, text: &str, late: LateRecord) -> Result<(SchemaRef, Source)> {
+        let ((schema, planned), (batches, mut coming)) =
+            (oneshot::channel(), mpsc::unbounded_channel());
+        let room = Arc::new(Semaphore::new(ROWS_AHEAD_BYTES as usize));
+        let (inputs, text) = (self.inputs.clone(), text.to_owned());
+        let mut conversation = self.into_conversation();
+        conversation.rows = Some(RowSink { schema: Some(schema), batches, room });
+        let running = conversation.hold_in_sight(inputs, text, late.clone());
+        let running = AbortOnDropHandle::new(tokio::spawn(running));
+        let ending = async { running.await.map_err(Error::internal)? };
+        let Ok(schema) = planned.await else {
+            return ending.await.and(Err(Error::internal("a query has no columns")));
+        };
+        let batches = futures::stream::poll_fn(move |context| coming.poll_recv(context));
+        let error = futures::stream::once(ending).filter_map(async |end| end.err().map(Err));
+        let batches = batches.map(|(batch, _room)| Ok(batch)).chain(error).boxed();
+        Ok((schema, Source::Coordinator(batches, late)))
+    }
+
+    fn settings(&self) -> pivotwell_protocol::Settings {
+        self.inputs.viewer.variables.settings.clone()
+    }
+
+    async fn lower_then<U: Send + 'static>(
+        self,
+        finish: impl FnOnce(Lowered, SchemaRef) -> Result<U> + Send + 'static,
+    ) -> Result<U> {
+        let restore = |(query, SentSchema(schema)): (SentQuery, _), tables: &TableServer| {
+            finish(tables.restore(query)?, schema)
+        };
+        self.run(Task::Lower, restore).await
+    }
+
+    async fn run<T: DeserializeOwned, U: Send + 'static>(
+        self,
+        task: Task,
+        finish: impl FnOnce(T, &TableServer) -> Result<U> + Send + 'static,
+    ) -> Result<U> {
+        let wanted = Wanted::Plan(task, self.inputs.clone());
+        self.into_conversation().hold(wanted, finish).await
+    }
+
+    fn into_conversation(self) -> Conversation {
+        let conversation = Conversation::new(self.engine.clone(), &self.inputs.viewer.identity);
+        Conversation { planning: Some(self), ..conversation }
+    }
+}
+
+impl Conversation {
+    fn new(engine: Arc<Engine>, user: &Identity) -> Self {
+        let tables = TableServer::new(engine.tables.clone(), user.clone());
+        Self { engine, occupant: Occupant::new(&user.name), tables, planning: None, rows: None }
+    }
+
+    /// `finish` gets the result on the planning thread, once the sandbox is free again.
+    async fn hold<T: DeserializeOwned, U: Send + 'static>(
+        mut self,
+        wanted: Wanted,
+        finish: impl FnOnce(T, &TableServer) -> Result<U> + Send + 'static,
+    ) -> Result<U> {
+        let (engine, occupant) = (self.engine.clone(), self.occupant.clone());
+        let turn = engine.sandboxes.turn(occupant.user()).await?;
+        let _kill = KillOnDrop(occupant.clone());
+        let conversing = async move {
+            let encoded =
+                occupant.ended.run_until_cancelled(self.until_answered(&wanted, turn)).await;
+            let encoded = encoded.ok_or_else(|| occupant.reason().unwrap_or_else(abandoned))??;
+            finish(decode(&encoded)?, &self.tables)
+        };
+        engine.threads.finish(conversing).await
+    }
+
+    /// Runs a query. Once it is heavy it is in the history, where it can be seen and cancelled.
+    async fn hold_in_sight(
+        self,
+        inputs: Arc<Inputs>,
+        text: String,
+        late: LateRecord,
+    ) -> Result<()> {
+        let (engine, heavy) = (self.engine.clone(), self.occupant.heavy.clone());
+        let wanted = Wanted::Plan(Task::Run, inputs.clone());
+        let mut running = std::pin::pin!(self.hold(wanted, |(), _| Ok(())));
+        if let Some(outcome) = heavy.run_until_cancelled(&mut running).await {
+            return outcome;
+        }
+        let (application, user) =
+            (inputs.viewer.variables.application_name(), &inputs.viewer.identity);
+        let Ok(record) = Record::begin(&engine, application, &user.name, &text, false).await else {
+            return running.await;
+        };
+        let owned = late.lock().insert(record).owned.clone();
+        owned.until_cancelled(running).await
+    }
+
+    async fn until_answered(&mut self, wanted: &Wanted, turn: Turn) -> Result<bytes::Bytes> {
+        for _ in 0..MOST_TRIES {
+            let mut lease = self.engine.sandboxes.lease(&self.occupant, &turn)?;
+            let error = match self.converse(wanted, &mut lease).await {
+                Ok(outcome) => {
+                    lease.give_back();
+                    return outcome;
+                }
+                Err(error) => error,
+            };
+            if !lease.parts().0.is_broken() {
+                return Err(error);
+            }
+            match lease.cause_of_death() {
+                Death::Own(error) => return Err(error),
+                Death::FromOutside if self.occupant.executes() => break,
+                Death::FromOutside => {}
+            }
+        }
+        Err(Error::new(SqlState::SYSTEM_ERROR, "the statement's process was killed")
+            .with_hint("Run it again. If the coordinator's machine is short of memory, lower --statement-memory."))
+    }
+
+    /// Fails if the sandbox cannot be used again. Otherwise it has the job's own outcome.
+    async fn converse(
+        &mut self,
+        wanted: &Wanted,
+        lease: &mut Lease,
+    ) -> Result<Result<bytes::Bytes>> {
+        let (channel, sent) = lease.parts();
+        channel.send(&match *wanted {
+            Wanted::Parse { ref sql, marks } => Job::Parse { sql: sql.clone(), marks },
+            Wanted::Plan(task, ref inputs) => match self.tables.changes(sent) {
+                Ok(changes) => Job::Plan { task, inputs: inputs.clone(), changes },
+                Err(error) => return Ok(Err(error)),
+            },
+        })?;
+        loop {
+            match channel.receive()? {
+                (Report::Tables(question), _) => {
+                    let link = channel.clone();
+                    let link = Arc::new(move |reply| match link.exchange(&reply)? {
+                        Report::Tables(question) => Ok(question),
+                        _ => Err(Error::internal("a sandbox spoke out of turn")),
+                    });
+                    channel.send(&self.tables.answer(question, sent, link).await)?;
+                }
+                (Report::Prepared, _) => channel.send(&self.planning()?.prepared)?,
+                (Report::Running { schema, assignments }, _) => {
+                    self.occupant.begin_executing();
+                    self.planning()?.assignments.lock().extend(assignments);
+                    self.rows()?.schema.take().map(|planned| planned.send(schema.0));
+                }
+                (Report::Rows(batch), size) => self.rows()?.push(batch.0, size).await?,
+                (Report::Done { encoded, assignments }, _) => {
+                    self.planning.as_ref().inspect(|it| it.assignments.lock().extend(assignments));
+                    return Ok(encoded);
+                }
+            }
+        }
+    }
+
+    fn planning(&self) -> Result<&Planning> {
+        self.planning
+            .as_ref()
+            .ok_or_else(|| Error::internal("a sandbox plans what it was to parse"))
+    }
+
+    fn rows(&mut self) -> Result<&mut RowSink> {
+        self.rows.as_mut().ok_or_else(|| Error::internal("a sandbox sent rows unasked"))
+    }
+}
+
+impl RowSink {
+    async fn push(&self, batch: RecordBatch, size: usize) -> Result<()> {
+        let take = |bytes| self.room.clone().acquire_many_owned(bytes);
+        let bytes = size.min(ROWS_AHEAD_BYTES as usize) as u32;
+        let room = take(bytes).await.map_err(Error::internal)?;
+        self.batches.send((batch, room)).map_err(|_| abandoned())?;
+        // A batch that is larger than all the room is waited for, so that it counts against its user.
+        if bytes == ROWS_AHEAD_BYTES {
+            drop(take(1).await);
+        }
+        Ok(())
+    }
+}
+
+struct KillOnDrop(Arc<Occupant>);
+
+impl Drop for KillOnDrop {
+    fn drop(&mut self) {
+        self.0.end(abandoned);
+    }
+}
+
+fn received(types: Vec<SentType>) -> Vec<DataType> {
+    types.into_iter().map(DataType::from).collect()
+}

@@ -1,0 +1,288 @@
+//! The tables as another process sees them, which plans statements and may be killed at any moment.
+//!
+//! ```text
+//!   planning process                       coordinator
+//!   RemoteTables  --- Question -------->   TableServer -> Tables, the catalog, listings
+//!                 <-- Reply::Answer ----
+//!                 <-- Reply::Evaluate --   a filter, on the names of folders
+//! ```
+//!
+//! - The user's expressions are evaluated only in the planning process: see [`filter`].
+//! - Lists of files stay in the coordinator, with the leases on them. A plan is made with one
+//!   stand-in for each list, and [`TableServer::restore`] puts the files in its place.
+//! - Tables, views and users are sent when they have changed since that process last had them.
+
+mod filter;
+mod server;
+
+use std::collections::HashMap;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
+
+use arrow::array::RecordBatch;
+use arrow::datatypes::SchemaRef;
+use bytes::Bytes;
+use datafusion::catalog::{
+    CatalogProvider, CatalogProviderList, MemoryCatalogProvider, MemoryCatalogProviderList,
+    MemorySchemaProvider, SchemaProvider,
+};
+use datafusion::execution::SessionState;
+use datafusion::logical_expr::Expr;
+use datafusion::sql::parser::Statement;
+use itertools::Itertools;
+use parking_lot::Mutex;
+use pivotwell_catalog::encoding::{self, SentBatch, SentSchema};
+use pivotwell_catalog::{Layout, QueryFilter, Table, Users, Views};
+use pivotwell_dialect::{CATALOG, SCHEMA, to_error};
+use pivotwell_planner::query::Query;
+use pivotwell_protocol::{Error, Result, Rows};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use self::filter::Filter;
+pub use self::server::{Sent, TableServer};
+use super::{PinnedTable, Selection};
+use crate::lower::Lowered;
+use crate::{program, system};
+
+/// Sends a message to the other process, and waits for its next one.
+pub type Link<Out, In> = Arc<dyn Fn(Out) -> Result<In> + Send + Sync>;
+
+#[derive(Serialize, Deserialize)]
+pub enum Question {
+    Pin(Vec<String>),
+    /// For each pinned table, the filters of each of its scans.
+    Select(Vec<(usize, Vec<Vec<Filter>>)>),
+    Grow(Vec<String>),
+    Exists(String),
+    Stored(String),
+    Grantable,
+    Outlines,
+    SystemSchemas,
+    SystemPage(String, QueryFilter),
+    /// Answers [`Reply::Evaluate`].
+    Evaluated(Result<SentBatch>),
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum Reply {
+    Answer { encoded: Result<Bytes>, times_grown: u64 },
+    Evaluate { filter: usize, rows: SentBatch },
+}
+
+/// What has changed in the catalog since the process's last statement.
+#[derive(Serialize, Deserialize)]
+pub struct Changes {
+    views: Option<Arc<Views>>,
+    users: Option<Arc<Users>>,
+    forget_tables: bool,
+}
+
+/// What `pg_catalog` shows of a table.
+#[derive(Serialize, Deserialize)]
+pub struct Outline {
+    pub name: String,
+    #[serde(with = "encoding::schema")]
+    pub schema: SchemaRef,
+    pub rows: Rows,
+    pub bytes: pivotwell_protocol::Bytes,
+}
+
+/// A [`Lowered`] query on its way to the coordinator.
+#[derive(Serialize, Deserialize)]
+pub struct SentQuery {
+    query: Query,
+    program: Bytes,
+    schema: SentSchema,
+    counted: Vec<(String, Rows)>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Pin {
+    name: String,
+    /// `None` if the process has it already.
+    table: Option<Arc<Table>>,
+    number: usize,
+    binds_by_name: bool,
+    for_program: Result<program::SentTable>,
+    /// Set if its files do not depend on the filters.
+    files: Option<Selection>,
+}
+
+/// The files of a pinned table, which the coordinator holds.
+pub(super) struct RemoteFiles {
+    tables: RemoteTables,
+    number: usize,
+    pub binds_by_name: bool,
+    pub for_program: Result<program::Table>,
+    known: Option<Selection>,
+}
+
+#[derive(Clone)]
+pub struct RemoteTables(Arc<Shared>);
+
+struct Shared {
+    link: Link<Question, Reply>,
+    base: SessionState,
+    system: OnceLock<Arc<dyn SchemaProvider>>,
+    views: Mutex<Option<Arc<Views>>>,
+    users: Mutex<Option<Arc<Users>>>,
+    tables: Mutex<HashMap<String, Arc<Table>>>,
+    times_grown: AtomicU64,
+}
+
+impl RemoteTables {
+    pub fn new(link: Link<Question, Reply>, base: SessionState) -> Self {
+        let (system, views, users, tables, times_grown) = Default::default();
+        let base = super::with_generator(base);
+        Self(Arc::new(Shared { link, base, system, views, users, tables, times_grown }))
+    }
+
+    /// Begins a statement.
+    pub fn catch_up(&self, Changes { views, users, forget_tables }: Changes) {
+        views.map(|views| self.0.views.lock().replace(views));
+        users.map(|users| self.0.users.lock().replace(users));
+        self.0.tables.lock().retain(|_, _| !forget_tables);
+        self.0.times_grown.store(0, Relaxed);
+    }
+
+    pub fn views(&self) -> Result<Arc<Views>> {
+        self.0.views.lock().clone().ok_or_else(|| Error::internal("the views were not sent"))
+    }
+
+    /// Without their secrets.
+    pub fn users(&self) -> Result<Arc<Users>> {
+        self.0.users.lock().clone().ok_or_else(|| Error::internal("the users were not sent"))
+    }
+
+    pub fn grantable(&self) -> Result<Vec<String>> {
+        self.ask(Question::Grantable)
+    }
+
+    pub fn exists(&self, table: &str) -> Result<bool> {
+        self.ask(Question::Exists(table.into()))
+    }
+
+    pub fn outlines(&self) -> Result<Vec<Outline>> {
+        self.ask(Question::Outlines)
+    }
+
+    /// A table that can be written to. It comes without statistics.
+    pub fn stored_table(&self, name: &str) -> Result<(Arc<Table>, Layout)> {
+        self.ask(Question::Stored(name.into()))
+    }
+
+    /// How often a table has gained a column since the statement began.
+    pub fn times_grown(&self) -> u64 {
+        self.0.times_grown.load(Relaxed)
+    }
+
+    /// Has the new files of the tables in `statement` looked at.
+    pub fn look_for_columns(&self, statement: &Statement) -> Result<()> {
+        self.ask(Question::Grow(super::names_in(&self.0.base, statement).unwrap_or_default()))
+    }
+
+    pub fn system_schema(&self) -> Result<Arc<dyn SchemaProvider>> {
+        if let Some(schema) = self.0.system.get() {
+            return Ok(schema.clone());
+        }
+        let schema = system::remote_schema(self, self.ask(Question::SystemSchemas)?)?;
+        Ok(self.0.system.get_or_init(|| schema).clone())
+    }
+
+    pub(crate) fn system_page(&self, name: &str, filter: QueryFilter) -> Result<Vec<RecordBatch>> {
+        let page: Vec<SentBatch> = self.ask(Question::SystemPage(name.into(), filter))?;
+        Ok(page.into_iter().map(|batch| batch.0).collect())
+    }
+
+    /// The state in which to plan `statement` for one run, with the tables that it names pinned.
+    pub fn state_for(&self, statement: &Statement) -> Result<SessionState> {
+        let (names, public) =
+            (super::names_in(&self.0.base, statement)?, MemorySchemaProvider::new());
+        let pins: Vec<Pin> =
+            if names.is_empty() { vec![] } else { self.ask(Question::Pin(names))? };
+        for Pin { name, table, number, binds_by_name, for_program, files } in pins {
+            let mut tables = self.0.tables.lock();
+            tables.extend(table.map(|table| (name.clone(), table)));
+            let table = tables.get(&name).ok_or_else(|| Error::internal("a table was not sent"))?;
+            let for_program = for_program.and_then(|it| it.decode().map_err(to_error));
+            let files = RemoteFiles {
+                tables: self.clone(),
+                number,
+                binds_by_name,
+                for_program,
+                known: files,
+            };
+            let pinned = Arc::new(PinnedTable::remote(table.clone(), files));
+            public.register_table(name, pinned).map_err(to_error)?;
+        }
+        let (database, databases) =
+            (MemoryCatalogProvider::new(), MemoryCatalogProviderList::new());
+        database.register_schema(SCHEMA, Arc::new(public)).map_err(to_error)?;
+        database.register_schema(system::SYSTEM, self.system_schema()?).map_err(to_error)?;
+        databases.register_catalog(CATALOG.into(), Arc::new(database));
+        let mut state = self.0.base.clone();
+        state.register_catalog_list(Arc::new(databases));
+        Ok(state)
+    }
+
+    fn ask<T: DeserializeOwned>(&self, question: Question) -> Result<T> {
+        self.ask_with_filters(question, &[])
+    }
+
+    /// The coordinator may have any of `filters` evaluated before it answers.
+    fn ask_with_filters<T: DeserializeOwned>(
+        &self,
+        mut question: Question,
+        filters: &[&Expr],
+    ) -> Result<T> {
+        loop {
+            match (self.0.link)(question)? {
+                Reply::Answer { encoded, times_grown } => {
+                    self.0.times_grown.store(times_grown, Relaxed);
+                    return postcard::from_bytes(&encoded?).map_err(Error::internal);
+                }
+                Reply::Evaluate { filter, rows } => {
+                    let verdicts = filter::evaluate(filters[filter], &rows.0);
+                    question = Question::Evaluated(verdicts.map(SentBatch).map_err(to_error));
+                }
+            }
+        }
+    }
+}
+
+impl RemoteFiles {
+    /// The files for each scan of each table. The coordinator lists all tables at once.
+    pub fn select_all(tables: &[(&Self, &[&[Expr]])]) -> Result<Vec<Vec<Selection>>> {
+        let (mut kept, mut wanted, mut link) = (Vec::new(), Vec::new(), None);
+        for (files, scans) in tables.iter().filter(|(files, _)| files.known.is_none()) {
+            let scans = scans.iter().map(|filters| {
+                filters.iter().map(|filter| Filter::of(filter, &mut kept)).collect_vec()
+            });
+            wanted.push((files.number, scans.collect()));
+            link = Some(&files.tables);
+        }
+        let listed = link.map(|link| link.ask_with_filters(Question::Select(wanted), &kept));
+        let listed: Vec<Vec<Selection>> = listed.transpose()?.unwrap_or_default();
+        let mut listed = listed.into_iter();
+        let selections = tables.iter().map(|(files, scans)| match &files.known {
+            Some(all) => Ok(vec![all.clone(); scans.len()]),
+            None => listed.next().ok_or_else(|| Error::internal("a table was not listed")),
+        });
+        selections.collect()
+    }
+}
+
+impl From<Lowered> for SentQuery {
+    fn from(Lowered { query, program, schema, counted }: Lowered) -> Self {
+        let counted = counted.into_iter().map(|(it, rows)| (it.definition.name.clone(), rows));
+        let (program, schema) = (program.encode(), SentSchema(schema));
+        Self { query, program, schema, counted: counted.collect() }
+    }
+}
+
+impl std::fmt::Debug for RemoteFiles {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.debug_tuple("RemoteFiles").field(&self.number).finish()
+    }
+}

@@ -1,0 +1,202 @@
+//! The coordinator's side: it answers a planning process during one statement.
+
+use std::collections::HashMap;
+use std::sync::{Arc, Weak};
+
+use bytes::Bytes;
+use datafusion::execution::TaskContext;
+use datafusion::logical_expr::Expr;
+use futures::future::{join_all, try_join_all};
+use itertools::Itertools;
+use parking_lot::Mutex;
+use pivotwell_catalog::encoding::SentBatch;
+use pivotwell_catalog::{Statistics, Table, Users, Views};
+use pivotwell_dialect::to_error;
+use pivotwell_planner::query::ListedFile;
+use pivotwell_protocol::{Error, File, Identity, Result};
+use serde::Serialize;
+
+use super::filter::Filter;
+use super::{Changes, Link, Outline, Pin, Question, Reply, SentQuery};
+use crate::lower::Lowered;
+use crate::program::{Program, SentTable};
+use crate::system;
+use crate::tables::{PinnedTable, Selection, Tables, rows_in};
+
+/// A process that has been sent more tables than this, with their samples, forgets them all.
+const MOST_TABLES_SENT: usize = 64;
+/// Begins the location of a stand-in, before the number of its list. No real location has it.
+const STAND_IN: char = '\0';
+
+/// What one planning process has been sent, in all its statements.
+#[derive(Default)]
+pub struct Sent {
+    views: Weak<Views>,
+    users: Weak<Users>,
+    tables: HashMap<String, Weak<Table>>,
+}
+
+pub struct TableServer {
+    tables: Tables,
+    reader: Arc<Identity>,
+    grown_before: u64,
+    pinned: Vec<PinnedTable>,
+    lists: Vec<Arc<Vec<ListedFile>>>,
+    written: Option<Arc<Table>>,
+}
+
+impl TableServer {
+    /// The system tables show what `reader` may see.
+    pub fn new(tables: Tables, reader: Identity) -> Self {
+        let (grown_before, (pinned, lists, written)) = (tables.times_grown(), Default::default());
+        Self { tables, reader: Arc::new(reader), grown_before, pinned, lists, written }
+    }
+
+    /// It waits for the catalog.
+    pub fn changes(&self, sent: &mut Sent) -> Result<Changes> {
+        let catalog = self.tables.catalog();
+        catalog.refresh()?;
+        let (views, users) = (catalog.views()?, catalog.users()?);
+        let forget_tables = sent.tables.len() > MOST_TABLES_SENT;
+        sent.tables.retain(|_, _| !forget_tables);
+        let (views, users) = (if_new(&views, &mut sent.views), if_new(&users, &mut sent.users));
+        Ok(Changes { views, users, forget_tables })
+    }
+
+    /// It may use `link` until it returns.
+    pub async fn answer(
+        &mut self,
+        question: Question,
+        sent: &mut Sent,
+        link: Link<Reply, Question>,
+    ) -> Reply {
+        let (tables, catalog) = (self.tables.clone(), self.tables.catalog().clone());
+        let encoded = match question {
+            Question::Pin(names) => encode(self.pin(&names, sent).await),
+            Question::Select(scans) => encode(self.select(scans, link).await),
+            Question::Grow(names) => {
+                let named = names.iter().filter_map(|name| catalog.table(name)).collect_vec();
+                join_all(named.iter().map(|table| tables.grow(table))).await;
+                encode(Ok(()))
+            }
+            Question::Exists(name) => encode(Ok(catalog.table(&name).is_some())),
+            Question::Stored(name) => encode(tables.stored_table(&name).map(|(table, layout)| {
+                let table = self.written.insert(table);
+                (Table { statistics: Statistics::default(), ..Table::clone(table) }, layout)
+            })),
+            Question::Grantable => encode(catalog.grantable()),
+            Question::Outlines => encode(Ok(catalog.tables().iter().map(outline).collect_vec())),
+            Question::SystemSchemas => encode(system::schemas(&tables).await),
+            Question::SystemPage(name, filter) => {
+                let page = system::page(&tables, &name, filter, self.reader.clone()).await;
+                encode(page.map(|page| page.into_iter().map(SentBatch).collect_vec()))
+            }
+            Question::Evaluated(_) => Err(Error::internal("no filter was to be evaluated")),
+        };
+        Reply::Answer { encoded, times_grown: tables.times_grown() - self.grown_before }
+    }
+
+    /// The table that the statement was last given to write to.
+    pub fn written(&self) -> Result<Arc<Table>> {
+        self.written.clone().ok_or_else(|| Error::internal("no table was to be written to"))
+    }
+
+    /// The query, with its files. Its program can be sent on, and not be read.
+    pub fn restore(
+        &self,
+        SentQuery { mut query, program, schema, counted }: SentQuery,
+    ) -> Result<Lowered> {
+        for table in &mut query.tables {
+            let Some(number) = table.files.first().and_then(list_number) else { continue };
+            let files = self.lists.get(number).ok_or_else(|| Error::internal("no such files"))?;
+            table.files = files.to_vec();
+        }
+        let counted = counted.into_iter().filter_map(|(name, rows)| {
+            Some((self.pinned.iter().rfind(|it| it.name() == name)?.table().clone(), rows))
+        });
+        let program = Program::unread(&program).map_err(to_error)?;
+        Ok(Lowered { query, program, schema: schema.0, counted: counted.collect() })
+    }
+
+    /// Names that are no tables are passed over.
+    async fn pin(&mut self, names: &[String], sent: &mut Sent) -> Result<Vec<Pin>> {
+        let pins = self.tables.pin_named(names).await?.into_iter().map(|pinned| {
+            let name = pinned.name().to_owned();
+            let pin = Pin {
+                table: if_new(pinned.table(), sent.tables.entry(name.clone()).or_default()),
+                name,
+                number: self.pinned.len(),
+                binds_by_name: pinned.binds_by_name(),
+                for_program: pinned
+                    .for_program()
+                    .and_then(|it| SentTable::of(&it).map_err(to_error)),
+                files: pinned.known_files().map(|files| self.stand_in(files.clone())),
+            };
+            self.pinned.push(pinned);
+            pin
+        });
+        Ok(pins.collect())
+    }
+
+    async fn select(
+        &mut self,
+        tables: Vec<(usize, Vec<Vec<Filter>>)>,
+        link: Link<Reply, Question>,
+    ) -> Result<Vec<Vec<Selection>>> {
+        // Listings ask from several threads, and one may go on after another has failed.
+        let open = Arc::new(Mutex::new(Some(link)));
+        let shared = open.clone();
+        let link: Link<Reply, Question> = Arc::new(move |request| {
+            shared.lock().as_ref().ok_or_else(Error::cancelled).and_then(|link| link(request))
+        });
+        let functions = self.tables.0.no_functions.clone();
+        let listing = tables.into_iter().map(async |(number, scans)| {
+            let table = self.pinned.get(number).ok_or_else(|| Error::internal("no such table"))?;
+            let scans = into_exprs(scans, &link, &functions)?;
+            table.select(&scans.iter().map(Vec::as_slice).collect_vec()).await
+        });
+        let listed = try_join_all(listing.collect_vec()).await;
+        open.lock().take();
+        let mut stand_ins = |scans: Vec<_>| scans.into_iter().map(|it| self.stand_in(it)).collect();
+        Ok(listed?.into_iter().map(&mut stand_ins).collect())
+    }
+
+    /// One file, which has all of the rows and the names of all constants.
+    fn stand_in(&mut self, Selection { files, pruned }: Selection) -> Selection {
+        let constants = files.iter().map(|it| &it.file.constants).dedup().flat_map(|it| it.iter());
+        let constants = constants.unique_by(|(name, _)| name).cloned().collect();
+        let location = format!("{STAND_IN}{}", self.lists.len());
+        let file = Arc::new(File { location, constants, ..File::default() });
+        let row_groups = vec![(rows_in(&files), Default::default())];
+        self.lists.push(files);
+        let files = Arc::new(vec![ListedFile { file, row_groups, zones: Arc::default() }]);
+        Selection { files, pruned }
+    }
+}
+
+fn into_exprs(
+    scans: Vec<Vec<Filter>>,
+    link: &Link<Reply, Question>,
+    functions: &TaskContext,
+) -> Result<Vec<Vec<Expr>>> {
+    let convert = |filter: Filter| filter.into_expr(link, functions).map_err(to_error);
+    scans.into_iter().map(|filters| filters.into_iter().map(convert).collect()).collect()
+}
+
+fn list_number(listed: &ListedFile) -> Option<usize> {
+    listed.file.location.strip_prefix(STAND_IN)?.parse().ok()
+}
+
+fn outline(table: &Arc<Table>) -> Outline {
+    let (name, schema) = (table.definition.name.clone(), table.definition.schema.clone());
+    Outline { name, schema, rows: table.statistics.rows, bytes: table.statistics.bytes }
+}
+
+fn if_new<T>(latest: &Arc<T>, sent: &mut Weak<T>) -> Option<Arc<T>> {
+    let before = std::mem::replace(sent, Arc::downgrade(latest));
+    (!before.ptr_eq(sent)).then(|| latest.clone())
+}
+
+fn encode(answer: Result<impl Serialize>) -> Result<Bytes> {
+    postcard::to_stdvec(&answer?).map(Bytes::from).map_err(Error::internal)
+}

@@ -1,0 +1,151 @@
+"""Whatever a statement does while it is planned, or run without tables, it hurts only itself."""
+
+import contextlib
+import os
+import signal
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import psycopg
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+
+from harness.cluster import Cluster, wait_until
+
+MIB = 1 << 20
+STATEMENT_MEMORY = 256 * MIB
+ENDLESS = "WITH RECURSIVE r(n) AS (SELECT 1 UNION ALL SELECT n FROM r) SELECT count(*) FROM r"
+DEEP_TYPE = "arrow_cast(NULL, '" + "List(" * 600_000 + "Int8" + ")" * 600_000 + "')"
+
+
+def huge(width: str) -> str:
+    """10 GB, from a function that checks nothing."""
+    return f"length(array_to_string(range(100000), repeat('x', {width})))"
+
+
+HOSTILE = {
+    "an abort": "SELECT approx_percentile_cont(0.5, 100000000000000) WITHIN GROUP (ORDER BY v)"
+    " FROM (VALUES (1), (2)) t(v)",
+    "a deep type": f"SELECT {DEEP_TYPE}",
+    "a constant": f"SELECT {huge('100000')}",
+    "a constant beside a table": f"SELECT n FROM parts WHERE n = {huge('100000')}",
+    "a series' end": f"SELECT * FROM generate_series(1, {huge('100000')})",
+    "a system table": f"SELECT {huge('100000 + slots')} FROM system.workers",
+    "the catalog": f"SELECT {huge('90000 + oid % 2')} FROM pg_namespace",
+    "a sample": f"EXPLAIN SELECT * FROM parts WHERE {huge('100000 + n')} = 1",
+    "a folder's name": f"EXPLAIN SELECT * FROM parts WHERE {huge('100000 + part')} = 1",
+    "a long sum": "SELECT 1" + "+1" * 1_000_000,
+    "a prepared statement": f"PREPARE p AS SELECT {huge('100000')}",
+    "a view": f"CREATE VIEW v AS SELECT {DEEP_TYPE} AS c",
+    "a new table": f"CREATE TABLE t AS SELECT {huge('100000')} AS c",
+    "a default": f"CREATE TABLE t (c bigint DEFAULT {huge('100000')})",
+}
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory) -> Iterator[Cluster]:
+    folder = tmp_path_factory.mktemp("sandbox")
+    for part in range(4):
+        (folder / f"parts/part={part}").mkdir(parents=True)
+        pq.write_table(pa.table({"n": range(9)}), folder / f"parts/part={part}/0.parquet")
+    flags = ["--statement-memory", str(STATEMENT_MEMORY)]
+    with Cluster(folder / "cluster", [folder], workers=1, flags=flags) as cluster:
+        with cluster.connect() as admin:
+            admin.execute(
+                f"CREATE EXTERNAL TABLE parts STORED AS PARQUET LOCATION '{folder}/parts'"
+            )
+            admin.execute("ANALYZE parts")
+        yield cluster
+
+
+@pytest.fixture
+def connection(cluster) -> Iterator[psycopg.Connection]:
+    """It goes on working, and its coordinator never grows large."""
+    with cluster.connect() as connection:
+        yield connection
+        assert connection.execute("SELECT count(*) FROM parts").fetchone() == (36,)
+    assert cluster.coordinator.peak_memory_bytes < 300 * MIB
+
+
+def failure(connection: psycopg.Connection, sql: str) -> str | None:
+    with pytest.raises(psycopg.Error) as raised:
+        connection.execute(sql)
+    return raised.value.sqlstate
+
+
+def running(connection: psycopg.Connection) -> list[int]:
+    sql = "SELECT query_id FROM system.queries WHERE state = 'running' AND sql = %s"
+    return [query for (query,) in connection.execute(sql, [ENDLESS])]
+
+
+def is_computing(pid: int) -> bool:
+    with contextlib.suppress(OSError):
+        threads = Path(f"/proc/{pid}/task").glob("*/stat")
+        return any(it.read_text().rpartition(")")[2].split()[0] == "R" for it in threads)
+    return False
+
+
+@pytest.mark.parametrize("name", HOSTILE)
+def test_a_hostile_statement_fails_alone(connection, name):
+    assert failure(connection, HOSTILE[name]) in ("53200", "54001")
+
+
+def test_the_kernel_holds_each_sandbox_to_its_memory(cluster, connection):
+    connection.execute("SELECT 1")
+    limits = [Path(f"/proc/{pid}/limits").read_text() for pid in cluster.coordinator.sandboxes]
+    assert any(str(STATEMENT_MEMORY + 256 * MIB) in limit for limit in limits)
+
+
+def test_a_function_still_rules_out_folders(cluster, connection):
+    broken = cluster.folder.parent / "parts/part=7/0.parquet"
+    broken.parent.mkdir()
+    broken.write_bytes(b"no Parquet")
+    try:
+        sql = "SELECT count(*) FROM parts WHERE abs(part - 1) = 1 OR part = 3"
+        assert connection.execute(sql).fetchone() == (27,)
+    finally:
+        broken.unlink()
+
+
+def test_an_endless_query_without_tables_is_seen_and_ended(cluster, connection):
+    with cluster.connect() as other, ThreadPoolExecutor() as pool:
+        ending = pool.submit(failure, other, ENDLESS)
+        (query,) = wait_until(lambda: running(connection), "its row in the history")
+        connection.execute(f"CANCEL QUERY {query}")
+        assert ending.result() == "57014"
+    state = connection.execute(f"SELECT state FROM system.queries WHERE query_id = {query}")
+    assert state.fetchone() == ("cancelled",)
+    wait_until(lambda: not any(map(is_computing, cluster.coordinator.sandboxes)), "its core")
+
+
+def test_a_timeout_ends_one_long_call(cluster, connection):
+    connection.execute("SET statement_timeout = 300")
+    call = "SELECT levenshtein(repeat('a', 1000000), repeat('b', 1000000))"
+    assert failure(connection, call) == "57014"
+    connection.execute("RESET statement_timeout")
+    wait_until(lambda: not any(map(is_computing, cluster.coordinator.sandboxes)), "its core", 5)
+
+
+def test_a_sandbox_that_is_killed_from_outside_costs_no_statement(cluster, connection):
+    for _ in range(3):
+        connection.execute("SELECT 1")
+        killed = cluster.coordinator.sandboxes
+        assert killed
+        for pid in killed:
+            os.kill(pid, signal.SIGKILL)
+        assert connection.execute("SELECT count(*) FROM parts").fetchone() == (36,)
+
+
+def test_no_sandbox_outlives_its_coordinator(tmp_path):
+    with Cluster(tmp_path, workers=1) as cluster, cluster.connect() as watcher:
+        with contextlib.closing(cluster.connect()) as other:
+            other.pgconn.send_query(ENDLESS.encode())
+            wait_until(lambda: running(watcher), "the query")
+            sandboxes = cluster.coordinator.sandboxes
+            cluster.coordinator.kill()
+        assert sandboxes
+        wait_until(
+            lambda: not any(Path(f"/proc/{it}/exe").exists() for it in sandboxes), "their end"
+        )
