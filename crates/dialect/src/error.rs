@@ -10,24 +10,48 @@ use datafusion::common::{Column, DataFusionError, SchemaError};
 use datafusion::sql::sqlparser::parser::ParserError;
 use pivotwell_protocol::{Error, SqlState};
 
-/// DataFusion tells most errors apart only by their words. The first phrase found decides.
-const PHRASES: &[(&str, SqlState)] = &[
-    ("divide by zero", SqlState::DIVISION_BY_ZERO),
-    ("division by zero", SqlState::DIVISION_BY_ZERO),
-    ("invalid function", SqlState::UNDEFINED_FUNCTION),
-    ("no function matches", SqlState::UNDEFINED_FUNCTION),
-    ("table function", SqlState::UNDEFINED_FUNCTION),
-    ("cannot cast string", SqlState::INVALID_TEXT_REPRESENTATION),
-    ("error parsing", SqlState::INVALID_TEXT_REPRESENTATION),
-    ("overflow", SqlState::NUMERIC_VALUE_OUT_OF_RANGE),
-    ("too large to store", SqlState::NUMERIC_VALUE_OUT_OF_RANGE),
-    ("too small to store", SqlState::NUMERIC_VALUE_OUT_OF_RANGE),
-    ("can't cast value", SqlState::NUMERIC_VALUE_OUT_OF_RANGE),
-    ("must appear in the group by", SqlState::GROUPING_ERROR),
-    ("coerce", SqlState::DATATYPE_MISMATCH),
-    ("coercion", SqlState::DATATYPE_MISMATCH),
-    ("cannot infer common", SqlState::DATATYPE_MISMATCH),
+/// DataFusion and Arrow tell most errors apart only by their words. Only a message's first words
+/// are theirs for certain, since a user's value can follow, so nothing later may decide.
+const OPENINGS: &[(SqlState, &[&str])] = &[
+    (SqlState::DIVISION_BY_ZERO, &["divide by zero", "division by zero"]),
+    (
+        SqlState::UNDEFINED_FUNCTION,
+        &[
+            "invalid function",
+            "no function matches",
+            "table function",
+            "function '",
+            "function except",
+            "failed to coerce arguments",
+        ],
+    ),
+    (SqlState::INVALID_TEXT_REPRESENTATION, &["cannot cast string", "error parsing"]),
+    (
+        SqlState::NUMERIC_VALUE_OUT_OF_RANGE,
+        &[
+            "can't cast value",
+            "cannot cast to decimal",
+            "cannot convert",
+            "date arithmetic overflow",
+            "decimal overflow",
+            "overflow",
+            "parse decimal overflow",
+            "signed integer overflow",
+            "is too large to store",
+            "is too small to store",
+        ],
+    ),
+    (SqlState::SUBSTRING_ERROR, &["negative count not allowed", "negative substring length"]),
+    (SqlState::INVALID_PARAMETER_VALUE, &["field position must not be zero"]),
+    (SqlState::GROUPING_ERROR, &["column in ", "having clause references"]),
+    (
+        SqlState::DATATYPE_MISMATCH,
+        &["cannot coerce", "cannot infer common", "failed to coerce", "there isn't a common type"],
+    ),
 ];
+
+/// What comes first where one error has been worded into another.
+const WRAPPINGS: [&str; 3] = ["error during planning: ", "execution error: ", "internal error: "];
 
 /// Gives an error its SQLSTATE, a message without DataFusion's prefixes, and a hint if one helps.
 pub fn to_error(error: DataFusionError) -> Error {
@@ -50,7 +74,7 @@ fn translate(error: &DataFusionError) -> Error {
         E::SQL(cause, _) => from_parser(cause),
         E::SchemaError(cause, _) => from_schema(cause),
         E::Plan(message) => from_planning(message),
-        E::Execution(message) => by_phrase(message, SqlState::DATA_EXCEPTION),
+        E::Execution(message) => by_opening(message, SqlState::DATA_EXCEPTION),
         E::NotImplemented(message) => Error::new(SqlState::FEATURE_NOT_SUPPORTED, message),
         E::Configuration(message) => Error::new(SqlState::INVALID_PARAMETER_VALUE, message),
         E::ResourcesExhausted(message) => Error::new(SqlState::OUT_OF_MEMORY, message),
@@ -58,12 +82,12 @@ fn translate(error: &DataFusionError) -> Error {
         E::ObjectStore(cause) => Error::new(SqlState::IO_ERROR, cause.to_string()),
         E::IoError(cause) => from_io(cause),
         E::Internal(message) => match message.split_once(" failed to match any signature") {
-            Some((function, _)) => {
+            Some((function, _)) if function.starts_with("Function '") => {
                 let message = format!("{} takes no such arguments", function.to_lowercase());
                 Error::new(SqlState::UNDEFINED_FUNCTION, message)
                     .with_hint("Check their number, or add casts.")
             }
-            None => Error::internal(message),
+            _ => Error::internal(message),
         },
         other => Error::internal(other),
     }
@@ -77,7 +101,7 @@ fn from_cause(outermost: &(dyn StdError + 'static)) -> Error {
             .or_else(|| cause.downcast_ref().map(from_arrow))
             .or_else(|| cause.downcast_ref().map(from_io))
     });
-    known.unwrap_or_else(|| by_phrase(&outermost.to_string(), SqlState::DATA_EXCEPTION))
+    known.unwrap_or_else(|| by_opening(&outermost.to_string(), SqlState::DATA_EXCEPTION))
 }
 
 fn from_io(error: &std::io::Error) -> Error {
@@ -99,10 +123,10 @@ fn from_arrow(error: &ArrowError) -> Error {
                 .with_detail(detail)
         }
         E::CastError(message) | E::ParseError(message) => {
-            by_phrase(message, SqlState::INVALID_TEXT_REPRESENTATION)
+            by_opening(message, SqlState::INVALID_TEXT_REPRESENTATION)
         }
         E::ComputeError(message) | E::InvalidArgumentError(message) => {
-            by_phrase(message, SqlState::DATA_EXCEPTION)
+            by_opening(message, SqlState::DATA_EXCEPTION)
         }
         E::NotYetImplemented(message) => Error::new(SqlState::FEATURE_NOT_SUPPORTED, message),
         E::MemoryError(message) => Error::new(SqlState::OUT_OF_MEMORY, message),
@@ -163,7 +187,7 @@ fn unknown_column(column: &Column, known: &[Column]) -> Error {
 fn from_planning(message: &str) -> Error {
     let missing = message.strip_prefix("table '").and_then(|rest| rest.strip_suffix("' not found"));
     let Some(table) = missing else {
-        return by_phrase(message, SqlState::SYNTAX_OR_ACCESS_RULE);
+        return by_opening(message, SqlState::SYNTAX_OR_ACCESS_RULE);
     };
     let table = table.trim_start_matches(&format!("{}.", crate::CATALOG));
     let table = table.trim_start_matches(&format!("{}.", crate::SCHEMA));
@@ -171,10 +195,14 @@ fn from_planning(message: &str) -> Error {
         .with_hint("SELECT name FROM system.tables lists the tables.")
 }
 
-fn by_phrase(message: &str, otherwise: SqlState) -> Error {
+fn by_opening(message: &str, otherwise: SqlState) -> Error {
     let lower = message.to_lowercase();
-    let found = PHRASES.iter().find(|(phrase, _)| lower.contains(phrase));
-    let state = found.map_or(otherwise, |(_, state)| *state);
+    let opening =
+        WRAPPINGS.iter().fold(&*lower, |rest, wrapping| rest.trim_start_matches(wrapping));
+    // Arrow begins with the number that does not fit.
+    let opening = opening.trim_start_matches(|it: char| it.is_ascii_digit() || "-. ".contains(it));
+    let found = OPENINGS.iter().find(|(_, known)| known.iter().any(|it| opening.starts_with(it)));
+    let state = found.map_or(otherwise, |(state, _)| *state);
     match message.trim().split_once('\n') {
         Some((first, rest)) => Error::new(state, first).with_hint(rest.trim()),
         None => Error::new(state, message.trim()),
