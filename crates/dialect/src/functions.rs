@@ -1,13 +1,20 @@
 //! Scalar functions: those that typing puts in place of operators and casts, and those of
 //! PostgreSQL that DataFusion lacks or defines otherwise.
 
+mod arguments;
+mod arrays;
+mod bytes;
 mod conversion;
 mod interval;
 mod json;
 mod numeric;
+mod order;
 mod pattern;
 mod picture;
+mod printing;
+mod regex;
 mod sorting;
+mod strings;
 mod template;
 mod text;
 mod time;
@@ -15,26 +22,35 @@ mod time;
 use std::hash::{Hash, Hasher};
 use std::sync::{Arc, LazyLock};
 
-use datafusion::arrow::array::{Array, ArrayRef, AsArray, UInt64Array};
+use datafusion::arrow::array::{Array, ArrayRef, AsArray, RecordBatch, UInt64Array};
 use datafusion::arrow::compute::{max, partition, take};
 use datafusion::arrow::datatypes::{DataType, Int64Type};
-use datafusion::common::{Result, ScalarValue, plan_err};
+use datafusion::common::{DFSchema, Result, ScalarValue, plan_err};
 use datafusion::logical_expr::{
     ColumnarValue, Expr, Operator, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature,
-    TypeSignature, Volatility,
+    TypeSignature, Volatility, col,
 };
 use pivotwell_protocol::{Error, SqlState};
 
+pub use self::arguments::{BYTES, TEXT, failure};
+pub use self::arrays::{
+    ANY_ITEM, CAST_ITEMS, INCLUDES, ITEM, READ_ARRAY, SLICE, array_items, item_type, read_items,
+};
+pub use self::bytes::{BYTE_LENGTH, TO_BYTEA, TO_UUID, UUID, is_bytea, read_bytea};
 pub use self::conversion::{
-    FLOAT_TO_DECIMAL, ROUND_TO_BIGINT, TO_BYTEA, TO_NUMERIC, TO_TEXT, prints_differently,
-    read_bytea,
+    FLOAT_TO_DECIMAL, ROUND_TO_BIGINT, TO_NUMERIC, TO_TEXT, prints_differently,
 };
 pub use self::interval::{TO_INTERVAL, respell_interval};
+pub use self::json::{JSON_SCALAR, Json, TO_JSON};
 pub use self::numeric::{
     ADD, DIVIDE, MULTIPLY, ONE_NAN, QUOTIENT_SCALE, REMAINDER, SUBTRACT, scaled_quotient,
 };
+pub use self::order::ORDER_KEY;
 pub use self::pattern::{LIKE_PATTERN, SIMILAR_PATTERN};
+pub use self::printing::{PRINT, is_printed, is_row, print};
+pub use self::regex::RESPELL_REGEX;
 pub use self::sorting::{SORT_LIST, SORT_RECORDS, directions};
+pub use self::strings::OVERLAY;
 pub use self::text::quote_name;
 pub use self::time::{INTERVAL, INTERVAL_SPAN, JUSTIFY_HOURS, SCALE_INTERVAL};
 use crate::error::raise;
@@ -46,6 +62,8 @@ pub fn all() -> Vec<Arc<ScalarUDF>> {
     let all = own.chain(numeric::ALL).chain(conversion::ALL).chain(time::ALL).chain(template::ALL);
     let all = all.chain(text::ALL).chain(json::ALL).chain(picture::ALL).chain(pattern::ALL);
     let all = all.chain(sorting::ALL);
+    let all = all.chain(arrays::ALL).chain(bytes::ALL).chain(order::ALL).chain(printing::ALL);
+    let all = all.chain(regex::ALL).chain(strings::ALL).chain([&UNTYPED]);
     all.map(|function| Arc::clone(function)).collect()
 }
 
@@ -99,6 +117,17 @@ pub static ROW: Function = LazyLock::new(|| {
 /// DataFusion's simplifier, and is in no finished plan.
 pub static NAMED_CAST: Function = LazyLock::new(|| {
     define("__cast", as_given, |types| Ok(types[0].clone()), |args, _| Ok(args[0].clone()))
+});
+
+/// `__untyped(constant)` is a quoted constant that will take the type of what it meets. The planner
+/// would take it for text. It is in no finished plan.
+pub static UNTYPED: Function = LazyLock::new(|| {
+    define(
+        "__untyped",
+        as_given,
+        |_| Ok(DataType::Null),
+        |_, _| plan_err!("a constant has no type"),
+    )
 });
 
 /// The value of a sorted list that repeats most, and of several such the first.
@@ -159,6 +188,26 @@ fn define(
     kernel: Kernel,
 ) -> Arc<ScalarUDF> {
     Definition::new(name, accepts, returns, kernel).build()
+}
+
+/// A cast, whose second argument is a NULL of the type that it returns.
+fn cast_like(name: &'static str, kernel: Kernel) -> Arc<ScalarUDF> {
+    let returns = |types: &[DataType]| Ok(types[types.len() - 1].clone());
+    let accepts = |types: &[DataType]| as_given(types).filter(|types| types.len() == 2);
+    Definition { is_strict: false, ..Definition::new(name, accepts, returns, kernel) }.build()
+}
+
+/// An expression of each value, for what is inside a list or a row, where no plan reaches.
+fn evaluate(values: &ArrayRef, of: impl FnOnce(Expr) -> Expr) -> Result<ArrayRef> {
+    let batch = RecordBatch::try_from_iter_with_nullable([("value", values.clone(), true)])?;
+    let schema = DFSchema::try_from(batch.schema())?;
+    let expr = crate::typing::coerce(of(col("value")), &schema)?;
+    crate::session::physical(&expr, &schema)?.evaluate(&batch)?.into_array(values.len())
+}
+
+/// The values, each cast as SQL casts it.
+fn converted(values: &ArrayRef, to: &DataType) -> Result<ArrayRef> {
+    evaluate(values, |value| crate::typing::convert(value, values.data_type(), to))
 }
 
 impl PartialEq for Definition {

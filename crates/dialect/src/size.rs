@@ -77,10 +77,6 @@ fn growth(function: &str) -> Option<Growth> {
         "repeat" => |args| args[0] * args[1],
         "lpad" | "rpad" => |args| args[1],
         "replace" => |args| args[0] * (args[2] / args[1].max(1.0)).max(1.0),
-        "regexp_replace" => |args| match *args {
-            [text, _, replacement, _flags] => (text + 1.0) * replacement.max(1.0),
-            _ => 0.0,
-        },
         "array_repeat" => |args| (ELEMENT_BYTES + args[0].max(0.0)) * args[1],
         "array_resize" => |args| ELEMENT_BYTES * args[1],
         "range" | "generate_series" => |args| match *args {

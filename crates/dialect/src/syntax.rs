@@ -1,5 +1,6 @@
 //! Respells what DataFusion's SQL planner would refuse or misread, and hooks into that planner.
 
+mod arrays;
 mod exprs;
 mod grouping_sets;
 mod hooks;
@@ -25,7 +26,7 @@ use pivotwell_protocol::{Error, Result, SqlState};
 
 pub use self::exprs::call;
 pub use self::hooks::Hooks;
-pub use self::macros::{array_items, macro_names};
+pub use self::macros::macro_names;
 pub use self::tables::{reads_table_as_struct, rename_tables};
 pub use self::using::is_using_marker;
 pub use self::with_names::{name_with_queries, name_with_queries_in};

@@ -5,10 +5,12 @@
 //! comparison in `IN`, `ANY` and `ALL`, for which there is [`compare`].
 
 mod arithmetic;
+mod composite;
 mod expr;
 mod floats;
 mod moment;
 mod sets;
+mod text;
 mod unify;
 
 use std::sync::Arc;
@@ -23,9 +25,9 @@ use datafusion::logical_expr::{
     Distinct, Expr, ExprSchemable, Join, Limit, LogicalPlan, Operator, Subquery, binary_expr,
 };
 
-pub use self::expr::{compare, has_order};
+pub use self::expr::{coerce, compare, convert, has_order};
 use crate::algebra::{contains, map_exprs, map_inputs, refresh, take};
-use crate::functions::NAMED_CAST;
+use crate::functions::{NAMED_CAST, UNTYPED};
 use crate::simplify::Simplifier;
 use crate::subquery::{is_outer, is_subquery, may_be_lateral};
 
@@ -192,7 +194,9 @@ impl Typing<'_> {
                 test.subquery = self.subquery(test.subquery, scope)?;
                 Expr::SetComparison(test)
             }
-            Expr::ScalarFunction(mut call) if call.func == *NAMED_CAST => call.args.swap_remove(0),
+            Expr::ScalarFunction(mut call) if call.func == *NAMED_CAST || call.func == *UNTYPED => {
+                call.args.swap_remove(0)
+            }
             other => floats::with_one_nan(expr::typed(other, schema)?, schema)?,
         })
     }

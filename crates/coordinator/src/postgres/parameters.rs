@@ -44,6 +44,8 @@ fn from_binary(postgres: &Type, mut bytes: &[u8]) -> Option<Value> {
         Type::TEXT | Type::VARCHAR | Type::BPCHAR | Type::NAME | Type::JSON | Type::UNKNOWN => {
             out.extend_from_slice(std::mem::take(&mut bytes));
         }
+        Type::JSONB => out.extend_from_slice(std::mem::take(&mut bytes).strip_prefix(&[1])?),
+        Type::UUID => return Some(Value::Text(uuid::Uuid::from_slice(bytes).ok()?.to_string())),
         Type::BOOL => out.push(if bytes.try_get_u8().ok()? == 0 { b'f' } else { b't' }),
         Type::INT2 => text::integer(bytes.try_get_i16().ok()?, &mut out),
         Type::INT4 => text::integer(bytes.try_get_i32().ok()?, &mut out),

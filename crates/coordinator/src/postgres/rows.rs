@@ -10,6 +10,7 @@ use arrow::util::display::{ArrayFormatter, FormatOptions};
 use bytes::BufMut;
 use pgwire::api::Type;
 use pgwire::messages::data::MESSAGE_TYPE_BYTE_DATA_ROW;
+use pivotwell_dialect::to_error;
 use pivotwell_operators::batch::cast_strictly;
 use pivotwell_protocol::{Error, Result, SqlState};
 
@@ -153,6 +154,16 @@ fn writer(array: &ArrayRef, format: Format) -> Result<Writer> {
         Type::TIME => time(array, binary),
         Type::TIMESTAMP | Type::TIMESTAMPTZ => timestamp(array, binary),
         Type::INTERVAL => interval(array, binary),
+        Type::RECORD if binary => record(array),
+        Type::UUID if binary => writer(&cast(array, &DataType::LargeBinary)?, format),
+        own @ (Type::UUID | Type::JSON | Type::JSONB | Type::RECORD) => {
+            let text = writer(&pivotwell_dialect::print(array).map_err(to_error)?, format)?;
+            let version = (binary && own == Type::JSONB).then_some(1);
+            Ok(Box::new(move |row, out| {
+                out.extend(version);
+                text(row, out);
+            }))
+        }
         Type::BYTEA => {
             let values = cast(array, &DataType::LargeBinary)?.as_binary::<i64>().clone();
             let write =
@@ -261,6 +272,21 @@ fn interval(array: &ArrayRef, binary: bool) -> Result<Writer> {
             write(value.months, value.days, value.nanoseconds / 1000, out)
         }),
     }
+}
+
+/// In binary format.
+fn record(array: &ArrayRef) -> Result<Writer> {
+    let fields = array.as_struct().columns().iter().map(|field| {
+        Ok((postgres_type(field.data_type()).oid(), Column::new(field, Format::Binary)?))
+    });
+    let fields = fields.collect::<Result<Vec<_>>>()?;
+    Ok(Box::new(move |row, out| {
+        out.put_i32(fields.len() as i32);
+        for (oid, field) in &fields {
+            out.put_u32(*oid);
+            field.write_field(row, out);
+        }
+    }))
 }
 
 fn list(array: &ArrayRef, element: &DataType, format: Format) -> Result<Writer> {

@@ -4,6 +4,7 @@
 use arrow::datatypes::{DataType, Schema, TimeUnit};
 use pgwire::api::Type;
 use pgwire::messages::data::{FieldDescription, RowDescription};
+use pivotwell_dialect::{Json, UUID, is_row};
 use pivotwell_protocol::Result;
 
 use super::wire::violation;
@@ -13,7 +14,7 @@ pub const EPOCH_DAYS: i64 = 10_957;
 pub const MICROS_PER_DAY: i64 = 86_400_000_000;
 
 /// Each type that we read or write, its array type, and its size if that is fixed.
-const TYPES: [(Type, Type, i16); 17] = [
+const TYPES: [(Type, Type, i16); 21] = [
     (Type::BOOL, Type::BOOL_ARRAY, 1),
     (Type::INT2, Type::INT2_ARRAY, 2),
     (Type::INT4, Type::INT4_ARRAY, 4),
@@ -26,6 +27,10 @@ const TYPES: [(Type, Type, i16); 17] = [
     (Type::VARCHAR, Type::VARCHAR_ARRAY, -1),
     (Type::BPCHAR, Type::BPCHAR_ARRAY, -1),
     (Type::BYTEA, Type::BYTEA_ARRAY, -1),
+    (Type::UUID, Type::UUID_ARRAY, 16),
+    (Type::JSON, Type::JSON_ARRAY, -1),
+    (Type::JSONB, Type::JSONB_ARRAY, -1),
+    (Type::RECORD, Type::RECORD_ARRAY, -1),
     (Type::DATE, Type::DATE_ARRAY, 4),
     (Type::TIME, Type::TIME_ARRAY, 8),
     (Type::TIMESTAMP, Type::TIMESTAMP_ARRAY, 8),
@@ -84,6 +89,10 @@ pub fn postgres_type(data_type: &DataType) -> Type {
         Float16 | Float32 => Type::FLOAT4,
         Float64 => Type::FLOAT8,
         UInt64 | Decimal32(..) | Decimal64(..) | Decimal128(..) | Decimal256(..) => Type::NUMERIC,
+        _ if *data_type == UUID => Type::UUID,
+        _ if Json::of(data_type) == Some(Json::Text) => Type::JSON,
+        _ if Json::of(data_type) == Some(Json::Binary) => Type::JSONB,
+        _ if is_row(data_type) => Type::RECORD,
         Binary | LargeBinary | BinaryView | FixedSizeBinary(_) => Type::BYTEA,
         Date32 | Date64 => Type::DATE,
         Time32(_) | Time64(_) => Type::TIME,
@@ -117,6 +126,9 @@ pub fn arrow_type(postgres: &Type) -> Option<DataType> {
         Type::FLOAT8 => DataType::Float64,
         Type::NUMERIC => DataType::Decimal128(38, 10),
         Type::BYTEA => DataType::Binary,
+        Type::UUID => UUID,
+        Type::JSON => Json::Text.data_type(),
+        Type::JSONB => Json::Binary.data_type(),
         Type::DATE => DataType::Date32,
         Type::TIME => DataType::Time64(TimeUnit::Microsecond),
         Type::TIMESTAMP => DataType::Timestamp(TimeUnit::Microsecond, None),

@@ -12,6 +12,7 @@ use datafusion::logical_expr::{Expr as PlannedExpr, LogicalPlan};
 use datafusion::sql::sqlparser::ast::{self, Expr};
 use datafusion::sql::sqlparser::dialect::GenericDialect;
 use datafusion::sql::sqlparser::parser::Parser;
+use pivotwell_dialect::Json;
 use pivotwell_protocol::{Error, Result, SqlState};
 use serde::{Deserialize, Serialize};
 
@@ -252,6 +253,9 @@ fn sql_type(data_type: &DataType) -> Option<String> {
         Timestamp(_, Some(_)) => "TIMESTAMPTZ(6)",
         Interval(_) | Duration(_) => "INTERVAL",
         Binary | LargeBinary | BinaryView => "BYTEA",
+        other if *other == pivotwell_dialect::UUID => "UUID",
+        other if Json::of(other) == Some(Json::Text) => "JSON",
+        other if Json::of(other) == Some(Json::Binary) => "JSONB",
         other if other.is_integer() => "BIGINT",
         other if other.is_decimal() => "DECIMAL(38, 10)",
         other if other.is_string() => "TEXT",

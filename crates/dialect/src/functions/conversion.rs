@@ -3,25 +3,20 @@
 use std::fmt::{Display, LowerExp};
 use std::sync::{Arc, LazyLock};
 
-use datafusion::arrow::array::{
-    ArrayRef, AsArray, BinaryArray, Decimal128Array, Int64Array, StringViewArray,
-};
+use datafusion::arrow::array::{ArrayRef, AsArray, Decimal128Array, Int64Array, StringViewArray};
 use datafusion::arrow::compute::{CastOptions, cast_with_options};
 use datafusion::arrow::datatypes::{
     DataType, Decimal128Type, DecimalType, Float32Type, Float64Type, IntervalMonthDayNano,
     IntervalMonthDayNanoType,
 };
 use datafusion::common::{Result, internal_err};
-use pivotwell_protocol::{Error, SqlState};
 
 use super::numeric::{QUOTIENT_SCALE, for_each_row, scaled_quotient};
-use super::text::all_text;
 use super::time::{as_interval, moments};
 use super::{Function, as_given, define};
 use crate::error::{out_of_range, raise};
 
-pub const ALL: [&Function; 5] =
-    [&TO_BYTEA, &ROUND_TO_BIGINT, &FLOAT_TO_DECIMAL, &TO_NUMERIC, &TO_TEXT];
+pub const ALL: [&Function; 4] = [&ROUND_TO_BIGINT, &FLOAT_TO_DECIMAL, &TO_NUMERIC, &TO_TEXT];
 
 /// A cast that fails instead of yielding NULL.
 pub fn cast(values: &ArrayRef, to: &DataType) -> Result<ArrayRef> {
@@ -120,43 +115,6 @@ fn numeric_type(of: &DataType) -> DataType {
 pub fn as_numeric(values: &ArrayRef) -> Result<ArrayRef> {
     let to = numeric_type(values.data_type());
     if values.data_type().is_floating() { float_to_decimal(values, &to) } else { cast(values, &to) }
-}
-
-/// Reads `\x00ff`, or text in which `\\` and `\377` each stand for a byte.
-pub static TO_BYTEA: Function = LazyLock::new(|| {
-    define(
-        "to_bytea",
-        all_text,
-        |_| Ok(DataType::Binary),
-        |args, _| {
-            let malformed = || {
-                raise(Error::new(
-                    SqlState::INVALID_TEXT_REPRESENTATION,
-                    "invalid input syntax for type bytea",
-                ))
-            };
-            let read = |text: &str| read_bytea(text).ok_or_else(malformed);
-            let values = args[0].as_string_view().iter().map(|text| text.map(read).transpose());
-            Ok(Arc::new(values.collect::<Result<BinaryArray>>()?))
-        },
-    )
-});
-
-pub fn read_bytea(mut text: &str) -> Option<Vec<u8>> {
-    if let Some(hex) = text.strip_prefix("\\x") {
-        let pairs = (0..hex.len()).step_by(2);
-        return pairs.map(|at| u8::from_str_radix(hex.get(at..at + 2)?, 16).ok()).collect();
-    }
-    let mut bytes = vec![];
-    while let Some((plain, rest)) = text.split_once('\\') {
-        let (byte, length) = match rest.starts_with('\\') {
-            true => (b'\\', 1),
-            false => (u8::from_str_radix(rest.get(..3)?, 8).ok()?, 3),
-        };
-        bytes.extend(plain.bytes().chain([byte]));
-        text = &rest[length..];
-    }
-    Some([&bytes, text.as_bytes()].concat())
 }
 
 pub fn prints_differently(data_type: &DataType) -> bool {

@@ -1,69 +1,87 @@
-//! Translates the patterns of `LIKE … ESCAPE` and `SIMILAR TO`. DataFusion knows no escape but the
+//! Translates the patterns of `LIKE` and `SIMILAR TO`. DataFusion knows no escape but the
 //! backslash, and takes a `SIMILAR TO` pattern for a regular expression.
 
-use std::sync::{Arc, LazyLock};
+use std::sync::LazyLock;
 
-use datafusion::arrow::array::{ArrayRef, AsArray, StringViewArray};
-use datafusion::arrow::datatypes::DataType;
+use datafusion::arrow::array::{ArrayRef, StringViewArray};
 use datafusion::common::Result;
+use pivotwell_protocol::SqlState;
 
-use super::text::two_texts;
-use super::{Function, define};
+use super::arguments::{TEXT, failure, strictly, taking};
+use super::{Function, Kernel, define};
 
 pub const ALL: [&Function; 2] = [&LIKE_PATTERN, &SIMILAR_PATTERN];
 
 /// `like_pattern(pattern, escape)` has the backslash for its escape.
-pub static LIKE_PATTERN: Function = LazyLock::new(|| {
-    define("like_pattern", two_texts, |_| Ok(DataType::Utf8View), |args, _| translate(args, like))
-});
+pub static LIKE_PATTERN: Function =
+    LazyLock::new(|| translator("like_pattern", |args, _| translate(args, like)));
 
 /// `similar_pattern(pattern, escape)` is a regular expression.
-pub static SIMILAR_PATTERN: Function = LazyLock::new(|| {
-    define(
-        "similar_pattern",
-        two_texts,
-        |_| Ok(DataType::Utf8View),
-        |args, _| translate(args, similar),
-    )
-});
+pub static SIMILAR_PATTERN: Function =
+    LazyLock::new(|| translator("similar_pattern", |args, _| translate(args, similar)));
 
-/// `respelled` takes each character with whether it was escaped.
-fn translate(args: &[ArrayRef], respelled: fn(&[(char, bool)]) -> String) -> Result<ArrayRef> {
-    let rows =
-        args[0].as_string_view().iter().zip(args[1].as_string_view()).map(|(text, escape)| {
-            let (mut characters, mut rest, escape) =
-                (vec![], text?.chars(), escape?.chars().next());
-            while let Some(next) = rest.next() {
-                let escaped = (Some(next) == escape).then(|| rest.next()).flatten();
-                characters.push((escaped.unwrap_or(next), escaped.is_some()));
-            }
-            Some(respelled(&characters))
-        });
-    Ok(Arc::new(rows.collect::<StringViewArray>()))
+fn translator(name: &'static str, kernel: Kernel) -> std::sync::Arc<super::ScalarUDF> {
+    define(name, |types| taking(types, &[TEXT, TEXT], 2), |_| Ok(TEXT), kernel)
 }
 
-fn like(characters: &[(char, bool)]) -> String {
-    let respelled = |&(next, escaped): &(char, bool)| match next {
-        '\\' => r"\\".to_owned(),
-        '%' | '_' if escaped => format!(r"\{next}"),
-        _ => next.to_string(),
-    };
-    characters.iter().map(respelled).collect()
+fn translate(
+    args: &[ArrayRef],
+    respelled: fn(&str, Option<char>) -> Result<String>,
+) -> Result<ArrayRef> {
+    strictly::<StringViewArray, _>(args, |row| {
+        let mut escape = row.text(1).chars();
+        match (escape.next(), escape.next()) {
+            (escape, None) => respelled(row.text(0), escape).map(Some),
+            _ => Err(failure(SqlState::INVALID_ESCAPE_SEQUENCE, "invalid escape string")),
+        }
+    })
 }
 
-fn similar(characters: &[(char, bool)]) -> String {
-    let (mut regex, mut in_class) = (String::new(), false);
-    for &(next, escaped) in characters {
+fn like(pattern: &str, escape: Option<char>) -> Result<String> {
+    let (mut respelled, mut rest) = (String::new(), pattern.chars());
+    while let Some(mut next) = rest.next() {
+        let is_escaped = Some(next) == escape;
+        if is_escaped {
+            let message = "LIKE pattern must not end with escape character";
+            next =
+                rest.next().ok_or_else(|| failure(SqlState::INVALID_ESCAPE_SEQUENCE, message))?;
+        }
+        if next == '\\' || (is_escaped && "%_".contains(next)) {
+            respelled.push('\\');
+        }
+        respelled.push(next);
+    }
+    Ok(respelled)
+}
+
+fn similar(pattern: &str, escape: Option<char>) -> Result<String> {
+    let (mut regex, mut rest) = (String::new(), pattern.chars());
+    let (mut in_set, mut separators) = (false, 0);
+    while let Some(next) = rest.next() {
         match next {
-            _ if escaped || next == '\\' => regex.extend(['\\', next]),
-            '%' if !in_class => regex.push_str(".*"),
-            '_' if !in_class => regex.push('.'),
-            '.' | '^' | '$' if !in_class => regex.extend(['\\', next]),
+            _ if Some(next) == escape => match rest.next() {
+                Some('"') if !in_set => {
+                    separators += 1;
+                    regex.push_str(")(?:");
+                }
+                Some(escaped) => regex.extend(['\\', escaped]),
+                None => {}
+            },
+            '\\' => regex.push_str(r"\\"),
+            '%' if !in_set => regex.push_str(".*"),
+            '_' if !in_set => regex.push('.'),
+            '(' if !in_set => regex.push_str("(?:"),
+            '.' | '^' | '$' if !in_set => regex.extend(['\\', next]),
             _ => {
-                in_class = next == '[' || (in_class && next != ']');
+                in_set = next == '[' || (in_set && next != ']');
                 regex.push(next);
             }
         }
     }
-    format!("(?s)^(?:{regex})$")
+    if separators > 2 {
+        let message =
+            "a SIMILAR TO pattern may not have more than two escape-double-quote separators";
+        return Err(failure(SqlState::INVALID_USE_OF_ESCAPE_CHARACTER, message));
+    }
+    Ok(format!("^(?:{regex})$"))
 }

@@ -1,22 +1,20 @@
-//! `format`, `pg_size_pretty`, and the functions that find all matches of a regular expression.
+//! `format` and `pg_size_pretty`.
 
 use std::sync::{Arc, LazyLock};
 
-use datafusion::arrow::array::{
-    ArrayRef, AsArray, ListBuilder, StringViewArray, StringViewBuilder,
-};
+use datafusion::arrow::array::{ArrayRef, AsArray, StringViewArray};
 use datafusion::arrow::datatypes::{DataType, Float64Type};
 use datafusion::common::{DataFusionError, Result};
 use datafusion::sql::sqlparser::keywords::{RESERVED_FOR_COLUMN_ALIAS, RESERVED_FOR_TABLE_ALIAS};
 use datafusion::sql::sqlparser::tokenizer::Token;
 use pivotwell_protocol::{Error, SqlState};
-use regex::{Regex, RegexBuilder};
 
+use super::arguments::failure;
 use super::{Definition, Function, define};
 use crate::error::raise;
 use crate::size;
 
-pub const ALL: [&Function; 4] = [&FORMAT, &PRETTY_SIZE, &REGEXP_SPLIT, &REGEXP_ALL];
+pub const ALL: [&Function; 2] = [&FORMAT, &PRETTY_SIZE];
 
 pub fn all_text(types: &[DataType]) -> Option<Vec<DataType>> {
     Some(vec![DataType::Utf8View; types.len()])
@@ -60,42 +58,68 @@ static FORMAT: Function = LazyLock::new(|| {
     Definition { is_strict: false, ..definition }.build()
 });
 
-/// Each field is `%[position$][-][width]kind`. `grow` is told of its size before it is written.
+/// Each field is `%[position$][-][width]kind`, and its width may be `*` or `*position$`. `grow` is
+/// told of its size before it is written.
 fn format(
     template: &str,
     values: &[Option<&str>],
     mut grow: impl FnMut(usize) -> Result<()>,
 ) -> Result<String> {
     let (mut text, mut rest, mut next) = (String::new(), template, 0);
+    let mut value_at = |position: Option<usize>| {
+        next = position.unwrap_or(next + 1);
+        values
+            .get(next.wrapping_sub(1))
+            .copied()
+            .ok_or_else(|| invalid("too few arguments for format()"))
+    };
     while let Some((before, field)) = rest.split_once('%') {
         text += before;
-        let after = field.trim_start_matches(|it: char| it.is_ascii_digit() || "$-".contains(it));
-        let mut options = &field[..field.len() - after.len()];
-        let kind = after.chars().next().ok_or_else(|| invalid("unterminated format() field"))?;
-        rest = &after[kind.len_utf8()..];
-        if kind == '%' {
+        if let Some(after) = field.strip_prefix('%') {
             text.push('%');
+            rest = after;
             continue;
         }
-        if let Some((position, width)) = options.split_once('$') {
-            (next, options) = (position.parse::<usize>().unwrap_or(0).wrapping_sub(1), width);
-        }
-        let value = *values.get(next).ok_or_else(|| invalid("too few arguments for format()"))?;
-        next += 1;
-        let value = match (kind, value) {
+        let (position, field) = argument_position(field);
+        let options = field.trim_start_matches('-');
+        let (width, after) = match options.strip_prefix('*').map(argument_position) {
+            Some((position, after)) => (value_at(position)?.unwrap_or("0").trim(), after),
+            None => leading_digits(options),
+        };
+        let width: i32 = match width {
+            "" => 0,
+            digits => digits.parse().map_err(|_| super::bytes::misspelled("integer"))?,
+        };
+        let kind = after.chars().next().ok_or_else(|| invalid("unterminated format() field"))?;
+        rest = &after[kind.len_utf8()..];
+        let value = match (kind, value_at(position)?) {
             ('s', value) => value.unwrap_or_default().into(),
             ('L', None) => "NULL".into(),
             ('L', Some(value)) => quote_literal(value),
             ('I', Some(name)) => quote_name(name),
-            ('I', None) => return Err(invalid("null cannot be formatted as an SQL identifier")),
+            ('I', None) => {
+                let message = "null values cannot be formatted as an SQL identifier";
+                return Err(failure(SqlState::NULL_VALUE_NOT_ALLOWED, message));
+            }
             _ => return Err(invalid(format!("unrecognized format() type specifier \"{kind}\""))),
         };
-        let width: usize = options.trim_start_matches('-').parse().unwrap_or(0);
+        let (pads_right, width) =
+            (width < 0 || field.starts_with('-'), width.unsigned_abs() as usize);
         grow(width.max(value.len()))?;
         let padding = " ".repeat(width.saturating_sub(value.chars().count()));
-        text.extend(if options.starts_with('-') { [value, padding] } else { [padding, value] });
+        text.extend(if pads_right { [value, padding] } else { [padding, value] });
     }
     Ok(text + rest)
+}
+
+fn leading_digits(text: &str) -> (&str, &str) {
+    text.split_at(text.bytes().take_while(u8::is_ascii_digit).count())
+}
+
+/// Takes `position$` off the start, if it is there.
+fn argument_position(field: &str) -> (Option<usize>, &str) {
+    let (digits, rest) = leading_digits(field);
+    digits.parse().ok().zip(rest.strip_prefix('$')).map_or((None, field), |it| (Some(it.0), it.1))
 }
 
 fn quote_literal(value: &str) -> String {
@@ -131,87 +155,3 @@ fn pretty_size(bytes: f64) -> String {
         (0..UNITS.len()).find(|power| scaled(*power).abs() < 10_240.0).unwrap_or(UNITS.len() - 1);
     format!("{} {}", scaled(power), UNITS[power])
 }
-
-fn three_texts(types: &[DataType]) -> Option<Vec<DataType>> {
-    all_text(types).filter(|types| types.len() == 3)
-}
-
-/// Calls `each` with every row's text, expression, and whether all matches are wanted. Patterns are
-/// nearly always constant, so the last one is kept compiled.
-fn with_patterns(
-    args: &[ArrayRef],
-    mut each: impl FnMut(Option<(&str, &Regex, bool)>),
-) -> Result<()> {
-    let mut last: Option<(&str, &str, Regex)> = None;
-    for row in 0..args[0].len() {
-        let [Some(text), Some(pattern), Some(flags)] = texts(args, row).collect::<Vec<_>>()[..]
-        else {
-            each(None);
-            continue;
-        };
-        let (.., regex) = match last.take_if(|(p, f, _)| (*p, *f) == (pattern, flags)) {
-            Some(same) => last.insert(same),
-            None => last.insert((pattern, flags, compile(pattern, flags)?)),
-        };
-        each(Some((text, regex, flags.contains('g'))));
-    }
-    Ok(())
-}
-
-fn compile(pattern: &str, flags: &str) -> Result<Regex> {
-    if let Some(unknown) = flags.chars().find(|flag| !"gicnms".contains(*flag)) {
-        return Err(invalid(format!("invalid regular expression option: \"{unknown}\"")));
-    }
-    let by_line = flags.contains(['n', 'm']);
-    let mut builder = RegexBuilder::new(pattern);
-    builder
-        .case_insensitive(flags.contains('i'))
-        .multi_line(by_line)
-        .dot_matches_new_line(!by_line);
-    builder.build().map_err(|error| invalid(format!("invalid regular expression: {error}")))
-}
-
-/// An empty match splits nothing off either end.
-static REGEXP_SPLIT: Function = LazyLock::new(|| {
-    define(
-        "regexp_split",
-        three_texts,
-        |_| Ok(text_list()),
-        |args, _| {
-            let mut lists = ListBuilder::new(StringViewBuilder::new());
-            with_patterns(args, |row| {
-                let Some((text, regex, _)) = row else { return lists.append_null() };
-                let mut start = 0;
-                for found in regex.find_iter(text) {
-                    if found.end() > start && found.start() < text.len() {
-                        lists.values().append_value(&text[start..found.start()]);
-                        start = found.end();
-                    }
-                }
-                lists.append_value([Some(&text[start..])]);
-            })?;
-            Ok(Arc::new(lists.finish()))
-        },
-    )
-});
-
-/// For each match, its groups, or the whole of it if there are none.
-static REGEXP_ALL: Function = LazyLock::new(|| {
-    define(
-        "regexp_all",
-        three_texts,
-        |_| Ok(DataType::new_list(text_list(), true)),
-        |args, _| {
-            let mut lists = ListBuilder::new(ListBuilder::new(StringViewBuilder::new()));
-            with_patterns(args, |row| {
-                let Some((text, regex, all)) = row else { return lists.append_null() };
-                for found in regex.captures_iter(text).take(if all { usize::MAX } else { 1 }) {
-                    let groups = found.iter().skip(usize::from(found.len() > 1));
-                    lists.values().append_value(groups.map(|group| Some(group?.as_str())));
-                }
-                lists.append(true);
-            })?;
-            Ok(Arc::new(lists.finish()))
-        },
-    )
-});

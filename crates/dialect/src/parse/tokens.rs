@@ -112,6 +112,10 @@ fn respell_end(tokens: &mut Vec<TokenWithSpan>) -> Result<()> {
             let span = tokens[count - 1].span;
             tokens.splice(count - 1.., words.into_iter().map(|it| TokenWithSpan { span, ..it }));
         }
+        // The parser would cast the whole test.
+        [escape, Token::SingleQuotedString(_), Token::DoubleColon, _] if is(escape, "escape") => {
+            tokens.truncate(count - 2);
+        }
         [_, test, Token::LParen, Token::RParen] if is(test, "in") => {
             let span = tokens[count - 1].span;
             let nothing = tokenize("SELECT NULL WHERE false")?.into_iter();

@@ -4,21 +4,21 @@ use std::ops::ControlFlow;
 
 use datafusion::sql::sqlparser::ast::{
     AccessExpr, BinaryOperator, CastKind, CharacterLength, DataType, ExactNumberInfo, Expr,
-    Function, FunctionArg, FunctionArgExpr, FunctionArgumentList, FunctionArguments, Ident,
-    ObjectName, UnaryOperator, Value, visit_expressions, visit_expressions_mut,
+    Function, FunctionArg, FunctionArgExpr, FunctionArgumentClause, FunctionArgumentList,
+    FunctionArguments, Ident, ObjectName, UnaryOperator, Value, visit_expressions,
+    visit_expressions_mut,
 };
 use pivotwell_protocol::{Error, Result, SqlState};
 
 use super::macros::quoted;
 use super::rows::{self, compare_rows, in_subquery, is_written_out, membership, row_in_list};
-use crate::functions::{NAMED_CAST, QUOTIENT_SCALE, TO_NUMERIC, respell_interval};
+use crate::functions::{NAMED_CAST, QUOTIENT_SCALE, TO_NUMERIC, UNTYPED, respell_interval};
 use crate::names::folded;
 use crate::parse::take;
 
 /// PostgreSQL's name, and DataFusion's for the same function.
 const SYNONYMS: &[(&str, &str)] = &[
     ("any_value", "max"),
-    ("array_replace", "array_replace_all"),
     ("ceiling", "ceil"),
     ("every", "bool_and"),
     ("ifnull", "coalesce"),
@@ -32,22 +32,14 @@ const SYNONYMS: &[(&str, &str)] = &[
 ];
 
 /// Functions that are unsigned in DataFusion, and so would be `numeric` to arithmetic and clients.
-const COUNTS: &[&str] = &[
-    "approx_distinct",
-    "array_length",
-    "array_ndims",
-    "array_position",
-    "cardinality",
-    "dense_rank",
-    "ntile",
-    "rank",
-    "regr_count",
-    "row_number",
-];
+const COUNTS: &[&str] =
+    &["approx_distinct", "array_length", "dense_rank", "ntile", "rank", "regr_count", "row_number"];
 
 /// Respells one node, whose operands are done.
 pub fn respell(expr: &mut Expr) -> Result<()> {
     rows::without_keyword(expr);
+    super::arrays::close_slices(expr);
+    leave_untyped(expr);
     *expr = match take(expr) {
         Expr::BinaryOp { left, op: BinaryOperator::PGStartsWith, right } => {
             call("starts_with", vec![*left, *right])
@@ -77,6 +69,10 @@ pub fn respell(expr: &mut Expr) -> Result<()> {
             if is_written_out(&left, &right) =>
         {
             membership(left, *right, true)?
+        }
+        test @ (Expr::AnyOp { .. } | Expr::AllOp { .. }) => super::arrays::quantified(test),
+        test @ (Expr::Between { .. } | Expr::IsDistinctFrom(..) | Expr::IsNotDistinctFrom(..)) => {
+            rows::field_by_field(test)?
         }
         Expr::AtTimeZone { timestamp, time_zone } => call("timezone", vec![*time_zone, *timestamp]),
         Expr::Cast {
@@ -120,6 +116,27 @@ pub fn respell(expr: &mut Expr) -> Result<()> {
         other => other,
     };
     Ok(())
+}
+
+/// The planner would refuse `coalesce(tags, '{}')`, in which a quoted constant is not text.
+fn leave_untyped(expr: &mut Expr) {
+    let operands: Vec<&mut Expr> = match expr {
+        Expr::Array(array) => array.elem.iter_mut().collect(),
+        Expr::Function(Function { name, args: FunctionArguments::List(list), .. })
+            if matches!(
+                &*name.to_string().to_lowercase(),
+                "coalesce" | "greatest" | "least" | "nullif"
+            ) =>
+        {
+            list.args.iter_mut().filter_map(unnamed).collect()
+        }
+        _ => return,
+    };
+    if operands.iter().any(|operand| !matches!(operand, Expr::Value(_))) {
+        for constant in operands.into_iter().filter(|operand| quoted(operand).is_some()) {
+            *constant = call(UNTYPED.name(), vec![take(constant)]);
+        }
+    }
 }
 
 /// Hides a written cast to a decimal from the pass that undoes the planner's in `VALUES`.
@@ -237,13 +254,23 @@ fn convert(value: Expr, data_type: DataType) -> Expr {
             cast(rounded, DataType::Numeric(ExactNumberInfo::PrecisionAndScale(digits, 0)))
         }
         DataType::Varchar(Some(CharacterLength::IntegerLength { length, .. }))
-        | DataType::CharacterVarying(Some(CharacterLength::IntegerLength { length, .. }))
-        | DataType::Char(Some(CharacterLength::IntegerLength { length, .. })) => {
-            let length = Expr::value(Value::Number(length.to_string(), false));
-            call("left", vec![cast(value, DataType::Text), length])
+        | DataType::CharacterVarying(Some(CharacterLength::IntegerLength { length, .. })) => {
+            cut_short(value, length)
         }
+        // The spaces that pad it count for nothing, so it is kept without them.
+        DataType::Char(length) | DataType::Character(length) => match length {
+            Some(CharacterLength::IntegerLength { length, .. }) => {
+                call("rtrim", vec![cut_short(value, length)])
+            }
+            _ => call("rtrim", vec![cut_short(value, 1)]),
+        },
         other => cast(value, other),
     }
+}
+
+fn cut_short(value: Expr, length: u64) -> Expr {
+    let length = Expr::value(Value::Number(length.to_string(), false));
+    call("left", vec![cast(value, DataType::Text), length])
 }
 
 /// A quoted constant as a `numeric` with as many decimals as are written.
@@ -280,9 +307,19 @@ fn function_call(mut function: Function) -> Result<Expr> {
         return Err(Error::new(SqlState::FEATURE_NOT_SUPPORTED, message)
             .with_hint("Name one of the table's columns, or write a bare *."));
     }
-    if COUNTS.contains(&name.as_str()) {
+    // The planner takes a number among an aggregate's keys for a column, and it is a constant.
+    if let FunctionArguments::List(list) = &mut function.args {
+        for clause in &mut list.clauses {
+            if let FunctionArgumentClause::OrderBy(keys) = clause {
+                keys.retain(|key| !matches!(key.expr, Expr::Value(_)));
+            }
+        }
+    }
+    if COUNTS.contains(&name.as_str()) || name == "cardinality" {
         // A count always fits, and a plain cast would be planned around as one that can fail.
-        let (expr, data_type) = (Box::new(Expr::Function(function)), DataType::BigInt(None));
+        let data_type =
+            if name == "cardinality" { DataType::Int(None) } else { DataType::BigInt(None) };
+        let expr = Box::new(Expr::Function(function));
         return Ok(Expr::Cast {
             kind: CastKind::TryCast,
             expr,
@@ -319,15 +356,6 @@ fn function_call(mut function: Function) -> Result<Expr> {
         }
         ("to_timestamp", [text, template]) if is_template(template) => {
             call("parse_timestamp", vec![take(text), take(template)])
-        }
-        ("encode", [value, format]) => {
-            let value = match take(value) {
-                constant @ Expr::Value(_) => cast(constant, DataType::Bytea),
-                other => other,
-            };
-            let padded = Expr::value(Value::SingleQuotedString("base64pad".into()));
-            let is_base64 = quoted(format).is_some_and(|it| it.eq_ignore_ascii_case("base64"));
-            call("encode", vec![value, if is_base64 { padded } else { take(format) }])
         }
         ("date", [value]) => cast(take(value), DataType::Date),
         ("age", [since]) => call("age", vec![call("current_date", vec![]), take(since)]),

@@ -5,17 +5,18 @@ use std::hash::{DefaultHasher, Hash, Hasher};
 use datafusion::arrow::datatypes::{DataType, Field, FieldRef, TimeUnit};
 use datafusion::common::{DFSchema, Result};
 use datafusion::logical_expr::planner::{
-    ExprPlanner, PlannedRelation, PlannerResult, RawAggregateExpr, RawBinaryExpr, RawWindowExpr,
-    RelationPlanner, RelationPlannerContext, RelationPlanning, TypePlanner,
+    ExprPlanner, PlannedRelation, PlannerResult, RawAggregateExpr, RawBinaryExpr,
+    RawFieldAccessExpr, RawWindowExpr, RelationPlanner, RelationPlannerContext, RelationPlanning,
+    TypePlanner,
 };
 use datafusion::logical_expr::{Expr, ExprSchemable, cast, lit};
 use datafusion::sql::sqlparser::ast::{
     self, BinaryOperator, ExactNumberInfo, TableFactor, TimezoneInfo,
 };
 
-use super::{scopes, using};
+use super::{arrays, scopes, using};
 use crate::algebra::contains;
-use crate::functions::{INTERVAL, SCALE_INTERVAL};
+use crate::functions::{INTERVAL, Json, SCALE_INTERVAL, UUID};
 use crate::limits::go_on;
 use crate::names::folded;
 use crate::subquery::is_subquery;
@@ -30,7 +31,9 @@ impl TypePlanner for Hooks {
             Sql::Float(ExactNumberInfo::Precision(..=24)) => DataType::Float32,
             Sql::Float(_) => DataType::Float64,
             Sql::CharacterVarying(_) | Sql::Character(_) => DataType::Utf8View,
-            Sql::JSON | Sql::JSONB | Sql::Uuid => DataType::Utf8View,
+            Sql::JSON => Json::Text.data_type(),
+            Sql::JSONB => Json::Binary.data_type(),
+            Sql::Uuid => UUID,
             Sql::Custom(name, _) => {
                 match name.0.last().and_then(|it| it.as_ident()).map(folded).as_deref() {
                     Some("name" | "char" | "bpchar") => DataType::Utf8View,
@@ -111,6 +114,9 @@ impl ExprPlanner for Hooks {
                 let right = read_as(pair.right, &left, schema);
                 return Ok(PlannerResult::Original(RawBinaryExpr { left, right, ..pair }));
             }
+            BinaryOperator::AtArrow | BinaryOperator::ArrowAt | BinaryOperator::StringConcat => {
+                return arrays::operator(pair, schema);
+            }
             Multiply if is_span(&pair.left) => scaled(pair.left, pair.right, lit(1.0)),
             Multiply if is_span(&pair.right) => scaled(pair.right, pair.left, lit(1.0)),
             Divide if is_span(&pair.left) && !is_span(&pair.right) => {
@@ -118,6 +124,14 @@ impl ExprPlanner for Hooks {
             }
             _ => return Ok(PlannerResult::Original(pair)),
         }))
+    }
+
+    fn plan_field_access(
+        &self,
+        access: RawFieldAccessExpr,
+        schema: &DFSchema,
+    ) -> Result<PlannerResult<RawFieldAccessExpr>> {
+        arrays::subscript(access, schema)
     }
 
     fn plan_aggregate(
@@ -137,13 +151,14 @@ impl ExprPlanner for Hooks {
     }
 }
 
-/// The planner refuses to compare a quoted constant with a boolean or a length of time.
+/// The planner refuses to compare a quoted constant with a boolean, a length of time and more.
 fn read_as(operand: Expr, other: &Expr, schema: &DFSchema) -> Expr {
     if !operand.as_literal().is_some_and(|constant| constant.data_type().is_string()) {
         return operand;
     }
     match other.get_type(schema) {
         Ok(DataType::Boolean) => cast(operand, DataType::Boolean),
+        Ok(other) if other.is_nested() || other.is_binary() => cast(operand, other),
         Ok(DataType::Duration(_) | DataType::Interval(_)) => cast(operand, INTERVAL),
         _ => operand,
     }

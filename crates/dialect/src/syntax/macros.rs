@@ -14,6 +14,7 @@ use datafusion::sql::sqlparser::parser::Parser;
 use pivotwell_protocol::{Error, Result, SqlState};
 
 use super::exprs::{binary, call, cast, unnamed};
+use crate::functions::read_items;
 use crate::limits::checkpoint;
 use crate::names::{folded, of_item};
 use crate::parse::take;
@@ -21,14 +22,23 @@ use crate::parse::take;
 /// A name, its number of arguments, and what it stands for.
 #[rustfmt::skip]
 const MACROS: &[(&str, usize, &str)] = &[
-    ("array_lower", 2, "CASE WHEN array_length($1, $2) > 0 THEN 1 END"),
-    ("array_remove", 2, "CASE WHEN $2 IS NULL THEN array_compact($1) ELSE array_remove_all($1, $2) END"),
-    ("array_upper", 2, "nullif(array_length($1, $2), 0)"),
+    ("array_dims", 1, "'[1:' || array_text(array_extents($1), '][1:') || ']'"),
+    ("array_length", 2, "array_item(array_extents($1), $2)"),
+    ("array_lower", 2, "CASE WHEN array_length($1, $2) > 0 THEN CAST(1 AS int) END"),
+    ("array_ndims", 1, "array_item(array_extents(array_extents($1)), 1)"),
+    ("array_position", 2, "item_position($1, $2, 1)"),
+    ("array_position", 3, "item_position($1, $2, $3)"),
+    ("array_positions", 2, "item_positions($1, $2)"),
+    ("array_remove", 2, "replace_items($1, $2)"),
+    ("array_replace", 3, "replace_items($1, $2, $3)"),
+    ("array_to_string", 2, "array_text($1, $2)"),
+    ("array_to_string", 3, "array_text($1, $2, $3)"),
+    ("array_upper", 2, "CAST(array_length($1, $2) AS bigint)"),
     ("clock_timestamp", 0, "now()"),
     ("date_add", 2, "$1 + $2"),
     ("date_subtract", 2, "$1 - $2"),
-    ("gen_random_uuid", 0, "uuid()"),
-    ("generate_subscripts", 2, "unnest(generate_series(1, array_length($1, $2)))"),
+    ("gen_random_uuid", 0, "CAST(uuid() AS uuid)"),
+    ("generate_subscripts", 2, "unnest(CAST(generate_series(1, array_length($1, $2)) AS int[]))"),
     ("isfinite", 1, "$1 IS NOT NULL OR NULL"),
     ("json_array_elements", 1, "unnest(json_elements($1))"),
     ("json_array_elements_text", 1, "unnest(json_elements_text($1))"),
@@ -37,21 +47,15 @@ const MACROS: &[(&str, usize, &str)] = &[
     ("localtime", 0, "current_time()"),
     ("make_timestamptz", 6, "make_timestamp($1, $2, $3, $4, $5, $6) AT TIME ZONE 'UTC'"),
     ("make_timestamptz", 7, "make_timestamp($1, $2, $3, $4, $5, $6) AT TIME ZONE $7"),
-    ("quote_ident", 1, "CASE WHEN $1 IS NOT NULL THEN format('%I', $1) END"),
-    ("quote_literal", 1, "nullif(format('%L', $1), 'NULL')"),
-    ("quote_nullable", 1, "format('%L', $1)"),
-    ("regexp_match", 2, "array_element(regexp_all($1, $2, ''), 1)"),
-    ("regexp_match", 3, "array_element(regexp_all($1, $2, $3), 1)"),
-    ("regexp_matches", 2, "unnest(regexp_all($1, $2, ''))"),
+    ("quote_ident", 1, "CASE WHEN $1 IS NOT NULL THEN format('%I', btrim($1, '')) END"),
+    ("quote_literal", 1, "nullif(format('%L', CAST($1 AS text)), 'NULL')"),
+    ("quote_nullable", 1, "format('%L', CAST($1 AS text))"),
+    ("regexp_matches", 2, "unnest(regexp_all($1, $2))"),
     ("regexp_matches", 3, "unnest(regexp_all($1, $2, $3))"),
-    ("regexp_split_to_array", 2, "regexp_split($1, $2, '')"),
-    ("regexp_split_to_array", 3, "regexp_split($1, $2, $3)"),
-    ("regexp_split_to_table", 2, "unnest(regexp_split($1, $2, ''))"),
-    ("regexp_split_to_table", 3, "unnest(regexp_split($1, $2, $3))"),
-    ("regexp_substr", 2, "array_element(regexp_match($1, '(' || $2 || ')'), 1)"),
+    ("regexp_split_to_table", 2, "unnest(regexp_split_to_array($1, $2))"),
+    ("regexp_split_to_table", 3, "unnest(regexp_split_to_array($1, $2, $3))"),
     ("string_to_table", 2, "unnest(string_to_array($1, $2))"),
     ("string_to_table", 3, "unnest(string_to_array($1, $2, $3))"),
-    ("trim_array", 2, "array_slice($1, 1, cardinality($1) - $2)"),
 ];
 
 /// Fields of several years: how many, and the year that the first of them begins with.
@@ -71,7 +75,13 @@ const INTERVAL_PARTS: [(&str, &str); 7] = [
 
 /// The functions that are known only here.
 pub fn macro_names() -> impl Iterator<Item = &'static str> {
-    MACROS.iter().map(|(name, ..)| *name).chain(["make_interval", "num_nonnulls", "num_nulls"])
+    MACROS.iter().map(|(name, ..)| *name).chain([
+        "json_extract_path",
+        "json_extract_path_text",
+        "make_interval",
+        "num_nonnulls",
+        "num_nulls",
+    ])
 }
 
 pub fn expand(expr: &mut Expr) -> Result<()> {
@@ -81,10 +91,14 @@ pub fn expand(expr: &mut Expr) -> Result<()> {
         Expr::BinaryOp { left, op: BinaryOperator::StringConcat, right } => {
             json_operator(left, right)?
         }
-        Expr::Substring { expr, substring_from: Some(pattern), substring_for: None, .. }
-            if quoted(pattern).is_some_and(|text| text.trim().parse::<i64>().is_err()) =>
-        {
-            Some(fill("array_element(regexp_match($1, $2), 1)", &[take(expr), take(pattern)])?)
+        Expr::Substring {
+            expr,
+            substring_from: Some(pattern),
+            substring_for: None,
+            shorthand: false,
+            ..
+        } if quoted(pattern).is_some() => {
+            Some(call("regexp_substring", vec![take(expr), take(pattern)]))
         }
         Expr::Extract { field, expr, .. } => of_era("date_part", &field.to_string(), expr)?,
         Expr::Cast { expr, data_type: DataType::Array(_), .. } => {
@@ -107,14 +121,29 @@ pub fn expand(expr: &mut Expr) -> Result<()> {
 
 /// The list whose elements a function yields as rows, if it is such a function.
 pub fn rows_of(name: &str, args: &[Expr]) -> Option<Expr> {
-    fill(body(&as_json(name), args.len())?.strip_prefix("unnest")?, args).ok()
+    let body = body(&as_json(name), args.len())?.strip_prefix("unnest")?;
+    fill(body, &with_document(name, args.to_vec())).ok()
 }
 
 fn body(name: &str, arguments: usize) -> Option<&'static str> {
     MACROS.iter().find(|(own, count, _)| *own == name && *count == arguments).map(|row| row.2)
 }
 
-/// Both kinds of JSON are text.
+/// A function of `jsonb` makes its first argument one, and a function of `json` a constant.
+fn with_document(function: &str, mut args: Vec<Expr>) -> Vec<Expr> {
+    match args.first_mut() {
+        Some(first) if function.starts_with("jsonb_") => {
+            *first = cast(take(first), DataType::JSONB)
+        }
+        Some(first) if function.starts_with("json_") && quoted(first).is_some() => {
+            *first = cast(take(first), DataType::JSON);
+        }
+        _ => {}
+    }
+    args
+}
+
+/// One function serves both kinds of JSON.
 fn as_json(name: &str) -> String {
     name.strip_prefix("jsonb_").map_or_else(|| name.into(), |rest| format!("json_{rest}"))
 }
@@ -149,7 +178,7 @@ fn function_call(function: &mut Function) -> Result<Option<Expr>> {
     };
     let is_plain = list.iter_mut().all(|arg| unnamed(arg).is_some());
     let args = |list: &mut [FunctionArg]| -> Vec<Expr> {
-        list.iter_mut().filter_map(unnamed).map(take).collect()
+        with_document(&written, list.iter_mut().filter_map(unnamed).map(take).collect())
     };
     let sum = |body: &str, args: Vec<Expr>| {
         let terms = args.into_iter().map(|arg| fill(body, &[arg])).collect::<Result<_>>()?;
@@ -165,8 +194,13 @@ fn function_call(function: &mut Function) -> Result<Option<Expr>> {
                 _ => Ok(None),
             }
         }
-        ("num_nulls", _) => sum("CAST($1 IS NULL AS bigint)", args(list)),
-        ("num_nonnulls", _) => sum("CAST($1 IS NOT NULL AS bigint)", args(list)),
+        ("num_nulls", _) => sum("CAST($1 IS NULL AS int)", args(list)),
+        ("num_nonnulls", _) => sum("CAST(NOT $1 IS NULL AS int)", args(list)),
+        ("json_extract_path" | "json_extract_path_text", _) if list.len() > 1 => {
+            let mut document = args(list);
+            let path = Expr::Array(Array { elem: document.split_off(1), named: true });
+            Ok(Some(json_part("json_path", document.remove(0), path, name.ends_with("_text"))))
+        }
         ("percentile_cont" | "percentile_disc", _) => each_fraction(function),
         _ if name != written => Ok(Some(call(&name, args(list)))),
         _ => Ok(None),
@@ -227,20 +261,16 @@ fn json_operator(left: &mut Expr, right: &mut Expr) -> Result<Option<Expr>> {
         return Ok(None);
     };
     let function = match op.as_str() {
-        "->" | "#>" => "json_extract_path",
-        "->>" | "#>>" => "json_extract_path_text",
+        "->" | "->>" => "json_member",
+        "#>" | "#>>" => read_array(right).map(|()| "json_path")?,
         _ => return Ok(None),
     };
-    if op.starts_with('#') {
-        read_array(right)?;
-    }
-    let path = match take(right) {
-        Expr::Array(steps) => steps.elem,
-        step if op.starts_with('-') => vec![step],
-        _ => return Err(Error::new(SqlState::FEATURE_NOT_SUPPORTED, "a path must be written out")),
-    };
-    let path = path.into_iter().map(|step| cast(step, DataType::Text));
-    Ok(Some(call(function, [take(left)].into_iter().chain(path).collect())))
+    Ok(Some(json_part(function, take(left), take(right), op.ends_with(">>"))))
+}
+
+fn json_part(function: &str, document: Expr, steps: Expr, as_text: bool) -> Expr {
+    let part = call(function, vec![document, steps]);
+    if as_text { call("json_as_text", vec![part]) } else { part }
 }
 
 pub fn quoted(expr: &Expr) -> Option<&str> {
@@ -252,37 +282,10 @@ pub fn quoted(expr: &Expr) -> Option<&str> {
 /// Turns `'{a,b}'` into `ARRAY['a', 'b']`.
 fn read_array(expr: &mut Expr) -> Result<()> {
     let Some(text) = quoted(expr) else { return Ok(()) };
-    let items = array_items(text).ok_or_else(|| {
-        let message = format!("malformed array literal: \"{text}\"");
-        Error::new(SqlState::INVALID_TEXT_REPRESENTATION, message)
-    })?;
+    let items = read_items(text).map_err(crate::to_error)?;
     let item = |item: Option<_>| Expr::value(item.map_or(Value::Null, Value::SingleQuotedString));
     *expr = Expr::Array(Array { elem: items.into_iter().map(item).collect(), named: true });
     Ok(())
-}
-
-/// Reads an array of one dimension, such as `{1,NULL,"a \"b\""}`.
-pub fn array_items(text: &str) -> Option<Vec<Option<String>>> {
-    let inside = text.trim().strip_prefix('{')?.strip_suffix('}')?;
-    let mut characters = inside.chars().chain((!inside.trim().is_empty()).then_some(','));
-    let (mut items, mut item) = (Vec::new(), String::new());
-    let (mut in_quotes, mut was_quoted) = (false, false);
-    while let Some(character) = characters.next() {
-        match character {
-            '\\' => item.push(characters.next()?),
-            '"' => (in_quotes, was_quoted) = (!in_quotes, true),
-            _ if in_quotes => item.push(character),
-            '{' | '}' => return None,
-            ',' => {
-                let text = if was_quoted { &item } else { item.trim_end() };
-                items.push((was_quoted || !text.eq_ignore_ascii_case("null")).then(|| text.into()));
-                (item, was_quoted) = (String::new(), false);
-            }
-            ' ' if item.is_empty() || was_quoted => {}
-            _ => item.push(character),
-        }
-    }
-    (!in_quotes).then_some(items)
 }
 
 /// `ARRAY(SELECT …)` aggregates the rows, by the keys that they were to be sorted by.
@@ -325,19 +328,5 @@ impl VisitorMut for Rows<'_> {
             std::mem::swap(subquery.as_mut(), self.0);
         }
         ControlFlow::Break(())
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_quoted_null_is_text() {
-        let items = [Some("a b"), None, Some("NULL"), Some(""), Some("\",")];
-        let items = items.map(|item| item.map(String::from)).to_vec();
-        assert_eq!(array_items(r#"{a b, NULL,"NULL","","\","}"#), Some(items));
-        assert_eq!(array_items("{}"), Some(Vec::new()));
-        assert_eq!(array_items(r#"{"a}"#), None);
     }
 }

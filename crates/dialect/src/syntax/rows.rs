@@ -28,6 +28,7 @@ pub fn without_keyword(test: &mut Expr) {
 fn fields(row: &Expr) -> Option<Vec<Expr>> {
     match row {
         Expr::Tuple(fields) => Some(fields.clone()),
+        Expr::Nested(inner) => fields(inner),
         Expr::Function(call) if call.name.to_string().eq_ignore_ascii_case("row") => {
             let FunctionArguments::List(list) = &call.args else { return None };
             list.args.clone().iter_mut().map(|arg| unnamed(arg).cloned()).collect()
@@ -36,7 +37,7 @@ fn fields(row: &Expr) -> Option<Vec<Expr>> {
     }
 }
 
-fn not(expr: Expr, negated: bool) -> Expr {
+pub fn not(expr: Expr, negated: bool) -> Expr {
     if negated { Expr::UnaryOp { op: UnaryOperator::Not, expr: Box::new(expr) } } else { expr }
 }
 
@@ -71,6 +72,32 @@ pub fn compare_rows(left: Vec<Expr>, op: &BinaryOperator, right: Vec<Expr>) -> R
         let tied = binary(binary(left.clone(), Eq, right.clone()), And, rest);
         Ok(binary(binary(left, strictly, right), Or, tied))
     })
+}
+
+/// `BETWEEN` and `IS DISTINCT FROM`, if they are of rows.
+pub fn field_by_field(test: Expr) -> Result<Expr> {
+    use BinaryOperator::{And, GtEq, LtEq, Or};
+    match &test {
+        Expr::Between { expr, negated, low, high }
+            if let (Some(row), Some(low), Some(high)) =
+                (fields(expr), fields(low), fields(high)) =>
+        {
+            let (from, until) =
+                (compare_rows(row.clone(), &GtEq, low)?, compare_rows(row, &LtEq, high)?);
+            Ok(not(binary(from, And, until), *negated))
+        }
+        Expr::IsDistinctFrom(left, right) | Expr::IsNotDistinctFrom(left, right)
+            if let (Some(left), Some(right)) = (fields(left), fields(right)) =>
+        {
+            let is_even = left.len() == right.len();
+            let each =
+                left.into_iter().zip(right).map(|(a, b)| Expr::IsDistinctFrom(a.into(), b.into()));
+            let any = crate::algebra::balanced(each.collect(), |a, b| binary(a, Or, b));
+            let any = any.filter(|_| is_even).ok_or_else(unequal_rows)?;
+            Ok(not(any, matches!(test, Expr::IsNotDistinctFrom(..))))
+        }
+        _ => Ok(test),
+    }
 }
 
 pub fn row_in_list(row: &Expr, list: Vec<Expr>, negated: bool) -> Result<Expr> {

@@ -6,18 +6,18 @@ use datafusion::common::{DFSchema, Result, ScalarValue, not_impl_err, plan_err};
 use datafusion::logical_expr::binary::BinaryTypeCoercer;
 use datafusion::logical_expr::expr::{Between, Case, InList, ScalarFunction, WindowFunctionParams};
 use datafusion::logical_expr::{
-    BinaryExpr, Expr, ExprSchemable, Operator, WindowFrameBound, WindowFrameUnits,
-    WindowFunctionDefinition, binary_expr, cast, lit, when,
+    Expr, ExprSchemable, Operator, WindowFrameBound, WindowFrameUnits, WindowFunctionDefinition,
+    binary_expr, cast, lit, when,
 };
 use datafusion::optimizer::analyzer::type_coercion::TypeCoercionRewriter;
 
 use super::arithmetic::{arithmetic, fits_integer, negation};
 use super::floats::{allow_any_nan, unsign_zero};
-use super::moment;
 use super::unify::{common_type, is_coarse, unify, unify_typed};
+use super::{composite, moment, text};
 use crate::aggregates::SUM_BIGINT;
 use crate::functions::{
-    FLOAT_TO_DECIMAL, INTERVAL, INTERVAL_SPAN, JUSTIFY_HOURS, ROUND_TO_BIGINT, TO_BYTEA,
+    FLOAT_TO_DECIMAL, INTERVAL, INTERVAL_SPAN, JUSTIFY_HOURS, ORDER_KEY, ROUND_TO_BIGINT, TO_BYTEA,
     TO_INTERVAL, TO_NUMERIC, TO_TEXT,
 };
 
@@ -30,8 +30,11 @@ pub fn typed(expr: Expr, schema: &DFSchema) -> Result<Expr> {
         Expr::Negative(operand) => return negation(*operand, schema),
         Expr::Cast(node) => {
             let from = node.expr.get_type(schema)?;
+            composite::check_cast(&from, node.field.data_type())?;
             return Ok(convert(*node.expr, &from, node.field.data_type()));
         }
+        Expr::IsNull(value) => return composite::null_test(*value, true, schema),
+        Expr::IsNotNull(value) => return composite::null_test(*value, false, schema),
         Expr::ScalarFunction(call) => return function(call, schema),
         other => other,
     };
@@ -41,6 +44,9 @@ pub fn typed(expr: Expr, schema: &DFSchema) -> Result<Expr> {
         }
         Expr::InList(test) => {
             unify([&mut *test.expr].into_iter().chain(&mut test.list).collect(), schema)?
+        }
+        Expr::Like(test) => {
+            *test.pattern = text::like_pattern(std::mem::take(&mut test.pattern), schema)?
         }
         Expr::Case(case) => unify_case(case, schema)?,
         Expr::WindowFunction(call) if matches!(call.fun.name(), "lag" | "lead") => {
@@ -161,6 +167,7 @@ fn folded(expr: Expr) -> Expr {
 pub fn convert(value: Expr, from: &DataType, to: &DataType) -> Expr {
     let (value, reached) = match (from, to) {
         _ if from == to => return value,
+        _ if composite::concerns(from, to) => return composite::convert(value, from, to),
         (DataType::Float32 | DataType::Decimal256(..), _) if to.is_integer() => {
             return convert(cast(value, DataType::Float64), &DataType::Float64, to);
         }
@@ -218,14 +225,18 @@ pub fn compare(
     if types.iter().all(|t| matches!(t, DataType::Interval(_) | DataType::Duration(_))) {
         return Ok((INTERVAL_SPAN.call(vec![left]), INTERVAL_SPAN.call(vec![right])));
     }
-    if types[0] == types[1] && !types[0].is_null() {
+    if types[0] == types[1] && !types[0].is_null() && !types[0].is_nested() {
         return Ok((left, right));
     }
     let wanted = match types.iter().all(DataType::is_null) {
         true => (DataType::Boolean, DataType::Boolean),
         false => BinaryTypeCoercer::new(&types[0], &Operator::Eq, &types[1]).get_input_types()?,
     };
-    Ok((convert(left, &types[0], &wanted.0), convert(right, &types[1], &wanted.1)))
+    let key = |value: Expr| match wanted.0.is_nested() && has_order(&wanted.0) {
+        true => ORDER_KEY.call(vec![value]),
+        false => value,
+    };
+    Ok((key(convert(left, &types[0], &wanted.0)), key(convert(right, &types[1], &wanted.1))))
 }
 
 fn is_comparison(op: Operator) -> bool {
@@ -233,40 +244,25 @@ fn is_comparison(op: Operator) -> bool {
     matches!(op, Eq | NotEq | Lt | LtEq | Gt | GtEq | IsDistinctFrom | IsNotDistinctFrom)
 }
 
-fn binary(left: Expr, op: Operator, right: Expr, schema: &DFSchema) -> Result<Expr> {
+pub fn binary(left: Expr, op: Operator, right: Expr, schema: &DFSchema) -> Result<Expr> {
     let (left, right) = match op {
         _ if op.is_logic_operator() => (boolean(left, schema)?, boolean(right, schema)?),
         _ if op.is_numerical_operators() => return arithmetic(left, op, right, schema),
         _ if is_comparison(op) => compare(left, schema, right, schema)?,
-        Operator::StringConcat => {
-            let pair =
-                BinaryExpr::new(printed(left, schema)?.into(), op, printed(right, schema)?.into());
-            return coerce(Expr::BinaryExpr(pair), schema);
+        Operator::StringConcat => return text::concatenation(left, right, schema),
+        Operator::LikeMatch
+        | Operator::ILikeMatch
+        | Operator::NotLikeMatch
+        | Operator::NotILikeMatch => {
+            return coerce(binary_expr(left, op, text::like_pattern(right, schema)?), schema);
         }
         Operator::RegexMatch
         | Operator::RegexIMatch
         | Operator::RegexNotMatch
-        | Operator::RegexNotIMatch => {
-            return coerce(binary_expr(left, op, across_lines(right)), schema);
-        }
+        | Operator::RegexNotIMatch => return text::regex_match(left, op, right, schema),
         _ => return coerce(binary_expr(left, op, right), schema),
     };
     Ok(binary_expr(left, op, right))
-}
-
-/// A dot matches a newline too. Spelled so, `.*` is also safe from DataFusion, which takes it to
-/// be false of NULL.
-fn across_lines(pattern: Expr) -> Expr {
-    match pattern.as_literal().map(|constant| constant.try_as_str().flatten()) {
-        Some(Some(text)) if text.contains('.') => lit(format!("(?s){text}")),
-        Some(_) => pattern,
-        None => binary_expr(lit("(?s)"), Operator::StringConcat, cast(pattern, DataType::Utf8)),
-    }
-}
-
-fn printed(value: Expr, schema: &DFSchema) -> Result<Expr> {
-    let differs = crate::functions::prints_differently(&value.get_type(schema)?);
-    Ok(if differs { TO_TEXT.call(vec![value]) } else { value })
 }
 
 fn between(range: Between, schema: &DFSchema) -> Result<Expr> {
@@ -332,6 +328,10 @@ fn function(mut call: ScalarFunction, schema: &DFSchema) -> Result<Expr> {
             Result::<()>::Ok(())
         })
     };
+    text::function(&mut call, schema)?;
+    if let Some(other) = composite::function(&mut call, schema)? {
+        return Ok(other);
+    }
     // Simplifying repeats each operand but the last, so nested calls would double at each level.
     if call.func.name() == "coalesce" {
         let operands = std::mem::take(&mut call.args).into_iter().flat_map(|arg| match arg {
@@ -351,9 +351,6 @@ fn function(mut call: ScalarFunction, schema: &DFSchema) -> Result<Expr> {
         "power" | "log" => {
             map_args(&mut call.args, &|arg, from| convert(arg, &from, &DataType::Float64))?
         }
-        "concat" | "concat_ws" | "format" => map_args(&mut call.args, &|arg, from| {
-            if crate::functions::prints_differently(&from) { TO_TEXT.call(vec![arg]) } else { arg }
-        })?,
         "abs" => map_args(&mut call.args, &|arg, from| match from {
             DataType::Int8 => cast(arg, DataType::Int16),
             _ => arg,
@@ -371,15 +368,6 @@ fn function(mut call: ScalarFunction, schema: &DFSchema) -> Result<Expr> {
         {
             let length = cast(std::mem::take(&mut call.args[1]), DataType::Int64);
             call.args[1] = when(length.clone().lt(lit(0_i64)), lit(0_i64)).otherwise(length)?;
-        }
-        "regexp_like" | "regexp_count" | "regexp_instr" | "regexp_replace"
-            if call.args.len() > 1 =>
-        {
-            let flags = call.args[2..].iter().skip(usize::from(call.name() == "regexp_replace"));
-            let mut flags = flags.filter_map(|arg| arg.as_literal()?.try_as_str().flatten());
-            if !flags.any(|flags| flags.contains('m')) {
-                call.args[1] = across_lines(std::mem::take(&mut call.args[1]));
-            }
         }
         "date_part" => return date_part(call, schema),
         _ => {}

@@ -37,6 +37,8 @@ pub fn unify_typed(operands: Vec<&mut Expr>, types: &[DataType]) {
     let takes_quoted = first.is_integer()
         || first.is_floating()
         || first.is_temporal()
+        || first.is_binary()
+        || first.is_nested()
         || *first == DataType::Boolean;
     let target = if uniform && takes_quoted { Some(first.clone()) } else { preferred(&known) };
     let target = target.map(|target| holding_constants(target, &operands, types));
@@ -70,7 +72,7 @@ fn holding_constants(target: DataType, operands: &[&mut Expr], types: &[DataType
     }
 }
 
-fn is_quoted(expr: &Expr) -> bool {
+pub fn is_quoted(expr: &Expr) -> bool {
     matches!(expr, Expr::Literal(ScalarValue::Utf8(_) | ScalarValue::Utf8View(_), _))
 }
 

@@ -32,9 +32,13 @@ const TIE_BLIND_WINDOWS: &[&str] = &["cume_dist", "dense_rank", "percent_rank", 
 
 /// Scalar functions that have a result for all arguments of the right types.
 const TOTAL_FUNCTIONS: &[&str] = &[
+    "any_item",
     "array_has",
     "array_has_all",
     "array_has_any",
+    "array_extents",
+    "array_includes",
+    "array_item",
     "array_length",
     "ascii",
     "bit_length",
@@ -64,6 +68,8 @@ const TOTAL_FUNCTIONS: &[&str] = &[
     "nvl",
     "octet_length",
     "one_nan",
+    "order_key",
+    "print",
     "random",
     "replace",
     "reverse",

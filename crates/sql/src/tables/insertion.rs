@@ -14,6 +14,7 @@ use datafusion::sql::sqlparser::dialect::GenericDialect;
 use datafusion::sql::sqlparser::parser::Parser;
 use itertools::Itertools;
 use pivotwell_catalog::{Layout, Table, TableDefinition};
+use pivotwell_dialect::Json;
 use pivotwell_dialect::{folded, to_error};
 use pivotwell_protocol::{Error, Result, SqlState};
 
@@ -196,6 +197,9 @@ fn spelled(data_type: &DataType) -> Option<ast::DataType> {
         Time64(_) => "TIME",
         Timestamp(_, None) => "TIMESTAMP",
         Timestamp(_, Some(_)) => "TIMESTAMPTZ",
+        _ if *data_type == pivotwell_dialect::UUID => "UUID",
+        _ if Json::of(data_type) == Some(Json::Text) => "JSON",
+        _ if Json::of(data_type) == Some(Json::Binary) => "JSONB",
         _ => return None,
     };
     Parser::new(&GenericDialect).try_with_sql(name).and_then(|mut it| it.parse_data_type()).ok()

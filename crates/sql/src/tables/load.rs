@@ -2,13 +2,13 @@
 
 use std::sync::Arc;
 
-use arrow::datatypes::Schema;
+use arrow::datatypes::{DataType, Schema};
 use datafusion::datasource::provider_as_source;
 use datafusion::execution::SessionState;
 use datafusion::logical_expr::{LogicalPlan, LogicalPlanBuilder};
 use datafusion::sql::sqlparser::ast::ObjectName;
 use pivotwell_catalog::{Table, TableDefinition};
-use pivotwell_dialect::to_error;
+use pivotwell_dialect::{UUID, to_error};
 use pivotwell_protocol::{Format, Result};
 
 use super::ddl::parse_name;
@@ -33,6 +33,7 @@ impl Tables {
                 Arc::new(Schema::new(fields.cloned().collect::<Vec<_>>()))
             }
         };
+        let schema = if matches!(format, Format::Csv(_)) { as_written(&schema) } else { schema };
         let lister = self.lister_with(Arc::default());
         let location = lister.places.locate(location)?.to_string();
         let name = format!("the files for {name}");
@@ -43,4 +44,15 @@ impl Tables {
         let plan = LogicalPlanBuilder::scan("files", files, None).and_then(|it| it.build());
         Ok((insertion, self.0.base.clone(), plan.map_err(to_error)?))
     }
+}
+
+/// The reader of CSV leaves as text what only a cast can read.
+fn as_written(schema: &Schema) -> Arc<Schema> {
+    let fields = schema.fields().iter().map(|field| match field.data_type() {
+        own if own.is_nested() || *own == UUID => {
+            Arc::new(field.as_ref().clone().with_data_type(DataType::Utf8View))
+        }
+        _ => field.clone(),
+    });
+    Arc::new(Schema::new(fields.collect::<Vec<_>>()))
 }

@@ -150,6 +150,7 @@ fn plain_type(stored: &DataType) -> DataType {
         Dictionary(_, values) => plain_type(values),
         RunEndEncoded(_, values) => plain_type(values.data_type()),
         LargeUtf8 | Utf8View => Utf8,
+        uuid if *uuid == pivotwell_dialect::UUID => uuid.clone(),
         LargeBinary | BinaryView | FixedSizeBinary(_) => Binary,
         Float16 => Float32,
         Date64 => Date32,

@@ -1,0 +1,110 @@
+//! Subscripts, `ANY` and `ALL` of arrays, and the operators that they share with other types.
+
+use datafusion::arrow::datatypes::DataType;
+use datafusion::common::{DFSchema, Result, ScalarValue};
+use datafusion::logical_expr::planner::{PlannerResult, RawBinaryExpr, RawFieldAccessExpr};
+use datafusion::logical_expr::{self as planned, ExprSchemable, GetFieldAccess, Operator};
+use datafusion::sql::sqlparser::ast::{AccessExpr, BinaryOperator, Expr, Subscript, Value};
+
+use super::exprs::call;
+use crate::functions::{ANY_ITEM, INCLUDES, ITEM, Json, SLICE, TEXT, is_printed, item_type};
+use crate::parse::take;
+
+/// All items pass a test if none passes its opposite.
+pub fn quantified(mut test: Expr) -> Expr {
+    use BinaryOperator::{Eq, Gt, GtEq, Lt, LtEq, NotEq};
+    let (value, op, list, is_all) = match &mut test {
+        Expr::AnyOp { left, compare_op, right, .. } => (left, compare_op, right, false),
+        Expr::AllOp { left, compare_op, right } => (left, compare_op, right, true),
+        _ => return test,
+    };
+    let opposite = match op {
+        _ if matches!(**list, Expr::Subquery(_)) => return test,
+        Eq => NotEq,
+        NotEq => Eq,
+        Lt => GtEq,
+        LtEq => Gt,
+        Gt => LtEq,
+        GtEq => Lt,
+        _ => return test,
+    };
+    let symbol = Value::SingleQuotedString(if is_all { &opposite } else { &*op }.to_string());
+    super::rows::not(
+        call(ANY_ITEM.name(), vec![take(list), take(value), Expr::value(symbol)]),
+        is_all,
+    )
+}
+
+/// The planner takes no slice that lacks a bound.
+pub fn close_slices(expr: &mut Expr) {
+    let Expr::CompoundFieldAccess { access_chain, .. } = expr else { return };
+    let number = |value: i32| Expr::value(Value::Number(value.to_string(), false));
+    for access in access_chain {
+        if let AccessExpr::Subscript(Subscript::Slice { lower_bound, upper_bound, .. }) = access {
+            lower_bound.get_or_insert_with(|| number(1));
+            upper_bound.get_or_insert_with(|| number(i32::MAX));
+        }
+    }
+}
+
+/// DataFusion counts a negative subscript from the end.
+pub fn subscript(
+    access: RawFieldAccessExpr,
+    schema: &DFSchema,
+) -> Result<PlannerResult<RawFieldAccessExpr>> {
+    let number = |expr: &planned::Expr| match expr.as_literal() {
+        Some(ScalarValue::Int64(number)) => *number,
+        _ => None,
+    };
+    let list = access.expr.clone();
+    Ok(match &access.field_access {
+        GetFieldAccess::NamedStructField { .. } => PlannerResult::Original(access),
+        _ if item_type(&list.get_type(schema)?).is_none() => PlannerResult::Original(access),
+        // It takes one item of `array_agg` without collecting the others.
+        GetFieldAccess::ListIndex { key }
+            if number(key) > Some(0) && matches!(list, planned::Expr::AggregateFunction(_)) =>
+        {
+            PlannerResult::Original(access)
+        }
+        GetFieldAccess::ListIndex { key } => {
+            PlannerResult::Planned(ITEM.call(vec![list, *key.clone()]))
+        }
+        GetFieldAccess::ListRange { start, stop, stride } if number(stride) == Some(1) => {
+            PlannerResult::Planned(SLICE.call(vec![list, *start.clone(), *stop.clone()]))
+        }
+        GetFieldAccess::ListRange { .. } => PlannerResult::Original(access),
+    })
+}
+
+/// `@>`, `<@` and `||`. Beside an array or `jsonb`, a constant of no type is one too.
+pub fn operator(pair: RawBinaryExpr, schema: &DFSchema) -> Result<PlannerResult<RawBinaryExpr>> {
+    let RawBinaryExpr { op, mut left, mut right } = pair;
+    let (Ok(mut left_type), Ok(mut right_type)) = (left.get_type(schema), right.get_type(schema))
+    else {
+        return Ok(PlannerResult::Original(RawBinaryExpr { op, left, right }));
+    };
+    let adopt = |operand: &mut planned::Expr, own: &mut DataType, other: &DataType| {
+        let is_open = operand.as_literal().is_some() && (own.is_string() || own.is_null());
+        if is_open && (item_type(other).is_some() || Json::of(other) == Some(Json::Binary)) {
+            (*operand, *own) =
+                (planned::cast(std::mem::take(operand), other.clone()), other.clone());
+        }
+    };
+    adopt(&mut left, &mut left_type, &right_type);
+    adopt(&mut right, &mut right_type, &left_type);
+    let types = [&left_type, &right_type];
+    let has_list = types.iter().any(|it| item_type(it).is_some());
+    Ok(PlannerResult::Planned(match op {
+        BinaryOperator::AtArrow if has_list => INCLUDES.call(vec![left, right]),
+        BinaryOperator::ArrowAt if has_list => INCLUDES.call(vec![right, left]),
+        BinaryOperator::StringConcat
+            if !has_list
+                && types.iter().any(|it| it.is_string())
+                && types.iter().any(|it| is_printed(it) && !crate::functions::is_bytea(it)) =>
+        {
+            let text = |operand| planned::cast(operand, TEXT);
+            planned::binary_expr(text(left), Operator::StringConcat, text(right))
+        }
+        _ => return Ok(PlannerResult::Original(RawBinaryExpr { op, left, right })),
+    }))
+}

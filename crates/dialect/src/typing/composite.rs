@@ -1,0 +1,171 @@
+//! The types and casts of arrays, rows, JSON, UUIDs and bytes.
+
+use datafusion::arrow::datatypes::DataType;
+use datafusion::common::{DFSchema, Result, ScalarValue};
+use datafusion::functions::core::expr_fn::get_field;
+use datafusion::functions_nested::expr_fn::make_array;
+use datafusion::logical_expr::expr::ScalarFunction;
+use datafusion::logical_expr::{Expr, ExprSchemable, Operator, cast, lit};
+use pivotwell_protocol::SqlState;
+
+use super::expr::{self, binary, typed};
+use super::unify::{common_type, is_quoted};
+use crate::algebra::balanced;
+use crate::functions::{
+    CAST_ITEMS, JSON_SCALAR, Json, PRINT, READ_ARRAY, TEXT, TO_JSON, TO_UUID, UUID, failure,
+    is_printed, is_row, item_type,
+};
+
+/// Whether a cast is one of [`convert`].
+pub fn concerns(from: &DataType, to: &DataType) -> bool {
+    let is_own = |it: &DataType| *it == UUID || Json::of(it).is_some() || item_type(it).is_some();
+    !from.is_null()
+        && (is_own(to) || Json::of(from).is_some() || to.is_string() && is_printed(from))
+}
+
+/// Arrow has casts that mean nothing in SQL, such as of any value to a list of it.
+pub fn check_cast(from: &DataType, to: &DataType) -> Result<()> {
+    if can_cast(from, to) {
+        return Ok(());
+    }
+    Err(failure(SqlState::CANNOT_COERCE, format!("cannot cast type {from} to {to}")))
+}
+
+fn can_cast(from: &DataType, to: &DataType) -> bool {
+    match (from, item_type(from), item_type(to)) {
+        (DataType::Dictionary(_, values), ..) => can_cast(values, to),
+        (_, Some(from), Some(to)) => {
+            item_type(from).is_some() == item_type(to).is_some() && can_cast(from, to)
+                || from.is_null()
+        }
+        _ if from.is_null() || from.is_string() || to.is_string() => true,
+        (_, None, None) => match (Json::of(from), Json::of(to)) {
+            (Some(Json::Binary), None) => to.is_numeric() || *to == DataType::Boolean,
+            (None, None) => from.is_binary() == to.is_binary() && (*from == UUID) == (*to == UUID),
+            (from, to) => from.is_some() && to.is_some(),
+        },
+        _ => false,
+    }
+}
+
+pub fn convert(value: Expr, from: &DataType, to: &DataType) -> Expr {
+    let like =
+        || ScalarValue::try_from(to).map_or_else(|_| cast(lit(ScalarValue::Null), to.clone()), lit);
+    match (item_type(from), item_type(to)) {
+        _ if to.is_string() => expr::convert(PRINT.call(vec![value]), &TEXT, to),
+        _ if Json::of(to).is_some() => TO_JSON.call(vec![value, like()]),
+        _ if Json::of(from).is_some() => {
+            let text = json_scalar(value, *to == DataType::Boolean);
+            let exact = if to.is_integer() { DataType::Decimal128(38, 18) } else { TEXT };
+            expr::convert(expr::convert(text, &TEXT, &exact), &exact, to)
+        }
+        _ if *to == UUID => TO_UUID.call(vec![expr::convert(value, from, &TEXT)]),
+        (None, Some(_)) if from.is_string() => {
+            let texts = READ_ARRAY.call(vec![expr::convert(value, from, &TEXT)]);
+            expr::convert(texts, &DataType::new_list(TEXT, true), to)
+        }
+        (Some(own), Some(wanted)) => match value {
+            Expr::ScalarFunction(call) if is_written_out(&call) && *to == list_of(wanted) => {
+                make_array(call.args.into_iter().map(|it| expr::convert(it, own, wanted)).collect())
+            }
+            other => CAST_ITEMS.call(vec![other, like()]),
+        },
+        _ => cast(value, to.clone()),
+    }
+}
+
+fn json_scalar(document: Expr, is_boolean: bool) -> Expr {
+    let kind = if is_boolean { "boolean" } else { "number" };
+    JSON_SCALAR.call(vec![document, lit(ScalarValue::Utf8View(Some(kind.into())))])
+}
+
+fn is_written_out(call: &ScalarFunction) -> bool {
+    call.name() == "make_array" && !call.args.is_empty()
+}
+
+fn list_of(item: &DataType) -> DataType {
+    DataType::new_list(item.clone(), true)
+}
+
+/// Which arguments of a function are lists (`L`) and items (`i`) of one item type.
+fn lists_and_items(function: &str) -> &'static str {
+    match function {
+        "any_item" | "array_append" | "item_position" | "item_positions" => "Li",
+        "array_prepend" => "iL",
+        "array_concat" | "array_includes" => "LL",
+        "replace_items" => "Lii",
+        _ => "",
+    }
+}
+
+/// Gives a call's lists and items their types. Returns what it stands for, if that is another.
+pub fn function(call: &mut ScalarFunction, schema: &DFSchema) -> Result<Option<Expr>> {
+    if call.name() == "any_item"
+        && let [Expr::ScalarFunction(list), value, Expr::Literal(symbol, _)] = &call.args[..]
+        && is_written_out(list)
+        && !value.is_volatile()
+    {
+        return any_of(value, &symbol.to_string(), list.args.clone(), schema).map(Some);
+    }
+    if call.name() == "to_numeric"
+        && let [value] = &mut call.args[..]
+        && Json::of(&value.get_type(schema)?).is_some()
+    {
+        check_cast(&value.get_type(schema)?, &DataType::Float64)?;
+        *value = json_scalar(std::mem::take(value), false);
+    }
+    let roles = lists_and_items(call.func.name());
+    let (mut operands, mut common) = (vec![], DataType::Null);
+    for (operand, role) in call.args.iter_mut().zip(roles.chars()) {
+        let own = operand.get_type(schema)?;
+        let item = match role {
+            _ if is_quoted(operand) || own.is_null() => Some(&DataType::Null),
+            'L' => item_type(&own),
+            _ => Some(&own),
+        };
+        let is_alike = |item: &&DataType| {
+            item.is_null()
+                || common.is_null()
+                || item.is_string() == common.is_string() && can_cast(item, &common)
+        };
+        common =
+            item.filter(is_alike).and_then(|item| common_type(&common, item)).ok_or_else(|| {
+                let message = format!("an array of {common} cannot be used with {own}");
+                failure(SqlState::UNDEFINED_FUNCTION, message)
+            })?;
+        operands.push((operand, own, role));
+    }
+    let common = if common.is_null() { TEXT } else { common };
+    for (operand, own, role) in operands {
+        let wanted = if role == 'L' { list_of(&common) } else { common.clone() };
+        *operand = expr::convert(std::mem::take(operand), &own, &wanted);
+    }
+    Ok(None)
+}
+
+/// As plain comparisons, by which a scan can skip.
+fn any_of(value: &Expr, symbol: &str, items: Vec<Expr>, schema: &DFSchema) -> Result<Expr> {
+    let op = match symbol {
+        "=" => return typed(value.clone().in_list(items, false), schema),
+        "<" => Operator::Lt,
+        "<=" => Operator::LtEq,
+        ">" => Operator::Gt,
+        ">=" => Operator::GtEq,
+        _ => Operator::NotEq,
+    };
+    let tests = items.into_iter().map(|item| binary(value.clone(), op, item, schema));
+    Ok(balanced(tests.collect::<Result<_>>()?, Expr::or).unwrap_or(lit(false)))
+}
+
+/// A row is NULL if all of its fields are, and not NULL if none is.
+pub fn null_test(value: Expr, is_null: bool, schema: &DFSchema) -> Result<Expr> {
+    let test = |value: Expr| if is_null { value.is_null() } else { value.is_not_null() };
+    let fields = match (&value, value.get_type(schema)?) {
+        (Expr::ScalarFunction(call), _) if call.name() == "struct" => call.args.clone(),
+        (_, ref row @ DataType::Struct(ref fields)) if is_row(row) && !value.is_volatile() => {
+            fields.iter().map(|field| get_field(value.clone(), field.name().as_str())).collect()
+        }
+        _ => return Ok(test(value)),
+    };
+    Ok(balanced(fields.into_iter().map(test).collect(), Expr::and).unwrap_or(lit(true)))
+}

@@ -1,0 +1,100 @@
+//! The operators and functions of text and bytes.
+
+use datafusion::arrow::datatypes::DataType;
+use datafusion::common::{DFSchema, Result, ScalarValue};
+use datafusion::logical_expr::expr::ScalarFunction;
+use datafusion::logical_expr::{Expr, ExprSchemable, Operator, binary_expr, lit};
+use pivotwell_protocol::SqlState;
+
+use super::expr::{coerce, convert};
+use super::unify::is_quoted;
+use crate::functions::{
+    BYTE_LENGTH, BYTES, LIKE_PATTERN, OVERLAY, PRINT, RESPELL_REGEX, TEXT, failure, is_bytea,
+};
+
+fn text(constant: &str) -> Expr {
+    lit(ScalarValue::Utf8View(Some(constant.into())))
+}
+
+/// `~` and its like. The case of letters is a matter of the pattern, which can overrule the operator.
+pub fn regex_match(value: Expr, op: Operator, pattern: Expr, schema: &DFSchema) -> Result<Expr> {
+    use Operator::{RegexIMatch, RegexMatch, RegexNotIMatch, RegexNotMatch};
+    let flags = if matches!(op, RegexIMatch | RegexNotIMatch) { "i" } else { "" };
+    let op = if matches!(op, RegexMatch | RegexIMatch) { RegexMatch } else { RegexNotMatch };
+    let pattern = coerce(RESPELL_REGEX.call(vec![pattern, text(flags)]), schema)?;
+    coerce(binary_expr(value, op, pattern), schema)
+}
+
+/// A pattern of `LIKE` that might end in a lone backslash, checked.
+pub fn like_pattern(pattern: Expr, schema: &DFSchema) -> Result<Expr> {
+    let is_sound = match &pattern {
+        Expr::Literal(constant, _) => !constant.to_string().ends_with('\\'),
+        Expr::ScalarFunction(call) => call.func == *LIKE_PATTERN,
+        _ => false,
+    };
+    if is_sound {
+        Ok(pattern)
+    } else {
+        coerce(LIKE_PATTERN.call(vec![pattern, text("\\")]), schema)
+    }
+}
+
+/// `||` joins bytes to bytes, or text to the text of anything.
+pub fn concatenation(left: Expr, right: Expr, schema: &DFSchema) -> Result<Expr> {
+    let operands = [(left.get_type(schema)?, left), (right.get_type(schema)?, right)];
+    let is_open = |(own, operand): &(DataType, Expr)| own.is_null() || is_quoted(operand);
+    let joins_bytes = operands.iter().any(|it| is_bytea(&it.0))
+        && operands.iter().all(|it| is_bytea(&it.0) || is_open(it));
+    if !joins_bytes && !operands.iter().any(|it| is_text(&it.0) || is_open(it)) {
+        let message = format!("operator does not exist: {} || {}", operands[0].0, operands[1].0);
+        return Err(failure(SqlState::UNDEFINED_FUNCTION, message));
+    }
+    let wanted = if joins_bytes { DataType::Binary } else { TEXT };
+    let [left, right] = operands.map(|(own, operand)| convert(operand, &own, &wanted));
+    coerce(binary_expr(left, Operator::StringConcat, right), schema)
+}
+
+fn is_text(data_type: &DataType) -> bool {
+    match data_type {
+        DataType::Dictionary(_, values) => is_text(values),
+        other => other.is_string(),
+    }
+}
+
+/// Makes a call that of the right function, and converts its arguments as PostgreSQL would.
+pub fn function(call: &mut ScalarFunction, schema: &DFSchema) -> Result<()> {
+    let Some(first) = call.args.first() else { return Ok(()) };
+    let printed_from = match call.func.name() {
+        "concat" => 0,
+        "concat_ws" | "format"
+            if is_text(&first.get_type(schema)?) || first.get_type(schema)?.is_null() =>
+        {
+            1
+        }
+        name @ ("concat_ws" | "format") => {
+            let message = format!("the first argument of {name} must be text");
+            return Err(failure(SqlState::UNDEFINED_FUNCTION, message));
+        }
+        "character_length" if is_bytea(&first.get_type(schema)?) => {
+            call.func = BYTE_LENGTH.clone();
+            return Ok(());
+        }
+        "encode" | "sha224" | "sha256" | "sha384" | "sha512" if is_quoted(first) => {
+            call.args[0] = convert(first.clone(), &DataType::Utf8, &BYTES);
+            return Ok(());
+        }
+        // The planner puts DataFusion's in the place of `OVERLAY`, without asking for it by name.
+        "overlay" => {
+            call.func = OVERLAY.clone();
+            return Ok(());
+        }
+        _ => return Ok(()),
+    };
+    for value in &mut call.args[printed_from..] {
+        *value = match value.get_type(schema)? {
+            DataType::Boolean => PRINT.call(vec![std::mem::take(value)]),
+            own => convert(std::mem::take(value), &own, &TEXT),
+        };
+    }
+    Ok(())
+}
