@@ -50,9 +50,26 @@ def _last_decimal(case: Case) -> bool:
     return bool(is_inexact) and case.each_row("numeric", rounds_alike)
 
 
+def _text_types(case: Case) -> bool:
+    """Only the name of the type differs, or the spaces that pad a `char`."""
+    ours, theirs = case.ours, case.theirs
+    if theirs.type == "bpchar" and ours.type == "text":
+        return ours.rows == tuple(row and row.rstrip(" ") for row in theirs.rows)
+    return ours.rows == theirs.rows and (theirs.type or "").replace("varchar", "text") == ours.type
+
+
+def _lists_of_lists(case: Case) -> bool:
+    is_nesting = re.match(r"(ARRAY\[|array_agg\()<\w+\[\]>", case.form.sql)
+    return bool(is_nesting) and (
+        case.theirs.state in ("2202E", "22004") or "{}" in case.theirs.rows
+    )
+
+
 EXCUSES: dict[str, Callable[[Case], bool]] = {
     "one scale for a whole column": _trailing_zeros,
     "a quotient prints 18": _last_decimal,
+    "`varchar` and `char(n)` are `text`": _text_types,
+    "An array of arrays is a list of lists": _lists_of_lists,
 }
 
 

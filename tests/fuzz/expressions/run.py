@@ -44,7 +44,10 @@ def servers(folder: Path, zone: str = "UTC") -> Iterator[Servers]:
         Cluster(folder / "cluster", workers=2, slots=2) as cluster,
         contextlib.closing(Postgres(jit="off", fsync="off", log_min_messages="fatal")) as postgres,
     ):
-        both = Servers(cluster.url, postgres.url, zone)
+        # As here, text is in the order of its code points and all of Unicode's letters are letters.
+        with psycopg.connect(postgres.url, autocommit=True) as admin:
+            admin.execute("CREATE DATABASE referee TEMPLATE template0 LC_CTYPE 'C.UTF-8'")
+        both = Servers(cluster.url, f"{postgres.url.rpartition('/')[0]}/referee", zone)
         with both.connect() as (_, referee):
             referee.install()
         yield both
