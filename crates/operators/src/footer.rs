@@ -4,21 +4,30 @@
 
 use std::sync::Arc;
 
-use arrow::datatypes::TimeUnit;
+use arrow::datatypes::{DataType, Field, FieldRef, IntervalUnit, Schema, SchemaRef, TimeUnit};
 use datafusion::datasource::file_format::parquet::Int96Coercer;
 use parquet::arrow::ARROW_SCHEMA_META_KEY;
 use parquet::arrow::arrow_reader::{ArrowReaderMetadata, ArrowReaderOptions};
 use parquet::basic::{ColumnOrder, ConvertedType, SortOrder, Type};
-use parquet::errors::Result;
-use parquet::file::metadata::{ColumnChunkMetaData, FileMetaData, ParquetMetaData};
+use parquet::errors::{ParquetError, Result};
+use parquet::file::metadata::{
+    ColumnChunkMetaData, FileMetaData, ParquetMetaData, RowGroupMetaData,
+};
 use parquet::file::page_index::column_index::ColumnIndexMetaData;
 use parquet::file::statistics::Statistics;
+use parquet::schema::types::{ColumnDescPtr, SchemaDescriptor, Type as Node, TypePtr};
 
+pub const INTERVAL_BYTES: i32 = 12;
+
+/// The schema of the result has the types in which the library is to decode. See [`meant`].
 pub fn interpret(footer: ParquetMetaData) -> Result<ArrowReaderMetadata> {
+    check_rows(&footer)?;
+    let mut notes = footer.file_metadata().key_value_metadata().into_iter().flatten();
+    let is_from_arrow = notes.any(|note| note.key == ARROW_SCHEMA_META_KEY);
+    let footer = if is_from_arrow { footer } else { with_raw_intervals(footer)? };
     let footer = Arc::new(without_doubtful_bounds(footer)?);
     let plain = ArrowReaderMetadata::try_new(footer.clone(), ArrowReaderOptions::new())?;
-    let mut notes = footer.file_metadata().key_value_metadata().into_iter().flatten();
-    if notes.any(|note| note.key == ARROW_SCHEMA_META_KEY) {
+    if is_from_arrow {
         return Ok(plain);
     }
     // Spark and Hive write INT96. As nanoseconds, a year before 1678 or after 2262 would wrap around.
@@ -29,6 +38,103 @@ pub fn interpret(footer: ParquetMetaData) -> Result<ArrowReaderMetadata> {
             ArrowReaderOptions::new().with_schema(schema.into()),
         ),
         None => Ok(plain),
+    }
+}
+
+/// The file's columns in the types that their writer meant, where the library decodes only bytes.
+pub fn meant(footer: &ArrowReaderMetadata) -> SchemaRef {
+    // A row group has the schema as it was written.
+    let first = footer.metadata().row_groups().first();
+    let leaves = first.map_or(footer.parquet_schema(), |group| group.schema_descr()).columns();
+    if leaves.iter().all(|leaf| meant_by(leaf).is_none()) {
+        return footer.schema().clone();
+    }
+    let mut leaves = leaves.iter();
+    let fields = footer.schema().fields().iter().map(|field| meant_field(field, &mut leaves));
+    Arc::new(Schema::new(fields.collect::<Vec<_>>()))
+}
+
+fn meant_field(field: &FieldRef, leaves: &mut std::slice::Iter<ColumnDescPtr>) -> FieldRef {
+    use DataType::*;
+    let data_type = match field.data_type() {
+        Struct(fields) => Struct(fields.iter().map(|it| meant_field(it, leaves)).collect()),
+        Map(entries, is_sorted) => Map(meant_field(entries, leaves), *is_sorted),
+        List(item)
+        | LargeList(item)
+        | FixedSizeList(item, _)
+        | ListView(item)
+        | LargeListView(item) => List(meant_field(item, leaves)),
+        other => leaves.next().and_then(meant_by).unwrap_or_else(|| other.clone()),
+    };
+    Arc::new(Field::clone(field).with_data_type(data_type))
+}
+
+fn meant_by(leaf: &ColumnDescPtr) -> Option<DataType> {
+    match leaf.converted_type() {
+        ConvertedType::ENUM => Some(DataType::Utf8),
+        ConvertedType::INTERVAL => Some(DataType::Interval(IntervalUnit::MonthDayNano)),
+        _ => None,
+    }
+}
+
+/// The library drops the months of an interval, so it is told that they are plain bytes.
+fn with_raw_intervals(footer: ParquetMetaData) -> Result<ParquetMetaData> {
+    fn raw(node: &TypePtr) -> Result<TypePtr> {
+        let about = node.get_basic_info();
+        Ok(Arc::new(match node.as_ref() {
+            Node::GroupType { fields, .. } => {
+                let fields = fields.iter().map(raw).collect::<Result<_>>()?;
+                Node::GroupType { basic_info: about.clone(), fields }
+            }
+            _ if about.converted_type() != ConvertedType::INTERVAL => return Ok(node.clone()),
+            _ => Node::primitive_type_builder(about.name(), Type::FIXED_LEN_BYTE_ARRAY)
+                .with_length(INTERVAL_BYTES)
+                .with_repetition(about.repetition())
+                .with_id(about.has_id().then(|| about.id()))
+                .build()?,
+        }))
+    }
+    let file = footer.file_metadata();
+    let mut leaves = file.schema_descr().columns().iter();
+    if footer.num_row_groups() == 0
+        || leaves.all(|it| it.converted_type() != ConvertedType::INTERVAL)
+    {
+        return Ok(footer);
+    }
+    let file = FileMetaData::new(
+        file.version(),
+        file.num_rows(),
+        file.created_by().map(Into::into),
+        file.key_value_metadata().cloned(),
+        Arc::new(SchemaDescriptor::new(raw(&file.schema_descr().root_schema_ptr())?)),
+        file.column_orders().cloned(),
+    );
+    let mut old = footer.into_builder();
+    let new = ParquetMetaData::new(file, old.take_row_groups()).into_builder();
+    Ok(new
+        .set_column_index(old.take_column_index())
+        .set_offset_index(old.take_offset_index())
+        .build())
+}
+
+/// `count(*)` reads nothing but these counts, so a second number must bear each out. Either will do,
+/// since some writers get the file's total wrong, and some the counts of values.
+fn check_rows(footer: &ParquetMetaData) -> Result<()> {
+    let groups = footer.row_groups();
+    let total: i128 = groups.iter().map(|group| i128::from(group.num_rows())).sum();
+    let is_borne_out = |group: &RowGroupMetaData| {
+        group.columns().iter().any(|chunk| match chunk.column_descr().max_rep_level() {
+            0 => chunk.num_values() == group.num_rows(),
+            _ => chunk.num_values() >= group.num_rows(),
+        })
+    };
+    let (said, is_positive) =
+        (footer.file_metadata().num_rows(), groups.iter().all(|it| it.num_rows() >= 0));
+    match is_positive
+        && (total == said.into() || (total > said.into() && groups.iter().all(is_borne_out)))
+    {
+        true => Ok(()),
+        false => Err(ParquetError::General("its counts of rows contradict each other".into())),
     }
 }
 

@@ -20,5 +20,6 @@ pub mod shortlist;
 pub mod sketch;
 pub mod sort;
 pub mod storage;
+mod thrift;
 pub mod write;
 pub mod zones;

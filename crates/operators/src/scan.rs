@@ -14,7 +14,9 @@
 
 mod ahead;
 mod binding;
+mod codec;
 mod columns;
+mod conform;
 mod deltas;
 mod dictionary;
 mod files;
@@ -22,6 +24,7 @@ mod flat;
 mod handle;
 mod hybrid;
 mod kept;
+mod page_reader;
 mod pages;
 mod prune;
 mod requests;
@@ -58,6 +61,7 @@ pub use self::binding::{MAPPED_NAMES, Stored};
 pub use self::files::Files;
 use self::files::OpenFile;
 pub use self::kept::Kept;
+pub use self::page_reader::verify_pages;
 use self::prune::{Pruner, Wanted};
 use self::row_group::{Progress, RowGroupScan};
 use self::sieve::Sieve;
@@ -265,10 +269,14 @@ impl Cursor {
         let used = |field: &usize| sieve.reads(*field) || shape.scan.output.contains(field);
         let roots = &file.binding.roots;
         let roots: Vec<_> = (0..roots.len()).filter(used).filter_map(|at| roots[at]).collect();
+        pages::check_codecs(&file, wanted.row_group, &roots)?;
         let footprint = pages::footprint(&file, wanted.row_group, &roots);
         let whole = footprint.bytes <= shape.pool_bytes / WHOLE_PAGES_IN_POOL
             && reservation.try_resize(footprint.bytes).is_ok();
         if !whole {
+            if footprint.bytes_if_split > shape.pool_bytes {
+                return Err(pages::too_large(&file, footprint.bytes_if_split));
+            }
             reservation.try_resize(footprint.bytes_if_split)?;
         }
         shape.splits_pages = !whole && footprint.bytes_if_split != footprint.bytes;

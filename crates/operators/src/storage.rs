@@ -8,28 +8,22 @@ mod credentials;
 mod drafts;
 mod export;
 mod folders;
+mod footer;
 mod tails;
 
 use std::ops::Range;
-use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
-use parquet::DecodeResult;
-use parquet::errors::ParquetError;
-use parquet::file::metadata::{PageIndexPolicy, ParquetMetaData, ParquetMetaDataPushDecoder};
 use pivotwell_protocol::{Error, Failure, File, SqlState};
 
 pub use self::bucket::{Buckets, Object, is_in_bucket};
 pub use self::drafts::{LocalDraft, Upload};
 pub use self::export::Export;
 pub use self::folders::Folders;
+pub use self::footer::{FooterError, read_footer};
 pub use self::tails::Tails;
-
-/// So much of the end of a far file is asked for at once, in the hope that the footer is in it.
-const TAIL_BYTES: Range<u64> = 64 << 10..512 << 10;
-const TAILS_IN_FILE: u64 = 512;
 
 /// One kind of place.
 pub trait Storage: Send + Sync {
@@ -55,47 +49,14 @@ pub trait Ranges: Send + Sync {
     }
 }
 
-pub enum FooterError {
-    Unreadable(Failure),
-    Corrupt(ParquetError),
-}
-
-/// The footer of a Parquet file of `size` bytes, and as much of the file's end as was fetched.
-/// That is `tail`, unless it is empty.
-pub async fn read_footer(
-    ranges: &dyn Ranges,
-    size: u64,
-    page_index: PageIndexPolicy,
-    mut tail: Bytes,
-) -> Result<(ParquetMetaData, Bytes), FooterError> {
-    use FooterError::{Corrupt, Unreadable};
-    let decoder = ParquetMetaDataPushDecoder::try_new(size).map_err(Corrupt)?;
-    let mut decoder = decoder.with_page_index_policy(page_index);
-    if !ranges.is_near() {
-        if tail.is_empty() {
-            let length = (size / TAILS_IN_FILE).clamp(TAIL_BYTES.start, TAIL_BYTES.end);
-            tail = ranges.read(size.saturating_sub(length)..size).await.map_err(Unreadable)?;
-        }
-        let range = size.saturating_sub(tail.len() as u64)..size;
-        decoder.push_range(range, tail.clone()).map_err(Corrupt)?;
+/// A file that has been read whole.
+impl Ranges for Bytes {
+    fn is_near(&self) -> bool {
+        true
     }
-    let nonsense = || ParquetError::General("its footer makes no sense".into());
-    loop {
-        // The decoder is not proof against every damaged footer.
-        let decoded = catch_unwind(AssertUnwindSafe(|| decoder.try_decode()));
-        let wanted = match decoded.unwrap_or_else(|_| Err(nonsense())).map_err(Corrupt)? {
-            DecodeResult::Data(footer) => return Ok((footer, tail)),
-            DecodeResult::NeedsData(wanted) => wanted,
-            DecodeResult::Finished => return Err(Corrupt(nonsense())),
-        };
-        for range in wanted {
-            let bytes = match range {
-                Range { start, end } if start > end || end > size => Err(Corrupt(nonsense()))?,
-                Range { start, end } if start == end => Bytes::new(),
-                _ => ranges.read(range.clone()).await.map_err(Unreadable)?,
-            };
-            decoder.push_range(range, bytes).map_err(Corrupt)?;
-        }
+
+    fn read(&self, range: Range<u64>) -> BoxFuture<'static, Result<Bytes, Failure>> {
+        Box::pin(std::future::ready(Ok(self.slice(range.start as usize..range.end as usize))))
     }
 }
 

@@ -1,20 +1,9 @@
 use arrow::array::{ArrayRef, RecordBatch, StringViewArray};
 use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
-use futures::future::ready;
 use rand::{RngExt, SeedableRng};
 
 use super::*;
 use crate::storage::to_error;
-
-impl Ranges for Bytes {
-    fn is_near(&self) -> bool {
-        true
-    }
-
-    fn read(&self, range: Range<u64>) -> BoxFuture<'static, Result<Bytes, Failure>> {
-        Box::pin(ready(Ok(self.slice(range.start as usize..range.end as usize))))
-    }
-}
 
 async fn decode(text: Vec<u8>, csv: &Csv, schema: SchemaRef) -> Result<RecordBatch, Error> {
     let size = pivotwell_protocol::Bytes(text.len() as u64);
@@ -42,8 +31,14 @@ async fn any_text_comes_back_as_it_was_written() {
         Arc::new(values.collect::<StringViewArray>()) as ArrayRef
     };
     let two = RecordBatch::try_from_iter([("a,\n", column()), ("b", column())]).unwrap();
-    let odd =
-        Csv { header: true, delimiter: b'|', quote: b'\'', escape: b'\\', null: "NULL".into() };
+    let odd = Csv {
+        header: true,
+        delimiter: b'|',
+        quote: b'\'',
+        escape: b'\\',
+        null: "NULL".into(),
+        ..Csv::default()
+    };
     for csv in [Csv::default(), odd] {
         for batch in [two.clone(), two.project(&[0]).unwrap()] {
             let mut text = Vec::new();

@@ -3,9 +3,10 @@
 //! A column is a constant if the file's listing says so. Otherwise it is found by its field id, if
 //! both the table and the file have ids, and else by its name. One that is not found is NULL.
 
-use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
+use arrow::datatypes::{DataType, Field, Fields, SchemaRef};
 use datafusion::common::{Result, ScalarValue};
 use parquet::arrow::PARQUET_FIELD_ID_META_KEY;
+use parquet::arrow::arrow_reader::ArrowReaderMetadata;
 use pivotwell_protocol::{Error, File, SqlState};
 
 use super::files::fail;
@@ -21,56 +22,58 @@ pub struct Stored {
     pub fits: fn(&Field, &DataType) -> bool,
 }
 
-/// Both have an entry for each of the scan's fields.
+/// Each has an entry for each of the scan's fields.
 pub(super) struct Binding {
     /// Its position among the file's top-level columns, if it is read from there.
     pub roots: Vec<Option<usize>>,
     /// Its value in every row, if it is not.
     pub constants: Vec<ScalarValue>,
+    /// As the table defines it.
+    pub columns: SchemaRef,
 }
 
 impl Binding {
-    pub fn new(stored: &Stored, file: &File, own: &Schema) -> Result<Self> {
+    pub fn new(stored: &Stored, file: &File, footer: &ArrowReaderMetadata) -> Result<Self> {
+        let own = crate::footer::meant(footer);
         let (mut roots, mut constants) = (Vec::new(), Vec::new());
         for column in stored.columns.fields() {
             let given = file.constants.iter().find(|(name, _)| name == column.name());
-            let root = if given.is_some() { None } else { find(column, own, file)? };
+            let unfit = |cause: &str| fail(mismatch(column.name(), &file.location, cause));
+            let root =
+                if given.is_some() { None } else { find(column, own.fields()).map_err(unfit)? };
             if let Some(found) = root.map(|root| own.field(root).data_type())
                 && file.nominal_rows.is_some()
                 && !(stored.fits)(column, found)
             {
                 let cause = format!("It is {found}, and the table has {}.", column.data_type());
-                return Err(fail(mismatch(column.name(), &file.location, &cause)));
+                return Err(unfit(&cause));
             }
             let constant = match given.and_then(|(_, text)| text.clone()) {
                 Some(text) => ScalarValue::try_from_string(text, column.data_type()),
                 None => ScalarValue::try_new_null(column.data_type()),
             };
-            let unfit = |cause: String| fail(mismatch(column.name(), &file.location, &cause));
-            constants.push(constant.map_err(|cause| unfit(cause.strip_backtrace()))?);
+            constants.push(constant.map_err(|cause| unfit(&cause.strip_backtrace()))?);
             roots.push(root);
         }
-        Ok(Self { roots, constants })
+        Ok(Self { roots, constants, columns: stored.columns.clone() })
     }
 }
 
-fn find(column: &Field, own: &Schema, file: &File) -> Result<Option<usize>> {
+/// The position of a column, or of a field inside one, among the file's `own`.
+pub(super) fn find(column: &Field, own: &Fields) -> Result<Option<usize>, &'static str> {
     fn id(field: &Field) -> Option<&String> {
         field.metadata().get(PARQUET_FIELD_ID_META_KEY)
     }
-    let named = |name: &str| own.fields().find(name).map(|(position, _)| position);
+    let named = |name: &str| own.find(name).map(|(position, _)| position);
     if id(column).is_none() {
         return Ok(named(column.name()));
     }
-    if own.fields().iter().any(|field| id(field).is_some()) {
-        return Ok(own.fields().iter().position(|field| id(field) == id(column)));
+    if own.iter().any(|field| id(field).is_some()) {
+        return Ok(own.iter().position(|field| id(field) == id(column)));
     }
     match column.metadata().get(MAPPED_NAMES) {
         Some(names) => Ok(names.lines().find_map(named)),
-        None => {
-            let cause = "The file has no field ids, and the table no mapping of names.";
-            Err(fail(mismatch(column.name(), &file.location, cause)))
-        }
+        None => Err("The file has no field ids, and the table no mapping of names."),
     }
 }
 

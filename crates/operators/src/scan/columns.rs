@@ -5,18 +5,14 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, AsArray};
-use arrow::compute::CastOptions;
 use arrow::datatypes::{ArrowPrimitiveType, DataType, Float32Type, Float64Type};
 use datafusion::common::Result;
-use datafusion::common::nested_struct::cast_column;
-use parquet::arrow::arrow_reader::{
-    ParquetRecordBatchReader, ParquetRecordBatchReaderBuilder, RowSelection, RowSelector,
-};
+use parquet::arrow::arrow_reader::{ParquetRecordBatchReader, RowSelection, RowSelector};
 use parquet::arrow::{ProjectionMask, parquet_to_arrow_field_levels};
 use pivotwell_protocol::Error;
 
 use super::binding;
-use super::deltas::may_need_mending;
+use super::conform::conform;
 use super::files::{OpenFile, fail};
 use super::flat::FlatColumn;
 use super::splitter::SplitRowGroup;
@@ -54,7 +50,8 @@ impl Columns {
                 fields.push((field, Origin::Constant));
                 continue;
             };
-            let open = || FlatColumn::open(&file.handle, &file.footer, row_group, root);
+            let open =
+                || FlatColumn::open(&file.handle, &file.footer, row_group, root, shape.pool_bytes);
             match if shape.splits_pages { None } else { file.handle.decode(open)? } {
                 Some(column) => fields.push((field, Origin::Flat(Box::new(column)))),
                 None => others.push((field, root)),
@@ -91,7 +88,7 @@ impl Columns {
         let mut columns = vec![None; shape.scan.fields.fields().len()];
         for (field, origin) in &mut self.fields {
             let data_type = shape.scan.fields.field(*field).data_type();
-            let conform = |column| conform(column, data_type, file, *field);
+            let conform = |column| in_type(column, data_type, file, *field);
             columns[*field] = Some(match origin {
                 Origin::Constant => {
                     conform(file.binding.constants[*field].to_array_of_size(rows)?)?
@@ -126,13 +123,14 @@ impl Columns {
     }
 }
 
-fn conform(column: ArrayRef, to: &DataType, file: &OpenFile, field: usize) -> Result<ArrayRef> {
-    let strict = CastOptions { safe: false, ..CastOptions::default() };
-    let column = match column.data_type() == to {
-        true => column,
-        false => cast_column(&column, to, &strict)
-            .map_err(|cause| fail(mismatch(file, field, &cause.strip_backtrace())))?,
-    };
+fn in_type(column: ArrayRef, to: &DataType, file: &OpenFile, field: usize) -> Result<ArrayRef> {
+    let stored = file.binding.columns.field(field).data_type();
+    let column =
+        match column.data_type() == to && (stored == to || file.binding.roots[field].is_none()) {
+            true => column,
+            false => conform(&column, stored, to)
+                .map_err(|cause| fail(mismatch(file, field, &cause.to_string())))?,
+        };
     Ok(match to {
         DataType::Float32 => with_one_nan::<Float32Type>(column, f32::is_nan, f32::NAN),
         DataType::Float64 => with_one_nan::<Float64Type>(column, f64::is_nan, f64::NAN),
@@ -141,29 +139,6 @@ fn conform(column: ArrayRef, to: &DataType, file: &OpenFile, field: usize) -> Re
 }
 
 fn library_reader(
-    file: &OpenFile,
-    row_group: usize,
-    mask: ProjectionMask,
-    rows: RowSelection,
-    shape: &Shape,
-) -> parquet::errors::Result<ParquetRecordBatchReader> {
-    let chunks = file.footer.metadata().row_group(row_group).columns().iter().enumerate();
-    let mut read = chunks.filter(|(leaf, _)| mask.leaf_included(*leaf));
-    if shape.splits_pages || read.any(|(_, chunk)| may_need_mending(chunk)) {
-        return split_reader(file, row_group, mask, rows, shape);
-    }
-    let (handle, footer) = (file.handle.clone(), file.footer.clone());
-    let mut builder = ParquetRecordBatchReaderBuilder::new_with_metadata(handle, footer)
-        .with_projection(mask)
-        .with_row_groups(vec![row_group])
-        .with_batch_size(shape.batch_rows);
-    if rows.skipped_row_count() > 0 {
-        builder = builder.with_row_selection(rows);
-    }
-    builder.build()
-}
-
-fn split_reader(
     file: &OpenFile,
     row_group: usize,
     mask: ProjectionMask,
@@ -180,6 +155,7 @@ fn split_reader(
         row_group,
         disk: &shape.disk,
         largest_value,
+        pool_bytes: shape.pool_bytes,
     };
     let rows = Some(rows).filter(|rows| rows.skipped_row_count() > 0);
     ParquetRecordBatchReader::try_new_with_row_groups(&levels, &pages, shape.batch_rows, rows)

@@ -12,7 +12,7 @@ use datafusion::execution::spill_file::SpillFile;
 use parquet::errors::Result;
 
 use super::hybrid::Hybrid;
-use super::pages::read_u32;
+use super::page_reader::read_u32;
 
 const WRITE_BYTES: usize = 256 << 10;
 

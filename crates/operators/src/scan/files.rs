@@ -76,14 +76,18 @@ impl Files {
             Known::Footer(footer) => footer,
             Known::Tail(tail) => {
                 // Rows come only from the store, on this worker's own credentials.
-                let (size, fetches) = (identity.size.0, tail.is_empty());
-                let read =
-                    storage::read_footer(handle.ranges(), size, PageIndexPolicy::Optional, tail);
+                let fetches = tail.is_empty();
+                let read = storage::read_footer(
+                    handle.ranges(),
+                    &identity,
+                    PageIndexPolicy::Optional,
+                    tail,
+                );
                 let (metadata, tail) = read.await.map_err(|error| match error {
                     FooterError::Unreadable(failure) => raise(failure),
                     FooterError::Corrupt(cause) => handle.undecodable(cause.to_string()),
                 })?;
-                if fetches && tail.len() as u64 == size {
+                if fetches && tail.len() as u64 == identity.size.0 {
                     handle = handle.holding([(0, tail)]);
                 }
                 let footer = handle.decode(|| with_views(metadata))?;
@@ -91,7 +95,7 @@ impl Files {
                 footer
             }
         };
-        let binding = Arc::new(Binding::new(stored, handle.file(), footer.schema())?);
+        let binding = Arc::new(Binding::new(stored, handle.file(), &footer)?);
         Ok(OpenFile { handle, footer, binding })
     }
 }

@@ -3,12 +3,9 @@
 //! Unlike the library's decoder, which takes all other kinds, it leaves values in their
 //! [stored form](super::stored_form). It reads the pages that the library's would, and no others.
 
-mod snappy;
 #[cfg(test)]
 mod tests;
 mod values;
-
-use std::sync::Arc;
 
 use arrow::array::{ArrayRef, new_empty_array};
 use arrow::buffer::{BooleanBuffer, Buffer, NullBuffer};
@@ -16,16 +13,15 @@ use arrow::compute::concat;
 use arrow::datatypes::DataType;
 use bytes::{Buf, Bytes};
 use parquet::arrow::arrow_reader::{ArrowReaderMetadata, RowSelector};
-use parquet::basic::{Compression, Encoding, Type};
+use parquet::basic::{Encoding, Type};
 use parquet::column::page::{Page, PageReader};
 use parquet::errors::{ParquetError, Result};
 use parquet::file::metadata::ColumnChunkMetaData;
 use parquet::file::reader::ChunkReader;
-use parquet::file::serialized_reader::SerializedPageReader;
 
 use self::values::{Plain, Values};
 use super::hybrid::Hybrid;
-use super::pages::damaged;
+use super::page_reader::{Pages, damaged};
 use super::stored_form::expand;
 
 /// A dictionary of up to this many decimals is widened once, rather than its rows again and again.
@@ -33,10 +29,7 @@ const SMALL_DICTIONARY: usize = 4096;
 
 pub(super) struct FlatColumn {
     pages: Box<dyn PageReader>,
-    /// `pages` then yields them still compressed.
-    is_snappy: bool,
     is_optional: bool,
-    rows: usize,
     plain: Plain,
     data_type: DataType,
     dictionary: ArrayRef,
@@ -63,25 +56,23 @@ impl FlatColumn {
         footer: &ArrowReaderMetadata,
         row_group: usize,
         root: usize,
+        pool_bytes: usize,
     ) -> Result<Option<Self>> {
         let (leaves, group) = (footer.parquet_schema(), footer.metadata().row_group(row_group));
         let data_type = footer.schema().field(root).data_type().clone();
         let leaf = (0..group.num_columns()).find(|&leaf| leaves.get_column_root_idx(leaf) == root);
         let Some(leaf) = leaf else { return Ok(None) };
-        let mut chunk = group.column(leaf).clone();
-        let Some(plain) = plain_form(&chunk, &data_type) else { return Ok(None) };
-        let is_snappy = chunk.compression() == Compression::SNAPPY;
-        if is_snappy {
-            chunk = chunk.into_builder().set_compression(Compression::UNCOMPRESSED).build()?;
-        }
-        let index = footer.metadata().offset_index().and_then(|it| it.get(row_group)?.get(leaf));
-        let (rows, places) = (group.num_rows() as usize, index.map(|it| it.page_locations.clone()));
-        let pages = SerializedPageReader::new(Arc::new(file.clone()), &chunk, rows, places)?;
+        let chunk = group.column(leaf);
+        let Some(plain) = plain_form(chunk, &data_type) else { return Ok(None) };
         Ok(Some(Self {
-            pages: Box::new(pages),
-            is_snappy,
+            pages: Box::new(Pages::new(
+                file.clone(),
+                footer.metadata(),
+                row_group,
+                leaf,
+                pool_bytes,
+            )?),
             is_optional: chunk.column_descr().max_def_level() > 0,
-            rows,
             plain,
             dictionary: new_empty_array(&data_type),
             data_type,
@@ -160,22 +151,20 @@ impl FlatColumn {
         let (rows, mut bytes) = (page.num_values() as usize, page.buffer().clone());
         let (levels, mut bytes) = match page {
             Page::DictionaryPage { .. } => return self.read_dictionary(bytes, rows),
+            Page::DataPage { def_level_encoding: other, .. }
+                if self.is_optional && other != Encoding::RLE =>
+            {
+                return Err(ParquetError::General(format!("the footer omits {other}")));
+            }
             Page::DataPage { .. } => {
-                bytes = self.decompress(bytes)?;
                 let length = if self.is_optional { bytes.try_get_u32_le() } else { Ok(0) };
                 (split(&mut bytes, length.map_err(|_| damaged())?)?, bytes)
             }
-            Page::DataPageV2 {
-                rep_levels_byte_len, def_levels_byte_len, is_compressed, ..
-            } => {
+            Page::DataPageV2 { rep_levels_byte_len, def_levels_byte_len, .. } => {
                 split(&mut bytes, rep_levels_byte_len)?;
-                let levels = split(&mut bytes, def_levels_byte_len)?;
-                (levels, if is_compressed { self.decompress(bytes)? } else { bytes })
+                (split(&mut bytes, def_levels_byte_len)?, bytes)
             }
         };
-        if rows > self.rows {
-            return Err(damaged());
-        }
         let present = self.is_optional.then(|| Hybrid::new(levels, 1)?.bits(rows)).transpose()?;
         let present = present.filter(|present| present.count_set_bits() < rows);
         let body = match page.encoding() {
@@ -190,8 +179,7 @@ impl FlatColumn {
         Ok(())
     }
 
-    fn read_dictionary(&mut self, bytes: Bytes, count: usize) -> Result<()> {
-        let mut bytes = self.decompress(bytes)?;
+    fn read_dictionary(&mut self, mut bytes: Bytes, count: usize) -> Result<()> {
         if count > bytes.len() || !self.dictionary.is_empty() {
             return Err(damaged());
         }
@@ -203,13 +191,6 @@ impl FlatColumn {
             self.dictionary = expand(&self.dictionary, &self.data_type)?;
         }
         Ok(())
-    }
-
-    fn decompress(&self, bytes: Bytes) -> Result<Bytes> {
-        if !self.is_snappy || bytes.is_empty() {
-            return Ok(bytes);
-        }
-        Ok(snappy::decompress(&bytes, matches!(self.plain, Plain::Bytes { .. }))?.into())
     }
 }
 

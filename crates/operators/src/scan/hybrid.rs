@@ -5,7 +5,8 @@ use arrow::buffer::BooleanBuffer;
 use bytes::Bytes;
 use parquet::errors::Result;
 
-use super::pages::{damaged, varint};
+use super::page_reader::damaged;
+use crate::thrift::varint;
 
 pub(super) struct Hybrid {
     bytes: Bytes,

@@ -44,7 +44,9 @@ pub(super) fn to_get(needed: &[Range<u64>], file: &OpenFile) -> Vec<Range<u64>> 
 }
 
 pub(super) fn whole(chunk: &ColumnChunkMetaData) -> Range<u64> {
-    let start = chunk.dictionary_page_offset().unwrap_or(chunk.data_page_offset()) as u64;
+    // Some writers say 0 for a page that is not there.
+    let starts = chunk.dictionary_page_offset().into_iter().chain([chunk.data_page_offset()]);
+    let start = starts.filter(|&start| start > 0).min().unwrap_or(0) as u64;
     start..start.saturating_add(chunk.compressed_size() as u64)
 }
 

@@ -1,24 +1,94 @@
 //! Decompresses raw Snappy a little at a time, which its libraries cannot.
 //!
-//! The format lets a copy reach back any distance, but every known compressor works in blocks of
-//! 64 KiB. A copy that reaches further than what is kept here is an error, never a wrong byte.
+//! Most compressors work in blocks of 64 KiB, so a short history in memory serves their copies. But
+//! the format lets a copy reach back any distance, and Go's compressor does. At the first such copy
+//! the page is begun again, and this time the history that leaves memory goes to a spill file.
 
-use std::io::{self, BufRead, Read};
+use std::fs::File;
+use std::io::{self, BufRead, Read, Write};
+use std::os::unix::fs::FileExt;
+use std::sync::Arc;
+
+use datafusion::execution::DiskManager;
+use datafusion::execution::spill_file::SpillFile;
 
 const HISTORY_BYTES: usize = 256 << 10;
 const STEP_BYTES: usize = 1 << 20;
+/// A long match is written as many copies, each from where the last one ended.
+const SPILL_READ_BYTES: usize = 4 << 10;
 
-pub(super) struct Snappy<R> {
+pub(super) struct Snappy<R, Open> {
+    open: Open,
+    disk: Arc<DiskManager>,
+    stream: Stream<R>,
+}
+
+impl<R: BufRead, Open: Fn() -> io::Result<R>> Snappy<R, Open> {
+    /// `open` gives the compressed bytes from their start.
+    pub fn new(open: Open, disk: Arc<DiskManager>) -> io::Result<Self> {
+        Ok(Self { stream: Stream::new(open()?, None)?, open, disk })
+    }
+}
+
+impl<R: BufRead, Open: Fn() -> io::Result<R>> Read for Snappy<R, Open> {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        let given = (self.stream.dropped + self.stream.read) as u64;
+        match self.stream.read(buffer) {
+            Err(_) if self.stream.needs_spill => {
+                self.stream = Stream::new((self.open)()?, Some(Spill::new(&self.disk)?))?;
+                io::copy(&mut self.stream.by_ref().take(given), &mut io::sink())?;
+                self.stream.read(buffer)
+            }
+            outcome => outcome,
+        }
+    }
+}
+
+/// The output that is no longer in memory.
+struct Spill {
+    writer: Box<dyn Write + Send>,
+    reader: File,
+    /// What was read last, and its position.
+    block: (usize, Vec<u8>),
+    _file: Arc<dyn SpillFile>,
+}
+
+impl Spill {
+    fn new(disk: &Arc<DiskManager>) -> io::Result<Self> {
+        let file = disk.create_tmp_file("a large page")?;
+        let writer = Box::new(file.open_writer()?);
+        let reader = File::open(file.path().ok_or(io::ErrorKind::Unsupported)?)?;
+        Ok(Self { writer, reader, block: Default::default(), _file: file })
+    }
+
+    /// At least one byte from `position` on, which is below the file's `size`.
+    fn from(&mut self, position: usize, size: usize) -> io::Result<&[u8]> {
+        let (start, bytes) = &mut self.block;
+        if !(*start..*start + bytes.len()).contains(&position) {
+            *start = position;
+            bytes.resize(SPILL_READ_BYTES.min(size - position), 0);
+            self.reader.read_exact_at(bytes, position as u64)?;
+        }
+        Ok(&bytes[position - *start..])
+    }
+}
+
+struct Stream<R> {
     input: R,
     /// History, and from `read` on what has yet to be given out.
     output: Vec<u8>,
     read: usize,
     literal_left: usize,
+    /// How much came before `output`.
+    dropped: usize,
+    spill: Option<Spill>,
+    needs_spill: bool,
 }
 
-impl<R: BufRead> Snappy<R> {
-    pub fn new(input: R) -> io::Result<Self> {
-        let mut own = Self { input, output: Vec::new(), read: 0, literal_left: 0 };
+impl<R: BufRead> Stream<R> {
+    fn new(input: R, spill: Option<Spill>) -> io::Result<Self> {
+        let (output, read, literal_left, dropped, needs_spill) = Default::default();
+        let mut own = Self { input, output, read, literal_left, dropped, spill, needs_spill };
         // It begins with the length as a varint, which a page's header has too.
         while own.number(1)? >= 0x80 {}
         Ok(own)
@@ -31,7 +101,13 @@ impl<R: BufRead> Snappy<R> {
     }
 
     fn refill(&mut self) -> io::Result<()> {
-        self.output.drain(..self.output.len().saturating_sub(HISTORY_BYTES));
+        let old = self.output.len().saturating_sub(HISTORY_BYTES);
+        if let Some(spill) = &mut self.spill {
+            spill.writer.write_all(&self.output[..old])?;
+            spill.writer.flush()?;
+        }
+        self.output.drain(..old);
+        self.dropped += old;
         self.read = self.output.len();
         while self.output.len() < self.read + STEP_BYTES {
             let available = self.input.fill_buf()?;
@@ -62,8 +138,17 @@ impl<R: BufRead> Snappy<R> {
             (2, length) => (length + 1, self.number(2)?),
             (_, length) => (length + 1, self.number(4)?),
         };
-        let start = self.output.len().checked_sub(distance).filter(|_| distance > 0);
-        let start = start.ok_or_else(|| io::Error::other("a Snappy copy reaches too far back"))?;
+        let start = (self.dropped + self.output.len()).checked_sub(distance);
+        let mut start = start.filter(|_| distance > 0).ok_or(io::ErrorKind::InvalidData)?;
+        while length > 0 && start < self.dropped {
+            self.needs_spill = self.spill.is_none();
+            let spill = self.spill.as_mut().ok_or(io::ErrorKind::InvalidData)?;
+            let bytes = spill.from(start, self.dropped)?;
+            let count = length.min(bytes.len());
+            self.output.extend_from_slice(&bytes[..count]);
+            (start, length) = (start + count, length - count);
+        }
+        let start = start.saturating_sub(self.dropped);
         // A copy that overlaps its own output repeats it.
         while length > 0 {
             let count = length.min(self.output.len() - start);
@@ -74,7 +159,7 @@ impl<R: BufRead> Snappy<R> {
     }
 }
 
-impl<R: BufRead> Read for Snappy<R> {
+impl<R: BufRead> Read for Stream<R> {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
         if self.read == self.output.len() {
             self.refill()?;

@@ -15,14 +15,12 @@ use parquet::column::page::{Page, PageIterator, PageMetadata, PageReader};
 use parquet::errors::{ParquetError, Result};
 use parquet::file::metadata::{ColumnChunkMetaData, ParquetMetaData, RowGroupMetaData};
 use parquet::file::reader::ChunkReader;
-use parquet::file::serialized_reader::SerializedPageReader;
 use pivotwell_protocol::Bytes;
 
-use super::deltas::{Mended, may_need_mending};
 use super::dictionary::Dictionary;
 use super::handle::Handle;
 use super::hybrid::Hybrid;
-use super::pages::{Header, Kind, read_u32};
+use super::page_reader::{Header, Kind, Pages, damaged, read_u32};
 use super::snappy::Snappy;
 
 /// A page is cut once it has this much, so it can be one value larger.
@@ -40,8 +38,11 @@ pub(super) fn can_cut(chunk: &ColumnChunkMetaData, page: &Header) -> Option<bool
         Kind::Dictionary => {
             page.bytes > LARGE_DICTIONARY_BYTES.max(page.values * LARGE_VALUE_BYTES)
         }
-        Kind::Data => page.is_plain && (page.has_hybrid_levels || column.max_def_level() == 0),
-        Kind::Other => false,
+        Kind::Data => {
+            page.encoding() == Some(Encoding::PLAIN)
+                && (page.has_hybrid_levels() || column.max_def_level() == 0)
+        }
+        Kind::Index => false,
     };
     let cuts = flat && plain && chunk.column_type() == Type::BYTE_ARRAY && page.bytes > PIECE_BYTES;
     cuts.then(|| matches!(chunk.compression(), Compression::SNAPPY | Compression::UNCOMPRESSED))
@@ -54,6 +55,7 @@ pub(super) struct SplitRowGroup<'a> {
     pub disk: &'a Arc<DiskManager>,
     /// A value with more bytes fails the scan before it is read. With `None`, no page is cut.
     pub largest_value: Option<usize>,
+    pub pool_bytes: usize,
 }
 
 impl RowGroups for SplitRowGroup<'_> {
@@ -62,31 +64,18 @@ impl RowGroups for SplitRowGroup<'_> {
     }
 
     fn column_chunks(&self, leaf: usize) -> Result<Box<dyn PageIterator>> {
-        let (chunk, rows) = (self.metadata.row_group(self.row_group).column(leaf), self.num_rows());
-        let index = self.metadata.offset_index().filter(|_| self.largest_value.is_none());
-        let pages = index.and_then(|it| Some(it.get(self.row_group)?.get(leaf)?.page_locations()));
-        let handle = Arc::new(self.handle.clone());
-        let whole = SerializedPageReader::new(handle, chunk, rows, pages.cloned())?;
+        let handle = self.handle.clone();
+        let whole =
+            Pages::new(handle.clone(), self.metadata, self.row_group, leaf, self.pool_bytes)?;
+        let column = whole.chunk.column_descr();
         let flat_strings =
-            chunk.column_type() == Type::BYTE_ARRAY && chunk.column_descr().max_rep_level() == 0;
+            column.physical_type() == Type::BYTE_ARRAY && column.max_rep_level() == 0;
         let Some(largest_value) = self.largest_value.filter(|_| flat_strings) else {
-            return Ok(Box::new(OneChunk(Some(match may_need_mending(chunk) {
-                true => Box::new(Mended::new(whole, chunk)),
-                false => Box::new(whole),
-            }))));
+            return Ok(Box::new(OneChunk(Some(Box::new(whole)))));
         };
-        let (start, length) = chunk.byte_range();
-        Ok(Box::new(OneChunk(Some(Box::new(Splitter {
-            handle: self.handle.clone(),
-            chunk: chunk.clone(),
-            unread: start..start + length,
-            largest_value,
-            disk: self.disk.clone(),
-            dictionary: None,
-            large: None,
-            whole,
-            rows,
-        })))))
+        let (disk, dictionary, large) = (self.disk.clone(), None, None);
+        let splitter = Splitter { handle, whole, largest_value, disk, dictionary, large };
+        Ok(Box::new(OneChunk(Some(Box::new(splitter)))))
     }
 
     fn row_groups(&self) -> Box<dyn Iterator<Item = &RowGroupMetaData> + '_> {
@@ -112,11 +101,7 @@ impl Iterator for OneChunk {
 
 struct Splitter {
     handle: Handle,
-    chunk: ColumnChunkMetaData,
-    rows: usize,
-    /// It is always at the page with which `unread` begins.
-    whole: SerializedPageReader<Handle>,
-    unread: std::ops::Range<u64>,
+    whole: Pages<Handle>,
     largest_value: usize,
     disk: Arc<DiskManager>,
     dictionary: Option<Arc<Dictionary>>,
@@ -130,22 +115,29 @@ struct LargePage {
 }
 
 impl Splitter {
-    /// Moves past the next page, and returns its header and where its body begins.
-    fn advance(&mut self) -> Result<(Header, u64)> {
-        let (header, body) = Header::read(&self.handle, self.unread.start)?;
-        self.unread.start = body + header.compressed as u64;
-        Ok((header, body))
+    /// Moves past the next page, whose `header` this is, and reads its body on demand.
+    fn stream(&mut self, header: &Header) -> Result<Box<dyn Read + Send>> {
+        self.whole.pass_verified()?;
+        let (handle, end) = (self.handle.clone(), header.body.end);
+        let from = move |start: u64| -> io::Result<_> {
+            Ok(BufReader::with_capacity(READ_BYTES, handle.get_read(start)?.take(end - start)))
+        };
+        let (start, second) = (header.body.start, header.second_version.unwrap_or_default());
+        if self.whole.chunk.compression() != Compression::SNAPPY || second.is_uncompressed {
+            return Ok(Box::new(from(start)?));
+        }
+        let level_bytes = u64::from(second.definition_bytes);
+        let levels = self.handle.get_read(start)?.take(level_bytes);
+        let values = Snappy::new(move || from(start + level_bytes), self.disk.clone())?;
+        Ok(Box::new(levels.chain(values)))
     }
 
-    fn stream(&mut self, header: &Header, body: u64) -> Result<Box<dyn Read + Send>> {
-        self.whole.skip_next_page()?;
-        let stored = self.handle.get_read(body)?.take(header.compressed as u64);
-        let (mut stored, mut levels) = (BufReader::with_capacity(READ_BYTES, stored), Vec::new());
-        if self.chunk.compression() != Compression::SNAPPY || header.is_uncompressed {
-            return Ok(Box::new(stored));
+    /// The error for a page that could not be streamed.
+    fn explain(&self, cause: io::Error) -> ParquetError {
+        match cause.kind() {
+            io::ErrorKind::InvalidData | io::ErrorKind::UnexpectedEof => damaged(),
+            _ => self.handle.remember(cause).into(),
         }
-        stored.by_ref().take(header.level_bytes.unwrap_or(0).into()).read_to_end(&mut levels)?;
-        Ok(Box::new(io::Cursor::new(levels).chain(Snappy::new(stored)?)))
     }
 
     /// Which of a page's rows have a value. Its levels are after their length, if none is given.
@@ -155,10 +147,7 @@ impl Splitter {
         length: Option<u32>,
         rows: usize,
     ) -> Result<BooleanBuffer> {
-        if rows > self.rows {
-            return Err(ParquetError::General("a page has more rows than its row group".into()));
-        }
-        if self.chunk.column_descr().max_def_level() == 0 {
+        if self.whole.chunk.column_descr().max_def_level() == 0 {
             io::copy(&mut page.take(length.unwrap_or(0).into()), &mut io::sink())?;
             return Ok(BooleanBuffer::new_set(rows));
         }
@@ -169,9 +158,9 @@ impl Splitter {
     }
 
     /// Puts the dictionary on disk, and returns an empty one for the decoder.
-    fn store_dictionary(&mut self, header: &Header, body: u64) -> Result<Page> {
-        let written = Dictionary::write(&mut self.stream(header, body)?, header.values, &self.disk);
-        self.dictionary = Some(Arc::new(written.map_err(|cause| self.handle.remember(cause))?));
+    fn store_dictionary(&mut self, header: &Header) -> Result<Page> {
+        let written = Dictionary::write(&mut self.stream(header)?, header.values, &self.disk);
+        self.dictionary = Some(Arc::new(written.map_err(|cause| self.explain(cause))?));
         let (buf, encoding) = (bytes::Bytes::new(), Encoding::PLAIN);
         Ok(Page::DictionaryPage { buf, num_values: 0, encoding, is_sorted: false })
     }
@@ -187,7 +176,7 @@ impl Splitter {
             ) => (own, Some(*length)),
             (Some(own), Page::DataPage { def_level_encoding, .. })
                 if *def_level_encoding == Encoding::RLE
-                    || self.chunk.column_descr().max_def_level() == 0 =>
+                    || self.whole.chunk.column_descr().max_def_level() == 0 =>
             {
                 (own, None)
             }
@@ -204,7 +193,7 @@ impl Splitter {
         let (mut values, mut rows) = (Vec::new(), 0);
         while rows < large.present.len() && values.len() < PIECE_BYTES {
             if large.present.value(rows) {
-                let length = read_u32(&mut large.values)?;
+                let length = read_u32(&mut large.values).map_err(|it| self.explain(it))?;
                 if length as usize > self.largest_value {
                     let cause = format!("a value has {}", Bytes(length.into()));
                     let cause = io::Error::new(io::ErrorKind::OutOfMemory, cause);
@@ -213,11 +202,11 @@ impl Splitter {
                 values.extend(length.to_le_bytes());
                 let start = values.len();
                 values.resize(start + length as usize, 0);
-                large.values.read_exact(&mut values[start..])?;
+                large.values.read_exact(&mut values[start..]).map_err(|it| self.explain(it))?;
             }
             rows += 1;
         }
-        let buf = match self.chunk.column_descr().max_def_level() {
+        let buf = match self.whole.chunk.column_descr().max_def_level() {
             0 => values,
             _ => [write_levels(&large.present.slice(0, rows)), values].concat(),
         };
@@ -239,22 +228,18 @@ impl PageReader for Splitter {
         if let Some(large) = self.large.take() {
             return self.cut(large).map(Some);
         }
-        if self.unread.is_empty() {
-            return Ok(None);
-        }
-        let (header, body) = self.advance()?;
-        let mut values = match (can_cut(&self.chunk, &header), header.kind) {
-            (Some(true), Kind::Dictionary) => {
-                return self.store_dictionary(&header, body).map(Some);
-            }
-            (Some(true), _) => self.stream(&header, body)?,
+        let Some(header) = self.whole.peek()?.cloned() else { return Ok(None) };
+        let mut values = match (can_cut(&self.whole.chunk, &header), header.kind) {
+            (Some(true), Kind::Dictionary) => return self.store_dictionary(&header).map(Some),
+            (Some(true), _) => self.stream(&header)?,
             (Some(false), Kind::Data) => match self.whole.get_next_page()? {
                 Some(page) => Box::new(io::Cursor::new(page.buffer().clone())),
                 None => return Ok(None),
             },
             _ => return self.whole.get_next_page()?.map(|page| self.resolve(page)).transpose(),
         };
-        let present = self.levels(&mut values, header.level_bytes, header.values)?;
+        let level_bytes = header.second_version.map(|it| it.definition_bytes);
+        let present = self.levels(&mut values, level_bytes, header.values)?;
         self.cut(LargePage { values, present }).map(Some)
     }
 
@@ -269,7 +254,7 @@ impl PageReader for Splitter {
     fn skip_next_page(&mut self) -> Result<()> {
         match self.large.take() {
             Some(large) => self.cut(large).map(drop),
-            None => self.advance().and_then(|_| self.whole.skip_next_page()),
+            None => self.whole.skip_next_page(),
         }
     }
 }

@@ -137,24 +137,27 @@ impl Footer {
         let file = Arc::new(File { nominal_rows: None, ..file });
         let ranges = places.open(&file)?;
         let read =
-            storage::read_footer(&*ranges, file.size.0, PageIndexPolicy::Skip, Default::default())
-                .await;
+            storage::read_footer(&*ranges, &file, PageIndexPolicy::Skip, Default::default()).await;
         let (metadata, tail) = read.map_err(|error| match error {
             FooterError::Unreadable(failure) => storage::to_error(failure),
             FooterError::Corrupt(cause) => corrupt(&file, &cause),
         })?;
-        let load = || footer::interpret(metadata);
-        let loaded = std::panic::catch_unwind(std::panic::AssertUnwindSafe(load))
-            .map_err(|_| corrupt(&file, &"its schema makes no sense"))?
-            .map_err(|cause| corrupt(&file, &cause))?;
+        let digest = || Self::digest(file.clone(), metadata);
+        let footer = std::panic::catch_unwind(std::panic::AssertUnwindSafe(digest))
+            .map_err(|_| corrupt(&file, &"its footer makes no sense"))??;
         if !tail.is_empty() {
             places.tails.keep(&file, &tail);
         }
+        Ok(footer)
+    }
+
+    fn digest(file: Arc<File>, metadata: ParquetMetaData) -> Result<Self> {
+        let loaded = footer::interpret(metadata).map_err(|cause| corrupt(&file, &cause))?;
         Ok(Self {
             row_groups: row_groups(loaded.metadata())
                 .ok_or_else(|| corrupt(&file, &"its footer has a negative count"))?,
             zones: zones::of_footer(loaded.metadata(), loaded.schema()).into(),
-            schema: Arc::clone(loaded.schema()),
+            schema: footer::meant(&loaded),
             field_bytes: value_bytes(loaded.metadata()),
             file,
         })

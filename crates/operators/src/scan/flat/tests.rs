@@ -1,15 +1,19 @@
+use std::sync::Arc;
+
 use arrow::array::{
     BinaryArray, Date32Array, Decimal128Array, Float64Array, Int64Array, RecordBatch, StringArray,
     UInt32Array,
 };
 use arrow::compute::{cast, take};
 use parquet::arrow::ArrowWriter;
+use parquet::basic::Compression;
 use parquet::file::metadata::{PageIndexPolicy, ParquetMetaDataReader};
 use parquet::file::properties::{WriterProperties, WriterVersion};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use super::*;
+use crate::scan::codec::snappy;
 use crate::scan::files::with_views;
 
 const ROWS: usize = 3000;
@@ -64,7 +68,8 @@ fn any_runs_of_rows_are_those_that_were_written() {
         let random = &mut ChaCha8Rng::seed_from_u64(seed);
         let (batch, file, footer) = random_file(random);
         for (root, written) in batch.columns().iter().enumerate() {
-            let mut column = FlatColumn::open(&file, &footer, 0, root).unwrap().unwrap();
+            let mut column =
+                FlatColumn::open(&file, &footer, 0, root, usize::MAX).unwrap().unwrap();
             let (longest, mut at) = (1 << random.random_range(1..12), 0);
             while at < ROWS {
                 let (mut runs, mut rows) = (Vec::new(), Vec::new());
@@ -96,7 +101,7 @@ fn a_damaged_page_gives_an_error_or_a_sound_array() {
             for _ in 0..3 {
                 bytes[random.random_range(start..start + length) as usize] = random.random();
             }
-            let mut column = FlatColumn::open(&Bytes::from(bytes), &footer, 0, root);
+            let mut column = FlatColumn::open(&Bytes::from(bytes), &footer, 0, root, 1 << 30);
             let column = column.as_mut().unwrap().as_mut().unwrap();
             match column.read(&[RowSelector::select(ROWS)], ROWS) {
                 Ok(read) => read.to_data().validate_full().unwrap(),
@@ -122,7 +127,12 @@ fn snappy_agrees_with_its_reference_on_sound_and_damaged_input() {
         for _ in 0..4 {
             let expected = snap::raw::Decoder::new().decompress_vec(&packed).ok();
             for is_text in [false, true] {
-                assert_eq!(snappy::decompress(&packed, is_text).ok(), expected, "seed {seed}");
+                let length = snap::raw::decompress_len(&packed).unwrap_or(0);
+                assert_eq!(
+                    snappy::decompress(&[], &packed, length, is_text),
+                    expected,
+                    "seed {seed}"
+                );
             }
             let at = random.random_range(2..packed.len());
             packed[at] = random.random();

@@ -7,8 +7,7 @@
 use std::hint::select_unpredictable;
 use std::ptr::copy;
 
-use super::{Result, damaged};
-use crate::scan::pages::varint;
+use crate::thrift::varint;
 
 /// The most that is read past an element's tag, or written past its end, without a check.
 const SLACK: usize = 128;
@@ -42,18 +41,20 @@ static TAGS: [Tag; 256] = {
     tags
 };
 
-pub(super) fn decompress(mut input: &[u8], is_text: bool) -> Result<Vec<u8>> {
-    let length = varint(&mut input)? as usize;
-    if length / GREATEST_RATIO > input.len() {
-        return Err(damaged());
+/// `head`, and after it what `input` holds, unless that is not `length` bytes.
+pub fn decompress(head: &[u8], mut input: &[u8], length: usize, is_text: bool) -> Option<Vec<u8>> {
+    if varint(&mut input).ok()? != length as u64 || length / GREATEST_RATIO > input.len() {
+        return None;
     }
-    let mut output = Vec::with_capacity(length + SLACK);
-    let mut cursor = Cursor { input, read: 0, output: output.as_mut_ptr(), length, written: 0 };
+    let mut page = Vec::with_capacity(head.len() + length + SLACK);
+    page.extend_from_slice(head);
+    let output = page.spare_capacity_mut().as_mut_ptr().cast();
+    let mut cursor = Cursor { input, read: 0, output, length, written: 0 };
     let decoded = if is_text { cursor.text() } else { cursor.numbers() };
-    decoded.and_then(|()| cursor.rest()).ok_or_else(damaged)?;
+    decoded.and_then(|()| cursor.rest())?;
     // SAFETY: the cursor has written all `length` bytes.
-    unsafe { output.set_len(length) };
-    Ok(output)
+    unsafe { page.set_len(head.len() + length) };
+    Some(page)
 }
 
 struct Cursor<'a> {

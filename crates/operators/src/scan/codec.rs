@@ -1,0 +1,100 @@
+//! Decompresses a whole page, into exactly as many bytes as its header says and never more.
+
+pub(super) mod snappy;
+
+use std::io::Read;
+
+use bytes::{Buf, Bytes};
+use parquet::basic::{Compression, Type};
+use parquet::errors::Result;
+use parquet::file::metadata::ColumnChunkMetaData;
+
+use super::page_reader::corrupt;
+
+const BROTLI_BUFFER_BYTES: usize = 32 << 10;
+/// One byte of LZ4 yields no more than this.
+const GREATEST_LZ4_RATIO: usize = 255;
+
+pub(super) struct Codec {
+    compression: Compression,
+    is_text: bool,
+    /// It is costly to make, so it serves all pages of a chunk.
+    zstd: Option<zstd::bulk::Decompressor<'static>>,
+}
+
+impl Codec {
+    pub fn of(chunk: &ColumnChunkMetaData) -> Self {
+        let is_text = chunk.column_type() == Type::BYTE_ARRAY;
+        Self { compression: chunk.compression(), is_text, zstd: None }
+    }
+
+    /// The first `plain` bytes of `stored` are not compressed. They count towards `length`.
+    pub fn decompress(&mut self, stored: Bytes, plain: usize, length: usize) -> Result<Bytes> {
+        if self.compression == Compression::UNCOMPRESSED {
+            return Ok(stored);
+        } else if plain == length {
+            return Ok(stored.slice(..plain));
+        }
+        let (head, packed) = stored.split_at(plain);
+        match self.append(head, packed, length - plain) {
+            Some(page) if page.len() == length => Ok(page.into()),
+            _ => Err(corrupt("a page cannot be decompressed")),
+        }
+    }
+
+    /// `head`, and after it the `length` bytes that are in `packed`.
+    fn append(&mut self, head: &[u8], packed: &[u8], length: usize) -> Option<Vec<u8>> {
+        let with_room = || {
+            let mut page = Vec::with_capacity(head.len() + length);
+            page.extend_from_slice(head);
+            page
+        };
+        let read = |stream: &mut dyn Read| {
+            let mut page = with_room();
+            stream.take(length as u64).read_to_end(&mut page).ok()?;
+            // A stream's own checksum is verified on reaching its end.
+            (stream.read(&mut [0]).ok()? == 0).then_some(page)
+        };
+        let lz4 = |decode: fn(&[u8], &mut [u8]) -> Option<usize>| {
+            let mut page = (length / GREATEST_LZ4_RATIO <= packed.len()).then(with_room)?;
+            page.resize(head.len() + length, 0);
+            (decode(packed, &mut page[head.len()..])? == length).then_some(page)
+        };
+        match self.compression {
+            Compression::SNAPPY => snappy::decompress(head, packed, length, self.is_text),
+            Compression::GZIP(_) => read(&mut flate2::bufread::MultiGzDecoder::new(packed)),
+            Compression::BROTLI(_) => {
+                read(&mut brotli::Decompressor::new(packed, BROTLI_BUFFER_BYTES))
+            }
+            Compression::ZSTD(_) => {
+                let mut page = std::io::Cursor::new(with_room());
+                page.set_position(head.len() as u64);
+                self.zstd.get_or_insert_default().decompress_to_buffer(packed, &mut page).ok()?;
+                Some(page.into_inner())
+            }
+            Compression::LZ4_RAW => lz4(lz4_block),
+            // Writers have meant three things by this name.
+            Compression::LZ4 => lz4(lz4_hadoop)
+                .or_else(|| read(&mut lz4_flex::frame::FrameDecoder::new(packed)))
+                .or_else(|| lz4(lz4_block)),
+            Compression::UNCOMPRESSED | Compression::LZO => None,
+        }
+    }
+}
+
+fn lz4_block(packed: &[u8], page: &mut [u8]) -> Option<usize> {
+    lz4_flex::block::decompress_into(packed, page).ok()
+}
+
+/// Hadoop writes each part's length, and then blocks that make it up, each after its stored length.
+fn lz4_hadoop(mut packed: &[u8], page: &mut [u8]) -> Option<usize> {
+    let mut written = 0;
+    while !packed.is_empty() {
+        let end = written + packed.try_get_u32().ok()? as usize;
+        while written < end {
+            let stored = packed.try_get_u32().ok()? as usize;
+            written += lz4_block(packed.split_off(..stored)?, page.get_mut(written..end)?)?;
+        }
+    }
+    Some(written)
+}

@@ -1,0 +1,170 @@
+//! Fetches and decodes the footer of a Parquet file.
+//!
+//! A footer has no checksum, and the library allocates for some of its counts before it has seen
+//! what they count. Those are checked here first, since a failed allocation aborts the process.
+
+use std::ops::{ControlFlow, Range};
+use std::panic::{AssertUnwindSafe, catch_unwind};
+
+use bytes::Bytes;
+use parquet::DecodeResult;
+use parquet::errors::ParquetError;
+use parquet::file::FOOTER_SIZE;
+use parquet::file::metadata::{
+    FooterTail, PageIndexPolicy, ParquetMetaData, ParquetMetaDataPushDecoder, ParquetMetaDataReader,
+};
+use pivotwell_protocol::{Error, Failure, File};
+
+use super::Ranges;
+use crate::thrift::{self, Item};
+
+/// So much of the end of a far file is asked for at once, in the hope that the footer is in it.
+const TAIL_BYTES: Range<u64> = 64 << 10..512 << 10;
+const TAILS_IN_FILE: u64 = 512;
+
+/// A longer footer is fetched only if it begins like one, since its length may be what is damaged.
+const USUAL_FOOTER_BYTES: u64 = 4 << 20;
+/// The field `version`, which is 1 or 2.
+const FOOTER_STARTS: [[u8; 2]; 2] = [[0x15, 0x02], [0x15, 0x04]];
+/// Page indexes only save work, so larger ones are left unread.
+const MOST_INDEX_BYTES: u64 = 16 << 20;
+/// The library walks a schema by recursion.
+const DEEPEST_SCHEMA: usize = 200;
+
+pub enum FooterError {
+    Unreadable(Failure),
+    Corrupt(ParquetError),
+}
+
+impl From<ParquetError> for FooterError {
+    fn from(cause: ParquetError) -> Self {
+        Self::Corrupt(cause)
+    }
+}
+
+/// The footer of `file`, and as much of the file's end as was fetched. That is `tail`, unless it is
+/// empty.
+pub async fn read_footer(
+    ranges: &dyn Ranges,
+    file: &File,
+    page_index: PageIndexPolicy,
+    tail: Bytes,
+) -> Result<(ParquetMetaData, Bytes), FooterError> {
+    let size = file.size.0;
+    let mut source = Source { ranges, size, tail };
+    let too_short = || ParquetError::General("it is too short".into());
+    let end = size.checked_sub(FOOTER_SIZE as u64).ok_or_else(too_short)?;
+    if !ranges.is_near() && source.tail.is_empty() {
+        let length = (size / TAILS_IN_FILE).clamp(TAIL_BYTES.start, TAIL_BYTES.end);
+        source.tail = source.read(size.saturating_sub(length)..size).await?;
+    }
+    let last = FooterTail::try_from(&source.read(end..size).await?[..])?;
+    if last.is_encrypted_footer() {
+        let error = Error::unsupported(format!("the encryption of {}", file.location));
+        return Err(FooterError::Unreadable(Failure::Query(error)));
+    }
+    let start = end.checked_sub(last.metadata_length() as u64).ok_or_else(nonsense)?;
+    if end - start > USUAL_FOOTER_BYTES {
+        let first = source.read(start..start + 2).await?;
+        FOOTER_STARTS.iter().find(|it| first == it[..]).ok_or_else(nonsense)?;
+    }
+    let bytes = source.read(start..end).await?;
+    check_counts(&bytes).ok_or_else(nonsense)?;
+    let mut footer = guarded(|| ParquetMetaDataReader::decode_metadata(&bytes))?;
+    if page_index != PageIndexPolicy::Skip {
+        footer = with_page_indexes(footer, page_index, &source).await?;
+    }
+    Ok((footer, source.tail))
+}
+
+struct Source<'a> {
+    ranges: &'a dyn Ranges,
+    size: u64,
+    tail: Bytes,
+}
+
+impl Source<'_> {
+    async fn read(&self, range: Range<u64>) -> Result<Bytes, FooterError> {
+        let tail_start = self.size.saturating_sub(self.tail.len() as u64);
+        match range {
+            Range { start, end } if start > end || end > self.size => Err(nonsense().into()),
+            Range { start, end } if start == end => Ok(Bytes::new()),
+            Range { start, end } if start >= tail_start => {
+                Ok(self.tail.slice((start - tail_start) as usize..(end - tail_start) as usize))
+            }
+            _ => self.ranges.read(range).await.map_err(FooterError::Unreadable),
+        }
+    }
+}
+
+async fn with_page_indexes(
+    footer: ParquetMetaData,
+    policy: PageIndexPolicy,
+    source: &Source<'_>,
+) -> Result<ParquetMetaData, FooterError> {
+    let range = |start: Option<i64>, length: Option<i32>| {
+        let start = u64::try_from(start?).ok()?;
+        Some(start..start + u64::try_from(length?).ok()?)
+    };
+    let chunks = || footer.row_groups().iter().flat_map(|group| group.columns());
+    let offsets: Vec<_> = chunks()
+        .filter_map(|it| range(it.offset_index_offset(), it.offset_index_length()))
+        .collect();
+    let bounds =
+        chunks().filter_map(|it| range(it.column_index_offset(), it.column_index_length()));
+    let all = bounds.chain(offsets.clone()).reduce(|a, b| a.start.min(b.start)..a.end.max(b.end));
+    let Some(all) = all.filter(|all| all.end - all.start <= MOST_INDEX_BYTES) else {
+        return Ok(footer);
+    };
+    let bytes = source.read(all.clone()).await?;
+    for Range { start, end } in offsets {
+        let index = &bytes[(start - all.start) as usize..(end - all.start) as usize];
+        let first = thrift::walk(&mut { index }, |_, item| ControlFlow::Break(item));
+        if !matches!(first, Ok(Some(Item::List(pages))) if pages <= end - start) {
+            return Err(nonsense().into());
+        }
+    }
+    let decoder = ParquetMetaDataPushDecoder::try_new_with_metadata(source.size, footer)?;
+    let mut decoder = decoder.with_page_index_policy(policy);
+    decoder.push_range(all, bytes)?;
+    match guarded(|| decoder.try_decode())? {
+        DecodeResult::Data(footer) => Ok(footer),
+        _ => Err(nonsense().into()),
+    }
+}
+
+/// Walks a footer up to its row groups. The field ids are those of parquet.thrift.
+fn check_counts(footer: &[u8]) -> Option<()> {
+    // The children that are yet to come, of each group that has begun.
+    let (mut open, mut elements) = (Vec::<u64>::new(), None);
+    let is_sound = thrift::walk(&mut { footer }, |path, item| {
+        match (path, item) {
+            ([2], Item::List(count)) => elements = Some(count),
+            ([2], Item::Struct) if elements.is_some() => {
+                while open.pop_if(|left| *left == 0).is_some() {}
+                open.last_mut().into_iter().for_each(|left| *left -= 1);
+            }
+            ([2, 5], Item::Number(children))
+                if Some(children as u64) < elements && open.len() < DEEPEST_SCHEMA =>
+            {
+                open.push(children as u64)
+            }
+            ([4], Item::List(groups)) => {
+                return ControlFlow::Break(elements.is_some() && groups <= footer.len() as u64);
+            }
+            ([2] | [2, 5] | [4], _) => return ControlFlow::Break(false),
+            _ => {}
+        }
+        ControlFlow::Continue(())
+    });
+    is_sound.ok()??.then_some(())
+}
+
+/// The decoder panics on some damaged footers.
+fn guarded<T>(decode: impl FnOnce() -> Result<T, ParquetError>) -> Result<T, ParquetError> {
+    catch_unwind(AssertUnwindSafe(decode)).unwrap_or_else(|_| Err(nonsense()))
+}
+
+fn nonsense() -> ParquetError {
+    ParquetError::General("its footer makes no sense".into())
+}
