@@ -71,3 +71,26 @@ def test_the_newest_of_more_files_than_a_query_opens(client, name, add, tmp_path
     os.utime(tmp_path / "first.parquet", (0, 0))
     add("2100a", id=[2], city=["Oslo"])
     assert client.run(f"SELECT count(*), max(city) FROM {name}").rows == [(4_202, "Oslo")]
+
+
+def test_a_struct_gains_fields(client, name, add, tmp_path):
+    def nested(**fields) -> dict:
+        tags = pa.array([[("k", fields)]], pa.map_(pa.string(), pa.scalar(fields).type))
+        return {"place": [fields], "stops": [[None, fields]], "tags": tags}
+
+    def read(table: str, field: str) -> list:
+        sql = f"SELECT (place).{field}, stops[2].{field}, tags['k'].{field} FROM {table} t"
+        return client.run(f"{sql} WHERE id > 1 ORDER BY id").rows
+
+    add("a", id=[2], **nested(x=1))
+    assert read(name, "x") == [(1, 1, 1)]
+    add("b", id=[3], **nested(y="north", x=2))
+    add("c", id=[4], **nested(z=0.5))
+    client.execute(create(f"{name}_anew", tmp_path))
+    for table in [name, f"{name}_anew"]:
+        assert read(table, "y") == [(None,) * 3, ("north",) * 3, (None,) * 3]
+        assert read(table, "x") == [(1,) * 3, (2,) * 3, (None,) * 3]
+    client.execute(f"CREATE TABLE {name}_stored AS SELECT * FROM {name}")
+    assert read(f"{name}_stored", "z") == [(None,) * 3, (None,) * 3, (0.5,) * 3]
+    add("d", id=[5], **nested(x="text"))
+    assert_fails(client, f"SELECT * FROM {name}", "42804", "d.parquet")

@@ -185,6 +185,11 @@ fn unknown_column(column: &Column, known: &[Column]) -> Error {
 }
 
 fn from_planning(message: &str) -> Error {
+    let field =
+        message.strip_prefix("Field ").and_then(|it| it.strip_suffix(" not found in struct"));
+    if let Some(field) = field {
+        return Error::new(SqlState::UNDEFINED_COLUMN, format!("field \"{field}\" does not exist"));
+    }
     let missing = message.strip_prefix("table '").and_then(|rest| rest.strip_suffix("' not found"));
     let Some(table) = missing else {
         return by_opening(message, SqlState::SYNTAX_OR_ACCESS_RULE);

@@ -83,10 +83,12 @@ pub fn respell(expr: &mut Expr) -> Result<()> {
             array: false,
         } => convert(*value, data_type),
         Expr::Function(function) => function_call(function)?,
-        Expr::CompoundFieldAccess { root, mut access_chain }
-            if matches!(*root, Expr::Nested(_)) =>
-        {
-            for access in &mut access_chain {
+        Expr::CompoundFieldAccess { root, mut access_chain } => {
+            // Until brackets of either kind, the names may be those of a table and its column.
+            let is_name = |it: &&mut AccessExpr| {
+                matches!(it, AccessExpr::Dot(_)) && !matches!(*root, Expr::Nested(_))
+            };
+            for access in access_chain.iter_mut().skip_while(is_name) {
                 if let AccessExpr::Dot(Expr::Identifier(field)) = access {
                     *access =
                         AccessExpr::Dot(Expr::value(Value::SingleQuotedString(folded(field))));

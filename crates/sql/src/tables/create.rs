@@ -80,7 +80,7 @@ async fn define_parquet(
     let names = in_folders.iter().map(Field::name).cloned();
     let partitions = names.filter(|name| table.schema.index_of(name).is_ok()).collect();
     table.format = Format::Parquet { partitions };
-    footers.iter().try_for_each(|footer| schema::check_fit(table, footer))?;
+    footers.iter().try_for_each(|footer| schema::check_fit(table, table, footer))?;
     let first = first_statistics(&table.schema, &files, &footers);
     lister.remembered.footers.add(footers);
     Ok(first)

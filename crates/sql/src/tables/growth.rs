@@ -1,13 +1,13 @@
-//! Gives a table the columns that new files have added, unless its columns were declared.
+//! Gives a table the columns, and the fields inside columns, that new files have added, unless
+//! its columns were declared.
 //!
 //! A footer is remembered only once the table has all of its columns, so none is ever overlooked.
-//! A column never changes its type this way, and never goes.
+//! No value changes its type this way, and nothing goes.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-use arrow::datatypes::{FieldRef, Schema};
-use itertools::Itertools;
+use arrow::datatypes::SchemaRef;
 use pivotwell_catalog::{Catalog, Table};
 use pivotwell_protocol::{Error, Format, Result};
 
@@ -29,14 +29,16 @@ impl Growth {
     pub async fn admit(&self, table: &Arc<Table>, footers: &[Arc<Footer>]) -> Result<()> {
         let mut table = table.clone();
         loop {
-            footers.iter().try_for_each(|footer| schema::check_fit(&table.definition, footer))?;
-            let added = schema::added(&table.definition, footers)?;
-            if added.is_empty() {
-                return Ok(());
-            }
+            let grown =
+                schema::grown(&table.definition, footers)?.map(|it| with_columns(&table, it));
+            let definition = &grown.as_ref().unwrap_or(&table).definition;
+            footers
+                .iter()
+                .try_for_each(|footer| schema::check_fit(&table.definition, definition, footer))?;
+            let Some(grown) = grown else { return Ok(()) };
             let (catalog, known) = (self.catalog.clone(), table.clone());
             let revise = move || {
-                let revised = catalog.revise_columns(&known, &with_columns(&known, &added));
+                let revised = catalog.revise_columns(&known, &grown);
                 catalog.refresh().and(revised)
             };
             let revised = tokio::task::spawn_blocking(revise).await.map_err(Error::internal)?;
@@ -51,11 +53,9 @@ impl Growth {
     }
 }
 
-fn with_columns(table: &Table, added: &[FieldRef]) -> Table {
-    let fields = table.definition.schema.fields().iter().chain(added);
-    let schema = Schema::new(fields.cloned().collect_vec());
+fn with_columns(table: &Table, schema: SchemaRef) -> Table {
     let mut grown = Table { statistics: statistics::for_columns(table, &schema), ..table.clone() };
-    grown.definition.schema = Arc::new(schema);
+    grown.definition.schema = schema;
     grown
 }
 

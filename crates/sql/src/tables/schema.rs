@@ -8,8 +8,11 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use arrow::compute::can_cast_types;
-use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType, Field, FieldRef, Schema, SchemaRef};
+use arrow::datatypes::{
+    DECIMAL128_MAX_PRECISION, DataType, Field, FieldRef, Fields, Schema, SchemaRef,
+};
 use itertools::Itertools;
+use parquet::arrow::PARQUET_FIELD_ID_META_KEY;
 use pivotwell_catalog::TableDefinition;
 use pivotwell_protocol::{Error, Format, Result, SqlState};
 
@@ -39,17 +42,73 @@ pub fn infer(footers: &[Arc<Footer>]) -> Result<SchemaRef> {
     Ok(Arc::new(Schema::new(fields)))
 }
 
-/// The columns that files have and their table is to gain. One that has only held NULLs, and no
-/// type, waits for a file that gives it one.
-pub fn added(table: &TableDefinition, footers: &[Arc<Footer>]) -> Result<Vec<FieldRef>> {
-    let is_new = |field: &FieldRef| {
-        !table.declared
-            && !field.data_type().is_null()
-            && table.schema.fields().find(field.name()).is_none()
-    };
-    let schemas = footers.iter().unique_by(|footer| &footer.schema);
-    let with_more = schemas.filter(|it| it.schema.fields().iter().any(is_new)).cloned();
-    Ok(infer(&with_more.collect_vec())?.fields().iter().filter(|it| is_new(it)).cloned().collect())
+/// The table's columns with all that these files add, if they add anything: columns, and fields inside
+/// columns. One that has only held NULLs, and no type, waits for a file that gives it one.
+pub fn grown(table: &TableDefinition, footers: &[Arc<Footer>]) -> Result<Option<SchemaRef>> {
+    if table.declared {
+        return Ok(None);
+    }
+    let mut fields = table.schema.fields().clone();
+    for footer in footers.iter().unique_by(|footer| &footer.schema) {
+        let typed = footer.schema.fields().iter().filter(|it| !it.data_type().is_null());
+        for own in typed {
+            let found = column_type(own.data_type());
+            let data_type = match fields.find(own.name()) {
+                None => found,
+                Some((_, known)) if table.schema.fields().find(own.name()).is_some() => {
+                    with_fields_of(known.data_type(), &found)
+                }
+                Some((_, known)) => merge(known.data_type(), &found)
+                    .ok_or_else(|| conflict(known, "another new file", own, footer))?,
+            };
+            fields = with_field(&fields, own.name(), data_type);
+        }
+    }
+    Ok((fields != *table.schema.fields()).then(|| Arc::new(Schema::new(fields))))
+}
+
+/// The field of this name gets the type, in its place or else at the end.
+fn with_field(fields: &Fields, name: &str, data_type: DataType) -> Fields {
+    let mut all = fields.to_vec();
+    match fields.find(name) {
+        Some((_, same)) if *same.data_type() == data_type => return fields.clone(),
+        Some((at, _)) => all[at] = Field::new(name, data_type, true).into(),
+        None => all.push(Field::new(name, data_type, true).into()),
+    }
+    all.into()
+}
+
+/// `known`, with the fields that only `found` has, at any depth. No value changes its type.
+fn with_fields_of(known: &DataType, found: &DataType) -> DataType {
+    let inner = |known: &DataType, found: &DataType| Some(with_fields_of(known, found));
+    match known {
+        DataType::Null => found.clone(),
+        _ => combine_nested(known, found, inner).unwrap_or_else(|| known.clone()),
+    }
+}
+
+/// Of two lists, maps or structs: one whose parts are those of both, `combined` where both have them.
+fn combine_nested(
+    a: &DataType,
+    b: &DataType,
+    combined: impl Fn(&DataType, &DataType) -> Option<DataType>,
+) -> Option<DataType> {
+    use DataType::*;
+    Some(match (a, b) {
+        (List(a), List(b)) => DataType::new_list(combined(a.data_type(), b.data_type())?, true),
+        (Map(a, _), Map(b, _)) => {
+            let ([a_key, a_value], [b_key, b_value]) = (key_and_value(a)?, key_and_value(b)?);
+            map_of(combined(a_key, b_key)?, combined(a_value, b_value)?)
+        }
+        (Struct(a), Struct(b)) => Struct(b.iter().try_fold(a.clone(), |all, own| {
+            let data_type = match a.find(own.name()) {
+                Some((_, same)) => combined(same.data_type(), own.data_type())?,
+                None => own.data_type().clone(),
+            };
+            Some(with_field(&all, own.name(), data_type))
+        })?),
+        _ => return None,
+    })
 }
 
 /// The files' columns, and then the others of `in_folders`, in the types that were `given` if any.
@@ -85,8 +144,8 @@ pub fn declare(
     Ok(Arc::new(Schema::new(fields.collect::<Result<Vec<_>>>()?)))
 }
 
-/// Checks that a file's rows can be read as rows of the table.
-pub fn check_fit(table: &TableDefinition, footer: &Footer) -> Result<()> {
+/// Checks that a file's rows can be read as rows of the table, once it has grown from `before`.
+pub fn check_fit(before: &TableDefinition, table: &TableDefinition, footer: &Footer) -> Result<()> {
     check_names(footer)?;
     let mut in_common = 0;
     for field in footer.schema.fields() {
@@ -95,7 +154,7 @@ pub fn check_fit(table: &TableDefinition, footer: &Footer) -> Result<()> {
         if is_read && !holds(column.data_type(), field.data_type(), table.declared) {
             return Err(conflict(column, "the table", field, footer));
         }
-        in_common += 1;
+        in_common += usize::from(before.schema.fields().find(field.name()).is_some());
     }
     if in_common == 0 {
         let message = format!("{} has none of the table's columns", footer.location());
@@ -107,12 +166,22 @@ pub fn check_fit(table: &TableDefinition, footer: &Footer) -> Result<()> {
 
 /// Whether a worker may read a `column` of a query's program from values of the `stored` type.
 pub fn fits(column: &Field, stored: &DataType) -> bool {
-    holds(column.data_type(), stored, column.metadata().contains_key(DECLARED))
+    // Names inside a column with an id say nothing. If its values do not fit, their cast will fail.
+    column.metadata().contains_key(PARQUET_FIELD_ID_META_KEY)
+        || holds(column.data_type(), stored, column.metadata().contains_key(DECLARED))
 }
 
+/// Fields that only one of the two has are no obstacle.
 fn holds(wanted: &DataType, stored: &DataType, declared: bool) -> bool {
-    let found = column_type(stored);
-    merge(wanted, &found).as_ref() == Some(wanted) || (declared && can_cast_types(&found, wanted))
+    let (wanted, found) = (column_type(wanted), column_type(stored));
+    if wanted.is_nested() && found.is_nested() {
+        let inner = |wanted: &DataType, found: &DataType| {
+            holds(wanted, found, declared).then(|| wanted.clone())
+        };
+        return combine_nested(&wanted, &found, inner).is_some();
+    }
+    merge(&wanted, &found).as_ref() == Some(&wanted)
+        || (declared && can_cast_types(&found, &wanted))
 }
 
 fn check_names(footer: &Footer) -> Result<()> {
@@ -162,8 +231,21 @@ fn plain_type(stored: &DataType) -> DataType {
             let plain = |it: &FieldRef| Field::new(it.name(), plain_type(it.data_type()), true);
             Struct(fields.iter().map(plain).collect())
         }
+        Map(entries, _) if let Some([key, value]) = key_and_value(entries) => {
+            map_of(plain_type(key), plain_type(value))
+        }
         other => other.clone(),
     }
+}
+
+fn key_and_value(entries: &Field) -> Option<[&DataType; 2]> {
+    let DataType::Struct(pair) = entries.data_type() else { return None };
+    pair.iter().map(|it| it.data_type()).collect_array()
+}
+
+fn map_of(key: DataType, value: DataType) -> DataType {
+    let (key, value) = (Field::new("key", key, false), Field::new("value", value, true));
+    Field::new_map("", "entries", key, value, false, true).data_type().clone()
 }
 
 fn list_of(item: &Field) -> DataType {
@@ -185,8 +267,7 @@ fn merge(a: &DataType, b: &DataType) -> Option<DataType> {
             Decimal128(precision.ok().filter(|it| *it <= DECIMAL128_MAX_PRECISION)?, scale)
         }
         (Timestamp(u1, z1), Timestamp(u2, z2)) if z1 == z2 => Timestamp(*u1.max(u2), z1.clone()),
-        (List(a), List(b)) => DataType::new_list(merge(a.data_type(), b.data_type())?, true),
-        _ => return None,
+        _ => return combine_nested(a, b, merge),
     })
 }
 
