@@ -238,7 +238,9 @@ fn select(db: &Transaction, condition: &str, parameters: &[crate::Value]) -> Res
 }
 
 fn read_table(row: &Row) -> Result<Table> {
-    let format = row.get::<Option<Vec<u8>>>(7)?.map(|bytes| postcard::from_bytes(&bytes));
+    // An older row ends before the fields that were added since, and zeros decode as their defaults.
+    let padded = row.get::<Option<Vec<u8>>>(7)?.map(|bytes| [&bytes[..], &[0; 8]].concat());
+    let format = padded.map(|bytes| postcard::from_bytes(&bytes));
     Ok(Table {
         id: row.get(0)?,
         definition: TableDefinition {

@@ -9,6 +9,7 @@
 
 mod decode;
 mod encode;
+mod infer;
 #[cfg(test)]
 mod tests;
 
@@ -22,8 +23,9 @@ use futures::stream::FuturesOrdered;
 use memchr::{memchr_iter, memchr2};
 use pivotwell_protocol::{Csv, Error, Failure, File, SqlState};
 
-pub use self::decode::Decoder;
+pub use self::decode::{Decoder, for_each_field, names_in, places_in};
 pub use self::encode::{encode_header, encode_rows};
+pub use self::infer::Candidates;
 use crate::storage::Ranges;
 
 const BLOCK_BYTES: u64 = 1 << 20;
@@ -38,6 +40,7 @@ pub struct Records {
     file: Arc<File>,
     ranges: Arc<dyn Ranges>,
     unasked: Range<u64>,
+    blocks_ahead: usize,
     asked: FuturesOrdered<BoxFuture<'static, Result<Bytes, Failure>>>,
     buffer: Vec<u8>,
     /// Where the next record begins: in `buffer`, in the file, and among the file's lines.
@@ -62,7 +65,8 @@ impl Records {
         };
         let (csv, position, (asked, buffer, taken)) =
             (csv.clone(), unasked.start, Default::default());
-        Self { csv, file, ranges, unasked, asked, buffer, taken, position, line }
+        let blocks_ahead = if ranges.is_near() { 1 } else { FAR_BLOCKS_AHEAD };
+        Self { csv, file, ranges, unasked, blocks_ahead, asked, buffer, taken, position, line }
     }
 
     /// The next record, if all of it has been read. If not, [`Self::fill`] reads on.
@@ -86,8 +90,7 @@ impl Records {
                 self.malformed("the record is longer than 16 MiB, or a quote is not closed")
             );
         }
-        let ahead = if self.ranges.is_near() { 1 } else { FAR_BLOCKS_AHEAD };
-        while self.asked.len() < ahead && !self.unasked.is_empty() {
+        while self.asked.len() < self.blocks_ahead && !self.unasked.is_empty() {
             let end = self.unasked.end.min(self.unasked.start + BLOCK_BYTES);
             self.asked.push_back(self.ranges.read(self.unasked.start..end));
             self.unasked.start = end;
@@ -99,6 +102,22 @@ impl Records {
             (None, Some(_)) => self.buffer.push(b'\n'),
         }
         Ok(true)
+    }
+
+    /// The names in the first line of a file, unless it is empty.
+    pub async fn header(
+        csv: &Csv,
+        file: &File,
+        ranges: Arc<dyn Ranges>,
+    ) -> Result<Option<Vec<String>>, Failure> {
+        let file = Arc::new(File { part: None, ..file.clone() });
+        let mut records = Self { blocks_ahead: 1, ..Self::new(csv, file.clone(), ranges) };
+        while records.fill().await? {
+            if let Some(record) = records.take() {
+                return names_in(&record, csv, &file).map(Some).map_err(Failure::Query);
+            }
+        }
+        Ok(None)
     }
 
     /// What it may hold before it is next filled.

@@ -19,7 +19,7 @@ impl Default for Format {
     }
 }
 
-/// PostgreSQL's options of the same names.
+/// PostgreSQL's options of the same names, and what was learned when the table was made.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Csv {
     pub header: bool,
@@ -28,11 +28,16 @@ pub struct Csv {
     pub escape: u8,
     /// A field with this text is NULL, unless it is quoted.
     pub null: String,
+    /// What the files' headers call each column. With none, columns are found by position.
+    pub names: Vec<String>,
+    /// Whether the columns' types were inferred. A value that one would change is then an error.
+    pub is_inferred: bool,
 }
 
 impl Default for Csv {
     fn default() -> Self {
-        Self { header: false, delimiter: b',', quote: b'"', escape: b'"', null: String::new() }
+        let (null, names, is_inferred) = Default::default();
+        Self { header: false, delimiter: b',', quote: b'"', escape: b'"', null, names, is_inferred }
     }
 }
 

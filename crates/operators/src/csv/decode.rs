@@ -10,6 +10,7 @@ use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
 use memchr::memchr2;
 use pivotwell_protocol::{Csv, Error, File, Result, SqlState};
 
+use super::infer::keeps;
 use super::{Record, bad_line, closing_quote, is_escape};
 use crate::batch::batch_of;
 
@@ -18,8 +19,11 @@ const SHOWN_CHARS: usize = 60;
 pub struct Decoder {
     csv: Csv,
     output: SchemaRef,
-    /// For each field of a record, its place in the output if it has one.
+    positions: Vec<usize>,
+    /// For each field of a record of the current file, its place in the output if it has one.
     places: Vec<Option<usize>>,
+    /// The places in the output that the current file has no field for.
+    absent: Vec<usize>,
     texts: Vec<StringViewBuilder>,
     /// The line of each row so far.
     lines: Vec<u64>,
@@ -33,7 +37,21 @@ impl Decoder {
         let width = columns.fields().len();
         let places = (0..width).map(|field| positions.iter().position(|&at| at == field)).collect();
         let texts = positions.iter().map(|_| StringViewBuilder::new()).collect();
-        Ok(Self { csv, output, places, texts, lines: Vec::new(), unquoted: Vec::new() })
+        let (positions, (absent, lines, unquoted)) = (positions.to_vec(), Default::default());
+        Ok(Self { csv, output, positions, places, absent, texts, lines, unquoted })
+    }
+
+    /// The records that follow are of a file with this header. A part that begins with it need not say.
+    pub fn begin(&mut self, header: &[String], file: &File) -> Result<()> {
+        if !self.csv.names.is_empty() {
+            let place =
+                |column: Option<usize>| self.positions.iter().position(|&at| Some(at) == column);
+            self.places =
+                places_in(header, &self.csv.names, file)?.into_iter().map(place).collect();
+            self.absent =
+                (0..self.texts.len()).filter(|&it| !self.places.contains(&Some(it))).collect();
+        }
+        Ok(())
     }
 
     pub fn rows(&self) -> usize {
@@ -42,10 +60,14 @@ impl Decoder {
 
     /// The header is no row, and nor is an empty line unless it can be a lone NULL.
     pub fn push(&mut self, record: &Record, file: &File) -> Result<()> {
-        let Self { csv, output, places, texts, unquoted, .. } = self;
-        if (csv.header && record.position == 0) || (record.text.is_empty() && places.len() > 1) {
+        if self.csv.header && record.position == 0 {
+            return self.begin(&names_in(record, &self.csv, file)?, file);
+        }
+        let Self { csv, output, places, absent, texts, unquoted, .. } = self;
+        if record.text.is_empty() && places.len() > 1 {
             return Ok(());
         }
+        absent.iter().for_each(|&place| texts[place].append_null());
         let (mut fields, mut is_text) = (0, true);
         for_each_field(record.text, csv, unquoted, |value| {
             if let Some(&Some(place)) = places.get(fields) {
@@ -74,6 +96,12 @@ impl Decoder {
         let columns = self.texts.iter_mut().zip(self.output.fields()).map(|(texts, column)| {
             let texts = texts.finish();
             let values = convert(&texts, column)?;
+            let is_changed = |text: Option<&str>| text.is_some_and(|it| !keeps(column.data_type(), it));
+            if self.csv.is_inferred && let Some(row) = texts.iter().position(is_changed) {
+                return Err(unfit(texts.value(row), column, file, lines[row]).with_hint(
+                    "The type was inferred from other rows. Declare the columns in CREATE EXTERNAL TABLE.",
+                ));
+            }
             let lost = |row: &usize| values.is_null(*row) && texts.is_valid(*row);
             match (values.null_count() > texts.null_count()).then(|| (0..lines.len()).find(lost)) {
                 Some(Some(row)) => Err(unfit(texts.value(row), column, file, lines[row])),
@@ -85,8 +113,46 @@ impl Decoder {
     }
 }
 
+/// The fields of a header.
+pub fn names_in(record: &Record, csv: &Csv, file: &File) -> Result<Vec<String>> {
+    let mut pairs = record.text.windows(2);
+    if pairs.any(|pair| pair[0] == b'\r' && pair[1] != b'\n') {
+        let what = "lines must end in a line feed, and not in a carriage return alone";
+        return Err(bad_line(SqlState::BAD_COPY_FILE_FORMAT, file, 1, what));
+    }
+    let mut names = Vec::new();
+    for_each_field(record.text, csv, &mut Vec::new(), |name| {
+        names.push(String::from_utf8_lossy(name.unwrap_or(csv.null.as_bytes())).into_owned());
+    });
+    Ok(names)
+}
+
+/// For each field of a file with this `header`, its position among the table's `names` if it has one.
+///
+/// A file may lack some columns, or have others. One that does both has more likely renamed a
+/// column or lost its header, and is refused.
+pub fn places_in(header: &[String], names: &[String], file: &File) -> Result<Vec<Option<usize>>> {
+    if header == names {
+        return Ok((0..names.len()).map(Some).collect());
+    }
+    let places: Vec<_> = header.iter().map(|own| names.iter().position(|it| it == own)).collect();
+    let count = |among: &[String], name: &String| among.iter().filter(|it| *it == name).count();
+    let twice = names.iter().find(|it| count(header, it) > 1 || count(names, it) > 1);
+    let missing = names.iter().find(|name| !header.contains(name));
+    let what = match (twice, missing, header.iter().find(|own| !names.contains(own))) {
+        (Some(name), ..) => format!("the name \"{name}\" is ambiguous"),
+        (_, Some(missing), Some(other)) => {
+            let other: String = other.chars().take(SHOWN_CHARS).collect();
+            format!("the header lacks \"{missing}\", and has the unknown \"{other}\"")
+        }
+        _ => return Ok(places),
+    };
+    Err(bad_line(SqlState::BAD_COPY_FILE_FORMAT, file, 1, &what)
+        .with_hint("Columns are matched by the names in each file's first line."))
+}
+
 /// Shows `visit` the value of each field of a whole `record`. `unquoted` is room to work in.
-fn for_each_field(
+pub fn for_each_field(
     mut record: &[u8],
     csv: &Csv,
     unquoted: &mut Vec<u8>,

@@ -13,7 +13,7 @@ use datafusion::execution::memory_pool::MemoryReservation;
 use pivotwell_protocol::{Csv, File, FileRows};
 
 use super::BATCH_BYTES;
-use super::files::Files;
+use super::files::{Files, fail};
 use crate::csv::{Decoder, Records};
 use crate::failure::raise;
 
@@ -37,6 +37,12 @@ impl Text {
             None => {
                 let Some(piece) = self.pieces.pop_front() else { return Ok(None) };
                 let ranges = self.files.handle(&piece.file)?.shared_ranges();
+                let is_later_part = piece.file.part.as_ref().is_some_and(|it| it.bytes.start > 0);
+                if is_later_part && !self.csv.names.is_empty() {
+                    let header = Records::header(&self.csv, &piece.file, ranges.clone()).await;
+                    let header = header.map_err(raise)?.unwrap_or_default();
+                    self.decoder.begin(&header, &piece.file).map_err(fail)?;
+                }
                 let records = Records::new(&self.csv, piece.file.clone(), ranges);
                 (piece.file.clone(), records, bytes_of(&piece))
             }
@@ -49,7 +55,7 @@ impl Text {
                 break;
             };
             goes_on = record.position < wanted.end;
-            if wanted.contains(&record.position) {
+            if wanted.contains(&record.position) || (self.csv.header && record.position == 0) {
                 self.decoder.push(&record, &file).map_err(|it| raise(records.explain(it)))?;
             }
         }

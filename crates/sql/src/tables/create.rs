@@ -57,7 +57,7 @@ pub async fn define(
 ) -> Result<Statistics> {
     match table.format.clone() {
         Format::Iceberg(_) => iceberg::define(table, lister).await,
-        Format::Csv(dialect) => csv::define(table, &dialect, lister).await,
+        Format::Csv(dialect) => csv::define(table, dialect, lister).await,
         Format::Parquet { .. } => define_parquet(table, partitioned_by, lister).await,
     }
 }

@@ -1,19 +1,20 @@
 //! CSV files as a table, which is how they are loaded.
 //!
+//! Files with headers are matched by name, by the worker that reads each.
+//!
 //! A record may span lines, so where one begins cannot be told from the middle of a file. The
 //! coordinator reads each large file once, and cuts it into parts that workers decode in parallel.
 
 use std::sync::Arc;
 
-use arrow::csv::reader::Format;
-use arrow::datatypes::{DataType, Field, Schema, SchemaRef, TimeUnit};
+use arrow::datatypes::{Field, Schema, SchemaRef};
 use futures::{StreamExt, TryStreamExt};
 use itertools::Itertools;
 use pivotwell_catalog::{Statistics, TableDefinition};
-use pivotwell_operators::csv::Records;
+use pivotwell_operators::csv::{Candidates, Records, for_each_field, names_in, places_in};
 use pivotwell_operators::storage::to_error;
 use pivotwell_planner::query::ListedFile;
-use pivotwell_protocol::{Bytes, Csv, Error, File, Result, Rows, SqlState, TextPart};
+use pivotwell_protocol::{Bytes, Csv, Error, File, Format, Result, Rows, SqlState, TextPart};
 use tokio_util::sync::CancellationToken;
 
 use super::access::Places;
@@ -24,17 +25,32 @@ use crate::statistics;
 
 const PART_BYTES: u64 = 16 << 20;
 const FILES_AT_ONCE: usize = 8;
-/// The start of the first file tells the columns, and how long a record is.
-const SAMPLE_BYTES: usize = 1 << 20;
+/// The start of the first file tells how long a record is.
+const SAMPLE_BYTES: u64 = 512 << 10;
+/// The headers of so many files tell the columns, and so many of their bytes in all the types.
+const MOST_SURVEYED_FILES: usize = 64;
+const SURVEYED_BYTES: u64 = 64 << 20;
+const COMPRESSED: [&str; 9] = ["gz", "zst", "bz2", "xz", "zip", "lz4", "snappy", "deflate", "br"];
 
-/// Gives a new table its columns, unless the statement has.
-pub async fn define(table: &mut TableDefinition, csv: &Csv, lister: &Lister) -> Result<Statistics> {
-    let files = find(table, lister).await?;
-    let sample = Sample::of(&files, csv, &lister.places).await?;
-    if table.schema.fields().is_empty() {
-        table.schema = sample.infer(csv)?;
+/// Gives a new table its columns, unless the statement has, and their names in the files.
+pub async fn define(
+    table: &mut TableDefinition,
+    mut csv: Csv,
+    lister: &Lister,
+) -> Result<Statistics> {
+    let files = find(table, Search::for_new_table(&table.format), lister).await?;
+    let sample = Sample::of(&files, &csv, &lister.places).await?;
+    csv.is_inferred = table.schema.fields().is_empty();
+    let surveys = Survey::of_some(&files, &csv, &lister.places).await?;
+    if csv.is_inferred {
+        table.schema = infer(&surveys)?;
     }
-    table.schema = readable(&table.schema)?;
+    if csv.header {
+        csv.names = names_in_files(table, &surveys)?;
+        let mut named = surveys.iter().filter(|_| !csv.names.is_empty());
+        named.try_for_each(|it| places_in(&it.names, &csv.names, &it.file).map(drop))?;
+    }
+    (table.schema, table.format) = (readable(&table.schema)?, Format::Csv(csv));
     let size: Bytes = files.iter().map(|file| file.size).sum();
     let columns = table.schema.fields().len() as u64;
     let value_bytes = std::iter::repeat(Bytes(size.0 / columns.max(1)));
@@ -43,31 +59,24 @@ pub async fn define(table: &mut TableDefinition, csv: &Csv, lister: &Lister) -> 
 
 /// Each part of a large file is listed as a file of its own.
 pub async fn list(table: &TableDefinition, csv: &Csv, lister: &Lister) -> Result<Vec<ListedFile>> {
-    let files = find(table, lister).await?;
+    let files = find(table, Search::for_scans(table, &[]), lister).await?;
     let sample = Sample::of(&files, csv, &lister.places).await?;
     let (large, small): (Vec<_>, Vec<_>) = files.into_iter().partition(|it| it.size.0 > PART_BYTES);
     let mut listed: Vec<_> =
         small.into_iter().map(|it| listed(sample.rows_in(it.size), it)).collect();
-    let abandoned = CancellationToken::new();
-    let _on_leaving = abandoned.clone().drop_guard();
-    let cutting = large.into_iter().map(|file| {
-        let (csv, places, abandoned) = (csv.clone(), lister.places.clone(), abandoned.clone());
-        let work = abandoned.run_until_cancelled_owned(cut(file, csv, places));
-        let runtime = tokio::runtime::Handle::current();
-        async move {
-            let parts = tokio::task::spawn_blocking(move || runtime.block_on(work)).await;
-            parts.map_err(Error::internal)?.unwrap_or(Ok(Vec::new()))
-        }
-    });
+    let cutting =
+        large.into_iter().map(|file| apart(cut(file, csv.clone(), lister.places.clone())));
     let cutting = futures::stream::iter(cutting.collect_vec()).buffered(FILES_AT_ONCE);
     listed.extend(cutting.try_concat().await?);
     Ok(listed)
 }
 
-async fn find(table: &TableDefinition, lister: &Lister) -> Result<Vec<File>> {
-    let files = lister.find(&table.location, &Arc::new(Search::for_scans(table, &[]))).await?;
-    let is_packed =
-        |file: &&File| [".gz", ".zst", ".bz2"].iter().any(|it| file.location.ends_with(it));
+async fn find(table: &TableDefinition, search: Search, lister: &Lister) -> Result<Vec<File>> {
+    let files = lister.find(&table.location, &Arc::new(search)).await?;
+    let is_packed = |file: &&File| {
+        let extension = file.location.rsplit('.').next().unwrap_or_default();
+        COMPRESSED.iter().any(|it| extension.eq_ignore_ascii_case(it))
+    };
     match files.iter().find(is_packed) {
         Some(file) => Err(Error::unsupported("compressed CSV")
             .with_hint(format!("Unpack {} first.", file.location))),
@@ -115,10 +124,10 @@ fn readable(schema: &Schema) -> Result<SchemaRef> {
     Ok(Arc::new(Schema::new(fields.collect::<Result<Vec<_>>>()?)))
 }
 
-/// Whole records.
+/// The size of some whole records.
 #[derive(Default)]
 struct Sample {
-    text: Vec<u8>,
+    bytes: u64,
     records: u64,
 }
 
@@ -128,9 +137,9 @@ impl Sample {
         let Some(file) = files.iter().find(|file| file.size.0 > 0) else { return Ok(sample) };
         let file = Arc::new(file.clone());
         let mut records = Records::new(csv, file.clone(), places.open(&file)?);
-        while sample.text.len() < SAMPLE_BYTES / 2 && records.fill().await.map_err(to_error)? {
+        while sample.bytes < SAMPLE_BYTES && records.fill().await.map_err(to_error)? {
             while let Some(record) = records.take() {
-                sample.text.extend(record.text.iter().chain(b"\n"));
+                sample.bytes += record.text.len() as u64 + 1;
                 sample.records += 1;
             }
         }
@@ -138,32 +147,118 @@ impl Sample {
     }
 
     fn rows_in(&self, size: Bytes) -> Rows {
-        Rows((size.0 as f64 * self.records as f64 / self.text.len().max(1) as f64).round() as u64)
+        Rows((size.0 as f64 * self.records as f64 / self.bytes.max(1) as f64).round() as u64)
+    }
+}
+
+/// The start of a file that is not empty.
+struct Survey {
+    file: Arc<File>,
+    /// Those of its header, or else `column_1` and so on.
+    names: Vec<String>,
+    types: Vec<Candidates>,
+}
+
+impl Survey {
+    /// Of files from all over the list, and of the newest, which has any column that was added.
+    async fn of_some(files: &[File], csv: &Csv, places: &Arc<Places>) -> Result<Vec<Self>> {
+        let files = files.iter().filter(|file| file.size.0 > 0).collect_vec();
+        let spread = files.iter().step_by(files.len().div_ceil(MOST_SURVEYED_FILES).max(1));
+        let newest = files.iter().max_by_key(|file| file.modified_ns);
+        let chosen = spread.chain(newest).unique_by(|file| &file.location).collect_vec();
+        let bytes = if csv.is_inferred { SURVEYED_BYTES / chosen.len().max(1) as u64 } else { 0 };
+        let surveys = chosen.into_iter().map(|&file| {
+            apart(Self::of(Arc::new(file.clone()), bytes, csv.clone(), places.clone()))
+        });
+        futures::stream::iter(surveys.collect_vec()).buffered(FILES_AT_ONCE).try_collect().await
     }
 
-    fn infer(&self, csv: &Csv) -> Result<SchemaRef> {
-        let format = Format::default().with_header(csv.header).with_truncated_rows(true);
-        let mut format = format.with_delimiter(csv.delimiter).with_quote(csv.quote);
-        if csv.escape != csv.quote {
-            format = format.with_escape(csv.escape);
-        }
-        let unknown = |why: String| {
-            Error::new(SqlState::BAD_COPY_FILE_FORMAT, format!("the columns cannot be told: {why}"))
-                .with_hint("List them in the statement.")
-        };
-        let inferred = format.infer_schema(&self.text[..], None);
-        let (schema, _) = inferred.map_err(|cause| unknown(cause.to_string()))?;
-        if schema.fields().is_empty() || !schema.fields().iter().map(|it| it.name()).all_unique() {
-            return Err(unknown("the first line has no names, or has one twice".into()));
-        }
-        // Later rows may be finer than the first, or not be NULL.
-        let widened = schema.fields().iter().map(|field| match field.data_type() {
-            DataType::Null => Field::new(field.name(), DataType::Utf8, true),
-            DataType::Timestamp(TimeUnit::Second | TimeUnit::Millisecond, _) => {
-                Field::new(field.name(), DataType::Timestamp(TimeUnit::Microsecond, None), true)
+    async fn of(file: Arc<File>, bytes: u64, csv: Csv, places: Arc<Places>) -> Result<Self> {
+        let mut records = Records::new(&csv, file.clone(), places.open(&file)?);
+        let (mut survey, mut room) =
+            (Self { file, names: Vec::new(), types: Vec::new() }, Vec::new());
+        while records.fill().await.map_err(to_error)? {
+            while let Some(record) = records.take() {
+                if record.position == 0 {
+                    survey.begin(names_in(&record, &csv, &survey.file)?, csv.header);
+                }
+                if record.position >= bytes {
+                    return Ok(survey);
+                } else if record.position > 0 || !csv.header {
+                    let mut types = survey.types.iter_mut();
+                    for_each_field(record.text, &csv, &mut room, |text| {
+                        types.next().zip(text).into_iter().for_each(|(it, text)| it.see(text));
+                    });
+                }
             }
-            _ => Field::clone(field),
-        });
-        Ok(Arc::new(Schema::new(widened.collect_vec())))
+        }
+        Ok(survey)
+    }
+
+    fn begin(&mut self, first: Vec<String>, is_header: bool) {
+        self.types = vec![Candidates::default(); first.len()];
+        let numbered = (1..=first.len()).map(|number| format!("column_{number}"));
+        self.names = if is_header { first } else { numbered.collect() };
+    }
+}
+
+/// Runs work that computes much between its waits on a thread of its own.
+async fn apart<T: Send + 'static>(
+    work: impl Future<Output = Result<T>> + Send + 'static,
+) -> Result<T> {
+    let abandoned = CancellationToken::new();
+    let _on_leaving = abandoned.clone().drop_guard();
+    let (work, runtime) =
+        (abandoned.run_until_cancelled_owned(work), tokio::runtime::Handle::current());
+    let outcome = tokio::task::spawn_blocking(move || runtime.block_on(work)).await;
+    outcome.map_err(Error::internal)?.unwrap_or_else(|| Err(Error::cancelled()))
+}
+
+/// The columns of all files, in the order in which they first appear.
+fn infer(surveys: &[Survey]) -> Result<SchemaRef> {
+    let mut columns: Vec<(String, Candidates)> = Vec::new();
+    for survey in surveys {
+        let known = columns.iter().map(|it| it.0.clone()).collect_vec();
+        let places = places_in(&survey.names, &known, &survey.file)?;
+        for ((name, types), place) in survey.names.iter().zip(&survey.types).zip(places) {
+            match place {
+                Some(place) => columns[place].1.narrow(types),
+                None => columns.push((name.clone(), types.clone())),
+            }
+        }
+    }
+    if columns.is_empty() || !columns.iter().map(|it| &it.0).all_unique() {
+        let message = "the columns cannot be told: the first line has no names, or has one twice";
+        return Err(Error::new(SqlState::BAD_COPY_FILE_FORMAT, message)
+            .with_hint("List them in the statement."));
+    }
+    let fields = columns.iter().map(|(name, types)| Field::new(name, types.best(), true));
+    Ok(Arc::new(Schema::new(fields.collect_vec())))
+}
+
+/// What the headers call each of the table's columns. Declared names that are not the headers' own
+/// stand for the first file's, in order. So do all in a load from files that agree, as in PostgreSQL.
+fn names_in_files(table: &TableDefinition, surveys: &[Survey]) -> Result<Vec<String>> {
+    let columns = table.schema.fields().iter().map(|field| field.name()).collect_vec();
+    let Some(first) = surveys.first() else { return Ok(columns.into_iter().cloned().collect()) };
+    let all = || surveys.iter().flat_map(|survey| &survey.names);
+    let own = |column: &&String| {
+        let loosely = || all().find(|name| name.trim().eq_ignore_ascii_case(column));
+        all().find(|name| name == column).or_else(loosely).cloned()
+    };
+    let found = columns.iter().map(own).collect_vec();
+    let is_load = table.declared && surveys.iter().all(|it| it.names == first.names);
+    let is_renaming = first.names.len() == columns.len()
+        && found.iter().zip(&first.names).all(|(own, it)| own.as_ref().is_none_or(|own| own == it));
+    match found.iter().position(Option::is_none) {
+        _ if is_load && first.names.len() != columns.len() => Ok(Vec::new()),
+        _ if is_load => Ok(first.names.clone()),
+        None => Ok(found.into_iter().flatten().collect()),
+        Some(_) if is_renaming => Ok(first.names.clone()),
+        Some(at) => {
+            let message = format!("column \"{}\" is in none of the files' headers", columns[at]);
+            Err(Error::new(SqlState::UNDEFINED_COLUMN, message)
+                .with_detail(format!("They have \"{}\".", all().unique().join("\", \""))))
+        }
     }
 }

@@ -16,7 +16,7 @@ use super::{Insertion, PinnedTable, Tables, create};
 
 impl Tables {
     /// The insertion, and the plan of its rows as written. The files' columns are `columns`, or all
-    /// of the table's: by position in CSV, and by name in Parquet.
+    /// of the table's: by name in Parquet, and in CSV by position unless the files' headers differ.
     pub async fn load(
         &self,
         table: &ObjectName,

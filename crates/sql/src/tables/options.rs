@@ -34,7 +34,7 @@ impl Options {
         {
             return Err(invalid("the delimiter, the quote and the NULL text overlap".into()));
         }
-        Ok(Csv { header, delimiter, quote, escape, null })
+        Ok(Csv { header, delimiter, quote, escape, null, ..Csv::default() })
     }
 
     fn byte(&mut self, name: &str, default: u8) -> Result<u8> {

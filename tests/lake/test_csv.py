@@ -1,0 +1,101 @@
+"""CSV files are matched by their headers, and their types are inferred without loss."""
+
+import datetime
+from decimal import Decimal
+
+import pytest
+
+from tests.lake.conftest import assert_fails, create
+
+
+@pytest.fixture
+def write(tmp_path):
+    return lambda **files: [(tmp_path / f"{it}.csv").write_text(files[it]) for it in files]
+
+
+def test_files_are_matched_by_header(client, name, write, tmp_path):
+    write(first="a,b\n1,2\n", second="b,a\n20,10\n", third="c,a,b\nx,100,200\n", empty="")
+    client.execute(create(name, tmp_path, "CSV"))
+    client.execute(create(f"{name}_declared (b INT, a INT)", tmp_path, "CSV"))
+    client.execute(f"CREATE TABLE {name}_stored (a INT, b INT)")
+    client.execute(f"COPY {name}_stored FROM '{tmp_path}' (FORMAT csv, HEADER)")
+    for table in [name, f"{name}_declared", f"{name}_stored"]:
+        assert client.run(f"SELECT sum(a), sum(b) FROM {table}").rows == [(111, 222)]
+    write(later="b\n2000\n")
+    assert client.run(f"SELECT sum(a), sum(b), max(c) FROM {name}").rows == [(111, 2222, "x")]
+    for text in ["A,b,c\n1,2,3\n", "1,2,3\n", "a,a,b,c\n1,2,3,4\n", "a,b,c\r1,2,3\r"]:
+        write(later=text)
+        assert_fails(client, f"SELECT count(*) FROM {name}", "22P04", "later.csv")
+
+
+def test_every_part_of_a_large_file_is_matched(client, name, write, tmp_path):
+    write(a="a,b,pad\n1,2,x\n", large="pad,b,a\n" + f"{'x' * 200},2,1\n" * 100_000)
+    client.execute(create(f"{name} (a INT, b INT)", tmp_path, "CSV"))
+    for settings in [{}, {"pivot_chaos": 3}]:
+        assert client.run(f"SELECT sum(a), sum(b) FROM {name}", **settings).rows == [
+            (100_001, 200_002)
+        ]
+
+
+def test_declared_names_may_differ_from_the_header(client, name, write, tmp_path):
+    write(first="Id,Ship Mode\n1,air\n", second="Ship Mode,Id\nsea,2\n")
+    client.execute(create(f"{name} (id INT, mode TEXT)", tmp_path, "CSV"))
+    assert client.run(f"SELECT * FROM {name} ORDER BY 1").rows == [(1, "air"), (2, "sea")]
+    assert_fails(client, create("unclear (mode TEXT, id INT)", tmp_path, "CSV"), "42703", "mode")
+
+
+def test_one_file_is_loaded_by_position_as_in_postgresql(client, name, write, tmp_path):
+    write(only="b,a\n1,2\n")
+    client.execute(f"CREATE TABLE {name} (a INT, b INT)")
+    client.execute(f"COPY {name} FROM '{tmp_path}/only.csv' (HEADER)")
+    assert client.run(f"SELECT a, b FROM {name}").rows == [(1, 2)]
+
+
+MIDNIGHT, UTC = datetime.datetime(2026, 1, 2), datetime.timezone.utc
+INFERRED = [
+    (["1234", "01234"], str),
+    (["4755", "+4755"], str),
+    (["1234", "12E3"], str),
+    (["1.5", "00.5"], str),
+    (["1", "1e+999"], str),
+    (["nan", "inf"], str),
+    (["1", "9" * 39], str),
+    (["2026-01-02", "2026-02-30"], str),
+    (["2026-01-02 00:00:00", "2026-01-02 00:00:00+02"], str),
+    (["-5", "9223372036854775807"], int),
+    (["1", "0.30000000000000004"], float),
+    (["1e-05", "1.0E10"], float),
+    (["1", "12345678901234567890"], Decimal),
+    (["0.5", "12345678901234567.89"], Decimal),
+    (["0.5", "9007199254740993"], Decimal),
+    (["TRUE", "false"], lambda text: text == "TRUE"),
+    (["0001-01-01", "2026-01-02"], datetime.date.fromisoformat),
+    (["2026-01-02", "9999-12-31T23:59:59.999999"], datetime.datetime.fromisoformat),
+    (["2026-01-02 02:00:00+02", "2026-01-02T00:00:00Z"], lambda _: MIDNIGHT.replace(tzinfo=UTC)),
+]
+
+
+def test_inference_loses_nothing(client, name, write, tmp_path):
+    header = ",".join(f"c{at}" for at in range(len(INFERRED)))
+    first, second = (",".join(texts[row] for texts, _ in INFERRED) for row in range(2))
+    write(
+        first=f"n,{header}\n1,{first}\n", second=f"n,{header}\n2,{second}\n3{',-' * len(INFERRED)}"
+    )
+    client.execute(create(name, tmp_path, "CSV", "OPTIONS ('null' '-')"))
+    _, *columns = zip(*client.run(f"SELECT * FROM {name} ORDER BY n").rows, strict=True)
+    for read, (texts, kind) in zip(columns, INFERRED, strict=True):
+        expected = (*map(kind, texts), None)
+        assert (read, type(read[0])) == (expected, type(expected[0]))
+
+
+@pytest.mark.parametrize(
+    ("first", "later"),
+    [("1234", "01234"), ("0.5", "9007199254740993"), ("2026-01-02", "2026-01-02 10:00:00")],
+)
+def test_a_later_value_that_its_inferred_type_would_change(
+    client, name, write, tmp_path, first, later
+):
+    write(first=f"v\n{first}\n")
+    client.execute(create(name, tmp_path, "CSV"))
+    write(later=f"v\n{later}\n")
+    assert_fails(client, f"SELECT v FROM {name}", "22P02", later, "later.csv", "Declare")
