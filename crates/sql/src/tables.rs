@@ -19,6 +19,7 @@ mod insertion;
 mod keys;
 mod listing;
 mod load;
+mod managed;
 mod namespace;
 mod options;
 mod pinned;

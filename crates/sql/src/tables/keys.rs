@@ -12,7 +12,9 @@ use pivotwell_operators::storage::Object;
 use pivotwell_protocol::{Bytes, File, Result, SqlState};
 use tokio::sync::Semaphore;
 
+use super::access::Places;
 use super::hive::{self, Constants};
+use super::managed;
 use super::search::Search;
 
 const PAGES_AT_ONCE: usize = 64;
@@ -21,18 +23,21 @@ const FEW_FOLDERS: usize = 64;
 /// Keys are cut at so many of the places in which a whole page agrees.
 const PLACES_TO_CUT: usize = 2;
 
-pub async fn find_files(place: &Object, search: &Search) -> Result<Vec<File>> {
+pub async fn find_files(place: &Object, search: &Search, places: &Places) -> Result<Vec<File>> {
     let looks_like_a_file = search.has_extension(place.key.as_ref());
     if looks_like_a_file && let Some(file) = single(place).await? {
         return Ok(vec![file]);
     }
     let prefix = place.key.parts().map(|part| format!("{}/", part.as_ref())).collect();
     let lister = Lister { place, search, pages: Semaphore::new(PAGES_AT_ONCE) };
-    let files = lister.files_under(prefix, Constants::default()).await?;
+    let listing = lister.files_under(prefix, Constants::default());
+    let (files, above) =
+        futures::join!(listing, managed::check_above_in_bucket(place, search, places));
+    let files = files?;
     if files.is_empty() && !looks_like_a_file && !search.prunes() && !place.key.is_root() {
         return Ok(single(place).await?.filter(|it| it.size.0 > 0).into_iter().collect());
     }
-    Ok(files)
+    above.map(|()| files)
 }
 
 /// The object with exactly this key, if there is one.
@@ -63,7 +68,7 @@ impl Lister<'_> {
             {
                 return Ok(files);
             }
-            Ok(self.wanted(self.from(&prefix, first, None).await?, &prefix, &known))
+            self.wanted(self.from(&prefix, first, None).await?, &prefix, &known)
         }
         .boxed()
     }
@@ -82,17 +87,19 @@ impl Lister<'_> {
                 break;
             }
         }
-        let inside = |folder: &object_store::path::Path| {
-            Some((format!("{folder}/"), self.search.enter(known, folder.filename()?)?))
-        };
-        let wanted: Vec<_> = folders.iter().filter_map(inside).collect();
+        let (parent, mut wanted) = (|| self.location_of(prefix), Vec::new());
+        for folder in &folders {
+            let inside =
+                self.search.enter(known, &parent, folder.filename().unwrap_or_default())?;
+            wanted.extend(inside.map(|known| (format!("{folder}/"), known)));
+        }
         if wanted.len() > FEW_FOLDERS.max(folders.len() / 8) {
             return Ok(None);
         }
         let listings = wanted.into_iter().map(|(prefix, known)| self.files_under(prefix, known));
         let listings = futures::stream::iter(listings.collect::<Vec<_>>());
         let mut files: Vec<_> = listings.buffer_unordered(PAGES_AT_ONCE).try_concat().await?;
-        files.extend(self.wanted(objects, prefix, known));
+        files.extend(self.wanted(objects, prefix, known)?);
         Ok(Some(files))
     }
 
@@ -136,23 +143,43 @@ impl Lister<'_> {
         page.await.map_err(|cause| self.place.error("list", &cause))
     }
 
-    fn wanted(&self, objects: Vec<ObjectMeta>, prefix: &str, known: &Constants) -> Vec<File> {
-        let mut last_folder = (String::new(), Some(known.clone()));
-        let file = |object: ObjectMeta| {
-            let rest = object.location.as_ref().strip_prefix(prefix)?;
+    fn wanted(
+        &self,
+        objects: Vec<ObjectMeta>,
+        prefix: &str,
+        known: &Constants,
+    ) -> Result<Vec<File>> {
+        let (mut last_folder, mut files) = ((String::new(), Some(known.clone())), Vec::new());
+        for object in objects {
+            let Some(rest) = object.location.as_ref().strip_prefix(prefix) else { continue };
             let (folder, name) = rest.rsplit_once('/').unwrap_or(("", rest));
-            // Some programs mark each folder with an empty object.
-            if !self.search.is_data(name) || (object.size == 0 && !self.search.has_extension(name))
-            {
-                return None;
-            }
             if folder != last_folder.0 {
-                let enter = |known: Constants, name| self.search.enter(&known, name);
-                last_folder = (folder.to_owned(), folder.split('/').try_fold(known.clone(), enter));
+                last_folder = (folder.to_owned(), self.enter(known, prefix, folder)?);
             }
-            Some(pin(self.place, object, last_folder.1.clone()?))
-        };
-        objects.into_iter().filter_map(file).collect()
+            // Some programs mark each folder with an empty object.
+            let is_mark = object.size == 0 && !self.search.has_extension(name);
+            if let Some(inside) = last_folder.1.as_ref().filter(|_| !is_mark)
+                && self.search.is_data(&|| self.location_of(&format!("{prefix}{folder}")), name)?
+            {
+                files.push(pin(self.place, object, inside.clone()));
+            }
+        }
+        Ok(files)
+    }
+
+    /// Enters each of the folders of `path`, which begins at `prefix`.
+    fn enter(&self, known: &Constants, prefix: &str, path: &str) -> Result<Option<Constants>> {
+        let (mut known, mut at) = (known.clone(), 0);
+        for name in path.split('/') {
+            let parent = || self.location_of(&format!("{prefix}{}", &path[..at]));
+            let Some(inside) = self.search.enter(&known, &parent, name)? else { return Ok(None) };
+            (known, at) = (inside, at + name.len() + 1);
+        }
+        Ok(Some(known))
+    }
+
+    fn location_of(&self, folder: &str) -> String {
+        format!("s3://{}/{}", self.place.bucket, folder.trim_end_matches('/'))
     }
 }
 

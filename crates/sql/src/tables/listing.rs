@@ -82,7 +82,7 @@ impl Lister {
     /// In the order of their locations. Unless the search prunes, there is at least one.
     pub async fn find(&self, location: &str, search: &Arc<Search>) -> Result<Vec<File>> {
         let mut files = match self.places.locate(location)? {
-            Place::Bucket(prefix) => keys::find_files(&prefix, search).await?,
+            Place::Bucket(prefix) => keys::find_files(&prefix, search, &self.places).await?,
             Place::Local(path) => {
                 let (places, search) = (self.places.clone(), search.clone());
                 let walking = move || walk::find_files(&path, &places.allowed, &search);

@@ -1,15 +1,32 @@
 //! Which names under a table's location are its files, in a folder and in a bucket alike.
+//!
+//! A name is passed over only if it says that it is no data. All others are read, and fail the query
+//! if they cannot be.
 
 use arrow::datatypes::{DataType, Schema};
 use datafusion::logical_expr::Expr;
 use pivotwell_catalog::TableDefinition;
-use pivotwell_protocol::{Error, Format, SqlState};
+use pivotwell_protocol::{Error, Format, Result, SqlState};
 
 use super::hive::{self, Conditions, Constants};
+use super::managed::{self, Manager};
+
+/// The extensions of what lies beside data: notes, schemas, checksums and the scripts that made it.
+const NOTES: [&str; 22] = [
+    "avsc", "crc", "ddl", "htm", "html", "ipynb", "json", "lock", "log", "manifest", "md", "md5",
+    "pdf", "png", "py", "sh", "sha256", "sql", "toml", "txt", "yaml", "yml",
+];
+/// Those that programs give a file until they have written all of it.
+const UNFINISHED: [&str; 7] =
+    ["_COPYING_", "crdownload", "filepart", "inprogress", "partial", "temp", "tmp"];
+/// To read such a file would double rows, and to pass it over might lose some.
+const BACKUPS: [&str; 4] = ["backup", "bak", "old", "orig"];
 
 pub struct Search {
     /// The format's name, and the extensions of its files.
     format: (&'static str, &'static [&'static str]),
+    /// Whether it is made once, to define a table, and may so take longer.
+    pub is_first: bool,
     /// `None` while the table is being defined: every folder then counts.
     partitions: Option<Schema>,
     /// A file is wanted if any scan wants it. With no scans, all are.
@@ -22,7 +39,7 @@ impl Search {
             Format::Csv(_) => ("CSV", &["csv", "tsv", "txt", "tbl", "gz", "zst", "bz2"][..]),
             _ => ("Parquet", &["parquet", "parq", "pq"][..]),
         };
-        Self { format, partitions: None, scans: Vec::new() }
+        Self { format, is_first: true, partitions: None, scans: Vec::new() }
     }
 
     /// `scans` has the filters of each.
@@ -34,7 +51,12 @@ impl Search {
         let columns = table.schema.fields().iter().filter(|it| names.contains(it.name()));
         let partitions = Schema::new(columns.cloned().collect::<Vec<_>>());
         let scans = scans.iter().map(|filters| Conditions::of(filters, &partitions)).collect();
-        Self { partitions: Some(partitions), scans, ..Self::for_new_table(&table.format) }
+        Self {
+            is_first: false,
+            partitions: Some(partitions),
+            scans,
+            ..Self::for_new_table(&table.format)
+        }
     }
 
     /// Whether some files may be passed over.
@@ -46,8 +68,20 @@ impl Search {
         !self.scans.is_empty() && self.scans.iter().all(|scan| scan.are_open(known))
     }
 
-    /// What is known inside the folder `name`, unless nothing in it is wanted.
-    pub fn enter(&self, known: &Constants, name: &str) -> Option<Constants> {
+    /// What is known inside the folder `name` of `parent`, unless nothing in it is wanted.
+    pub fn enter(
+        &self,
+        known: &Constants,
+        parent: &dyn Fn() -> String,
+        name: &str,
+    ) -> Result<Option<Constants>> {
+        match managed::by_folder(name) {
+            Some(manager) => Err(self.refusal(manager, &parent())),
+            None => Ok(self.inside(known, name)),
+        }
+    }
+
+    fn inside(&self, known: &Constants, name: &str) -> Option<Constants> {
         let Some((column, mut value)) = hive::parse(name) else {
             return (!is_hidden(name)).then(|| known.clone());
         };
@@ -64,9 +98,31 @@ impl Search {
         (self.scans.is_empty() || self.scans.iter().any(|it| it.admit(&inside))).then_some(inside)
     }
 
-    /// Hive and Trino give their files no extension.
-    pub fn is_data(&self, name: &str) -> bool {
-        !is_hidden(name) && (!name.contains('.') || self.has_extension(name))
+    /// Whether the file `name` of `folder` is to be read.
+    pub fn is_data(&self, folder: &dyn Fn() -> String, name: &str) -> Result<bool> {
+        let extension = name.rsplit_once('.').map_or("", |(_, extension)| extension);
+        let is_among = |all: &[&str]| all.iter().any(|it| extension.eq_ignore_ascii_case(it));
+        if is_hidden(name) {
+            return Ok(false);
+        } else if let Some(manager) = managed::by_file(name) {
+            return Err(self.refusal(manager, folder().trim_end_matches("/metadata")));
+        } else if is_among(&BACKUPS) || name.ends_with('~') {
+            let message = format!("{}/{name} may be data, or only a copy of other data", folder());
+            return Err(Error::new(SqlState::WRONG_OBJECT_TYPE, message).with_hint(format!(
+                "Give it a name that ends in .{} to read it, or one that starts with \"_\" to skip it.",
+                self.format.1[0]
+            )));
+        }
+        // Spark names its files so, in whatever format.
+        let is_note = is_among(&NOTES) && !self.has_extension(name) && !name.starts_with("part-");
+        let is_readme = name.get(..6).is_some_and(|it| it.eq_ignore_ascii_case("readme"))
+            && (extension.is_empty() || is_among(&NOTES));
+        let is_checksum = is_among(&["crc", "md5", "sha256"]);
+        Ok(!(is_note || is_readme || is_checksum || is_among(&UNFINISHED)))
+    }
+
+    pub fn refusal(&self, manager: Manager, root: &str) -> Error {
+        manager.refusal(root, self.format.0)
     }
 
     pub fn has_extension(&self, name: &str) -> bool {
@@ -75,12 +131,9 @@ impl Search {
     }
 
     pub fn found_nothing(&self, location: &str) -> Error {
-        let (format, extension) = (self.format.0, self.format.1[0]);
+        let format = self.format.0;
         Error::new(SqlState::UNDEFINED_FILE, format!("there are no {format} files in {location}"))
-            .with_hint(format!(
-                "A table's files end in .{extension} or have no extension. Names that start with \
-                 \".\" or \"_\" are skipped."
-            ))
+            .with_hint("Names that start with \".\" or \"_\" are skipped, and so are notes such as README.md.")
     }
 }
 

@@ -9,6 +9,7 @@ use rayon::prelude::*;
 
 use super::access::{AllowList, unreadable};
 use super::hive::Constants;
+use super::managed;
 use super::search::Search;
 
 /// Fewer entries than this are looked at sooner by one thread than by many.
@@ -19,7 +20,10 @@ pub fn find_files(location: &Path, allowed: &AllowList, search: &Search) -> Resu
     let real = allowed.resolve(location)?;
     let metadata = real.metadata().map_err(|error| unreadable(location, &error))?;
     match metadata.is_dir() {
-        true => Walk { allowed, search }.files_in(&[real], &Constants::default()),
+        true => {
+            managed::check_above(&real, search)?;
+            Walk { allowed, search }.files_in(&[real], &Constants::default())
+        }
         false => Ok(vec![pin(&real, &metadata, &Constants::default())?]),
     }
 }
@@ -51,9 +55,10 @@ impl Walk<'_> {
         let name = name.to_string_lossy();
         let kind = entry.file_type().map_err(|error| unreadable(&path, &error))?;
         let leads_to_folder = kind.is_dir() || (kind.is_symlink() && path.is_dir());
+        let parent = || path.parent().unwrap_or(&path).display().to_string();
         let known = match leads_to_folder {
-            true => self.search.enter(known, &name),
-            false => self.search.is_data(&name).then(|| known.clone()),
+            true => self.search.enter(known, &parent, &name)?,
+            false => self.search.is_data(&parent, &name)?.then(|| known.clone()),
         };
         let Some(known) = known else { return Ok(Vec::new()) };
         if kind.is_symlink() {
@@ -63,6 +68,9 @@ impl Walk<'_> {
             let metadata = if kind.is_symlink() { path.metadata() } else { entry.metadata() };
             let metadata = metadata.map_err(|error| unreadable(&path, &error))?;
             return Ok(vec![pin(&path, &metadata, &known)?]);
+        }
+        if kind.is_symlink() {
+            managed::check_above(&path, self.search)?;
         }
         if trail.contains(&path) {
             let message = format!("{} leads back to {}", entry.path().display(), path.display());

@@ -1,0 +1,108 @@
+"""Which files of a folder are a table's, on a disk and in a bucket alike."""
+
+import pyarrow as pa
+import pytest
+
+from harness import parquet
+from tests.lake.conftest import assert_fails, create
+
+ONE_ROW = parquet.written(pa.table({"id": [1]}))
+UUID = "6f1c2a52-3b0e-4a5d-9d7b-0c8f4e2a9b11"
+#: What each system keeps beside `data/day=1/0.parquet`.
+LOGS = {
+    "Delta": "_delta_log/00000000000000000000.json",
+    "Iceberg": f"metadata/00001-{UUID}.metadata.json",
+    "Hudi": ".hoodie/hoodie.properties",
+    "Spark stream": "_spark_metadata/0",
+}
+
+
+@pytest.fixture(params=["disk", "bucket"])
+def folder(request, lake, name, tmp_path):
+    """It has a `location`, and `folder(path, content)` writes a file there."""
+
+    def write(path: str, content: bytes = ONE_ROW) -> None:
+        if request.param == "bucket":
+            lake.store.client.put_object(Bucket="lake", Key=f"open/{name}/{path}", Body=content)
+        else:
+            (tmp_path / path).parent.mkdir(parents=True, exist_ok=True)
+            (tmp_path / path).write_bytes(content)
+
+    write.location = f"s3://lake/open/{name}" if request.param == "bucket" else str(tmp_path)
+    return write
+
+
+@pytest.mark.parametrize("manager", LOGS)
+def test_a_managed_folder_is_refused_also_once_it_becomes_one(client, name, folder, manager):
+    folder("t/data/day=1/0.parquet")
+    root = f"{folder.location}/t"
+    around = {
+        "holds": folder.location,
+        "is": root,
+        "in": f"{root}/data",
+        "deep": f"{root}/data/day=1",
+    }
+    for way, location in around.items():
+        client.execute(create(f"{name}_{way}", location))
+    folder(f"t/{LOGS[manager]}", b"{}")
+    for way, location in around.items():
+        assert_fails(client, create(name, location), "42809", manager, f"{root} is")
+        assert_fails(client, f"SELECT * FROM {name}_{way}", "42809", manager)
+    assert_fails(client, f"SELECT * FROM {name}_is WHERE day = 1", "42809", manager)
+    client.execute(f"CREATE TABLE {name} (id BIGINT)")
+    assert_fails(client, f"COPY {name} FROM '{root}'", "42809", manager)
+    client.execute(f"COPY {name} FROM '{root}/data/day=1/0.parquet'")
+
+
+@pytest.mark.parametrize(
+    ("path", "manager"),
+    [
+        ("delta_0000002_0000002_0000/000000_0", "Hive"),
+        ("snapshot/snapshot-2", "Paimon"),
+        (f"ducklake-{UUID}-delete.parquet", "DuckLake"),
+        ("metadata/v2.gz.metadata.json", "Iceberg"),
+    ],
+)
+def test_other_systems_folders(client, name, folder, path, manager):
+    folder("0.parquet")
+    folder(path)
+    assert_fails(client, create(name, folder.location), "42809", manager)
+
+
+def test_a_link_into_a_managed_folder(client, name, tmp_path):
+    for made in ["delta/_delta_log", "delta/day=1", "t"]:
+        (tmp_path / made).mkdir(parents=True)
+    (tmp_path / "delta/day=1/0.parquet").write_bytes(ONE_ROW)
+    (tmp_path / "t/day=1").symlink_to(tmp_path / "delta/day=1")
+    assert_fails(client, create(name, tmp_path / "t"), "42809", "Delta")
+
+
+def test_no_data_file_is_skipped_in_silence(client, name, folder):
+    data = [
+        "a.parquet",
+        "b.parquet.snappy",
+        "part-0.c000",
+        "c.2026-01-01",
+        "d.dat",
+        "metadata/e.pq",
+    ]
+    data += ["base_2026001/f", "delta_1/g.PARQUET"]
+    for path in data:
+        folder(path)
+    for path in ["README", "notes.md", "schema.json", "a.parquet.crc", "h.parquet._COPYING_"]:
+        folder(path, b"no data")
+    client.execute(create(name, folder.location))
+    assert client.run(f"SELECT count(*) FROM {name}").rows == [(len(data),)]
+    folder("late.csv", b"id\n2\n3\n4\n5\n")
+    assert_fails(client, f"SELECT count(*) FROM {name}", "XX001", "late.csv")
+    folder("a.parquet.bak")
+    assert_fails(client, f"SELECT count(*) FROM {name}", "42809", "a.parquet.bak")
+
+
+def test_no_csv_file_is_skipped_in_silence(client, name, folder):
+    for path in ["a.csv", "a.csv.1", "part-0.c000", "b.dat", "README.txt"]:
+        folder(path, b"id\n1\n")
+    client.execute(create(name, folder.location, "CSV"))
+    assert client.run(f"SELECT count(*) FROM {name}").rows == [(4,)]
+    folder("c.csv.xz")
+    assert_fails(client, f"SELECT count(*) FROM {name}", "0A000", "c.csv.xz")
