@@ -20,12 +20,26 @@ from harness import s3
 TOKEN = "the-token-of-the-catalog"
 
 
-class Catalog(s3.Server):
-    """`tables` writes to the store, round its proxy. Readers must show `token`."""
+class Published(s3.Server):
+    """Serves the local file of metadata that `latest` has for a name. Readers must show `token`."""
 
-    def __init__(self, folder: Path, store: s3.Store, warehouse: str):
+    def __init__(self):
         super().__init__(_Rest)
         self.token = TOKEN
+        self.latest: dict[tuple[str, ...], str] = {}
+
+    def describe(self, name: tuple[str, ...]) -> tuple[str, str]:
+        """The location of a table's metadata, and its text."""
+        if name not in self.latest:
+            raise NoSuchTableError
+        return self.latest[name], Path(self.latest[name].removeprefix("file:")).read_text()
+
+
+class Catalog(Published):
+    """Also serves `tables`, which writes to the store, round its proxy."""
+
+    def __init__(self, folder: Path, store: s3.Store, warehouse: str):
+        super().__init__()
         store.client.create_bucket(Bucket=warehouse.split("/")[2])
         properties = {
             "s3.endpoint": store.direct_url,
@@ -37,9 +51,15 @@ class Catalog(s3.Server):
             "tests", uri=f"sqlite:///{folder}/iceberg.db", warehouse=warehouse, **properties
         )
 
+    def describe(self, name: tuple[str, ...]) -> tuple[str, str]:
+        if name in self.latest:
+            return super().describe(name)
+        table = self.tables.load_table(name)
+        return table.metadata_location, table.metadata.model_dump_json()
+
 
 class _Rest(s3.Handler):
-    server: Catalog
+    server: Published
 
     def do_GET(self) -> None:
         status, answer = self._look_up()
@@ -55,11 +75,10 @@ class _Rest(s3.Handler):
                 return 200, {"defaults": {}, "overrides": {"prefix": "main"}}
             case ["v1", "main", "namespaces", namespace, "tables", name]:
                 try:
-                    table = self.server.tables.load_table((*namespace.split("\x1f"), name))
+                    location, text = self.server.describe((*namespace.split("\x1f"), name))
                 except NoSuchTableError:
                     return 404, "no such table"
-                metadata = json.loads(table.metadata.model_dump_json())
-                return 200, {"metadata-location": table.metadata_location, "metadata": metadata}
+                return 200, {"metadata-location": location, "metadata": json.loads(text)}
         return 400, "no such endpoint"
 
 
@@ -73,7 +92,7 @@ class _DeleteManifestWriter(manifest.ManifestWriterV2):
 
 
 def add_delete_file(table: Table, rows: pa.Table, **properties) -> None:
-    """Commits a delete file to a table with no partitions. `pyiceberg` only ever rewrites data."""
+    """Commits a delete file with these properties. `pyiceberg` only ever rewrites data."""
     stem, parent = f"{table.location()}/metadata/{uuid.uuid4()}", table.current_snapshot()
     snapshot_id, sequence = table.metadata.new_snapshot_id(), parent.sequence_number + 1
     pq.write_table(rows, content := io.BytesIO())
@@ -82,10 +101,10 @@ def add_delete_file(table: Table, rows: pa.Table, **properties) -> None:
     file = manifest.DataFile.from_args(
         file_path=f"{stem}.parquet",
         file_format=manifest.FileFormat.PARQUET,
-        partition=manifest.Record(),
         record_count=len(rows),
         file_size_in_bytes=len(content.getvalue()),
-        **{"content": manifest.DataFileContent.POSITION_DELETES} | properties,
+        **{"content": manifest.DataFileContent.POSITION_DELETES, "partition": manifest.Record()}
+        | properties,
     )
     output = table.io.new_output(f"{stem}.avro")
     with _DeleteManifestWriter(table.spec(), table.schema(), output, snapshot_id, "null") as writer:

@@ -7,14 +7,16 @@ import duckdb
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
-from pyiceberg.manifest import DataFileContent
+from pyiceberg.manifest import DataFileContent, Record
 from pyiceberg.table import Table
-from pyiceberg.transforms import BucketTransform, DayTransform
+from pyiceberg.transforms import BucketTransform, DayTransform, MonthTransform
 from pyiceberg.types import LongType, StringType
 
 from harness import iceberg
 from harness.answers import canonical_rows
 from harness.client import Client
+from tests.fuzz.iceberg import history
+from tests.fuzz.iceberg.by_pyiceberg import PyIceberg
 from tests.lake.conftest import assert_fails, create
 
 
@@ -111,7 +113,7 @@ def test_every_type_and_files_with_no_ids(lake, client, name, tmp_path):
     check(client, table, f"SELECT id, is_even, f, day, t, moment, b, {inner} FROM {{t}}")
     with table.update_schema() as schema:
         schema.rename_column("place.gate", "door")
-    assert_fails(client, f"SELECT * FROM {name}", "0A000", "place")
+    check(client, table, "SELECT id, place['door'] FROM {t}")
 
 
 def test_position_deletes_are_applied(client, table):
@@ -126,6 +128,57 @@ def test_position_deletes_are_applied(client, table):
     join = "SELECT a.id, b.price FROM {t} a FULL JOIN {t} b ON a.id = b.id + 7 AND b.depot < 9"
     for seed in range(3):
         check(client, table, join, pivot_chaos=seed)
+
+
+@pytest.mark.parametrize("odd", ["sent-month", "ship mode", "2nd", "région"])
+def test_a_partition_whose_name_is_no_avro_name(lake, client, name, odd):
+    rows = parcels(0, 100).rename_columns({"kind": odd})
+    table = lake.catalog.tables.create_table(f"freight.{name}", rows.schema)
+    table.update_spec().add_identity(odd).add_field("sent", MonthTransform(), f"{odd}-2").commit()
+    table.append(rows)
+    attach(lake, client, name)
+    with lake.store.under() as seen:
+        sql = f"SELECT id FROM {{t}} WHERE \"{odd}\" = 'kind 1' AND sent >= '2026-03-02'"
+        assert check(client, table, sql).rows
+    assert len({it.path for it, _ in seen if it.path.endswith(".parquet")}) == 1
+
+
+def test_deletes_of_a_partition_whose_column_was_widened(lake, client, name):
+    table = lake.catalog.tables.create_table(f"freight.{name}", parcels(0, 0).schema)
+    table.update_spec().add_identity("depot").commit()
+    for first in (7, 57):
+        table.append(pa.concat_tables([parcels(first, first + 1)] * 2))
+    table.update_schema().update_column("depot", LongType()).commit()
+    rows = [{"file_path": task.file.file_path, "pos": 0} for task in table.scan().plan_files()]
+    iceberg.add_delete_file(table, pa.Table.from_pylist(rows), partition=Record(7))
+    attach(lake, client, name)
+    for condition in ["true", "depot = 7"]:
+        assert client.run(f"SELECT id FROM {name} WHERE {condition} ORDER BY 1").rows == [
+            (7,),
+            (57,),
+        ]
+
+
+def test_the_first_version_after_a_partition_field_is_dropped(lake, client, name):
+    first = {"format-version": "1"}
+    table = lake.catalog.tables.create_table(
+        f"freight.{name}", parcels(0, 0).schema, properties=first
+    )
+    table.update_spec().add_identity("kind").commit()
+    table.append(parcels(0, 10))
+    table.update_spec().remove_field("kind").commit()
+    table.append(parcels(10, 20))
+    attach(lake, client, name)
+    check(client, table, "SELECT id FROM {t} WHERE kind = 'kind 1'")
+    table.update_schema().delete_column("kind").commit()
+    assert client.run(f"SELECT count(*) FROM {name} WHERE id > 4").rows == [(15,)]
+    assert_fails(client, create(f"{name}_raw", table.location()), "42809", "Iceberg")
+
+
+def test_random_histories(lake, client, tmp_path):
+    tally = history.play(range(1, 9), PyIceberg(tmp_path), lake.catalog, client.connection)
+    assert not tally.failures, "\n".join(tally.failures[:3])
+    assert tally.counts["equal answers"] > 200 and tally.counts["add_partition"] > 10, tally
 
 
 def test_equality_deletes_are_refused_by_name(client, name, table):

@@ -7,6 +7,7 @@
 
 mod columns;
 mod deletes;
+mod normal_form;
 mod predicate;
 mod storage;
 
@@ -18,16 +19,18 @@ use arrow::datatypes::SchemaRef;
 use datafusion::logical_expr::Expr;
 use futures::TryStreamExt;
 use iceberg::expr::Predicate;
+use iceberg::io::FileIOBuilder;
 use iceberg::scan::FileScanTask;
-use iceberg::spec::{DataFileFormat, SnapshotRef};
+use iceberg::spec::{DataFileFormat, SnapshotRef, TableMetadataRef};
 use iceberg::table::Table;
-use iceberg::{Catalog, CatalogBuilder, ErrorKind, TableIdent};
+use iceberg::{Catalog, CatalogBuilder, ErrorKind, Runtime, TableIdent};
 use iceberg_catalog_rest::{RestCatalog, RestCatalogBuilder};
 use parking_lot::Mutex;
 use pivotwell_catalog::{Statistics, TableDefinition};
 use pivotwell_protocol::{Bytes, Error, File, Format, Iceberg, Result, Rows, SqlState, causes};
 
-use super::access::Place;
+use self::normal_form::NormalForm;
+use super::access::{Place, Places};
 use super::listing::{Lister, Pruned, Selection};
 use crate::statistics;
 
@@ -51,19 +54,49 @@ pub struct Loaded {
     version: Mutex<Option<Arc<Version>>>,
 }
 
-/// The table as one file of metadata describes it. It holds the manifests that have been read.
+/// The table as one file of metadata describes it, at the snapshot that its definition asks for.
 struct Version {
-    table: Table,
+    metadata: TableMetadataRef,
+    schema: iceberg::spec::SchemaRef,
+    form: Arc<NormalForm>,
+    /// With the table in its normal form, which holds the manifests that have been read. `None` if
+    /// nothing has been written yet.
+    snapshot: Option<(SnapshotRef, Table)>,
     deletes: deletes::Cache,
 }
 
-/// The table as one query sees it.
-pub struct Snapshot {
-    version: Arc<Version>,
-    /// `None` if nothing has been written yet.
-    snapshot: Option<SnapshotRef>,
-    schema: iceberg::spec::SchemaRef,
+impl Version {
+    fn of(metadata: TableMetadataRef, name: &Iceberg, places: &Arc<Places>) -> Result<Self> {
+        let (snapshot, schema) = match name.snapshot {
+            None => (metadata.current_snapshot(), metadata.current_schema().clone()),
+            Some(id) => {
+                let message = format!("{} has no snapshot {id}", name.table);
+                let gone = || Error::new(SqlState::UNDEFINED_OBJECT, message);
+                let snapshot = metadata.snapshot_by_id(id).ok_or_else(gone)?;
+                (Some(snapshot), snapshot.schema(&metadata).map_err(unreadable)?)
+            }
+        };
+        columns::check(&schema)?;
+        let form = Arc::new(NormalForm::of(&metadata));
+        let in_normal_form = |snapshot: &SnapshotRef| {
+            if snapshot.encryption_key_id().is_some() {
+                return Err(Error::unsupported("encryption"));
+            }
+            let storage = Arc::new(storage::ReadOnly::new(places, form.clone()));
+            let restated = Table::builder()
+                .metadata(form.table(&metadata, snapshot).map_err(|it| nonsense(&*it))?)
+                .identifier(identifier(name)?)
+                .file_io(FileIOBuilder::new(storage).build())
+                .runtime(Runtime::try_current().map_err(Error::internal)?);
+            Ok((snapshot.clone(), restated.build().map_err(unreadable)?))
+        };
+        let snapshot = snapshot.map(in_normal_form).transpose()?;
+        Ok(Self { metadata, schema, form, snapshot, deletes: deletes::Cache::default() })
+    }
 }
+
+/// The table as one query sees it.
+pub struct Snapshot(Arc<Version>);
 
 /// Gives a new table its columns.
 pub async fn define(table: &mut TableDefinition, lister: &Lister) -> Result<Statistics> {
@@ -84,50 +117,41 @@ impl Snapshot {
             return Err(Error::internal("a table is not Iceberg's"));
         };
         let url = lister.places.catalog(&definition.location)?;
-        let table = ask_catalog(&url, name, lister).await?;
+        let metadata = ask_catalog(&url, name, lister).await?;
         let mut latest = lister.remembered.iceberg.version.lock();
-        let version = match latest.take().filter(|it| it.table.metadata() == table.metadata()) {
+        let version = match latest.take().filter(|it| it.metadata == metadata) {
             Some(same) => same,
-            None => Arc::new(Version { table, deletes: deletes::Cache::default() }),
+            None => Arc::new(Version::of(metadata, name, &lister.places)?),
         };
         *latest = Some(version.clone());
-        let metadata = version.table.metadata();
-        let (snapshot, schema) = match name.snapshot {
-            None => (metadata.current_snapshot().cloned(), metadata.current_schema().clone()),
-            Some(id) => {
-                let message = format!("{} has no snapshot {id}", name.table);
-                let gone = || Error::new(SqlState::UNDEFINED_OBJECT, message);
-                let snapshot = metadata.snapshot_by_id(id).ok_or_else(gone)?;
-                (Some(snapshot.clone()), snapshot.schema(metadata).map_err(unreadable)?)
-            }
-        };
-        columns::check(&schema, metadata)?;
-        Ok(Self { version, snapshot, schema })
+        Ok(Self(version))
     }
 
     pub fn columns(&self) -> SchemaRef {
-        columns::of(&self.schema)
+        columns::of(&self.0.schema)
     }
 
     /// The columns, with what a worker needs to find them in a file.
     pub fn columns_with_ids(&self) -> Result<SchemaRef> {
-        columns::with_ids(&self.schema, self.version.table.metadata())
+        columns::with_ids(&self.0.schema, &self.0.metadata)
     }
 
     /// What its summary says, if anything.
     pub fn total(&self, of: &str) -> Option<u64> {
-        let Some(snapshot) = &self.snapshot else { return Some(0) };
+        let Some((snapshot, _)) = &self.0.snapshot else { return Some(0) };
         snapshot.summary().additional_properties.get(&format!("total-{of}"))?.parse().ok()
     }
 
     pub async fn select(&self, filters: &[Expr], lister: &Lister) -> Result<Selection> {
-        let Some(snapshot) = &self.snapshot else { return Ok(Selection::default()) };
-        let metadata = self.version.table.metadata();
-        let written_as = snapshot.schema(metadata).map_err(unreadable)?;
-        let predicate = predicate::of(filters, &self.schema, &written_as, metadata);
+        if self.0.snapshot.is_none() {
+            return Ok(Selection::default());
+        }
+        let mapping =
+            self.0.metadata.table_properties().default_name_mapping().map_err(unreadable)?;
+        let predicate = predicate::of(filters, &self.0.schema, &self.0.form);
         let narrowed = predicate.is_some();
         let tasks = self.tasks(predicate).await?;
-        let deleted = self.version.deletes.of(&tasks, &lister.places).await?;
+        let deleted = self.0.deletes.of(&tasks, &lister.places).await?;
         let files = tasks.iter().zip(deleted).map(|(task, deleted)| {
             let location = match lister.places.locate(task.data_file_path())? {
                 Place::Local(path) => Place::Local(lister.places.allowed.resolve(&path)?),
@@ -137,7 +161,7 @@ impl Snapshot {
                 location: location.to_string(),
                 size: Bytes(task.file_size_in_bytes()),
                 nominal_rows: task.record_count().map(Rows),
-                constants: columns::constants(task, &self.schema)?,
+                constants: columns::constants(task, &self.0.schema, mapping.is_some())?,
                 deleted,
                 ..File::default()
             })
@@ -160,8 +184,8 @@ impl Snapshot {
 
     /// The files that may have rows for which `predicate` holds, in the order of their names.
     async fn tasks(&self, predicate: Option<Predicate>) -> Result<Vec<FileScanTask>> {
-        let Some(snapshot) = &self.snapshot else { return Ok(Vec::new()) };
-        let scan = self.version.table.scan().snapshot_id(snapshot.snapshot_id()).select_empty();
+        let Some((snapshot, table)) = &self.0.snapshot else { return Ok(Vec::new()) };
+        let scan = table.scan().snapshot_id(snapshot.snapshot_id()).select_empty();
         let scan = predicate.into_iter().fold(scan, |scan, predicate| scan.with_filter(predicate));
         let scan = scan.with_concurrency_limit(MANIFESTS_AT_ONCE).build().map_err(unreadable)?;
         let planned = scan.plan_files().await.map_err(unreadable)?;
@@ -184,13 +208,19 @@ impl Snapshot {
 
 impl std::fmt::Debug for Snapshot {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        f.debug_tuple("Snapshot").field(&self.snapshot.as_ref().map(|it| it.snapshot_id())).finish()
+        f.debug_tuple("Snapshot")
+            .field(&self.0.snapshot.as_ref().map(|it| it.0.snapshot_id()))
+            .finish()
     }
 }
 
+fn identifier(name: &Iceberg) -> Result<TableIdent> {
+    TableIdent::from_strs(name.table.split('.')).map_err(unreadable)
+}
+
 /// Each try after the first logs in anew, since a token expires.
-async fn ask_catalog(url: &str, name: &Iceberg, lister: &Lister) -> Result<Table> {
-    let identifier = TableIdent::from_strs(name.table.split('.')).map_err(unreadable)?;
+async fn ask_catalog(url: &str, name: &Iceberg, lister: &Lister) -> Result<TableMetadataRef> {
+    let identifier = identifier(name)?;
     let kept = &lister.remembered.iceberg.catalog;
     let mut tries = 0;
     loop {
@@ -203,7 +233,11 @@ async fn ask_catalog(url: &str, name: &Iceberg, lister: &Lister) -> Result<Table
         *kept.lock() = matches!(answer, Ok(Ok(_))).then_some(catalog);
         tries += 1;
         match answer {
-            Ok(Ok(table)) => return Ok(table),
+            Ok(Ok(table)) => return Ok(table.metadata_ref()),
+            Ok(Err(cause)) if let Some(metadata) = normal_form::rejected_metadata(&cause) => {
+                let what = format!("a type or a feature in the metadata of {}", name.table);
+                return metadata.map(Arc::new).map_err(|_| Error::unsupported(what));
+            }
             Ok(Err(cause)) if cause.kind() == ErrorKind::TableNotFound => {
                 let message = format!("the Iceberg catalog {url} has no table {}", name.table);
                 return Err(Error::new(SqlState::UNDEFINED_TABLE, message));
@@ -223,7 +257,7 @@ async fn connect(url: &str, name: &Iceberg, lister: &Lister) -> Result<RestCatal
     let given = [("uri", Some(url.to_owned())), ("warehouse", name.warehouse.clone())];
     let properties = secrets.chain(given).filter_map(|(key, it)| Some((key.to_owned(), it?)));
     let builder = RestCatalogBuilder::default()
-        .with_storage_factory(Arc::new(storage::ReadOnly::new(&lister.places)));
+        .with_storage_factory(Arc::new(storage::ReadOnly::new(&lister.places, Arc::default())));
     let catalog = builder.load("rest", properties.collect::<HashMap<_, _>>()).await;
     catalog.map_err(|cause| unanswered(url, &cause))
 }
@@ -249,8 +283,10 @@ fn unanswered(url: &str, cause: &iceberg::Error) -> Error {
 
 /// Our own error, if it was a read of ours that failed.
 fn unreadable(cause: iceberg::Error) -> Error {
-    causes(&cause).find_map(storage::own_error).unwrap_or_else(|| {
-        Error::new(SqlState::DATA_CORRUPTED, "its Iceberg metadata makes no sense")
-            .with_detail(cause.to_string())
-    })
+    causes(&cause).find_map(storage::own_error).unwrap_or_else(|| nonsense(&cause))
+}
+
+fn nonsense(cause: &dyn std::error::Error) -> Error {
+    Error::new(SqlState::DATA_CORRUPTED, "its Iceberg metadata makes no sense")
+        .with_detail(cause.to_string())
 }

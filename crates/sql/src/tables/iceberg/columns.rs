@@ -1,14 +1,14 @@
-//! An Iceberg table's columns. They are found in files by their ids, so they may be renamed, added,
-//! dropped, reordered and widened without a file being rewritten.
+//! An Iceberg table's columns. They and the fields inside them are found in files by their ids, so
+//! they may be renamed, added, dropped, reordered and widened without a file being rewritten.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::HashMap;
 use std::sync::Arc;
 
 use arrow::datatypes::{DataType, Field, Schema as Columns, SchemaRef, TimeUnit};
 use iceberg::scan::FileScanTask;
 use iceberg::spec::{
-    Datum, Literal, NestedField, PrimitiveLiteral, PrimitiveType, Schema, TableMetadata, Transform,
-    Type,
+    Datum, Literal, MappedField, NestedField, PrimitiveLiteral, PrimitiveType, Schema,
+    TableMetadata, Transform, Type,
 };
 use itertools::Itertools;
 use parquet::arrow::PARQUET_FIELD_ID_META_KEY;
@@ -17,30 +17,46 @@ use pivotwell_protocol::{Error, Result};
 
 use super::unreadable;
 use crate::tables::hive::Constants;
-use crate::tables::schema::{DECLARED, column_type};
+use crate::tables::schema::column_type;
 
 pub fn of(schema: &Schema) -> SchemaRef {
-    Arc::new(Columns::new(schema.as_struct().fields().iter().map(|it| column(it)).collect_vec()))
+    let fields = schema.as_struct().fields().iter().map(|field| {
+        Field::new(&field.name, column_type(&arrow_type(&field.field_type, None)), true)
+    });
+    Arc::new(Columns::new(fields.collect_vec()))
 }
 
 pub fn with_ids(schema: &Schema, table: &TableMetadata) -> Result<SchemaRef> {
     let mapping = table.table_properties().default_name_mapping().map_err(unreadable)?;
+    let mut names = HashMap::new();
+    let mut unseen = mapping.iter().flat_map(|it| it.fields()).collect::<Vec<&MappedField>>();
+    while let Some(field) = unseen.pop() {
+        names.extend(field.field_id().map(|id| (id, field.names().join("\n"))));
+        unseen.extend(field.fields().iter().map(AsRef::as_ref));
+    }
+    let names = mapping.is_some().then_some(&names);
     let fields = schema.as_struct().fields().iter().map(|field| {
-        let mut metadata = HashMap::from([
-            (PARQUET_FIELD_ID_META_KEY.to_owned(), field.id.to_string()),
-            (DECLARED.to_owned(), String::new()),
-        ]);
-        if let Some(mapping) = &mapping {
-            let own = mapping.fields().iter().filter(|it| it.field_id() == Some(field.id));
-            metadata.insert(MAPPED_NAMES.to_owned(), own.flat_map(|it| it.names()).join("\n"));
+        let field = with_id(field, names);
+        match field.data_type().is_nested() {
+            true => field,
+            false => field.clone().with_data_type(column_type(field.data_type())),
         }
-        column(field).with_metadata(metadata)
     });
     Ok(Arc::new(Columns::new(fields.collect_vec())))
 }
 
-/// Fields inside a column are found by their names, which must then never have changed hands.
-pub fn check(schema: &Schema, table: &TableMetadata) -> Result<()> {
+/// By id, the names of fields in files that have no ids, if the table has any such.
+type MappedNames<'a> = Option<&'a HashMap<i32, String>>;
+
+fn with_id(field: &NestedField, names: MappedNames) -> Field {
+    let id = (PARQUET_FIELD_ID_META_KEY.to_owned(), field.id.to_string());
+    let mapped =
+        names.map(|it| (MAPPED_NAMES.to_owned(), it.get(&field.id).cloned().unwrap_or_default()));
+    Field::new(&field.name, arrow_type(&field.field_type, names), true)
+        .with_metadata([id].into_iter().chain(mapped).collect())
+}
+
+pub fn check(schema: &Schema) -> Result<()> {
     if let Some(field) =
         schema.field_id_to_fields().values().find(|it| it.initial_default.is_some())
     {
@@ -49,40 +65,13 @@ pub fn check(schema: &Schema, table: &TableMetadata) -> Result<()> {
             field.name
         )));
     }
-    for column in schema.as_struct().fields() {
-        let now = inner_names(&column.field_type);
-        let earlier = table.schemas_iter().filter_map(|schema| schema.field_by_id(column.id));
-        for (id, name) in earlier.flat_map(|earlier| inner_names(&earlier.field_type)) {
-            if now.iter().any(|(own_id, own_name)| (*own_id == id) != (*own_name == name)) {
-                let what = format!("a renamed or replaced field inside \"{}\"", column.name);
-                return Err(Error::unsupported(what).with_detail(format!("It was called {name}.")));
-            }
-        }
-    }
     Ok(())
-}
-
-/// The path to each field inside a value, by its id.
-fn inner_names(outer: &Type) -> BTreeMap<i32, String> {
-    let fields = match outer {
-        Type::Struct(fields) => fields.fields().iter().collect(),
-        Type::List(list) => vec![&list.element_field],
-        Type::Map(map) => vec![&map.key_field, &map.value_field],
-        _ => Vec::new(),
-    };
-    let paths = fields.into_iter().flat_map(|field| {
-        let inner = inner_names(&field.field_type).into_iter();
-        let inner = inner.map(|(id, path)| (id, format!("{}.{path}", field.name)));
-        inner.chain([(field.id, field.name.clone())])
-    });
-    paths.collect()
 }
 
 /// Files that were taken over from Hive lack the columns by which they are partitioned. Such a table
 /// has a mapping of names.
-pub fn constants(task: &FileScanTask, schema: &Schema) -> Result<Constants> {
-    let (Some(_), Some(spec), Some(values)) =
-        (task.name_mapping(), task.partition_spec(), task.partition())
+pub fn constants(task: &FileScanTask, schema: &Schema, has_mapping: bool) -> Result<Constants> {
+    let (true, Some(spec), Some(values)) = (has_mapping, task.partition_spec(), task.partition())
     else {
         return Ok(Constants::default());
     };
@@ -106,8 +95,8 @@ fn text(value: &Literal, of: &Type) -> Option<String> {
         (Value::Long(micros), Kind::Timestamp | Kind::Timestamptz) => {
             Datum::timestamp_micros(micros).to_string()
         }
-        (Value::Int(number), Kind::Int | Kind::Long) => number.to_string(),
-        (Value::Long(number), Kind::Long) => number.to_string(),
+        (Value::Double(number), Kind::Float | Kind::Double) => number.to_string(),
+        (Value::Long(number), Kind::Int | Kind::Long) => number.to_string(),
         (Value::Int128(digits), Kind::Decimal { scale, .. }) => format!("{digits}e-{scale}"),
         (Value::Boolean(truth), _) => truth.to_string(),
         (Value::String(text), _) => text,
@@ -115,18 +104,14 @@ fn text(value: &Literal, of: &Type) -> Option<String> {
     })
 }
 
-fn column(field: &NestedField) -> Field {
-    Field::new(&field.name, column_type(&arrow_type(&field.field_type)), true)
-}
-
-fn arrow_type(own: &Type) -> DataType {
-    let inner = |it: &NestedField| Field::new(&it.name, arrow_type(&it.field_type), true);
+fn arrow_type(own: &Type, names: MappedNames) -> DataType {
+    let inner = |field: &NestedField| with_id(field, names);
     match own {
         Type::Primitive(primitive) => primitive_type(primitive),
         Type::Struct(fields) => {
             DataType::Struct(fields.fields().iter().map(|it| inner(it)).collect())
         }
-        Type::List(list) => DataType::new_list(arrow_type(&list.element_field.field_type), true),
+        Type::List(list) => DataType::List(inner(&list.element_field).into()),
         Type::Map(map) => {
             let (key, value) =
                 (inner(&map.key_field).with_nullable(false), inner(&map.value_field));

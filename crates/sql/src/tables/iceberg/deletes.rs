@@ -1,11 +1,11 @@
-//! Reads delete files into a bitmap of positions for each data file. The bitmaps travel with the
+//! Reads delete files and deletion vectors into a bitmap of positions for each data file. The bitmaps travel with the
 //! slices, so a delete file is read once and not by every task.
 
 use std::collections::HashMap;
 
 use arrow::array::AsArray;
 use arrow::datatypes::Int64Type;
-use bytes::Bytes;
+use bytes::{Buf, Bytes};
 use futures::{FutureExt, StreamExt, TryStreamExt};
 use iceberg::scan::{FileScanTask, FileScanTaskDeleteFile};
 use iceberg::spec::{DataContentType, DataFileFormat};
@@ -19,19 +19,29 @@ use roaring::{MultiOps, RoaringTreemap};
 use crate::tables::access::Places;
 
 const FILES_AT_ONCE: usize = 16;
+const VECTOR_MAGIC: &[u8] = b"\xd1\xd3\x39\x64";
+
+type Outcome<T> = Result<T, Box<dyn std::error::Error + Send + Sync>>;
 
 /// By the location of the data file.
 type Positions = HashMap<String, RoaringTreemap>;
 
-/// By the location of the delete file.
+/// The location of a delete file, and where in it a vector begins.
+type Key = (String, Option<i64>);
+
 #[derive(Default)]
-pub struct Cache(Mutex<HashMap<String, Positions>>);
+pub struct Cache(Mutex<HashMap<Key, Positions>>);
+
+fn key(file: &FileScanTaskDeleteFile) -> Key {
+    (file.file_path.clone(), file.content_offset)
+}
 
 pub fn check(file: &FileScanTaskDeleteFile) -> Result<()> {
     let what = match (file.file_type, file.file_format) {
         _ if file.key_metadata.is_some() => "encryption".to_owned(),
-        (DataContentType::PositionDeletes, DataFileFormat::Parquet) => return Ok(()),
-        (DataContentType::PositionDeletes, DataFileFormat::Puffin) => "a deletion vector".into(),
+        (DataContentType::PositionDeletes, DataFileFormat::Parquet | DataFileFormat::Puffin) => {
+            return Ok(());
+        }
         (DataContentType::PositionDeletes, other) => format!("a delete file in the format {other}"),
         _ => "an equality delete".into(),
     };
@@ -43,13 +53,16 @@ pub fn check(file: &FileScanTaskDeleteFile) -> Result<()> {
 impl Cache {
     /// For each task, what [`File::deleted`](pivotwell_protocol::File::deleted) must be.
     pub async fn of(&self, tasks: &[FileScanTask], places: &Places) -> Result<Vec<Bytes>> {
-        let files = tasks.iter().flat_map(FileScanTask::deletes).map(|file| &file.file_path);
-        let unread = files.unique().filter(|location| !self.0.lock().contains_key(*location));
-        let reads = unread.map(|location| self.read(location, places).boxed()).collect_vec();
+        let files = tasks.iter().flat_map(FileScanTask::deletes).unique_by(|file| key(file));
+        let unread = files.filter(|file| !self.0.lock().contains_key(&key(file))).cloned();
+        let unread = unread.into_group_map_by(|file| file.file_path.clone());
+        let reads =
+            unread.into_iter().map(|(location, parts)| self.read(location, parts, places).boxed());
+        let reads = reads.collect_vec();
         futures::stream::iter(reads).buffer_unordered(FILES_AT_ONCE).try_collect::<()>().await?;
         let known = self.0.lock();
         let deleted = tasks.iter().map(|task| {
-            let files = task.deletes().iter().filter_map(|file| known.get(&file.file_path));
+            let files = task.deletes().iter().filter_map(|file| known.get(&key(file)));
             let all = files.filter_map(|positions| positions.get(task.data_file_path())).union();
             let mut bitmap = Vec::new();
             if !all.is_empty() {
@@ -60,19 +73,45 @@ impl Cache {
         deleted.collect()
     }
 
-    async fn read(&self, location: &str, places: &Places) -> Result<()> {
-        let bytes = places.read_whole(location).await?;
-        let decoded = tokio::task::spawn_blocking(|| decode(bytes)).await;
-        let positions = decoded.unwrap_or_else(|panic| Err(panic.into())).map_err(|cause| {
+    /// One file may hold the vectors of many data files.
+    async fn read(
+        &self,
+        location: String,
+        parts: Vec<FileScanTaskDeleteFile>,
+        places: &Places,
+    ) -> Result<()> {
+        let bytes = places.read_whole(&location).await?;
+        let decode = move |part: &FileScanTaskDeleteFile| match part.file_format {
+            DataFileFormat::Puffin => Ok((key(part), decode_vector(&bytes, part)?)),
+            _ => Ok((key(part), decode(bytes.clone())?)),
+        };
+        let decoded = tokio::task::spawn_blocking(move || parts.iter().map(decode).collect()).await;
+        let decoded: Outcome<Vec<_>> = decoded.unwrap_or_else(|panic| Err(panic.into()));
+        let positions = decoded.map_err(|cause| {
             Error::new(SqlState::DATA_CORRUPTED, format!("{location} is not a valid delete file"))
                 .with_detail(cause.to_string())
         })?;
-        self.0.lock().insert(location.to_owned(), positions);
+        self.0.lock().extend(positions);
         Ok(())
     }
 }
 
-fn decode(bytes: Bytes) -> Result<Positions, Box<dyn std::error::Error + Send + Sync>> {
+/// A vector is its length, a mark and a bitmap, and the checksum of those two.
+fn decode_vector(file: &[u8], part: &FileScanTaskDeleteFile) -> Outcome<Positions> {
+    let vector = part.content_offset.and_then(|start| file.get(start as usize..));
+    let (mut vector, data_file) =
+        vector.zip(part.referenced_data_file.clone()).ok_or("It lacks a vector.")?;
+    let length = vector.try_get_u32()? as usize;
+    let marked = vector.split_off(..length).ok_or("It is cut short.")?;
+    if vector.try_get_u32()? != crc32fast::hash(marked) {
+        return Err("A vector does not match its checksum.".into());
+    }
+    let bitmap = marked.strip_prefix(VECTOR_MAGIC).ok_or("It lacks a vector.")?;
+    Ok(Positions::from([(data_file, RoaringTreemap::deserialize_from(bitmap)?)]))
+}
+
+fn decode(bytes: Bytes) -> Outcome<Positions> {
+    pivotwell_operators::scan::verify_pages(&bytes)?;
     let plain = ArrowReaderOptions::new().with_skip_arrow_metadata(true);
     let builder = ParquetRecordBatchReaderBuilder::try_new_with_options(bytes, plain)?;
     let mask = ProjectionMask::columns(builder.parquet_schema(), ["file_path", "pos"]);

@@ -1,28 +1,28 @@
 //! Turns a scan's filters into a predicate by which Iceberg rules out partitions and files.
 //!
 //! The predicate holds wherever the filters do. A filter is left out unless both systems are sure to
-//! agree on it, which rules out floats, negations, and columns whose type has ever changed.
+//! agree on it, which rules out floats and negations.
 
 use datafusion::common::ScalarValue;
 use datafusion::logical_expr::{BinaryExpr, Expr, Operator};
 use iceberg::expr::{Predicate, Reference};
-use iceberg::spec::{Datum, PrimitiveType, Schema, TableMetadata};
+use iceberg::spec::{Datum, PrimitiveType, Schema};
 
-/// The filters use the names in `current`, and the predicate those in `written_as`.
-pub fn of(
-    filters: &[Expr],
-    current: &Schema,
-    written_as: &Schema,
-    table: &TableMetadata,
-) -> Option<Predicate> {
-    let names = Names { current, written_as, table };
+use super::normal_form::NormalForm;
+
+/// Below these, the crate's `truncate` and the writer's may wrap around differently.
+const LEAST_INT: i32 = i32::MIN / 2;
+const LEAST_LONG: i64 = i64::MIN / 2;
+
+/// The filters use the names in `schema`, and the predicate those of the normal `form`.
+pub fn of(filters: &[Expr], schema: &Schema, form: &NormalForm) -> Option<Predicate> {
+    let names = Names { schema, form };
     filters.iter().filter_map(|filter| names.predicate(filter)).reduce(Predicate::and)
 }
 
 struct Names<'a> {
-    current: &'a Schema,
-    written_as: &'a Schema,
-    table: &'a TableMetadata,
+    schema: &'a Schema,
+    form: &'a NormalForm,
 }
 
 impl Names<'_> {
@@ -62,11 +62,8 @@ impl Names<'_> {
     }
 
     fn column(&self, expr: &Expr) -> Option<(Reference, &PrimitiveType)> {
-        let field = self.current.as_struct().field_by_name(&expr.try_as_col()?.name)?;
-        let mut versions = self.table.schemas_iter().filter_map(|it| it.field_by_id(field.id));
-        let steady = versions.all(|version| version.field_type == field.field_type);
-        let name = self.written_as.name_by_field_id(field.id).filter(|_| steady)?;
-        Some((Reference::new(name), field.field_type.as_primitive_type()?))
+        let field = self.schema.as_struct().field_by_name(&expr.try_as_col()?.name)?;
+        self.form.column(field.id).map(|(name, kind)| (Reference::new(name), kind))
     }
 }
 
@@ -74,8 +71,8 @@ fn datum(value: &Expr, kind: &PrimitiveType) -> Option<Datum> {
     use {PrimitiveType as Kind, ScalarValue as Value};
     Some(match (value.as_literal()?, kind) {
         (Value::Boolean(Some(truth)), Kind::Boolean) => Datum::bool(*truth),
-        (Value::Int32(Some(number)), Kind::Int) => Datum::int(*number),
-        (Value::Int64(Some(number)), Kind::Long) => Datum::long(*number),
+        (Value::Int32(Some(number @ LEAST_INT..)), Kind::Long) => Datum::long(*number),
+        (Value::Int64(Some(number @ LEAST_LONG..)), Kind::Long) => Datum::long(*number),
         (Value::Date32(Some(days)), Kind::Date) => Datum::date(*days),
         (Value::TimestampMicrosecond(Some(at), None), Kind::Timestamp) => {
             Datum::timestamp_micros(*at)

@@ -1,4 +1,5 @@
-//! Lets the `iceberg` crate read metadata, through the same allowed paths as everything else.
+//! Lets the `iceberg` crate read metadata, through the same allowed paths as everything else, and
+//! in its [normal form](super::normal_form).
 
 use std::sync::Arc;
 
@@ -12,6 +13,7 @@ use iceberg::io::{
 use iceberg::{Error, ErrorKind, Result};
 use serde::{Deserialize, Serialize};
 
+use super::normal_form::NormalForm;
 use crate::tables::access::Places;
 
 /// The crate wants it serializable, for engines that send it to their workers. Ours never does.
@@ -19,11 +21,13 @@ use crate::tables::access::Places;
 pub struct ReadOnly {
     #[serde(skip)]
     places: Option<Arc<Places>>,
+    #[serde(skip)]
+    form: Arc<NormalForm>,
 }
 
 impl ReadOnly {
-    pub fn new(places: &Arc<Places>) -> Self {
-        Self { places: Some(places.clone()) }
+    pub fn new(places: &Arc<Places>, form: Arc<NormalForm>) -> Self {
+        Self { places: Some(places.clone()), form }
     }
 }
 
@@ -49,7 +53,10 @@ impl Storage for ReadOnly {
     async fn read(&self, path: &str) -> Result<Bytes> {
         let Some(places) = &self.places else { return refused() };
         let failed = |own| Error::new(ErrorKind::Unexpected, "a read failed").with_source(own);
-        places.read_whole(path).await.map_err(failed)
+        let file = places.read_whole(path).await.map_err(failed)?;
+        self.form
+            .manifest(file)
+            .map_err(|cause| Error::new(ErrorKind::DataInvalid, format!("{path}: {cause}")))
     }
 
     fn new_input(&self, path: &str) -> Result<InputFile> {

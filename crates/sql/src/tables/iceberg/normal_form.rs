@@ -1,0 +1,214 @@
+//! Restates a table's metadata in a form in which the `iceberg` crate plans it rightly.
+//!
+//! The format identifies everything by id, and lets names and types change. The crate goes by name
+//! and by exact type in several places:
+//!
+//! - It finds partition values by the field's name, which writers escape if Avro would refuse it.
+//!   They are then all NULL, and filters rule out every file.
+//! - It matches deletes to data by comparing partition values, where an `int` never equals a `long`.
+//! - It holds old partitionings to the rules for new ones, which dropped fields and columns break.
+//!
+//! So it is shown one schema for all of time. That has every column that can bear on planning, dropped
+//! or not, named after its id and in its widest type. Partition fields are named after their ids too.
+//! Of a manifest only the header is rewritten, since Avro's records hold neither names nor types.
+
+use std::collections::{BTreeMap, HashMap};
+
+use apache_avro::types::Value as Avro;
+use bytes::Bytes;
+use iceberg::spec::{PrimitiveType, Schema, Snapshot, TableMetadata, Transform};
+use itertools::Itertools;
+use serde_json::{Value, json};
+
+type Outcome<T> = Result<T, Box<dyn std::error::Error + Send + Sync>>;
+
+const AVRO_MAGIC: &[u8] = b"Obj\x01";
+const AVRO_SYNC_BYTES: usize = 16;
+/// From here on ids are free for what is made up here.
+const FIRST_SPARE_ID: i32 = 2_000_000_000;
+
+/// The columns that the crate is shown, by id.
+#[derive(Clone, Default)]
+pub struct NormalForm(BTreeMap<i32, PrimitiveType>);
+
+impl NormalForm {
+    pub fn of(table: &TableMetadata) -> Self {
+        let sources = table.partition_specs_iter().flat_map(|spec| spec.fields());
+        let sources = sources.map(|field| field.source_id).collect_vec();
+        let mut columns = BTreeMap::new();
+        for schema in table.schemas_iter() {
+            let fields = schema.as_struct().fields().iter();
+            for field in fields.chain(sources.iter().filter_map(|id| schema.field_by_id(*id))) {
+                let own = field.field_type.as_primitive_type().map(widest);
+                columns.extend(own.map(|own| (field.id, own)));
+            }
+        }
+        Self(columns)
+    }
+
+    /// The name and the type by which a predicate refers to a column.
+    pub fn column(&self, id: i32) -> Option<(String, &PrimitiveType)> {
+        Some((column_name(id), self.0.get(&id)?))
+    }
+
+    /// The table with this `snapshot` alone.
+    pub fn table(&self, table: &TableMetadata, snapshot: &Snapshot) -> Outcome<TableMetadata> {
+        let (mut columns, mut specs) = (self.0.clone(), Vec::new());
+        for spec in table.partition_specs_iter() {
+            let fields = spec.fields().iter().map(|field| {
+                // Old schemas can be removed, and nothing then says what type a dropped source had.
+                let is_known = self.0.contains_key(&field.source_id);
+                columns.entry(field.source_id).or_insert(PrimitiveType::Long);
+                let transform = if is_known { field.transform } else { Transform::Void };
+                partition_field(field.field_id, field.source_id, transform)
+            });
+            specs.push(json!({ "spec-id": spec.spec_id(), "fields": fields.collect_vec() }));
+        }
+        Ok(serde_json::from_value(json!({
+            "format-version": table.format_version(),
+            "table-uuid": table.uuid(),
+            "location": table.location(),
+            "last-sequence-number": table.last_sequence_number(),
+            "last-updated-ms": table.last_updated_ms(),
+            "last-column-id": table.last_column_id(),
+            "next-row-id": table.next_row_id(),
+            "schemas": [schema(&columns)],
+            "current-schema-id": 0,
+            "partition-specs": specs,
+            "default-spec-id": table.default_partition_spec_id(),
+            "last-partition-id": table.last_partition_id(),
+            "sort-orders": [],
+            "default-sort-order-id": 0,
+            "snapshots": [{
+                "snapshot-id": snapshot.snapshot_id(),
+                "sequence-number": snapshot.sequence_number(),
+                "timestamp-ms": snapshot.timestamp_ms(),
+                "manifest-list": snapshot.manifest_list(),
+                "summary": { "operation": "append" },
+                "schema-id": 0,
+            }],
+        }))?)
+    }
+
+    /// An Avro file that is no manifest comes back as it is.
+    pub fn manifest(&self, file: Bytes) -> Outcome<Bytes> {
+        let layout = apache_avro::Schema::map(apache_avro::Schema::Bytes);
+        let mut records = file.strip_prefix(AVRO_MAGIC).ok_or("it is not an Avro file")?;
+        let Avro::Map(mut header) = apache_avro::from_avro_datum(&layout, &mut records, None)?
+        else {
+            return Err("it has no header".into());
+        };
+        // Avro's reader takes some truncated files for shorter ones.
+        if !records.get(..AVRO_SYNC_BYTES).is_some_and(|marker| records.ends_with(marker)) {
+            return Err("it is cut short".into());
+        } else if !header.contains_key("partition-spec") {
+            return Ok(file);
+        }
+        let written: Schema = serde_json::from_value(entry(&header, "schema")?)?;
+        let old_fields: Vec<Value> = serde_json::from_value(entry(&header, "partition-spec")?)?;
+        // The crate wants only the types of values from these, so each becomes a column's identity.
+        let (mut columns, mut fields) = (self.0.clone(), Vec::new());
+        for (id, field) in (FIRST_SPARE_ID..).zip(&old_fields) {
+            columns.insert(id, self.value_type(field, &written)?);
+            fields.push(partition_field(id, id, Transform::Identity));
+        }
+        let mut avro = entry(&header, "avro.schema")?;
+        restate_values(&mut avro, fields.len()).ok_or("its partition values are not as it says")?;
+        for (key, value) in
+            [("schema", schema(&columns)), ("partition-spec", fields.into()), ("avro.schema", avro)]
+        {
+            header.insert(key.into(), Avro::Bytes(serde_json::to_vec(&value)?));
+        }
+        let header = apache_avro::to_avro_datum(&layout, Avro::Map(header))?;
+        Ok([AVRO_MAGIC, &header, records].concat().into())
+    }
+
+    /// How the values of a partition `field` are to be read, from a manifest `written` in this schema.
+    fn value_type(&self, field: &Value, written: &Schema) -> Outcome<PrimitiveType> {
+        use PrimitiveType::*;
+        let source: i32 = serde_json::from_value(field["source-id"].clone())?;
+        let transform: Transform = serde_json::from_value(field["transform"].clone())?;
+        // Avro stores a decimal in as many bytes as its precision needed at the time.
+        let then = written.field_by_id(source).and_then(|it| it.field_type.as_primitive_type());
+        let source = then.map(widest).or_else(|| self.0.get(&source).cloned()).unwrap_or(Long);
+        Ok(match transform.result_type(&source.into())?.as_primitive_type() {
+            Some(Date) => Int,
+            Some(Time | Timestamp | Timestamptz | TimestampNs | TimestamptzNs) | None => Long,
+            Some(other) => other.clone(),
+        })
+    }
+}
+
+/// The metadata in a catalog's answer that the crate would not take, if that is what `cause` is about.
+///
+/// The first version of the format never removes a partition field, and the crate insists that the
+/// column of each still exists. It does so only for the partitioning of new files, which a reader can
+/// do without. The answer is to be had only from the text of the error.
+pub fn rejected_metadata(cause: &iceberg::Error) -> Option<serde_json::Result<TableMetadata>> {
+    let text = cause.to_string();
+    let mut answers = serde_json::Deserializer::from_str(text.split_once("json: ")?.1).into_iter();
+    let mut answer: Value = answers.next()?.ok()?;
+    let metadata = answer.get_mut("metadata")?.as_object_mut()?;
+    metadata.insert("default-spec-id".into(), FIRST_SPARE_ID.into());
+    let unpartitioned = json!({ "spec-id": FIRST_SPARE_ID, "fields": [] });
+    metadata.get_mut("partition-specs")?.as_array_mut()?.push(unpartitioned);
+    Some(serde_json::from_value(std::mem::take(metadata).into()))
+}
+
+/// The crate cannot read a UUID as Iceberg's writers put it in Avro, and needs only its bytes.
+fn widest(own: &PrimitiveType) -> PrimitiveType {
+    match own {
+        PrimitiveType::Int => PrimitiveType::Long,
+        PrimitiveType::Float => PrimitiveType::Double,
+        PrimitiveType::Uuid => PrimitiveType::Fixed(size_of::<uuid::Uuid>() as u64),
+        other => other.clone(),
+    }
+}
+
+fn column_name(id: i32) -> String {
+    format!("c{id}")
+}
+
+fn value_name(id: i32) -> String {
+    format!("p{id}")
+}
+
+fn schema(columns: &BTreeMap<i32, PrimitiveType>) -> Value {
+    let field =
+        |(&id, own)| json!({ "id": id, "name": column_name(id), "required": false, "type": own });
+    json!({ "type": "struct", "schema-id": 0, "fields": columns.iter().map(field).collect_vec() })
+}
+
+fn partition_field(id: i32, source: i32, transform: Transform) -> Value {
+    json!({ "field-id": id, "name": value_name(id), "source-id": source, "transform": transform })
+}
+
+fn entry(header: &HashMap<String, Avro>, key: &str) -> Outcome<Value> {
+    match header.get(key) {
+        Some(Avro::Bytes(text)) => Ok(serde_json::from_slice(text)?),
+        _ => Err(format!("it has no {key}").into()),
+    }
+}
+
+/// Renames the `count` partition values in the Avro schema of a manifest, and strips them to their
+/// physical types.
+fn restate_values(avro: &mut Value, count: usize) -> Option<()> {
+    fn type_of<'a>(record: &'a mut Value, name: &str) -> Option<&'a mut Value> {
+        let fields = record.get_mut("fields")?.as_array_mut()?;
+        fields.iter_mut().find(|field| field["name"] == name)?.get_mut("type")
+    }
+    let values = type_of(type_of(avro, "data_file")?, "partition")?.get_mut("fields")?;
+    let values = values.as_array_mut().filter(|values| values.len() == count)?;
+    for (id, value) in (FIRST_SPARE_ID..).zip(values) {
+        *value.get_mut("name")? = value_name(id).into();
+        let choices = match value.get_mut("type")? {
+            Value::Array(choices) => choices.as_mut_slice(),
+            only => std::slice::from_mut(only),
+        };
+        choices
+            .iter_mut()
+            .filter_map(Value::as_object_mut)
+            .for_each(|it| drop(it.remove("logicalType")));
+    }
+    Some(())
+}
