@@ -3,13 +3,14 @@
 //!
 //! | Step         | Modules, in order                                         | Yields              |
 //! |--------------|-----------------------------------------------------------|---------------------|
-//! | [`parse`]    | `parse`, `limits`                                         | statements          |
+//! | [`parse`]    | `parse`, `limits`, `accepted`                             | statements          |
 //! | [`plan`]     | `syntax`, DataFusion's SQL planner, `with`                | the plan as written |
 //! | [`optimize`] | `typing`, `subquery`, `simplify`, `pushdown`,             | a plan to lower     |
 //! |              | `collecting`, `grouping`                                  |                     |
 //!
 //! Plans call the `functions` and `aggregates` of [`session_state`], which workers find by name.
 
+mod accepted;
 mod aggregates;
 mod algebra;
 mod collecting;
@@ -23,6 +24,7 @@ mod optimize;
 mod parse;
 mod plan;
 mod pushdown;
+mod sampling;
 mod session;
 mod simplify;
 pub mod size;
@@ -43,7 +45,8 @@ pub use names::{column_names, folded, of_item as item_name, quote_identifier};
 pub use optimize::optimize;
 pub use parse::{parse, tokenize};
 pub use plan::plan;
+pub use sampling::split_sample;
 pub use session::{CATALOG, SCHEMA, session_state};
 pub use syntax::{call, macro_names, name_with_queries_in};
-pub use views::{expand_views, table_name};
+pub use views::{expand_views, relations_of_view, table_name};
 pub use with::computed_once;

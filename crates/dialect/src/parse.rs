@@ -3,6 +3,7 @@
 //! The parser lets `IS DISTINCT FROM` swallow everything to its right, and binds `^`, `||` and `&`
 //! differently. Parentheses are nodes of their own, so the tree can be rotated into shape.
 
+mod constants;
 mod steps;
 mod tokens;
 
@@ -20,6 +21,7 @@ use pivotwell_protocol::{Error, Result};
 use self::steps::Counted;
 use self::tokens::respell;
 pub use self::tokens::tokenize;
+use crate::accepted::{self, Keywords};
 use crate::algebra::balanced;
 use crate::error::position;
 use crate::limits::{self, DEEPEST_NESTING};
@@ -41,7 +43,9 @@ pub fn parse_unlocated(sql: &str) -> Result<Vec<Statement>> {
 }
 
 fn parse_tokens(tokens: Vec<TokenWithSpan>) -> Result<Vec<Statement>> {
-    let tokens = respell(tokens)?;
+    let mut tokens = respell(constants::join_constants(tokens)?)?;
+    crate::sampling::respell_seeds(&mut tokens);
+    let keywords = Keywords::of(&tokens);
     limits::check_types(&tokens)?;
     let dialect = Counted::new(tokens.len());
     let parser = DFParserBuilder::new(tokens).with_dialect(&dialect);
@@ -57,6 +61,11 @@ fn parse_tokens(tokens: Vec<TokenWithSpan>) -> Result<Vec<Statement>> {
         let _ = statement.visit(&mut Precedence);
         let _ = statement.visit(&mut Balance);
         limits::check(&*statement)?;
+    }
+    statements.iter().try_for_each(accepted::check)?;
+    // A session parses one statement at a time.
+    if let [only] = statements.make_contiguous() {
+        keywords.check_kept_by(only)?;
     }
     Ok(statements.into())
 }

@@ -65,6 +65,14 @@ pub fn is_aggregate(name: &str) -> bool {
         || name.ends_with("_agg")
 }
 
+pub fn is_window_function(name: &str) -> bool {
+    TEMPLATE.window_functions().contains_key(name)
+}
+
+pub fn is_scalar(name: &str) -> bool {
+    TEMPLATE.scalar_functions().contains_key(name) || crate::macro_names().any(|own| own == name)
+}
+
 fn config() -> SessionConfig {
     let mut config = SessionConfig::new().with_default_catalog_and_schema(CATALOG, SCHEMA);
     let options = config.options_mut();

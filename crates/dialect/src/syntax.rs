@@ -80,9 +80,8 @@ impl VisitorMut for Rewriter {
 
     fn post_visit_query(&mut self, query: &mut Query) -> ControlFlow<Error> {
         self.depth -= 1;
-        if let SetExpr::Select(select) = query.body.as_ref() {
-            flow(windows::inherit_in(&mut query.order_by, &select.named_window))?;
-        }
+        let named = query.body.as_select().map_or(&[][..], |select| &select.named_window);
+        flow(windows::inherit_in(&mut query.order_by, named))?;
         flow(if self.depth > 0 { using::enclose(query) } else { Ok(()) })
     }
 
@@ -132,7 +131,7 @@ impl VisitorMut for Rewriter {
     }
 }
 
-fn flow(result: Result<()>) -> ControlFlow<Error> {
+pub fn flow(result: Result<()>) -> ControlFlow<Error> {
     result.map_or_else(ControlFlow::Break, ControlFlow::Continue)
 }
 

@@ -37,6 +37,29 @@ pub fn table_name(name: &ObjectName) -> Option<(Option<String>, String)> {
     parts.iter().all(|database| database == crate::CATALOG).then_some((schema, table))
 }
 
+/// The tables and views of `public` that a view's query names itself.
+pub fn relations_of_view(sql: &str) -> Result<Vec<String>> {
+    let mut query = parse_view(sql)?;
+    name_with_queries_in(&mut query)?;
+    let mut names = Vec::new();
+    let _ = visit_relations(&query, |name| {
+        let public =
+            table_name(name).filter(|it| it.0.as_ref().is_none_or(|it| it == crate::SCHEMA));
+        names.extend(public.map(|(_, name)| name));
+        ControlFlow::<()>::Continue(())
+    });
+    Ok(names)
+}
+
+fn parse_view(sql: &str) -> Result<Box<Query>> {
+    if let Some(Statement::Statement(statement)) = parse_unlocated(sql)?.pop()
+        && let ast::Statement::Query(query) = *statement
+    {
+        return Ok(query);
+    }
+    Err(Error::internal("a view holds no query"))
+}
+
 fn definition(name: &ObjectName, views: &Views) -> Option<(String, String)> {
     let (schema, name) = table_name(name)?;
     views(schema.as_deref(), &name).map(|sql| (name, sql))
@@ -64,14 +87,7 @@ impl Expander<'_> {
         }
         self.expanded += 1;
         limits::check_views(self.expanded, self.enclosing.len())?;
-        let mut query = match parse_unlocated(&sql)?.pop() {
-            Some(Statement::Statement(statement)) => match *statement {
-                ast::Statement::Query(query) => Some(query),
-                _ => None,
-            },
-            _ => None,
-        }
-        .ok_or_else(|| Error::internal(format!("view \"{name}\" holds no query")))?;
+        let mut query = parse_view(&sql)?;
         self.enclosing.push(sql);
         self.expand(&mut query)?;
         self.enclosing.pop();

@@ -33,6 +33,7 @@ mod sieve;
 mod snappy;
 mod splitter;
 mod stored_form;
+mod table_sample;
 #[cfg(test)]
 mod tests;
 mod text;
@@ -53,7 +54,7 @@ use datafusion::physical_expr::PhysicalExpr;
 use datafusion::physical_expr::expressions::Column;
 use futures::future::poll_fn;
 use futures::{Stream, StreamExt, stream};
-use pivotwell_protocol::{Csv, FileRows};
+use pivotwell_protocol::{Csv, FileRows, TableSample};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use self::ahead::Ahead;
@@ -85,6 +86,8 @@ pub struct Scan {
     /// Every column that the output or a filter uses, with the type that it must have.
     pub fields: SchemaRef,
     pub pieces: Vec<FileRows>,
+    /// The filters see only the rows that it takes.
+    pub sample: Option<TableSample>,
     /// A row passes only if all are true. None fails on a row that an earlier one rejects.
     pub filters: Vec<Arc<dyn PhysicalExpr>>,
     pub runtime_filters: Vec<(usize, Arc<KeyFilter>)>,
@@ -181,7 +184,7 @@ impl Cursor {
                 let ahead = Ahead::new(
                     (files.clone(), stored.clone()),
                     pieces,
-                    Pruner::new(&scan.fields, conditions),
+                    Pruner::new(&scan.fields, conditions).sampling(scan.sample),
                     (0..scan.fields.fields().len()).filter(used).collect(),
                     reservation("read-ahead"),
                     pool_bytes,
@@ -231,7 +234,8 @@ impl Cursor {
         let (ahead, decoders) = match &mut self.input {
             Input::Files(ahead, decoders) => (ahead, decoders),
             Input::Text(text) => {
-                let batch = text.next(self.shape.batch_rows, &self.reservation).await?;
+                let (rows, sample) = (self.shape.batch_rows, self.shape.scan.sample.as_ref());
+                let batch = text.next(rows, sample, &self.reservation).await?;
                 return batch.map_or(Ok(Progress::Done), |it| sift(it, &self.shape, &self.sieve));
             }
             Input::Computed(pieces) => return compute(pieces, &self.shape, &self.sieve),

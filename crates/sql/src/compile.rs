@@ -156,7 +156,11 @@ impl Compiler<'_> {
         let program = &self.surroundings.program;
         let (stored, ids): (Vec<_>, Vec<_>) = scan.fields.iter().copied().unzip();
         let fields = program.schema(&ids)?;
-        let source = match program.table(scan.table)? {
+        let (table, sample) = match program.table(scan.table)? {
+            Table::Sampled(table, sample) => (table.as_ref(), Some(*sample)),
+            whole => (whole, None),
+        };
+        let source = match table {
             Table::Parquet { schema, .. } => {
                 let columns = Arc::new(schema.project(&stored)?);
                 scan::Source::Parquet {
@@ -186,6 +190,7 @@ impl Compiler<'_> {
         Ok(ScanExec::try_new(scan::Scan {
             source,
             pieces,
+            sample,
             filters: filters.collect::<Result<_>>()?,
             runtime_filters: runtime_filters.collect::<Result<_>>()?,
             output: scan.output.iter().map(|&id| position(&fields, id)).collect::<Result<_>>()?,

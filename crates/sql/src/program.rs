@@ -32,7 +32,7 @@ use datafusion::physical_plan::WindowExpr;
 use datafusion::physical_planner::create_window_expr_with_name;
 use pivotwell_operators::kernels;
 use pivotwell_operators::write::WRITTEN_FILE;
-use pivotwell_protocol::{ColumnId, Csv, ExprId, TableId, Target};
+use pivotwell_protocol::{ColumnId, Csv, ExprId, TableId, TableSample, Target};
 use serde::{Deserialize, Serialize};
 
 use crate::generator::Generated;
@@ -66,6 +66,8 @@ pub enum Table {
         step: i64,
     },
     Generated(Generated),
+    /// The rows of a table of files that `TABLESAMPLE` takes.
+    Sampled(Box<Table>, TableSample),
 }
 
 /// What becomes of the result's rows, if they do not go to the client.
@@ -109,6 +111,7 @@ impl Table {
     pub fn schema(&self) -> SchemaRef {
         match self {
             Self::Parquet { schema, .. } | Self::Csv { schema, .. } => schema.clone(),
+            Self::Sampled(table, _) => table.schema(),
             Self::Batch(batch) => batch.schema(),
             Self::Generated(generated) => generated.schema(),
             Self::Series { .. } => {

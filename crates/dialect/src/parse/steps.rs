@@ -45,12 +45,17 @@ impl Dialect for Counted {
         self.is_spent().then_some(Err(ParserError::RecursionLimitExceeded))
     }
 
+    /// Not `#` or `@`, with which an operator and its operand would be read as an alias.
     fn is_identifier_start(&self, character: char) -> bool {
-        GenericDialect.is_identifier_start(character)
+        character.is_alphabetic() || character == '_'
     }
 
     fn is_identifier_part(&self, character: char) -> bool {
-        GenericDialect.is_identifier_part(character)
+        self.is_identifier_start(character) || character.is_ascii_digit() || character == '$'
+    }
+
+    fn supports_numeric_literal_underscores(&self) -> bool {
+        true
     }
 
     /// So that `a JOIN b JOIN c ON … ON …` joins `b` and `c` first.
@@ -58,7 +63,7 @@ impl Dialect for Counted {
         false
     }
 
-    // Each other that `GenericDialect` overrides.
+    // Each other that `GenericDialect` overrides, but that it runs what is in a `/*! comment */`.
     as_generic! {
         supports_unicode_string_literal supports_partition_by_after_order_by
         supports_array_join_syntax supports_group_by_expr supports_group_by_with_modifier
@@ -75,7 +80,7 @@ impl Dialect for Counted {
         supports_asc_desc_in_column_definition supports_try_convert
         supports_bitwise_shift_operators supports_comment_on supports_load_extension
         supports_named_fn_args_with_assignment_operator supports_struct_literal
-        supports_empty_projections supports_nested_comments supports_multiline_comment_hints
+        supports_empty_projections supports_nested_comments
         supports_user_host_grantee supports_string_escape_constant
         supports_array_typedef_with_brackets supports_match_against supports_set_names
         supports_comma_separated_set_assignments supports_filter_during_aggregation

@@ -1,6 +1,5 @@
 //! From text to tokens, and the respellings that are simplest before there is a tree.
 
-use datafusion::sql::sqlparser::dialect::GenericDialect;
 use datafusion::sql::sqlparser::keywords::Keyword;
 use datafusion::sql::sqlparser::parser::ParserError;
 use datafusion::sql::sqlparser::tokenizer::{
@@ -8,6 +7,7 @@ use datafusion::sql::sqlparser::tokenizer::{
 };
 use pivotwell_protocol::Result;
 
+use super::steps::Counted;
 use crate::{limits, to_error};
 
 /// The collations that compare by code point, as all text does here.
@@ -21,13 +21,19 @@ pub fn tokenize(sql: &str) -> Result<Vec<TokenWithSpan>> {
     let flat = |at: Location| {
         Location::new(1, before_line.get(at.line as usize).map_or(0, |before| before + at.column))
     };
-    let tokens = Tokenizer::new(&GenericDialect, sql).tokenize_with_location();
+    let tokens = Tokenizer::new(&Counted::new(0), sql).tokenize_with_location();
     let mut tokens = tokens.map_err(|mut error| {
         error.location = flat(error.location);
         to_error(ParserError::from(error).into())
     })?;
     for token in &mut tokens {
         token.span = Span::new(flat(token.span.start), flat(token.span.end));
+        // `0x1F` is a number. Only its length tells it from `X'1F'`.
+        if let Token::HexStringLiteral(digits) = &token.token
+            && token.span.start.column + 2 + digits.len() as u64 == token.span.end.column
+        {
+            token.token = Token::Number(format!("0x{digits}"), false);
+        }
     }
     Ok(tokens)
 }
@@ -36,7 +42,6 @@ pub fn respell(tokens: Vec<TokenWithSpan>) -> Result<Vec<TokenWithSpan>> {
     let (mut kept, mut in_query) = (Vec::with_capacity(tokens.len()), false);
     for mut token in tokens {
         match &mut token.token {
-            Token::Whitespace(_) => continue,
             Token::SemiColon => in_query = false,
             Token::Word(word) if word.keyword == Keyword::SELECT => in_query = true,
             Token::Word(word) if in_query && is_foreign(word.keyword) => {

@@ -256,6 +256,7 @@ fn convert(value: Expr, data_type: DataType) -> Expr {
             cast(rounded, DataType::Numeric(ExactNumberInfo::PrecisionAndScale(digits, 0)))
         }
         DataType::Varchar(Some(CharacterLength::IntegerLength { length, .. }))
+        | DataType::CharVarying(Some(CharacterLength::IntegerLength { length, .. }))
         | DataType::CharacterVarying(Some(CharacterLength::IntegerLength { length, .. })) => {
             cut_short(value, length)
         }

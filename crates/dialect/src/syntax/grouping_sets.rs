@@ -1,8 +1,8 @@
 //! Spells out the grouping sets that the planner lacks: nested ones, and those whose parts
 //! have several keys or repeat.
 
-use datafusion::sql::sqlparser::ast::{Expr, FunctionArguments, SelectItem};
-use pivotwell_protocol::Result;
+use datafusion::sql::sqlparser::ast::{Expr, FunctionArguments, GroupByWithModifier, SelectItem};
+use pivotwell_protocol::{Error, Result};
 
 use super::exprs::unnamed;
 use super::select_list::resolve_position;
@@ -14,6 +14,25 @@ const MOST_SETS: usize = 4096;
 const WIDEST_ROLLUP: usize = 64;
 
 type Sets = Vec<Vec<Expr>>;
+
+/// `GROUP BY a, b WITH ROLLUP` is `GROUP BY ROLLUP (a, b)`, and so with `CUBE`.
+pub fn apply_modifier(keys: &mut Vec<Expr>, modifier: Option<GroupByWithModifier>) -> Result<()> {
+    let Some(modifier) = modifier else { return Ok(()) };
+    let parts = keys.drain(..).map(|key| match key {
+        Expr::Tuple(keys) => Ok(keys),
+        Expr::Rollup(_) | Expr::Cube(_) | Expr::GroupingSets(_) => {
+            Err(Error::unsupported(format!("{modifier} after grouping sets")))
+        }
+        key => Ok(vec![key]),
+    });
+    let parts = parts.collect::<Result<_>>()?;
+    keys.push(match modifier {
+        GroupByWithModifier::Rollup => Expr::Rollup(parts),
+        GroupByWithModifier::Cube => Expr::Cube(parts),
+        other => return Err(Error::unsupported(other)),
+    });
+    Ok(())
+}
 
 pub fn spell_out(keys: &mut [Expr], items: &[SelectItem]) -> Result<()> {
     if keys.iter_mut().map(count).fold(1, usize::saturating_mul) > MOST_SETS {

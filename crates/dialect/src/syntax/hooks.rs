@@ -3,7 +3,7 @@
 use std::hash::{DefaultHasher, Hash, Hasher};
 
 use datafusion::arrow::datatypes::{DataType, Field, FieldRef, TimeUnit};
-use datafusion::common::{DFSchema, Result};
+use datafusion::common::{DFSchema, Result, not_impl_err};
 use datafusion::logical_expr::planner::{
     ExprPlanner, PlannedRelation, PlannerResult, RawAggregateExpr, RawBinaryExpr,
     RawFieldAccessExpr, RawWindowExpr, RelationPlanner, RelationPlannerContext, RelationPlanning,
@@ -14,7 +14,7 @@ use datafusion::sql::sqlparser::ast::{
     self, BinaryOperator, ExactNumberInfo, TableFactor, TimezoneInfo,
 };
 
-use super::{arrays, scopes, using};
+use super::{arrays, scopes, select_list, using};
 use crate::algebra::contains;
 use crate::functions::{INTERVAL, Json, SCALE_INTERVAL, UUID};
 use crate::limits::go_on;
@@ -69,6 +69,20 @@ impl RelationPlanner for Hooks {
                 alias.clone(),
             ))));
         }
+        if let TableFactor::Table { with_ordinality: true, .. }
+        | TableFactor::Function { with_ordinality: true, .. } = relation
+        {
+            return not_impl_err!("WITH ORDINALITY is not supported for this item of FROM");
+        }
+        if let TableFactor::Table { sample, alias, .. } | TableFactor::Derived { sample, alias, .. } =
+            &mut relation
+            && let Some(sample) = sample.take()
+        {
+            let mut alias = alias.take();
+            let plan = crate::sampling::plan(relation, sample, context)?;
+            alias.iter_mut().for_each(|alias| name_the_rest(alias, plan.schema()));
+            return Ok(RelationPlanning::Planned(Box::new(PlannedRelation::new(plan, alias))));
+        }
         let alias = match &mut relation {
             TableFactor::Derived { alias, .. } => alias.take(),
             TableFactor::Table { alias, .. } => alias.take_if(|alias| !alias.columns.is_empty()),
@@ -106,6 +120,9 @@ impl ExprPlanner for Hooks {
         let scaled = |span, times, over| SCALE_INTERVAL.call(vec![span, times, over]);
         Ok(PlannerResult::Planned(match &pair.op {
             Custom(name) if name == using::SHARED => using::shared_column(pair.left, schema),
+            Custom(name) if name == select_list::REPLACING => {
+                pair.right.get_type(schema).map(|_| pair.left)?
+            }
             Custom(name) if name == scopes::PLAIN => scopes::plain(pair.left, schema),
             Custom(name) if name == scopes::MAYBE_SHARED => scopes::maybe_shared(pair.left, schema),
             Custom(name) if name == scopes::SELECTED => scopes::selected(pair.left),

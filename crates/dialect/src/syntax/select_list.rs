@@ -3,8 +3,8 @@
 use std::ops::ControlFlow;
 
 use datafusion::sql::sqlparser::ast::{
-    Distinct, Expr, GroupByExpr, Ident, OrderBy, OrderByExpr, OrderByKind, Select, SelectFlavor,
-    SelectItem, SelectItemQualifiedWildcardKind, Value, visit_expressions,
+    BinaryOperator, Distinct, Expr, GroupByExpr, Ident, OrderBy, OrderByExpr, OrderByKind, Select,
+    SelectFlavor, SelectItem, SelectItemQualifiedWildcardKind, Value, visit_expressions,
 };
 use pivotwell_protocol::{Error, Result, SqlState};
 
@@ -12,13 +12,16 @@ use super::Naming;
 use crate::names::{folded, numbered, of_item};
 use crate::parse::take;
 
+/// `value REPLACING column` is the value, if there is such a column.
+pub const REPLACING: &str = "replacing";
+
 /// Only the outermost select list has a `naming`. The others' names can be referred to.
 pub fn name(
     select: &mut Select,
     order_by: Option<&mut OrderBy>,
     naming: Option<Naming>,
 ) -> Result<()> {
-    check_wildcards(select)?;
+    respell_wildcards(select);
     let sort_keys = match order_by {
         Some(OrderBy { kind: OrderByKind::Expressions(keys), .. }) => keys.as_mut_slice(),
         _ => &mut [],
@@ -54,7 +57,8 @@ pub fn name(
     if let Some(Distinct::On(keys)) = &mut select.distinct {
         keys.iter_mut().for_each(|key| resolve_position(key, &select.projection));
     }
-    if let GroupByExpr::Expressions(keys, _) = &mut select.group_by {
+    if let GroupByExpr::Expressions(keys, modifiers) = &mut select.group_by {
+        super::grouping_sets::apply_modifier(keys, modifiers.pop())?;
         super::grouping_sets::spell_out(keys, &select.projection)?;
         drop_repeats(keys);
     }
@@ -69,19 +73,33 @@ pub fn name(
     Ok(())
 }
 
-/// The planner takes a lone `FROM` for a list of no columns, and ignores a wildcard's pattern.
-fn check_wildcards(select: &mut Select) -> Result<()> {
+/// The planner takes a lone `FROM` for a list of no columns. In `REPLACE`, it does not fold a
+/// column's name, and skips one that it does not find.
+fn respell_wildcards(select: &mut Select) {
     if select.flavor == SelectFlavor::FromFirstNoSelect {
         select.flavor = SelectFlavor::Standard;
         select.projection = vec![SelectItem::Wildcard(Default::default())];
     }
-    let has_pattern = |item: &SelectItem| match item {
-        SelectItem::Wildcard(it) | SelectItem::QualifiedWildcard(_, it) => it.opt_ilike.is_some(),
-        _ => false,
-    };
-    match select.projection.iter().any(has_pattern) {
-        true => Err(Error::new(SqlState::FEATURE_NOT_SUPPORTED, "* ILIKE is not supported")),
-        false => Ok(()),
+    for item in &mut select.projection {
+        let (table, options) = match item {
+            SelectItem::Wildcard(options) => (&[][..], options),
+            SelectItem::QualifiedWildcard(
+                SelectItemQualifiedWildcardKind::ObjectName(of),
+                options,
+            ) => (&of.0[..], options),
+            _ => continue,
+        };
+        for replaced in options.opt_replace.iter_mut().flat_map(|list| &mut list.items) {
+            replaced.column_name = Ident::with_quote('"', folded(&replaced.column_name));
+            let column = match table.last().and_then(|part| part.as_ident()) {
+                Some(table) => {
+                    Expr::CompoundIdentifier(vec![table.clone(), replaced.column_name.clone()])
+                }
+                None => Expr::Identifier(replaced.column_name.clone()),
+            };
+            let op = BinaryOperator::Custom(REPLACING.into());
+            replaced.expr = super::exprs::binary(take(&mut replaced.expr), op, column);
+        }
     }
 }
 

@@ -1,9 +1,9 @@
-//! Windows that build on a named one, whose clauses the planner would silently leave out.
+//! Windows that are named or build on a named one, whose clauses the planner would silently leave out.
 
 use std::ops::ControlFlow;
 
 use datafusion::sql::sqlparser::ast::{
-    Expr, NamedWindowDefinition, NamedWindowExpr, Select, VisitMut, WindowSpec, WindowType,
+    Expr, Ident, NamedWindowDefinition, NamedWindowExpr, Select, VisitMut, WindowSpec, WindowType,
     visit_expressions_mut,
 };
 use pivotwell_protocol::{Error, Result, SqlState};
@@ -13,13 +13,17 @@ use crate::names::folded;
 pub fn inherit_in_select(select: &mut Select) -> Result<()> {
     let mut windows = std::mem::take(&mut select.named_window);
     for at in 0..windows.len() {
-        if let (earlier, [NamedWindowDefinition(_, NamedWindowExpr::WindowSpec(own)), ..]) =
-            windows.split_at_mut(at)
-        {
-            inherit(own, earlier)?;
-        }
+        let (earlier, rest) = windows.split_at_mut(at);
+        let mut own = match &rest[0].1 {
+            NamedWindowExpr::WindowSpec(own) => own.clone(),
+            NamedWindowExpr::NamedWindow(name) => same_as(name),
+        };
+        inherit(&mut own, earlier)?;
+        rest[0].1 = NamedWindowExpr::WindowSpec(own);
     }
     inherit_in(&mut select.projection, &windows)?;
+    inherit_in(&mut select.distinct, &windows)?;
+    inherit_in(&mut select.having, &windows)?;
     inherit_in(&mut select.qualify, &windows)?;
     select.named_window = windows;
     Ok(())
@@ -29,11 +33,22 @@ pub fn inherit_in(clause: &mut impl VisitMut, windows: &[NamedWindowDefinition])
     let outcome = visit_expressions_mut(clause, |expr| match expr {
         Expr::Function(call) => match &mut call.over {
             Some(WindowType::WindowSpec(own)) => super::flow(inherit(own, windows)),
-            _ => ControlFlow::Continue(()),
+            Some(WindowType::NamedWindow(name)) => {
+                let mut own = same_as(name);
+                super::flow(inherit(&mut own, windows))?;
+                call.over = Some(WindowType::WindowSpec(own));
+                ControlFlow::Continue(())
+            }
+            None => ControlFlow::Continue(()),
         },
         _ => ControlFlow::Continue(()),
     });
     outcome.break_value().map_or(Ok(()), Err)
+}
+
+fn same_as(name: &Ident) -> WindowSpec {
+    let (partition_by, order_by, window_frame) = Default::default();
+    WindowSpec { window_name: Some(name.clone()), partition_by, order_by, window_frame }
 }
 
 fn inherit(own: &mut WindowSpec, windows: &[NamedWindowDefinition]) -> Result<()> {

@@ -16,9 +16,11 @@ use datafusion::physical_optimizer::pruning::{PruningPredicate, PruningPredicate
 use parquet::arrow::arrow_reader::RowSelection;
 use parquet::arrow::arrow_reader::statistics::StatisticsConverter;
 use parquet::file::metadata::RowGroupMetaData;
+use pivotwell_protocol::TableSample;
 use roaring::RoaringTreemap;
 
 use super::files::OpenFile;
+use super::table_sample::Sampler;
 
 /// Rows of one row group that may pass. The selection covers the whole row group.
 pub(super) struct Wanted {
@@ -57,6 +59,7 @@ fn casts_out_of_order(test: &Arc<dyn PhysicalExpr>, fields: &Schema) -> bool {
 pub(super) struct Pruner {
     fields: SchemaRef,
     predicates: Vec<Arc<PruningPredicate>>,
+    sample: Option<TableSample>,
 }
 
 impl Pruner {
@@ -67,7 +70,12 @@ impl Pruner {
             let filter = conjunction(tests.filter(|test| !casts_out_of_order(test, fields)));
             PruningPredicateBuilder::new().with_file_schema(fields.clone()).build(filter)
         });
-        Self { fields: fields.clone(), predicates: predicates.collect() }
+        Self { fields: fields.clone(), predicates: predicates.collect(), sample: None }
+    }
+
+    /// It also leaves out the rows that `sample` does not take.
+    pub fn sampling(self, sample: Option<TableSample>) -> Self {
+        Self { sample, ..self }
     }
 
     /// The parts of `rows` that must be read, in order.
@@ -75,7 +83,7 @@ impl Pruner {
         let groups = file.footer.metadata().row_groups();
         let (rows, deleted) = (true_positions(file, rows), deleted(file)?);
         let mut wanted = Vec::new();
-        let mut start = 0u64;
+        let (mut start, mut starts) = (0u64, Vec::with_capacity(groups.len()));
         for (row_group, group) in groups.iter().enumerate() {
             let count = u64::try_from(group.num_rows()).unwrap_or(0);
             let within = |row: u64| row.saturating_sub(start).min(count) as usize;
@@ -87,6 +95,7 @@ impl Pruner {
                 );
                 wanted.push(Wanted { row_group, rows });
             }
+            starts.push(start);
             start = start.saturating_add(count);
         }
         if start < rows.end {
@@ -105,6 +114,12 @@ impl Pruner {
                 if let Some(pages) = self.pages(predicate, file, wanted.row_group) {
                     wanted.rows = wanted.rows.intersection(&pages);
                 }
+            }
+        }
+        if let Some(sample) = &self.sample {
+            let sampler = Sampler::of_rows(sample, file.handle.file());
+            for wanted in &mut wanted {
+                wanted.rows = sampler.thin(&wanted.rows, starts[wanted.row_group]);
             }
         }
         wanted.retain(|wanted| wanted.rows.selects_any());

@@ -81,6 +81,7 @@ impl Table {
             fields,
             pieces: vec![FileRows { file: self.file.clone(), rows }],
             filters: filters.iter().map(bind).collect(),
+            sample: None,
             runtime_filters: Vec::new(),
             output: output.to_vec(),
         }

@@ -10,10 +10,11 @@ use std::sync::Arc;
 use arrow::array::RecordBatch;
 use datafusion::common::Result;
 use datafusion::execution::memory_pool::MemoryReservation;
-use pivotwell_protocol::{Csv, File, FileRows};
+use pivotwell_protocol::{Csv, File, FileRows, TableSample};
 
 use super::BATCH_BYTES;
 use super::files::{Files, fail};
+use super::table_sample::Sampler;
 use crate::csv::{Decoder, Records};
 use crate::failure::raise;
 
@@ -30,6 +31,7 @@ impl Text {
     pub async fn next(
         &mut self,
         most_rows: usize,
+        sample: Option<&TableSample>,
         reservation: &MemoryReservation,
     ) -> Result<Option<RecordBatch>> {
         let (file, mut records, wanted) = match self.reading.take() {
@@ -47,6 +49,7 @@ impl Text {
                 (piece.file.clone(), records, bytes_of(&piece))
             }
         };
+        let sampler = sample.map(|sample| Sampler::of_bytes(sample, &file));
         let mut goes_on = true;
         while goes_on && self.decoder.rows() < most_rows {
             let Some(record) = records.take() else {
@@ -55,7 +58,9 @@ impl Text {
                 break;
             };
             goes_on = record.position < wanted.end;
-            if wanted.contains(&record.position) || (self.csv.header && record.position == 0) {
+            let is_wanted = wanted.contains(&record.position)
+                && sampler.as_ref().is_none_or(|sampler| sampler.takes(record.position));
+            if is_wanted || (self.csv.header && record.position == 0) {
                 self.decoder.push(&record, &file).map_err(|it| raise(records.explain(it)))?;
             }
         }

@@ -6,12 +6,12 @@ use arrow::datatypes::{DataType, Field, SchemaRef};
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
 use datafusion::common::{Column as Reference, DFSchema, Result};
 use datafusion::execution::TaskContext;
-use datafusion::logical_expr::{Expr, binary_expr, cast};
+use datafusion::logical_expr::{Expr, binary_expr, cast, lit};
 use datafusion::sql::unparser::Unparser;
 use datafusion::sql::unparser::dialect::CustomDialect;
 use itertools::Itertools;
 use pivotwell_planner::query;
-use pivotwell_protocol::{ColumnId, ExprId, TableId, Value, ZoneKey};
+use pivotwell_protocol::{ColumnId, ExprId, TableId, TableSample, Value, ZoneKey};
 
 use super::{effects, spans};
 use crate::program::{self, Program};
@@ -49,6 +49,17 @@ impl Definitions {
         let id = self.program.add_table(table)?;
         self.tables.push(listing);
         Ok(id)
+    }
+
+    /// The table that has only the sampled rows of `whole`. The planner takes it for all of the
+    /// rows, under the filter that comes with it. That is true for each row that the scan yields.
+    pub fn sample_of(&mut self, whole: TableId, sample: TableSample) -> Result<(TableId, ExprId)> {
+        let table = program::Table::Sampled(self.program.table(whole)?.clone().into(), sample);
+        let (filter, _) = self.expr(&lit(true))?;
+        let described = &mut self.exprs[filter.index()];
+        described.text = sample.to_string();
+        described.selectivity = (sample.percent / 100.0).max(f64::EPSILON);
+        Ok((self.table(table, self.tables[whole.index()].clone())?, filter))
     }
 
     pub fn column(

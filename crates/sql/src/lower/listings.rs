@@ -7,6 +7,7 @@ use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
 use datafusion::datasource::source_as_provider;
 use datafusion::logical_expr::{LogicalPlan, TableScan};
 use itertools::Itertools;
+use pivotwell_dialect::split_sample;
 
 use super::address;
 use crate::tables::{PinnedTable, Selection};
@@ -29,7 +30,10 @@ pub(super) async fn take_all(plan: &LogicalPlan) -> Result<Listings> {
         }
     }
     let (tables, scans): (Vec<_>, Vec<Vec<&TableScan>>) = by_table.into_values().unzip();
-    let filters = scans.iter().map(|scans| scans.iter().map(|it| &it.filters[..]).collect_vec());
+    let unsampled = |scan: &&TableScan| Ok(split_sample(&scan.filters)?.1);
+    let filters = scans.iter().map(|scans| scans.iter().map(unsampled).collect());
+    let filters = filters.collect::<Result<Vec<Vec<_>>>>()?;
+    let filters = filters.iter().map(|scans| scans.iter().map(Vec::as_slice).collect_vec());
     let filters = filters.collect_vec();
     let wanted = tables.into_iter().zip(filters.iter().map(Vec::as_slice)).collect_vec();
     let listed = PinnedTable::select_all(&wanted).await.map_err(pivotwell_dialect::raise)?;

@@ -80,7 +80,8 @@ impl Lowering {
     fn pinned(&mut self, scan: &TableScan, pinned: &PinnedTable) -> Result<Node> {
         let (schema, statistics) = (scan.source.schema(), pinned.catalog_statistics());
         let projected = projected(scan);
-        let filtered = scan.filters.iter().flat_map(Expr::column_refs);
+        let (sample, filters) = pivotwell_dialect::split_sample(&scan.filters)?;
+        let filtered = filters.iter().flat_map(Expr::column_refs);
         let filtered: Vec<_> =
             filtered.map(|column| schema.index_of(&column.name)).try_collect()?;
         let source = self.definitions.estimator.add_sample(statistics.sample.clone());
@@ -92,7 +93,7 @@ impl Lowering {
             fields.push((position, self.definitions.column(&name, field.data_type(), profile)?));
         }
         let ids: HashMap<_, _> = fields.iter().copied().collect();
-        let filters = (scan.filters.iter().flat_map(split_conjunction))
+        let filters = (filters.iter().flat_map(split_conjunction))
             .map(|filter| resolve(filter, |column| Ok(ids[&schema.index_of(&column.name)?])));
         let filters: Vec<_> = filters.try_collect()?;
         let selection = self.listings.get(&address(scan)).cloned();
@@ -113,9 +114,15 @@ impl Lowering {
                 self.definitions.estimator.conjunction(&deciding).1
             }
         };
-        let (filters, selectivity) = self.definitions.scan_filters(filters)?;
-        let selectivity = (selectivity / share.max(f64::MIN_POSITIVE)).min(1.0);
-        let table = self.pinned_table(pinned, selection, share)?;
+        let (mut filters, selectivity) = self.definitions.scan_filters(filters)?;
+        let mut selectivity = (selectivity / share.max(f64::MIN_POSITIVE)).min(1.0);
+        let mut table = self.pinned_table(pinned, selection, share)?;
+        if let Some(sample) = sample {
+            let filter;
+            (table, filter) = self.definitions.sample_of(table, sample)?;
+            selectivity *= self.definitions.exprs[filter.index()].selectivity;
+            filters.insert(0, filter);
+        }
         Ok(Node {
             relation: Relation::Scan { table, fields, filters, selectivity },
             columns: projected.iter().map(|position| ids[position]).collect(),
@@ -206,7 +213,10 @@ impl Lowering {
             let profile = match &table {
                 Table::Batch(batch) => Profile::of_array(batch.column(position)),
                 Table::Series { start, step } => Profile::of_series(*start, *step, rows),
-                Table::Generated(_) | Table::Parquet { .. } | Table::Csv { .. } => {
+                Table::Generated(_)
+                | Table::Parquet { .. }
+                | Table::Csv { .. }
+                | Table::Sampled(..) => {
                     let mut profile = Profile::of_type(own.data_type());
                     let seen = first.as_ref().map(|it| Profile::of_array(it.column(position)));
                     profile.width = seen.map_or(profile.width, |seen| seen.width);

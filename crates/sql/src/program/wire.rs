@@ -15,7 +15,7 @@ use datafusion::logical_expr::expr::Placeholder;
 use datafusion_proto::logical_plan::from_proto::parse_expr;
 use datafusion_proto::logical_plan::to_proto::serialize_expr;
 use datafusion_proto::protobuf;
-use pivotwell_protocol::{ColumnId, Csv, Target};
+use pivotwell_protocol::{ColumnId, Csv, TableSample, Target};
 use prost::Message;
 use serde::{Deserialize, Serialize};
 
@@ -50,6 +50,7 @@ pub(super) enum EncodedTable {
     Batch(bytes::Bytes),
     Series { start: i64, step: i64 },
     Generated(Generated),
+    Sampled(Box<EncodedTable>, TableSample),
 }
 
 impl Encoded {
@@ -132,6 +133,9 @@ pub(super) fn encode_table(table: &Table) -> Result<EncodedTable> {
             EncodedTable::Batch(writer.into_inner()?.into())
         }
         Table::Generated(generated) => EncodedTable::Generated(generated.clone()),
+        Table::Sampled(table, sample) => {
+            EncodedTable::Sampled(encode_table(table)?.into(), *sample)
+        }
         &Table::Series { start, step } => EncodedTable::Series { start, step },
     })
 }
@@ -150,6 +154,9 @@ pub(super) fn decode_table(encoded: &EncodedTable) -> Result<Table> {
             Table::Batch(concat_batches(&schema, &reader.collect::<Result<Vec<_>, _>>()?)?)
         }
         EncodedTable::Generated(generated) => Table::Generated(generated.clone()),
+        EncodedTable::Sampled(table, sample) => {
+            Table::Sampled(decode_table(table)?.into(), *sample)
+        }
         &EncodedTable::Series { start, step } => Table::Series { start, step },
     })
 }

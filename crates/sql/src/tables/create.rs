@@ -146,11 +146,8 @@ fn format_of(command: &CreateExternalTable) -> Result<Format> {
 }
 
 fn supported_location(command: &CreateExternalTable) -> Result<&str> {
-    let clauses = [
-        (command.temporary, "a TEMPORARY table"),
-        (command.unbounded, "an UNBOUNDED table"),
-        (!command.column_defaults.is_empty(), "DEFAULT in an external table"),
-    ];
+    let clauses =
+        [(command.temporary, "a TEMPORARY table"), (command.unbounded, "an UNBOUNDED table")];
     match (clauses.iter().find(|(used, _)| *used), command.locations.as_slice()) {
         (Some((_, clause)), _) => Err(Error::unsupported(clause)),
         (None, [location]) => Ok(location),

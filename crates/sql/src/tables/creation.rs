@@ -86,6 +86,9 @@ fn check_clauses(create: &CreateTable) -> Result<()> {
     if create.temporary {
         return Err(Error::unsupported("a TEMPORARY table"));
     }
+    if create.or_replace && create.if_not_exists {
+        return Err(Error::unsupported("OR REPLACE together with IF NOT EXISTS"));
+    }
     let understood = CreateTableBuilder::new(create.name.clone())
         .or_replace(create.or_replace)
         .if_not_exists(create.if_not_exists)

@@ -8,7 +8,7 @@ use datafusion::sql::planner::object_name_to_table_reference;
 use datafusion::sql::sqlparser::ast::{
     AlterTable, AlterTableOperation, Analyze, Expr, ObjectName, SqlOption, Value,
 };
-use pivotwell_dialect::SCHEMA;
+use pivotwell_dialect::{SCHEMA, folded};
 use pivotwell_protocol::{Bytes, Error, Result, Rows, SqlState};
 
 use super::options::switch;
@@ -88,6 +88,12 @@ impl Tables {
         for table in tables {
             self.grow(&table).await;
             let table = self.0.catalog.table(&table.definition.name).unwrap_or(table);
+            // The columns that are listed are analyzed, with all the others.
+            for column in statement.columns.iter().map(folded) {
+                let message = format!("column \"{column}\" does not exist");
+                let found = table.definition.schema.index_of(&column);
+                found.map_err(|_| Error::new(SqlState::UNDEFINED_COLUMN, message))?;
+            }
             let table = self.pin(table).await?.table().clone();
             let found = statistics::analyze(&table, &run).await?;
             self.off_the_runtime(move |it| it.catalog.record_analysis(&table, found)).await?;

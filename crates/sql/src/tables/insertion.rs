@@ -48,12 +48,8 @@ impl Tables {
 impl RemoteTables {
     /// An insertion, and the query for its rows.
     pub fn insertion(&self, insert: Insert) -> Result<(Insertion, Box<ast::Query>)> {
-        let plain = insert.on.is_none() && insert.returning.is_none() && insert.or.is_none();
-        let plain = plain && !insert.overwrite && !insert.replace_into && !insert.ignore;
-        let plain = plain && insert.partitioned.is_none() && insert.assignments.is_empty();
-        let (TableObject::TableName(name), true) = (&insert.table, plain) else {
-            return Err(Error::unsupported("this form of INSERT")
-                .with_hint("Write INSERT INTO t (columns), and then VALUES or a query."));
+        let TableObject::TableName(name) = &insert.table else {
+            return Err(Error::internal("INSERT names no table"));
         };
         let names: Vec<_> = insert.columns.iter().map(column_name).try_collect()?;
         let insertion = Insertion::new(self.stored_table(&parse_name(name)?)?, &names)?;
