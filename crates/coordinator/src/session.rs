@@ -1,8 +1,7 @@
 //! A client's session, whatever its protocol: its variables, its cursors, and running statements.
 //!
-//! A transaction is a scope for cursors and variables, and no more. A change to a table takes
-//! effect at once, each query sees the tables as they are when it starts, and an error leaves the
-//! transaction usable. `ROLLBACK` fails if it would have to take rows out of a table.
+//! A change to a table takes effect at once, each query sees the tables as they are when it starts,
+//! and an error leaves a [`transaction`] usable.
 
 mod access;
 mod answer;
@@ -62,6 +61,7 @@ use statement::Command;
 pub use statement::Statement;
 use transaction::Transaction;
 use variables::Variables;
+pub use variables::is_variable;
 
 pub struct Session {
     engine: Arc<Engine>,
@@ -209,6 +209,9 @@ impl Session {
             Ok(_) => !statement.command.is_for_everyone(),
             Err(error) => error.state == SqlState::TRANSACTION_RESOLUTION_UNKNOWN,
         };
+        if outcome.is_ok() {
+            self.note_success(&statement.command);
+        }
         outcome.and_then(|outcome| self.apply_assignments().map(|()| outcome))
     }
 
@@ -219,6 +222,7 @@ impl Session {
 
     async fn run(&mut self, statement: &Statement, parameters: Vec<Parameter>) -> Result<Outcome> {
         self.identity = self.authorize(statement).await?;
+        self.enter(&statement.command).await?;
         let done = |tag: &str, releases| Ok(Outcome::Done(Done { tag: tag.into(), releases }));
         let tag = match statement.command.clone() {
             Command::Query(_) => {
@@ -227,7 +231,12 @@ impl Session {
             }
             Command::CopyOut { query, options } => {
                 let answer = self.query(&query, &statement.text, parameters).await;
-                return Ok(Outcome::Rows(answer.map_err(|it| query.locate(it))?.copied(options)));
+                let mut answer = answer.map_err(|it| query.locate(it))?;
+                if let Err(error) = options.check_columns(answer.schema()) {
+                    answer.fail(&error).await;
+                    return Err(error);
+                }
+                return Ok(Outcome::Rows(answer.copied(options)));
             }
             Command::Execute { name, arguments } => {
                 let (query, parameters) = self.prepared_query(&name, &arguments)?;
@@ -236,7 +245,9 @@ impl Session {
             }
             Command::Prepare { name, prepared } => self.prepare(name, *prepared).await?,
             Command::CreateView(create) => self.create_view(*create).await?,
-            Command::DropViews { names, if_exists } => self.drop_views(names, if_exists).await?,
+            Command::DropViews { names, if_exists, dependents } => {
+                self.drop_views(names, if_exists, dependents).await?
+            }
             Command::Explain { analyze, .. } => {
                 return self.explain(statement, analyze, parameters).await.map(Outcome::Rows);
             }
@@ -262,9 +273,8 @@ impl Session {
             Command::Set { name, value, local } => self.set(&name, value, local)?,
             Command::Users(command) => self.change_users(command).await?,
             Command::ResetAll => self.reset_all(),
-            Command::Begin => self.begin(),
-            Command::End { commit, chain } => {
-                return done(self.end(commit, chain).await?, vec![Release::Answers]);
+            Command::Transaction(control) => {
+                return self.control(control).await.and_then(|(tag, releases)| done(tag, releases));
             }
             Command::Deallocate(name) => {
                 self.prepared.retain(|own, _| name.as_ref().is_some_and(|name| name != own));

@@ -71,7 +71,7 @@ impl Service {
             }
             "GetSessionOptions" => guest.with_session(options::get).await.encode_to_vec(),
             "CloseSession" => {
-                run(guest, "ROLLBACK; DISCARD ALL").await?;
+                run(guest, "COMMIT; DISCARD ALL").await?;
                 options::closed().encode_to_vec()
             }
             INTERRUPT => {

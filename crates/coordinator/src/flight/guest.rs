@@ -3,7 +3,7 @@
 //! Statements start one at a time, and any number of their answers may then be read at once. So
 //! each statement has an [`Interrupt`] of its own.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
 use parking_lot::Mutex;
@@ -24,6 +24,8 @@ pub struct Guest {
     /// What other calls ask of the session while a statement holds it.
     latest: Mutex<(Interrupt, LatestQuery)>,
     settings: Mutex<Vec<(String, String)>>,
+    /// The value that each variable last had in a header.
+    headers: Mutex<HashMap<String, String>>,
     /// The tokens that have been found good on this connection.
     tokens: Mutex<HashSet<String>>,
     _seat: Seat,
@@ -39,6 +41,7 @@ impl Guest {
     ) -> Result<Self> {
         let engine = &server.engine;
         let _seat = engine.doors.seat()?;
+        let headers = Mutex::new(at_startup.iter().cloned().collect());
         let mut session = Session::new(engine.clone(), identity.clone(), at_startup)?;
         for (name, value) in changed {
             session.set(&name, Some(value), false)?;
@@ -52,9 +55,21 @@ impl Guest {
             session,
             latest: Mutex::default(),
             settings,
+            headers,
             tokens: Mutex::default(),
             _seat,
         })
+    }
+
+    /// Sets the variables whose headers are new or have changed. Clients repeat their headers with
+    /// every call, and that does not undo a `SET`.
+    pub async fn obey(&self, mut headers: Vec<(String, String)>) -> Result<()> {
+        headers.retain(|(name, value)| self.headers.lock().get(name) != Some(value));
+        for (name, value) in headers {
+            self.with_session(|session| session.set(&name, Some(value.clone()), false)).await?;
+            self.headers.lock().insert(name, value);
+        }
+        Ok(())
     }
 
     pub fn remember(&self, token: &str) {

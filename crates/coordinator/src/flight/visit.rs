@@ -24,6 +24,7 @@ use super::contract::{USER_HEADER, malformed, status};
 use super::guest::Guest;
 use super::service::Service;
 use crate::door::Peer;
+use crate::session::is_variable;
 
 const MAX_REQUEST_BYTES: usize = 16 << 20;
 /// Who a client is that gives no name, while it need not.
@@ -59,6 +60,9 @@ impl Visit {
             Ok(admitted) => admitted,
             Err(error) => return Ok(status(error).into_http()),
         };
+        if let Err(error) = guest.obey(settings_in(request.headers())).await {
+            return Ok(status(error).into_http());
+        }
         let reached_as = request.uri().authority().map(ToString::to_string).unwrap_or_default();
         let service = Service {
             peer: self.peer,
@@ -125,7 +129,7 @@ impl Visit {
             Credentials::Pass { settings, .. } => settings,
             _ => Vec::new(),
         };
-        let guest = Guest::new(&self.server, identity, startup_settings(headers), changed)?;
+        let guest = Guest::new(&self.server, identity, settings_in(headers), changed)?;
         self.logged_in.cancel();
         Ok(present.insert(Arc::new(guest)).clone())
     }
@@ -160,11 +164,9 @@ fn pass(token: &str, settings: &[(String, String)]) -> Option<HeaderValue> {
     Some(pass)
 }
 
-/// The headers of a connection's first call that are named like variables.
-fn startup_settings(headers: &HeaderMap) -> Vec<(String, String)> {
-    let is_setting = |name: &str| {
-        name.starts_with("pivotwell.") || matches!(name, "application_name" | "statement_timeout")
-    };
+/// The headers of a call that are named like variables.
+fn settings_in(headers: &HeaderMap) -> Vec<(String, String)> {
+    let is_setting = |name: &str| name.starts_with("pivotwell.") || is_variable(name);
     let settings = headers.iter().filter(|(name, _)| is_setting(name.as_str()));
     settings
         .map(|(name, value)| (name.to_string(), String::from_utf8_lossy(value.as_bytes()).into()))

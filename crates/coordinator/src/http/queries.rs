@@ -18,7 +18,7 @@ use super::visitor::Visitor;
 const MAX_PIVOTS: usize = 500;
 
 #[derive(Default, Deserialize)]
-#[serde(default)]
+#[serde(default, deny_unknown_fields)]
 pub struct Choice {
     show: Shown,
     search: String,

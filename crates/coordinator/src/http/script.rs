@@ -26,6 +26,7 @@ const MAX_BYTES: usize = 32 << 20;
 const ROWS_AN_EVENT: u64 = 256;
 
 #[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct Script {
     sql: String,
     /// The most rows that are wanted of each answer.

@@ -23,7 +23,7 @@ impl Command {
         use Command::*;
         matches!(self, Query(_) | Explain { .. })
             || matches!(self, Set { .. } | ResetAll | Show(_))
-            || matches!(self, Begin | End { .. } | Nothing(_))
+            || matches!(self, Transaction(_) | Nothing(_))
             || matches!(self, Declare { .. } | Fetch { .. } | Close(_))
             || matches!(self, CopyOut { .. } | Prepare { .. } | Execute { .. })
             || matches!(self, Deallocate(_) | DiscardAll | Cancel(_))
@@ -73,6 +73,17 @@ pub fn check_reads(
         }
     }
     Ok(())
+}
+
+/// For a `search_path` that leaves out `public`.
+pub fn check_qualified(query: &ast::Query) -> Result<()> {
+    let statement = as_statement(Box::new(query.clone()));
+    let (named, _) = resolve_table_references(&statement, true).map_err(to_error)?;
+    let bare = named.iter().find(|it| it.schema().is_none() && !is_built_in(it.table()));
+    bare.map_or(Ok(()), |name| {
+        Err(Error::new(SqlState::UNDEFINED_TABLE, format!("relation \"{name}\" does not exist"))
+            .with_hint("The schema public is not in search_path."))
+    })
 }
 
 fn is_built_in(name: &str) -> bool {

@@ -44,10 +44,11 @@ impl Session {
         self.variables.all()
     }
 
-    /// Those that differ from what the session began with.
+    /// Those that differ from what the session began with, but for the modes of its transaction.
     pub fn changed_variables(&self) -> Vec<(String, String)> {
         let pairs = self.variables.all().zip(self.at_startup.all());
-        let changed = pairs.filter(|(now, before)| now != before);
+        let changed =
+            pairs.filter(|(now, before)| now != before && !now.0.starts_with("transaction_"));
         changed.map(|((name, value), _)| (name.into(), value)).collect()
     }
 }

@@ -10,7 +10,7 @@ use pivotwell_sql::tables::Options;
 use serde::{Deserialize, Serialize};
 
 use super::Statement;
-use super::copy_out::source;
+use super::copy_out::{check_distinct, source};
 use super::script::Piece;
 use super::statement::Command;
 use super::utility::syntax;
@@ -115,7 +115,7 @@ fn options(parser: &mut Parser) -> Result<Vec<(String, String)>> {
             .with_hint("Copy each partition to a folder of its own, such as 'scans/year=2026/'."));
     }
     let _ = parser.parse_one_of_keywords(&[K::WITH, K::OPTIONS]);
-    let (is_list, mut given) = (parser.consume_token(&Token::LParen), Vec::new());
+    let (is_list, mut given) = (parser.consume_token(&Token::LParen), Vec::<(String, _)>::new());
     let ends = |parser: &Parser| matches!(parser.peek_token().token, Token::EOF | Token::RParen);
     while !ends(parser) {
         let name = value(parser).to_lowercase();
@@ -131,7 +131,7 @@ fn options(parser: &mut Parser) -> Result<Vec<(String, String)>> {
     if is_list {
         parser.expect_token(&Token::RParen).map_err(syntax)?;
     }
-    Ok(given)
+    check_distinct(given.iter().map(|(name, _)| name)).map(|()| given)
 }
 
 fn value(parser: &mut Parser) -> String {

@@ -1,8 +1,10 @@
 //! `COPY … TO STDOUT`: a query, and the form in which its client wants the rows.
 
+use arrow::datatypes::Schema;
 use datafusion::sql::sqlparser::keywords::Keyword as K;
 use datafusion::sql::sqlparser::parser::{IsOptional, Parser};
 use datafusion::sql::sqlparser::tokenizer::Token;
+use itertools::Itertools;
 use pivotwell_dialect::folded;
 use pivotwell_protocol::{Error, Result, SqlState};
 use serde::{Deserialize, Serialize};
@@ -30,6 +32,16 @@ pub struct CopyOptions {
     pub escape: u8,
     /// The columns whose values are always quoted. `*` stands for all.
     pub force_quote: Vec<String>,
+}
+
+impl CopyOptions {
+    pub(super) fn check_columns(&self, schema: &Schema) -> Result<()> {
+        let unknown = self.force_quote.iter().find(|it| *it != "*" && schema.index_of(it).is_err());
+        unknown.map_or(Ok(()), |name| {
+            let message = format!("FORCE_QUOTE column \"{name}\" does not exist");
+            Err(Error::new(SqlState::UNDEFINED_COLUMN, message))
+        })
+    }
 }
 
 /// The options as the statement has them.
@@ -80,7 +92,7 @@ pub fn source(parser: &mut Parser, piece: &Piece, to: usize) -> Result<Statement
 fn options(parser: &mut Parser) -> Result<CopyOptions> {
     let _ = parser.parse_keyword(K::WITH);
     let is_list = parser.consume_token(&Token::LParen);
-    let mut given = Given::default();
+    let (mut given, mut names) = (Given::default(), Vec::new());
     while !matches!(parser.peek_token().token, Token::EOF | Token::RParen) {
         let name = folded(&parser.parse_identifier().map_err(syntax)?);
         let _ = parser.parse_keyword(K::AS);
@@ -108,11 +120,21 @@ fn options(parser: &mut Parser) -> Result<CopyOptions> {
             }
         }
         let _ = is_list && parser.consume_token(&Token::Comma);
+        names.push(if matches!(&*name, "csv" | "binary") { "format".into() } else { name });
     }
+    check_distinct(names.iter())?;
     if is_list {
         parser.expect_token(&Token::RParen).map_err(syntax)?;
     }
     complete(given)
+}
+
+/// Of two values for one option, one would be ignored.
+pub fn check_distinct<'a>(names: impl Iterator<Item = &'a String>) -> Result<()> {
+    match names.map(|name| name.trim_start_matches("format.")).all_unique() {
+        true => Ok(()),
+        false => Err(Error::new(SqlState::SYNTAX_ERROR, "conflicting or redundant options")),
+    }
 }
 
 /// Fills in the format's defaults, and checks that the options fit together.

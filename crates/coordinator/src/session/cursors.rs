@@ -20,7 +20,7 @@ impl Session {
 
     /// Stops the queries of all cursors.
     pub async fn close(&mut self) {
-        self.close_cursors(|_| true).await;
+        self.close_cursors(|_, _| true).await;
     }
 
     pub(super) fn check_declare(&self, name: &str, hold: bool) -> Result<()> {
@@ -49,8 +49,8 @@ impl Session {
         Ok("CLOSE CURSOR")
     }
 
-    pub(super) async fn close_cursors(&mut self, which: impl Fn(&Cursor) -> bool) {
-        let closing: Vec<_> = self.cursors.extract_if(|_, cursor| which(cursor)).collect();
+    pub(super) async fn close_cursors(&mut self, which: impl Fn(&String, &Cursor) -> bool) {
+        let closing: Vec<_> = self.cursors.extract_if(|name, cursor| which(name, cursor)).collect();
         for (_, cursor) in closing {
             cursor.answer.close().await;
         }

@@ -6,6 +6,7 @@ use datafusion::sql::sqlparser::ast;
 use pivotwell_protocol::{Error, Result};
 use pivotwell_sql::tables::Tables;
 
+use super::views::{Dependents, public_name};
 use super::{Session, Statement};
 
 impl Session {
@@ -47,8 +48,17 @@ async fn define(tables: &Tables, parsed: Parsed) -> Result<&'static str> {
     tables.catalog().refresh()?;
     if let Parsed::Statement(statement) = &parsed {
         return match &**statement {
-            ast::Statement::Drop { names, if_exists, .. } => {
-                tables.drop(names, *if_exists).await.map(|()| "DROP TABLE")
+            ast::Statement::Drop { names, if_exists, cascade, restrict, .. } => {
+                let catalog = tables.catalog();
+                let existing = names.iter().filter_map(|name| public_name(name).ok());
+                let existing: Vec<_> = existing.filter(|it| catalog.table(it).is_some()).collect();
+                let views =
+                    Dependents::of(*cascade, *restrict).to_drop(&existing, &*catalog.views()?)?;
+                tables.drop(names, *if_exists).await?;
+                if !views.is_empty() {
+                    catalog.drop_views(&views, true)?;
+                }
+                Ok("DROP TABLE")
             }
             ast::Statement::AlterTable(alter) => tables.alter(alter).await.map(|()| "ALTER TABLE"),
             _ => Err(Error::internal("a statement defines no table")),

@@ -21,6 +21,7 @@ use super::history::{Record, abandoned};
 use super::jobs::{Inputs, Job, Report, SentType, SentWrite, Task};
 use super::pg_catalog::Assignment;
 use super::statement::Place;
+use super::transaction::Snapshot;
 use super::writes::Writing;
 use super::{Engine, Statement};
 use crate::sandbox::{Death, Lease, Occupant, Turn, decode};
@@ -37,6 +38,8 @@ pub struct Planning {
     pub prepared: Vec<(String, Arc<str>)>,
     /// Where to leave what the statement asks of `set_config`.
     pub assignments: Arc<Mutex<Vec<Assignment>>>,
+    /// What it must find in the stored tables, in a transaction that is repeatable.
+    pub snapshot: Option<Arc<Snapshot>>,
 }
 
 /// Where a query that runs in a sandbox leaves its row in the history, once it has one.
@@ -97,7 +100,9 @@ impl Planning {
     pub async fn submit(self, id: QueryId) -> Result<(SchemaRef, Source)> {
         let (engine, settings) = (self.engine.clone(), self.settings());
         let user = self.inputs.viewer.identity.name.clone();
+        let snapshot = self.snapshot.clone();
         let submit = move |lowered: Lowered, schema| {
+            snapshot.iter().try_for_each(|snapshot| snapshot.check(&lowered.counted))?;
             engine.tables.note_counts(id, &lowered.counted);
             let running = engine.driver.submit(id, user, lowered, settings)?;
             Ok((schema, Source::Cluster(Box::new(running))))

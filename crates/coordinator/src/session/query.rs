@@ -160,6 +160,7 @@ impl Session {
             inputs: Arc::new(Inputs { statement: statement.clone(), parameters, viewer }),
             prepared: prepared.collect(),
             assignments: self.assignments.clone(),
+            snapshot: self.snapshot(),
         }
     }
 }

@@ -142,6 +142,9 @@ impl Request {
     async fn pin_query(&mut self, mut query: Box<ast::Query>) -> Result<Pinned> {
         let tables = &self.host.tables;
         access::check_reads(tables, &self.viewer.identity, &query, &self.parameters)?;
+        if !self.viewer.variables.finds_public() {
+            access::check_qualified(&query)?;
+        }
         views::expand(&mut query, &*tables.views()?)?;
         let named = pg_catalog::rewrite(&mut query);
         let state = tables.state_for(self.expanded.insert(as_statement(query.clone())))?;

@@ -17,8 +17,9 @@ use super::copy_files::{Export, Load};
 use super::copy_out::CopyOptions;
 use super::prepared::Prepared;
 use super::script::{self, Piece};
+use super::transaction::Control;
 use super::upkeep::Upkeep;
-use super::views::CreateView;
+use super::views::{CreateView, Dependents};
 use super::{parameters, pg_catalog, users, utility};
 
 const SHOW_TABLES: &str = "SELECT table_schema, table_name FROM information_schema.tables
@@ -66,6 +67,7 @@ pub(super) enum Command {
     DropViews {
         names: Vec<String>,
         if_exists: bool,
+        dependents: Dependents,
     },
     Prepare {
         name: String,
@@ -77,11 +79,7 @@ pub(super) enum Command {
     },
     ResetAll,
     Show(Option<String>),
-    Begin,
-    End {
-        commit: bool,
-        chain: bool,
-    },
+    Transaction(Control),
     Declare {
         name: String,
         place: Place,
@@ -248,7 +246,7 @@ fn classify(parsed: Parsed) -> Result<Option<Command>> {
     Ok(match &**statement {
         Query(_) => place(parsed)?.map(Command::Query),
         Declare { stmts } => match &stmts[..] {
-            [ast::Declare { names, hold, binary: None | Some(false), .. }] if names.len() == 1 => {
+            [ast::Declare { names, hold, .. }] if names.len() == 1 => {
                 let (name, hold) = (folded(&names[0]), *hold == Some(true));
                 place(parsed)?.map(|place| Command::Declare { name, place, hold })
             }
@@ -256,13 +254,7 @@ fn classify(parsed: Parsed) -> Result<Option<Command>> {
         },
         Drop { object_type: ast::ObjectType::Table, .. } | AlterTable(_) => Some(Command::Define),
         CreateTable(_) | Insert(_) => Some(Command::Write),
-        Analyze(analyze) if analyze.partitions.is_none() => Some(Command::Analyze),
-        StartTransaction { statements, .. } if statements.is_empty() => Some(Command::Begin),
-        Commit { chain, .. } => Some(Command::End { commit: true, chain: *chain }),
-        Rollback { savepoint: None, chain } => Some(Command::End { commit: false, chain: *chain }),
-        Rollback { .. } => Some(Command::Nothing("ROLLBACK".into())),
-        Savepoint { .. } => Some(Command::Nothing("SAVEPOINT".into())),
-        ReleaseSavepoint { .. } => Some(Command::Nothing("RELEASE".into())),
+        Analyze(_) => Some(Command::Analyze),
         Close { cursor: ast::CloseCursor::All } => Some(Command::Close(None)),
         Close { cursor: ast::CloseCursor::Specific { name } } => {
             Some(Command::Close(Some(folded(name))))
@@ -291,7 +283,7 @@ fn unsupported(tokens: &[Token]) -> Error {
     let word = |at: usize| tokens.get(at).map_or(String::new(), |t| t.to_string().to_uppercase());
     let what = match &*word(0) {
         "ALTER" | "CREATE" | "DROP" | "EXPLAIN" => format!("{} {}", word(0), word(1)),
-        "ANALYZE" | "DECLARE" => format!("this form of {}", word(0)),
+        "DECLARE" => format!("this form of {}", word(0)),
         _ => word(0),
     };
     Error::unsupported(what).with_hint(

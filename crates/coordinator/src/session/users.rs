@@ -52,17 +52,18 @@ struct Words<'a>(&'a [Token]);
 impl Words<'_> {
     fn user(&mut self, verb: &str) -> Option<Result<UserChange>> {
         if verb == "DROP" {
-            let if_exists = self.take("IF") && self.take("EXISTS");
+            let if_exists = self.take("IF");
+            (!if_exists || self.take("EXISTS")).then_some(())?;
             return Some(Ok(UserChange::Drop { if_exists, names: self.list(Self::user_name)? }));
         }
         let (name, mut options) = (self.user_name()?, UserOptions::default());
         self.take("WITH");
         while !self.0.is_empty() {
-            if self.take("SUPERUSER") {
+            if options.admin.is_none() && self.take("SUPERUSER") {
                 options.admin = Some(true);
-            } else if self.take("NOSUPERUSER") {
+            } else if options.admin.is_none() && self.take("NOSUPERUSER") {
                 options.admin = Some(false);
-            } else if self.take("PASSWORD") {
+            } else if options.verifier.is_none() && self.take("PASSWORD") {
                 let password = if self.take("NULL") { None } else { Some(self.text()?) };
                 match password.map(Verifier::stored_form).transpose() {
                     Ok(verifier) => options.verifier = Some(verifier),

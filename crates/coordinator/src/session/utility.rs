@@ -11,6 +11,7 @@ use pivotwell_protocol::{Error, Result, SqlState};
 
 use super::script::Piece;
 use super::statement::{Command, Statement};
+use super::transaction::Control;
 use super::{copy_out, prepared, views};
 
 /// `None` if the statement is none of these.
@@ -25,9 +26,8 @@ pub fn parse(piece: &Piece) -> Result<Option<Command>> {
         "COPY" => copy_out::parse,
         "CREATE" | "DROP" => views::parse,
         "PREPARE" | "EXECUTE" => prepared::parse,
-        "SET" | "RESET" | "SHOW" | "FETCH" | "MOVE" | "ABORT" => {
-            |parser, _| simple(parser).map(Some)
-        }
+        "SET" | "RESET" | "SHOW" | "FETCH" | "MOVE" | "BEGIN" | "START" | "COMMIT" | "END"
+        | "ROLLBACK" | "ABORT" | "SAVEPOINT" | "RELEASE" => |parser, _| simple(parser).map(Some),
         _ => return Ok(None),
     };
     let mut parser = Parser::new(&GenericDialect).with_tokens(piece.tokens.clone());
@@ -52,6 +52,9 @@ pub fn query_after(parser: &mut Parser, piece: &Piece) -> Result<Statement> {
 }
 
 fn simple(parser: &mut Parser) -> Result<Command> {
+    if let Some(control) = Control::parse(parser).map_err(syntax)? {
+        return Ok(Command::Transaction(control));
+    }
     match &*parser.next_token().to_string().to_uppercase() {
         "SET" => set(parser),
         "RESET" => {
@@ -61,21 +64,12 @@ fn simple(parser: &mut Parser) -> Result<Command> {
         "SHOW" => variable(parser).map(Command::Show),
         "FETCH" => fetch(parser, false),
         "MOVE" => fetch(parser, true),
-        _ => {
-            let _ = parser.parse_one_of_keywords(&[K::WORK, K::TRANSACTION]);
-            Ok(Command::End { commit: false, chain: false })
-        }
+        _ => parser.expected("TRANSACTION", parser.peek_token()).map_err(syntax),
     }
 }
 
 fn set(parser: &mut Parser) -> Result<Command> {
     let local = parser.parse_one_of_keywords(&[K::SESSION, K::LOCAL]) == Some(K::LOCAL);
-    if parser.parse_keyword(K::TRANSACTION)
-        || parser.parse_keywords(&[K::CHARACTERISTICS, K::AS, K::TRANSACTION])
-    {
-        parser.parse_transaction_modes().map_err(syntax)?;
-        return Ok(Command::Nothing("SET".into()));
-    }
     let name = variable(parser)?.unwrap_or_else(|| "all".into());
     let _ = parser.consume_token(&Token::Eq) || parser.parse_keyword(K::TO);
     if parser.parse_keyword(K::DEFAULT) {
@@ -86,6 +80,12 @@ fn set(parser: &mut Parser) -> Result<Command> {
     }
     let mut value = String::new();
     loop {
+        // `1 000` is not 1000.
+        if value.ends_with(|it: char| it.is_ascii_digit())
+            && matches!(parser.peek_token().token, Token::Number(..) | Token::SingleQuotedString(_))
+        {
+            return parser.expected("the end of the value", parser.peek_token()).map_err(syntax);
+        }
         match parser.next_token().token {
             Token::EOF => return Ok(Command::Set { name, value: Some(value), local }),
             Token::Comma => value += ", ",

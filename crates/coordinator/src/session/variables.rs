@@ -1,14 +1,15 @@
 //! What `SET`, `SHOW` and `RESET` work on.
 //!
-//! Drivers set many of PostgreSQL's variables as they connect. One that would change nothing here
-//! is accepted and remembered. One that would change an answer is accepted only with the value
-//! that already holds.
+//! Drivers set many of PostgreSQL's variables as they connect. A value is accepted only if what it
+//! asks for is what happens, whether it comes by `SET`, in a startup message or in a header.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use pivotwell_protocol::{Bytes, Error, JoinOrder, JoinStrategy, Result, Settings, SqlState};
 use serde::{Deserialize, Serialize};
+
+use super::transaction::{Isolation, Modes, no_transaction};
 
 /// Drivers choose their behavior by the number at its start.
 pub const SERVER_VERSION: &str = concat!("16.0 (Pivotwell ", env!("CARGO_PKG_VERSION"), ")");
@@ -17,6 +18,9 @@ pub const SERVER_VERSION: &str = concat!("16.0 (Pivotwell ", env!("CARGO_PKG_VER
 pub struct Variables {
     pub settings: Settings,
     pub statement_timeout: Option<Duration>,
+    /// Those of the open transaction.
+    pub transaction: Option<Modes>,
+    default_modes: Modes,
     /// As of the login.
     admin: bool,
     remembered: BTreeMap<String, String>,
@@ -34,15 +38,20 @@ enum Kind {
         set: fn(&mut Variables, &str) -> Option<()>,
         show: fn(&Variables) -> String,
     },
-    Remembered {
-        default: &'static str,
-    },
+    /// Nothing needs to be done for the values that it takes.
+    Remembered { default: &'static str, takes: Values },
     /// May be set only to another spelling of its value.
-    Fixed {
-        value: &'static str,
-        spellings: &'static [&'static str],
-    },
+    Fixed { value: &'static str, spellings: &'static [&'static str] },
 }
+
+/// What the hint says of them, and the test of one in lower case.
+type Values = (&'static str, fn(&str) -> bool);
+
+const ANY: Values = ("any text", |_| true);
+const SWITCH: Values = ("on or off", |text| switch(text).is_some());
+const DURATION: Values = ("a length of time", |text| duration(text).is_some());
+const NO_TIMEOUT: Values = ("only 0", |text| duration(text).is_some_and(|it| it.is_zero()));
+const ISOLATION: &str = "read committed, repeatable read or serializable";
 
 const fn typed(
     name: &'static str,
@@ -53,8 +62,8 @@ const fn typed(
     Variable { name, kind: Kind::Typed { takes, set, show } }
 }
 
-const fn remembered(name: &'static str, default: &'static str) -> Variable {
-    Variable { name, kind: Kind::Remembered { default } }
+const fn remembered(name: &'static str, default: &'static str, takes: Values) -> Variable {
+    Variable { name, kind: Kind::Remembered { default, takes } }
 }
 
 const fn fixed(
@@ -130,21 +139,90 @@ const VARIABLES: &[Variable] = &[
         |all, text| (switch(text)? == all.admin).then_some(()),
         |all| show_switch(all.admin),
     ),
-    remembered("application_name", ""),
-    remembered("client_min_messages", "notice"),
-    remembered("default_transaction_isolation", "read committed"),
-    remembered("default_transaction_read_only", "off"),
-    remembered("extra_float_digits", "1"),
-    remembered("idle_in_transaction_session_timeout", "0"),
-    remembered("jit", "off"),
-    remembered("lock_timeout", "0"),
-    remembered("search_path", "public"),
-    remembered("synchronous_commit", "on"),
-    remembered("transaction_isolation", "read committed"),
-    remembered("transaction_read_only", "off"),
+    typed(
+        "default_transaction_isolation",
+        ISOLATION,
+        |all, text| Isolation::named(text).map(|to| all.default_modes.isolation = to),
+        |all| all.default_modes.isolation.to_string(),
+    ),
+    typed(
+        "transaction_isolation",
+        ISOLATION,
+        |all, text| Isolation::named(text).map(|to| all.modes_mut().isolation = to),
+        |all| all.modes().isolation.to_string(),
+    ),
+    typed(
+        "default_transaction_read_only",
+        SWITCH.0,
+        |all, text| switch(text).map(|to| all.default_modes.read_only = to),
+        |all| show_switch(all.default_modes.read_only),
+    ),
+    typed(
+        "transaction_read_only",
+        SWITCH.0,
+        |all, text| switch(text).map(|to| all.modes_mut().read_only = to),
+        |all| show_switch(all.modes().read_only),
+    ),
+    typed(
+        "default_transaction_deferrable",
+        SWITCH.0,
+        |all, text| switch(text).map(|to| all.default_modes.deferrable = to),
+        |all| show_switch(all.default_modes.deferrable),
+    ),
+    typed(
+        "transaction_deferrable",
+        SWITCH.0,
+        |all, text| switch(text).map(|to| all.modes_mut().deferrable = to),
+        |all| show_switch(all.modes().deferrable),
+    ),
+    remembered("application_name", "", ANY),
+    // A schema that does not exist is passed over, as in PostgreSQL.
+    remembered(
+        "search_path",
+        "public",
+        ("no schema with tables but public and pg_catalog", |path| {
+            schemas(path).all(|schema| !matches!(schema, "system" | "information_schema"))
+        }),
+    ),
+    // Each of these asks for the shortest text that is exact.
+    remembered("extra_float_digits", "1", ("1, 2 or 3", |it| matches!(it, "1" | "2" | "3"))),
+    remembered("idle_in_transaction_session_timeout", "0", NO_TIMEOUT),
+    remembered("idle_session_timeout", "0", NO_TIMEOUT),
+    remembered("transaction_timeout", "0", NO_TIMEOUT),
+    // A write is confirmed when all its copies are synced, which is the most that any level asks.
+    remembered(
+        "synchronous_commit",
+        "on",
+        ("on, off, local, remote_write or remote_apply", |it| {
+            switch(it).is_some() || matches!(it, "local" | "remote_write" | "remote_apply")
+        }),
+    ),
+    // The rest govern what does not exist: notices, locks, functions, compiled code, policies and XML.
+    remembered(
+        "client_min_messages",
+        "notice",
+        ("a level such as notice or warning", |it| {
+            it.starts_with("debug")
+                || matches!(it, "log" | "info" | "notice" | "warning" | "error" | "fatal" | "panic")
+        }),
+    ),
+    remembered("escape_string_warning", "on", SWITCH),
+    remembered("lock_timeout", "0", DURATION),
+    remembered("check_function_bodies", "on", SWITCH),
+    remembered("jit", "off", SWITCH),
+    remembered("row_security", "on", SWITCH),
+    remembered("synchronize_seqscans", "off", SWITCH),
+    remembered(
+        "xmloption",
+        "content",
+        ("content or document", |it| matches!(it, "content" | "document")),
+    ),
+    fixed("array_nulls", "on", &["true"]),
+    fixed("default_with_oids", "off", &["false"]),
+    fixed("transform_null_equals", "off", &["false"]),
     fixed("bytea_output", "hex", &[]),
-    fixed("client_encoding", "UTF8", &["utf-8", "unicode", "sql_ascii"]),
-    fixed("DateStyle", "ISO, MDY", &["iso", "iso,mdy", "iso, ymd"]),
+    fixed("client_encoding", "UTF8", &["utf-8", "'utf-8'", "'utf8'", "unicode", "sql_ascii"]),
+    fixed("DateStyle", "ISO, MDY", &["iso", "mdy", "iso,mdy", "mdy, iso", "iso, us", "iso, ymd"]),
     fixed("default_table_access_method", "heap", &[]),
     fixed("default_tablespace", "", &[]),
     fixed("integer_datetimes", "on", &[]),
@@ -159,10 +237,11 @@ const VARIABLES: &[Variable] = &[
 ];
 
 /// Those whose values clients expect to be told without asking.
-const REPORTED: [&str; 10] = [
+const REPORTED: [&str; 11] = [
     "application_name",
     "client_encoding",
     "DateStyle",
+    "default_transaction_read_only",
     "integer_datetimes",
     "IntervalStyle",
     "is_superuser",
@@ -173,12 +252,13 @@ const REPORTED: [&str; 10] = [
 ];
 
 impl Variables {
-    /// A driver that sends its own time zone or date style learns ours from the report, and can
-    /// still connect.
     pub fn at_startup(admin: bool, settings: Vec<(String, String)>) -> Result<Self> {
         let mut variables = Self { admin, ..Self::default() };
         for (name, value) in settings {
-            if !matches!(find(&name)?.kind, Kind::Fixed { .. }) {
+            // JDBC always sends its zone, and learns ours from the report.
+            if !(name.eq_ignore_ascii_case("TimeZone")
+                && matches!(find(&name)?.kind, Kind::Fixed { .. }))
+            {
                 variables.set(&name, &value)?;
             }
         }
@@ -188,12 +268,17 @@ impl Variables {
     pub fn set(&mut self, name: &str, text: &str) -> Result<()> {
         let Variable { name, kind } = find(name)?;
         let folded = text.trim().to_lowercase();
+        let invalid = |takes| {
+            let message = format!("invalid value for parameter \"{name}\": \"{text}\"");
+            Error::new(SqlState::INVALID_PARAMETER_VALUE, message)
+                .with_hint(format!("It takes {takes}."))
+        };
+        let was_outside = self.transaction.is_none();
         match kind {
-            Kind::Typed { takes, set, .. } => set(self, &folded).ok_or_else(|| {
-                let message = format!("invalid value for parameter \"{name}\": \"{text}\"");
-                Error::new(SqlState::INVALID_PARAMETER_VALUE, message)
-                    .with_hint(format!("It takes {takes}."))
-            })?,
+            Kind::Typed { takes, set, .. } => set(self, &folded).ok_or_else(|| invalid(takes))?,
+            Kind::Remembered { takes: (takes, test), .. } if !test(&folded) => {
+                return Err(invalid(takes));
+            }
             Kind::Remembered { .. } => drop(self.remembered.insert((*name).into(), text.into())),
             Kind::Fixed { value, spellings } => {
                 if !value.eq_ignore_ascii_case(&folded) && !spellings.contains(&&*folded) {
@@ -203,7 +288,30 @@ impl Variables {
                 }
             }
         }
-        Ok(())
+        // Outside a transaction there is none to which a mode could apply.
+        match self.transaction.take_if(|_| was_outside) {
+            Some(modes) if modes != self.default_modes => Err(no_transaction("SET TRANSACTION")),
+            _ => Ok(()),
+        }
+    }
+
+    /// Those of the open transaction, or else of a statement outside any.
+    pub fn modes(&self) -> Modes {
+        self.transaction.unwrap_or(self.default_modes)
+    }
+
+    fn modes_mut(&mut self) -> &mut Modes {
+        self.transaction.get_or_insert(self.default_modes)
+    }
+
+    pub fn within(self, transaction: Option<Modes>) -> Self {
+        Self { transaction, ..self }
+    }
+
+    /// Whether a bare name finds the tables of `public`.
+    pub fn finds_public(&self) -> bool {
+        let path = self.remembered.get("search_path");
+        path.is_none_or(|path| schemas(&path.to_lowercase()).any(|schema| schema == "public"))
     }
 
     /// The variable's proper name, and its value in a form that [`Self::set`] reads back.
@@ -226,13 +334,21 @@ impl Variables {
     fn entry(&self, Variable { name, kind }: &Variable) -> (&'static str, String) {
         let value = match kind {
             Kind::Typed { show, .. } => show(self),
-            Kind::Remembered { default } => {
+            Kind::Remembered { default, .. } => {
                 self.remembered.get(*name).map_or(*default, String::as_str).into()
             }
             Kind::Fixed { value, .. } => (*value).into(),
         };
         (name, value)
     }
+}
+
+fn schemas(path: &str) -> impl Iterator<Item = &str> {
+    path.split(',').map(|schema| schema.trim().trim_matches('"'))
+}
+
+pub fn is_variable(name: &str) -> bool {
+    find(name).is_ok()
 }
 
 fn find(name: &str) -> Result<&'static Variable> {

@@ -28,6 +28,49 @@ pub(super) struct CreateView {
     if_not_exists: bool,
 }
 
+/// What becomes of the views that read a relation when it is dropped.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(super) enum Dependents {
+    /// They fail until it is back.
+    Stay,
+    Cascade,
+    Restrict,
+}
+
+impl Dependents {
+    pub fn of(cascade: bool, restrict: bool) -> Self {
+        match (cascade, restrict) {
+            (true, _) => Self::Cascade,
+            (false, true) => Self::Restrict,
+            (false, false) => Self::Stay,
+        }
+    }
+
+    /// The other views that must go with the relations of these `names`.
+    pub fn to_drop(self, names: &[String], views: &Views) -> Result<Vec<String>> {
+        if self == Self::Stay {
+            return Ok(Vec::new());
+        }
+        let reads =
+            views.values().map(|view| Ok((&view.name, dialect::relations_of_view(&view.query)?)));
+        let reads: Vec<_> = reads.collect::<Result<_>>()?;
+        let mut gone = names.to_vec();
+        while let Some((view, _)) = reads
+            .iter()
+            .find(|(view, read)| !gone.contains(view) && read.iter().any(|it| gone.contains(it)))
+        {
+            if self == Self::Restrict {
+                let message =
+                    format!("cannot drop {} because view {view} depends on it", names.join(", "));
+                return Err(Error::new(SqlState::DEPENDENT_OBJECTS_STILL_EXIST, message)
+                    .with_hint("Use CASCADE to drop the views too."));
+            }
+            gone.push((*view).clone());
+        }
+        Ok(gone.split_off(names.len()))
+    }
+}
+
 /// `None` if the statement is neither of these.
 pub fn parse(parser: &mut Parser, piece: &Piece) -> Result<Option<Command>> {
     if parser.parse_keywords(&[K::DROP, K::VIEW]) {
@@ -35,14 +78,15 @@ pub fn parse(parser: &mut Parser, piece: &Piece) -> Result<Option<Command>> {
         let names =
             parser.parse_comma_separated(|it| it.parse_object_name(false)).map_err(syntax)?;
         let names = names.iter().map(public_name).collect::<Result<_>>()?;
-        let _ = parser.parse_one_of_keywords(&[K::CASCADE, K::RESTRICT]);
-        return Ok(Some(Command::DropViews { names, if_exists }));
+        let word = parser.parse_one_of_keywords(&[K::CASCADE, K::RESTRICT]);
+        let dependents = Dependents::of(word == Some(K::CASCADE), word == Some(K::RESTRICT));
+        return Ok(Some(Command::DropViews { names, if_exists, dependents }));
     }
     let replace = parser.parse_keywords(&[K::CREATE, K::OR, K::REPLACE, K::VIEW]);
     if !replace && !parser.parse_keywords(&[K::CREATE, K::VIEW]) {
         return Ok(None);
     }
-    let if_not_exists = parser.parse_keywords(&[K::IF, K::NOT, K::EXISTS]);
+    let if_not_exists = !replace && parser.parse_keywords(&[K::IF, K::NOT, K::EXISTS]);
     let name = public_name(&parser.parse_object_name(false).map_err(syntax)?)?;
     let columns = parser.parse_parenthesized_column_list(IsOptional::Optional, false);
     let columns = columns.map_err(syntax)?.iter().map(folded).collect();
@@ -56,7 +100,7 @@ pub fn parse(parser: &mut Parser, piece: &Piece) -> Result<Option<Command>> {
     }))))
 }
 
-fn public_name(name: &datafusion::sql::sqlparser::ast::ObjectName) -> Result<String> {
+pub fn public_name(name: &datafusion::sql::sqlparser::ast::ObjectName) -> Result<String> {
     let public = dialect::table_name(name).filter(|(schema, _)| is_public(schema.as_deref()));
     public.map(|(_, name)| name).ok_or_else(|| {
         Error::new(SqlState::INSUFFICIENT_PRIVILEGE, format!("{name} cannot be created or changed"))
@@ -107,10 +151,16 @@ impl Session {
         &self,
         names: Vec<String>,
         if_exists: bool,
+        dependents: Dependents,
     ) -> Result<&'static str> {
         let catalog = self.engine.catalog().clone();
-        let dropping =
-            self.engine.threads.finish(async move { catalog.drop_views(&names, if_exists) });
+        let dropping = self.engine.threads.finish(async move {
+            catalog.refresh()?;
+            let views = catalog.views()?;
+            let existing: Vec<_> =
+                names.iter().filter(|it| views.contains_key(*it)).cloned().collect();
+            catalog.drop_views(&[names, dependents.to_drop(&existing, &views)?].concat(), if_exists)
+        });
         dropping.await.map(|()| "DROP VIEW")
     }
 }

@@ -55,7 +55,6 @@ impl Session {
             _ => Some("INSERT 0"),
         });
         let rows = writer.run(planned).await?;
-        self.note_write(rows);
         Ok(verb.map_or("CREATE TABLE".into(), |verb| format!("{verb} {rows}")))
     }
 
@@ -64,7 +63,6 @@ impl Session {
         let writer = self.writer(statement).await?;
         let planned = self.off_thread(plan_load(self.engine.tables.clone(), load)).await;
         let rows = writer.run(planned.map(Some)).await?;
-        self.note_write(rows);
         Ok(format!("COPY {rows}"))
     }
 
