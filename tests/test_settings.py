@@ -27,7 +27,7 @@ def show(connection: psycopg.Connection, name: str) -> str:
         ("application_name", "", "'Peak Hour''s'", "Peak Hour's"),
         ("extra_float_digits", "1", "3", "3"),
         ("search_path", "public", '"$user", public', "$user, public"),
-        ("TIME ZONE", "UTC", "'Etc/UTC'", "UTC"),
+        ("TIME ZONE", "UTC", "'asia/tokyo'", "Asia/Tokyo"),
     ],
 )
 def test_a_variable_is_set_shown_and_reset(connection, name, default, given, shown):
@@ -49,7 +49,7 @@ def test_a_variable_is_set_shown_and_reset(connection, name, default, given, sho
         ("statement_timeout = '3 weeks'", errors.InvalidParameterValue),
         ("pivotwell.adaptiv = on", errors.UndefinedObject),
         ("datafusion.execution.batch_size = 1", errors.UndefinedObject),
-        ("TIME ZONE 'Asia/Tokyo'", errors.FeatureNotSupported),
+        ("TIME ZONE 'Asia/Atlantis'", errors.InvalidParameterValue),
         ("pivotwell.adaptive =", errors.SyntaxError),
     ],
 )

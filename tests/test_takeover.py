@@ -6,6 +6,8 @@ import os
 import shutil
 import signal
 import time
+from datetime import datetime
+from zoneinfo import ZoneInfo
 
 import psycopg
 import pyarrow.flight
@@ -57,6 +59,29 @@ def check_taken_over(database: Database, shell: Shell, rows: list, log_before: l
     assert record.takeovers > 0
     assert log[: len(log_before)] == log_before
     assert {row.plan_version for row in log} | {1} == set(range(1, record.plan_version + 1))
+
+
+def test_a_query_keeps_its_time_zone(tmp_path):
+    """The coordinator that takes over has never seen the session."""
+    sql = """
+        SET TIME ZONE 'America/New_York';
+        SELECT n, at, at::date, repeat('x', 200)
+        FROM (SELECT n, to_timestamp(n * 60) AS at FROM generate_series(1, 400000) AS s (n)) t
+    """
+    zone = ZoneInfo("America/New_York")
+    with (
+        Cluster(tmp_path / "cluster", workers=2, coordinators=2) as cluster,
+        contextlib.closing(cluster.connect(cluster.coordinators[1])) as watcher,
+        Shell(cluster.coordinators, sql) as shell,
+    ):
+        stream = shell.rows(int, str, str, len)
+        rows = list(itertools.islice(stream, 1_000))
+        cluster.coordinators[0].kill()
+        rows += stream
+        taken = "SELECT takeovers FROM system.queries WHERE application_name = %s"
+        assert watcher.execute(taken, [shell.tag]).fetchone()[0] > 0
+    clocks = ((n, str(datetime.fromtimestamp(n * 60, zone))) for n in range(1, 400_001))
+    assert sorted(rows) == [(n, clock[:-3], clock[:10], 200) for n, clock in clocks]
 
 
 def stream_through(database: Database, fault, sql: str = JOIN, **settings) -> Shell:

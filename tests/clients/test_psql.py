@@ -51,8 +51,8 @@ def test_a_view_is_described_with_its_query(psql, view):
 
 def test_functions_are_listed(psql):
     assert psql(r"\df") == []
-    assert [line[1:2] + line[3:] for line in psql(r"\df date_trunc")] == [
-        ["date_trunc", "precision, expression", "func"]
+    assert [line[1:2] + line[3:] for line in psql(r"\df to_local_time")] == [
+        ["to_local_time", "expression", "func"]
     ]
     assert [line[-1] for line in psql(r"\df corr")] == ["agg"]
 

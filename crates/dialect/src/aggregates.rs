@@ -9,6 +9,7 @@ mod exact;
 mod extremes;
 mod floats;
 mod integers;
+mod intervals;
 mod moments;
 mod percentile;
 
@@ -30,8 +31,10 @@ use self::distinct::Distinct;
 use self::extremes::Extreme;
 use self::floats::FloatSum;
 use self::integers::IntegerSum;
+use self::intervals::IntervalSum;
 use self::moments::{Moments, Statistic};
 use crate::functions::QUOTIENT_SCALE;
+use crate::functions::time::INTERVAL;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 enum Kind {
@@ -112,6 +115,10 @@ macro_rules! with_total {
                 type $total = Extreme<true>;
                 $body
             }
+            (_, DataType::Interval(_)) => {
+                type $total = IntervalSum;
+                $body
+            }
             (_, DataType::Float64) => {
                 type $total = FloatSum;
                 $body
@@ -125,12 +132,9 @@ macro_rules! with_total {
 }
 
 impl Exactly {
-    /// DataFusion's sums of intervals and of the widest decimals are integers, and exact already.
+    /// DataFusion's sums of the widest decimals are integers, and exact already.
     fn stock(&self, input: &DataType) -> Option<Arc<AggregateUDF>> {
-        let is_stock = matches!(
-            input,
-            DataType::Duration(_) | DataType::Interval(_) | DataType::Decimal256(..)
-        );
+        let is_stock = matches!(input, DataType::Decimal256(..));
         is_stock.then(if self.kind == Kind::Average { avg_udaf } else { sum_udaf })
     }
 
@@ -165,9 +169,10 @@ impl AggregateUDFImpl for Exactly {
                 vec![Float64; types.len()]
             }
             (Kind::Least | Kind::Greatest, [float]) if float.is_floating() => types.to_vec(),
-            (Kind::Of(_) | Kind::Least | Kind::Greatest, _) | (Kind::Average, [Interval(_)]) => {
+            (Kind::Of(_) | Kind::Least | Kind::Greatest, _) => {
                 return plan_err!("no function matches the arguments of {}", self.name);
             }
+            (_, [Interval(_) | Duration(_)]) => vec![INTERVAL],
             (_, [UInt64]) => vec![Decimal128(20, 0)],
             (
                 _,
@@ -192,6 +197,7 @@ impl AggregateUDFImpl for Exactly {
             }
             (_, DataType::Decimal128(_, scale)) => DataType::Decimal128(38, *scale),
             (Kind::Least | Kind::Greatest, float) => float.clone(),
+            (_, DataType::Interval(_)) => INTERVAL,
             (Kind::Sum, DataType::Int64) => DataType::Int64,
             (Kind::SumBigint, DataType::Int64) => DataType::Decimal128(38, 0),
             _ => DataType::Float64,

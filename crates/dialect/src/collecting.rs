@@ -13,6 +13,7 @@ use datafusion::logical_expr::expr::{AggregateFunction, Sort};
 use datafusion::logical_expr::{Aggregate, Expr, ExprSchemable, LogicalPlan, lit, when};
 
 use crate::algebra::{columns, map_exprs, map_inputs, named, project};
+use crate::functions::time::INTERVAL_SPAN;
 use crate::functions::{SORT_LIST, SORT_RECORDS, directions};
 use crate::typing::has_order;
 
@@ -104,10 +105,20 @@ pub fn imply_order(plan: LogicalPlan) -> Result<LogicalPlan> {
     })
 }
 
+/// An interval's key is its length.
+fn as_written(key: &Sort) -> Sort {
+    match &key.expr {
+        Expr::ScalarFunction(call) if call.func == *INTERVAL_SPAN => {
+            key.with_expr(call.args[0].clone())
+        }
+        _ => key.clone(),
+    }
+}
+
 /// The leading keys that a plan's rows are sorted by, as far as its columns still show them.
 fn order_of(plan: &LogicalPlan) -> Vec<Sort> {
     let (input, values) = match plan {
-        LogicalPlan::Sort(sort) => return sort.expr.clone(),
+        LogicalPlan::Sort(sort) => return sort.expr.iter().map(as_written).collect(),
         LogicalPlan::Filter(node) => return order_of(&node.input),
         LogicalPlan::Limit(node) => return order_of(&node.input),
         LogicalPlan::SubqueryAlias(node) => (&node.input, columns(node.input.schema())),

@@ -5,7 +5,6 @@ mod arguments;
 mod arrays;
 mod bytes;
 mod conversion;
-mod interval;
 mod json;
 mod numeric;
 mod order;
@@ -15,9 +14,8 @@ mod printing;
 mod regex;
 mod sorting;
 mod strings;
-mod template;
 mod text;
-mod time;
+pub mod time;
 
 use std::hash::{Hash, Hasher};
 use std::sync::{Arc, LazyLock};
@@ -40,7 +38,6 @@ pub use self::bytes::{BYTE_LENGTH, TO_BYTEA, TO_UUID, UUID, is_bytea, read_bytea
 pub use self::conversion::{
     FLOAT_TO_DECIMAL, ROUND_TO_BIGINT, TO_NUMERIC, TO_TEXT, prints_differently,
 };
-pub use self::interval::{TO_INTERVAL, respell_interval};
 pub use self::json::{JSON_SCALAR, Json, TO_JSON};
 pub use self::numeric::{
     ADD, DIVIDE, MULTIPLY, ONE_NAN, QUOTIENT_SCALE, REMAINDER, SUBTRACT, scaled_quotient,
@@ -52,19 +49,18 @@ pub use self::regex::RESPELL_REGEX;
 pub use self::sorting::{SORT_LIST, SORT_RECORDS, directions};
 pub use self::strings::OVERLAY;
 pub use self::text::quote_name;
-pub use self::time::{INTERVAL, INTERVAL_SPAN, JUSTIFY_HOURS, SCALE_INTERVAL};
 use crate::error::raise;
 
 type Function = LazyLock<Arc<ScalarUDF>>;
 
 pub fn all() -> Vec<Arc<ScalarUDF>> {
-    let own = [&SINGLE_VALUE, &ROW, &NAMED_CAST, &MOST_FREQUENT, &TO_INTERVAL].into_iter();
-    let all = own.chain(numeric::ALL).chain(conversion::ALL).chain(time::ALL).chain(template::ALL);
+    let own = [&SINGLE_VALUE, &ROW, &NAMED_CAST, &MOST_FREQUENT, &BY_TEMPLATE].into_iter();
+    let all = own.chain(numeric::ALL).chain(conversion::ALL);
     let all = all.chain(text::ALL).chain(json::ALL).chain(picture::ALL).chain(pattern::ALL);
     let all = all.chain(sorting::ALL);
     let all = all.chain(arrays::ALL).chain(bytes::ALL).chain(order::ALL).chain(printing::ALL);
     let all = all.chain(regex::ALL).chain(strings::ALL).chain([&UNTYPED]);
-    all.map(|function| Arc::clone(function)).collect()
+    all.map(|function| Arc::clone(function)).chain(time::all()).collect()
 }
 
 /// The operator that a function of two arguments stands for, if it is checked arithmetic.
@@ -76,7 +72,8 @@ pub fn operator_of(function: &ScalarUDF) -> Option<Operator> {
         (&DIVIDE, Operator::Divide),
         (&REMAINDER, Operator::Modulo),
     ];
-    operators.into_iter().find(|(own, _)| own.name() == function.name()).map(|(_, op)| op)
+    let mut named = operators.into_iter().map(|(own, op)| (own.name(), op)).chain(time::OPERATORS);
+    named.find(|(name, _)| *name == function.name()).map(|(_, op)| op)
 }
 
 pub fn is_division(expr: &Expr) -> bool {
@@ -130,6 +127,12 @@ pub static UNTYPED: Function = LazyLock::new(|| {
     )
 });
 
+/// `to_char` with one of PostgreSQL's templates. Typing leaves only numbers to it.
+static BY_TEMPLATE: Function = LazyLock::new(|| {
+    let accepts = |types: &[DataType]| Some(vec![types.first()?.clone(), DataType::Utf8View]);
+    define("by_template", accepts, |_| Ok(DataType::Utf8View), |args, _| picture::print(args))
+});
+
 /// The value of a sorted list that repeats most, and of several such the first.
 static MOST_FREQUENT: Function = LazyLock::new(|| {
     let returns = |types: &[DataType]| match &types[0] {
@@ -140,7 +143,7 @@ static MOST_FREQUENT: Function = LazyLock::new(|| {
         let lists = args[0].as_list::<i32>();
         let positions = lists.iter().zip(lists.offsets().iter()).map(|(values, start)| {
             let Some(values) = values.filter(|values| !values.is_empty()) else { return Ok(None) };
-            let runs = partition(&[values])?.ranges();
+            let runs = partition(&[time::comparable(&values)?])?.ranges();
             let longest = runs.into_iter().rev().max_by_key(|run| run.len());
             Ok(longest.map(|run| *start as u64 + run.start as u64))
         });

@@ -5,6 +5,7 @@ use datafusion::logical_expr::LogicalPlan;
 use pivotwell_protocol::Result;
 
 use crate::limits::{check_plan, with_deep_stack};
+use crate::local_time::zone_of;
 use crate::simplify::Simplifier;
 use crate::{collecting, grouping, pushdown, subquery, to_error, typing};
 
@@ -13,7 +14,7 @@ use crate::{collecting, grouping, pushdown, subquery, to_error, typing};
 /// The result has no subquery, `DISTINCT` or null-aware join. Its joins are in the written order,
 /// with their keys extracted and every predicate pushed down. Unused columns are left in.
 pub fn optimize(state: &SessionState, plan: LogicalPlan) -> Result<LogicalPlan> {
-    let simplifier = Simplifier::new(state.config_options().clone());
+    let simplifier = Simplifier::new(state.config_options().clone(), zone_of(state));
     let plan = with_deep_stack(|| {
         typing::resolve(plan, &simplifier)
             .and_then(subquery::unnest)

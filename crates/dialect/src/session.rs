@@ -26,9 +26,13 @@ static TEMPLATE: LazyLock<SessionState> = LazyLock::new(|| {
         .with_type_planner(Arc::new(Hooks))
         .with_relation_planners(vec![Arc::new(Hooks)]);
     builder.expr_planners().get_or_insert_default().insert(0, Arc::new(Hooks));
-    // Of two functions with one name, the later counts.
-    builder.scalar_functions().get_or_insert_default().extend(functions::all());
-    builder.aggregate_functions().get_or_insert_default().extend(aggregates::all());
+    // A function that ours replaces could come back under an alias, when a state is copied.
+    let (ours, scalars) = (functions::all(), builder.scalar_functions().get_or_insert_default());
+    scalars.retain(|stock| ours.iter().all(|own| own.name() != stock.name()));
+    scalars.extend(ours);
+    let totals = builder.aggregate_functions().get_or_insert_default();
+    totals.retain(|stock| aggregates::all().all(|own| own.name() != stock.name()));
+    totals.extend(aggregates::all());
     for function in builder.scalar_functions().get_or_insert_default() {
         *function = size::guard(function);
     }

@@ -10,20 +10,24 @@ use datafusion::common::{DFSchemaRef, Result, ScalarValue};
 use datafusion::logical_expr::simplify::SimplifyContext;
 use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan, Operator, binary_expr, lit};
 use datafusion::optimizer::simplify_expressions::ExprSimplifier;
+use pivotwell_calendar::Zone;
 
 use crate::algebra::{contains, map_exprs, map_inputs, mentions};
 use crate::functions::NAMED_CAST;
+use crate::local_time::{LocalTime, on_the_column};
 use crate::pushdown::cannot_fail;
 use crate::typing::input_schema;
 
 pub struct Simplifier {
     options: Arc<ConfigOptions>,
     now: DateTime<Utc>,
+    local: LocalTime,
 }
 
 impl Simplifier {
-    pub fn new(options: Arc<ConfigOptions>) -> Self {
-        Self { options, now: chrono::SubsecRound::trunc_subsecs(Utc::now(), 6) }
+    pub fn new(options: Arc<ConfigOptions>, zone: Zone) -> Self {
+        let now = chrono::SubsecRound::trunc_subsecs(Utc::now(), 6);
+        Self { options, now, local: LocalTime { zone, now: now.timestamp_micros() } }
     }
 
     #[recursive::recursive]
@@ -71,6 +75,7 @@ impl Simplifier {
             .with_config_options(self.options.clone())
             .with_query_execution_start_time(Some(self.now))
             .build();
+        let expr = expr.transform_up(|part| self.local.part(part, schema))?.data;
         let guarded = expr.transform_up(|part| Ok(keep_guards(part, schema)))?.data;
         let simplifier = ExprSimplifier::new(context);
         let guarded = guarded.transform_up(|part| keep_fraction(part, schema, &simplifier))?.data;
@@ -79,7 +84,10 @@ impl Simplifier {
         let simplified =
             simplifier.simplify(guarded)?.transform_up(|part| Ok(unwrapped(part)))?.data;
         let compared = simplified.transform_up(|part| {
-            Ok(compare_as_dates(&part, schema).map_or(Transformed::no(part), Transformed::yes))
+            let bounds = on_the_column(&part, &self.local.zone, schema);
+            Ok(bounds
+                .or_else(|| compare_as_dates(&part, schema))
+                .map_or(Transformed::no(part), Transformed::yes))
         })?;
         Ok(compared.data)
     }

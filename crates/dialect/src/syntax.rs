@@ -10,6 +10,7 @@ mod rows;
 mod scopes;
 mod select_list;
 mod tables;
+mod time;
 mod using;
 mod windows;
 mod with_names;

@@ -8,9 +8,10 @@ mod arithmetic;
 mod composite;
 mod expr;
 mod floats;
-mod moment;
+mod intervals;
 mod sets;
 mod text;
+mod time;
 mod unify;
 
 use std::sync::Arc;
@@ -74,7 +75,8 @@ impl Typing<'_> {
             }
             other => map_inputs(other, |input| self.plan(input))?,
         };
-        match plan {
+        let typed = match plan {
+            LogicalPlan::TableScan(_) => self.exprs(plan).and_then(time::read_as_intervals),
             LogicalPlan::Union(node) => sets::union_all(node),
             LogicalPlan::Distinct(Distinct::All(input)) => sets::distinct(take(input)),
             LogicalPlan::RecursiveQuery(node) => sets::recursive(node),
@@ -84,7 +86,8 @@ impl Typing<'_> {
             }
             LogicalPlan::Aggregate(_) => crate::collecting::imply_order(self.exprs(plan)?),
             _ => self.exprs(plan),
-        }
+        };
+        intervals::plan(typed?)
     }
 
     fn exprs(&mut self, plan: LogicalPlan) -> Result<LogicalPlan> {
@@ -197,7 +200,10 @@ impl Typing<'_> {
             Expr::ScalarFunction(mut call) if call.func == *NAMED_CAST || call.func == *UNTYPED => {
                 call.args.swap_remove(0)
             }
-            other => floats::with_one_nan(expr::typed(other, schema)?, schema)?,
+            other => {
+                let typed = intervals::expr(expr::typed(other, schema)?, schema)?;
+                floats::with_one_nan(typed, schema)?
+            }
         })
     }
 }

@@ -11,6 +11,7 @@ pub mod failure;
 pub mod footer;
 mod handover;
 pub mod hash;
+mod intervals;
 pub mod join;
 pub mod kernels;
 pub mod pace;

@@ -25,6 +25,7 @@ use crate::batch::cast_strictly;
 use crate::csv::{encode_header, encode_rows};
 use crate::disk::unwritable;
 use crate::failure::raise;
+use crate::intervals::Form;
 use crate::pace::Pace;
 
 /// The type of the one column of the result.
@@ -129,7 +130,7 @@ pub fn value_bytes(footer: &ParquetMetaData) -> Vec<Bytes> {
 }
 
 /// One file that is being written.
-pub struct Writer(Encoder);
+pub struct Writer(Encoder, Form);
 
 enum Encoder {
     Parquet(Box<Parquet>, SchemaRef),
@@ -139,15 +140,18 @@ enum Encoder {
 impl Writer {
     pub fn begin(mut draft: Box<dyn Draft>, schema: &SchemaRef, csv: Option<&Csv>) -> Result<Self> {
         let Some(csv) = csv.cloned() else {
-            return Ok(Self(Encoder::Parquet(Box::new(begin(draft, schema)?), schema.clone())));
+            let form = if draft.is_for_scans() { Form::Stored } else { Form::Duration };
+            let schema = form.schema(schema)?;
+            return Ok(Self(Encoder::Parquet(Box::new(begin(draft, &schema)?), schema), form));
         };
         let mut header = Vec::new();
         encode_header(schema, &csv, &mut header);
         draft.write_all(&header).map_err(|cause| failed(cause.into()))?;
-        Ok(Self(Encoder::Csv { draft, csv, rows: Rows(0), bytes: header.len() }))
+        Ok(Self(Encoder::Csv { draft, csv, rows: Rows(0), bytes: header.len() }, Form::Text))
     }
 
     pub fn append(&mut self, batch: &RecordBatch, reservation: &MemoryReservation) -> Result<()> {
+        let batch = &self.1.batch(batch)?;
         match &mut self.0 {
             Encoder::Parquet(writer, _) => append(writer, batch, reservation),
             Encoder::Csv { draft, csv, rows, bytes } => {

@@ -88,7 +88,10 @@ impl SqlState {
     pub const NUMERIC_VALUE_OUT_OF_RANGE: Self = Self(*b"22003");
     pub const INVALID_DATETIME_FORMAT: Self = Self(*b"22007");
     pub const DATETIME_FIELD_OVERFLOW: Self = Self(*b"22008");
+    pub const INVALID_TIME_ZONE_DISPLACEMENT: Self = Self(*b"22009");
     pub const DIVISION_BY_ZERO: Self = Self(*b"22012");
+    pub const INVALID_FRAME_SIZE: Self = Self(*b"22013");
+    pub const INTERVAL_FIELD_OVERFLOW: Self = Self(*b"22015");
     pub const INVALID_PARAMETER_VALUE: Self = Self(*b"22023");
     pub const NULL_VALUE_NOT_ALLOWED: Self = Self(*b"22004");
     pub const INVALID_USE_OF_ESCAPE_CHARACTER: Self = Self(*b"2200C");

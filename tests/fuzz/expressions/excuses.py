@@ -65,8 +65,25 @@ def _lists_of_lists(case: Case) -> bool:
     )
 
 
+def _equal_intervals(case: Case) -> bool:
+    def length(text: str) -> Decimal:
+        days = {"year": 360, "mon": 30, "day": 1}
+        total = sum(
+            int(n) * days[unit] * 86_400 for n, unit in re.findall(r"(\S+) (year|mon|day)", text)
+        )
+        for sign, *clock in re.findall(r"(-?)(\d+):(\d+):([\d.]+)", text):
+            total += sum(
+                Decimal(sign + n) * unit for n, unit in zip(clock, (3600, 60, 1), strict=True)
+            )
+        return total
+
+    picks_one = re.match(r"min\(|max\(|mode\(|percentile_", case.form.sql)
+    return bool(picks_one) and case.each_row("interval", lambda a, b: length(a) == length(b))
+
+
 EXCUSES: dict[str, Callable[[Case], bool]] = {
     "one scale for a whole column": _trailing_zeros,
+    "Of equal intervals": _equal_intervals,
     "a quotient prints 18": _last_decimal,
     "`varchar` and `char(n)` are `text`": _text_types,
     "An array of arrays is a list of lists": _lists_of_lists,

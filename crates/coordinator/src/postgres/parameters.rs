@@ -2,6 +2,7 @@
 
 use bytes::Buf;
 use pgwire::api::Type;
+use pivotwell_calendar::{Zone, print};
 use pivotwell_protocol::{Error, Result, SqlState};
 
 use super::types::{EPOCH_DAYS, Format, MICROS_PER_DAY, array_element, arrow_type};
@@ -53,11 +54,15 @@ fn from_binary(postgres: &Type, mut bytes: &[u8]) -> Option<Value> {
         Type::OID => text::integer(bytes.try_get_u32().ok()?, &mut out),
         Type::FLOAT4 => text::float(bytes.try_get_f32().ok()?, 1e6, &mut out),
         Type::FLOAT8 => text::float(bytes.try_get_f64().ok()?, 1e15, &mut out),
-        Type::DATE => text::date(i64::from(bytes.try_get_i32().ok()?) + EPOCH_DAYS, &mut out),
-        Type::TIME => text::time(bytes.try_get_u64().ok()?, &mut out),
+        Type::DATE => print::date(i64::from(bytes.try_get_i32().ok()?) + EPOCH_DAYS, &mut out),
+        Type::TIME => print::time(bytes.try_get_u64().ok()?, &mut out),
         Type::TIMESTAMP | Type::TIMESTAMPTZ => {
             let micros = bytes.try_get_i64().ok()?.checked_add(EPOCH_DAYS * MICROS_PER_DAY)?;
-            text::timestamp(micros, *postgres == Type::TIMESTAMPTZ, &mut out);
+            print::timestamp(
+                micros,
+                (*postgres == Type::TIMESTAMPTZ).then_some(&Zone::UTC),
+                &mut out,
+            );
         }
         Type::INTERVAL => {
             let micros = bytes.try_get_i64().ok()?;

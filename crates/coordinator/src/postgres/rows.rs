@@ -10,6 +10,7 @@ use arrow::util::display::{ArrayFormatter, FormatOptions};
 use bytes::BufMut;
 use pgwire::api::Type;
 use pgwire::messages::data::MESSAGE_TYPE_BYTE_DATA_ROW;
+use pivotwell_calendar::{Interval, Zone, print};
 use pivotwell_dialect::to_error;
 use pivotwell_operators::batch::cast_strictly;
 use pivotwell_protocol::{Error, Result, SqlState};
@@ -228,14 +229,14 @@ fn decimal(array: &ArrayRef, binary: bool) -> Result<Writer> {
 fn date(array: &ArrayRef, binary: bool) -> Result<Writer> {
     each::<Date32Type>(array, move |days, out| match binary {
         true => out.put_i32(days.saturating_sub(EPOCH_DAYS as i32)),
-        false => text::date(days.into(), out),
+        false => print::date(days.into(), out),
     })
 }
 
 fn time(array: &ArrayRef, binary: bool) -> Result<Writer> {
     each::<Time64MicrosecondType>(array, move |micros, out| match binary {
         true => out.put_i64(micros),
-        false => text::time(micros.unsigned_abs(), out),
+        false => print::time(micros.unsigned_abs(), out),
     })
 }
 
@@ -243,10 +244,10 @@ fn timestamp(array: &ArrayRef, binary: bool) -> Result<Writer> {
     let DataType::Timestamp(unit, zone) = array.data_type().clone() else {
         return Err(Error::internal("a timestamp column has another type"));
     };
-    let zoned = zone.is_some();
+    let shown_in = zone.as_deref().map(|tag| Zone::from_arrow(tag).unwrap_or_default());
     let write = move |micros: i64, out: &mut Vec<u8>| match binary {
         true => out.put_i64(micros.saturating_sub(EPOCH_DAYS * MICROS_PER_DAY)),
-        false => text::timestamp(micros, zoned, out),
+        false => print::timestamp(micros, shown_in.as_ref(), out),
     };
     if unit == TimeUnit::Nanosecond {
         // A cast rounds towards 1970, which could move an earlier time into the next day.
@@ -256,20 +257,20 @@ fn timestamp(array: &ArrayRef, binary: bool) -> Result<Writer> {
 }
 
 fn interval(array: &ArrayRef, binary: bool) -> Result<Writer> {
-    let write = move |months, days, micros, out: &mut Vec<u8>| match binary {
+    let write = move |interval: Interval, out: &mut Vec<u8>| match binary {
         true => {
-            out.put_i64(micros);
-            out.put_i32(days);
-            out.put_i32(months);
+            out.put_i64(interval.micros);
+            out.put_i32(interval.days);
+            out.put_i32(interval.months);
         }
-        false => text::interval(months, days, micros, out),
+        false => print::interval(interval, out),
     };
     match array.data_type() {
         DataType::Duration(_) => each::<DurationMicrosecondType>(array, move |micros, out| {
-            write(0, (micros / MICROS_PER_DAY) as i32, micros % MICROS_PER_DAY, out)
+            write(Interval::elapsed(micros), out)
         }),
         _ => each::<IntervalMonthDayNanoType>(array, move |value, out| {
-            write(value.months, value.days, value.nanoseconds / 1000, out)
+            write(Interval::from_arrow(value.months, value.days, value.nanoseconds), out)
         }),
     }
 }
@@ -367,9 +368,9 @@ mod tests {
     }
 
     #[test]
-    fn a_zoned_timestamp_is_the_same_instant_in_utc() {
+    fn a_zoned_timestamp_is_shown_in_the_zone_of_its_type() {
         let noon = TimestampSecondArray::from(vec![43_200]).with_timezone("Asia/Tokyo");
-        assert_eq!(first_as_text(noon).unwrap(), "1970-01-01 12:00:00+00");
+        assert_eq!(first_as_text(noon).unwrap(), "1970-01-01 21:00:00+09");
         let early = TimestampNanosecondArray::from(vec![-1]);
         assert_eq!(first_as_text(early).unwrap(), "1969-12-31 23:59:59.999999");
     }

@@ -169,9 +169,6 @@ fn literal(value: &Value, data_type: Option<&DataType>) -> Result<Expr> {
             name = Some(exact_type);
             Expr::value(ast::Value::SingleQuotedString(plain))
         }
-        Value::Text(text) if matches!(data_type, Some(DataType::Interval(_))) => {
-            Expr::value(ast::Value::SingleQuotedString(interval_in_words(text)))
-        }
         Value::Text(text) => {
             name = name.filter(|_| !data_type.is_some_and(DataType::is_string));
             Expr::value(ast::Value::SingleQuotedString(text.clone()))
@@ -223,20 +220,6 @@ fn decimal(text: &str) -> (String, String) {
         false => "DOUBLE".into(),
     };
     (plain, name)
-}
-
-/// Spells out the clock in `1 day -02:30:00`, which Arrow cannot read.
-fn interval_in_words(text: &str) -> String {
-    let words = text.split_whitespace().map(|word| {
-        if !word.contains(':') {
-            return word.to_owned();
-        }
-        let sign = if word.starts_with('-') { "-" } else { "" };
-        let parts = word.trim_start_matches(['-', '+']).splitn(3, ':');
-        let parts = parts.zip(["hours", "minutes", "seconds"]);
-        parts.map(|(count, unit)| format!("{sign}{count} {unit}")).collect::<Vec<_>>().join(" ")
-    });
-    words.collect::<Vec<_>>().join(" ")
 }
 
 /// The widest type of the same kind, so that binding never narrows a value.

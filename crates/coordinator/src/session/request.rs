@@ -176,9 +176,10 @@ impl Request {
         Ok((state, plan))
     }
 
-    fn optimize(&self, state: SessionState, plan: LogicalPlan) -> Result<Planned> {
+    fn optimize(&self, mut state: SessionState, plan: LogicalPlan) -> Result<Planned> {
+        dialect::set_time_zone(&mut state, self.viewer.variables.time_zone());
         let names = dialect::column_names(&plan);
-        let plan = dialect::optimize(&state, plan)?;
+        let plan = dialect::in_time_zone(&state, dialect::optimize(&state, plan)?)?;
         let fields = plan.schema().fields().iter().zip(names);
         let fields = fields.map(|(field, name)| (**field).clone().with_name(name));
         let schema = Arc::new(Schema::new(fields.collect::<Vec<_>>()));

@@ -72,7 +72,7 @@ fn set(parser: &mut Parser) -> Result<Command> {
     let local = parser.parse_one_of_keywords(&[K::SESSION, K::LOCAL]) == Some(K::LOCAL);
     let name = variable(parser)?.unwrap_or_else(|| "all".into());
     let _ = parser.consume_token(&Token::Eq) || parser.parse_keyword(K::TO);
-    if parser.parse_keyword(K::DEFAULT) {
+    if parser.parse_keyword(K::DEFAULT) || name == "timezone" && parser.parse_keyword(K::LOCAL) {
         return Ok(Command::Set { name, value: None, local });
     }
     if parser.peek_token() == Token::EOF {

@@ -6,6 +6,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use pivotwell_calendar::Zone;
 use pivotwell_protocol::{Bytes, Error, JoinOrder, JoinStrategy, Result, Settings, SqlState};
 use serde::{Deserialize, Serialize};
 
@@ -21,6 +22,7 @@ pub struct Variables {
     /// Those of the open transaction.
     pub transaction: Option<Modes>,
     default_modes: Modes,
+    time_zone: Option<String>,
     /// As of the login.
     admin: bool,
     remembered: BTreeMap<String, String>,
@@ -134,6 +136,12 @@ const VARIABLES: &[Variable] = &[
         |all| all.statement_timeout.map_or("0".into(), show_duration),
     ),
     typed(
+        "TimeZone",
+        "a name such as 'Europe/Berlin', or a number of hours east of Greenwich",
+        |all, text| Zone::of_setting(text).map(|zone| all.time_zone = Some(zone.name().into())),
+        |all| all.time_zone().name().into(),
+    ),
+    typed(
         "is_superuser",
         "only the value that it has",
         |all, text| (switch(text)? == all.admin).then_some(()),
@@ -233,7 +241,6 @@ const VARIABLES: &[Variable] = &[
     fixed("server_version", SERVER_VERSION, &[]),
     fixed("server_version_num", "160000", &[]),
     fixed("standard_conforming_strings", "on", &["true"]),
-    fixed("TimeZone", "UTC", &["etc/utc", "gmt", "etc/gmt", "z", "0", "+00", "+00:00", "local"]),
 ];
 
 /// Those whose values clients expect to be told without asking.
@@ -325,6 +332,10 @@ impl Variables {
 
     pub fn reported(&self) -> impl Iterator<Item = (&'static str, String)> {
         REPORTED.iter().filter_map(|name| self.show(name).ok())
+    }
+
+    pub fn time_zone(&self) -> Zone {
+        self.time_zone.as_deref().and_then(Zone::named).unwrap_or_default()
     }
 
     pub fn application_name(&self) -> &str {

@@ -11,6 +11,8 @@ use datafusion::logical_expr::{
 };
 use datafusion::physical_expr::expressions::Literal;
 
+use crate::functions::time::INTERVAL;
+
 pub static PERCENTILE: LazyLock<Arc<AggregateUDF>> = LazyLock::new(|| {
     Arc::new(AggregateUDF::new_from_impl(Percentile(Signature::user_defined(
         Volatility::Immutable,
@@ -30,14 +32,17 @@ impl AggregateUDFImpl for Percentile {
     }
 
     fn coerce_types(&self, types: &[DataType]) -> Result<Vec<DataType>> {
+        if let [DataType::Interval(_) | DataType::Duration(_), _] = types {
+            return Ok(vec![INTERVAL, DataType::Float64]);
+        }
         match types.len() == 2 && types.iter().all(|t| t.is_numeric() || t.is_null()) {
             true => Ok(vec![DataType::Float64; 2]),
             false => plan_err!("no function matches the arguments of percentile_cont"),
         }
     }
 
-    fn return_type(&self, _: &[DataType]) -> Result<DataType> {
-        Ok(DataType::Float64)
+    fn return_type(&self, types: &[DataType]) -> Result<DataType> {
+        Ok(types[0].clone())
     }
 
     fn supports_within_group_clause(&self) -> bool {

@@ -6,13 +6,12 @@ use std::sync::{Arc, LazyLock};
 use datafusion::arrow::array::{ArrayRef, AsArray, Decimal128Array, Int64Array, StringViewArray};
 use datafusion::arrow::compute::{CastOptions, cast_with_options};
 use datafusion::arrow::datatypes::{
-    DataType, Decimal128Type, DecimalType, Float32Type, Float64Type, IntervalMonthDayNano,
-    IntervalMonthDayNanoType,
+    DataType, Decimal128Type, DecimalType, Float32Type, Float64Type,
 };
 use datafusion::common::{Result, internal_err};
 
 use super::numeric::{QUOTIENT_SCALE, for_each_row, scaled_quotient};
-use super::time::{as_interval, moments};
+use super::time::print_time;
 use super::{Function, as_given, define};
 use crate::error::{out_of_range, raise};
 
@@ -118,8 +117,7 @@ pub fn as_numeric(values: &ArrayRef) -> Result<ArrayRef> {
 }
 
 pub fn prints_differently(data_type: &DataType) -> bool {
-    use DataType::{Duration, Float32, Float64, Interval, Timestamp};
-    matches!(data_type, Float32 | Float64 | Timestamp(..) | Interval(_) | Duration(_))
+    matches!(data_type, DataType::Float32 | DataType::Float64) || data_type.is_temporal()
 }
 
 pub static TO_TEXT: Function = LazyLock::new(|| {
@@ -143,28 +141,12 @@ pub static TO_TEXT: Function = LazyLock::new(|| {
                     .iter()
                     .map(|v| Some(float_text(v?, 15)))
                     .collect(),
-                DataType::Timestamp(_, zone) => {
-                    let zone = if zone.is_some() { "+00" } else { "" };
-                    let print = |moment: chrono::NaiveDateTime| {
-                        let fraction = moment.format("%.6f").to_string();
-                        format!("{}{}{zone}", moment.format("%F %T"), without_zeros(&fraction))
-                    };
-                    moments(values)?.into_iter().map(|moment| moment.map(print)).collect()
-                }
-                _ => as_interval(values)?
-                    .as_primitive::<IntervalMonthDayNanoType>()
-                    .iter()
-                    .map(|v| v.map(interval_text))
-                    .collect(),
+                _ => return print_time(values, None),
             };
             Ok(Arc::new(text))
         },
     )
 });
-
-fn without_zeros(fraction: &str) -> &str {
-    fraction.trim_end_matches('0').trim_end_matches('.')
-}
 
 /// The shortest digits that read back exactly, with an exponent from `10^digits` up.
 fn float_text<F: Copy + Display + LowerExp>(value: F, digits: i32) -> String {
@@ -177,36 +159,4 @@ fn float_text<F: Copy + Display + LowerExp>(value: F, digits: i32) -> String {
         Some((mantissa, exponent)) => format!("{mantissa}e{exponent:+03}"),
         None => scientific.replace("inf", "Infinity"),
     }
-}
-
-fn interval_text(interval: IntervalMonthDayNano) -> String {
-    let mut parts = vec![];
-    let mut follows_negative = false;
-    for (count, unit) in
-        [(interval.months / 12, "year"), (interval.months % 12, "mon"), (interval.days, "day")]
-    {
-        if count != 0 {
-            let sign = if follows_negative && count > 0 { "+" } else { "" };
-            parts.push(format!("{sign}{count} {unit}{}", if count == 1 { "" } else { "s" }));
-            follows_negative = count < 0;
-        }
-    }
-    if interval.nanoseconds != 0 || parts.is_empty() {
-        let sign = if interval.nanoseconds < 0 {
-            "-"
-        } else if follows_negative {
-            "+"
-        } else {
-            ""
-        };
-        let microseconds = interval.nanoseconds.unsigned_abs() / 1_000;
-        let (seconds, fraction) =
-            (microseconds / 1_000_000, format!(".{:06}", microseconds % 1_000_000));
-        let (hours, minutes, seconds) = (seconds / 3_600, seconds / 60 % 60, seconds % 60);
-        parts.push(format!(
-            "{sign}{hours:02}:{minutes:02}:{seconds:02}{}",
-            without_zeros(&fraction)
-        ));
-    }
-    parts.join(" ")
 }

@@ -16,7 +16,7 @@ use super::arguments::{BYTES, failure, strictly};
 use super::arrays::{as_list, item_type};
 use super::conversion::cast;
 use super::json::{self, Json, json_texts};
-use super::{Function, INTERVAL_SPAN, as_given, define, evaluate};
+use super::{Function, as_given, define, time};
 
 pub const ALL: [&Function; 1] = [&ORDER_KEY];
 
@@ -63,9 +63,7 @@ fn comparable(values: &ArrayRef) -> Result<ArrayRef> {
             let doubles = cast(values, &DataType::Float64)?;
             Arc::new(doubles.as_primitive::<Float64Type>().unary::<_, Float64Type>(plain))
         }
-        DataType::Interval(_) | DataType::Duration(_) => {
-            evaluate(values, |span| INTERVAL_SPAN.call(vec![span]))?
-        }
+        DataType::Interval(_) => time::comparable(values)?,
         DataType::Struct(fields) if !fields.is_empty() => {
             let columns = values.as_struct().columns().iter().map(comparable);
             let columns = columns.collect::<Result<Vec<_>>>()?;

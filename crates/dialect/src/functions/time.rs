@@ -1,289 +1,266 @@
-//! Intervals and time zones.
+//! The functions and operators of dates, times and intervals, each with PostgreSQL's overloads.
+//!
+//! Typing converts a call's arguments to those of the [`Overload`] that it means. A call that
+//! depends on the session's time zone is later given that zone as one more argument, so that a plan
+//! means the same on every node. Without one, the zone is UTC.
 
-use std::sync::{Arc, LazyLock};
+mod call;
+mod casts;
+mod fields;
+mod order;
+mod overloads;
 
-use chrono::{DateTime, Datelike, NaiveDate, NaiveDateTime, TimeDelta, TimeZone};
-use datafusion::arrow::array::timezone::Tz;
-use datafusion::arrow::array::{
-    ArrayRef, AsArray, Decimal128Array, IntervalMonthDayNanoArray, TimestampMicrosecondArray,
+use std::sync::Arc;
+
+use datafusion::arrow::array::{ArrayRef, new_null_array};
+use datafusion::arrow::datatypes::{DataType, Field, FieldRef, IntervalUnit, TimeUnit};
+use datafusion::common::{Result, ScalarValue, plan_err};
+use datafusion::logical_expr::{
+    ColumnarValue, Expr, Operator, ReturnFieldArgs, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl,
+    Signature, Volatility, lit,
 };
-use datafusion::arrow::datatypes::{
-    DataType, DurationMicrosecondType, Float64Type, IntervalMonthDayNano, IntervalMonthDayNanoType,
-    IntervalUnit, TimeUnit, TimestampMicrosecondType,
-};
-use datafusion::common::Result;
+use pivotwell_calendar::Zone;
 use pivotwell_protocol::{Error, SqlState};
 
-use super::conversion::cast;
-use super::numeric::for_each_row;
-use super::{Function, as_given, define};
-use crate::error::{division_by_zero, raise};
+use self::call::Call;
+pub use self::call::interval_of;
+pub use self::casts::{CAST_TIME, TRY_CAST_TIME, cast_time, print_time};
+pub use self::order::{
+    DISTINCT_INTERVALS, INTERVAL_KEY, INTERVAL_OF_KEY, INTERVAL_PERCENTILE, INTERVAL_SPAN, LONGEST,
+    SHORTEST, comparable, holds_interval,
+};
+use self::overloads::OVERLOADS;
+use crate::error::raise;
 use crate::session::UTC;
 
 pub const INTERVAL: DataType = DataType::Interval(IntervalUnit::MonthDayNano);
 pub const TIMESTAMP: DataType = DataType::Timestamp(TimeUnit::Microsecond, None);
-const NANOSECONDS_A_DAY: i64 = 86_400_000_000_000;
-const DAYS_A_MONTH: i32 = 30;
+pub const TIME: DataType = DataType::Time64(TimeUnit::Nanosecond);
 
-pub const ALL: [&Function; 8] = [
-    &INTERVAL_SPAN,
-    &JUSTIFY_HOURS,
-    &JUSTIFY_DAYS,
-    &JUSTIFY_INTERVAL,
-    &SCALE_INTERVAL,
-    &AGE,
-    &TIMEZONE,
-    &MAKE_TIMESTAMP,
+pub fn timestamptz() -> DataType {
+    DataType::Timestamp(TimeUnit::Microsecond, Some(UTC.into()))
+}
+
+pub const OPERATORS: [(&str, Operator); 4] = [
+    ("time_add", Operator::Plus),
+    ("time_subtract", Operator::Minus),
+    ("time_multiply", Operator::Multiply),
+    ("time_divide", Operator::Divide),
 ];
 
-pub fn out_of_range() -> datafusion::common::DataFusionError {
-    raise(Error::new(SqlState::DATETIME_FIELD_OVERFLOW, "date/time value out of range"))
+pub fn all() -> impl Iterator<Item = Arc<ScalarUDF>> {
+    let named =
+        OVERLOADS.chunk_by(|one, next| one.name == next.name).map(|it| function(it[0].name));
+    named.chain(casts::ALL.into_iter().chain(order::ALL).map(|function| Arc::clone(function)))
 }
 
-/// The difference of two timestamps counts whole days as days.
-pub fn as_interval(spans: &ArrayRef) -> Result<ArrayRef> {
-    if !matches!(spans.data_type(), DataType::Duration(_)) {
-        return cast(spans, &INTERVAL);
+pub fn function(name: &'static str) -> Arc<ScalarUDF> {
+    let signature = Signature::user_defined(Volatility::Immutable);
+    Arc::new(ScalarUDF::new_from_impl(Overloaded { name, signature }))
+}
+
+/// The function for arithmetic on these types, if they are of time.
+pub fn operator(op: Operator, types: &[DataType; 2]) -> Option<Arc<ScalarUDF>> {
+    let (name, _) = OPERATORS.iter().find(|(_, own)| *own == op)?;
+    types.iter().any(DataType::is_temporal).then(|| function(name))
+}
+
+pub fn is_overloaded(function: &ScalarUDF) -> bool {
+    function.inner().is::<Overloaded>()
+}
+
+/// The last argument of a call in a zone. No value of a user's has its type.
+pub fn zone_argument(zone: &Zone) -> Expr {
+    lit(ScalarValue::LargeUtf8(Some(zone.name().into())))
+}
+
+fn without_zone(types: &[DataType]) -> &[DataType] {
+    types.strip_suffix(&[DataType::LargeUtf8]).unwrap_or(types)
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Kind {
+    Date,
+    Time,
+    /// A timestamp without a zone.
+    Clock,
+    /// A timestamp with a zone.
+    Instant,
+    Span,
+    Int,
+    Float,
+    /// A `numeric`. As a result, it has the decimals of the field that the first argument names.
+    Exact,
+    Text,
+    /// As a result, a list of the first argument's type.
+    Series,
+}
+
+impl Kind {
+    fn of(data_type: &DataType) -> Option<Self> {
+        Some(match data_type {
+            DataType::Dictionary(_, values) => return Self::of(values),
+            DataType::Date32 | DataType::Date64 => Self::Date,
+            DataType::Time32(_) | DataType::Time64(_) => Self::Time,
+            DataType::Timestamp(_, None) => Self::Clock,
+            DataType::Timestamp(..) => Self::Instant,
+            DataType::Interval(_) | DataType::Duration(_) => Self::Span,
+            whole if whole.is_integer() => Self::Int,
+            float if float.is_floating() => Self::Float,
+            decimal if decimal.is_decimal() => Self::Exact,
+            text if text.is_string() => Self::Text,
+            _ => return None,
+        })
     }
-    let spans = cast(spans, &DataType::Duration(TimeUnit::Microsecond))?;
-    let in_days = |microseconds: i64| {
-        let a_day = NANOSECONDS_A_DAY / 1_000;
-        IntervalMonthDayNano::new(0, (microseconds / a_day) as i32, microseconds % a_day * 1_000)
-    };
-    Ok(Arc::new(
-        spans
-            .as_primitive::<DurationMicrosecondType>()
-            .unary::<_, IntervalMonthDayNanoType>(in_days),
-    ))
+
+    fn data_type(self) -> DataType {
+        match self {
+            Self::Date => DataType::Date32,
+            Self::Time => TIME,
+            Self::Clock => TIMESTAMP,
+            Self::Instant => timestamptz(),
+            Self::Span => INTERVAL,
+            Self::Int => DataType::Int64,
+            Self::Float => DataType::Float64,
+            Self::Text | Self::Exact | Self::Series => DataType::Utf8View,
+        }
+    }
+
+    fn name(self) -> &'static str {
+        match self {
+            Self::Date => "date",
+            Self::Time => "time without time zone",
+            Self::Clock => "timestamp without time zone",
+            Self::Instant => "timestamp with time zone",
+            Self::Span => "interval",
+            Self::Int => "integer",
+            Self::Float => "double precision",
+            Self::Exact => "numeric",
+            Self::Text => "text",
+            Self::Series => "array",
+        }
+    }
+
+    /// How many conversions an argument needs, if it can be converted without being asked. A quoted
+    /// constant is `Utf8`, and can be anything, though rather text.
+    fn distance_from(self, given: &DataType) -> Option<usize> {
+        use Kind::*;
+        match (Self::of(given), self) {
+            (Some(given), wanted) if given == wanted => Some(0),
+            (Some(Date), Clock) | (Some(Date | Clock), Instant) | (Some(Time), Span) => Some(1),
+            (Some(Int | Exact), Float) | (Some(Int | Float), Exact) => Some(1),
+            (None, Text) if given.is_null() => Some(0),
+            _ => matches!(given, DataType::Null | DataType::Utf8).then_some(1),
+        }
+    }
 }
 
-/// Dates or timestamps, as the clock in UTC shows them.
-pub fn moments(values: &ArrayRef) -> Result<Vec<Option<NaiveDateTime>>> {
-    let values = cast(values, &TIMESTAMP)?;
-    let moment =
-        |microseconds| DateTime::from_timestamp_micros(microseconds).ok_or_else(out_of_range);
-    let values = values.as_primitive::<TimestampMicrosecondType>().iter();
-    values.map(|value| value.map(|value| Ok(moment(value)?.naive_utc())).transpose()).collect()
+fn type_name(data_type: &DataType) -> String {
+    Kind::of(data_type).map_or_else(|| data_type.to_string().to_lowercase(), |it| it.name().into())
 }
 
-fn map_intervals<T: datafusion::arrow::datatypes::ArrowPrimitiveType>(
-    args: &[ArrayRef],
-    compute: impl Fn(IntervalMonthDayNano, usize) -> Result<T::Native>,
-) -> Result<datafusion::arrow::array::PrimitiveArray<T>> {
-    let intervals = as_interval(&args[0])?;
-    let intervals = intervals.as_primitive::<IntervalMonthDayNanoType>();
-    for_each_row(args, |row| compute(intervals.value(row), row))
+pub struct Overload {
+    name: &'static str,
+    takes: &'static [Kind],
+    gives: Kind,
+    kernel: fn(&Call) -> Result<ArrayRef>,
 }
 
-/// What intervals are compared by: their nanoseconds, at 30 days a month and 24 hours a day.
-pub static INTERVAL_SPAN: Function = LazyLock::new(|| {
-    define(
-        "interval_span",
-        as_given,
-        |_| Ok(DataType::Decimal128(38, 0)),
-        |args, to| {
-            let spans: Decimal128Array = map_intervals(args, |interval, _| {
-                Ok(total_days(interval) * i128::from(NANOSECONDS_A_DAY)
-                    + i128::from(interval.nanoseconds))
-            })?;
-            Ok(Arc::new(spans.with_data_type(to.clone())))
-        },
-    )
-});
-
-pub static JUSTIFY_HOURS: Function = LazyLock::new(|| {
-    define(
-        "justify_hours",
-        as_given,
-        |_| Ok(INTERVAL),
-        |args, _| {
-            let justified: IntervalMonthDayNanoArray = map_intervals(args, |interval, _| {
-                let a_day = i128::from(NANOSECONDS_A_DAY);
-                let total = i128::from(interval.days) * a_day + i128::from(interval.nanoseconds);
-                let days = i32::try_from(total / a_day).map_err(|_| out_of_range())?;
-                Ok(IntervalMonthDayNano::new(interval.months, days, (total % a_day) as i64))
-            })?;
-            Ok(Arc::new(justified))
-        },
-    )
-});
-
-static JUSTIFY_DAYS: Function = LazyLock::new(|| {
-    define(
-        "justify_days",
-        as_given,
-        |_| Ok(INTERVAL),
-        |args, _| {
-            let justified: IntervalMonthDayNanoArray = map_intervals(args, |interval, _| {
-                in_months(total_days(interval), interval.nanoseconds)
-            })?;
-            Ok(Arc::new(justified))
-        },
-    )
-});
-
-static JUSTIFY_INTERVAL: Function = LazyLock::new(|| {
-    define(
-        "justify_interval",
-        as_given,
-        |_| Ok(INTERVAL),
-        |args, _| {
-            let justified: IntervalMonthDayNanoArray = map_intervals(args, |interval, _| {
-                let a_day = i128::from(NANOSECONDS_A_DAY);
-                let total = total_days(interval) * a_day + i128::from(interval.nanoseconds);
-                in_months(total / a_day, (total % a_day) as i64)
-            })?;
-            Ok(Arc::new(justified))
-        },
-    )
-});
-
-fn total_days(interval: IntervalMonthDayNano) -> i128 {
-    i128::from(interval.months) * i128::from(DAYS_A_MONTH) + i128::from(interval.days)
-}
-
-fn in_months(days: i128, nanoseconds: i64) -> Result<IntervalMonthDayNano> {
-    let a_month = i128::from(DAYS_A_MONTH);
-    let months = i32::try_from(days / a_month).map_err(|_| out_of_range())?;
-    Ok(IntervalMonthDayNano::new(months, (days % a_month) as i32, nanoseconds))
-}
-
-/// `scale_interval(interval, times, over)`. Fractions of a month become days, and of a day, time.
-pub static SCALE_INTERVAL: Function = LazyLock::new(|| {
-    let accepts = |types: &[DataType]| {
-        Some(vec![types.first()?.clone(), DataType::Float64, DataType::Float64])
-    };
-    define(
-        "scale_interval",
-        accepts,
-        |_| Ok(INTERVAL),
-        |args, _| {
-            let scaled: IntervalMonthDayNanoArray = map_intervals(args, |interval, row| {
-                let [times, over] =
-                    [1, 2].map(|at| args[at].as_primitive::<Float64Type>().value(row));
-                if over == 0.0 {
-                    return Err(raise(division_by_zero()));
+impl Overload {
+    /// The first of those that need the fewest conversions.
+    pub fn find(name: &str, types: &[DataType]) -> Result<&'static Self> {
+        let types = without_zone(types);
+        let named = OVERLOADS.iter().filter(|it| it.name == name && it.takes.len() == types.len());
+        let fitting = named.filter_map(|overload| {
+            let distances =
+                overload.takes.iter().zip(types).map(|(kind, it)| kind.distance_from(it));
+            Some((distances.sum::<Option<usize>>()?, overload))
+        });
+        fitting.min_by_key(|(distance, _)| *distance).map(|(_, it)| it).ok_or_else(|| {
+            let types: Vec<_> = types.iter().map(type_name).collect();
+            let message = match OPERATORS.iter().find(|(own, _)| *own == name) {
+                Some((_, op)) => {
+                    format!("operator does not exist: {}", types.join(&format!(" {op} ")))
                 }
-                let months = f64::from(interval.months) * times / over;
-                let carried_days = (months.fract() * f64::from(DAYS_A_MONTH) * 1e6).round() / 1e6;
-                let days = f64::from(interval.days) * times / over + carried_days;
-                let nanoseconds = interval.nanoseconds as f64 * times / over
-                    + days.fract() * NANOSECONDS_A_DAY as f64;
-                if !(months.abs().max(days.abs()) <= i32::MAX.into()
-                    && nanoseconds.abs() < i64::MAX as f64)
-                {
-                    return Err(out_of_range());
+                None => {
+                    let name = name.trim_start_matches("time_");
+                    format!("function {name}({}) does not exist", types.join(", "))
                 }
-                Ok(IntervalMonthDayNano::new(
-                    months as i32,
-                    days as i32,
-                    (nanoseconds / 1e3).round() as i64 * 1_000,
-                ))
-            })?;
-            Ok(Arc::new(scaled))
-        },
-    )
-});
-
-static AGE: Function = LazyLock::new(|| {
-    define(
-        "age",
-        |_| Some(vec![TIMESTAMP; 2]),
-        |_| Ok(INTERVAL),
-        |args, _| {
-            let pairs = moments(&args[0])?.into_iter().zip(moments(&args[1])?);
-            let ages: IntervalMonthDayNanoArray = pairs
-                .map(|(now, since)| now.zip(since))
-                .map(|pair| {
-                    pair.map(|(now, since)| {
-                        if now < since { age(since, now).wrapping_neg() } else { age(now, since) }
-                    })
-                })
-                .collect();
-            Ok(Arc::new(ages))
-        },
-    )
-});
-
-/// Subtracts field by field, and borrows from the month that `earlier` is in.
-fn age(later: NaiveDateTime, earlier: NaiveDateTime) -> IntervalMonthDayNano {
-    let time = (later.time() - earlier.time()).num_nanoseconds().unwrap_or(0);
-    let days = later.day() as i32 - earlier.day() as i32 - i32::from(time < 0);
-    let months =
-        12 * (later.year() - earlier.year()) + later.month() as i32 - earlier.month() as i32;
-    let days_in_month = i32::from(earlier.num_days_in_month());
-    IntervalMonthDayNano::new(
-        months - i32::from(days < 0),
-        days.rem_euclid(days_in_month),
-        time.rem_euclid(NANOSECONDS_A_DAY),
-    )
-}
-
-/// `AT TIME ZONE`: the clock in a zone at an instant, or the instant at which it shows a time.
-static TIMEZONE: Function = LazyLock::new(|| {
-    let accepts = |types: &[DataType]| match types {
-        [_, DataType::Timestamp(_, None)] => Some(vec![DataType::Utf8View, TIMESTAMP]),
-        _ => Some(vec![
-            DataType::Utf8View,
-            DataType::Timestamp(TimeUnit::Microsecond, Some(UTC.into())),
-        ]),
-    };
-    let returns = |types: &[DataType]| {
-        Ok(DataType::Timestamp(TimeUnit::Microsecond, (types[1] == TIMESTAMP).then(|| UTC.into())))
-    };
-    define("timezone", accepts, returns, |args, to| {
-        let (zones, moments) = (args[0].as_string_view(), moments(&args[1])?);
-        let converted: TimestampMicrosecondArray = for_each_row(args, |row| {
-            let (zone, moment) = (zone(zones.value(row))?, moments[row].unwrap_or_default());
-            let converted = match *to == TIMESTAMP {
-                true => zone.from_utc_datetime(&moment).naive_local(),
-                false => instant_of(moment, zone).ok_or_else(out_of_range)?,
             };
-            Ok(converted.and_utc().timestamp_micros())
-        })?;
-        Ok(Arc::new(converted.with_data_type(to.clone())))
-    })
-});
+            raise(Error::new(SqlState::UNDEFINED_FUNCTION, message).with_hint("Add a cast."))
+        })
+    }
 
-fn zone(name: &str) -> Result<Tz> {
-    let unknown = || {
-        Error::new(
-            SqlState::INVALID_PARAMETER_VALUE,
-            format!("time zone \"{name}\" not recognized"),
-        )
-    };
-    name.parse().or_else(|_| name.to_uppercase().parse()).map_err(|_| raise(unknown()))
+    /// What an argument must be converted to. An instant is the same whatever zone its type names.
+    pub fn parameter(&self, at: usize, given: &DataType) -> DataType {
+        match (self.takes[at], given) {
+            (Kind::Instant, DataType::Timestamp(TimeUnit::Microsecond, Some(_))) => given.clone(),
+            (Kind::Exact, _) => given.clone(),
+            (kind, _) => kind.data_type(),
+        }
+    }
+
+    pub fn depends_on_zone(&self) -> bool {
+        self.gives == Kind::Instant || self.takes.contains(&Kind::Instant)
+    }
 }
 
-/// A time that the clocks repeat is the later one. One that they skip has the offset from before.
-fn instant_of(clock: NaiveDateTime, zone: Tz) -> Option<NaiveDateTime> {
-    let at = |clock| zone.from_local_datetime(&clock).latest().map(|instant| instant.naive_utc());
-    at(clock).or_else(|| {
-        at(clock.checked_sub_signed(TimeDelta::days(1))?)?.checked_add_signed(TimeDelta::days(1))
-    })
+#[derive(Debug, PartialEq, Eq, Hash)]
+struct Overloaded {
+    name: &'static str,
+    signature: Signature,
 }
 
-static MAKE_TIMESTAMP: Function = LazyLock::new(|| {
-    define(
-        "make_timestamp",
-        |_| Some(vec![DataType::Float64; 6]),
-        |_| Ok(TIMESTAMP),
-        |args, _| {
-            let made: TimestampMicrosecondArray =
-                for_each_row(args, |row| {
-                    let field = |at: usize| args[at].as_primitive::<Float64Type>().value(row);
-                    let whole = |at| u32::try_from(field(at) as i64).ok();
-                    let minute =
-                        || {
-                            NaiveDate::from_ymd_opt(field(0) as i32, whole(1)?, whole(2)?)?
-                                .and_hms_opt(whole(3)?, whole(4)?, 0)
-                        };
-                    let minute = minute()
-                        .filter(|_| (0.0..=60.0).contains(&field(5)))
-                        .ok_or_else(out_of_range)?;
-                    Ok(minute.and_utc().timestamp_micros() + (field(5) * 1e6).round() as i64)
-                })?;
-            Ok(Arc::new(made))
-        },
-    )
-});
+impl ScalarUDFImpl for Overloaded {
+    fn name(&self) -> &str {
+        self.name
+    }
+
+    fn signature(&self) -> &Signature {
+        &self.signature
+    }
+
+    fn coerce_types(&self, types: &[DataType]) -> Result<Vec<DataType>> {
+        Ok(types.to_vec())
+    }
+
+    fn return_type(&self, _: &[DataType]) -> Result<DataType> {
+        plan_err!("the type of {} depends on its arguments' values", self.name)
+    }
+
+    fn return_field_from_args(&self, call: ReturnFieldArgs) -> Result<FieldRef> {
+        let types: Vec<_> = call.arg_fields.iter().map(|it| it.data_type().clone()).collect();
+        let overload = Overload::find(self.name, &types)?;
+        let data_type = match overload.gives {
+            Kind::Int => DataType::Int32,
+            Kind::Series => DataType::new_list(overload.takes[0].data_type(), true),
+            Kind::Exact => {
+                let field = call.scalar_arguments[0].and_then(|it| it.try_as_str().flatten());
+                fields::exact_type(field, overload.takes[1])?
+            }
+            other => other.data_type(),
+        };
+        Ok(Field::new(self.name, data_type, true).into())
+    }
+
+    fn is_strict(&self) -> bool {
+        true
+    }
+
+    fn invoke_with_args(&self, invoked: ScalarFunctionArgs) -> Result<ColumnarValue> {
+        let types: Vec<_> = invoked.args.iter().map(ColumnarValue::data_type).collect();
+        let overload = Overload::find(self.name, &types)?;
+        let is_constant = |arg: &ColumnarValue| matches!(arg, ColumnarValue::Scalar(_));
+        let are_constants = invoked.args.iter().all(is_constant);
+        let rows = if are_constants { 1 } else { invoked.number_rows };
+        let call = Call::new(overload, &invoked.args, rows, invoked.return_type())?;
+        let result = match call.is_all_null() {
+            true => new_null_array(invoked.return_type(), rows),
+            false => (overload.kernel)(&call)?,
+        };
+        Ok(match are_constants {
+            true => ColumnarValue::Scalar(ScalarValue::try_from_array(&result, 0)?),
+            false => ColumnarValue::Array(result),
+        })
+    }
+}

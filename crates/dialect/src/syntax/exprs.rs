@@ -12,7 +12,7 @@ use pivotwell_protocol::{Error, Result, SqlState};
 
 use super::macros::quoted;
 use super::rows::{self, compare_rows, in_subquery, is_written_out, membership, row_in_list};
-use crate::functions::{NAMED_CAST, QUOTIENT_SCALE, TO_NUMERIC, UNTYPED, respell_interval};
+use crate::functions::{NAMED_CAST, QUOTIENT_SCALE, TO_NUMERIC, UNTYPED};
 use crate::names::folded;
 use crate::parse::take;
 
@@ -20,6 +20,8 @@ use crate::parse::take;
 const SYNONYMS: &[(&str, &str)] = &[
     ("any_value", "max"),
     ("ceiling", "ceil"),
+    ("datepart", "date_part"),
+    ("datetrunc", "date_trunc"),
     ("every", "bool_and"),
     ("ifnull", "coalesce"),
     ("nvl", "coalesce"),
@@ -103,14 +105,8 @@ pub fn respell(expr: &mut Expr) -> Result<()> {
         Expr::UnaryOp { op: UnaryOperator::Minus, expr } if matches!(*expr, Expr::Interval(_)) => {
             Expr::UnaryOp { op: UnaryOperator::Minus, expr: Box::new(Expr::Nested(expr)) }
         }
-        Expr::Interval(mut interval) if interval.leading_field.is_none() => {
-            if let Expr::Value(constant) = interval.value.as_mut()
-                && let Value::SingleQuotedString(text) = &mut constant.value
-            {
-                *text = respell_interval(text)?;
-            }
-            Expr::Interval(interval)
-        }
+        Expr::Interval(interval) => super::time::interval(interval)?,
+        Expr::Extract { field, expr, .. } => super::time::extract(&field, *expr),
         Expr::Value(constant) if is_beyond_numeric(&constant.value) => {
             let digits = Expr::value(Value::SingleQuotedString(constant.value.to_string()));
             cast(digits, DataType::DoublePrecision)
@@ -124,6 +120,9 @@ pub fn respell(expr: &mut Expr) -> Result<()> {
 fn leave_untyped(expr: &mut Expr) {
     let operands: Vec<&mut Expr> = match expr {
         Expr::Array(array) => array.elem.iter_mut().collect(),
+        Expr::IsDistinctFrom(left, right) | Expr::IsNotDistinctFrom(left, right) => {
+            vec![left, right]
+        }
         Expr::Function(Function { name, args: FunctionArguments::List(list), .. })
             if matches!(
                 &*name.to_string().to_lowercase(),
@@ -189,7 +188,7 @@ pub fn reads_column(expr: &Expr) -> bool {
     search.is_break()
 }
 
-/// `generate_series` takes timestamps in no other unit.
+/// `range` takes timestamps in no other unit.
 pub fn in_nanoseconds(arg: &mut FunctionArg) {
     let Some(arg) = unnamed(arg) else { return };
     let _ = visit_expressions_mut(arg, |part| {
@@ -343,6 +342,9 @@ fn function_call(mut function: Function) -> Result<Expr> {
         FunctionArguments::List(list) => list.args.iter_mut().filter_map(unnamed).collect(),
         _ => vec![],
     };
+    if let Some(respelled) = super::time::function(&name, &mut args) {
+        return Ok(respelled);
+    }
     Ok(match (name.as_str(), args.as_mut_slice()) {
         ("mod", [left, right]) => binary(take(left), BinaryOperator::Modulo, take(right)),
         ("div", [left, right]) => {
@@ -351,21 +353,6 @@ fn function_call(mut function: Function) -> Result<Expr> {
                 call("trunc", vec![binary(exact(left), BinaryOperator::Divide, exact(right))]);
             cast(quotient, DataType::Numeric(ExactNumberInfo::PrecisionAndScale(38, 0)))
         }
-        ("to_char", [value, template]) if is_template(template) => {
-            call("format_moment", vec![take(value), take(template)])
-        }
-        ("to_date", [text, template]) if is_template(template) => {
-            call("parse_date", vec![take(text), take(template)])
-        }
-        ("to_timestamp", [text, template]) if is_template(template) => {
-            call("parse_timestamp", vec![take(text), take(template)])
-        }
-        ("date", [value]) => cast(take(value), DataType::Date),
-        ("age", [since]) => call("age", vec![call("current_date", vec![]), take(since)]),
-        ("localtimestamp", []) => call(
-            "timezone",
-            vec![Expr::value(Value::SingleQuotedString("UTC".into())), call("now", vec![])],
-        ),
         ("percentile_disc", [fraction]) if function.within_group.len() == 1 => {
             discrete_percentile(take(fraction), &function)
         }
@@ -405,13 +392,6 @@ fn over_known(aggregate: &str, written: &Function) -> Expr {
         (call.filter, call.over) = (Some(Box::new(filter)), written.over.clone());
     }
     values
-}
-
-/// Whether a format is one of PostgreSQL's templates, and not for `strftime`.
-fn is_template(format: &Expr) -> bool {
-    let is_field =
-        |after: &str| after.starts_with(|it: char| it.is_ascii_alphabetic() || "-.:_".contains(it));
-    !format.to_string().split('%').skip(1).any(is_field)
 }
 
 pub fn unnamed(arg: &mut FunctionArg) -> Option<&mut Expr> {

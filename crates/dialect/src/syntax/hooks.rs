@@ -1,6 +1,7 @@
 //! Where DataFusion's SQL planner asks us first.
 
 use std::hash::{DefaultHasher, Hash, Hasher};
+use std::sync::Arc;
 
 use datafusion::arrow::datatypes::{DataType, Field, FieldRef, TimeUnit};
 use datafusion::common::{DFSchema, Result, not_impl_err};
@@ -9,14 +10,15 @@ use datafusion::logical_expr::planner::{
     RawFieldAccessExpr, RawWindowExpr, RelationPlanner, RelationPlannerContext, RelationPlanning,
     TypePlanner,
 };
-use datafusion::logical_expr::{Expr, ExprSchemable, cast, lit};
+use datafusion::logical_expr::{Expr, ExprSchemable, Operator, ScalarUDF, cast};
 use datafusion::sql::sqlparser::ast::{
     self, BinaryOperator, ExactNumberInfo, TableFactor, TimezoneInfo,
 };
 
 use super::{arrays, scopes, select_list, using};
 use crate::algebra::contains;
-use crate::functions::{INTERVAL, Json, SCALE_INTERVAL, UUID};
+use crate::functions::time::{self, INTERVAL};
+use crate::functions::{Json, UUID};
 use crate::limits::go_on;
 use crate::names::folded;
 use crate::subquery::is_subquery;
@@ -112,12 +114,8 @@ impl ExprPlanner for Hooks {
         pair: RawBinaryExpr,
         schema: &DFSchema,
     ) -> Result<PlannerResult<RawBinaryExpr>> {
-        use BinaryOperator::{Custom, Divide, Eq, Gt, GtEq, Lt, LtEq, Multiply, NotEq};
+        use BinaryOperator::{Custom, Eq, Gt, GtEq, Lt, LtEq, NotEq};
         go_on()?;
-        let is_span = |operand: &Expr| {
-            matches!(operand.get_type(schema), Ok(DataType::Interval(_) | DataType::Duration(_)))
-        };
-        let scaled = |span, times, over| SCALE_INTERVAL.call(vec![span, times, over]);
         Ok(PlannerResult::Planned(match &pair.op {
             Custom(name) if name == using::SHARED => using::shared_column(pair.left, schema),
             Custom(name) if name == select_list::REPLACING => {
@@ -134,12 +132,10 @@ impl ExprPlanner for Hooks {
             BinaryOperator::AtArrow | BinaryOperator::ArrowAt | BinaryOperator::StringConcat => {
                 return arrays::operator(pair, schema);
             }
-            Multiply if is_span(&pair.left) => scaled(pair.left, pair.right, lit(1.0)),
-            Multiply if is_span(&pair.right) => scaled(pair.right, pair.left, lit(1.0)),
-            Divide if is_span(&pair.left) && !is_span(&pair.right) => {
-                scaled(pair.left, lit(1.0), pair.right)
-            }
-            _ => return Ok(PlannerResult::Original(pair)),
+            _ => match time_operator(&pair, schema) {
+                Some(function) => function.call(vec![pair.left, pair.right]),
+                None => return Ok(PlannerResult::Original(pair)),
+            },
         }))
     }
 
@@ -166,6 +162,20 @@ impl ExprPlanner for Hooks {
         call.args.iter_mut().filter(|arg| arg.any_column_refs()).for_each(tell_apart);
         Ok(PlannerResult::Original(call))
     }
+}
+
+/// The planner would give arithmetic on times other types than it will have. But a sum stays its
+/// own while it has a placeholder, whose type it infers.
+fn time_operator(pair: &RawBinaryExpr, schema: &DFSchema) -> Option<Arc<ScalarUDF>> {
+    let is_open = [&pair.left, &pair.right].iter().any(|it| matches!(it, Expr::Placeholder(_)));
+    let op = match pair.op {
+        BinaryOperator::Plus if !is_open => Operator::Plus,
+        BinaryOperator::Minus if !is_open => Operator::Minus,
+        BinaryOperator::Multiply => Operator::Multiply,
+        BinaryOperator::Divide => Operator::Divide,
+        _ => return None,
+    };
+    time::operator(op, &[pair.left.get_type(schema).ok()?, pair.right.get_type(schema).ok()?])
 }
 
 /// The planner refuses to compare a quoted constant with a boolean, a length of time and more.

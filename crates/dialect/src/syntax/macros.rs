@@ -5,13 +5,13 @@
 use std::ops::ControlFlow;
 
 use datafusion::sql::sqlparser::ast::{
-    Array, BinaryOperator, DataType, Expr, Function, FunctionArg, FunctionArgExpr,
-    FunctionArguments, Ident, OrderByExpr, OrderByKind, Query, SelectItem, SetExpr, TableFactor,
-    Value, VisitMut, VisitorMut, visit_expressions_mut,
+    Array, BinaryOperator, DataType, Expr, Function, FunctionArg, FunctionArguments, Ident,
+    OrderByExpr, OrderByKind, Query, SelectItem, SetExpr, TableFactor, Value, VisitMut, VisitorMut,
+    visit_expressions_mut,
 };
 use datafusion::sql::sqlparser::dialect::GenericDialect;
 use datafusion::sql::sqlparser::parser::Parser;
-use pivotwell_protocol::{Error, Result, SqlState};
+use pivotwell_protocol::{Error, Result};
 
 use super::exprs::{binary, call, cast, unnamed};
 use crate::functions::read_items;
@@ -44,9 +44,6 @@ const MACROS: &[(&str, usize, &str)] = &[
     ("json_array_elements_text", 1, "unnest(json_elements_text($1))"),
     ("json_array_length", 1, "cardinality(json_elements($1))"),
     ("json_object_keys", 1, "unnest(json_keys($1))"),
-    ("localtime", 0, "current_time()"),
-    ("make_timestamptz", 6, "make_timestamp($1, $2, $3, $4, $5, $6) AT TIME ZONE 'UTC'"),
-    ("make_timestamptz", 7, "make_timestamp($1, $2, $3, $4, $5, $6) AT TIME ZONE $7"),
     ("quote_ident", 1, "CASE WHEN $1 IS NOT NULL THEN format('%I', btrim($1, '')) END"),
     ("quote_literal", 1, "nullif(format('%L', CAST($1 AS text)), 'NULL')"),
     ("quote_nullable", 1, "format('%L', CAST($1 AS text))"),
@@ -58,26 +55,12 @@ const MACROS: &[(&str, usize, &str)] = &[
     ("string_to_table", 3, "unnest(string_to_array($1, $2, $3))"),
 ];
 
-/// Fields of several years: how many, and the year that the first of them begins with.
-const ERAS: [(&str, i32, i32); 3] =
-    [("decade", 10, 0), ("century", 100, 1), ("millennium", 1000, 1)];
-
-/// The parameters of `make_interval`, and the unit of each.
-const INTERVAL_PARTS: [(&str, &str); 7] = [
-    ("years", "year"),
-    ("months", "month"),
-    ("weeks", "week"),
-    ("days", "day"),
-    ("hours", "hour"),
-    ("mins", "minute"),
-    ("secs", "second"),
-];
-
 /// The functions that are known only here.
 pub fn macro_names() -> impl Iterator<Item = &'static str> {
     MACROS.iter().map(|(name, ..)| *name).chain([
         "json_extract_path",
         "json_extract_path_text",
+        "localtime",
         "make_interval",
         "num_nonnulls",
         "num_nulls",
@@ -100,7 +83,6 @@ pub fn expand(expr: &mut Expr) -> Result<()> {
         } if quoted(pattern).is_some() => {
             Some(call("regexp_substring", vec![take(expr), take(pattern)]))
         }
-        Expr::Extract { field, expr, .. } => of_era("date_part", &field.to_string(), expr)?,
         Expr::Cast { expr, data_type: DataType::Array(_), .. } => {
             read_array(expr)?;
             None
@@ -185,15 +167,9 @@ fn function_call(function: &mut Function) -> Result<Option<Expr>> {
         Ok(crate::algebra::balanced(terms, |left, right| binary(left, BinaryOperator::Plus, right)))
     };
     match (&*name, body(&name, list.len())) {
-        ("make_interval", _) => make_interval(list).map(Some),
+        ("make_interval", _) => super::time::make_interval(list).map(Some),
         _ if !is_plain => Ok(None),
         (_, Some(body)) => fill(body, &args(list)).map(Some),
-        ("date_part" | "date_trunc", _) => {
-            match &mut *list.iter_mut().filter_map(unnamed).collect::<Vec<_>>() {
-                [field, moment] => of_era(&name, quoted(field).unwrap_or_default(), moment),
-                _ => Ok(None),
-            }
-        }
         ("num_nulls", _) => sum("CAST($1 IS NULL AS int)", args(list)),
         ("num_nonnulls", _) => sum("CAST(NOT $1 IS NULL AS int)", args(list)),
         ("json_extract_path" | "json_extract_path_text", _) if list.len() > 1 => {
@@ -205,37 +181,6 @@ fn function_call(function: &mut Function) -> Result<Option<Expr>> {
         _ if name != written => Ok(Some(call(&name, args(list)))),
         _ => Ok(None),
     }
-}
-
-/// `date_part` or `date_trunc`, if the field is one of several years.
-fn of_era(function: &str, field: &str, moment: &mut Expr) -> Result<Option<Expr>> {
-    let era = ERAS.iter().find(|(name, ..)| name.eq_ignore_ascii_case(field));
-    let Some((_, years, first)) = era else { return Ok(None) };
-    let elapsed = format!("(date_part('year', $1) - {first})");
-    let body = match function {
-        "date_part" => format!("{elapsed} / {years} + {first}"),
-        _ => format!("date_trunc('year', $1) - {elapsed} % {years} * INTERVAL '1 year'"),
-    };
-    fill(&body, &[take(moment)]).map(Some)
-}
-
-fn make_interval(args: &mut [FunctionArg]) -> Result<Expr> {
-    let mut total = fill("INTERVAL '0 days'", &[])?;
-    for (at, arg) in args.iter_mut().enumerate() {
-        let (part, count) = match arg {
-            FunctionArg::Named { name, arg, .. } => {
-                (INTERVAL_PARTS.iter().find(|(own, _)| *own == folded(name)), Some(arg))
-            }
-            FunctionArg::Unnamed(arg) => (INTERVAL_PARTS.get(at), Some(arg)),
-            FunctionArg::ExprNamed { .. } => (None, None),
-        };
-        let (Some((_, unit)), Some(FunctionArgExpr::Expr(count))) = (part, count) else {
-            let message = "no function matches the arguments of make_interval";
-            return Err(Error::new(SqlState::UNDEFINED_FUNCTION, message));
-        };
-        total = fill(&format!("$1 + $2 * INTERVAL '1 {unit}'"), &[total, take(count)])?;
-    }
-    Ok(total)
 }
 
 /// A percentile of several fractions is a list of percentiles.

@@ -8,7 +8,7 @@ use datafusion::common::tree_node::TreeNodeRecursion;
 use datafusion::logical_expr::{self, LogicalPlan};
 use datafusion::sql::parser::Statement;
 use datafusion::sql::sqlparser::ast::{
-    Expr, FunctionArg, Ident, Interval, ObjectName, Query, Select, SelectItem,
+    DataType, Expr, FunctionArg, Ident, Interval, ObjectName, Query, Select, SelectItem,
     SelectItemQualifiedWildcardKind, SetExpr, TableAlias, TableAliasColumnDef, TableFactor, Value,
     Visit, VisitMut, VisitorMut, visit_expressions,
 };
@@ -33,12 +33,22 @@ pub fn as_unnest(table: &mut TableFactor) {
         let args: Vec<Expr> = args.iter_mut().filter_map(unnamed).map(|arg| arg.clone()).collect();
         match last_part(name)?.as_str() {
             "unnest" => Some(args),
+            SERIES if is_over_time(&args) => Some(vec![call(SERIES, args)]),
             name @ (SERIES | "range") if numbered || args.iter().any(reads_column) => {
                 Some(vec![call(name, args)])
             }
             name => super::macros::rows_of(name, &args).map(|list| vec![list]),
         }
     };
+    if let TableFactor::Table { name, args: Some(args), alias: missing @ None, .. } = table
+        && last_part(name).as_deref() == Some(SERIES)
+        && is_over_time(
+            &args.args.iter_mut().filter_map(unnamed).map(|it| it.clone()).collect::<Vec<_>>(),
+        )
+    {
+        *missing =
+            Some(TableAlias { explicit: true, name: SERIES.into(), columns: vec![], at: None });
+    }
     let found = match table {
         TableFactor::Function { name, args, alias, with_ordinality, .. } => {
             list(name, args, *with_ordinality).map(|lists| (lists, alias.take(), *with_ordinality))
@@ -69,8 +79,23 @@ pub fn as_unnest(table: &mut TableFactor) {
     }
 }
 
+/// Whether the step of a series is written as an interval, or is computed from one.
+fn is_over_time(args: &[Expr]) -> bool {
+    let [_, _, step] = args else { return false };
+    let search = visit_expressions(step, |part| match part {
+        Expr::Interval(_) | Expr::Cast { data_type: DataType::Interval { .. }, .. } => {
+            ControlFlow::Break(())
+        }
+        Expr::Function(call) if last_part(&call.name).is_some_and(|it| it == "make_interval") => {
+            ControlFlow::Break(())
+        }
+        _ => ControlFlow::Continue(()),
+    });
+    search.is_break() || quoted(step).is_some_and(|text| text.trim().parse::<f64>().is_err())
+}
+
 /// A quoted step is an interval, unless it is a number.
-fn read_step(step: &mut Expr) {
+pub fn read_step(step: &mut Expr) {
     if quoted(step).is_some_and(|text| text.trim().parse::<f64>().is_err()) {
         *step = Expr::Interval(Interval {
             value: Box::new(take(step)),

@@ -3,13 +3,14 @@
 //! An operator stays Arrow's wherever the types or the constants prove that it is right, and
 //! becomes a call of a checked function otherwise.
 
-use datafusion::arrow::datatypes::{DataType, IntervalUnit, TimeUnit};
+use datafusion::arrow::datatypes::DataType;
 use datafusion::common::{DFSchema, Result, ScalarValue};
 use datafusion::logical_expr::{Expr, ExprSchemable, Operator, binary_expr, cast, lit};
 
 use super::expr::{coerce, convert};
 use super::unify::unify_typed;
-use crate::functions::{ADD, DIVIDE, JUSTIFY_HOURS, MULTIPLY, QUOTIENT_SCALE, REMAINDER, SUBTRACT};
+use crate::functions::time;
+use crate::functions::{ADD, DIVIDE, MULTIPLY, QUOTIENT_SCALE, REMAINDER, SUBTRACT};
 
 pub fn arithmetic(
     mut left: Expr,
@@ -18,8 +19,8 @@ pub fn arithmetic(
     schema: &DFSchema,
 ) -> Result<Expr> {
     let mut types = [left.get_type(schema)?, right.get_type(schema)?];
-    if types.iter().any(DataType::is_temporal) {
-        return temporal(left, op, right, &types, schema);
+    if let Some(function) = time::operator(op, &types) {
+        return super::time::call(function, vec![left, right], schema);
     }
     let scales = matches!(op, Operator::Multiply | Operator::Divide);
     if types[0] != types[1] && !(scales && types.iter().all(is_exact)) {
@@ -58,7 +59,9 @@ pub fn arithmetic(
 pub fn negation(operand: Expr, schema: &DFSchema) -> Result<Expr> {
     match operand.get_type(schema)? {
         whole if whole.is_integer() => arithmetic(lit(0_i64), Operator::Minus, operand, schema),
-        DataType::Duration(_) => Ok(Expr::Negative(JUSTIFY_HOURS.call(vec![operand]).into())),
+        span if span.is_temporal() => {
+            super::time::call(time::function("time_negate"), vec![operand], schema)
+        }
         _ => coerce(Expr::Negative(operand.into()), schema),
     }
 }
@@ -179,43 +182,4 @@ pub fn numeric_literal(value: ScalarValue) -> Result<Expr> {
         }
         _ => value.cast_to(&DataType::Float64)?,
     }))
-}
-
-fn temporal(
-    left: Expr,
-    op: Operator,
-    right: Expr,
-    types: &[DataType; 2],
-    schema: &DFSchema,
-) -> Result<Expr> {
-    use DataType::{Date32, Duration, Int32, Interval, Timestamp};
-    use Operator::{Minus, Plus};
-    let is_span = |t: &DataType| matches!(t, Interval(_) | Duration(_));
-    let interval = |span: Expr, from: &DataType| match from {
-        Duration(_) => JUSTIFY_HOURS.call(vec![span]),
-        _ => convert(span, from, &Interval(IntervalUnit::MonthDayNano)),
-    };
-    let (mut left, mut right) = (left, right);
-    match (&types[0], op, &types[1]) {
-        (l, Plus, Date32 | Timestamp(..)) if l.is_integer() || is_span(l) => {
-            return temporal(right, op, left, &[types[1].clone(), l.clone()], schema);
-        }
-        (Date32, Plus | Minus, days) if days.is_integer() => {
-            let day = arithmetic(cast(left, Int32), op, right, schema)?;
-            return Ok(cast(cast(day, Int32), Date32));
-        }
-        (Date32, Plus | Minus, span) if is_span(span) => {
-            (left, right) =
-                (cast(left, Timestamp(TimeUnit::Microsecond, None)), interval(right, span));
-        }
-        (Timestamp(..), Plus | Minus, span) if is_span(span) || span.is_string() && op == Plus => {
-            right = interval(right, span);
-        }
-        (l, Plus | Minus, r) if is_span(l) && is_span(r) && l != r => {
-            (left, right) = (interval(left, l), interval(right, r));
-        }
-        (Date32 | Timestamp(..), Minus, _) => unify_typed(vec![&mut left, &mut right], types),
-        _ => {}
-    }
-    coerce(binary_expr(left, op, right), schema)
 }

@@ -15,6 +15,7 @@ use crate::functions::{
     CAST_ITEMS, JSON_SCALAR, Json, PRINT, READ_ARRAY, TEXT, TO_JSON, TO_UUID, UUID, failure,
     is_printed, is_row, item_type,
 };
+use crate::local_time::casts_time;
 
 /// Whether a cast is one of [`convert`].
 pub fn concerns(from: &DataType, to: &DataType) -> bool {
@@ -68,6 +69,7 @@ pub fn convert(value: Expr, from: &DataType, to: &DataType) -> Expr {
             Expr::ScalarFunction(call) if is_written_out(&call) && *to == list_of(wanted) => {
                 make_array(call.args.into_iter().map(|it| expr::convert(it, own, wanted)).collect())
             }
+            other if casts_time(from, to) => cast(other, to.clone()),
             other => CAST_ITEMS.call(vec![other, like()]),
         },
         _ => cast(value, to.clone()),

@@ -2,7 +2,7 @@
 
 use datafusion::arrow::datatypes::DataType;
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRewriter};
-use datafusion::common::{DFSchema, Result, ScalarValue, not_impl_err, plan_err};
+use datafusion::common::{DFSchema, Result, ScalarValue, plan_err};
 use datafusion::logical_expr::binary::BinaryTypeCoercer;
 use datafusion::logical_expr::expr::{Between, Case, InList, ScalarFunction, WindowFunctionParams};
 use datafusion::logical_expr::{
@@ -14,12 +14,13 @@ use datafusion::optimizer::analyzer::type_coercion::TypeCoercionRewriter;
 use super::arithmetic::{arithmetic, fits_integer, negation};
 use super::floats::{allow_any_nan, unsign_zero};
 use super::unify::{common_type, is_coarse, unify, unify_typed};
-use super::{composite, moment, text};
+use super::{composite, text, time};
 use crate::aggregates::SUM_BIGINT;
+use crate::functions::time::{INTERVAL, INTERVAL_SPAN};
 use crate::functions::{
-    FLOAT_TO_DECIMAL, INTERVAL, INTERVAL_SPAN, JUSTIFY_HOURS, ORDER_KEY, ROUND_TO_BIGINT, TO_BYTEA,
-    TO_INTERVAL, TO_NUMERIC, TO_TEXT,
+    FLOAT_TO_DECIMAL, ORDER_KEY, ROUND_TO_BIGINT, TO_BYTEA, TO_NUMERIC, TO_TEXT,
 };
+use crate::local_time::casts_time;
 
 pub fn typed(expr: Expr, schema: &DFSchema) -> Result<Expr> {
     let mut expr = match expr {
@@ -35,7 +36,9 @@ pub fn typed(expr: Expr, schema: &DFSchema) -> Result<Expr> {
         }
         Expr::IsNull(value) => return composite::null_test(*value, true, schema),
         Expr::IsNotNull(value) => return composite::null_test(*value, false, schema),
-        Expr::ScalarFunction(call) => return function(call, schema),
+        Expr::ScalarFunction(call) => {
+            return time::of_time(call, schema)?.or_else(|other| function(other, schema));
+        }
         other => other,
     };
     match &mut expr {
@@ -118,6 +121,7 @@ fn check_order(function: &str, args: &[Expr], schema: &DFSchema) -> Result<()> {
 
 /// DataFusion finds the edges of a `RANGE` by arithmetic in the key's own type.
 fn window_keys(window: &mut WindowFunctionParams, schema: &DFSchema) -> Result<()> {
+    time::range(window, schema)?;
     let frame = &mut window.window_frame;
     let has_no_offset = [&frame.start_bound, &frame.end_bound]
         .iter()
@@ -135,9 +139,6 @@ fn window_keys(window: &mut WindowFunctionParams, schema: &DFSchema) -> Result<(
         match (frame.units, has_no_offset) {
             (WindowFrameUnits::Range, false) if is_narrow => {
                 *key = cast(std::mem::take(key), DataType::Int64);
-            }
-            (WindowFrameUnits::Range, false) if matches!(from, DataType::Interval(_)) => {
-                return not_impl_err!("a RANGE of intervals cannot have an offset");
             }
             (WindowFrameUnits::Range, true) if is_time || from.is_binary() || from.is_nested() => {
                 frame.units = WindowFrameUnits::Groups;
@@ -159,8 +160,10 @@ fn folded(expr: Expr) -> Expr {
     let Expr::Cast(node) = &expr else { return expr };
     let Expr::Literal(constant, _) = node.expr.as_ref() else { return expr };
     let to = node.field.data_type();
-    let respelled = constant.try_as_str().flatten().and_then(|text| moment::respell(text, to));
-    respelled.map(ScalarValue::from).as_ref().unwrap_or(constant).cast_to(to).map_or(expr, lit)
+    match casts_time(&constant.data_type(), to) {
+        true => time::folded(constant, to).map_or(expr, lit),
+        false => constant.cast_to(to).map_or(expr, lit),
+    }
 }
 
 /// A cast that rounds and prints as PostgreSQL's does.
@@ -186,9 +189,6 @@ pub fn convert(value: Expr, from: &DataType, to: &DataType) -> Expr {
         }
         _ if to.is_binary() && from.is_string() => {
             (TO_BYTEA.call(vec![folded(cast(value, DataType::Utf8View))]), DataType::Binary)
-        }
-        (_, DataType::Interval(_)) if from.is_string() && value.any_column_refs() => {
-            (TO_INTERVAL.call(vec![cast(value, DataType::Utf8View)]), INTERVAL)
         }
         _ if to.is_string() && crate::functions::prints_differently(from) => {
             (TO_TEXT.call(vec![value]), DataType::Utf8View)
@@ -222,7 +222,7 @@ pub fn compare(
         unify_typed(vec![&mut left, &mut right], &types);
         types = [left.get_type(left_schema)?, right.get_type(right_schema)?];
     }
-    if types.iter().all(|t| matches!(t, DataType::Interval(_) | DataType::Duration(_))) {
+    if types == [INTERVAL, INTERVAL] {
         return Ok((INTERVAL_SPAN.call(vec![left]), INTERVAL_SPAN.call(vec![right])));
     }
     if types[0] == types[1] && !types[0].is_null() && !types[0].is_nested() {
@@ -369,27 +369,7 @@ fn function(mut call: ScalarFunction, schema: &DFSchema) -> Result<Expr> {
             let length = cast(std::mem::take(&mut call.args[1]), DataType::Int64);
             call.args[1] = when(length.clone().lt(lit(0_i64)), lit(0_i64)).otherwise(length)?;
         }
-        "date_part" => return date_part(call, schema),
         _ => {}
     }
     coerce(Expr::ScalarFunction(call), schema)
-}
-
-/// Seconds keep their fraction, and the difference of two timestamps has days and hours.
-fn date_part(mut call: ScalarFunction, schema: &DFSchema) -> Result<Expr> {
-    let [Expr::Literal(part, _), value] = call.args.as_mut_slice() else {
-        return coerce(Expr::ScalarFunction(call), schema);
-    };
-    if matches!(value.get_type(schema)?, DataType::Duration(_)) {
-        *value = JUSTIFY_HOURS.call(vec![std::mem::take(value)]);
-    }
-    let microseconds_in_part =
-        match part.to_string().to_lowercase().trim_matches(['\'', '"']).trim_end_matches('s') {
-            "second" => 1e6,
-            "millisecond" => 1e3,
-            _ => return coerce(Expr::ScalarFunction(call), schema),
-        };
-    *part = ScalarValue::from("microsecond");
-    Ok(cast(coerce(Expr::ScalarFunction(call), schema)?, DataType::Float64)
-        / lit(microseconds_in_part))
 }

@@ -14,6 +14,7 @@ use datafusion::optimizer::AnalyzerRule;
 use datafusion::optimizer::analyzer::resolve_grouping_function::ResolveGroupingFunction;
 
 use super::expr::convert;
+use super::intervals::by_length;
 use super::unify::common_type;
 use crate::algebra::{
     aggregate, columns, contains, filter, join, map_inputs, named, narrow, number_rows, one_row,
@@ -87,7 +88,9 @@ pub fn intersect_or_except(node: Join) -> Result<LogicalPlan> {
         matches!(node.left.as_ref(), LogicalPlan::Aggregate(groups) if groups.aggr_expr.is_empty());
     let (left, right) = (conform(take(node.left), &types)?, conform(take(node.right), &types)?);
     let schema = left.schema().clone();
-    let (left_row, right_row) = (columns(&schema), columns(right.schema()));
+    let right = keys_only(right)?;
+    let left_row: Vec<_> = columns(&schema).into_iter().map(|it| by_length(it, &schema)).collect();
+    let right_row = columns(right.schema());
     let pairs = left_row.iter().cloned().zip(right_row.iter().cloned());
     let mut same: Vec<_> =
         pairs.map(|(l, r)| binary_expr(l, Operator::IsNotDistinctFrom, r)).collect();
@@ -99,6 +102,14 @@ pub fn intersect_or_except(node: Join) -> Result<LogicalPlan> {
     let copy = cast(Column::from_name(COPY).into(), DataType::Int64);
     same.push(copy.lt_eq(Column::from_name(COPIES).into()));
     narrow(join(left, node.join_type, right, same)?, &schema)
+}
+
+/// Each column as what it is compared by.
+fn keys_only(plan: LogicalPlan) -> Result<LogicalPlan> {
+    let schema = plan.schema().clone();
+    let key = |column: Column| named(by_length(column.clone().into(), &schema), &column);
+    let keys: Vec<_> = schema.columns().into_iter().map(key).collect();
+    if keys == columns(&schema) { Ok(plan) } else { project(plan, keys) }
 }
 
 /// `VALUES` whose rows are not constant, as one `SELECT` for each.

@@ -62,7 +62,7 @@ fn holding_constants(target: DataType, operands: &[&mut Expr], types: &[DataType
     let may_not_fit = |operand: &Expr, from| match unit {
         TimeUnit::Nanosecond => {
             let is_literal = |expr: &Expr| matches!(expr, Expr::Literal(..));
-            is_literal(operand) && !is_literal(&convert(operand.clone(), from, &target))
+            !operand.any_column_refs() && !is_literal(&convert(operand.clone(), from, &target))
         }
         _ => is_coarse(&target) && is_quoted(operand),
     };

@@ -124,6 +124,9 @@ impl Columns {
 }
 
 fn in_type(column: ArrayRef, to: &DataType, file: &OpenFile, field: usize) -> Result<ArrayRef> {
+    if let Some(intervals) = crate::intervals::from_stored(&column, to) {
+        return Ok(intervals);
+    }
     let stored = file.binding.columns.field(field).data_type();
     let column =
         match column.data_type() == to && (stored == to || file.binding.roots[field].is_none()) {

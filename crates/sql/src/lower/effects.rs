@@ -55,6 +55,7 @@ const TOTAL_FUNCTIONS: &[&str] = &[
     "get_field",
     "greatest",
     "initcap",
+    "interval_span",
     "isnan",
     "iszero",
     "least",
@@ -90,12 +91,15 @@ const TOTAL_FUNCTIONS: &[&str] = &[
 const TOTAL_GIVEN_OPTIONS: &[(&str, usize)] = &[
     ("date_part", 1),
     ("date_trunc", 1),
+    ("extract", 1),
     ("lpad", 0),
     ("regexp_like", 0),
     ("round", 0),
     ("rpad", 0),
     ("split_part", 0),
     ("substr", 0),
+    ("time_add", 0),
+    ("time_subtract", 0),
 ];
 
 pub(super) fn is_volatile(expr: &Expr) -> bool {
@@ -155,7 +159,6 @@ fn operator_can_raise(binary: &BinaryExpr, result: impl Fn() -> Result<DataType>
     let can_overflow = || {
         Ok::<_, datafusion::common::DataFusionError>(match result()? {
             DataType::Decimal128(precision, _) => precision == DECIMAL128_MAX_PRECISION,
-            DataType::Date32 | DataType::Timestamp(..) => !is_literal(&binary.right),
             other => !other.is_integer() && !other.is_floating(),
         })
     };

@@ -204,7 +204,7 @@ impl Estimator {
 /// The operands and the operator of a call that stands for arithmetic.
 pub(crate) fn checked_operation(expr: &Expr) -> Option<(&Expr, Operator, &Expr)> {
     let Expr::ScalarFunction(call) = expr else { return None };
-    let [left, right] = &call.args[..] else { return None };
+    let [left, right, ..] = &call.args[..] else { return None };
     Some((left, pivotwell_dialect::operator_of(&call.func)?, right))
 }
 

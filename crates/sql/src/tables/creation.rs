@@ -197,8 +197,11 @@ fn stored_type(column: &str, data_type: &DataType) -> Result<DataType> {
     }
     match column_type(data_type) {
         DataType::Null => Ok(DataType::Utf8View),
+        interval @ DataType::Interval(IntervalUnit::MonthDayNano) => Ok(interval),
         stored if fits_parquet(&stored) => Ok(stored),
         other => Err(Error::unsupported(format!("storing column \"{column}\" of type {other}"))
-            .with_hint("Parquet has no such type. Store an interval as extract(epoch FROM it).")),
+            .with_hint(
+                "Parquet has no such type. An interval can be stored in a column of its own.",
+            )),
     }
 }

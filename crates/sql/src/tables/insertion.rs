@@ -191,6 +191,7 @@ fn spelled(data_type: &DataType) -> Option<ast::DataType> {
         Utf8View => "TEXT",
         Date32 => "DATE",
         Time64(_) => "TIME",
+        Interval(_) => "INTERVAL",
         Timestamp(_, None) => "TIMESTAMP",
         Timestamp(_, Some(_)) => "TIMESTAMPTZ",
         _ if *data_type == pivotwell_dialect::UUID => "UUID",
@@ -204,9 +205,11 @@ fn spelled(data_type: &DataType) -> Option<ast::DataType> {
 fn check_assignable(given: &DataType, column: &Field) -> Result<()> {
     let wanted = column.data_type();
     let is_moment = |it: &DataType| matches!(it, DataType::Date32 | DataType::Timestamp(..));
+    let is_span = |it: &DataType| matches!(it, DataType::Interval(_) | DataType::Duration(_));
     let alike = std::mem::discriminant(given) == std::mem::discriminant(wanted)
         || given.is_numeric() && wanted.is_numeric()
         || is_moment(given) && is_moment(wanted)
+        || is_span(given) && is_span(wanted)
         || given.is_binary() && wanted.is_binary()
         || given.is_nested() && wanted.is_nested();
     if alike || given.is_null() || given.is_string() || wanted.is_string() {

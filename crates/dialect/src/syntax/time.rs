@@ -1,0 +1,116 @@
+//! The syntax of dates, times and intervals, as plain calls and casts.
+
+use datafusion::sql::sqlparser::ast::{
+    self, DataType, DateTimeField, Expr, FunctionArg, FunctionArgExpr, TimezoneInfo, Value,
+};
+use pivotwell_calendar::{Field, Interval, read_interval};
+use pivotwell_protocol::{Error, Result, SqlState};
+
+use super::exprs::{call, cast};
+use crate::names::folded;
+use crate::parse::take;
+
+fn text(text: String) -> Expr {
+    Expr::value(Value::SingleQuotedString(text))
+}
+
+fn name_of(field: &DateTimeField) -> String {
+    match field {
+        DateTimeField::Custom(name) => name.value.clone(),
+        keyword => keyword.to_string().to_lowercase(),
+    }
+}
+
+pub fn extract(field: &DateTimeField, value: Expr) -> Expr {
+    call("extract", vec![text(name_of(field)), value])
+}
+
+/// Reads an interval's constant, and spells it in the words that DataFusion's planner reads.
+pub fn interval(written: ast::Interval) -> Result<Expr> {
+    let constant = match written.value.as_ref() {
+        Expr::Value(constant) => match &constant.value {
+            Value::Number(digits, _) => Some(digits.clone()),
+            quoted => quoted.clone().into_string(),
+        },
+        _ => None,
+    };
+    let has_precision =
+        written.leading_precision.or(written.fractional_seconds_precision).is_some();
+    let Some(constant) = constant.filter(|_| !has_precision) else {
+        return Err(Error::unsupported(format!("{written}"))
+            .with_hint("Multiply a constant, as in n * INTERVAL '1 day', or cast a text."));
+    };
+    let field = |field: &Option<_>| field.as_ref().map(|it| Field::named(&name_of(it))).transpose();
+    let (first, last) = (field(&written.leading_field)?, field(&written.last_field)?);
+    let Interval { months, days, micros } = match first {
+        // The standard has no such qualifier, so it can only be meant as the unit.
+        Some(Field::Week | Field::Millisecond | Field::Microsecond | Field::Decade) => {
+            let unit = written.leading_field.as_ref().map(name_of).unwrap_or_default();
+            read_interval(&format!("{constant} {unit}"), None)?
+        }
+        _ => read_interval(&constant, first.map(|first| (first, last.unwrap_or(first))))?,
+    };
+    let words = text(format!("{months} months {days} days {micros} microseconds"));
+    if micros.unsigned_abs() > 1 << 52 {
+        return Ok(cast(words, DataType::Interval { fields: None, precision: None }));
+    }
+    let value = Box::new(words);
+    Ok(Expr::Interval(ast::Interval { value, leading_field: None, last_field: None, ..written }))
+}
+
+/// `None` if the call is not of time, or needs no other spelling.
+pub fn function(name: &str, args: &mut [&mut Expr]) -> Option<Expr> {
+    let now = |data_type| cast(call("now", vec![]), data_type);
+    let own =
+        |name, args: &mut [&mut Expr]| call(name, args.iter_mut().map(|it| take(it)).collect());
+    Some(match (name, &mut *args) {
+        ("current_date" | "today", []) => now(DataType::Date),
+        ("current_time" | "localtime", []) => now(DataType::Time(None, TimezoneInfo::None)),
+        ("localtimestamp", []) => now(DataType::Timestamp(None, TimezoneInfo::None)),
+        ("generate_series", [_, _, step]) => {
+            super::tables::read_step(step);
+            return None;
+        }
+        ("date", [value]) => cast(take(value), DataType::Date),
+        ("age", [since]) => {
+            let midnight = cast(now(DataType::Date), DataType::Timestamp(None, TimezoneInfo::None));
+            call("age", vec![midnight, take(since)])
+        }
+        ("to_char", [_, template]) if is_template(template) => own("by_template", args),
+        ("to_date", [_, template]) if is_template(template) => own("time_to_date", args),
+        ("to_timestamp", [_, template]) if is_template(template) => own("time_to_timestamp", args),
+        ("to_timestamp", [_]) => own("time_to_timestamp", args),
+        _ => return None,
+    })
+}
+
+/// Whether a format is one of PostgreSQL's templates, and not for `strftime`.
+fn is_template(format: &Expr) -> bool {
+    let is_field =
+        |after: &str| after.starts_with(|it: char| it.is_ascii_alphabetic() || "-.:_".contains(it));
+    !format.to_string().split('%').skip(1).any(is_field)
+}
+
+/// Puts named arguments in their places, and 0 in the others.
+pub fn make_interval(args: &mut [FunctionArg]) -> Result<Expr> {
+    const PARAMETERS: [&str; 7] = ["years", "months", "weeks", "days", "hours", "mins", "secs"];
+    let mut counts: [Option<Expr>; 7] = Default::default();
+    for (at, arg) in args.iter_mut().enumerate() {
+        let (at, count) = match arg {
+            FunctionArg::Named { name, arg, .. } => {
+                (PARAMETERS.iter().position(|own| *own == folded(name)), Some(arg))
+            }
+            FunctionArg::Unnamed(arg) => (Some(at), Some(arg)),
+            FunctionArg::ExprNamed { .. } => (None, None),
+        };
+        let (Some(place @ None), Some(FunctionArgExpr::Expr(count))) =
+            (at.and_then(|at| counts.get_mut(at)), count)
+        else {
+            let message = "no function matches the arguments of make_interval";
+            return Err(Error::new(SqlState::UNDEFINED_FUNCTION, message));
+        };
+        *place = Some(take(count));
+    }
+    let zero = || Expr::value(Value::Number("0".into(), false));
+    Ok(call("time_make_interval", counts.map(|count| count.unwrap_or_else(zero)).into()))
+}

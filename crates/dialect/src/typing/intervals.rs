@@ -1,0 +1,237 @@
+//! Has every node that compares, sorts or groups do so by the length of its intervals.
+//!
+//! Afterwards no key of any operator is an interval. So hashing, top-N, runtime filters and skipping
+//! need to know nothing of them. `functions/time/order.rs` has the numbers that stand in.
+
+use datafusion::arrow::datatypes::DataType;
+use datafusion::common::{Column, DFSchema, Result};
+use datafusion::functions_aggregate::array_agg::array_agg_udaf;
+use datafusion::functions_aggregate::expr_fn::min;
+use datafusion::logical_expr::expr::{AggregateFunction, ScalarFunction};
+use datafusion::logical_expr::{Aggregate, Expr, ExprSchemable, LogicalPlan, Window, lit, when};
+use pivotwell_protocol::Error;
+
+use crate::algebra::{aggregate, columns, map_exprs, named, project, take};
+use crate::error::raise;
+use crate::functions::time::{
+    DISTINCT_INTERVALS, INTERVAL, INTERVAL_KEY, INTERVAL_OF_KEY, INTERVAL_PERCENTILE,
+    INTERVAL_SPAN, LONGEST, SHORTEST, holds_interval,
+};
+
+fn has_interval(value: &Expr, schema: &DFSchema) -> bool {
+    value.get_type(schema).is_ok_and(|data_type| holds_interval(&data_type))
+}
+
+/// What a value is compared by.
+pub fn by_length(value: Expr, schema: &DFSchema) -> Expr {
+    if has_interval(&value, schema) { INTERVAL_SPAN.call(vec![value]) } else { value }
+}
+
+fn measure<'a>(values: impl IntoIterator<Item = &'a mut Expr>, schema: &DFSchema) {
+    values.into_iter().for_each(|value| *value = by_length(std::mem::take(value), schema));
+}
+
+fn refuse<T>(what: &str) -> Result<T> {
+    Err(raise(Error::unsupported(format!("{what} of intervals"))))
+}
+
+/// One node of an expression, whose operands have one type by now.
+pub fn expr(mut expr: Expr, schema: &DFSchema) -> Result<Expr> {
+    match &mut expr {
+        Expr::InList(test) if has_interval(&test.expr, schema) => {
+            measure([&mut *test.expr].into_iter().chain(&mut test.list), schema)
+        }
+        Expr::Between(range) => {
+            measure([&mut *range.expr, &mut range.low, &mut range.high], schema)
+        }
+        Expr::Case(case) => {
+            if let Some(operand) = case.expr.as_deref_mut() {
+                let tests = case.when_then_expr.iter_mut().map(|(test, _)| &mut **test);
+                measure(tests.chain([operand]), schema)
+            }
+        }
+        Expr::WindowFunction(call) => {
+            let order = call.params.order_by.iter_mut().map(|key| &mut key.expr);
+            measure(order.chain(&mut call.params.partition_by), schema)
+        }
+        Expr::ScalarFunction(call) => return Ok(function(call, schema)?.unwrap_or(expr)),
+        _ => {}
+    }
+    Ok(expr)
+}
+
+fn function(call: &mut ScalarFunction, schema: &DFSchema) -> Result<Option<Expr>> {
+    let (name, args) = (call.func.name(), &mut call.args);
+    let may_compare = matches!(name, "greatest" | "least" | "nullif") || name.starts_with("array");
+    if !may_compare || !args.iter().any(|arg| has_interval(arg, schema)) {
+        return Ok(None);
+    }
+    Ok(Some(match name {
+        "greatest" => LONGEST.call(std::mem::take(args)),
+        "least" => SHORTEST.call(std::mem::take(args)),
+        "nullif" if !args[0].is_volatile() => {
+            let [value, other] = [0, 1].map(|at| by_length(args[at].clone(), schema));
+            when(value.eq(other).is_not_true(), args[0].clone()).end()?
+        }
+        "array_sort" | "array_min" | "array_max" => {
+            args[0] = INTERVAL_KEY.call(vec![std::mem::take(&mut args[0])]);
+            INTERVAL_OF_KEY.call(vec![call.func.call(std::mem::take(args))])
+        }
+        _ if ["array_has", "array_position", "arrays_overlap"]
+            .iter()
+            .any(|it| name.starts_with(it)) =>
+        {
+            measure(args, schema);
+            return Ok(None);
+        }
+        "nullif" | "array_distinct" | "array_union" | "array_intersect" | "array_except" => {
+            return refuse(name);
+        }
+        _ if name.starts_with("array_remove") || name.starts_with("array_replace") => {
+            return refuse(name);
+        }
+        _ => return Ok(None),
+    }))
+}
+
+/// One node of a plan, whose expressions are done.
+pub fn plan(plan: LogicalPlan) -> Result<LogicalPlan> {
+    match plan {
+        LogicalPlan::Sort(mut node) => {
+            measure(node.expr.iter_mut().map(|key| &mut key.expr), node.input.schema());
+            Ok(LogicalPlan::Sort(node))
+        }
+        LogicalPlan::Aggregate(node) => groups(node),
+        LogicalPlan::Window(node) => windows(node),
+        LogicalPlan::RecursiveQuery(node)
+            if node.is_distinct
+                && node.schema.fields().iter().any(|it| holds_interval(it.data_type())) =>
+        {
+            refuse("a recursive UNION without ALL")
+        }
+        other => Ok(other),
+    }
+}
+
+/// Makes the wanted value of what a changed call yields.
+type Finish = Box<dyn FnOnce(Expr) -> Expr>;
+
+fn of_key() -> Option<Finish> {
+    Some(Box::new(|key| INTERVAL_OF_KEY.call(vec![key])))
+}
+
+/// What aggregates and windows have in common.
+fn arguments(
+    name: &str,
+    args: &mut [Expr],
+    is_distinct: bool,
+    schema: &DFSchema,
+) -> Result<Option<Finish>> {
+    match name {
+        _ if !args.iter().any(|arg| has_interval(arg, schema)) => {}
+        "min" | "max" => {
+            args[0] = INTERVAL_KEY.call(vec![std::mem::take(&mut args[0])]);
+            return Ok(of_key());
+        }
+        "count" | "approx_distinct" => measure(args, schema),
+        "percentile_cont" | "median" => return refuse(&format!("this use of {name}")),
+        _ if is_distinct => return refuse(&format!("{name}(DISTINCT …)")),
+        _ => {}
+    }
+    Ok(None)
+}
+
+fn call(call: &mut AggregateFunction, schema: &DFSchema) -> Result<Option<Finish>> {
+    let params = &mut call.params;
+    let is_plain =
+        || params.args.first().is_some_and(|it| it.get_type(schema).ok() == Some(INTERVAL));
+    let of_list = match (call.func.name(), params.distinct) {
+        ("array_agg", true) if is_plain() => &DISTINCT_INTERVALS,
+        ("percentile_cont", false) if is_plain() => &INTERVAL_PERCENTILE,
+        (name, is_distinct) => {
+            measure(params.order_by.iter_mut().map(|key| &mut key.expr), schema);
+            return arguments(name, &mut params.args, is_distinct, schema);
+        }
+    };
+    let order = params.order_by.drain(..).next().map_or([false; 2], |it| [!it.asc, it.nulls_first]);
+    let fraction =
+        params.args.split_off(1).into_iter().map(|it| it.cast_to(&DataType::Float64, schema));
+    let options =
+        order.map(|it| Ok(lit(it))).into_iter().chain(fraction).collect::<Result<Vec<_>>>()?;
+    (call.func, params.distinct) = (array_agg_udaf(), false);
+    Ok(Some(Box::new(|list| of_list.call([vec![list], options].concat()))))
+}
+
+/// Groups by the length, and shows the least key of each group.
+fn groups(node: Aggregate) -> Result<LogicalPlan> {
+    let input = node.input.schema().clone();
+    let holds = |part: &Expr| !matches!(part, Expr::GroupingSet(_)) && has_interval(part, &input);
+    let keys = datafusion::logical_expr::utils::grouping_set_to_exprlist(&node.group_expr)?;
+    let measured: Vec<(usize, Expr)> = keys
+        .into_iter()
+        .enumerate()
+        .filter(|(_, it)| holds(it))
+        .map(|(at, it)| (at, it.clone().unalias()))
+        .collect();
+    let wanted = node.schema.clone();
+    let mut finishes: Vec<Option<Finish>> = vec![];
+    let plan = map_exprs(LogicalPlan::Aggregate(node), |mut expr| {
+        match &mut expr {
+            Expr::AggregateFunction(own) => finishes.push(call(own, &input)?),
+            key if !measured.is_empty() => measure([key], &input),
+            _ => {}
+        }
+        Ok(expr)
+    })?;
+    let (LogicalPlan::Aggregate(node), true) =
+        (&plan, !measured.is_empty() || finishes.iter().any(Option::is_some))
+    else {
+        return Ok(plan);
+    };
+    let (mut results, mut calls) = (columns(&wanted), node.aggr_expr.clone());
+    for (at, key) in measured {
+        let least = Column::from_name(format!("__interval{at}"));
+        calls.push(named(min(INTERVAL_KEY.call(vec![key])), &least));
+        // A grouping set that leaves the key out has NULL for it.
+        let is_grouped = results[at].clone().is_not_null();
+        results[at] = when(is_grouped, INTERVAL_OF_KEY.call(vec![least.into()])).end()?;
+    }
+    finish(
+        aggregate(take(node.input.clone()), node.group_expr.clone(), calls)?,
+        results,
+        finishes,
+        &wanted,
+    )
+}
+
+fn windows(node: Window) -> Result<LogicalPlan> {
+    let (input, wanted) = (node.input.schema().clone(), node.schema.clone());
+    let mut finishes: Vec<Option<Finish>> = vec![];
+    let plan = map_exprs(LogicalPlan::Window(node), |mut expr| {
+        if let Expr::WindowFunction(call) = &mut expr {
+            let (name, params) = (call.fun.name(), &mut call.params);
+            finishes.push(arguments(name, &mut params.args, params.distinct, &input)?);
+        }
+        Ok(expr)
+    })?;
+    match finishes.iter().any(Option::is_some) {
+        true => finish(plan.recompute_schema()?, columns(&wanted), finishes, &wanted),
+        false => Ok(plan),
+    }
+}
+
+/// The calls are the last of the `wanted` columns.
+fn finish(
+    plan: LogicalPlan,
+    mut results: Vec<Expr>,
+    finishes: Vec<Option<Finish>>,
+    wanted: &DFSchema,
+) -> Result<LogicalPlan> {
+    for (result, finish) in results.iter_mut().rev().zip(finishes.into_iter().rev()) {
+        if let Some(finish) = finish {
+            *result = finish(std::mem::take(result));
+        }
+    }
+    let results = results.into_iter().zip(wanted.columns());
+    project(plan, results.map(|(result, name)| named(result, &name)).collect())
+}

@@ -1,0 +1,126 @@
+//! Calls, constants and window frames of dates, times and intervals.
+//!
+//! Whatever depends on the session's zone is left as a cast or a call, for [`crate::local_time`].
+
+use std::sync::Arc;
+
+use datafusion::arrow::datatypes::DataType;
+use datafusion::common::{DFSchema, Result, ScalarValue};
+use datafusion::logical_expr::expr::{ScalarFunction, WindowFunctionParams};
+use datafusion::logical_expr::{
+    Expr, ExprSchemable, LogicalPlan, ScalarUDF, WindowFrameBound, WindowFrameUnits, cast,
+};
+use pivotwell_calendar::{Interval, Zone, read_interval};
+use pivotwell_protocol::{Error, SqlState};
+
+use super::expr::convert;
+use crate::algebra::{named, project};
+use crate::error::raise;
+use crate::functions::time::{
+    INTERVAL, INTERVAL_SPAN, Overload, TIME, TIMESTAMP, cast_time, function, is_overloaded,
+    timestamptz,
+};
+use crate::local_time::{innermost, is_instant};
+
+/// Converts the arguments to those of the overload that they mean.
+pub fn call(function: Arc<ScalarUDF>, args: Vec<Expr>, schema: &DFSchema) -> Result<Expr> {
+    let types = args.iter().map(|arg| arg.get_type(schema)).collect::<Result<Vec<_>>>()?;
+    let overload = Overload::find(function.name(), &types)?;
+    let args = args.into_iter().zip(&types).enumerate();
+    let converted = args.map(|(at, (arg, from))| convert(arg, from, &overload.parameter(at, from)));
+    Ok(function.call(converted.collect()))
+}
+
+/// `Err` gives back a call that has nothing to do with time.
+pub fn of_time(written: ScalarFunction, schema: &DFSchema) -> Result<Result<Expr, ScalarFunction>> {
+    let first = |is: fn(&DataType) -> bool| {
+        written.args.first().is_some_and(|arg| arg.get_type(schema).is_ok_and(|it| is(&it)))
+    };
+    let own = match written.name() {
+        _ if is_overloaded(&written.func) => written.func.clone(),
+        "now" => return Ok(Ok(cast(Expr::ScalarFunction(written), timestamptz()))),
+        "by_template" if !first(DataType::is_numeric) => function("time_to_char"),
+        "generate_series" if first(DataType::is_temporal) => function("time_generate_series"),
+        _ => return Ok(Err(written)),
+    };
+    call(own, written.args, schema).map(Ok)
+}
+
+/// A cast of a constant that involves time. `None` if it must wait for the zone, or fails.
+pub fn folded(constant: &ScalarValue, to: &DataType) -> Option<ScalarValue> {
+    let from = constant.data_type();
+    if is_instant(innermost(&from)) != is_instant(innermost(to)) && !constant.is_null() {
+        return None;
+    }
+    let cast = cast_time(&constant.to_array().ok()?, to, &Zone::UTC, false);
+    ScalarValue::try_from_array(&cast.ok()?, 0).ok()
+}
+
+/// A file's duration is an interval from the moment that it is read.
+pub fn read_as_intervals(scan: LogicalPlan) -> Result<LogicalPlan> {
+    let is_other = |it: &DataType| {
+        matches!(it, DataType::Duration(_) | DataType::Interval(_)) && *it != INTERVAL
+    };
+    let schema = scan.schema().clone();
+    if !schema.fields().iter().any(|field| is_other(field.data_type())) {
+        return Ok(scan);
+    }
+    let columns = schema.iter().map(|column| match is_other(column.1.data_type()) {
+        true => named(cast(column.into(), INTERVAL), &column.into()),
+        false => column.into(),
+    });
+    project(scan, columns.collect())
+}
+
+/// The offset of a `RANGE` over time is an interval. DataFusion adds it in the key's own type, so a
+/// date becomes a timestamp, and a time or an interval becomes its length.
+pub fn range(window: &mut WindowFunctionParams, schema: &DFSchema) -> Result<()> {
+    let frame = &mut window.window_frame;
+    let [key] = &mut window.order_by[..] else { return Ok(()) };
+    let from = key.expr.get_type(schema)?;
+    let is_length =
+        matches!(from, DataType::Time32(_) | DataType::Time64(_) | DataType::Interval(_));
+    let mut has_offset = false;
+    for bound in [&mut frame.start_bound, &mut frame.end_bound] {
+        if let WindowFrameBound::Preceding(offset) | WindowFrameBound::Following(offset) = bound
+            && let Some(text) = offset.try_as_str().flatten()
+            && frame.units == WindowFrameUnits::Range
+            && from.is_temporal()
+        {
+            let mut span = offset_of(text).map_err(raise)?;
+            if is_length && from != INTERVAL {
+                span = Interval { micros: span.micros, ..Interval::default() };
+            }
+            if span.length() < 0 {
+                let message = "invalid preceding or following size in window function";
+                return Err(raise(Error::new(SqlState::INVALID_FRAME_SIZE, message)));
+            }
+            if is_length {
+                *offset = span.length().to_string().into();
+            }
+            has_offset = true;
+        }
+    }
+    if has_offset {
+        let value = std::mem::take(&mut key.expr);
+        key.expr = match &from {
+            DataType::Interval(_) => INTERVAL_SPAN.call(vec![value]),
+            _ if is_length => {
+                INTERVAL_SPAN.call(vec![cast(convert(value, &from, &TIME), INTERVAL)])
+            }
+            _ if is_instant(&from) => convert(value, &from, &timestamptz()),
+            _ => convert(value, &from, &TIMESTAMP),
+        };
+    }
+    Ok(())
+}
+
+/// The planner leaves an offset as text. That of an interval has been spelled with its units.
+fn offset_of(text: &str) -> pivotwell_protocol::Result<Interval> {
+    if text.parse::<f64>().is_ok() {
+        let message = "a RANGE over dates or times cannot have a number as its offset";
+        return Err(Error::new(SqlState::FEATURE_NOT_SUPPORTED, message)
+            .with_hint(format!("Write an interval, such as INTERVAL '{text} days'.")));
+    }
+    read_interval(text, None)
+}
