@@ -1,8 +1,11 @@
 """Expressions whose values, types and SQLSTATEs must be those of a real PostgreSQL."""
 
 from pathlib import Path
+from uuid import UUID
 
+import pyarrow.parquet as pq
 import pytest
+from psycopg.types.json import Jsonb
 
 from tests.fuzz.expressions import run
 from tests.fuzz.expressions.rounds import verdict
@@ -26,3 +29,20 @@ def test_refereed_queries(both):
             if verdict(answer, expected) != "same":
                 wrong.append(f"{sql}  is  {answer}  but should be  {expected}")
     assert not wrong, "\n".join(wrong)
+
+
+def test_json_and_uuids_are_stored_loaded_and_exported(connection, tmp_path):
+    key = "a0eebc99-9c0b-4ef8-bb6d-6bb9bd380a11"
+    connection.execute("CREATE TABLE documents (id uuid, body jsonb, raw json)")
+    connection.execute(f"INSERT INTO documents VALUES ('{key.upper()}', '{{\"b\":1e1}}', '[ 1]')")
+    connection.execute(f"COPY documents TO '{tmp_path}/one.csv' (FORMAT csv)")
+    connection.execute(f"COPY documents FROM '{tmp_path}/one.csv' (FORMAT csv)")
+    connection.execute(f"COPY documents TO '{tmp_path}/two.parquet'")
+    connection.execute(f"COPY documents FROM '{tmp_path}/two.parquet'")
+    assert (tmp_path / "one.csv").read_text() == f'{key},"{{""b"": 10}}",[ 1]\n'
+    assert pq.read_table(tmp_path / "two.parquet")["body"].to_pylist() == ['{"b": 10}'] * 2
+    sql = "SELECT id, body, raw, (1, id) IS NULL FROM documents WHERE id = %s AND body = %s"
+    for binary in (False, True):
+        rows = connection.execute(sql, [UUID(key), Jsonb({"b": 10.0})], binary=binary).fetchall()
+        assert rows == [(UUID(key), {"b": 10}, [1], False)] * 4
+    connection.execute("DROP TABLE documents")

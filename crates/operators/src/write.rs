@@ -153,7 +153,9 @@ impl Writer {
     pub fn append(&mut self, batch: &RecordBatch, reservation: &MemoryReservation) -> Result<()> {
         let batch = &self.1.batch(batch)?;
         match &mut self.0 {
-            Encoder::Parquet(writer, _) => append(writer, batch, reservation),
+            Encoder::Parquet(writer, schema) => {
+                append(writer, &named(batch.clone(), schema)?, reservation)
+            }
             Encoder::Csv { draft, csv, rows, bytes } => {
                 let mut text = Vec::new();
                 encode_rows(batch, csv, &mut text)?;

@@ -14,6 +14,7 @@ use arrow::ipc::writer::{DictionaryTracker, IpcDataGenerator, IpcWriteContext, I
 use arrow_flight::utils::flight_data_to_arrow_batch;
 use arrow_flight::{FlightData, IpcMessage, SchemaAsIpc};
 use bytes::Bytes;
+use pivotwell_operators::batch::is_json;
 use pivotwell_operators::exchange::retyped;
 use pivotwell_protocol::{Error, Result};
 
@@ -52,9 +53,14 @@ pub fn client_schema(schema: &Schema) -> SchemaRef {
 
 fn plain(data_type: &DataType) -> DataType {
     use DataType::*;
-    let inner = |it: &FieldRef| Arc::new((**it).clone().with_data_type(plain(it.data_type())));
+    // Arrow's cast cannot unwrap JSON that is inside another value.
+    let inner = |it: &FieldRef| match it.data_type() {
+        own if is_json(own) => it.clone(),
+        own => Arc::new((**it).clone().with_data_type(plain(own))),
+    };
     match data_type {
         Utf8View => Utf8,
+        _ if is_json(data_type) => Utf8,
         BinaryView => Binary,
         Dictionary(_, values) => plain(values),
         RunEndEncoded(_, values) => plain(values.data_type()),

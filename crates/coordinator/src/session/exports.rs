@@ -6,11 +6,12 @@
 
 use std::sync::Arc;
 
-use arrow::datatypes::{Field, Schema, SchemaRef};
+use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
 use datafusion::execution::memory_pool::{MemoryConsumer, MemoryReservation};
 use futures::TryStreamExt;
 use itertools::Itertools;
 use pivotwell_dialect::to_error;
+use pivotwell_operators::batch::is_json;
 use pivotwell_operators::write::Writer as FileWriter;
 use pivotwell_protocol::{Error, FolderTarget, Result, Rows, Target, Totals, WrittenFile};
 use pivotwell_sql::lower::Lowered;
@@ -44,7 +45,10 @@ impl Session {
             Err(error) => return writer.run(Err(error)).await.map(|_| String::new()),
         };
         let fields = schema.fields().iter();
-        let fields = fields.map(|it| Field::new(it.name(), it.data_type().clone(), true));
+        let fields = fields.map(|it| match it.data_type() {
+            own if is_json(own) => Field::new(it.name(), DataType::Utf8View, true),
+            own => Field::new(it.name(), own.clone(), true),
+        });
         let schema = Arc::new(Schema::new(fields.collect_vec()));
         let reservation = MemoryConsumer::new("COPY").register(&self.engine.export_memory);
         let unwanted = CancellationToken::new();

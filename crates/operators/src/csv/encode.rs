@@ -1,10 +1,14 @@
 //! Turns rows into records that read back as the same values.
 
-use arrow::array::RecordBatch;
-use arrow::datatypes::Schema;
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, AsArray, RecordBatch, StringArray};
+use arrow::datatypes::{DataType, Schema};
 use arrow::error::ArrowError;
 use arrow::util::display::{ArrayFormatter, FormatOptions};
 use pivotwell_protocol::Csv;
+
+use crate::batch::{cast_strictly, is_json};
 
 /// Adds nothing unless `csv` asks for a header.
 pub fn encode_header(schema: &Schema, csv: &Csv, into: &mut Vec<u8>) {
@@ -16,7 +20,8 @@ pub fn encode_header(schema: &Schema, csv: &Csv, into: &mut Vec<u8>) {
 
 pub fn encode_rows(batch: &RecordBatch, csv: &Csv, into: &mut Vec<u8>) -> Result<(), ArrowError> {
     let options = FormatOptions::default().with_display_error(false);
-    let columns = batch.columns().iter().map(|column| {
+    let columns = batch.columns().iter().map(printable).collect::<Result<Vec<_>, _>>()?;
+    let columns = columns.iter().map(|column| {
         let prefix = if column.data_type().is_binary() { "\\x" } else { "" };
         Ok((column.logical_nulls(), prefix, ArrayFormatter::try_new(column, &options)?))
     });
@@ -38,6 +43,19 @@ pub fn encode_rows(batch: &RecordBatch, csv: &Csv, into: &mut Vec<u8>) -> Result
         into.push(b'\n');
     }
     Ok(())
+}
+
+/// Arrow would print a UUID as bytes, and JSON as a struct.
+fn printable(column: &ArrayRef) -> Result<ArrayRef, ArrowError> {
+    match column.data_type() {
+        DataType::FixedSizeBinary(16) => {
+            let uuids = column.as_fixed_size_binary().iter();
+            let texts = uuids.map(|bytes| Some(uuid::Uuid::from_slice(bytes?).ok()?.to_string()));
+            Ok(Arc::new(texts.collect::<StringArray>()))
+        }
+        own if is_json(own) => cast_strictly(column, &DataType::Utf8),
+        _ => Ok(column.clone()),
+    }
 }
 
 fn encode_field(text: &str, csv: &Csv, into: &mut Vec<u8>) {

@@ -8,7 +8,7 @@ use datafusion::execution::SessionState;
 use datafusion::logical_expr::{LogicalPlan, LogicalPlanBuilder};
 use datafusion::sql::sqlparser::ast::ObjectName;
 use pivotwell_catalog::{Table, TableDefinition};
-use pivotwell_dialect::{UUID, to_error};
+use pivotwell_dialect::{Json, UUID, to_error};
 use pivotwell_protocol::{Format, Result};
 
 use super::ddl::parse_name;
@@ -33,7 +33,7 @@ impl Tables {
                 Arc::new(Schema::new(fields.cloned().collect::<Vec<_>>()))
             }
         };
-        let schema = if matches!(format, Format::Csv(_)) { as_written(&schema) } else { schema };
+        let schema = as_written(&schema, matches!(format, Format::Csv(_)));
         let lister = self.lister_with(Arc::default());
         let location = lister.places.locate(location)?.to_string();
         let name = format!("the files for {name}");
@@ -46,10 +46,10 @@ impl Tables {
     }
 }
 
-/// The reader of CSV leaves as text what only a cast can read.
-fn as_written(schema: &Schema) -> Arc<Schema> {
+/// What only a cast can check or read is left as the text that the files have.
+fn as_written(schema: &Schema, is_csv: bool) -> Arc<Schema> {
     let fields = schema.fields().iter().map(|field| match field.data_type() {
-        own if own.is_nested() || *own == UUID => {
+        own if Json::of(own).is_some() || is_csv && (own.is_nested() || *own == UUID) => {
             Arc::new(field.as_ref().clone().with_data_type(DataType::Utf8View))
         }
         _ => field.clone(),
