@@ -12,11 +12,12 @@ where
     F: ryu::Float + Into<f64> + std::fmt::LowerExp,
 {
     let wide: f64 = value.into();
+    let plain_from = if size_of::<F>() == 4 { f64::from(1e-4_f32) } else { 1e-4 };
     if wide.is_nan() {
         out.extend_from_slice(b"NaN");
     } else if wide.is_infinite() {
         out.extend_from_slice(if wide > 0.0 { b"Infinity" } else { b"-Infinity" });
-    } else if wide == 0.0 || (1e-4..plain_below).contains(&wide.abs()) {
+    } else if wide == 0.0 || (plain_from..plain_below).contains(&wide.abs()) {
         let mut buffer = ryu::Buffer::new();
         let digits = buffer.format_finite(value);
         out.extend_from_slice(digits.strip_suffix(".0").unwrap_or(digits).as_bytes());
