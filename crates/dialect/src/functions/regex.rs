@@ -68,10 +68,10 @@ impl Search {
 
     /// For a function that has no use for the flag `g`.
     fn local(row: Row, flags_at: usize) -> Result<Rc<Matcher>> {
-        match Self::of(row, flags_at)? {
-            Self { matcher, is_global: false } => Ok(matcher),
-            _ => Err(invalid("this function does not support the \"global\" option")),
+        if row.having(flags_at).is_some_and(|row| row.text(flags_at).contains('g')) {
+            return Err(invalid("this function does not support the \"global\" option"));
         }
+        Ok(Self::of(row, flags_at)?.matcher)
     }
 }
 

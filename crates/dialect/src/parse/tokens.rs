@@ -118,7 +118,10 @@ fn respell_end(tokens: &mut Vec<TokenWithSpan>) -> Result<()> {
             tokens.splice(count - 1.., words.into_iter().map(|it| TokenWithSpan { span, ..it }));
         }
         // The parser would cast the whole test.
-        [escape, Token::SingleQuotedString(_), Token::DoubleColon, _] if is(escape, "escape") => {
+        [escape, constant, Token::DoubleColon, _]
+            if is(escape, "escape")
+                && (matches!(constant, Token::SingleQuotedString(_)) || is(constant, "null")) =>
+        {
             tokens.truncate(count - 2);
         }
         [_, test, Token::LParen, Token::RParen] if is(test, "in") => {
