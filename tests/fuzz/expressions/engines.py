@@ -22,7 +22,7 @@ BEGIN
     FOREACH query IN ARRAY queries LOOP
         BEGIN
             EXECUTE 'SELECT array_agg(CASE WHEN num_nulls(v) = 0 THEN format(''%s'', v) END),
-                min(pg_typeof(v)::oid) FROM (' || query || ' OFFSET 0) AS answer (v)'
+                min(pg_typeof(v)::oid) FROM ((' || query || ') OFFSET 0) AS answer (v)'
                 INTO texts, type;
             state := NULL;
         EXCEPTION WHEN OTHERS THEN

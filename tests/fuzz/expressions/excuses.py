@@ -81,12 +81,22 @@ def _equal_intervals(case: Case) -> bool:
     return bool(picks_one) and case.each_row("interval", lambda a, b: length(a) == length(b))
 
 
+def _untyped_constant(case: Case) -> bool:
+    return case.theirs.state == "42725" or "has type unknown" in case.theirs.message
+
+
+def _combining_mark(case: Case) -> bool:
+    return "\u0301" in case.sql and bool(re.search(r"\\[mMyY]|\[:<:\]", case.sql))
+
+
 EXCUSES: dict[str, Callable[[Case], bool]] = {
     "one scale for a whole column": _trailing_zeros,
     "Of equal intervals": _equal_intervals,
     "a quotient prints 18": _last_decimal,
     "`varchar` and `char(n)` are `text`": _text_types,
     "An array of arrays is a list of lists": _lists_of_lists,
+    "A quoted constant that meets no type is text": _untyped_constant,
+    "a combining mark is part of its word": _combining_mark,
 }
 
 

@@ -34,7 +34,7 @@ FAMILIES = {
 @dataclass(frozen=True)
 class Form:
     sql: str
-    #: `scalar`, `set` if it yields rows, `aggregate` or `window`.
+    #: `scalar`, `set` if it yields rows, `aggregate`, `window`, or `query` of the table `sample`.
     role: str = "scalar"
 
     @cached_property
@@ -67,7 +67,9 @@ _SUITED_TEXT = {
     "jsonb?_.*": "key key",
 }
 #: A large integer would ask these for gigabytes, or always be out of range.
-_TAKES_SMALL = "repeat|[lr]pad|factorial|generate_.*|array_fill|round|trunc|make_.*|regexp_.*|ntile"
+_TAKES_SMALL = (
+    "repeat|right|[lr]pad|factorial|generate_.*|array_fill|round|trunc|make_.*|regexp_.*|ntile"
+)
 #: These tell of the server, the session or the time of day.
 _NOT_OF_THEIR_ARGUMENTS = """pg_(?!size_pretty).*|has_.*|current_.*|.*_description|to_reg.*|_pg.*|
     format_type|version|now|.*_timestamp(?<!to_timestamp)(?<!make_timestamp)|session_user|
@@ -111,6 +113,16 @@ _AGGREGATE_SYNTAX = """count(*) FILTER (WHERE <bool>); count(DISTINCT <T>); sum(
 _WINDOW_SYNTAX = """rank() OVER (ORDER BY <T>); count(*) OVER (PARTITION BY <T>);
     sum(<N>) OVER (ORDER BY id ROWS 2 PRECEDING); avg(<N>) OVER (ORDER BY id ROWS 2 PRECEDING);
     max(<T>) OVER (ORDER BY id ROWS 2 PRECEDING)"""
+_QUERY_SYNTAX = """SELECT id FROM (SELECT id, <T> AS k FROM sample) a ORDER BY k, id;
+    SELECT id FROM (SELECT id, <T> AS k FROM sample) a ORDER BY k DESC, id LIMIT 3;
+    SELECT min(id) FROM (SELECT id, <T> AS k FROM sample) a GROUP BY k ORDER BY 1;
+    SELECT count(*) FROM (SELECT <T> FROM sample UNION SELECT <T> FROM sample) a;
+    SELECT count(*) FROM (SELECT <T> FROM sample EXCEPT ALL SELECT <T> FROM sample) a;
+    SELECT <T> FROM sample WHERE id = 1 UNION ALL SELECT <T> FROM sample WHERE false;
+    SELECT count(*) FROM (SELECT <T> AS k FROM sample) a JOIN (SELECT <T> AS k FROM sample) b
+        USING (k);
+    SELECT id FROM sample WHERE <T> IN (SELECT <T> FROM sample) ORDER BY id;
+    SELECT <T> > ALL (SELECT <T> FROM sample WHERE id < 2) FROM sample ORDER BY id"""
 _FIELDS = """microseconds milliseconds second minute hour day dow isodow doy week month quarter year
     isoyear decade century millennium epoch julian timezone"""
 _SPELLINGS = (
@@ -142,8 +154,9 @@ def all_forms(referee: psycopg.Connection) -> list[Form]:
         ("scalar", _SCALAR_SYNTAX),
         ("aggregate", _AGGREGATE_SYNTAX),
         ("window", _WINDOW_SYNTAX),
+        ("query", _QUERY_SYNTAX),
     ):
-        general += [Form(sql.strip(), role) for sql in syntax.split(";")]
+        general += [Form(" ".join(sql.split()), role) for sql in syntax.split(";")]
     for source in [*_MOMENTS, "interval"]:
         general += [Form(f"extract({field} FROM <{source}>)") for field in _FIELDS.split()]
     forms = {Form(sql, form.role) for form in general for sql in _instances(form.sql)}

@@ -8,7 +8,7 @@ So a difference is the fault of the root, and needs no shrinking.
 
 import re
 from collections import Counter, defaultdict
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from dataclasses import dataclass, field
 from random import Random
 
@@ -150,6 +150,8 @@ class Round:
         constants = [values.quoted(KINDS[kind].draw(self._chance)) for kind in form.kinds]
         for arguments in (columns, columns[:1] + constants[1:]):
             sql = f"SELECT {_filled(form, arguments)} FROM {self._table} WHERE false"
+            if form.role == "query":
+                sql = self._sampled(_filled(form, arguments), {0})
             if verdict(self._ours.columns(sql)[0], Answer()) != "refused":
                 return True
         return False
@@ -175,6 +177,9 @@ class Round:
         sql = _filled(form, [argument.sql for argument in arguments])
         rows = Term("").rows.intersection(*(argument.rows for argument in arguments))
         failing = frozenset().union(*(argument.failing for argument in arguments))
+        if form.role == "query":
+            self._try_query(form, sql, rows - failing)
+            return
         if form.role in ("aggregate", "window"):
             self._try_groups(form, sql, rows - failing)
             return
@@ -241,14 +246,26 @@ class Round:
                 return [answer for part in parts for answer in ask([part])]
             return self._ours.keyed(query(f"part, {sql} AS v", parts), parts)
 
-        def shown(rows: list[int]) -> str:
-            return _COLUMN.sub(
-                lambda column: f"col({', '.join(self._cells[column[0]][row] for row in rows)})", sql
-            )
-
         expected = self._expected({part: query(f"{sql} AS v", [part]) for part in members})
-        texts = {part: shown(rows) for part, rows in members.items()}
+        texts = {part: self._shown(sql, rows) for part, rows in members.items()}
         self._compare(form, "columns", ask, expected, texts)
+
+    def _try_query(self, form: Form, sql: str, rows: frozenset[int]) -> None:
+        sample = sorted(rows)[:8]
+        query = self._sampled(sql, sample)
+        expected, texts = self._expected({0: query}), {0: self._shown(sql, sample)}
+        self._compare(form, "columns", lambda _: self._ours.columns(query), expected, texts)
+
+    def _sampled(self, sql: str, rows: Iterable[int]) -> str:
+        ids = ", ".join(map(str, rows)) or "-1"
+        return sql.replace(
+            "FROM sample", f"FROM (SELECT * FROM {self._table} WHERE id IN ({ids})) s"
+        )
+
+    def _shown(self, sql: str, rows: list[int]) -> str:
+        return _COLUMN.sub(
+            lambda column: f"col({', '.join(self._cells[column[0]][row] for row in rows)})", sql
+        )
 
     def _written(self, sql: str, row: int, spelling: str = "({})") -> str:
         return _COLUMN.sub(lambda column: spelling.format(self._cells[column[0]][row]), sql)
