@@ -21,6 +21,7 @@ what holds now, and [the benchmarks](../benchmarks/README.md) have the latest fi
 | Question | Outcome |
 |---|---|
 | [DataFusion's optimizer, or our own passes?](dialect.md) | Our own, with one algorithm for every subquery, and a supervisor that bounds planning. |
+| [How do we know that an expression is right?](referee.md) | PostgreSQL judges every function in its catalog that we share. The first run found 14,998 differences in 65,423 cases. |
 | [How do we find wrong answers that we cannot think of?](second-judge.md) | With other engines' tests and random conditions, judged by PostgreSQL. All were where we had trusted a library. |
 | [How do we know that nothing is parsed and then ignored?](obeyed.md) | Each field of the tree has a verdict that the compiler asks for, and each keyword must survive printing. |
 | [Which subplans are computed once?](shared-subplans.md) | Volatile `WITH` queries by name, and equal aggregates by meaning. |
