@@ -120,7 +120,7 @@ impl Run {
 
     fn choose(&self, cx: &Context<'_>, stage: StageId) -> Option<(usize, WorkerId)> {
         let entry = &self.ledger.stages[&stage];
-        let first = match self.poison.allows(&self.ledger, stage) {
+        let first = match self.poison.allows(self.id, stage, &self.ledger, cx.workers) {
             Allowed::Any => *entry.waiting.first()?,
             Allowed::Only(suspect) => return self.choose_for_suspect(cx, stage, suspect),
             Allowed::None => return None,

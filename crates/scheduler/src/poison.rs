@@ -7,15 +7,16 @@
 
 use std::collections::BTreeSet;
 
-use pivotwell_protocol::{AttemptId, Error, StageId};
+use pivotwell_protocol::{AttemptId, Error, Failure, Finished, QueryId, StageId, WorkerId};
 
 use crate::ledger::{Attempt, Ledger, Slice};
+use crate::workers::{Liveness, Workers};
 
 #[derive(Debug, Default)]
 pub struct Poison {
     suspects: BTreeSet<(StageId, usize)>,
     /// The latest attempt that was made alone.
-    retry: Option<AttemptId>,
+    retry: Option<(AttemptId, WorkerId)>,
 }
 
 /// Which of a stage's waiting slices may start.
@@ -27,25 +28,39 @@ pub enum Allowed {
 }
 
 impl Poison {
-    /// Notes that an attempt was fatal. Returns the error that ends the query, if it was made alone.
-    pub fn convict(&mut self, id: AttemptId, attempt: &Attempt, cause: Error) -> Option<Error> {
+    pub fn suspect(&mut self, attempt: &Attempt) {
         self.suspects.insert((attempt.stage, attempt.slice));
-        (self.retry == Some(id)).then(|| {
-            let message = format!("the query crashed a worker, and again when run alone: {cause}");
-            Error { message, ..cause }.with_hint(
-                "It calls a function with arguments that it cannot bear, or reads a damaged file. \
-                 Other queries were not harmed.",
-            )
-        })
     }
 
-    pub fn allows(&self, ledger: &Ledger, stage: StageId) -> Allowed {
+    /// Returns the error that ends the query, if the attempt was made alone and was fatal. That
+    /// holds even if a pivot has dismissed it meanwhile.
+    pub fn verdict(&self, id: AttemptId, outcome: &Result<Finished, Failure>) -> Option<Error> {
+        let (Some((retry, _)), Err(Failure::Fatal(cause))) = (self.retry, outcome) else {
+            return None;
+        };
+        let message = format!("the query crashed a worker, and again when run alone: {cause}");
+        let hint =
+            "It may call a function with arguments that it cannot bear, or read a damaged file.";
+        (retry == id).then(|| Error { message, ..cause.clone() }.with_hint(hint))
+    }
+
+    pub fn allows(
+        &self,
+        query: QueryId,
+        stage: StageId,
+        ledger: &Ledger,
+        workers: &Workers,
+    ) -> Allowed {
         let waiting = &ledger.stages[&stage].waiting;
         let mut open = self.open(ledger).filter(|suspect| suspect.0 == stage).peekable();
         if open.peek().is_none() {
             return Allowed::Any;
         }
-        let is_retrying = self.retry.is_some_and(|id| ledger.attempts.contains_key(&id));
+        let is_retrying = self.retry.is_some_and(|(id, worker)| {
+            let worker = workers.get(worker).filter(|it| it.liveness == Liveness::Active);
+            ledger.attempts.contains_key(&id)
+                || worker.is_some_and(|it| it.running.contains(&(query, id)))
+        });
         let next = open.find(|suspect| !is_retrying && waiting.contains(&suspect.1));
         next.map_or(Allowed::None, |suspect| Allowed::Only(suspect.1))
     }
@@ -58,7 +73,7 @@ impl Poison {
     pub fn begin(&mut self, id: AttemptId, attempt: &Attempt) -> bool {
         let alone = self.suspects.contains(&(attempt.stage, attempt.slice));
         if alone {
-            self.retry = Some(id);
+            self.retry = Some((id, attempt.worker));
         }
         alone
     }

@@ -96,10 +96,7 @@ impl Run {
         self.trace.fault(cx.now, Some(attempt.worker), &failure);
         let error = match failure {
             Failure::Query(error) => return self.fail(error),
-            Failure::Fatal(cause) => {
-                let verdict = self.poison.convict(id, &attempt, cause);
-                return verdict.into_iter().for_each(|error| self.fail(error));
-            }
+            Failure::Fatal(_) => return self.poison.suspect(&attempt),
             Failure::Refused { join, needed, available } => {
                 if self.ledger.slice(attempt.stage, attempt.slice).places.is_none() {
                     self.enter(cx, &Entry::Refused { join, needed, available });

@@ -200,6 +200,9 @@ impl Run {
         id: AttemptId,
         outcome: Result<Finished, Failure>,
     ) {
+        if let Some(error) = self.poison.verdict(id, &outcome) {
+            return self.fail(error);
+        }
         let Some(&attempt) = self.ledger.attempts.get(&id) else { return };
         let mut finished = match outcome {
             Ok(finished) => finished,

@@ -1,9 +1,9 @@
-//! `simulate FIRST COUNT` plays that many seeds, each without and with takeovers, and prints what
-//! they reached or which ones failed.
+//! `simulate FIRST COUNT` plays that many seeds, each plain, with takeovers and with poison, and prints
+//! what they reached or which ones failed.
 
 use std::process::ExitCode;
 
-use pivotwell_simulator::{Coverage, simulate, simulate_takeovers};
+use pivotwell_simulator::{Coverage, simulate, simulate_poison, simulate_takeovers};
 use rayon::prelude::*;
 
 fn main() -> ExitCode {
@@ -13,8 +13,9 @@ fn main() -> ExitCode {
         return ExitCode::FAILURE;
     };
     let play = |seed| {
-        let played =
-            std::panic::catch_unwind(|| Ok(simulate(seed)?.merge(simulate_takeovers(seed)?)));
+        let played = std::panic::catch_unwind(|| {
+            Ok(simulate(seed)?.merge(simulate_takeovers(seed)?).merge(simulate_poison(seed)?))
+        });
         played.unwrap_or_else(|_| {
             Err(format!("seed {seed}: a worker was given a task that makes no sense"))
         })

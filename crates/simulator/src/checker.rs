@@ -35,6 +35,10 @@ pub struct Witness {
     pub received: usize,
     pub taken_over: bool,
     pub worker_struck: bool,
+    /// How many attempts it has crashed a worker with, when they were made alone.
+    pub fatal_retries: u32,
+    /// A worker has restarted for poison, at a time of the scheduler's choosing.
+    pub worker_restarted: bool,
     /// How many rows there were up to the end of each page, and before each pivot.
     page_ends: BTreeSet<Rows>,
     pivots_after: Vec<Rows>,
@@ -57,6 +61,8 @@ impl Witness {
             received: 0,
             taken_over: false,
             worker_struck: false,
+            fatal_retries: 0,
+            worker_restarted: false,
             page_ends: [Rows(0)].into(),
             pivots_after: Vec::new(),
             version: PlanVersion(1),
@@ -153,7 +159,17 @@ impl Witness {
         }
         let unrepeatable =
             self.case.ordered || self.case.query.exprs.iter().any(|expr| expr.volatile);
+        require(self.fatal_retries <= 1 || self.worker_struck || self.worker_restarted, || {
+            "poison had more than one more try".into()
+        })?;
         match outcome {
+            Err(error) if error.message.contains("crashed a worker") => {
+                coverage.note("poison was found");
+                require(self.fatal_retries > 0, || "an innocent query was blamed".into())
+            }
+            Err(error) if self.worker_restarted && !self.worker_struck => {
+                Err(format!("a restart cost a query its answer: {error:?}"))
+            }
             Ok(()) => {
                 require(self.received == self.case.answer.len(), || {
                     format!("rows are missing from {:?}", self.case.query.root)

@@ -1,7 +1,9 @@
 //! What can go wrong with a worker.
 
+use std::hash::{DefaultHasher, Hash, Hasher};
 use std::time::Duration;
 
+use pivotwell_protocol::{Piece, QueryId, Task};
 use rand::RngExt;
 use rand::seq::IndexedRandom;
 
@@ -29,6 +31,33 @@ pub enum Fault {
     Full,
     /// It asks to leave, exits once it may or its time is up, and is started again with nothing.
     Drain,
+}
+
+/// What the first query does to the workers. Some of its slices are fatal wherever they run.
+#[derive(Clone, Copy, Debug)]
+pub struct Poison {
+    /// About one slice in so many.
+    pub rarity: u64,
+    /// If not, it costs the worker a thread. If so, every attempt there is named, and all is lost.
+    pub kills_process: bool,
+}
+
+impl Poison {
+    pub fn random(random: &mut Random) -> Self {
+        let rarity = *[1, 1, 3, 20].choose(random).unwrap_or(&1);
+        Self { rarity, kills_process: random.random_bool(0.3) }
+    }
+
+    /// It goes by the slice's input, so that a slice is fatal on every try.
+    pub fn is_in(&self, task: &Task) -> bool {
+        let mut hasher = DefaultHasher::new();
+        let rows = task.slice.pieces.iter().filter_map(|piece| match piece {
+            Piece::Rows(piece) => Some(&piece.rows),
+            Piece::Blocks(_) => None,
+        });
+        (task.stage, &task.slice.buckets, rows.min_by_key(|rows| rows.start)).hash(&mut hasher);
+        task.query == QueryId(0) && hasher.finish().is_multiple_of(self.rarity)
+    }
 }
 
 #[derive(Clone, Copy, Debug)]

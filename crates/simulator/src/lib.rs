@@ -29,6 +29,17 @@ pub fn simulate_takeovers(seed: u64) -> Result<Coverage, String> {
     play(seed, 1 + seed as u32 % 4).map_err(|broken| format!("with takeovers, {broken}"))
 }
 
+/// The same, while the first query crashes what runs it.
+pub fn simulate_poison(seed: u64) -> Result<Coverage, String> {
+    let mut random = Random::seed_from_u64(seed);
+    let poison = Some(faults::Poison::random(&mut random));
+    let mut scenario = world::Scenario { poison, ..world::Scenario::random(&mut random) };
+    // Without other faults, more can be demanded for the queries beside it.
+    scenario.faults *= seed as u32 % 2;
+    let played = world::World::new(scenario, random).run();
+    played.map_err(|broken| format!("with poison, seed {seed}: {broken}"))
+}
+
 fn play(seed: u64, troubles: u32) -> Result<Coverage, String> {
     let mut random = Random::seed_from_u64(seed);
     let scenario = world::Scenario { troubles, ..world::Scenario::random(&mut random) };

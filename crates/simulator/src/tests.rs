@@ -11,7 +11,7 @@ use rayon::prelude::*;
 use crate::faults::{Fault, Strike};
 use crate::queries::{Builder, Case};
 use crate::world::{Scenario, World};
-use crate::{Coverage, Random, simulate, simulate_takeovers};
+use crate::{Coverage, Random, simulate, simulate_poison, simulate_takeovers};
 
 #[test]
 fn the_promises_hold_and_the_rare_branches_are_reached() {
@@ -82,6 +82,17 @@ fn a_page_lost_with_its_worker_and_its_coordinator_is_replaced_or_else_an_error(
 }
 
 #[test]
+fn poison_is_found_and_the_queries_beside_it_finish() {
+    let runs = (0..1500).into_par_iter().map(simulate_poison);
+    let reached = runs.try_reduce(Coverage::default, |a, b| Ok(a.merge(b))).unwrap().0;
+    for rare in
+        ["poison was found", "an innocent attempt was named", "a worn worker was told to restart"]
+    {
+        assert!(reached.contains_key(rare), "no seed reached: {rare}");
+    }
+}
+
+#[test]
 fn a_seed_replays_exactly() {
     (0..50).for_each(|seed| assert_eq!(simulate(seed), simulate(seed)));
     (0..50).for_each(|seed| assert_eq!(simulate_takeovers(seed), simulate_takeovers(seed)));
@@ -138,6 +149,7 @@ fn pivots_at_the_threshold(
     };
     let cases = vec![Case { skewed, ..builder.finish(joined, settings) }];
     let scenario = Scenario {
+        poison: None,
         workers: WORKERS,
         slots: 1,
         cases,

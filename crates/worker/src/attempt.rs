@@ -113,9 +113,14 @@ impl Attempt {
         let Task { query, attempt, .. } = this.task;
         let outcome = outcome.unwrap_or_else(|breach| {
             tracing::warn!(%query, %attempt, ?breach, "an attempt was ended by force");
-            this.query.seats.lock().remove(&attempt);
+            let seat = this.query.seats.lock().remove(&attempt);
             node.tidy(move |store| store.discard_attempt(query, attempt));
             Err(match breach_to_failure(&breach) {
+                Failure::Fatal(error)
+                    if breach == Breach::Emergency && !this.is_suspect(&node, seat.as_ref()) =>
+                {
+                    Failure::Worker(error)
+                }
                 Failure::Fatal(error) => Failure::Fatal(this.with_its_files(error)),
                 other => other,
             })
@@ -125,6 +130,14 @@ impl Attempt {
             node.tidy(move |_| drop(this));
         }
         outcome
+    }
+
+    /// Whether to name it when the whole process is lost. One that was to be alone fails its query by
+    /// that, so it must really have been.
+    fn is_suspect(&self, node: &Node, seat: Option<&Seat>) -> bool {
+        let had_all =
+            |seat: &Seat| seat.company == Company::Alone && !node.governor.has_anyone_standing();
+        seat.is_some_and(|seat| !self.task.alone || had_all(seat))
     }
 
     async fn compute(self: Arc<Self>, node: Arc<Node>) -> Result<Finished, Failure> {

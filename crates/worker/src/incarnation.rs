@@ -5,7 +5,7 @@
 //!
 //! - Every `Run` gets exactly one `Ended`, and only after the attempt's work has stopped or its
 //!   thread has been given up.
-//! - An attempt that is cancelled before it is reported is reported as cancelled.
+//! - An attempt that is cancelled before it is reported is reported as cancelled, unless it was fatal.
 //! - When the stream breaks, nothing of it is left by the time that the worker connects again, but
 //!   for the outputs of queries that can be taken over.
 //! - A worker that drains says so once, goes on as before, and does not connect again.
@@ -231,7 +231,7 @@ impl Incarnation {
             return Ok(());
         };
         self.node.attempts_running.fetch_sub(1, Relaxed);
-        if cancelled.is_cancelled() {
+        if cancelled.is_cancelled() && !matches!(outcome, Err(Failure::Fatal(_))) {
             self.node.tidy(move |store| store.discard_attempt(query, attempt));
             outcome = Err(Failure::Cancelled);
         }

@@ -19,7 +19,7 @@ use rand::{RngExt, SeedableRng};
 
 use crate::Random;
 use crate::checker::{Coverage, Verdict, Witness};
-use crate::faults::Strike;
+use crate::faults::{Poison, Strike};
 use crate::queries::{Builder, Case};
 
 const TICK: Duration = Duration::from_millis(100);
@@ -38,6 +38,7 @@ pub struct Scenario {
     /// coordinators, and the queries can be taken over.
     pub troubles: u32,
     pub strike: fn(&mut Random) -> Strike,
+    pub poison: Option<Poison>,
     /// The longest that a task takes on a healthy worker, in milliseconds.
     pub longest_task: u64,
 }
@@ -56,6 +57,7 @@ impl Scenario {
             faults: random.random_range(0..=5),
             troubles: 0,
             strike: Strike::random,
+            poison: None,
             longest_task: *[5, 50, 400].choose(random).unwrap_or(&5),
         }
     }
@@ -153,13 +155,15 @@ pub struct World {
     draining: BTreeSet<WorkerId>,
     faults_left: u32,
     strike: fn(&mut Random) -> Strike,
+    poison: Option<Poison>,
     longest_task: u64,
     coverage: Coverage,
 }
 
 impl World {
     pub fn new(scenario: Scenario, random: Random) -> Self {
-        let Scenario { workers, slots, cases, faults, troubles, strike, longest_task } = scenario;
+        let Scenario { workers, slots, cases, faults, troubles, strike, poison, longest_task } =
+            scenario;
         let mut world = Self {
             fate: Random::seed_from_u64(random.clone().random()),
             random,
@@ -177,6 +181,7 @@ impl World {
             witnesses: Vec::new(),
             draining: BTreeSet::new(),
             strike,
+            poison,
             faults_left: if workers > 1 { faults } else { 0 },
             longest_task,
             coverage: Coverage::default(),

@@ -1,13 +1,13 @@
 //! A make-believe worker, its streams to the coordinators, and what faults do to them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
 use pivotwell_protocol::{
-    AttemptId, Blocks, Bytes, ExchangeId, Failure, Finished, Heartbeat, Hello, Manifest, Order,
-    QueryId, Report, Task, Tenure, WorkerId,
+    AttemptId, Blocks, Bytes, Error, ExchangeId, Failure, Finished, Heartbeat, Hello, Manifest,
+    Order, QueryId, Report, Task, Tenure, Wear, WorkerId,
 };
 use pivotwell_scheduler::Event;
 use rand::{RngExt, SeedableRng};
@@ -19,6 +19,7 @@ use crate::faults::{Fault, Strike};
 
 /// How long a reader waits for a holder that does not answer.
 pub const READ_DEADLINE: Duration = Duration::from_secs(2);
+const LONGEST_RESTART: Duration = Duration::from_secs(25);
 const HEARTBEAT: Duration = Duration::from_millis(200);
 
 type OutputKey = (QueryId, AttemptId, ExchangeId);
@@ -41,6 +42,9 @@ pub struct Node {
     deaf_until: Duration,
     slow_until: Duration,
     full_until: Duration,
+    wear: Wear,
+    /// The running attempts that were told to have the worker to themselves.
+    alone: BTreeSet<(QueryId, AttemptId)>,
 }
 
 /// When the last order and the last report arrive. A stream keeps its order.
@@ -172,7 +176,8 @@ impl World {
         let running = running.filter_map(|(&(query, attempt), (_, outcome))| {
             Some((query, attempt, outcome.as_ref().ok()?.0.counts.clone()))
         });
-        let beat = Heartbeat { running: running.collect(), ..Heartbeat::default() };
+        let wear = self.nodes[node].wear;
+        let beat = Heartbeat { running: running.collect(), wear, ..Heartbeat::default() };
         let arrival = self.report(worker, Report::Heartbeat(beat)).unwrap_or_default();
         self.at(arrival.max(self.now + HEARTBEAT), Happening::Heartbeat { worker });
     }
@@ -211,6 +216,11 @@ impl World {
             }
             Order::Close { query } if state.is_open(query, worker) => {
                 state.outputs.retain(|key, _| key.0 != query)
+            }
+            Order::Restart => {
+                self.coverage.note("a worn worker was told to restart");
+                self.witnesses.iter_mut().for_each(|witness| witness.worker_restarted = true);
+                self.strike(node, Strike { fault: Fault::Drain, lasting: LONGEST_RESTART });
             }
             Order::Leave { query } if state.is_open(query, worker) => state.stop_attempts(query),
             _ => {}
@@ -276,6 +286,12 @@ impl World {
             Ok(_) if task.stage.0 > u32::MAX / 4 => self.coverage.note("a relay ran"),
             Ok(_) => {}
         }
+        if outcome.is_ok() && self.poison.is_some_and(|poison| poison.is_in(task)) {
+            outcome = Err(Failure::Fatal(Error::internal("poison")));
+        }
+        if task.alone {
+            self.nodes[node].alone.insert((task.query, task.attempt));
+        }
         if self.now < self.nodes[node].slow_until {
             took *= 10;
         }
@@ -291,6 +307,12 @@ impl World {
         let Some(node) = self.alive(worker) else { return };
         let state = &mut self.nodes[node];
         let Some((_, outcome)) = state.running.remove(&(query, attempt)) else { return };
+        let alone = state.alone.remove(&(query, attempt));
+        if let Err(failure @ Failure::Fatal(_)) = outcome {
+            self.witnesses[query.index()].fatal_retries += u32::from(alone);
+            self.report(worker, Report::Ended { query, attempt, outcome: Err(failure) });
+            return self.suffer_poison(node, alone);
+        }
         let outcome = outcome.map(|(finished, stored)| {
             state.outputs.extend(
                 stored
@@ -300,6 +322,30 @@ impl World {
             finished
         });
         self.report(worker, Report::Ended { query, attempt, outcome });
+    }
+
+    /// An attempt, which may have been `alone`, has crashed its thread or the process.
+    fn suffer_poison(&mut self, node: usize, alone: bool) {
+        let state = &mut self.nodes[node];
+        state.wear = Wear::Heavy;
+        if !self.poison.is_some_and(|poison| poison.kills_process) {
+            return;
+        }
+        let waiting = std::mem::take(&mut state.alone);
+        for ((query, attempt), (worker, _)) in std::mem::take(&mut state.running) {
+            // Beside one that is alone, and before being alone, an attempt only waits.
+            let error = Error::internal("the process was lost");
+            let failure = match alone || waiting.contains(&(query, attempt)) {
+                true => Failure::Worker(error),
+                false => Failure::Fatal(error),
+            };
+            if query != QueryId(0) && matches!(failure, Failure::Fatal(_)) {
+                self.coverage.note("an innocent attempt was named");
+            }
+            self.report(worker, Report::Ended { query, attempt, outcome: Err(failure) });
+        }
+        self.witnesses.iter_mut().for_each(|witness| witness.worker_struck = true);
+        self.strike(node, Strike { fault: Fault::Crash { noticed: true }, lasting: HEARTBEAT });
     }
 
     fn fetch_blocks(
