@@ -220,10 +220,6 @@ impl Watch {
             self.purge();
             ceiling = self.lower_ceiling();
         }
-        if ceiling > limit && ceiling - limit < self.file_bytes.load(Relaxed) / 2 {
-            self.drop_code();
-            ceiling = self.lower_ceiling();
-        }
         (ceiling <= limit).then_some(claim)
     }
 
@@ -232,8 +228,8 @@ impl Watch {
         // In this order, whatever other threads claim meanwhile is counted at least once.
         let (before, in_flight) = (self.ceiling.load(SeqCst), self.in_flight.load(SeqCst));
         let (resident, of_files) = self.read();
-        // Dropped code comes back as it is used, but never all of it at once.
-        let code = of_files.max(self.file_bytes.load(Relaxed) / 2);
+        // Dropped code comes back within milliseconds, so it is never counted as room.
+        let code = self.file_bytes.load(Relaxed);
         let measured = code + (resident - of_files).max(Heap::now().bytes) + in_flight;
         self.ceiling.fetch_add(measured.wrapping_sub(before), SeqCst);
         measured
@@ -260,11 +256,17 @@ impl Watch {
     }
 
     fn is_critical(&self) -> bool {
-        if self.read().0 > self.lines.limit(Priority::Gradual) {
-            self.purge();
+        if self.measure() <= self.lines.limit(Priority::Gradual) {
+            return false;
+        }
+        let (with_code, limit) = (self.purge(), self.lines.limit(Priority::Essential));
+        if with_code > self.lines.stop {
             self.drop_code();
         }
-        self.read().0 > self.lines.limit(Priority::Essential)
+        // If code that has never run before is what tipped it over, dropping code is remedy enough.
+        let (resident, of_files) = self.read();
+        let unseen = (resident - of_files).saturating_sub(Heap::now().bytes);
+        resident > limit || with_code > limit && unseen > self.lines.margin()
     }
 
     /// The resident bytes, and how many of those are pages of files.

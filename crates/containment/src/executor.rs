@@ -78,7 +78,7 @@ pub(crate) struct Thread {
     pub id: OnceLock<libc::pthread_t>,
     pub turn: Mutex<Watched>,
     pub crash: OnceLock<Crash>,
-    /// What the turn that crashed had allocated.
+    /// What its turn had allocated when it crashed, or last paused.
     pub growth: AtomicUsize,
 }
 

@@ -101,8 +101,12 @@ pub(crate) fn is_emergency() -> bool {
 
 /// The calling thread needs memory that the process does not have, and cannot be refused it.
 pub(crate) fn emergency() -> ! {
-    EMERGENCY.store(true, SeqCst);
+    declare_emergency();
     soon()
+}
+
+pub(crate) fn declare_emergency() {
+    EMERGENCY.store(true, SeqCst);
 }
 
 /// Restarts once the work that was running has been named.

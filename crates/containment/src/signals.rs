@@ -49,14 +49,21 @@ pub(crate) fn install() {
     });
 }
 
-/// Has a thread sleep until just before the watchdog's next tick. So it keeps no lock for long.
+/// Has a thread sleep until just before the watchdog's next tick. So it keeps no lock for long. In an
+/// emergency it sleeps for good.
 pub(crate) fn pause(thread: libc::pthread_t) {
     // SAFETY: the caller knows that the thread has not ended.
     unsafe { libc::pthread_kill(thread, PAUSE as c_int) };
 }
 
 extern "C" fn on_pause(_: c_int) {
-    if sandbox::current_turn().is_some() && !allocator::is_shielded() {
+    if let Some((thread, turn)) = THREAD.get().zip(sandbox::current_turn())
+        && !allocator::is_shielded()
+    {
+        if restart::is_emergency() {
+            park();
+        }
+        thread.growth.store(turn.growth(), SeqCst);
         let errno = nix::errno::Errno::last_raw();
         std::thread::sleep(watchdog::TICK - Duration::from_millis(1));
         nix::errno::Errno::set_raw(errno);

@@ -64,6 +64,8 @@ impl Watchdog {
         while !self.executor.closed.is_cancelled() {
             std::thread::sleep(TICK);
             if restart::is_emergency() || budget::is_critical() {
+                restart::declare_emergency();
+                self.executor.threads.lock().iter().for_each(|thread| pause(thread));
                 self.executor.emergency.cancel();
                 tracing::error!("restarting, since the process is about to pass its memory budget");
                 restart::soon();

@@ -156,9 +156,10 @@ impl Attempt {
     async fn persist(&self, node: &Node) -> Result<Finished, Failure> {
         let Task { query, stage, attempt, alone, .. } = self.task;
         let mut wanted = if alone { Company::Alone } else { Company::Others };
+        let mut insists = alone;
         loop {
             node.disk.check(query)?;
-            let (company, pool) = self.take_seat(node, wanted).await?;
+            let (company, pool) = self.take_seat(node, wanted, insists).await?;
             let mut batch_rows = 0;
             let tried = AssertUnwindSafe(async {
                 let program;
@@ -182,6 +183,8 @@ impl Attempt {
                 (_, Failure::Worker(error)) if error.state == SqlState::OUT_OF_MEMORY => {
                     if narrower {
                         self.query.narrow(stage, NARROW_BATCH_ROWS);
+                    } else if wanted == Company::Alone && company != wanted && !insists {
+                        insists = true;
                     } else if wanted == Company::Alone {
                         return Err(self.out_of_memory(node, company, error.message));
                     }
@@ -196,15 +199,16 @@ impl Attempt {
     }
 
     /// Gives up any seat that it has, and waits for another. A query that has none does not wait
-    /// behind a long call.
+    /// behind a long call, unless it `insists`.
     async fn take_seat(
         &self,
         node: &Node,
         wanted: Company,
+        insists: bool,
     ) -> Result<(Company, Arc<dyn MemoryPool>), Failure> {
         let seats = &self.query.seats;
         seats.lock().remove(&self.task.attempt);
-        let may_stand = || node.compute.is_stalled() && seats.lock().is_empty();
+        let may_stand = || !insists && node.compute.is_stalled() && seats.lock().is_empty();
         let admitted = self.cancelled.run_until_cancelled(node.governor.admit(wanted, may_stand));
         let seat = admitted.await.ok_or(Failure::Cancelled)?;
         let (company, pool) = (seat.company, seat.pool.clone());

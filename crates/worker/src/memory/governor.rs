@@ -26,6 +26,9 @@ use super::{Budget, Pool};
 
 /// Later attempts queue behind one that waits to be alone, so it gives up after this long.
 const PATIENCE: Duration = Duration::from_secs(15);
+/// One that waits to be alone may have been short only through another's fault. After this long
+/// behind a long call, it is worth finding out.
+const WAIT_BEFORE_STANDING: Duration = Duration::from_millis(500);
 /// How often an attempt that waits for a seat looks whether it may stand instead.
 const TIME_BETWEEN_LOOKS: Duration = Duration::from_millis(100);
 
@@ -79,14 +82,19 @@ impl Governor {
     /// Waits for a seat, in the order of arrival. The caller must hold no other. It goes on
     /// without one as soon as it `may_stand`.
     pub async fn admit(self: &Arc<Self>, wanted: Company, may_stand: impl Fn() -> bool) -> Seat {
-        let all = self.seats.clone().acquire_many_owned(self.budget.seats as u32);
-        let alone = match wanted {
-            Company::Alone => tokio::time::timeout(PATIENCE, all).await.ok(),
-            Company::Others => None,
+        let standing = async {
+            if wanted == Company::Alone {
+                tokio::time::sleep(WAIT_BEFORE_STANDING).await;
+            }
+            while !may_stand() {
+                tokio::time::sleep(TIME_BETWEEN_LOOKS).await;
+            }
+            self.standing_room.clone().acquire_owned().await
         };
-        let (company, permit) = match alone {
-            Some(permit) => (Company::Alone, permit),
-            None => (Company::Others, self.seat_among_others(may_stand).await),
+        let (company, permit) = tokio::select! {
+            biased;
+            seated = self.wait_for_seat(wanted) => seated,
+            room = standing => (Company::Others, room),
         };
         let (held, must_spill) = Default::default();
         let share = Arc::new(Share { governor: self.clone(), company, held, must_spill });
@@ -96,21 +104,17 @@ impl Governor {
         Seat { company, pool: share, _permit: permit.ok() }
     }
 
-    async fn seat_among_others(
+    async fn wait_for_seat(
         &self,
-        may_stand: impl Fn() -> bool,
-    ) -> Result<OwnedSemaphorePermit, AcquireError> {
-        let standing = async {
-            while !may_stand() {
-                tokio::time::sleep(TIME_BETWEEN_LOOKS).await;
-            }
-            self.standing_room.clone().acquire_owned().await
-        };
-        tokio::select! {
-            biased;
-            seat = self.seats.clone().acquire_owned() => seat,
-            room = standing => room,
+        wanted: Company,
+    ) -> (Company, Result<OwnedSemaphorePermit, AcquireError>) {
+        let all = self.seats.clone().acquire_many_owned(self.budget.seats as u32);
+        if wanted == Company::Alone
+            && let Ok(permit) = tokio::time::timeout(PATIENCE, all).await
+        {
+            return (Company::Alone, permit);
         }
+        (Company::Others, self.seats.clone().acquire_owned().await)
     }
 
     pub fn has_anyone_standing(&self) -> bool {
