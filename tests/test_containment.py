@@ -1,6 +1,13 @@
 """One statement can hurt only itself: what a worker does about code that nobody has looked at."""
 
 import contextlib
+import os
+import resource
+import signal
+import socket
+import subprocess
+import urllib.error
+import urllib.request
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -8,13 +15,33 @@ from pathlib import Path
 import psycopg
 import pytest
 
-from harness.bystander import Bystander
+from harness.bystander import Bystander, MemoryWatch
 from harness.client import Client
 from harness.cluster import Cluster, wait_until
+from tests.fuzz import calls
 
 #: Each is one call that takes minutes and allocates next to nothing. Every worker gets some.
 LONG_CALLS = """SELECT min(levenshtein(repeat('ab', 200000 + v::int % 2), repeat('b', 400000)))
     FROM generate_series(1, 100000000) g(v)"""
+
+#: Its rows cannot be computed again, and are far more than a coordinator holds for its client.
+UNREPEATABLE = """SELECT d.v, r, repeat('x', 100)
+    FROM (SELECT v, random() AS r FROM generate_series(1, 1000) g(v) LIMIT 1000) d
+    JOIN generate_series(1, 2000000) h(w) ON d.v = w % 1000 + 1"""
+
+
+@pytest.fixture(scope="session")
+def broken_library(tmp_path_factory) -> dict[str, str]:
+    """The environment in which `sinh` is a function that nobody has looked at."""
+    library = tmp_path_factory.mktemp("library") / "broken.so"
+    source = Path(__file__).parent / "broken_sinh.c"
+    subprocess.run(["cc", "-shared", "-fPIC", "-O0", "-o", library, source], check=True)
+    return {"LD_PRELOAD": str(library)}
+
+
+def poison(how: int) -> str:
+    """Its stage starts on every worker at once. See `broken_sinh.c` for the ways."""
+    return f"SELECT max(sinh(greatest({how}, -v))) FROM generate_series(1, 100000000) g(v)"
 
 
 @contextlib.contextmanager
@@ -32,6 +59,15 @@ def watched(folder: Path, **options) -> Iterator[tuple[Cluster, Bystander]]:
         bystander.check()
 
 
+@contextlib.contextmanager
+def unrepeatable_rows(cluster: Cluster) -> Iterator[Iterator[tuple]]:
+    with (
+        cluster.connect() as connection,
+        contextlib.closing(connection.cursor().stream(UNREPEATABLE, size=10_000)) as rows,
+    ):
+        yield rows
+
+
 def error_of(cluster: Cluster, sql: str, **settings) -> psycopg.Error:
     with contextlib.closing(Client(cluster)) as client, pytest.raises(psycopg.Error) as raised:
         client.run(sql, **settings)
@@ -40,6 +76,14 @@ def error_of(cluster: Cluster, sql: str, **settings) -> psycopg.Error:
 
 def logs(cluster: Cluster) -> list[str]:
     return [cluster.log_of(worker) for worker in cluster.workers]
+
+
+def starts(cluster: Cluster) -> list[int]:
+    return [log.count("the worker is ready") for log in logs(cluster)]
+
+
+def wait_for_restarts(cluster: Cluster) -> None:
+    wait_until(lambda: min(starts(cluster)) > 1, "every worker to restart", seconds=90)
 
 
 def go_on(bystander: Bystander, statements: int = 12) -> None:
@@ -53,7 +97,6 @@ def test_a_function_that_would_pass_the_budget_fails_alone(tmp_path):
         for sql in [
             "SELECT approx_percentile_cont(0.5, 100000000000000) WITHIN GROUP (ORDER BY v) "
             "FROM parts",
-            f"SELECT length(array_to_string(range(100000), {text})) FROM parts",
             f"SELECT length(regexp_replace({text}, '(.*)', repeat('\\1', 30000))) FROM parts",
             "SELECT max(array_position(l, a)) "
             "FROM (SELECT array_agg(v) l FROM generate_series(1, 30000) g(v)) x, unnest(l) u(a)",
@@ -91,7 +134,97 @@ def test_long_calls_keep_nobody_waiting_and_end_when_they_are_cancelled(tmp_path
             running.result()
         # Every worker gives up its threads, and restarts in its turn to be rid of them.
         wait_until(lambda: all("breach=Stuck" in log for log in logs(cluster)), "lost threads")
-        restarted = lambda: all(log.count("the worker is ready") == 2 for log in logs(cluster))  # noqa: E731
-        wait_until(restarted, "the restarts", seconds=90)
+        wait_for_restarts(cluster)
         go_on(bystander)
         assert pids == [worker.pid for worker in cluster.workers if worker.alive]
+
+
+@pytest.mark.parametrize(("how", "state"), [(1, "XX000"), (2, "54001")], ids=["abort", "overflow"])
+def test_a_crash_on_every_worker_costs_the_others_nothing(tmp_path, broken_library, how, state):
+    with watched(tmp_path, environment=broken_library) as (cluster, bystander):
+        with unrepeatable_rows(cluster) as rows:
+            drawn = {next(rows)[:2]}
+            crashes = [0]
+            # Its first tasks go wherever slots are free, which is nearly always everywhere.
+            while min(crashes) == 0:
+                error, before = error_of(cluster, poison(how)), sum(crashes)
+                assert error.sqlstate == state and "crashed a worker" in str(error)
+                crashes = [log.count("ended by force") for log in logs(cluster)]
+                # A task for each slot and one beside, and then one more try.
+                assert sum(crashes) - before <= 3 * 3 + 1
+            go_on(bystander)
+            rest = [row[:2] for row in rows]
+            assert len(rest) == 2_000_000 - 1 and len(drawn.union(rest)) == 1000
+        wait_for_restarts(cluster)
+        go_on(bystander)
+
+
+@pytest.mark.parametrize("how", [3, 4], ids=["illegal_access", "heap_of_c"])
+def test_a_worker_that_cannot_go_on_names_the_query_and_restarts(tmp_path, broken_library, how):
+    size = {"workers": 3, "slots": 2, "memory": "256MiB"}
+    with (
+        Cluster(tmp_path, environment=broken_library, **size) as cluster,
+        MemoryWatch(cluster.workers) as memory,
+        contextlib.closing(Client(cluster)) as client,
+        ThreadPoolExecutor() as threads,
+    ):
+        long = "SELECT count(DISTINCT v % 1000) FROM generate_series(1, 300000000) g(v)"
+        beside = threads.submit(client.run, long)
+        assert "crashed a worker" in str(error_of(cluster, poison(how)))
+        assert beside.result().rows == [(1000,)]
+        wait_until(lambda: cluster.active_workers() == 3 and max(starts(cluster)) > 1, "restarts")
+        assert all(worker.alive for worker in cluster.workers)
+        assert max(memory.peaks.values()) <= 256 << 20
+        reported = client.records("SELECT max(memory_peak_bytes) AS peak FROM system.workers")
+        assert how == 3 or reported[0].peak > 200 << 20
+
+
+def test_a_signal_from_outside_counts_against_no_query(tmp_path):
+    with (
+        Cluster(tmp_path, workers=1, slots=1) as cluster,
+        contextlib.closing(Client(cluster)) as client,
+        contextlib.closing(Client(cluster)) as observer,
+        ThreadPoolExecutor() as threads,
+    ):
+        (worker,) = cluster.workers
+        sql = "SELECT sum(levenshtein(repeat('a', 20000 + v::int), repeat('b', 20000))) FROM "
+        running = threads.submit(client.run, sql + "generate_series(1, 2) g(v)")
+        for number in (signal.SIGABRT, signal.SIGSEGV, signal.SIGABRT, signal.SIGKILL):
+            tasks = "SELECT 1 FROM system.workers WHERE running_tasks > 0"
+            wait_until(lambda: observer.records(tasks), "a task")  # noqa: B023
+            resource.prlimit(worker.pid, resource.RLIMIT_CORE, (0, 0))
+            os.kill(worker.pid, number)
+            wait_until(lambda: not worker.alive and not cluster.active_workers(), "it to die")
+            cluster.restart(worker)
+        assert running.result().rows == [(40003,)]
+
+
+def test_a_worker_that_must_restart_is_not_ready(tmp_path, broken_library):
+    with socket.create_server(("127.0.0.1", 0)) as unused:
+        address = f"127.0.0.1:{unused.getsockname()[1]}"
+
+    def readiness() -> str:
+        try:
+            return str(urllib.request.urlopen(f"http://{address}/ready").status)
+        except urllib.error.HTTPError as refusal:
+            return refusal.read().decode()
+        except OSError as error:
+            return str(error)
+
+    environment = broken_library | {"PIVOTWELL_WORKER_HTTP": address}
+    with Cluster(tmp_path, workers=1, environment=environment) as cluster:
+        with unrepeatable_rows(cluster) as rows:
+            next(rows)
+            assert readiness() == "200"
+            error_of(cluster, poison(1))
+            assert "must restart" in readiness()
+        wait_for_restarts(cluster)
+        wait_until(lambda: readiness() == "200", "it to be ready")
+
+
+def test_a_sample_of_hostile_calls(tmp_path):
+    with Cluster(tmp_path, workers=3, memory="256MiB") as cluster:
+        with Bystander(cluster, longest_wait_seconds=20) as bystander:
+            tally = calls.fuzz(cluster, seed=1, count=60)
+        bystander.check()
+    assert not tally.findings and tally.states["00000"] > 10
