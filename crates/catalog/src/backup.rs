@@ -4,8 +4,7 @@
 //! of either kind of database can be restored into either.
 
 use std::collections::BTreeMap;
-use std::fs::{self, File, Permissions};
-use std::os::unix::fs::PermissionsExt;
+use std::fs::{self, File};
 use std::path::Path;
 
 use pivotwell_protocol::{Error, Result, SqlState};
@@ -34,7 +33,11 @@ pub fn restore(from: &Path, location: &str) -> Result<()> {
     let scratch = tempfile::tempdir().map_err(|cause| unusable(from, &cause))?;
     // Opening it would bring its layout up to date, and a backup is never changed.
     let own = scratch.path().join("backup.db");
-    fs::copy(from, &own).map_err(|cause| unusable(from, &cause))?;
+    let copied = tempfile::NamedTempFile::new_in(&scratch).and_then(|mut private| {
+        std::io::copy(&mut File::open(from)?, &mut private)?;
+        Ok(private.persist(&own)?)
+    });
+    copied.map_err(|cause| unusable(from, &cause))?;
     let (backup, catalog) = (Database::open(&own.to_string_lossy())?, Database::open(location)?);
     backup.read(|source| {
         catalog.write(Durability::Now, |target| {
@@ -68,9 +71,8 @@ fn write_backup(catalog: &Database, to: &Path) -> Result<u64> {
     if draft.with_extension("db-wal").exists() {
         return Err(failed(std::io::Error::other("its log could not be folded in")));
     }
-    // It has the users' password hashes.
-    fs::set_permissions(&draft, Permissions::from_mode(0o600))
-        .and_then(|()| File::open(&draft)?.sync_all())
+    File::open(&draft)
+        .and_then(|file| file.sync_all())
         .and_then(|()| fs::rename(&draft, &to))
         .and_then(|()| File::open(folder)?.sync_all())
         .map_err(failed)?;

@@ -1,6 +1,8 @@
 //! The catalog as a file, which the processes of one machine share.
 
-use std::fs::File;
+use std::fs::{File, Permissions};
+use std::io::ErrorKind;
+use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -57,7 +59,7 @@ impl DatabaseFile {
             .map_err(|error| unusable(path, &error))?;
         // Two processes that both turn a new file to its log would deadlock, and one would fail.
         let _first = File::create(with_suffix(path, ".lock"))
-            .and_then(|lock| lock.lock().map(|()| lock))
+            .and_then(|lock| lock.lock().and_then(|()| make_private(path)).map(|()| lock))
             .map_err(|error| unusable(path, &error))?;
         let logged = connect(path).and_then(|it| it.pragma_update(None, "journal_mode", "WAL"));
         logged.map_err(|error| failed(path, &error))?;
@@ -235,12 +237,32 @@ fn connect(path: &Path) -> rusqlite::Result<rusqlite::Connection> {
     Ok(connection)
 }
 
+/// It holds the keys that sign tokens, so only its owner may read it. SQLite gives its journals the
+/// mode of the file.
+fn make_private(path: &Path) -> std::io::Result<()> {
+    const OWNER_ONLY: u32 = 0o600;
+    // One that exists is not opened, since closing it would drop the locks that SQLite has on it.
+    match File::options().write(true).create_new(true).mode(OWNER_ONLY).open(path) {
+        Err(error) if error.kind() != ErrorKind::AlreadyExists => return Err(error),
+        _ => {}
+    }
+    for file in ["", "-wal", "-shm", "-journal", ".lock"].map(|suffix| with_suffix(path, suffix)) {
+        if file.metadata().is_ok_and(|it| it.is_file() && it.permissions().mode() & 0o077 != 0) {
+            match std::fs::set_permissions(file, Permissions::from_mode(OWNER_ONLY)) {
+                Err(error) if error.kind() != ErrorKind::NotFound => return Err(error),
+                _ => {}
+            }
+        }
+    }
+    Ok(())
+}
+
 /// Makes every commit so far durable: each is in the log, or was synced when it was checkpointed.
 fn sync_log(path: &Path) -> std::io::Result<()> {
     // SQLite keeps no locks on this file, so opening and closing it disturbs none.
     match File::open(with_suffix(path, "-wal")) {
         // The last connection to close has checkpointed all of it.
-        Err(error) if error.kind() == std::io::ErrorKind::NotFound => Ok(()),
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
         log => log?.sync_data(),
     }
 }

@@ -70,9 +70,11 @@ impl Description {
     }
 
     pub(super) fn publish(&self, dir: &Path) -> Result<()> {
-        let (draft, path) = (dir.join(".cluster.json.new"), dir.join(FILE_NAME));
-        std::fs::write(&draft, serde_json::to_string_pretty(self)? + "\n")
-            .and_then(|()| std::fs::rename(&draft, &path))
+        let (text, path) = (serde_json::to_string_pretty(self)? + "\n", dir.join(FILE_NAME));
+        // A temporary file is its owner's alone, and the commands may hold the catalog's password.
+        tempfile::NamedTempFile::new_in(dir)
+            .and_then(|draft| std::fs::write(&draft, text).and_then(|()| Ok(draft.persist(&path)?)))
+            .map(drop)
             .with_context(|| format!("could not write {}", path.display()))
     }
 

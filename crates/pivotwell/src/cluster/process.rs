@@ -3,6 +3,7 @@
 
 use std::fs::OpenOptions;
 use std::io;
+use std::os::unix::fs::OpenOptionsExt;
 use std::os::unix::process::CommandExt;
 use std::path::Path;
 use std::process::{Child, Command, ExitStatus, Stdio};
@@ -31,7 +32,8 @@ enum Origin {
 impl Process {
     /// The process is killed when the calling thread ends, so call this on the main thread.
     pub fn spawn(arguments: &[String], log: &Path) -> io::Result<Self> {
-        let log = OpenOptions::new().create(true).append(true).open(log)?;
+        // It has errors in full, and they may quote rows.
+        let log = OpenOptions::new().create(true).append(true).mode(0o600).open(log)?;
         let mut command = Command::new(&arguments[0]);
         command.args(&arguments[1..]).stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
         // SAFETY: `prctl` is one system call, which allocates nothing and takes no lock.
