@@ -26,6 +26,8 @@ export interface Query {
   progress: Progress | null;
   plan_version: number;
   rows_streamed: number;
+  /** It reads a view that hides rows from this visitor, so its plan and counts are withheld. */
+  concealed: boolean;
   bytes_shuffled: number;
   bytes_broadcast: number;
   bytes_spilled: number;

@@ -123,7 +123,9 @@ const QueryRow = memo(({ query }: { query: Query }) => (
     <td className="muted">{moment(query.submitted_at)}</td>
     <td className="number">{duration(query.seconds)}</td>
     <td className="number">{count(query.rows_streamed)}</td>
-    <td className="number muted">{bytes(query.bytes_shuffled + query.bytes_broadcast)}</td>
+    <td className="number muted">
+      {query.concealed ? "" : bytes(query.bytes_shuffled + query.bytes_broadcast)}
+    </td>
     <td className="number">
       <CancelButton query={query} />
     </td>

@@ -29,14 +29,18 @@ export function QueryPage({ id }: { id: number }) {
           figures={{
             Time: duration(query.seconds),
             Rows: exact(query.rows_streamed),
-            Retries: exact(query.attempts_retried),
-            Shuffled: bytes(query.bytes_shuffled),
-            Broadcast: bytes(query.bytes_broadcast),
-            Spilled: bytes(query.bytes_spilled),
+            ...(query.concealed
+              ? { Plan: "hidden by a view" }
+              : {
+                  Retries: exact(query.attempts_retried),
+                  Shuffled: bytes(query.bytes_shuffled),
+                  Broadcast: bytes(query.bytes_broadcast),
+                  Spilled: bytes(query.bytes_spilled),
+                }),
           }}
         />
       </div>
-      <Plans detail={detail} />
+      {!query.concealed && <Plans detail={detail} />}
       {picture && <Timeline picture={picture} pivots={pivots} />}
     </main>
   );

@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 use chrono::{DateTime, Utc};
 use derive_more::{Display, FromStr};
 use pivotwell_protocol::{
-    Adaptation, Error, JoinId, PlanVersion, QueryId, Result, Rows, Size, Tenure, Totals,
+    Adaptation, Error, Identity, JoinId, PlanVersion, QueryId, Result, Rows, Size, Tenure, Totals,
 };
 use serde::{Deserialize, Serialize};
 
@@ -55,6 +55,15 @@ pub struct QueryRecord {
     /// The name of its last owner.
     pub coordinator: String,
     pub takeovers: u32,
+    /// It reads a view that hides rows from its user.
+    pub concealed: bool,
+}
+
+impl QueryRecord {
+    /// Whether they may see its plans, its pivots, and its counts other than the rows streamed.
+    pub fn is_open_to(&self, reader: &Identity) -> bool {
+        reader.admin || !self.concealed
+    }
 }
 
 /// A row of `system.adaptations`.
@@ -112,6 +121,13 @@ impl Catalog {
             let end = QueryChange::End { totals: Totals::default(), error: Some(error.clone()) };
             self.record(tenure, end, drop);
         })
+    }
+
+    /// Must come before the query has any count.
+    pub fn conceal(&self, query: QueryId) -> Result<()> {
+        let sql = "UPDATE queries SET concealed = 1 WHERE query_id = $1";
+        self.database()
+            .write_rows(Durability::Soon, |db| db.execute(sql, &values![query]).map(drop))
     }
 
     fn next_query_id(&self) -> Result<QueryId> {
@@ -200,7 +216,7 @@ fn select_queries(sql: &str) -> String {
     format!(
         "SELECT query_id, application_name, user_name, {sql}, state, submitted_at,
              finished_at, plan_version, rows_streamed, bytes_shuffled, bytes_broadcast,
-             bytes_spilled, attempts_retried, error, sqlstate, coordinator, epoch
+             bytes_spilled, attempts_retried, error, sqlstate, coordinator, epoch, concealed
          FROM queries"
     )
 }
@@ -226,6 +242,7 @@ fn read_query(row: &Row) -> Result<QueryRecord> {
         sqlstate: row.get(14)?,
         coordinator: row.get(15)?,
         takeovers: row.get(16)?,
+        concealed: row.get::<u32>(17)? != 0,
     })
 }
 

@@ -25,6 +25,7 @@ const MIGRATIONS: &[(&str, &str)] = &[
     migration!("ownership"),
     migration!("counts"),
     migration!("users"),
+    migration!("concealed"),
 ];
 
 /// The tables that the scripts make, in their order.

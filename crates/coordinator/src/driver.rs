@@ -115,7 +115,12 @@ impl Driver {
     ) -> Result<RunningQuery> {
         let owned = self.tenures.get(query).ok_or_else(Error::cancelled)?;
         let (capacity, program) = (self.capacity(), lowered.program.encode());
-        let origin = Origin { query: lowered.query, settings, capacity, program };
+        let outline = lowered.outline;
+        if outline.is_some() {
+            self.catalog.conceal(query)?;
+        }
+        let origin =
+            Origin { query: lowered.query, settings, capacity, program, outline: outline.clone() };
         let (saved, saving) = mpsc::channel();
         if owned.lasting {
             let journal = Some((0, origin.encode(&lowered.schema)?));
@@ -128,6 +133,7 @@ impl Driver {
             owned.clone(),
             lowered.schema,
             planner.clone(),
+            outline,
             Rows(0),
         );
         let event = Event::Submitted { query, user, planner: Box::new(planner), program, lasting };
@@ -150,12 +156,13 @@ impl Driver {
     ) -> Result<RunningQuery> {
         let (origin, saves) = journal.split_first().ok_or_else(|| Error::internal("no journal"))?;
         let (origin, schema) = Origin::decode(origin)?;
+        let outline = origin.outline.clone();
         let (planner, program) = origin.plan();
         let replayed =
             Replayed::new(owned.tenure, Box::new(planner.clone()), program, saves, client)?;
         let from = client.unwrap_or_default();
         let (running, deliveries) =
-            RunningQuery::new(self.clone(), owned.clone(), schema, planner, from);
+            RunningQuery::new(self.clone(), owned.clone(), schema, planner, outline, from);
         let event = Event::TakenOver { user, query: Box::new(replayed) };
         self.post(Message::Submit { owned, event, deliveries });
         Ok(running)

@@ -13,6 +13,7 @@
 mod accepted;
 mod aggregates;
 mod algebra;
+pub mod barrier;
 mod collecting;
 mod empty;
 mod error;

@@ -16,15 +16,18 @@ use datafusion::logical_expr::{
 
 pub use self::predicate::{cannot_fail, factored_conjuncts};
 use crate::algebra::{columns, contains, filter, inline, map_inputs, reads_only, take};
+use crate::barrier::{hidden_view, is_leakproof};
 use crate::simplify::Simplifier;
 use crate::with::computed_once;
 
 pub fn push_down(plan: LogicalPlan, simplifier: &Simplifier) -> Result<LogicalPlan> {
-    Pushdown { simplifier }.push(plan, vec![])
+    Pushdown { simplifier, is_hidden: false }.push(plan, vec![])
 }
 
 struct Pushdown<'a> {
     simplifier: &'a Simplifier,
+    /// The node at hand is below a barrier.
+    is_hidden: bool,
 }
 
 impl Pushdown<'_> {
@@ -57,6 +60,11 @@ impl Pushdown<'_> {
                 self.split(LogicalPlan::Limit(node), vec![], conjuncts)
             }
             _ if computed_once(&plan).is_some() => self.split(plan, vec![], conjuncts),
+            _ if hidden_view(&plan).is_some() && !self.is_hidden => {
+                let (below, above) =
+                    conjuncts.into_iter().partition(|it| is_leakproof(it, plan.schema()));
+                Ok(filter(Self { is_hidden: true, ..*self }.push(plan, below)?, above))
+            }
             LogicalPlan::SubqueryAlias(_) | LogicalPlan::Union(_) => {
                 let schema = plan.schema().clone();
                 map_inputs(plan, |input| {
@@ -68,8 +76,9 @@ impl Pushdown<'_> {
                 if !conjuncts.is_empty() && has_plain_groups(&node.group_expr) =>
             {
                 let (schema, groups) = (node.schema.clone(), node.group_expr.clone());
-                let (below, above) =
-                    conjuncts.into_iter().partition(|c| reads_stable(c, &schema, &groups));
+                let (below, above) = conjuncts
+                    .into_iter()
+                    .partition(|it| self.may_inline(it, &schema, &groups, node.input.schema()));
                 self.split(plan, inline_all(below, &schema, &groups)?, above)
             }
             _ => {
@@ -78,6 +87,20 @@ impl Pushdown<'_> {
                 self.split(plan, below, above)
             }
         }
+    }
+
+    /// Below a barrier, a predicate does not carry down with it the view's own expressions that can
+    /// fail. They would meet rows that the view has yet to drop.
+    fn may_inline(
+        &self,
+        expr: &Expr,
+        schema: &DFSchema,
+        values: &[Expr],
+        input: &DFSchema,
+    ) -> bool {
+        reads_only_such(expr, schema, values, |value| {
+            !value.is_volatile() && (!self.is_hidden || is_leakproof(value, input))
+        })
     }
 
     fn split(
@@ -92,7 +115,7 @@ impl Pushdown<'_> {
     fn projection(&self, node: Projection, conjuncts: Vec<Expr>) -> Result<LogicalPlan> {
         let (mut below, mut above) = (vec![], vec![]);
         for conjunct in conjuncts {
-            if !reads_stable(&conjunct, &node.schema, &node.expr) {
+            if !self.may_inline(&conjunct, &node.schema, &node.expr, node.input.schema()) {
                 above.push(conjunct);
                 continue;
             }
@@ -135,11 +158,16 @@ fn has_plain_groups(groups: &[Expr]) -> bool {
     !matches!(groups, [] | [Expr::GroupingSet(_)])
 }
 
-/// Whether `expr` reads only columns that are among `values`, and that would come out the same twice.
-fn reads_stable(expr: &Expr, schema: &DFSchema, values: &[Expr]) -> bool {
+/// Whether `expr` reads only columns that are among `values`, and that pass the `test`.
+fn reads_only_such(
+    expr: &Expr,
+    schema: &DFSchema,
+    values: &[Expr],
+    test: impl Fn(&Expr) -> bool,
+) -> bool {
     !contains(expr, |part| {
         let position = part.try_as_col().and_then(|column| schema.maybe_index_of_column(column));
-        position.is_some_and(|at| values.get(at).is_none_or(Expr::is_volatile))
+        position.is_some_and(|at| values.get(at).is_none_or(|value| !test(value)))
     })
 }
 

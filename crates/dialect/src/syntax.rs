@@ -28,7 +28,7 @@ use pivotwell_protocol::{Error, Result, SqlState};
 pub use self::exprs::call;
 pub use self::hooks::Hooks;
 pub use self::macros::macro_names;
-pub use self::tables::{reads_table_as_struct, rename_tables};
+pub use self::tables::{all_of, reads_table_as_struct, rename_tables};
 pub use self::using::is_using_marker;
 pub use self::with_names::{name_with_queries, name_with_queries_in};
 

@@ -8,16 +8,22 @@ use datafusion::sql::sqlparser::ast::{
 };
 use pivotwell_protocol::{Error, Result, SqlState};
 
+use crate::barrier;
 use crate::limits::{self, checkpoint};
 use crate::names::folded;
 use crate::parse::parse_unlocated;
-use crate::syntax::name_with_queries_in;
+use crate::syntax::{all_of, name_with_queries_in};
 
 /// The query of the view with this schema, if one is written, and name.
 pub type Views<'a> = dyn Fn(Option<&str>, &str) -> Option<String> + 'a;
 
-/// Replaces each view, at any depth, by its query.
-pub fn expand_views(query: &mut Query, views: &Views) -> Result<()> {
+/// Replaces each view, at any depth, by its query. One that names a relation that is not `readable`
+/// goes behind a [barrier](crate::barrier).
+pub fn expand_views(
+    query: &mut Query,
+    views: &Views,
+    readable: &dyn Fn(&str) -> bool,
+) -> Result<()> {
     let search = visit_relations(query, |name| match definition(name, views) {
         Some(_) => ControlFlow::Break(()),
         None => ControlFlow::Continue(()),
@@ -25,7 +31,8 @@ pub fn expand_views(query: &mut Query, views: &Views) -> Result<()> {
     if search.is_continue() {
         return Ok(());
     }
-    Expander { views, enclosing: vec![], expanded: 0 }.expand(query)?;
+    name_with_queries_in(query)?;
+    Expander { views, readable, enclosing: vec![], expanded: 0 }.expand(query)?;
     limits::check(query)
 }
 
@@ -41,14 +48,19 @@ pub fn table_name(name: &ObjectName) -> Option<(Option<String>, String)> {
 pub fn relations_of_view(sql: &str) -> Result<Vec<String>> {
     let mut query = parse_view(sql)?;
     name_with_queries_in(&mut query)?;
+    Ok(relations_of(&query))
+}
+
+/// Its `WITH` queries must have their own names. They are listed too.
+fn relations_of(query: &Query) -> Vec<String> {
     let mut names = Vec::new();
-    let _ = visit_relations(&query, |name| {
+    let _ = visit_relations(query, |name| {
         let public =
             table_name(name).filter(|it| it.0.as_ref().is_none_or(|it| it == crate::SCHEMA));
         names.extend(public.map(|(_, name)| name));
         ControlFlow::<()>::Continue(())
     });
-    Ok(names)
+    names
 }
 
 fn parse_view(sql: &str) -> Result<Box<Query>> {
@@ -60,6 +72,10 @@ fn parse_view(sql: &str) -> Result<Box<Query>> {
     Err(Error::internal("a view holds no query"))
 }
 
+fn alias_of(name: String) -> TableAlias {
+    TableAlias { explicit: true, name: Ident::with_quote('"', name), columns: vec![], at: None }
+}
+
 fn definition(name: &ObjectName, views: &Views) -> Option<(String, String)> {
     let (schema, name) = table_name(name)?;
     views(schema.as_deref(), &name).map(|sql| (name, sql))
@@ -67,15 +83,16 @@ fn definition(name: &ObjectName, views: &Views) -> Option<(String, String)> {
 
 struct Expander<'a> {
     views: &'a Views<'a>,
+    readable: &'a dyn Fn(&str) -> bool,
     /// The queries of the views that are being expanded.
     enclosing: Vec<String>,
     expanded: usize,
 }
 
 impl Expander<'_> {
-    /// Renamed, a `WITH` query is not taken for a view, nor a view's table for a `WITH` query.
+    /// The `WITH` queries must have their own names. Then none is taken for a view, nor a view's
+    /// table for one of them.
     fn expand(&mut self, query: &mut Query) -> Result<()> {
-        name_with_queries_in(query)?;
         query.visit(self).break_value().map_or(Ok(()), Err)
     }
 
@@ -88,10 +105,16 @@ impl Expander<'_> {
         self.expanded += 1;
         limits::check_views(self.expanded, self.enclosing.len())?;
         let mut query = parse_view(&sql)?;
+        name_with_queries_in(&mut query)?;
+        let hides = !relations_of(&query).iter().all(|name| (self.readable)(name));
         self.enclosing.push(sql);
         self.expand(&mut query)?;
         self.enclosing.pop();
-        Ok(query)
+        if !hides {
+            return Ok(query);
+        }
+        let alias = Some(alias_of(format!("{}{name}", barrier::MARK)));
+        all_of(TableFactor::Derived { lateral: false, subquery: query, alias, sample: None })
     }
 }
 
@@ -106,9 +129,7 @@ impl VisitorMut for Expander<'_> {
                 Ok(query) => query,
                 Err(error) => return ControlFlow::Break(error),
             };
-            let name = Ident::with_quote('"', name);
-            let own = TableAlias { explicit: true, name, columns: vec![], at: None };
-            let (alias, sample) = (alias.take().or(Some(own)), sample.take());
+            let (alias, sample) = (alias.take().or(Some(alias_of(name))), sample.take());
             *table = TableFactor::Derived { lateral: false, subquery, alias, sample };
         }
         ControlFlow::Continue(())

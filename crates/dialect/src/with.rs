@@ -22,7 +22,7 @@ use datafusion::logical_expr::{
 use crate::algebra::{any_node, columns, map_exprs, map_inputs, mentions, named, project};
 use crate::subquery::is_subquery;
 
-const MARK: &str = "__once_";
+pub const MARK: &str = "__once_";
 
 /// If `plan` is a copy of a query that must be computed once, the name that all its copies share.
 pub fn computed_once(plan: &LogicalPlan) -> Option<&str> {

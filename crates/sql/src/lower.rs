@@ -8,6 +8,7 @@
 //!   coerced to that. Where the physical expression yields another, it is cast.
 
 mod aggregate;
+mod barrier;
 mod definitions;
 mod effects;
 mod join;
@@ -35,6 +36,7 @@ use datafusion::execution::SessionState;
 use datafusion::logical_expr::utils::split_conjunction_owned;
 use datafusion::logical_expr::{Distinct, Expr, LogicalPlan, Projection, RecursiveQuery, Union};
 use itertools::Itertools;
+use pivotwell_dialect::barrier::{hidden_view, leaks_if_reordered, outline};
 use pivotwell_planner::query::{Filing, Query, Relation};
 use pivotwell_protocol::{ColumnId, Rows, TableId, Target, Value};
 
@@ -49,6 +51,8 @@ pub struct Lowered {
     pub schema: SchemaRef,
     /// The tables of which all files were listed, with the rows in them.
     pub counted: Vec<(Arc<pivotwell_catalog::Table>, Rows)>,
+    /// Set if it reads a view that hides rows from its user: all that they may see of its plan.
+    pub outline: Option<String>,
 }
 
 impl Lowered {
@@ -80,6 +84,7 @@ pub async fn lower(
 
 struct Lowering {
     definitions: Definitions,
+    outline: Option<String>,
     snapshots: snapshot::Snapshots,
     listings: listings::Listings,
     names: scan::Names,
@@ -116,8 +121,11 @@ impl Lowering {
         snapshots: snapshot::Snapshots,
         listings: listings::Listings,
     ) -> Result<Self> {
+        let (mut definitions, outline) = (Definitions::new(state.task_ctx()), outline(plan));
+        definitions.is_fenced = outline.is_some() && leaks_if_reordered(plan);
         Ok(Self {
-            definitions: Definitions::new(state.task_ctx()),
+            definitions,
+            outline,
             snapshots,
             listings,
             names: scan::Names::of(plan)?,
@@ -136,7 +144,7 @@ impl Lowering {
         let schema = SchemaRef::new(arrow::datatypes::Schema::new(fields.collect_vec()));
         let shared = self.sharing.into_relations();
         let query = Query { root, output, columns, exprs, tables, shared, filing: None };
-        Ok(Lowered { query, program, schema, counted: self.counted })
+        Ok(Lowered { query, program, schema, counted: self.counted, outline: self.outline })
     }
 
     #[recursive::recursive]
@@ -167,6 +175,9 @@ impl Lowering {
             LogicalPlan::Union(union) => self.union(union),
             LogicalPlan::Unnest(unnest) => self.unnest(unnest),
             LogicalPlan::RecursiveQuery(recursive) => self.recursive(recursive),
+            LogicalPlan::SubqueryAlias(alias) if hidden_view(plan).is_some() => {
+                self.lower(&alias.input).and_then(|view| self.fence(view))
+            }
             LogicalPlan::SubqueryAlias(alias) => self.lower(&alias.input),
             LogicalPlan::Subquery(subquery) => self.lower(&subquery.subquery),
             LogicalPlan::Repartition(repartition) => self.lower(&repartition.input),

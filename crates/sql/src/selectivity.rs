@@ -50,6 +50,11 @@ impl Estimator {
         Some(SampleId(self.samples.len() - 1))
     }
 
+    /// From now on no predicate is tried on the column's sampled values.
+    pub fn forget_sample(&mut self, id: ColumnId) {
+        self.profiles[id.index()].origin = None;
+    }
+
     pub fn profile(&self, id: ColumnId) -> &Profile {
         &self.profiles[id.index()]
     }

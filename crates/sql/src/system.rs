@@ -91,7 +91,7 @@ impl WorkerState {
 pub fn register(tables: &Tables, live: Arc<dyn Live>) -> Result<()> {
     let schema = MemorySchemaProvider::new();
     let kinds = [
-        ("queries", Kind::Queries, rows::queries(&[], &*live)?),
+        ("queries", Kind::Queries, rows::queries(&[], &*live, None)?),
         ("adaptations", Kind::Adaptations, rows::adaptations(&[])?),
         ("workers", Kind::Workers, rows::workers(&[])?),
         ("coordinators", Kind::Coordinators, rows::coordinators(&[])?),
@@ -146,17 +146,23 @@ impl SystemTable {
         let reading = match self.kind {
             Kind::Workers => return Ok(vec![rows::workers(&live.workers())?]),
             Kind::Coordinators => return Ok(vec![rows::coordinators(&live.coordinators())?]),
-            Kind::Tables => return Ok(vec![read_tables(&tables).await?]),
-            Kind::TableStatistics => tokio::task::spawn_blocking(move || {
-                Ok(vec![rows::table_statistics(&tables.health()?)?])
-            }),
+            Kind::Tables => return Ok(vec![read_tables(&tables, &*reader()?).await?]),
+            Kind::TableStatistics => {
+                let reader = reader()?;
+                tokio::task::spawn_blocking(move || {
+                    let (users, mut health) = (catalog.users()?, tables.health()?);
+                    health.retain(|(table, _)| users.may_read(&reader, &table.definition.name));
+                    Ok(vec![rows::table_statistics(&health)?])
+                })
+            }
             kind @ (Kind::Users | Kind::Grants) => {
                 let reader = reader()?;
                 tokio::task::spawn_blocking(move || read_users(&catalog, kind, &reader))
             }
             Kind::Queries => {
-                let filter = narrowed(reader()?);
-                tokio::task::spawn_blocking(move || read_queries(&catalog, &*live, filter))
+                let reader = reader()?;
+                let filter = narrowed(reader.clone());
+                tokio::task::spawn_blocking(move || read_queries(&catalog, &*live, filter, &reader))
             }
             Kind::Adaptations => {
                 let filter = narrowed(reader()?);
@@ -171,6 +177,7 @@ fn read_queries(
     catalog: &Catalog,
     live: &dyn Live,
     filter: QueryFilter,
+    reader: &Identity,
 ) -> Result<Vec<RecordBatch>> {
     let mut records = catalog.queries(&filter, QUERIES_A_BATCH)?;
     for record in records.iter_mut().filter(|record| record.finished_at.is_none()) {
@@ -179,7 +186,7 @@ fn read_queries(
             record.totals = Totals { plan_version: record.totals.plan_version, ..totals };
         }
     }
-    Ok(vec![rows::queries(&records, live)?])
+    Ok(vec![rows::queries(&records, live, Some(reader))?])
 }
 
 fn read_adaptations(catalog: &Catalog, filter: QueryFilter) -> Result<Vec<RecordBatch>> {
@@ -191,7 +198,8 @@ fn read_adaptations(catalog: &Catalog, filter: QueryFilter) -> Result<Vec<Record
         ids.start = read.end;
         if let Some(user_name) = filter.user_name.clone() {
             let own = QueryFilter { ids: read, user_name: Some(user_name), ..Default::default() };
-            let own = catalog.queries(&own, u32::MAX as usize)?;
+            let mut own = catalog.queries(&own, u32::MAX as usize)?;
+            own.retain(|query| !query.concealed);
             records.retain(|record| own.binary_search_by_key(&record.query, |it| it.id).is_ok());
         }
         if !records.is_empty() {
@@ -210,11 +218,13 @@ fn read_users(catalog: &Catalog, kind: Kind, reader: &Identity) -> Result<Vec<Re
 }
 
 /// A table that cannot be listed is shown all the same, with no count of files.
-async fn read_tables(tables: &Tables) -> Result<RecordBatch> {
-    let counting = tables.catalog().tables().into_iter().map(|table| async move {
-        let files = tables.count_files(Arc::clone(&table)).await.ok().flatten();
-        (table, files)
-    });
+async fn read_tables(tables: &Tables, reader: &Identity) -> Result<RecordBatch> {
+    let (users, all) = (tables.catalog().users()?, tables.catalog().tables().into_iter());
+    let counting =
+        all.filter(|it| users.may_read(reader, &it.definition.name)).map(|table| async move {
+            let files = tables.count_files(Arc::clone(&table)).await.ok().flatten();
+            (table, files)
+        });
     let counting = futures::stream::iter(counting.collect::<Vec<_>>());
     rows::tables(&counting.buffered(TABLES_LISTED_AT_ONCE).collect::<Vec<_>>().await)
 }

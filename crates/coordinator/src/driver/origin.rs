@@ -21,6 +21,7 @@ pub struct Origin {
     pub settings: Settings,
     pub capacity: Capacity,
     pub program: bytes::Bytes,
+    pub outline: Option<String>,
 }
 
 impl Origin {

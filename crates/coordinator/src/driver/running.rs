@@ -16,7 +16,7 @@ use futures::{Stream, StreamExt};
 use parking_lot::Mutex;
 use pivotwell_operators::exchange::retyped;
 use pivotwell_planner::Planner;
-use pivotwell_protocol::{Error, Result, Rows, Tenure, Totals};
+use pivotwell_protocol::{Error, Result, Rows, SqlState, Tenure, Totals};
 use pivotwell_scheduler::Event;
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 
@@ -84,6 +84,8 @@ pub struct RunningQuery {
     page_ends: PageEnds,
     submitted: Instant,
     first: Planner,
+    /// Set if a view hides rows from its user, who is then shown this in the place of its plans.
+    outline: Option<String>,
     last: Option<(Totals, Arc<Planner>)>,
     ended: bool,
 }
@@ -94,6 +96,7 @@ impl RunningQuery {
         owned: Arc<Owned>,
         schema: SchemaRef,
         first: Planner,
+        outline: Option<String>,
         from: Rows,
     ) -> (Self, UnboundedSender<Delivery>) {
         let (sender, deliveries) = unbounded_channel();
@@ -110,6 +113,7 @@ impl RunningQuery {
                 page_ends: PageEnds::default(),
                 submitted,
                 first,
+                outline,
                 last: None,
                 ended: false,
             },
@@ -141,6 +145,10 @@ impl RunningQuery {
 
     /// The text of `EXPLAIN ANALYZE`, once the stream has ended.
     pub fn analysis(&self) -> String {
+        if let Some(outline) = &self.outline {
+            let rows = self.totals().rows_streamed;
+            return format!("{outline}{rows} rows in {:.1?}\n", self.submitted.elapsed());
+        }
         let mut text = self.first.explain();
         if let Some((totals, planner)) = &self.last {
             text += &planner.explain_run();
@@ -161,6 +169,36 @@ impl RunningQuery {
             );
         }
         text
+    }
+
+    /// A worker's error may quote a hidden row, a hidden column or a count. Only its SQLSTATE is kept,
+    /// and the rest goes to the log.
+    fn concealed(&self, error: Error) -> Error {
+        // These tell of the cluster's state, and clients act on their words.
+        let is_of_cluster =
+            ["08", "40", "55", "57"].iter().any(|it| error.state.as_str().starts_with(it));
+        if self.outline.is_none() || is_of_cluster {
+            return error;
+        }
+        let (query, sqlstate) = (self.owned.tenure.query, error.state.as_str());
+        tracing::info!(%query, sqlstate, error = error.message, detail = error.detail, "concealed an error");
+        let what = match error.state {
+            SqlState::DIVISION_BY_ZERO => "division by zero",
+            SqlState::NUMERIC_VALUE_OUT_OF_RANGE => "a number is out of range",
+            SqlState::INVALID_TEXT_REPRESENTATION => "invalid input syntax for a type",
+            SqlState::CARDINALITY_VIOLATION => {
+                "more than one row returned by a subquery used as an expression"
+            }
+            SqlState::OUT_OF_MEMORY => "out of memory",
+            _ if sqlstate.starts_with("22") => "a value is invalid",
+            _ => "the query failed",
+        };
+        Error::new(error.state, what)
+            .with_detail("The rest is withheld, since it could tell of rows that a view hides.")
+            .with_hint(format!(
+                "An administrator finds it in the coordinator's log, under query {}.",
+                query.0
+            ))
     }
 
     fn poll_batch(&mut self, cx: &mut Context<'_>) -> Poll<Result<Option<RecordBatch>>> {
@@ -195,7 +233,9 @@ impl RunningQuery {
                     self.last = Some((totals, planner));
                     let listed_at = (self.owned.tenure.epoch == 0).then_some(self.submitted);
                     let excused = |error| self.driver.whereabouts.excuse(error, listed_at);
-                    return Poll::Ready(outcome.map(|()| None).map_err(excused));
+                    return Poll::Ready(
+                        outcome.map(|()| None).map_err(excused).map_err(|it| self.concealed(it)),
+                    );
                 }
                 None if self.owned.stopped.get().is_some() => {}
                 Some(Delivery::Slice { slice: None, .. }) | None => {

@@ -195,7 +195,9 @@ impl Guest {
     pub async fn progress(&self) -> Result<Progress> {
         let query = self.latest.lock().1.get();
         let Some(query) = query else { return Ok(Progress::default()) };
-        let pivots = self.server.engine.pivots(query).await?;
+        let Some(pivots) = self.server.engine.pivots(query).await? else {
+            return Ok(Progress { query: Some(query), ..Progress::default() });
+        };
         let slices = self.server.engine.driver.progress(query);
         let (slices_done, slices_known) =
             slices.map_or((0, 0), |it| (it.slices_done, it.slices_known));

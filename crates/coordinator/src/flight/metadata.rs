@@ -11,7 +11,7 @@ use arrow_flight::sql::{
     SqlSupportedCaseSensitivity, SqlSupportedTransaction, XdbcDataType,
 };
 use pivotwell_dialect::{CATALOG, SCHEMA};
-use pivotwell_protocol::{Error, Result};
+use pivotwell_protocol::{Error, Identity, Result};
 
 use super::pages::client_schema;
 use crate::session::Engine;
@@ -19,7 +19,7 @@ use crate::session::Engine;
 const TABLE: &str = "TABLE";
 const VIEW: &str = "VIEW";
 
-pub async fn answer(engine: &Engine, command: Command) -> Result<RecordBatch> {
+pub async fn answer(engine: &Engine, reader: &Identity, command: Command) -> Result<RecordBatch> {
     let batch = match command {
         Command::CommandGetCatalogs(command) => {
             let mut rows = command.into_builder();
@@ -28,7 +28,7 @@ pub async fn answer(engine: &Engine, command: Command) -> Result<RecordBatch> {
         }
         Command::CommandGetDbSchemas(command) => {
             let mut schemas: Vec<_> =
-                engine.relations().await?.into_iter().map(|it| it.schema).collect();
+                engine.relations(reader).await?.into_iter().map(|it| it.schema).collect();
             schemas.push(SCHEMA.into());
             schemas.sort();
             schemas.dedup();
@@ -38,7 +38,7 @@ pub async fn answer(engine: &Engine, command: Command) -> Result<RecordBatch> {
         }
         Command::CommandGetTables(command) => {
             let mut rows = command.into_builder();
-            for it in engine.relations().await? {
+            for it in engine.relations(reader).await? {
                 let (kind, columns) = (if it.is_view { VIEW } else { TABLE }, &it.columns);
                 rows.append(CATALOG, it.schema, it.name, kind, &client_schema(columns))
                     .map_err(Error::internal)?;

@@ -74,7 +74,7 @@ impl Service {
 
     async fn browse(&self, command: Command) -> Result<RecordBatch> {
         self.server.engine.logins.current(&self.guest.identity).await?;
-        metadata::answer(&self.server.engine, command).await
+        metadata::answer(&self.server.engine, &self.guest.identity, command).await
     }
 
     async fn find(&self, position: Position) -> Result<Arc<Delivery>> {

@@ -32,7 +32,8 @@ pub async fn list(
     let listing = site.blocking(move |site| {
         let user = (!identity.admin).then_some(identity.name.as_str());
         let records = site.catalog.recent_queries(user, show, &search)?;
-        Ok(records.iter().map(|record| describe(site, record)).collect())
+        let listed = records.iter().filter(|it| show != Shown::Pivoted || it.is_open_to(&identity));
+        Ok(listed.map(|record| describe(site, record, &identity)).collect())
     });
     Ok(Json(listing.await?))
 }
@@ -44,12 +45,16 @@ pub async fn detail(
 ) -> Reply<Json<Value>> {
     let reading = site.blocking(move |site| {
         let record = find(site, &identity, id)?;
+        if !record.is_open_to(&identity) {
+            let query = describe(site, &record, &identity);
+            return Ok(json!({ "query": query, "pivots": [], "picture": null }));
+        }
         // The log is read last, so that it has every pivot that the picture has.
         let picture = site.engine.driver.picture(id)?;
         let picture = picture.and_then(|json| json.parse::<Value>().ok());
         let pivots = site.catalog.adaptations(id.0..id.0 + 1, 1)?;
         let pivots: Vec<_> = pivots.iter().take(MAX_PIVOTS).map(describe_pivot).collect();
-        Ok(json!({ "query": describe(site, &record), "pivots": pivots, "picture": picture }))
+        Ok(json!({ "query": describe(site, &record, &identity), "pivots": pivots, "picture": picture }))
     });
     Ok(Json(reading.await?))
 }
@@ -75,9 +80,12 @@ fn find(site: &Site, identity: &Identity, id: QueryId) -> Result<QueryRecord> {
     })
 }
 
-fn describe(site: &Site, record: &QueryRecord) -> Value {
+fn describe(site: &Site, record: &QueryRecord, reader: &Identity) -> Value {
     let live = record.finished_at.is_none().then(|| site.engine.live());
     let totals = live.as_ref().and_then(|live| live.totals(record.id)).unwrap_or(record.totals);
+    let is_open = record.is_open_to(reader);
+    let rows_only = Totals { rows_streamed: totals.rows_streamed, ..Totals::default() };
+    let totals = if is_open { totals } else { rows_only };
     let Totals { bytes_shuffled, bytes_broadcast, bytes_spilled, .. } = totals;
     let taken = record.finished_at.unwrap_or_else(Utc::now) - record.submitted_at;
     json!({
@@ -88,7 +96,7 @@ fn describe(site: &Site, record: &QueryRecord) -> Value {
         "sql": record.sql,
         "state": record.state.to_string(),
         "waiting_for": live.as_ref().and_then(|live| live.waiting_for(record.id)),
-        "progress": live.and_then(|_| site.engine.driver.progress(record.id)),
+        "progress": live.filter(|_| is_open).and_then(|_| site.engine.driver.progress(record.id)),
         "submitted_at": milliseconds(record.submitted_at),
         "seconds": taken.as_seconds_f64().max(0.0),
         "plan_version": totals.plan_version,
@@ -97,6 +105,7 @@ fn describe(site: &Site, record: &QueryRecord) -> Value {
         "bytes_broadcast": bytes_broadcast,
         "bytes_spilled": bytes_spilled,
         "attempts_retried": totals.attempts_retried,
+        "concealed": !is_open,
         "error": record.error,
         "sqlstate": record.sqlstate,
     })

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use arrow::datatypes::SchemaRef;
 use datafusion::logical_expr::TableType;
 use parking_lot::Mutex;
-use pivotwell_dialect::{CATALOG, to_error};
-use pivotwell_protocol::{Adaptation, Error, QueryId, Result};
+use pivotwell_dialect::{CATALOG, SCHEMA, to_error};
+use pivotwell_protocol::{Adaptation, Error, Identity, QueryId, Result};
 
 use super::{Engine, Interrupt, Session};
 
@@ -54,23 +54,30 @@ impl Session {
 }
 
 impl Engine {
-    /// A query's entries in the adaptation log, as they occurred.
-    pub async fn pivots(&self, query: QueryId) -> Result<Vec<Adaptation>> {
+    /// A query's entries in the adaptation log, as they occurred. `None` if a view hides them from
+    /// the query's user.
+    pub async fn pivots(&self, query: QueryId) -> Result<Option<Vec<Adaptation>>> {
         let catalog = self.catalog().clone();
-        let reading = async move { catalog.adaptations(query.0..query.0 + 1, 1) };
-        Ok(self.threads.run(reading).await?.into_iter().map(|it| it.adaptation).collect())
+        let reading = async move {
+            let log = catalog.adaptations(query.0..query.0 + 1, 1)?;
+            let is_open = catalog.query(query)?.is_none_or(|it| !it.concealed);
+            Ok(is_open.then(|| log.into_iter().map(|it| it.adaptation).collect()))
+        };
+        self.threads.run(reading).await
     }
 
-    pub async fn relations(&self) -> Result<Vec<Relation>> {
-        let tables = self.tables.clone();
+    /// Those that `reader` may read.
+    pub async fn relations(&self, reader: &Identity) -> Result<Vec<Relation>> {
+        let (tables, reader) = (self.tables.clone(), self.logins.current(reader).await?);
         let listing = async move {
             tables.catalog().refresh()?;
             let database = tables.catalog_list().catalog(CATALOG);
             let database = database.ok_or_else(|| Error::internal("there is no database"))?;
-            let mut relations = Vec::new();
+            let (mut relations, users) = (Vec::new(), tables.catalog().users()?);
             for schema in database.schema_names() {
                 let Some(provider) = database.schema(&schema) else { continue };
-                for name in provider.table_names() {
+                let names = provider.table_names().into_iter();
+                for name in names.filter(|name| schema != SCHEMA || users.may_read(&reader, name)) {
                     let Some(table) = provider.table(&name).await.map_err(to_error)? else {
                         continue;
                     };

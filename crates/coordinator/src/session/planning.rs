@@ -93,7 +93,10 @@ impl Planning {
             return self.run(Task::Explain, |text, _| Ok(text)).await;
         }
         let (driver, settings) = (self.engine.driver.clone(), self.settings());
-        self.lower_then(move |lowered, _| Ok(driver.explain(&lowered.query, &settings))).await
+        self.lower_then(move |lowered, _| {
+            Ok(lowered.outline.unwrap_or_else(|| driver.explain(&lowered.query, &settings)))
+        })
+        .await
     }
 
     /// Starts it on the cluster.

@@ -145,7 +145,8 @@ impl Request {
         if !self.viewer.variables.finds_public() {
             access::check_qualified(&query)?;
         }
-        views::expand(&mut query, &*tables.views()?)?;
+        let readable = |name: &str| !access::is_withheld(tables, &self.viewer.identity, name);
+        views::expand(&mut query, &*tables.views()?, &readable)?;
         let named = pg_catalog::rewrite(&mut query);
         let state = tables.state_for(self.expanded.insert(as_statement(query.clone())))?;
         let mut state = access::confine(state, &self.viewer.identity)?;

@@ -113,11 +113,12 @@ fn is_public(schema: Option<&str>) -> bool {
 }
 
 /// Replaces the catalog's views, and these, by their queries.
-pub fn expand(query: &mut Query, views: &Views) -> Result<()> {
-    dialect::expand_views(query, &|schema, name| {
+pub fn expand(query: &mut Query, views: &Views, readable: &dyn Fn(&str) -> bool) -> Result<()> {
+    let definition = |schema: Option<&str>, name: &str| {
         let own = || views.get(name).filter(|_| is_public(schema)).map(|view| view.query.clone());
         pg_catalog::view(schema, name).map(String::from).or_else(own)
-    })
+    };
+    dialect::expand_views(query, &definition, readable)
 }
 
 impl Session {
@@ -135,7 +136,7 @@ impl Session {
             if replace {
                 let mut views = Arc::unwrap_or_clone(catalog.views()?);
                 views.insert(view.name.clone(), view.clone());
-                expand(&mut *held.query()?, &views)?;
+                expand(&mut *held.query()?, &views, &|_| true)?;
             }
             catalog.create_view(&view, replace)
         });

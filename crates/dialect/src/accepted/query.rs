@@ -2,16 +2,18 @@
 
 use datafusion::sql::sqlparser::ast::{
     Cte, Distinct, ExprWithAlias, ExprWithAliasAndOrderBy, Fetch, GroupByExpr, GroupByWithModifier,
-    Join, JoinConstraint, JoinOperator, LimitClause, NamedWindowDefinition, NamedWindowExpr,
+    Ident, Join, JoinConstraint, JoinOperator, LimitClause, NamedWindowDefinition, NamedWindowExpr,
     Offset, OrderBy, OrderByExpr, OrderByKind, OrderByOptions, PipeOperator, Query, Select,
     SelectFlavor, SelectItem, SetExpr, SetOperator, SetQuantifier, TableAlias, TableAliasColumnDef,
     TableFactor, TableFunctionArgs, TableSample, TableSampleKind, TableSampleMethod,
     TableSampleQuantity, TableSampleSeed, TableSampleSeedModifier, TableSampleUnit, TableWithJoins,
     Values, WildcardAdditionalOptions, With,
 };
-use pivotwell_protocol::{Error, Result};
+use pivotwell_protocol::{Error, Result, SqlState};
 
 use super::{call, refuse, unsupported};
+use crate::names::folded;
+use crate::{barrier, with};
 
 pub fn query(query: &Query) -> Result<()> {
     let Query {
@@ -255,12 +257,25 @@ pub fn table(table: &TableFactor) -> Result<()> {
     name.iter().try_for_each(alias)
 }
 
-fn alias(TableAlias { explicit: _, name: _, columns, at }: &TableAlias) -> Result<()> {
+fn alias(TableAlias { explicit: _, name, columns, at }: &TableAlias) -> Result<()> {
+    unreserved(name)?;
     let is_typed = |TableAliasColumnDef { name: _, data_type }: &_| data_type.is_some();
     refuse([
         (at.is_some(), "AT after an alias"),
         (columns.iter().any(is_typed), "a type in an alias"),
     ])
+}
+
+/// Aliases mark barriers and shared results. One that was forged could read a view's insides.
+fn unreserved(alias: &Ident) -> Result<()> {
+    let name = folded(alias);
+    if [barrier::MARK, with::MARK].iter().any(|mark| name.starts_with(mark)) {
+        return Err(Error::new(
+            SqlState::RESERVED_NAME,
+            format!("the name \"{name}\" is reserved"),
+        ));
+    }
+    Ok(())
 }
 
 fn sample(sample: &TableSampleKind) -> Result<()> {
@@ -303,10 +318,10 @@ fn pipe(operator: &PipeOperator) -> Result<()> {
     match operator {
         PipeOperator::Limit { expr: _, offset: _ }
         | PipeOperator::Where { expr: _ }
-        | PipeOperator::As { alias: _ }
         | PipeOperator::Union { set_quantifier: _, queries: _ }
         | PipeOperator::Intersect { set_quantifier: _, queries: _ }
         | PipeOperator::Except { set_quantifier: _, queries: _ } => Ok(()),
+        PipeOperator::As { alias } => unreserved(alias),
         PipeOperator::OrderBy { exprs } => sort_keys(exprs),
         PipeOperator::Select { exprs } | PipeOperator::Extend { exprs } => {
             exprs.iter().try_for_each(item)

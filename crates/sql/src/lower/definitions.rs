@@ -10,6 +10,7 @@ use datafusion::logical_expr::{Expr, binary_expr, cast, lit};
 use datafusion::sql::unparser::Unparser;
 use datafusion::sql::unparser::dialect::CustomDialect;
 use itertools::Itertools;
+use pivotwell_dialect::barrier::is_leakproof;
 use pivotwell_planner::query;
 use pivotwell_protocol::{ColumnId, ExprId, TableId, TableSample, Value, ZoneKey};
 
@@ -27,6 +28,8 @@ pub(super) struct Definitions {
     pub exprs: Vec<query::Expr>,
     pub tables: Vec<query::Table>,
     pub estimator: Estimator,
+    /// The query has an expression that must not meet the rows that a view hides.
+    pub is_fenced: bool,
     /// For each column, whether its name is only the text of what computes it.
     unnamed: Vec<bool>,
     functions: Arc<TaskContext>,
@@ -40,6 +43,7 @@ impl Definitions {
             exprs: Vec::new(),
             tables: Vec::new(),
             estimator: Estimator::default(),
+            is_fenced: false,
             unnamed: Vec::new(),
             functions,
         }
@@ -171,6 +175,7 @@ impl Definitions {
     pub fn expr(&mut self, expr: &Expr) -> Result<(ExprId, SchemaRef)> {
         let columns = columns_of(expr);
         let input = self.program.schema(&columns)?;
+        let schema = DFSchema::try_from(input.clone())?;
         let id = self.program.add_expr(expr, &self.functions)?;
         self.exprs.push(query::Expr {
             text: self.describe(expr)?,
@@ -178,7 +183,8 @@ impl Definitions {
             selectivity: 1.0,
             confines: None,
             volatile: effects::is_volatile(expr),
-            fallible: effects::is_fallible(expr, &DFSchema::try_from(input.clone())?),
+            fallible: effects::is_fallible(expr, &schema)
+                || self.is_fenced && !is_leakproof(expr, &schema),
         });
         Ok((id, input))
     }
@@ -192,7 +198,7 @@ impl Definitions {
         program::bind(expr, &input)?.data_type(&input)
     }
 
-    fn scalar(&mut self, expr: Expr, wanted: Option<&DataType>) -> Result<(ExprId, DataType)> {
+    pub fn scalar(&mut self, expr: Expr, wanted: Option<&DataType>) -> Result<(ExprId, DataType)> {
         let own = self.type_of(&expr)?;
         Ok(match wanted {
             Some(wanted) if *wanted != own => {

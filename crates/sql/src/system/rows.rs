@@ -8,12 +8,18 @@ use arrow::array::{
 };
 use chrono::{DateTime, Utc};
 use pivotwell_catalog::{AdaptationRecord, Coordinator, Health, QueryRecord, Table, User};
-use pivotwell_protocol::{Error, Result};
+use pivotwell_protocol::{Error, Identity, Result};
 
 use super::{Live, WorkerRow};
 use crate::tables::FileCounts;
 
-pub fn queries(rows: &[QueryRecord], live: &dyn Live) -> Result<RecordBatch> {
+pub fn queries(
+    rows: &[QueryRecord],
+    live: &dyn Live,
+    reader: Option<&Identity>,
+) -> Result<RecordBatch> {
+    let totals =
+        |it: &QueryRecord| reader.filter(|reader| it.is_open_to(reader)).map(|_| it.totals);
     Columns::of(rows)
         .count("query_id", |it| it.id.0)
         .text("application_name", |it| Some(&it.application_name))
@@ -22,12 +28,12 @@ pub fn queries(rows: &[QueryRecord], live: &dyn Live) -> Result<RecordBatch> {
         .text("state", |it| Some(it.state.to_string()))
         .time("submitted_at", |it| it.submitted_at)
         .time("finished_at", |it| it.finished_at)
-        .count("plan_version", |it| u64::from(it.totals.plan_version.0))
+        .count("plan_version", |it| totals(it).map(|it| u64::from(it.plan_version.0)))
         .count("rows_streamed", |it| it.totals.rows_streamed.0)
-        .count("bytes_shuffled", |it| it.totals.bytes_shuffled.0)
-        .count("bytes_broadcast", |it| it.totals.bytes_broadcast.0)
-        .count("bytes_spilled", |it| it.totals.bytes_spilled.0)
-        .count("attempts_retried", |it| it.totals.attempts_retried)
+        .count("bytes_shuffled", |it| totals(it).map(|it| it.bytes_shuffled.0))
+        .count("bytes_broadcast", |it| totals(it).map(|it| it.bytes_broadcast.0))
+        .count("bytes_spilled", |it| totals(it).map(|it| it.bytes_spilled.0))
+        .count("attempts_retried", |it| totals(it).map(|it| it.attempts_retried))
         .text("error", |it| it.error.as_ref())
         .text("sqlstate", |it| it.sqlstate.as_ref())
         .text("waiting_for", |it| it.finished_at.is_none().then(|| live.waiting_for(it.id))?)

@@ -95,6 +95,7 @@ pub struct SentQuery {
     program: Bytes,
     schema: SentSchema,
     counted: Vec<(String, Rows)>,
+    outline: Option<String>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -274,10 +275,10 @@ impl RemoteFiles {
 }
 
 impl From<Lowered> for SentQuery {
-    fn from(Lowered { query, program, schema, counted }: Lowered) -> Self {
+    fn from(Lowered { query, program, schema, counted, outline }: Lowered) -> Self {
         let counted = counted.into_iter().map(|(it, rows)| (it.definition.name.clone(), rows));
         let (program, schema) = (program.encode(), SentSchema(schema));
-        Self { query, program, schema, counted: counted.collect() }
+        Self { query, program, schema, counted: counted.collect(), outline }
     }
 }
 

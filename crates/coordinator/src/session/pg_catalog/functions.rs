@@ -232,9 +232,12 @@ impl Call<'_> {
 
     /// The table is followed by so many arguments, of which the last is the privilege.
     fn has_privilege(&self, following: usize) -> Option<bool> {
-        let relation = self.relation(self.args.len().checked_sub(following + 1)?)?;
+        let is_readable = self.relation(self.args.len().checked_sub(following + 1)?).is_some();
         let reads = self.text(self.args.len() - 1)?.to_lowercase().contains("select");
-        Some(self.snapshot.viewer.identity.admin || (reads && relation.is_readable))
+        match self.snapshot.viewer.identity.admin {
+            true => is_readable.then_some(true),
+            false => Some(reads && is_readable),
+        }
     }
 
     /// The oid that the first argument is or names.

@@ -1,4 +1,4 @@
-//! All that one statement sees of the catalog.
+//! All that one statement sees of the catalog: the relations that its user may read.
 //!
 //! An oid is a hash of its object's name, so that it is the same on every coordinator.
 
@@ -51,7 +51,6 @@ pub struct Relation {
     pub definition: Option<String>,
     pub rows: u64,
     pub bytes: u64,
-    pub is_readable: bool,
 }
 
 pub struct Snapshot {
@@ -83,17 +82,15 @@ impl Snapshot {
                 snapshot.add(NAMESPACES[3], &name, table.schema());
             }
         }
-        for table in tables.outlines()? {
+        let is_readable = |name: &str| users.may_read(&viewer.identity, name);
+        for table in tables.outlines()?.into_iter().filter(|it| is_readable(&it.name)) {
             let added = snapshot.add(NAMESPACES[1], &table.name, table.schema);
             (added.rows, added.bytes) = (table.rows.0, table.bytes.0);
         }
-        for view in tables.views()?.values() {
+        for view in tables.views()?.values().filter(|it| is_readable(&it.name)) {
             let owner = snapshot.add_role(&view.owner, true);
             let added = snapshot.add(NAMESPACES[1], &view.name, view.schema.clone());
             (added.owner, added.definition) = (owner, Some(view.definition.clone()));
-        }
-        for relation in snapshot.relations.values_mut().filter(|it| it.namespace == NAMESPACES[1]) {
-            relation.is_readable = users.may_read(&viewer.identity, &relation.name);
         }
         Ok(snapshot)
     }
@@ -113,7 +110,6 @@ impl Snapshot {
             definition: None,
             rows: 0,
             bytes: 0,
-            is_readable: true,
         })
     }
 

@@ -104,7 +104,7 @@ impl TableServer {
     /// The query, with its files. Its program can be sent on, and not be read.
     pub fn restore(
         &self,
-        SentQuery { mut query, program, schema, counted }: SentQuery,
+        SentQuery { mut query, program, schema, counted, outline }: SentQuery,
     ) -> Result<Lowered> {
         for table in &mut query.tables {
             let Some(number) = table.files.first().and_then(list_number) else { continue };
@@ -115,7 +115,7 @@ impl TableServer {
             Some((self.pinned.iter().rfind(|it| it.name() == name)?.table().clone(), rows))
         });
         let program = Program::unread(&program).map_err(to_error)?;
-        Ok(Lowered { query, program, schema: schema.0, counted: counted.collect() })
+        Ok(Lowered { query, program, schema: schema.0, counted: counted.collect(), outline })
     }
 
     /// Names that are no tables are passed over.

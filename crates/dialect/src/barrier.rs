@@ -1,0 +1,141 @@
+//! The barrier around a view whose reader may not read all that the view does.
+//!
+//! An expression that can fail tells something of each row that it meets: its error may quote the
+//! row, and whether there is an error answers a question about it. So no such expression of the
+//! reader's is evaluated below the barrier, where the hidden rows still are. *Leakproof* ones are,
+//! since they have a value for every row, and they are what skips files and finds keys.
+//!
+//! The barrier is an alias with a name that no statement can write.
+
+use datafusion::arrow::datatypes::DataType;
+use datafusion::common::DFSchema;
+use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
+use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan, Operator};
+
+use crate::algebra::{any_node, contains, mentions};
+use crate::typing::input_schema;
+
+pub const MARK: &str = "__barrier_";
+
+/// They have a result for all arguments, of about the arguments' size.
+const TOTAL_FUNCTIONS: [&str; 8] = [
+    "btrim",
+    "character_length",
+    "coalesce",
+    "ends_with",
+    "lower",
+    "one_nan",
+    "starts_with",
+    "upper",
+];
+
+/// A longer pattern could fail to compile, and is compiled only if a row reaches it.
+const LONGEST_PATTERN: usize = 256;
+
+/// If `plan` is a view behind a barrier, its name.
+pub fn hidden_view(plan: &LogicalPlan) -> Option<&str> {
+    let LogicalPlan::SubqueryAlias(alias) = plan else { return None };
+    alias.alias.table().strip_prefix(MARK)
+}
+
+/// Whether no row of `input` can make it fail. Whatever is not listed here is taken to leak.
+pub fn is_leakproof(expr: &Expr, input: &DFSchema) -> bool {
+    !contains(expr, |part| !is_total(part, input))
+}
+
+fn is_total(part: &Expr, input: &DFSchema) -> bool {
+    use Operator as Op;
+    match part {
+        Expr::Column(_) | Expr::Literal(..) | Expr::Alias(_) | Expr::Not(_) => true,
+        Expr::IsNull(_) | Expr::IsTrue(_) | Expr::IsFalse(_) | Expr::IsUnknown(_) => true,
+        Expr::IsNotNull(_) | Expr::IsNotTrue(_) | Expr::IsNotFalse(_) | Expr::IsNotUnknown(_) => {
+            true
+        }
+        Expr::InList(test) => is_flat(&test.expr, input),
+        Expr::Between(test) => is_flat(&test.expr, input),
+        Expr::BinaryExpr(pair) => match pair.op {
+            Op::And | Op::Or => true,
+            Op::Eq | Op::NotEq | Op::Lt | Op::LtEq | Op::Gt | Op::GtEq => {
+                is_flat(&pair.left, input)
+            }
+            Op::IsDistinctFrom | Op::IsNotDistinctFrom => is_flat(&pair.left, input),
+            _ => false,
+        },
+        Expr::Like(like) => {
+            let pattern = like.pattern.as_literal().and_then(|it| it.try_as_str()?);
+            matches!(like.escape_char, None | Some('\\'))
+                && pattern.is_some_and(|it| it.len() <= LONGEST_PATTERN && !it.ends_with('\\'))
+        }
+        Expr::Cast(cast) => {
+            cast.expr.get_type(input).is_ok_and(|from| widens(&from, cast.field.data_type()))
+        }
+        Expr::ScalarFunction(call) => TOTAL_FUNCTIONS.contains(&call.name()),
+        _ => false,
+    }
+}
+
+/// Not every kernel compares lists, structs and maps.
+fn is_flat(operand: &Expr, input: &DFSchema) -> bool {
+    operand.get_type(input).is_ok_and(|it| !it.is_nested())
+}
+
+fn widens(from: &DataType, to: &DataType) -> bool {
+    match (from, to) {
+        (DataType::Decimal128(digits, scale), DataType::Decimal128(more, finer)) => {
+            finer >= scale
+                && i16::from(*more) - i16::from(*finer) >= i16::from(*digits) - i16::from(*scale)
+        }
+        (_, DataType::Float64) => from.is_integer() || from.is_floating(),
+        _ if to.is_signed_integer() => {
+            from.is_integer() && from.primitive_width() < to.primitive_width()
+        }
+        _ => from.is_string() && to.is_string(),
+    }
+}
+
+/// Whether an optimized plan has an expression outside its barriers that can leak, and that could
+/// meet other rows under another order of joins.
+#[recursive::recursive]
+pub fn leaks_if_reordered(plan: &LogicalPlan) -> bool {
+    let is_movable = matches!(plan, LogicalPlan::Join(_) | LogicalPlan::Filter(_));
+    match plan {
+        _ if hidden_view(plan).is_some() => false,
+        _ if is_movable => {
+            let mut leaks = false;
+            let search = plan.apply(|node| {
+                if hidden_view(node).is_some() {
+                    return Ok(TreeNodeRecursion::Jump);
+                }
+                let input = input_schema(node)?;
+                leaks |= mentions(node, |part| !is_total(part, &input));
+                Ok(TreeNodeRecursion::Continue)
+            });
+            leaks || search.is_err()
+        }
+        _ => plan.inputs().into_iter().any(leaks_if_reordered),
+    }
+}
+
+/// What may be shown of a plan that has a barrier: the reader's own part of it, with no estimates.
+pub fn outline(plan: &LogicalPlan) -> Option<String> {
+    any_node(plan, |node| hidden_view(node).is_some()).then(|| {
+        let mut text = String::new();
+        write_outline(plan, 0, &mut text);
+        text + "The rest of the plan, and its counts, would tell of rows that a view hides.\n"
+    })
+}
+
+#[recursive::recursive]
+fn write_outline(plan: &LogicalPlan, depth: usize, text: &mut String) {
+    let line = match (hidden_view(plan), plan) {
+        (Some(view), _) => format!("View: {view}"),
+        (None, LogicalPlan::SubqueryAlias(alias)) => {
+            return write_outline(&alias.input, depth, text);
+        }
+        (None, other) => other.display().to_string().replace(MARK, ""),
+    };
+    *text += &format!("{}{line}\n", "  ".repeat(depth));
+    for input in plan.inputs().into_iter().filter(|_| hidden_view(plan).is_none()) {
+        write_outline(input, depth + 1, text);
+    }
+}
