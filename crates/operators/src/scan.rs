@@ -43,6 +43,7 @@ use std::collections::VecDeque;
 use std::fmt;
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 use std::task::{Context, Poll, Waker};
 
 use arrow::array::RecordBatch;
@@ -92,6 +93,8 @@ pub struct Scan {
     pub filters: Vec<Arc<dyn PhysicalExpr>>,
     pub runtime_filters: Vec<(usize, Arc<KeyFilter>)>,
     pub output: Vec<usize>,
+    /// Counts the rows that are put to the filters.
+    pub scanned: Arc<AtomicU64>,
 }
 
 pub enum Source {
@@ -176,7 +179,7 @@ impl Cursor {
             MemoryLimit::Finite(bytes) => bytes,
             _ => usize::MAX,
         };
-        let (sieve, pieces) = (Sieve::new(&scan.fields, &filters)?, pieces.cloned().collect());
+        let (sieve, pieces) = (Sieve::new(&scan, &filters)?, pieces.cloned().collect());
         let reservation = |name| MemoryConsumer::new(name).register(context.memory_pool());
         let input = match &scan.source {
             Source::Parquet { files, stored, decoders } => {

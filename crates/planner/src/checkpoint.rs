@@ -1,10 +1,12 @@
 //! Compares counts with estimates. Every count corrects the planner's beliefs, and one that is off
 //! by the divergence threshold also asks for a new plan.
 
+mod running;
+
 use std::collections::BTreeMap;
 
 use pivotwell_protocol::{
-    ColumnId, ExchangeId, JoinId, JoinKind, Layout, Rows, Size, Sketch, StageId, TableId,
+    ColumnId, ExchangeId, JoinId, Layout, Rows, Size, Sketch, StageId, TableId,
 };
 
 use crate::facts::{Exchange, factor_between};
@@ -12,11 +14,8 @@ use crate::legality;
 use crate::plan::Plan;
 use crate::planner::Planner;
 
-/// A join's fan-out is believed once it has taken in or yielded this many rows.
-const ROWS_TO_JUDGE_A_JOIN: f64 = 100_000.0;
-
 /// Why the plan is reconsidered.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Default)]
 pub struct Trigger {
     pub reason: String,
     pub estimated: Option<Size>,
@@ -102,13 +101,28 @@ impl Planner {
 
     /// Learns from a stage's commits so far, and says whether the plan should be looked at.
     pub(crate) fn checkpoint(&mut self, id: StageId) -> bool {
-        if self.scouts.contains(&id) {
+        if self.samples.contains(&id) {
             self.observe_scout(id);
             return false;
         }
         let telling = self.stages[id.index()].is_telling();
+        let outgrown = self.observe_table(id);
         let diverged = telling && self.observe_source(id) | self.extrapolate(id);
-        diverged | self.watch_joins(id)
+        outgrown | diverged | self.watch_joins(id)
+    }
+
+    /// One slice tells the size of its table, since it is a known share of it.
+    fn observe_table(&mut self, id: StageId) -> bool {
+        let stage = &self.stages[id.index()];
+        let Some(scan) = stage.scan else { return false };
+        let (table, read) = (self.facts.scans[scan.0].table, stage.committed_input_rows);
+        let rows = self.facts.listed_rows(table).0 as f64;
+        let believed = std::mem::replace(&mut self.facts.table_rows[table.index()], rows);
+        let columns = self.facts.columns_of(table);
+        self.compare(self.facts.size(believed, &columns), self.facts.size(rows, &columns), |planner| {
+            let (name, percent) = (&planner.facts.tables[table.index()].name, 100.0 * read / rows.max(1.0));
+            format!("{percent:.1}% of {name} had {read:.0} rows, so all of it has {rows:.0} and not {believed:.0}")
+        })
     }
 
     fn observe_source(&mut self, id: StageId) -> bool {
@@ -129,13 +143,7 @@ impl Planner {
             format!("the scan of {name} has yielded {passed} rows, on course for {:.0} and not {believed:.0}", rows * selectivity)
         });
         if diverged {
-            self.facts.table_rows[table.index()] = rows;
-            let facts = &mut self.facts.scans[scan.0];
-            if facts.runtime_selectivity < 1.0 {
-                facts.observe_narrowed(selectivity);
-            } else {
-                facts.selectivity = selectivity;
-            }
+            self.facts.scans[scan.0].observe(selectivity);
         }
         diverged
     }
@@ -242,50 +250,5 @@ impl Planner {
                 format!("{name} lies within {room} neighbouring values, not among {believed:.0}");
             self.surprise.get_or_insert(Trigger { reason, estimated: None, observed });
         }
-    }
-
-    /// Compares each running join's fan-out with its estimate, counting uncommitted work too, since
-    /// a slice that explodes may never commit.
-    pub(crate) fn watch_joins(&mut self, id: StageId) -> bool {
-        let fragment = self.stages[id.index()].fragment.clone();
-        let mut diverged = false;
-        for (index, join) in fragment.joins().enumerate() {
-            let stage = &self.stages[id.index()];
-            let ((probed, yielded), believed) = (stage.seen[index], stage.fanouts[index]);
-            if probed == 0.0 || probed.max(yielded) < ROWS_TO_JUDGE_A_JOIN || believed == 0.0 {
-                continue;
-            }
-            // The rows that match may lie together, in slices that are still to come.
-            if yielded < probed * believed && !stage.is_telling() {
-                continue;
-            }
-            let (estimated, observed) = (
-                self.facts.size(probed * believed, &join.output),
-                self.facts.size(yielded, &join.output),
-            );
-            let reason = |_: &Self| {
-                format!(
-                    "{} has made {yielded:.0} rows of {probed:.0}, not {:.0}",
-                    join.id,
-                    probed * believed
-                )
-            };
-            if !self.compare(estimated, observed, reason) {
-                continue;
-            }
-            diverged = true;
-            let fanout = yielded.max(1.0) / probed;
-            self.stages[id.index()].fanouts[index] = fanout;
-            let correction = match join.keys.first().filter(|_| join.kind == JoinKind::Inner) {
-                Some(key) => self
-                    .facts
-                    .corrections
-                    .entry((key.probe.min(key.build), key.probe.max(key.build)))
-                    .or_insert(1.0),
-                None => self.facts.join_corrections.entry(join.id).or_insert(1.0),
-            };
-            *correction *= fanout / believed;
-        }
-        diverged
     }
 }

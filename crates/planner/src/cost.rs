@@ -19,6 +19,11 @@ pub const SMALLEST_TASK: f64 = 2e6;
 /// More work than this in one task delays pivots, retries and other queries.
 pub const LARGEST_TASK: f64 = 250e6;
 
+/// What each slot loses when a stage is halted and another begun in its place.
+pub const RESTART: f64 = 4.0 * SMALLEST_TASK;
+/// Once work has begun, a change must leave less than this share of the cost that it bears on.
+pub const WORTHWHILE: f64 = 0.85;
+
 /// A runtime filter that passes more than this share of the rows saves less than it costs.
 pub const MOST_PASSING: f64 = 0.4;
 /// What a row costs that is grouped, or written for another stage to read.
@@ -39,6 +44,8 @@ const CACHED: f64 = 4e6;
 pub struct Costs {
     pub capacity: Capacity,
     pub broadcast_limit: Bytes,
+    /// Whether workers may take a run of broadcast joins in any order. The reference run may not.
+    pub multiway: bool,
 }
 
 /// One input of a join.
@@ -46,17 +53,20 @@ pub struct Costs {
 pub struct Input {
     pub rows: f64,
     pub width: f64,
-    /// It has been written to an exchange already.
-    pub sealed: bool,
+    /// The share of it that has been written to an exchange already.
+    pub stored: f64,
     /// That exchange is hashed by this join's keys.
     pub in_place: bool,
+    /// The workers hold a table of it.
+    pub is_broadcast: bool,
 }
 
 impl Costs {
     pub fn new(capacity: Capacity, settings: &Settings) -> Self {
         // A hash table takes up to twice its rows' size, and several are in use at once.
         let from_budget = Bytes(capacity.worker_memory.0 / 16);
-        Self { capacity, broadcast_limit: settings.broadcast_limit.unwrap_or(from_budget) }
+        let broadcast_limit = settings.broadcast_limit.unwrap_or(from_budget);
+        Self { capacity, broadcast_limit, multiway: settings.adaptive }
     }
 
     pub fn slots(&self) -> usize {
@@ -73,9 +83,9 @@ impl Costs {
 
     /// The cost of bringing the sides together and matching them, but not of the output.
     pub fn join(&self, strategy: Strategy, probe: Input, build: Input, marked: bool) -> f64 {
-        let written = if build.sealed { 0.0 } else { write(build.rows, build.width) };
-        let table = read(build.rows, build.width) + build.rows * (8.0 + 0.1 * build.width);
-        let fetched = if probe.sealed { read(probe.rows, probe.width) } else { 0.0 };
+        let written = write(build.rows, build.width) * (1.0 - build.stored);
+        let table = table(build.rows, build.width);
+        let fetched = read(probe.rows, probe.width) * probe.stored;
         match strategy {
             Strategy::Broadcast => {
                 let work = scan(probe.rows, probe.width);
@@ -86,15 +96,15 @@ impl Costs {
                 let misses = (build.rows * (16.0 + build.width) / CACHED).max(1.0).log2();
                 let settling =
                     if marked { moved(build.rows.min(probe.rows), 8.0) + table } else { 0.0 };
-                written + fetched + table * copies + probe.rows * (3.0 + 1.5 * misses) + settling
+                let copied =
+                    if build.is_broadcast && build.in_place { 0.0 } else { table * copies };
+                written + fetched + copied + probe.rows * (3.0 + 1.5 * misses) + settling
             }
             Strategy::Shuffle => {
-                let again = if build.sealed && !build.in_place {
-                    moved(build.rows, build.width)
-                } else {
-                    0.0
-                };
-                let shuffled = if probe.in_place { 0.0 } else { moved(probe.rows, probe.width) };
+                let again = if build.in_place { 0.0 } else { build.stored };
+                let again = moved(build.rows, build.width) * again;
+                let shuffled = if probe.in_place { 1.0 - probe.stored } else { 1.0 };
+                let shuffled = moved(probe.rows, probe.width) * shuffled;
                 written + fetched + again + table + shuffled + probe.rows * 5.0
             }
         }
@@ -115,6 +125,11 @@ impl Costs {
 
 pub fn scan(rows: f64, width: f64) -> f64 {
     rows * (6.0 + 0.4 * width)
+}
+
+/// Reading a build side and indexing it.
+pub fn table(rows: f64, width: f64) -> f64 {
+    read(rows, width) + rows * (8.0 + 0.1 * width)
 }
 
 /// Putting together the rows that a join yields.

@@ -1,8 +1,6 @@
-//! Estimates for a plan, and the little that is certain about it.
+//! Estimates for a plan.
 
-use pivotwell_protocol::{
-    ALL_BUCKETS, Aggregate, Blocks, ColumnId, Layout, Operator, Selection, Side, Size, Span, Value,
-};
+use pivotwell_protocol::{Aggregate, ColumnId, Layout, Operator, Side, Size, Value};
 
 use crate::cost::Input;
 use crate::facts::Facts;
@@ -32,11 +30,12 @@ fn is_taller(plan: &Plan, most: usize) -> bool {
     }
 }
 
-/// Rows that a plan certainly has, and certainly does not exceed.
 #[derive(Clone, Copy, Debug)]
-pub struct Bounds {
-    pub least: u64,
-    pub most: u64,
+pub struct Stored<'a> {
+    pub share: f64,
+    /// If all of that has the same.
+    pub layout: Option<&'a Layout>,
+    pub is_broadcast: bool,
 }
 
 impl Facts {
@@ -132,49 +131,44 @@ impl Facts {
         }
     }
 
-    pub fn bounds(&self, plan: &Plan) -> Bounds {
-        let unknown = Bounds { least: 0, most: u64::MAX };
-        match plan {
-            Plan::Source(source) => match &source.origin {
-                Origin::Table(scan) => {
-                    let facts = &self.scans[scan.id.0];
-                    let whole = scan.share == 1.0
-                        && scan.runtime_filters.is_empty()
-                        && scan.spans.values().all(|&span| span == Span::ALL);
-                    Bounds {
-                        least: if whole { facts.counted.0 } else { 0 },
-                        most: if facts.exact { facts.counted.0 } else { u64::MAX },
-                    }
-                }
-                Origin::Sealed { parts, .. } => {
-                    let most = self.parts_bound(parts).rows.0;
-                    let whole = |part: &Blocks| part.selection == Selection::Buckets(ALL_BUCKETS);
-                    Bounds { least: if parts.iter().all(whole) { most } else { 0 }, most }
-                }
+    /// A source of what `filling` has committed.
+    pub fn written_so_far(&self, filling: &Filling) -> Plan {
+        let parts = self.exchange(filling.exchange).parts(filling.exchange);
+        Plan::sealed(parts, filling.columns.clone())
+    }
+
+    /// How much of `plan`, which has `rows` rows, lies in exchanges.
+    pub fn stored(&self, plan: &Plan, rows: f64) -> Stored<'_> {
+        let branches =
+            if let Plan::Union(inputs) = plan { &inputs[..] } else { std::slice::from_ref(plan) };
+        let parts = branches.iter().filter_map(|branch| match branch {
+            Plan::Filling(filling) => self.written_so_far(filling).sealed_parts(),
+            other => other.sealed_parts(),
+        });
+        let parts = parts.collect::<Vec<_>>().concat();
+        let sealed = plan.sealed_parts().is_some();
+        Stored {
+            share: if sealed {
+                1.0
+            } else {
+                (self.committed(plan).rows.0 as f64 / rows.max(1.0)).min(1.0)
             },
-            Plan::Apply(apply) if matches!(apply.operator, Operator::Project(_)) => {
-                self.bounds(&apply.input)
-            }
-            Plan::Filling(filling) => {
-                let exchange = self.exchange(filling.exchange);
-                let input = filling.input.as_ref().filter(|_| exchange.intact);
-                let bounds = input.map_or(unknown, |input| self.bounds(input));
-                Bounds { least: bounds.least.max(exchange.size.rows.0), ..bounds }
-            }
-            _ => unknown,
+            layout: self.parts_layout(&parts),
+            is_broadcast: sealed && parts.iter().all(|it| self.exchange(it.exchange).is_broadcast),
         }
     }
 
     /// One side of a join, for costing. `needed` is what is wanted of the join.
     pub fn input(&self, join: &Join, side: Side, needed: &Columns) -> Input {
         let plan = join.side(side);
-        let parts = plan.sealed_parts();
-        let layout = parts.as_ref().and_then(|parts| self.parts_layout(parts));
+        let rows = self.rows(plan);
+        let Stored { share, layout, is_broadcast } = self.stored(plan, rows);
         Input {
-            rows: self.rows(plan),
+            rows,
             width: self.width(plan.columns().intersection(&self.needed_of(join, side, needed))),
-            sealed: parts.is_some(),
+            stored: share,
             in_place: layout == Some(&Layout::Hashed(join.key_columns(side))),
+            is_broadcast,
         }
     }
 

@@ -153,10 +153,11 @@ impl Planner {
                     .as_ref()
                     .map(|marks| format!(", marking matches in {}", marks.exchange))
                     .unwrap_or_default();
+                let order = if stage.fragment.is_multiway(join.id) { ", in any order" } else { "" };
                 text.line(
                     depth,
                     format_args!(
-                        "{title} {condition}{marks}  (estimated rows={estimated:.0}, rows={})",
+                        "{title} {condition}{marks}{order}  (estimated rows={estimated:.0}, rows={})",
                         counts.yielded
                     ),
                 );

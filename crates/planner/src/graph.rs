@@ -11,7 +11,7 @@ use pivotwell_protocol::{ColumnId, ExprId, JoinKind, Operator, Side};
 
 use crate::facts::{Domain, Facts};
 use crate::legality;
-use crate::plan::{Columns, Filling, Join, Plan, other};
+use crate::plan::{Columns, Join, Plan, other};
 
 /// A set of inputs, one bit each.
 pub type Set = u128;
@@ -23,8 +23,6 @@ pub struct Graph<'a> {
     pub predicates: Vec<Predicate>,
     /// The joins as they stand, children first.
     pub placed: Vec<Placed<'a>>,
-    /// Exchanges between these joins that are being written, with the inputs that they cover.
-    pub underway: Vec<(Set, &'a Filling)>,
     /// Factors for pairs of inputs whose join is not as their domains suggest.
     corrections: Vec<(usize, usize, f64)>,
     /// Joins that have been entered but have not added their inputs yet.
@@ -99,7 +97,6 @@ impl<'a> Graph<'a> {
             classes: Vec::new(),
             predicates: Vec::new(),
             placed: Vec::new(),
-            underway: Vec::new(),
             corrections: Vec::new(),
             open: 0,
         };
@@ -133,11 +130,6 @@ impl<'a> Graph<'a> {
                 }
                 set
             }
-            Plan::Filling(filling) => {
-                let set = filling.input.as_ref().map_or(0, |input| self.add(input, equated));
-                self.underway.push((set, filling));
-                set
-            }
             _ => self.add_input(plan),
         }
     }
@@ -161,10 +153,6 @@ impl<'a> Graph<'a> {
                 }
                 _ => false,
             },
-            Plan::Filling(filling) => {
-                legality::may_abandon(filling, self.facts)
-                    && filling.input.as_ref().is_some_and(|input| self.opens(input, equated))
-            }
             _ => false,
         }
     }
@@ -225,14 +213,15 @@ impl<'a> Graph<'a> {
 
     /// The inputs among `below` that must be joined before this condition is tested.
     fn needs(&self, exprs: &[ExprId], keys: &[ColumnId], below: Set) -> Set {
-        let exprs = || exprs.iter().map(|&expr| self.facts.expr(expr));
-        let read: Columns = exprs().flat_map(|expr| &expr.columns).chain(keys).copied().collect();
-        let owners = members(below).filter(|&index| !self.inputs[index].columns.is_disjoint(&read));
-        match owners.fold(0, |set, index| set | 1 << index) {
-            0 => below,
-            _ if exprs().any(|expr| expr.fallible) => below,
-            owners => owners,
-        }
+        let read = exprs.iter().flat_map(|&expr| &self.facts.expr(expr).columns);
+        let read: Columns = read.chain(keys).copied().collect();
+        let needed = members(below).filter(|&index| {
+            let Input { plan, columns, .. } = &self.inputs[index];
+            let guards =
+                |&expr: &ExprId| self.facts.is_guarded_by(expr, || self.facts.scans_of(plan));
+            !columns.is_disjoint(&read) || exprs.iter().any(guards)
+        });
+        needed.map(|index| 1 << index).reduce(|a, b| a | b).unwrap_or(below)
     }
 
     fn member(&self, column: ColumnId, among: Set) -> Member {
@@ -346,6 +335,15 @@ impl<'a> Graph<'a> {
 
     /// The estimated rows of the join of `set`, with every condition that can be tested there.
     pub fn rows(&self, set: Set) -> f64 {
+        self.rows_with(set, &self.corrections)
+    }
+
+    /// The same if no key were more frequent than another.
+    pub fn rows_if_even(&self, set: Set) -> f64 {
+        self.rows_with(set, &[])
+    }
+
+    fn rows_with(&self, set: Set, corrections: &[(usize, usize, f64)]) -> f64 {
         if set.is_power_of_two() {
             return self.inputs[set.trailing_zeros() as usize].rows;
         }
@@ -356,8 +354,7 @@ impl<'a> Graph<'a> {
             log_rows +=
                 input.attachment.as_ref().map_or(input.rows, |attached| attached.factor).ln();
             // Each input is tied to the ones before it once, however many of them share its keys.
-            let ties =
-                self.corrections.iter().filter(|tie| tie.0 == index && set & 1 << tie.1 != 0);
+            let ties = corrections.iter().filter(|tie| tie.0 == index && set & 1 << tie.1 != 0);
             log_rows += ties.map(|tie| tie.2).reduce(f64::max).map_or(0.0, f64::ln);
         }
         for class in self.classes.iter().filter(|class| (class.inputs & set).count_ones() > 1) {

@@ -4,8 +4,12 @@
 //! A join's build side runs first, and all but the cheap work on its probe side is held back until
 //! that has sealed. Only then is it known whether the probe side need be shuffled at all, and which
 //! of its rows can be dropped at the scan.
+//!
+//! Launching decides nothing about a join. Where one is about to pass a point of no return, it
+//! stops at a [`Gate`], and goes on once the rules have been asked.
 
 mod demand;
+mod multiway;
 mod step;
 
 use std::mem::take;
@@ -17,12 +21,17 @@ use pivotwell_protocol::{
 };
 
 use self::demand::{CHEAP_WORK, Demand, awaits_filter};
+use crate::adapt::{self, Gate};
+use crate::forecast::{Flow, Forecast};
 use crate::legality;
 use crate::pipeline::{Cut, Pipeline};
 use crate::plan::{Awaited, Columns, Filling, Join, Origin, Plan, Role, Source};
 use crate::planner::{Command, Planner};
 use crate::slicing::{Portion, Slicer};
 use crate::stage::{Launched, Stage};
+
+/// The rows of a busy node lie together and make most of a cycle's work, so more are cut fine.
+const FEW_EDGES: f64 = 50_000.0;
 
 /// How a subtree must be stored.
 #[derive(Clone, Copy)]
@@ -118,17 +127,11 @@ impl Planner {
 
     fn prepare_join(&mut self, plan: &mut Plan, demand: Demand<'_>) -> Vec<Pipeline> {
         let Plan::Join(join) = plan else { return Vec::new() };
-        let undecided = self.awaits_probe_side(join, demand.needed);
-        self.check_strategy(join, demand.needed, !undecided);
+        let undecided = !join.history.weighed && join.build.sealed_parts().is_some();
         let built = self.prepare_build(join, demand);
         let needed = &self.facts.needed_of(join, Side::Probe, demand.needed);
-        if built {
-            self.add_runtime_filters(join);
-        }
-        if self.surprise.is_some() {
-            return Vec::new();
-        }
-        let may_spare_work = !join.history.build_ruled_out || self.may_yet_filter(join);
+        let may_spare_work =
+            !join.history.build_ruled_out || adapt::may_yet_filter(&self.facts, &self.costs, join);
         let holds = !built && may_spare_work && self.holds_back(join.id);
         let filtering =
             join.keys.iter().filter(|key| holds && legality::may_filter_probe(join, key));
@@ -140,12 +143,11 @@ impl Planner {
             decisive: demand.decisive || undecided || join.strategy == Strategy::Shuffle,
         };
         let mut pipelines = self.prepare(&mut join.probe, below);
-        if undecided && !join.history.weighed {
-            if pipelines.is_empty() || below.held_back {
-                return Vec::new();
+        if undecided {
+            if !pipelines.is_empty() && !below.held_back {
+                self.gates.insert(join.id, Gate::Strategy);
             }
-            self.check_strategy(join, demand.needed, true);
-            return self.prepare(plan, demand);
+            return Vec::new();
         }
         let keys = join.key_columns(Side::Probe);
         if join.strategy == Strategy::Shuffle
@@ -163,17 +165,24 @@ impl Planner {
         if !built || pipelines.is_empty() {
             return Vec::new();
         }
-        if let Some(rewritten) = self.rewrite_at_launch(join, demand) {
-            *plan = rewritten;
-            return self.prepare(plan, demand);
+        if !demand.held_back && self.is_uncleared_shuffle(join) {
+            self.gates.insert(join.id, Gate::Start);
+            return Vec::new();
         }
         if legality::needs_marks(join) {
-            return Vec::new();
+            if demand.held_back {
+                return Vec::new();
+            }
+            *plan = self.with_marks(join, demand.needed);
+            return self.prepare(plan, demand);
         }
         let fanout = self.facts.join_rows(join) / self.facts.rows(&join.probe).max(1.0);
         for pipeline in &mut pipelines {
             if join.role == Role::Hot {
                 pipeline.cut = Cut::HotBuckets;
+            }
+            if join.intersects && pipeline.input_rows > FEW_EDGES {
+                pipeline.source.fan_out.get_or_insert(0.0);
             }
             let step = self.join_step(join, &pipeline.columns, demand.needed);
             pipeline.join(step, fanout, &self.facts);
@@ -181,16 +190,13 @@ impl Planner {
         pipelines
     }
 
-    /// The last chance to change a join whose probe is about to start.
-    fn rewrite_at_launch(&mut self, join: &mut Join, demand: Demand<'_>) -> Option<Plan> {
-        if demand.held_back {
-            return None;
-        }
-        if self.swap_sealed_sides(join) {
-            return Some(Plan::Join(Box::new(join.clone())));
-        }
-        self.split_skew(join)
-            .or_else(|| legality::needs_marks(join).then(|| self.with_marks(join, demand.needed)))
+    fn is_uncleared_shuffle(&self, join: &Join) -> bool {
+        self.settings.adaptive
+            && join.strategy == Strategy::Shuffle
+            && !join.history.cleared
+            && legality::may_change_strategy(join)
+            && join.probe.sealed_parts().is_some()
+            && join.probe.driving_stages().is_empty()
     }
 
     /// Whether the build side is sealed as the join's strategy needs it.
@@ -254,7 +260,10 @@ impl Planner {
     ) -> Filling {
         let expected = self.facts.size(self.facts.rows(&input), &columns);
         let exchange = self.facts.add_exchange(layout, expected);
-        Filling { exchange, input: Some(input), columns, sketched: Columns::new() }
+        self.facts.exchange_mut(exchange).scans = self.facts.scans_of(&input);
+        let may_give_up = !input.joins().is_empty() && legality::may_begin_again(&input);
+        let whole = may_give_up.then(|| Arc::new(input.clone()));
+        Filling { exchange, input: Some(input), whole, columns, sketched: Columns::new() }
     }
 
     fn fill(&mut self, filling: &mut Filling) {
@@ -273,8 +282,14 @@ impl Planner {
         for mut pipeline in
             self.prepare(input, Demand { keys: &filling.sketched, ..Demand::of(needed) })
         {
-            let fragment = pipeline.fragment(sink.clone());
-            let at_least = self.fewest_slices(&pipeline.source);
+            let mut fragment = pipeline.fragment(sink.clone());
+            if self.costs.multiway {
+                fragment.multiways = multiway::runs(&fragment.steps, &self.facts);
+            }
+            let at_least = match &mut self.chaos {
+                Some(chaos) => chaos.slices(),
+                None => adapt::fewest_slices(&pipeline.source, &self.costs),
+            };
             let portions = Slicer {
                 facts: &self.facts,
                 costs: &self.costs,
@@ -318,11 +333,14 @@ impl Planner {
             relay: None,
         };
         self.facts.exchange_mut(fragment.sink.exchange).repeatable &= stage.repeatable;
+        let rows: Vec<_> = stage.slices.iter().map(|slice| slice.rows).collect();
+        let written = pipeline.input_rows * pipeline.flow;
+        let expected =
+            Flow::estimated(rows.iter().sum(), pipeline.source_rows, &pipeline.fanouts, written);
         self.relay_inputs(&mut stage, pipeline);
         self.commands.push(Command::Launch(stage));
         self.stages.push(Launched {
             version: self.version,
-            seen: fragment.joins().map(|_| (0.0, 0.0)).collect(),
             fragment,
             cut: pipeline.cut,
             committed: vec![false; portions.len()],
@@ -332,7 +350,9 @@ impl Planner {
             committed_input_rows: 0.0,
             counts: Counts::default(),
             sample: Default::default(),
-            underway: Default::default(),
+            forecast: Forecast::new(rows),
+            expected_work: expected.work(),
+            straggler: None,
             scan: scan.map(|scan| scan.id),
             estimated_source_rows: pipeline.source_rows,
             planned_fanouts: pipeline.fanouts.clone(),

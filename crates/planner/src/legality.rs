@@ -9,12 +9,13 @@
 //! No task ever sees only a part of a probe row's matches, so there is no third line.
 
 use pivotwell_protocol::{
-    ColumnId, Error, Fragment, JoinKey, JoinKind, Operator, Result, Side, Step, Strategy, Value,
+    ColumnId, Error, ExprId, Fragment, JoinKey, JoinKind, Operator, Result, Side, Step, Strategy,
+    Value,
 };
 
 use crate::facts::Facts;
 use crate::pipeline::Cut;
-use crate::plan::{Filling, Join, Role};
+use crate::plan::{Awaited, Join, Origin, Plan, Role};
 
 /// Whether the join's sides may change places. Marks are about one side, and stay with it.
 pub fn may_flip(join: &Join) -> bool {
@@ -33,11 +34,46 @@ pub fn may_change_strategy(join: &Join) -> bool {
     matches!(join.role, Role::Written | Role::Added)
 }
 
-/// Whether what was committed to an exchange may be thrown away, for its plan to be run anew.
-pub fn may_abandon(filling: &Filling, facts: &Facts) -> bool {
-    let unmarked =
-        |input: &crate::plan::Plan| input.joins().iter().all(|join| join.marks.is_none());
-    facts.exchange(filling.exchange).intact && filling.input.as_ref().is_some_and(unmarked)
+/// Marks tie a join to the one that reads them, so neither can be begun again or copied alone.
+pub fn has_no_marks(plan: &Plan) -> bool {
+    plan.joins().iter().all(|join| join.marks.is_none())
+}
+
+/// Whether `plan` describes all of its rows and none of its progress, and so could be begun again.
+pub fn may_begin_again(plan: &Plan) -> bool {
+    let mut idle = true;
+    plan.visit(&mut |node| {
+        idle &= match node {
+            Plan::Source(source) => source.stage.is_none(),
+            Plan::Filling(_) | Plan::Awaited(Awaited::Marks(_), _) | Plan::Recursive(_) => false,
+            Plan::Apply(_) | Plan::Join(_) | Plan::Union(_) | Plan::Awaited(..) => true,
+        }
+    });
+    idle && has_no_marks(plan)
+}
+
+/// Whether two copies of `plan` could run side by side, and would yield the same rows.
+pub fn may_repeat(plan: &Plan, facts: &Facts) -> bool {
+    let steady = |exprs: &[ExprId]| exprs.iter().all(|&expr| !facts.expr(expr).volatile);
+    let mut repeats = true;
+    plan.visit(&mut |node| {
+        repeats &= match node {
+            Plan::Source(source) => match &source.origin {
+                Origin::Table(scan) => steady(&scan.filters),
+                Origin::Sealed { .. } => true,
+            },
+            Plan::Apply(apply) => match &apply.operator {
+                Operator::Filter(expr) => steady(&[*expr]),
+                Operator::Project(columns) => columns
+                    .iter()
+                    .all(|column| !matches!(column.1, Value::Expr(expr) if !steady(&[expr]))),
+                _ => false,
+            },
+            Plan::Join(join) => join.role == Role::Written && steady(&join.residual),
+            _ => true,
+        }
+    });
+    repeats && may_begin_again(plan)
 }
 
 /// Whether a projection only drops columns, which any plan does by itself.

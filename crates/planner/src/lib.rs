@@ -7,24 +7,25 @@
 //!
 //! The planner is pure. [`Planner`] is told of commits and counts, and answers with [`Command`]s.
 
+mod adapt;
 mod checkpoint;
 mod cost;
 mod estimate;
 mod explain;
 mod facts;
+mod forecast;
 mod graph;
 mod launch;
 mod legality;
 mod order;
 mod picture;
 mod pipeline;
-mod pivots;
 mod plan;
 mod planner;
 pub mod query;
 mod relay;
 mod remainder;
-mod scout;
+mod sample;
 mod skipping;
 mod slicing;
 mod stage;
@@ -34,6 +35,5 @@ mod translate;
 
 pub use cost::Capacity;
 pub use picture::Versions;
-pub use pivots::MAX_PIVOTS_PER_JOIN;
 pub use planner::{Command, Planner};
 pub use stage::{PlannedSlice, Relay, Stage};

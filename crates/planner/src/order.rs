@@ -3,6 +3,7 @@
 //! The search is exhaustive over bushy trees and both sides of each join. A larger graph is first
 //! shrunk greedily, so that planning time stays bounded.
 
+mod cycles;
 mod sparing;
 
 use std::collections::BTreeMap;
@@ -11,7 +12,8 @@ use pivotwell_protocol::{JoinKey, JoinKind, Layout, Operator, Side, Strategy};
 
 use self::sparing::Inlet;
 use crate::cost::{self, Costs};
-use crate::graph::{Class, Graph, Member, Set, members, within};
+use crate::estimate::Stored;
+use crate::graph::{Class, Graph, Input, Member, Set, members, within};
 use crate::plan::{Columns, Join, Plan};
 use crate::translate::new_join;
 
@@ -20,6 +22,12 @@ const EXHAUSTIVE_INPUTS: usize = 9;
 const KEYLESS_PENALTY: f64 = 100.0;
 /// So is one in which neither side's column is unique, however few rows the catalog expects.
 const FAN_OUT_RISK: f64 = 2.0 * cost::SMALLEST_TASK;
+
+/// A path through a cycle is taken to have this many times its estimate, which knows little of the
+/// busy nodes that make most paths.
+const OPEN_CYCLE_RISK: f64 = 4.0;
+/// A table in a cycle is indexed by each of the keys that rows come to it with.
+const INDEXES_IN_A_CYCLE: f64 = 2.0;
 
 /// A tree, as the probe and build side of each set that it joins.
 pub type Tree = BTreeMap<Set, (Set, Set)>;
@@ -33,8 +41,10 @@ pub struct Search<'a> {
     neighbours: Vec<Set>,
     /// For each input, the inputs that refer to a unique column of it.
     references: Vec<Set>,
-    /// For each input that has been written, the inputs that it is hashed to meet.
-    written: Vec<Option<Set>>,
+    /// For each input, how much of it has been written, and the inputs that it is hashed to meet.
+    written: Vec<(Stored<'a>, Set)>,
+    /// The inputs on cycles that workers could close by themselves.
+    cycle: Set,
     attached: Set,
     inlets: Vec<Inlet>,
 }
@@ -73,14 +83,18 @@ impl<'a> Search<'a> {
         }
         let payloads =
             graph.inputs.iter().map(|input| graph.facts.width(input.columns.intersection(needed)));
-        let written = (0..graph.inputs.len()).map(|index| hashed_to_meet(graph, index)).collect();
+        let written = graph.inputs.iter().map(|input| {
+            let stored = graph.facts.stored(input.plan, input.rows);
+            (stored, hashed_to_meet(graph, input, stored.layout))
+        });
         Self {
             graph,
             costs,
             payloads: payloads.collect(),
             neighbours,
             references,
-            written,
+            written: written.collect(),
+            cycle: if costs.multiway { cycles::cyclic_core(graph) } else { 0 },
             attached,
             inlets: sparing::inlets(graph),
         }
@@ -91,9 +105,8 @@ impl<'a> Search<'a> {
         placed.map(|join| (join.probe | join.build, (join.probe, join.build))).collect()
     }
 
-    /// The cost of joining `set` as `tree` says.
-    pub fn cost(&self, tree: &Tree, set: Set) -> f64 {
-        self.evaluate(tree, set).cost
+    pub fn cost(&self, tree: &Tree) -> f64 {
+        self.evaluate(tree, self.graph.all()).cost
     }
 
     /// The cost of the output, which is the same for every tree.
@@ -103,6 +116,9 @@ impl<'a> Search<'a> {
     }
 
     fn evaluate(&self, tree: &Tree, set: Set) -> Joined {
+        if let Some(closed) = self.intersection(tree).filter(|_| set == self.cycle) {
+            return closed;
+        }
         let mut joined = self.describe(set);
         if let Some(&(probe, build)) = tree.get(&set) {
             joined = self.join(&joined, &self.evaluate(tree, probe), &self.evaluate(tree, build)).1;
@@ -110,11 +126,68 @@ impl<'a> Search<'a> {
         joined
     }
 
+    /// The inputs of the cycle joined, if `tree` has them in one chain of broadcasts.
+    fn intersection(&self, tree: &Tree) -> Option<Joined> {
+        let (mut cost, mut set) = (0.0, self.cycle);
+        while !set.is_power_of_two() {
+            let &(probe, build) = tree.get(&set).filter(|sides| sides.1.is_power_of_two())?;
+            let even = |set| Joined { rows: self.graph.rows_if_even(set), ..self.describe(set) };
+            let (whole, probing, built) = (even(set), even(probe), even(build));
+            let refused = self
+                .graph
+                .placed
+                .iter()
+                .any(|old| old.build == build && old.join.history.build_ruled_out);
+            if refused || built.rows * built.width > self.costs.broadcast_limit.0 as f64 {
+                return None;
+            }
+            let table = self.input(&built, &probing);
+            let table =
+                cost::Input { rows: INDEXES_IN_A_CYCLE * table.rows, in_place: true, ..table };
+            cost +=
+                self.costs.join(Strategy::Broadcast, self.input(&probing, &built), table, false)
+                    + cost::gather(whole.rows, whole.width)
+                    + built.cost;
+            set = probe;
+        }
+        let whole = self.describe(self.cycle);
+        let output = |rows| cost::gather(rows, whole.width);
+        let output = output(whole.rows) - output(self.graph.rows_if_even(self.cycle));
+        Some(Joined { cost: cost + output + self.describe(set).cost, ..whole })
+    }
+
     /// The cheapest tree. `bias` scales the cost of each candidate join, or forbids it.
     pub fn best(&self, bias: &dyn Fn(Set, Set) -> f64) -> Option<Tree> {
-        let mut tree = Tree::new();
-        let mut parts: Vec<_> =
-            members(self.graph.all()).map(|index| self.describe(1 << index)).collect();
+        let alone = |set: Set| members(set).map(|index| self.describe(1 << index));
+        let binary = self.best_above(Tree::new(), alone(self.graph.all()).collect(), bias);
+        let chains = members(self.cycle).filter_map(|driver| {
+            let (mut tree, mut set) = (Tree::new(), 1 << driver);
+            for next in cycles::chain(self.graph, self.cycle, driver)? {
+                tree.insert(set | 1 << next, (set, 1 << next));
+                set |= 1 << next;
+            }
+            Some((self.intersection(&tree)?, tree))
+        });
+        let closing =
+            chains.min_by(|a, b| a.0.cost.total_cmp(&b.0.cost)).and_then(|(closed, tree)| {
+                let parts = alone(self.graph.all() & !self.cycle).chain([closed]);
+                self.best_above(tree, parts.collect(), bias)
+            });
+        match (binary, closing) {
+            (Some(binary), Some(closing)) if self.cost(&closing) < self.cost(&binary) => {
+                Some(closing)
+            }
+            (binary, closing) => binary.or(closing),
+        }
+    }
+
+    /// Completes `tree`, in which `parts` are joined already.
+    fn best_above(
+        &self,
+        mut tree: Tree,
+        mut parts: Vec<Joined>,
+        bias: &dyn Fn(Set, Set) -> f64,
+    ) -> Option<Tree> {
         while parts.len() > EXHAUSTIVE_INPUTS {
             self.join_cheapest_pair(&mut parts, &mut tree, bias)?;
         }
@@ -199,9 +272,10 @@ impl<'a> Search<'a> {
                 .count();
         let inlets = self.inlets.iter().filter(|inlet| inlet.input == set);
         let sparable = inlets.map(|inlet| inlet.work).fold(0.0, f64::max);
+        let is_open = (set & self.cycle).count_ones() > 1 && !within(self.cycle, set);
         Joined {
             set,
-            rows: self.graph.rows(set),
+            rows: self.graph.rows(set) * if is_open { OPEN_CYCLE_RISK } else { 1.0 },
             width: members(set).map(|index| self.payloads[index]).sum::<f64>()
                 + KEY_WIDTH * open as f64,
             neighbours: members(set).fold(0, |all, index| all | self.neighbours[index]),
@@ -222,18 +296,23 @@ impl<'a> Search<'a> {
         probe.sparable * spared / f64::max(all, 1.0)
     }
 
+    fn input(&self, side: &Joined, other: &Joined) -> cost::Input {
+        let unwritten =
+            cost::Input { rows: side.rows, width: side.width, ..cost::Input::default() };
+        if !side.set.is_power_of_two() {
+            return unwritten;
+        }
+        let (Stored { share, is_broadcast, .. }, meets) =
+            self.written[side.set.trailing_zeros() as usize];
+        cost::Input { stored: share, in_place: meets & other.set != 0, is_broadcast, ..unwritten }
+    }
+
     /// The better strategy for a join, and the join with the cost of all below it.
     fn join(&self, whole: &Joined, probe: &Joined, build: &Joined) -> (Strategy, Joined) {
-        let input = |side: &Joined, other: &Joined| {
-            let written = self.written[side.set.trailing_zeros() as usize]
-                .filter(|_| side.set.is_power_of_two());
-            let in_place = written.is_some_and(|meets| meets & other.set != 0);
-            cost::Input { rows: side.rows, width: side.width, sealed: written.is_some(), in_place }
-        };
         let marked = probe.set.is_power_of_two() && probe.set & self.attached != 0;
         let keyed = keyed(probe, build);
         let (strategy, matching) =
-            self.costs.best(input(probe, build), input(build, probe), keyed, marked);
+            self.costs.best(self.input(probe, build), self.input(build, probe), keyed, marked);
         let pairs = match (keyed, probe.rows.min(build.rows) <= 1.0) {
             (true, _) => 0.0,
             (false, true) => probe.rows * build.rows,
@@ -278,6 +357,10 @@ impl<'a> Search<'a> {
             let sides = (self.assemble(tree, probe, spare), self.assemble(tree, build, spare));
             let mut join = self.bare_join(probe, build, spare);
             (join.probe, join.build) = sides;
+            if within(set, self.cycle) && self.intersection(tree).is_some() {
+                (join.intersects, join.strategy) = (true, Strategy::Broadcast);
+                join.history.weighed = false;
+            }
             if self.attachment(probe, build).is_none() {
                 join.residual = std::mem::take(&mut due);
             }
@@ -308,8 +391,8 @@ impl<'a> Search<'a> {
         };
         let mut join =
             new_join(old.id, old.kind, Plan::default(), Plan::default(), old.keys.clone());
-        (join.residual, join.strategy, join.history) =
-            (old.residual.clone(), old.strategy, old.history);
+        (join.account, join.residual, join.strategy, join.history) =
+            (old.account, old.residual.clone(), old.strategy, old.history);
         join.expected_build = old.expected_build.filter(|_| same.is_some());
         if flip {
             join.flip();
@@ -361,19 +444,12 @@ fn keys(class: &Class, probe: Set, build: Set) -> Vec<JoinKey> {
         .collect()
 }
 
-/// If an input is sealed, the inputs that it could join without being shuffled again.
-fn hashed_to_meet(graph: &Graph<'_>, index: usize) -> Option<Set> {
-    let input = &graph.inputs[index];
-    let parts = input.plan.sealed_parts()?;
-    let Some(Layout::Hashed(columns)) = graph.facts.parts_layout(&parts) else {
-        return Some(0);
-    };
+/// The inputs that one which lies in `layout` could join without being shuffled again.
+fn hashed_to_meet(graph: &Graph<'_>, input: &Input<'_>, layout: Option<&Layout>) -> Set {
+    let Some(Layout::Hashed(columns)) = layout else { return 0 };
     if let Some(attachment) = &input.attachment {
-        return Some(if attachment.join.key_columns(attachment.side) == *columns {
-            attachment.needs
-        } else {
-            0
-        });
+        let fits = attachment.join.key_columns(attachment.side) == *columns;
+        return if fits { attachment.needs } else { 0 };
     }
     let partners = columns.iter().map(|column| {
         let classes = graph
@@ -382,5 +458,5 @@ fn hashed_to_meet(graph: &Graph<'_>, index: usize) -> Option<Set> {
             .filter(|class| class.members.iter().any(|member| member.column == *column));
         classes.fold(0, |set, class| set | class.inputs)
     });
-    Some(partners.reduce(|a, b| a & b).unwrap_or(0))
+    partners.reduce(|a, b| a & b).unwrap_or(0)
 }

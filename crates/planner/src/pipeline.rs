@@ -10,10 +10,10 @@ use pivotwell_protocol::{
     Value,
 };
 
-use crate::cost;
 use crate::facts::Facts;
 use crate::plan::{Columns, Origin, Source};
 use crate::slicing::{Portion, rows_of};
+use crate::{cost, legality};
 
 /// A source of up to this many rows may as well be one task.
 const FEW_ROWS: f64 = 16_384.0;
@@ -154,6 +154,12 @@ impl Pipeline {
 
     pub fn apply(&mut self, operator: &Operator, needed: &Columns, facts: &Facts) {
         let volatile = |expr: ExprId| facts.expr(expr).volatile;
+        // A join yields only the columns that are needed of it, so this would drop none.
+        if matches!((operator, self.steps.last()), (Operator::Project(columns), Some(Step::Join(_)))
+            if legality::only_selects(columns))
+        {
+            return;
+        }
         let mut operator = operator.clone();
         self.work += self.flow
             * if matches!(operator, Operator::Filter(_) | Operator::Project(_)) {
@@ -254,6 +260,6 @@ impl Pipeline {
             }),
             Origin::Sealed { .. } => protocol::Source::Exchange { columns },
         };
-        Fragment { source, steps: self.steps.clone(), sink }
+        Fragment { source, steps: self.steps.clone(), sink, multiways: Vec::new() }
     }
 }

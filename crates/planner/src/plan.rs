@@ -12,8 +12,6 @@ use pivotwell_protocol::{
     Marks, Operator, RuntimeFilter, Side, Size, Span, StageId, Strategy, TableId, Zone,
 };
 
-use crate::legality;
-
 pub type Columns = BTreeSet<ColumnId>;
 
 #[derive(Clone, Debug)]
@@ -33,8 +31,9 @@ pub struct Source {
     pub origin: Origin,
     /// The stage that is reading it. The origin still includes the slices that it has committed.
     pub stage: Option<StageId>,
-    /// Its rows have been seen to fan out, so it is cut finer than their number suggests.
-    pub fans_out: bool,
+    /// Set if its rows fan out, so that it must be cut finer than their number suggests: the work
+    /// that counts have shown to be left in it.
+    pub fan_out: Option<f64>,
 }
 
 #[derive(Clone, Debug)]
@@ -86,6 +85,8 @@ pub struct Apply {
 #[derive(Clone, Debug)]
 pub struct Join {
     pub id: JoinId,
+    /// The join whose allowance pays for its changes: itself, or the one that it is a copy of.
+    pub account: JoinId,
     pub kind: JoinKind,
     pub probe: Plan,
     pub build: Plan,
@@ -97,6 +98,8 @@ pub struct Join {
     /// Set once the verdicts on a preserved build side have been handed to a join of their own.
     pub marks: Option<Marks>,
     pub role: Role,
+    /// It is one of the broadcasts that close a cycle together, and is of no use as a shuffle.
+    pub intersects: bool,
     pub history: History,
 }
 
@@ -117,12 +120,15 @@ pub enum Role {
 pub struct History {
     /// The strategy has been weighed against the size of the sealed build side.
     pub weighed: bool,
+    /// The rules have seen it with its build side sealed, and then as a shuffle with both sealed.
+    pub offered: bool,
+    pub cleared: bool,
+    /// A worker has refused this side as a broadcast, or it has outgrown the limit.
     pub build_ruled_out: bool,
     pub probe_ruled_out: bool,
     pub filtered: bool,
     pub swapped: bool,
-    pub moves: u8,
-    pub resizes: u8,
+    pub resized: bool,
 }
 
 /// An exchange that is being written. It stands for its committed outputs together with `input`.
@@ -131,6 +137,8 @@ pub struct Filling {
     pub exchange: ExchangeId,
     /// `None` once every pipeline has committed.
     pub input: Option<Plan>,
+    /// `input` as it was before anything committed, if it has joins and could be begun again.
+    pub whole: Option<Arc<Plan>>,
     pub columns: Vec<ColumnId>,
     /// The columns whose values some later decision turns on.
     pub sketched: Columns,
@@ -161,9 +169,15 @@ impl Default for Plan {
     }
 }
 
+impl From<Join> for Plan {
+    fn from(join: Join) -> Self {
+        Self::Join(Box::new(join))
+    }
+}
+
 impl Plan {
     pub fn source(origin: Origin) -> Self {
-        Self::Source(Source { origin, stage: None, fans_out: false })
+        Self::Source(Source { origin, stage: None, fan_out: None })
     }
 
     pub fn sealed(parts: Vec<Blocks>, columns: Vec<ColumnId>) -> Self {
@@ -287,13 +301,20 @@ impl Plan {
         joins
     }
 
-    /// The node of the join `id`, unless its skew has been split.
-    pub fn find_join(&mut self, id: JoinId) -> Option<&mut Plan> {
-        if matches!(self, Self::Join(join) if join.id == id && legality::may_change_strategy(join))
-        {
-            return Some(self);
-        }
-        self.children_mut().into_iter().find_map(|child| child.find_join(id))
+    /// The stages that run anywhere in it.
+    pub fn stages(&self) -> BTreeSet<StageId> {
+        let mut stages = BTreeSet::new();
+        self.visit(&mut |plan| {
+            if let Plan::Source(source) = plan {
+                stages.extend(source.stage);
+            }
+        });
+        stages
+    }
+
+    /// The stages whose rows come out of it.
+    pub fn driving_stages(&self) -> Vec<StageId> {
+        self.drivers().into_iter().filter_map(|source| source.stage).collect()
     }
 
     /// The sources of the pipelines that lead here.
@@ -381,6 +402,11 @@ impl Join {
         }
     }
 
+    /// Makes it a join of its own, that owes nothing for what it is a copy of.
+    pub fn renew(&mut self, id: JoinId) {
+        (self.id, self.account) = (id, id);
+    }
+
     /// Exchanges the sides. The join means the same.
     pub fn flip(&mut self) {
         std::mem::swap(&mut self.probe, &mut self.build);
@@ -407,12 +433,14 @@ impl Join {
 impl History {
     /// What still holds once the join is between other inputs.
     pub fn moved(self) -> Self {
-        Self { swapped: self.swapped, moves: self.moves, resizes: self.resizes, ..Self::default() }
+        Self { swapped: self.swapped, ..Self::default() }
     }
 
     fn flipped(self) -> Self {
         Self {
             weighed: false,
+            offered: false,
+            cleared: false,
             filtered: false,
             build_ruled_out: self.probe_ruled_out,
             probe_ruled_out: self.build_ruled_out,

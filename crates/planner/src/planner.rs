@@ -5,15 +5,16 @@ use std::mem::take;
 
 use pivotwell_protocol::{
     self as protocol, Adaptation, BroadcastId, Bytes, ColumnId, Counts, Error, ExchangeId,
-    Finished, JoinId, JoinOrder, JoinStrategy, Layout, PlanVersion, Settings, Size, StageId,
+    Finished, JoinId, JoinOrder, JoinStrategy, Layout, PlanVersion, Settings, Side, Size, StageId,
     Strategy, WorkerId,
 };
 
+use crate::adapt::{self, Allowance, Chaos, Gate, Review};
 use crate::checkpoint::Trigger;
 use crate::cost::{Capacity, Costs};
 use crate::facts::Facts;
-use crate::pivots::Chaos;
-use crate::plan::{Columns, History, Plan};
+use crate::legality;
+use crate::plan::{Columns, History, Join, Plan};
 use crate::query::Query;
 use crate::stage::{Launched, Stage};
 use crate::translate::Translator;
@@ -48,7 +49,10 @@ pub struct Planner {
     pub(crate) version: PlanVersion,
     /// By [`StageId`].
     pub(crate) stages: Vec<Launched>,
-    pub(crate) scouts: Vec<StageId>,
+    pub(crate) samples: Vec<StageId>,
+    pub(crate) allowance: Allowance,
+    /// Where the last launch stopped.
+    pub(crate) gates: BTreeMap<JoinId, Gate>,
     /// The largest divergence that the plan has not been reconsidered for.
     pub(crate) surprise: Option<Trigger>,
     /// What each join was expected to yield when the order was last considered.
@@ -87,7 +91,9 @@ impl Planner {
             result: ExchangeId::default(),
             version: PlanVersion(1),
             stages: Vec::new(),
-            scouts: Vec::new(),
+            samples: Vec::new(),
+            allowance: Allowance::default(),
+            gates: BTreeMap::new(),
             surprise: None,
             considered: BTreeMap::new(),
             adaptations: Vec::new(),
@@ -116,6 +122,23 @@ impl Planner {
         self.considered = self.join_estimates();
     }
 
+    /// Puts each join graph in its cheapest order, from the top down.
+    fn order_joins(&mut self) {
+        let mut review = Review::new(Trigger::default(), &self.plans, &self.facts);
+        loop {
+            let mut heads = self.places().into_iter().filter(|it| review.heads_graph(it.join.id));
+            let Some(head) = heads.next() else { break };
+            review.pass(head.join.id);
+            if let Some(plan) = adapt::cheapest_order(&self.situation(), head.join, &head.needed) {
+                *self.node_mut(&head.path.clone()) = plan;
+            }
+        }
+    }
+
+    pub(crate) fn expected_build(&self, join: &Join, needed: &Columns) -> Size {
+        self.facts.plan_size(&join.build, &self.facts.needed_of(join, Side::Build, needed))
+    }
+
     fn begin(&mut self, mut plans: Vec<Plan>) {
         let result =
             self.new_filling(plans.pop().unwrap_or_default(), Layout::Result, self.output.clone());
@@ -129,7 +152,9 @@ impl Planner {
             join.strategy = match self.settings.join_strategy {
                 JoinStrategy::Shuffle if !join.keys.is_empty() => Strategy::Shuffle,
                 JoinStrategy::Shuffle | JoinStrategy::Broadcast => Strategy::Broadcast,
-                JoinStrategy::Auto => self.cheaper_strategy(join, needed),
+                JoinStrategy::Auto => {
+                    adapt::cheaper_strategy(&self.facts, &self.costs, join, needed)
+                }
             };
             join.history = History::default();
             join.expected_build = Some(self.expected_build(join, needed));
@@ -167,7 +192,9 @@ impl Planner {
             if self.settings.file_statistics {
                 self.observe_listing();
             }
-            self.launch_scouts();
+            if self.settings.sampling {
+                self.launch_scouts();
+            }
         }
         self.advance()
     }
@@ -182,6 +209,7 @@ impl Planner {
     ) -> Vec<Command> {
         let stage = &mut self.stages[id.index()];
         stage.commit(slice, &finished.counts);
+        self.allowance.earn(stage.forecast.commit(slice, &finished.counts));
         let complete = stage.slices_left == 0;
         let mut decisive = complete;
         self.record_spills(id, &finished.counts);
@@ -211,20 +239,23 @@ impl Planner {
         {
             return Vec::new();
         }
-        stage.count(slice, counts);
-        // A better order comes first. Only work that has none is merely spread over more tasks.
-        if self.watch_joins(id) || self.resize(id, slice, counts) {
-            self.advance()
-        } else {
-            Vec::new()
-        }
+        self.allowance.earn(stage.forecast.report(slice, counts));
+        let straggles = adapt::is_straggler(stage, slice, &self.costs).is_some();
+        stage.straggler = straggles.then_some(slice);
+        if self.watch_joins(id) | straggles { self.advance() } else { Vec::new() }
     }
 
     /// A worker has refused the memory for a running join's broadcast.
     pub fn refused(&mut self, join: JoinId, needed: Bytes, available: Bytes) -> Vec<Command> {
         let reason =
             format!("a worker refused the {needed} that the table needs, with {available} free");
-        self.change_strategy(join, Strategy::Shuffle, reason);
+        let is_refused = |it: &Join| {
+            it.id == join && it.strategy == Strategy::Broadcast && legality::may_change_strategy(it)
+        };
+        if let Some(place) = self.places().into_iter().find(|place| is_refused(place.join)) {
+            let (pivot, path) = (adapt::refuse(&self.situation(), place.join, reason), place.path);
+            self.apply(&path, pivot);
+        }
         self.advance()
     }
 
@@ -237,7 +268,7 @@ impl Planner {
         for plan in &mut plans {
             plan.rewrite(&mut |node| {
                 if let Plan::Join(join) = node {
-                    join.id = self.next_join.advance();
+                    join.renew(self.next_join.advance());
                 }
             });
         }
@@ -252,13 +283,13 @@ impl Planner {
         if self.is_opening() {
             return take(&mut self.commands);
         }
-        // A pivot on the way down may have left nothing to launch until the plan has settled again.
-        for _ in 0..2 {
-            self.reconsider_and_launch();
-            if self.running().next().is_some() {
+        loop {
+            let gates = take(&mut self.gates);
+            self.adapt(gates);
+            self.launch_ready();
+            if self.gates.is_empty() {
                 break;
             }
-            self.settle();
         }
         self.release_broadcasts();
         if !matches!(self.plans.last(), Some(Plan::Filling(_))) {
@@ -270,45 +301,20 @@ impl Planner {
         take(&mut self.commands)
     }
 
-    /// A runtime filter that is sent on the way down can ask for another order in its turn.
-    fn reconsider_and_launch(&mut self) {
-        loop {
-            self.settle();
-            if let Some(trigger) = self.surprise.take().or_else(|| self.drift()) {
-                self.estimate_shared();
-                self.reorder(&trigger);
-                self.settle();
-                self.considered = self.join_estimates();
-            }
-            self.launch_ready();
-            if self.surprise.is_none() {
-                break;
-            }
-        }
-    }
-
     fn release_broadcasts(&mut self) {
         let used: BTreeSet<_> =
             self.running().flat_map(|(_, stage)| stage.fragment.broadcasts()).collect();
         self.commands.extend(self.held.difference(&used).copied().map(Command::Release));
+        for (step, id) in &self.tables {
+            for part in &step.build.side {
+                self.facts.exchange_mut(part.exchange).is_broadcast = used.contains(id);
+            }
+        }
         self.tables.retain(|table| used.contains(&table.1));
         self.held = used;
     }
 
     pub(crate) fn running(&self) -> impl Iterator<Item = (StageId, &Launched)> {
         (0..).map(StageId).zip(&self.stages).filter(|(_, stage)| stage.running)
-    }
-
-    /// Runs `change` on the node of the join `id`, if it is still in the plan.
-    pub(crate) fn with_join<T>(
-        &mut self,
-        id: JoinId,
-        change: impl FnOnce(&mut Self, &mut Plan) -> T,
-    ) -> Option<T> {
-        let mut plans = take(&mut self.plans);
-        let changed =
-            plans.iter_mut().find_map(|plan| plan.find_join(id)).map(|node| change(self, node));
-        self.plans = plans;
-        changed
     }
 }

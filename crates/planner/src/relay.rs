@@ -54,7 +54,7 @@ struct Held {
 impl Planner {
     /// Launches the relays that pay for `stage`, and has it read from them.
     pub(crate) fn relay_inputs(&mut self, stage: &mut Stage, pipeline: &Pipeline) {
-        let forced = self.chaos_relays(stage.id);
+        let forced = self.chaos.as_ref().is_some_and(|chaos| chaos.relays(stage.id));
         let workers = self.costs.capacity.workers as usize;
         if workers <= FEW_WORKERS && !forced {
             return;
@@ -260,7 +260,7 @@ impl Planner {
             id: StageId(FIRST_STAGE + exchange.0),
             usual: Duration::ZERO,
             version: self.version,
-            fragment: Arc::new(Fragment { source, steps, sink }),
+            fragment: Arc::new(Fragment { source, steps, sink, multiways: Vec::new() }),
             slices,
             ordered: false,
             repeatable: true,

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::mem::take;
 use std::ops::Range;
 
-use pivotwell_protocol::{ExchangeId, JoinId, JoinKind, Side, StageId, Strategy};
+use pivotwell_protocol::{ExchangeId, JoinKind, Side, StageId, Strategy};
 
 use crate::facts::restricted;
 use crate::legality;
@@ -16,7 +16,7 @@ use crate::translate::{added_join, deduplicated};
 
 /// What is left of the pipeline that a stage was running.
 #[derive(Clone, Copy, PartialEq)]
-enum Left {
+pub enum Left {
     /// The pipeline is not in this subtree, or has been dealt with inside it.
     Elsewhere,
     Part,
@@ -45,34 +45,6 @@ impl Planner {
             plans.iter_mut().for_each(|plan| self.halt(plan, stage));
         }
         self.plans = plans;
-    }
-
-    pub(crate) fn stages_through(&self, join: JoinId) -> Vec<StageId> {
-        self.running().filter(|(_, stage)| stage.runs_through(join)).map(|(id, _)| id).collect()
-    }
-
-    /// Stops writing the exchanges at the top of `plan`. What they hold is read where it lies,
-    /// and the rest flows on without being written.
-    pub(crate) fn dissolve(&mut self, plan: &mut Plan) {
-        match plan {
-            Plan::Union(inputs) => {
-                inputs.iter_mut().for_each(|input| self.dissolve(input));
-                *plan = Plan::union(take(inputs));
-            }
-            Plan::Filling(filling) => {
-                let drivers = filling.input.iter().flat_map(Plan::drivers);
-                for stage in drivers.filter_map(|source| source.stage).collect::<Vec<_>>() {
-                    self.halt(plan, stage);
-                }
-                if let Plan::Filling(filling) = take(plan) {
-                    let parts = self.facts.exchange(filling.exchange).parts(filling.exchange);
-                    *plan = Plan::union(
-                        [Plan::sealed(parts, filling.columns)].into_iter().chain(filling.input),
-                    );
-                }
-            }
-            _ => {}
-        }
     }
 
     /// Stops every stage in a subtree that is about to be dropped.
@@ -142,10 +114,6 @@ impl Planner {
             {
                 Plan::sealed(Vec::new(), plan.columns().into_iter().collect())
             }
-            Plan::Join(join) => match self.prune(join) {
-                Some(empty) => empty,
-                None => return false,
-            },
             Plan::Recursive(recursive) => match self.next_round(recursive) {
                 Some(unrolled) => unrolled,
                 None => return false,
@@ -201,7 +169,7 @@ impl Planner {
             Plan::Awaited(Awaited::LastRound, read) => {
                 *node = Plan::sealed(parts.clone(), take(read))
             }
-            Plan::Join(join) => join.id = self.next_join.advance(),
+            Plan::Join(join) => join.renew(self.next_join.advance()),
             _ => {}
         });
         let seen = seen.as_ref().map(|seen| [seen.as_slice(), &parts].concat());
@@ -233,7 +201,8 @@ fn idle_blocks(
     }
 }
 
-fn subtract(plan: &mut Plan, id: StageId, stage: &Launched) -> Left {
+/// Leaves in the source of the stage `id` just its uncommitted slices.
+pub fn subtract(plan: &mut Plan, id: StageId, stage: &Launched) -> Left {
     match plan {
         Plan::Source(source) if source.stage == Some(id) => keep_uncommitted(source, stage),
         Plan::Source(_) | Plan::Awaited(..) => Left::Elsewhere,

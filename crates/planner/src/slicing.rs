@@ -38,7 +38,7 @@ const RESULT_WORK_FACTOR: f64 = 4.0;
 const FILE_WORK: Range<f64> = 20.0 * SMALLEST_TASK..8.0 * LARGEST_TASK;
 const FILE_WAVES: usize = 2;
 const FIRST_ROWS: u64 = 16_384;
-const MOST_SLICES_FOR_FAN_OUT: usize = 50_000;
+pub const MOST_SLICES_FOR_FAN_OUT: usize = 50_000;
 /// Up to this many workers each get a slice for what they hold, however little that is.
 const MOST_SLICES_FOR_LOCALITY: usize = 16;
 const SHARES: u32 = 4096;
@@ -145,8 +145,8 @@ impl Slicer<'_> {
             + input_rows * (work + factor * cost::write(*flow, self.facts.width(&sink.columns)));
         // An estimate of fan-out may be far off, so it can only add so many until it was counted.
         let slots = self.costs.slots();
-        let guessed =
-            if self.pipeline.source.fans_out { MOST_SLICES_FOR_FAN_OUT } else { slots * 8 };
+        let counted = factor * self.pipeline.source.fan_out.unwrap_or(0.0) / LARGEST_TASK;
+        let guessed = (counted as usize).min(MOST_SLICES_FOR_FAN_OUT).max(slots * 8);
         let certain = extra + cost::scan(*input_rows, 100.0);
         let (task, waves) = match self.facts.filing.filter(|_| sink.layout == Layout::Result) {
             Some(Filing::OneFile) => return 1,

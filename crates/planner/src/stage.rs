@@ -8,6 +8,8 @@ use pivotwell_protocol::{
     Counts, Fragment, Join, JoinCounts, JoinId, PlanVersion, Rows, Slice, StageId, WorkerId,
 };
 
+use crate::cost::LARGEST_TASK;
+use crate::forecast::Forecast;
 use crate::pipeline::Cut;
 use crate::plan::ScanId;
 use crate::slicing::Portion;
@@ -63,10 +65,11 @@ pub struct Launched {
     /// Summed over the committed slices.
     pub counts: Counts,
     pub sample: Sample,
-    /// The latest counts of slices that have not committed.
-    pub underway: BTreeMap<usize, Counts>,
-    /// For each join step, the rows probed and yielded by slices committed or not.
-    pub seen: Vec<(f64, f64)>,
+    pub forecast: Forecast,
+    /// The work that it was expected to take in all, when the plan was last weighed.
+    pub expected_work: f64,
+    /// A slice whose last report showed it to hold the stage up.
+    pub straggler: Option<usize>,
     pub scan: Option<ScanId>,
     pub estimated_source_rows: f64,
     /// For each join step, its estimated rows out for each probe row: at launch, and now.
@@ -88,23 +91,10 @@ pub struct Sample {
 }
 
 impl Launched {
-    /// These counts replace any earlier ones of the slice.
-    pub fn count(&mut self, slice: usize, counts: &Counts) {
-        let earlier = self.underway.insert(slice, counts.clone()).unwrap_or_default();
-        for (sign, counts) in [(-1.0, &earlier), (1.0, counts)] {
-            for (seen, join) in self.seen.iter_mut().zip(&counts.joins) {
-                seen.0 += sign * join.probed.0 as f64;
-                seen.1 += sign * join.yielded.0 as f64;
-            }
-        }
-    }
-
     pub fn commit(&mut self, slice: usize, counts: &Counts) {
         self.committed[slice] = true;
         self.slices_left -= 1;
         self.committed_input_rows += self.portions[slice].rows;
-        self.count(slice, counts);
-        self.underway.remove(&slice);
         let sample = &mut self.sample;
         sample.ahead.insert(slice, (counts.source, counts.written));
         while let Some((source, written)) = sample.ahead.remove(&sample.slices) {
@@ -131,7 +121,15 @@ impl Launched {
     pub fn projected_rows(&self) -> f64 {
         let projected =
             self.sample.written.0 as f64 * self.input_rows / self.sample.input_rows.max(1.0);
-        projected.max(self.counts.written.0 as f64)
+        projected.max(self.counts.written.0 as f64 + self.forecast.remainder().written)
+    }
+
+    /// What a halt would throw away. Slices that have not reported are taken to be half done.
+    pub fn uncommitted_work(&self, slots: usize) -> f64 {
+        let running = self.slices_left.min(slots) as f64 / self.portions.len() as f64;
+        let has_run = self.slices_committed() > 0;
+        let guessed = if has_run { self.expected_work * running / 2.0 } else { 0.0 };
+        self.forecast.uncommitted_work().max(guessed.min(LARGEST_TASK * slots as f64 / 2.0))
     }
 
     pub fn slices_committed(&self) -> usize {

@@ -123,7 +123,7 @@ impl Story {
                 join: join.id,
                 probed: rows,
                 yielded: rows,
-                spilled: Bytes(0),
+                ..JoinCounts::default()
             });
             let counts =
                 Counts { source: rows, joins: joins.collect(), written: rows, ..Counts::default() };
@@ -320,10 +320,13 @@ fn a_slice_that_fans_out_is_cut_finer_although_it_never_commits() {
         join: probe.fragment.joins().next().unwrap().id,
         probed: Rows(100),
         yielded: Rows(9_000_000),
-        spilled: Bytes(0),
+        ..JoinCounts::default()
     };
-    let commands =
-        story.planner.progress(probe.id, 0, &Counts { joins: vec![join], ..Counts::default() });
+    let commands = story.planner.progress(
+        probe.id,
+        0,
+        &Counts { source: Rows(8192), joins: vec![join], ..Counts::default() },
+    );
     story.obey(commands);
     assert_eq!(story.kinds(), [PivotKind::Resize]);
     assert!(story.probing().unwrap().slices.len() >= 40 * probe.slices.len());

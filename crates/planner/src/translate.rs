@@ -42,6 +42,7 @@ impl Translator<'_> {
             Relation::Filter { input, predicate } => {
                 let input = self.plan(*input);
                 self.expect_padding(predicate);
+                self.facts.guard(predicate, &[&input]);
                 input.apply(Operator::Filter(predicate))
             }
             Relation::Project { input, columns } => {
@@ -50,6 +51,7 @@ impl Translator<'_> {
             }
             Relation::Join { kind, left, right, keys, residual } => {
                 let (probe, build) = (self.plan(*left), self.plan(*right));
+                residual.iter().for_each(|&expr| self.facts.guard(expr, &[&probe, &build]));
                 match kind {
                     JoinType::Inner => residual.iter().for_each(|&expr| self.expect_padding(expr)),
                     JoinType::Left => self.padded.extend(build.columns()),
@@ -197,6 +199,7 @@ impl Translator<'_> {
 pub fn new_join(id: JoinId, kind: JoinKind, probe: Plan, build: Plan, keys: Vec<JoinKey>) -> Join {
     Join {
         id,
+        account: id,
         kind,
         probe,
         build,
@@ -206,6 +209,7 @@ pub fn new_join(id: JoinId, kind: JoinKind, probe: Plan, build: Plan, keys: Vec<
         expected_build: None,
         marks: None,
         role: Role::Written,
+        intersects: false,
         history: History::default(),
     }
 }

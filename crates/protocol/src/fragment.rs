@@ -19,6 +19,7 @@ pub struct Fragment {
     pub source: Source,
     pub steps: Vec<Step>,
     pub sink: Sink,
+    pub multiways: Vec<Multiway>,
 }
 
 impl Fragment {
@@ -27,6 +28,13 @@ impl Fragment {
             Step::Join(join) => Some(join),
             Step::Apply(_) => None,
         })
+    }
+
+    /// Whether workers may take `join` out of its turn.
+    pub fn is_multiway(&self, join: JoinId) -> bool {
+        let mut steps =
+            self.multiways.iter().flat_map(|it| &self.steps[it.first..][..it.needs.len()]);
+        steps.any(|step| matches!(step, Step::Join(member) if member.id == join))
     }
 
     pub fn runtime_filters(&self) -> &[RuntimeFilter] {
@@ -208,6 +216,34 @@ impl Join {
     pub fn strategy(&self) -> Strategy {
         if self.build.broadcast.is_some() { Strategy::Broadcast } else { Strategy::Shuffle }
     }
+}
+
+/// Permission to take a run of broadcast joins in any order, and in another for each row. It is never
+/// a duty: every order yields the same rows, so a recomputed slice need not repeat the choices.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Multiway {
+    /// The position of its first join among the steps. The others follow.
+    pub first: usize,
+    /// One for each join. A semi or anti join keeps its condition, and comes after these others.
+    pub needs: Vec<Members>,
+    /// One for each join: the columns that its keys and its residual read.
+    pub reads: Vec<Vec<ColumnId>>,
+    /// The keys of the inner joins, as sets of columns that are all equal. No input has two in one.
+    pub classes: Vec<Vec<ColumnId>>,
+    /// The residuals of the inner joins, in the order in which they must be tested.
+    pub conditions: Vec<Condition>,
+}
+
+/// Some joins of a [`Multiway`], one bit each.
+pub type Members = u8;
+pub const MOST_MULTIWAY_JOINS: usize = Members::BITS as usize;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Condition {
+    pub expr: ExprId,
+    pub columns: Vec<ColumnId>,
+    /// It is tested with the last of these joins.
+    pub needs: Members,
 }
 
 /// An equality between two columns of the same type.

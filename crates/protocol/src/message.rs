@@ -184,6 +184,8 @@ pub enum Wear {
 /// What an attempt has done so far.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Counts {
+    /// Rows that a scan has put to its filters. They tell how far it has got.
+    pub scanned: Rows,
     /// Rows that the source has yielded, after its filters.
     pub source: Rows,
     /// One entry for each join step, in the fragment's order.
@@ -205,8 +207,17 @@ pub struct JoinCounts {
     /// Probe rows that have been taken up.
     pub probed: Rows,
     pub yielded: Rows,
+    /// Pairs with equal keys that have been put to its residual.
+    pub tested: Rows,
     /// Not zero if the build side did not fit, and the task went on partitioned on disk.
     pub spilled: Bytes,
+}
+
+impl JoinCounts {
+    /// The pairs that it has put together, whether or not they passed.
+    pub fn made(&self) -> Rows {
+        self.yielded.max(self.tested)
+    }
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

@@ -11,6 +11,8 @@ pub struct Settings {
     pub adaptive: bool,
     /// Off: file sizes and footers cut slices and skip data, but tell the planner nothing.
     pub file_statistics: bool,
+    /// Off: no samples are taken, so the planner learns only from work that counts.
+    pub sampling: bool,
     /// The factor between estimate and count that asks for a new plan.
     pub divergence_threshold: f64,
     /// The largest side that may be broadcast. `None` derives it from the workers' budget.
@@ -26,6 +28,7 @@ impl Default for Settings {
         Self {
             adaptive: true,
             file_statistics: true,
+            sampling: true,
             divergence_threshold: 4.0,
             broadcast_limit: None,
             join_strategy: JoinStrategy::Auto,

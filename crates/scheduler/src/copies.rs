@@ -86,7 +86,7 @@ impl Ledger {
             id: copier_of(exchange),
             usual: Duration::ZERO,
             version: self.stages[&reader].stage.version,
-            fragment: Arc::new(Fragment { source, steps: Vec::new(), sink }),
+            fragment: Arc::new(Fragment { source, steps: Vec::new(), sink, multiways: Vec::new() }),
             slices: slices.collect(),
             ordered: false,
             repeatable: true,
@@ -226,7 +226,7 @@ mod tests {
         ledger.add_stage(Stage {
             id: stage,
             version: PlanVersion(1),
-            fragment: Arc::new(Fragment { source, steps: vec![], sink }),
+            fragment: Arc::new(Fragment { source, steps: vec![], sink, multiways: vec![] }),
             slices: vec![PlannedSlice { slice, near: None, rows: 0.0 }],
             usual: Duration::ZERO,
             ordered: false,

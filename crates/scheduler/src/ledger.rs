@@ -321,6 +321,18 @@ impl Ledger {
         running.chain(outputs.map(|output| (output.attempt, output.holder))).collect()
     }
 
+    /// Forgets an exchange that nothing has read. Its slices may be running again for their marks,
+    /// which are given up with it.
+    pub fn discard(&mut self, exchange: ExchangeId) -> Dismissed {
+        let outputs = self.exchanges.remove(&exchange).unwrap_or_default().outputs;
+        let mut dismissed = Vec::new();
+        for output in outputs {
+            dismissed.extend(self.set(output.stage, output.slice, Slice::Retired));
+            dismissed.push((output.attempt, output.holder));
+        }
+        dismissed
+    }
+
     /// Retires the slices of a stage that have never committed.
     pub fn retire(&mut self, stage: StageId) -> Dismissed {
         let slices = self.stages.get(&stage).map_or(&[][..], |entry| &entry.slices);

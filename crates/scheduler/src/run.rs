@@ -8,8 +8,8 @@ use std::time::Duration;
 use pivotwell_planner::{Command, Planner};
 use pivotwell_protocol::picture::AttemptOutcome;
 use pivotwell_protocol::{
-    Adaptation, AttemptId, Counts, Error, ExchangeId, Failure, Finished, Order, PlanVersion,
-    QueryId, Result, Tenure, Totals, WorkerId,
+    Adaptation, AttemptId, Counts, Error, Failure, Finished, Order, PlanVersion, QueryId, Result,
+    Tenure, Totals, WorkerId,
 };
 
 use crate::event::Action;
@@ -134,7 +134,10 @@ impl Run {
                     let dismissed = self.ledger.retire(stage);
                     self.dismiss(cx, dismissed);
                 }
-                Command::Discard(exchange) => self.discard(cx, exchange),
+                Command::Discard(exchange) => {
+                    let dismissed = self.ledger.discard(exchange);
+                    self.dismiss(cx, dismissed);
+                }
                 Command::Release(broadcast) => {
                     self.opened
                         .iter()
@@ -178,11 +181,6 @@ impl Run {
             self.trace.ended(cx.now, attempt, AttemptOutcome::Dismissed);
             cx.send(worker, Order::Cancel { query: self.id, attempt });
         }
-    }
-
-    fn discard(&mut self, cx: &mut Context<'_>, exchange: ExchangeId) {
-        let outputs = self.ledger.exchanges.remove(&exchange).unwrap_or_default().outputs;
-        self.dismiss(cx, outputs.iter().map(|output| (output.attempt, output.holder)).collect());
     }
 
     pub fn progress(&mut self, cx: &mut Context<'_>, id: AttemptId, counts: &Counts) {

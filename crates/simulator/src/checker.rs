@@ -2,13 +2,15 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use pivotwell_planner::MAX_PIVOTS_PER_JOIN;
 use pivotwell_protocol::{
-    Adaptation, JoinId, PivotKind, PlanVersion, Result, Rows, SqlState, Task, Totals,
+    Adaptation, Counts, JoinId, Piece, PivotKind, PlanVersion, Result, Rows, SqlState, Task, Totals,
 };
 
 use crate::queries::Case;
 use crate::rows::{self, Row};
+
+/// The planner's bound grows with a query's work, but no simulated query has a reason to pass this.
+const MOST_PIVOTS_OF_A_JOIN: usize = 27;
 
 /// How often each noteworthy thing happened.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -44,6 +46,8 @@ pub struct Witness {
     pivots_after: Vec<Rows>,
     version: PlanVersion,
     pivots: BTreeMap<JoinId, Vec<PivotKind>>,
+    swaps: BTreeSet<(Option<JoinId>, String, Rows)>,
+    rows_handled: u64,
 }
 
 fn require(holds: bool, otherwise: impl FnOnce() -> String) -> Verdict {
@@ -67,6 +71,8 @@ impl Witness {
             pivots_after: Vec::new(),
             version: PlanVersion(1),
             pivots: BTreeMap::new(),
+            swaps: BTreeSet::new(),
+            rows_handled: 0,
         }
     }
 
@@ -110,6 +116,9 @@ impl Witness {
         if pivot.reason.contains("started over") {
             coverage.note("a query started over");
         }
+        if pivot.slices_kept > 0 {
+            coverage.note(format!("{} kept committed slices", pivot.kind));
+        }
         coverage.note(format!(
             "{}{}",
             pivot.kind,
@@ -118,10 +127,29 @@ impl Witness {
 
         let history = self.pivots.entry(pivot.join.unwrap_or_default()).or_default();
         history.push(pivot.kind);
-        let swaps = history.iter().filter(|&&kind| kind == PivotKind::SwapSides).count();
-        require(history.len() <= MAX_PIVOTS_PER_JOIN && swaps <= 1, || {
+        let is_paid = |kind: &&PivotKind| {
+            matches!(kind, PivotKind::SwapSides | PivotKind::ReorderJoins | PivotKind::Resize)
+        };
+        // Four for nothing, and two for each doubling of the work, from 8 ms at 16 ns a row.
+        let earned = 4 + (2.0 * (1.0 + self.rows_handled as f64 / 500_000.0).log2()) as usize;
+        let paid = history.iter().filter(is_paid).count();
+        require(history.len() <= MOST_PIVOTS_OF_A_JOIN && paid <= earned, || {
             format!("a join thrashed: {history:?}")
-        })
+        })?;
+        let has_news = pivot.kind != PivotKind::SwapSides
+            || self.swaps.insert((pivot.join, pivot.reason.clone(), pivot.observed.rows))
+            || self.case.settings.pivot_chaos != 0;
+        require(has_news, || format!("a join changed sides again, on the same count: {pivot:?}"))
+    }
+
+    /// A worker has run a task, which may or may not commit.
+    pub fn note_work(&mut self, task: &Task, counts: &Counts) {
+        let read = task.slice.pieces.iter().map(|piece| match piece {
+            Piece::Rows(piece) => piece.rows.end - piece.rows.start,
+            Piece::Blocks(_) => 0,
+        });
+        let joined = counts.joins.iter().map(|join| join.probed.0 + join.yielded.0);
+        self.rows_handled += read.chain(joined).sum::<u64>() + counts.source.0 + counts.written.0;
     }
 
     pub fn pivots(&self) -> impl Iterator<Item = &[PivotKind]> {

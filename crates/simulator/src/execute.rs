@@ -174,7 +174,7 @@ impl Execution<'_> {
             stored.push(store(sink, &joined.matched_build));
         }
         let (probed, yielded) = (self.weighted(probe.len()), self.weighted(joined.rows.len()));
-        counts.joins.push(JoinCounts { join: join.id, probed, yielded, spilled: Bytes(0) });
+        counts.joins.push(JoinCounts { join: join.id, probed, yielded, ..JoinCounts::default() });
         Ok(joined.rows)
     }
 

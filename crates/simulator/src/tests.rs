@@ -72,6 +72,7 @@ fn a_page_lost_with_its_worker_and_its_coordinator_is_replaced_or_else_an_error(
         let scenario = Scenario::random(&mut random);
         World::new(Scenario { workers: 3, faults: 8, troubles: 8, strike, ..scenario }, random)
             .run()
+            .map_err(|broken| format!("seed {seed}: {broken}"))
     };
     let runs = (0..2000).into_par_iter().map(doubly_struck);
     let reached = runs.try_reduce(Coverage::default, |a, b| Ok(a.merge(b))).unwrap().0;
@@ -89,6 +90,23 @@ fn poison_is_found_and_the_queries_beside_it_finish() {
         ["poison was found", "an innocent attempt was named", "a worn worker was told to restart"]
     {
         assert!(reached.contains_key(rare), "no seed reached: {rare}");
+    }
+}
+
+#[test]
+fn the_promises_hold_when_only_counts_change_the_plan() {
+    let unsampled = |seed| {
+        let mut random = Random::seed_from_u64(seed);
+        let mut scenario = Scenario::random(&mut random);
+        for Case { settings, .. } in &mut scenario.cases {
+            (settings.sampling, settings.pivot_chaos) = (false, 0);
+        }
+        World::new(scenario, random).run().map_err(|broken| format!("seed {seed}: {broken}"))
+    };
+    let runs = (0..2000).into_par_iter().map(unsampled);
+    let reached = runs.try_reduce(Coverage::default, |a, b| Ok(a.merge(b))).unwrap().0;
+    for kind in ["swap_sides", "reorder_joins", "shuffle_to_broadcast"] {
+        assert!(reached.contains_key(&format!("{kind} kept committed slices")), "no seed: {kind}");
     }
 }
 

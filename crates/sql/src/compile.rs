@@ -23,18 +23,18 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 
-use arrow::datatypes::Schema;
+use arrow::datatypes::{Schema, SchemaRef};
 use datafusion::common::{Result, internal_datafusion_err, internal_err};
 use datafusion::physical_expr::expressions::Column;
 use datafusion::physical_expr::{PhysicalExpr, conjunction_opt};
 use pivotwell_operators::exchange::{ExchangeReadExec, ExchangeReader, OutputStore};
 use pivotwell_operators::exec::{Exec, Plan};
-use pivotwell_operators::join::{BuildSide, JoinExec, JoinTable};
+use pivotwell_operators::join::{BuildSide, Chain, Granter, JoinExec, JoinTable, MultiwayExec};
 use pivotwell_operators::runtime_filter::KeyFilter;
 use pivotwell_operators::scan::{self, Files, ScanExec};
 use pivotwell_protocol::{
-    Aggregate, Blocks, BroadcastId, ColumnId, ExchangeId, FileRows, Join, Manifest, Operator,
-    Piece, QueryId, Scan, Source, Step, Task,
+    Aggregate, Blocks, BroadcastId, ColumnId, ExchangeId, ExprId, FileRows, Join, Manifest,
+    Operator, Piece, QueryId, Scan, Source, Step, Task,
 };
 use tokio::sync::Semaphore;
 
@@ -67,6 +67,8 @@ pub struct Surroundings {
 pub struct Broadcasts {
     pub tables: HashMap<BroadcastId, Arc<JoinTable>>,
     pub filters: HashMap<BroadcastId, Arc<KeyFilter>>,
+    /// Pays for further indexes of the tables. Without it, joins keep their planned order.
+    pub granter: Option<Granter>,
 }
 
 impl Surroundings {
@@ -96,13 +98,21 @@ pub fn compile(
     let schema = source.schema();
     let mut plan = ProjectExec::rename(source, schema)?.counting(&progress.source).into_plan();
     let program = &surroundings.program;
-    let mut steps = task.fragment.steps.iter().peekable();
-    while let Some(step) = steps.next() {
+    let mut steps = task.fragment.steps.iter().enumerate().peekable();
+    while let Some((position, step)) = steps.next() {
         plan = guard::before(Some(step), plan);
         plan = match step {
-            Step::Join(join) => compiler.join(join, plan)?,
+            Step::Join(join) => match compiler.chain(position) {
+                Some(chain) => {
+                    steps.nth(chain.joins.len() - 2);
+                    let exec = MultiwayExec::try_new(chain, plan)?;
+                    exec.counters().iter().for_each(|counters| progress.watch(counters.clone()));
+                    exec.into_plan()
+                }
+                None => compiler.join(join, plan)?,
+            },
             Step::Apply(Operator::PartialAggregate(partial))
-                if steps.next_if(|next| merges(next, partial)).is_some() =>
+                if steps.next_if(|next| merges(next.1, partial)).is_some() =>
             {
                 aggregate::whole(program, partial, plan, surroundings.frugal)?
             }
@@ -195,8 +205,31 @@ impl Compiler<'_> {
             runtime_filters: runtime_filters.collect::<Result<_>>()?,
             output: scan.output.iter().map(|&id| position(&fields, id)).collect::<Result<_>>()?,
             fields,
+            scanned: self.progress.scanned.clone(),
         })?
         .into_plan())
+    }
+
+    /// The joins from the step at `first` on, if they may take any order and one could matter.
+    fn chain(&self, first: usize) -> Option<Chain> {
+        let fragment = &self.task.fragment;
+        let multiway = fragment.multiways.iter().find(|it| it.first == first)?.clone();
+        let joins =
+            fragment.steps.iter().skip(first).take(multiway.needs.len()).map(|step| match step {
+                Step::Join(join) => Some((
+                    join.clone(),
+                    self.broadcasts.tables.get(&join.build.broadcast?)?.clone(),
+                )),
+                Step::Apply(_) => None,
+            });
+        let program = self.surroundings.program.clone();
+        let chain = Chain {
+            joins: joins.collect::<Option<_>>()?,
+            multiway,
+            bind: Box::new(move |conjuncts, pair| residual(&program, conjuncts, pair)),
+            granter: self.broadcasts.granter.clone()?,
+        };
+        chain.may_multiply().then_some(chain)
     }
 
     fn join(&mut self, join: &Join, probe: Plan) -> Result<Plan> {
@@ -216,8 +249,7 @@ impl Compiler<'_> {
             }
         };
         let pair = JoinExec::pair_schema(&probe.schema(), &build.schema());
-        let residual = join.residual.iter().map(|&conjunct| program.scalar(conjunct, &pair));
-        let residual = conjunction_opt(residual.collect::<Result<Vec<_>>>()?);
+        let residual = residual(program, &join.residual, &pair)?;
         let marks = match &join.marks {
             Some(marks) => Some(self.outputs.marks(marks, &*program.schema(&marks.columns)?)?),
             None => None,
@@ -226,6 +258,15 @@ impl Compiler<'_> {
         self.progress.watch(exec.counters());
         Ok(exec.into_plan())
     }
+}
+
+fn residual(
+    program: &Program,
+    conjuncts: &[ExprId],
+    pair: &SchemaRef,
+) -> Result<Option<Arc<dyn PhysicalExpr>>> {
+    let conjuncts = conjuncts.iter().map(|&conjunct| program.scalar(conjunct, pair));
+    Ok(conjunction_opt(conjuncts.collect::<Result<Vec<_>>>()?))
 }
 
 fn position(schema: &Schema, id: ColumnId) -> Result<usize> {

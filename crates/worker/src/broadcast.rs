@@ -53,7 +53,8 @@ impl Shelf {
         let filters = try_join_all(filters.iter().map(|filter| self.filter(filter, supply)));
         let (tables, filters) = try_join(tables, filters).await?;
 
-        let mut loan = Loan::default();
+        let (mut loan, governor) = (Loan::default(), self.governor.clone());
+        loan.broadcasts.granter = Some(Arc::new(move |bytes| Ok(Box::new(governor.grant(bytes)?))));
         for (id, (table, grant)) in tables {
             loan.broadcasts.tables.insert(id, table);
             loan.grants.push(grant);

@@ -137,7 +137,7 @@ fn series(column: ColumnId, steps: Vec<Step>, layout: Layout) -> Fragment {
         output: vec![column],
     };
     let sink = Sink { exchange: ExchangeId(0), columns: vec![column], layout, sketch: Vec::new() };
-    Fragment { source: Source::Scan(scan), steps, sink }
+    Fragment { source: Source::Scan(scan), steps, sink, multiways: Vec::new() }
 }
 
 fn count() -> Fragment {

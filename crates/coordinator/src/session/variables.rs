@@ -90,6 +90,12 @@ const VARIABLES: &[Variable] = &[
         |all| show_switch(all.settings.file_statistics),
     ),
     typed(
+        "pivotwell.sampling",
+        "on or off",
+        |all, text| switch(text).map(|on| all.settings.sampling = on),
+        |all| show_switch(all.settings.sampling),
+    ),
+    typed(
         "pivotwell.divergence_threshold",
         "a factor of at least 1",
         |all, text| {

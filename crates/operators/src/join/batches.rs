@@ -221,6 +221,11 @@ impl Coalescer {
         if full { self.flush() } else { Ok(None) }
     }
 
+    /// Of the rows that it holds.
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+
     pub fn flush(&mut self) -> Result<Option<RecordBatch>> {
         (self.rows, self.bytes) = (0, 0);
         let held = std::mem::take(&mut self.held);

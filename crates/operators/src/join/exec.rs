@@ -47,15 +47,21 @@ pub struct JoinCounters {
     join: JoinId,
     pub(super) probed: AtomicU64,
     pub(super) yielded: AtomicU64,
+    pub(super) tested: AtomicU64,
     pub(super) spilled: AtomicU64,
 }
 
 impl JoinCounters {
+    pub(super) fn of(join: JoinId) -> Self {
+        Self { join, ..Self::default() }
+    }
+
     pub fn counts(&self) -> JoinCounts {
         JoinCounts {
             join: self.join,
             yielded: Rows(self.yielded.load(Relaxed)),
             probed: Rows(self.probed.load(Relaxed)),
+            tested: Rows(self.tested.load(Relaxed)),
             spilled: Bytes(self.spilled.load(Relaxed)),
         }
     }
@@ -88,7 +94,7 @@ impl JoinExec {
             return internal_err!("{} was given a table with other keys", join.id);
         }
         let shape = Arc::new(Shape::new(join, probe.schema(), build.schema(), residual)?);
-        let counters = Arc::new(JoinCounters { join: join.id, ..Default::default() });
+        let counters = Arc::new(JoinCounters::of(join.id));
         Ok(Self { shape, probe, build, marks, counters })
     }
 

@@ -20,6 +20,7 @@ mod candidates;
 mod collector;
 mod exec;
 mod keys;
+mod multiway;
 mod output;
 pub(crate) mod packing;
 mod pass;
@@ -31,8 +32,9 @@ mod table;
 
 pub use batches::compact;
 pub use exec::{BuildSide, JoinCounters, JoinExec, MarkSink};
+pub use multiway::{Chain, MultiwayExec};
 pub(crate) use slots::prefetch;
-pub use table::JoinTable;
+pub use table::{Granter, JoinTable};
 
 /// In a list of build rows, stands for none.
 const NO_ROW: u32 = u32::MAX;

@@ -123,9 +123,15 @@ impl Pass {
 
     /// Takes up a probe batch of at most `step_rows` rows.
     pub fn feed(&mut self, batch: RecordBatch) -> Result<()> {
-        let (kind, rows) = (self.shape.kind, batch.num_rows());
         let keys = self.shape.probe_keys.values(&batch)?;
-        let hits = self.table.lookup(&keys, rows)?;
+        let hits = self.table.lookup(&keys, batch.num_rows())?;
+        self.feed_found(batch, keys, hits);
+        Ok(())
+    }
+
+    /// The same for a batch that has been looked up. Rows that are left out of `hits` match nothing.
+    pub fn feed_found(&mut self, batch: RecordBatch, keys: Vec<ArrayRef>, hits: Pairs) {
+        let (kind, rows) = (self.shape.kind, batch.num_rows());
         let earlier = self.chunk.matched.get(self.batches_done);
         let matched = kind.preserves(Side::Probe).then(|| match earlier {
             Some(earlier) => earlier.iter().collect(),
@@ -152,7 +158,6 @@ impl Pass {
             }
         }
         self.state = State::Matching(matching);
-        Ok(())
     }
 
     /// Learns that the probe side has ended.
@@ -204,6 +209,7 @@ impl Pass {
         };
         self.count_probed(&mut matching, last_row as usize + 1);
         if self.tests_pairs() {
+            self.counters.tested.fetch_add(pairs.len() as u64, Relaxed);
             self.test(&matching, &mut pairs)?;
             self.record(&mut matching, &pairs);
         }

@@ -4,14 +4,18 @@
 //! row, that name is the answer to a lookup. Otherwise the groups' rows are listed one group after
 //! another, so that no chain is ever followed.
 
+use std::any::Any;
 use std::fmt;
 use std::ops::Range;
+use std::sync::Arc;
 
 use arrow::array::{ArrayRef, RecordBatch};
 use arrow::datatypes::SchemaRef;
 use datafusion::common::{Result, resources_err};
 use datafusion::execution::SendableRecordBatchStream;
-use pivotwell_protocol::{Bytes, JoinKey, Side, Size};
+use parking_lot::Mutex;
+use pivotwell_protocol::{Bytes, Failure, Join, JoinKey, Rows, Side, Size};
+use tokio::sync::OnceCell;
 
 use super::NO_ROW;
 use super::batches::{Measured, concat_releasing, memory_of};
@@ -20,6 +24,7 @@ use super::collector::Collector;
 use super::keys::{KeyColumns, retain_equal};
 use super::packing::Packing;
 use super::slots::{Buckets, Ranks, Slots};
+use crate::failure::raise;
 use crate::hash::hash_rows;
 use crate::pace::Pace;
 
@@ -49,7 +54,15 @@ pub struct JoinTable {
     groups: Option<Groups>,
     /// Some group holds different keys, whose hashes collided.
     mixed: bool,
+    /// The same rows by other keys. Each is built once, by the first task that asks for it.
+    indexes: Mutex<Vec<(KeyColumns, Arc<OnceCell<Index>>)>>,
 }
+
+type Index = (Arc<JoinTable>, Grant);
+type Grant = Box<dyn Any + Send + Sync>;
+
+/// Reserves memory for as long as its answer is kept, without waiting, or says how much is free.
+pub type Granter = Arc<dyn Fn(Bytes) -> Result<Grant, Bytes> + Send + Sync>;
 
 /// The group that row `r` names is `members[starts[r]..starts[r + 1]]`.
 pub(super) struct Groups {
@@ -78,7 +91,7 @@ impl JoinTable {
     /// What it holds now that it is built, which is usually well below [`Self::memory_needed`].
     pub fn memory(&self) -> Bytes {
         let is_copy = |key: &&ArrayRef| {
-            !self.rows.batch.columns().iter().any(|column| std::sync::Arc::ptr_eq(column, key))
+            !self.rows.batch.columns().iter().any(|column| Arc::ptr_eq(column, key))
         };
         let copies: usize = self.keys.iter().filter(is_copy).map(|key| memory_of(key)).sum();
         let groups = self.groups.as_ref().map_or(0, |it| it.starts.len() + it.members.len());
@@ -99,8 +112,46 @@ impl JoinTable {
         key_columns: KeyColumns,
         chunks: Vec<RecordBatch>,
     ) -> Result<Self> {
+        let batch = concat_releasing(schema, chunks, &mut Pace::new()).await?;
+        Self::from_batch(key_columns, batch).await
+    }
+
+    /// Its rows by the keys of `join`, which need not be those that it was built for.
+    pub(super) async fn indexed_for(
+        self: &Arc<Self>,
+        join: &Join,
+        granter: &Granter,
+    ) -> Result<Arc<Self>> {
+        let key_columns = KeyColumns::new(&join.keys, Side::Build, &self.schema())?;
+        if key_columns == self.key_columns {
+            return Ok(self.clone());
+        }
+        let cell = {
+            let mut indexes = self.indexes.lock();
+            let known = indexes.iter().position(|index| index.0 == key_columns);
+            let at = known.unwrap_or_else(|| {
+                indexes.push((key_columns.clone(), Arc::default()));
+                indexes.len() - 1
+            });
+            indexes[at].1.clone()
+        };
+        let build = || async {
+            // The rows are shared, but a key column may have to be copied into a canonical form.
+            let keys =
+                key_columns.positions.iter().map(|&at| memory_of(self.rows.batch.column(at)));
+            let size =
+                Size { rows: Rows(self.len() as u64), bytes: Bytes(keys.sum::<usize>() as u64) };
+            let needed = Self::memory_needed(size);
+            let refusal = |available| raise(Failure::Refused { join: join.id, needed, available });
+            let grant = granter(needed).map_err(refusal)?;
+            let table = Self::from_batch(key_columns.clone(), self.rows.batch.clone()).await?;
+            Result::<Index>::Ok((Arc::new(table), grant))
+        };
+        Ok(cell.get_or_try_init(build).await?.0.clone())
+    }
+
+    async fn from_batch(key_columns: KeyColumns, batch: RecordBatch) -> Result<Self> {
         let mut pace = Pace::new();
-        let batch = concat_releasing(schema, chunks, &mut pace).await?;
         let rows = batch.num_rows();
         if rows > MAX_ROWS {
             return resources_err!("a join table cannot hold {rows} rows");
@@ -110,8 +161,8 @@ impl JoinTable {
             .filter(|packing| Buckets::holds_whole(packing.space(), rows));
         let slots = empty_slots(packing.as_ref(), &keys, rows, &mut pace).await;
         let rows = Measured::new(batch);
-        let mut table =
-            Self { rows, key_columns, keys, packing, slots, groups: None, mixed: false };
+        let (groups, mixed, indexes) = Default::default();
+        let mut table = Self { rows, key_columns, keys, packing, slots, groups, mixed, indexes };
         table.index(&mut pace).await?;
         Ok(table)
     }

@@ -6,6 +6,7 @@
 //! A filter of one column whose rows are codes is asked about the dictionary instead.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use arrow::array::AsArray;
 use arrow::array::{Array, ArrayRef, BooleanArray, BooleanBufferBuilder, RecordBatch};
@@ -20,6 +21,7 @@ use datafusion::physical_expr::utils::collect_columns;
 use datafusion::physical_expr_common::physical_expr::is_volatile;
 use parking_lot::Mutex;
 
+use super::Scan;
 use super::stored_form::{codes, expand};
 use super::verdicts::Verdicts;
 use crate::batch::batch_of;
@@ -32,6 +34,7 @@ const DICTIONARY_IN_BATCHES: usize = 4;
 
 pub(super) struct Sieve {
     filters: Vec<Filter>,
+    scanned: Arc<AtomicU64>,
 }
 
 struct Filter {
@@ -45,9 +48,9 @@ struct Filter {
 }
 
 impl Sieve {
-    pub fn new(fields: &SchemaRef, filters: &[Arc<dyn PhysicalExpr>]) -> Result<Self> {
-        let filters = filters.iter().map(|filter| Filter::new(fields, filter));
-        Ok(Self { filters: filters.collect::<Result<_>>()? })
+    pub fn new(scan: &Scan, filters: &[Arc<dyn PhysicalExpr>]) -> Result<Self> {
+        let filters = filters.iter().map(|filter| Filter::new(&scan.fields, filter));
+        Ok(Self { filters: filters.collect::<Result<_>>()?, scanned: scan.scanned.clone() })
     }
 
     pub fn reads(&self, field: usize) -> bool {
@@ -56,6 +59,7 @@ impl Sieve {
 
     /// `columns` has an entry for each field, and an array for each that the sieve reads.
     pub fn sift(&self, columns: Vec<Option<ArrayRef>>, rows: usize) -> Result<Sifted> {
+        self.scanned.fetch_add(rows as u64, Relaxed);
         let mut sifted = Sifted::new(columns, rows);
         for filter in &self.filters {
             if !sifted.prepare() {

@@ -83,6 +83,7 @@ impl Table {
             filters: filters.iter().map(bind).collect(),
             sample: None,
             runtime_filters: Vec::new(),
+            scanned: Arc::default(),
             output: output.to_vec(),
         }
     }

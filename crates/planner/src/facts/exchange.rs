@@ -8,6 +8,8 @@ use pivotwell_protocol::{
     MAX_HEAVY_HITTERS, Output, Rows, Selection, Size, Sketch, SortBoundary, Span, WorkerId,
 };
 
+use super::Scans;
+
 #[derive(Clone, Debug)]
 pub struct Exchange {
     pub layout: Layout,
@@ -27,8 +29,14 @@ pub struct Exchange {
     pub samples: Vec<(SortBoundary, f64)>,
     /// Under a `LIMIT`: it may be sealed as soon as it has this many rows.
     pub enough: Option<Rows>,
-    /// Its plan still describes all of it, so what was committed could be thrown away.
+    /// Its plan still describes all of it, committed or not.
     pub intact: bool,
+    /// What was committed has been thrown away, unread.
+    pub given_up: bool,
+    /// The workers have been told to keep a table of it.
+    pub is_broadcast: bool,
+    /// The scans that its rows come from.
+    pub scans: Scans,
     /// An output that is lost before anyone has read it comes back with the same values.
     pub repeatable: bool,
 }
@@ -54,6 +62,9 @@ impl Exchange {
             samples: Vec::new(),
             enough: None,
             intact: true,
+            given_up: false,
+            is_broadcast: false,
+            scans: None,
             repeatable: true,
         }
     }

@@ -5,12 +5,14 @@
 
 mod domain;
 mod exchange;
+mod guards;
 
 use std::collections::BTreeMap;
 
 pub use domain::Domain;
 use domain::Sampled;
 pub use exchange::{Exchange, in_buckets, restricted, selected_buckets};
+use guards::Scans;
 use pivotwell_protocol::{
     Blocks, Bytes, ColumnId, ExchangeId, ExprId, JoinId, Layout, Rows, Selection, Size, Sketch,
     TableId,
@@ -47,6 +49,7 @@ pub struct Facts {
     sampled: BTreeMap<ColumnId, Sampled>,
     /// Columns that a filter has confined to this many values.
     narrowed: BTreeMap<ColumnId, f64>,
+    guards: BTreeMap<ExprId, Scans>,
 }
 
 #[derive(Clone, Debug)]
@@ -66,6 +69,15 @@ pub struct ScanFacts {
 }
 
 impl ScanFacts {
+    /// Learns that this `share` of the rows pass whatever filters it has.
+    pub fn observe(&mut self, share: f64) {
+        if self.runtime_selectivity < 1.0 {
+            self.observe_narrowed(share);
+        } else {
+            self.selectivity = share;
+        }
+    }
+
     /// Learns that this `share` of the rows pass the filters and the runtime filters together.
     pub fn observe_narrowed(&mut self, share: f64) {
         self.selectivity = self.selectivity.max(share);

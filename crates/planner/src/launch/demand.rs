@@ -1,9 +1,9 @@
 //! What the plan above asks of a subtree, and when the subtree does better to wait.
 
-use pivotwell_protocol::Side;
+use pivotwell_protocol::{JoinId, Side};
 
+use crate::adapt::FEWEST_ROWS_SCANNED;
 use crate::cost::{self, SMALLEST_TASK};
-use crate::pivots::FEWEST_ROWS_SCANNED;
 use crate::plan::{Columns, Join, Origin, Role, Source};
 use crate::planner::Planner;
 use crate::slicing::rows_of;
@@ -35,15 +35,21 @@ impl<'a> Demand<'a> {
 }
 
 impl Planner {
+    /// Whether the probe side waits for the build side. The reference run has nothing to wait for.
+    pub(super) fn holds_back(&self, join: JoinId) -> bool {
+        self.settings.adaptive && !self.chaos.as_ref().is_some_and(|chaos| chaos.races(join))
+    }
+
     /// Whether to leave the strategy open until the probe side is about to start, when its filters
     /// have come and have been tried. A shuffle is final, and a large table is dear to copy.
-    pub(super) fn awaits_probe_side(&self, join: &Join, needed: &Columns) -> bool {
+    pub(crate) fn awaits_probe_side(&self, join: &Join, needed: &Columns) -> bool {
         let dear = || {
             let build = self.facts.input(join, Side::Build, needed);
             cost::moved(build.rows, build.width) * self.costs.slots() as f64 > CHEAP_WORK
         };
         !join.history.weighed
             && join.role == Role::Written
+            && !join.intersects
             && self.holds_back(join.id)
             && join.build.sealed_parts().is_some()
             && join.probe.drivers().into_iter().any(|source| self.is_long_scan(source))

@@ -49,7 +49,12 @@ impl Planner {
 
     /// A table that the workers may still hold from before a pivot is used again.
     fn table_for(&mut self, step: &protocol::Join) -> BroadcastId {
-        if let Some(known) = self.tables.iter().find(|known| known.0 == *step) {
+        let keys = |join: &protocol::Join| {
+            join.keys.iter().map(|key| (key.build, key.null_safe)).collect::<Vec<_>>()
+        };
+        let serves =
+            |known: &protocol::Join| known.build == step.build && keys(known) == keys(step);
+        if let Some(known) = self.tables.iter().find(|known| serves(&known.0)) {
             return known.1;
         }
         let id = self.next_broadcast.advance();

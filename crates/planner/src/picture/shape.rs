@@ -8,6 +8,7 @@ use pivotwell_protocol::{
 };
 
 use crate::facts::Facts;
+use crate::forecast::JoinFlow;
 use crate::plan::{Awaited, Origin, Plan, ScanId};
 use crate::planner::Planner;
 use crate::stage::Launched;
@@ -107,12 +108,12 @@ impl Shape {
     }
 
     pub fn of_stage(stage: &Launched) -> Self {
-        let counts = || stage.underway.values().chain([&stage.counts]);
+        let counted = stage.forecast.so_far();
         let mut estimate = stage.estimated_source_rows;
         let mut shape = match (&stage.fragment.source, stage.scan) {
             (protocol::Source::Scan(scan), Some(id)) => Self {
                 estimate: Some(estimate),
-                counted: Some(counts().map(|counts| counts.source).sum()),
+                counted: Some(Rows(counted.source as u64)),
                 ..Self::leaf(What::scan(id, scan.table, &scan.filters, &scan.runtime_filters))
             },
             _ => Self::sealed(stage.portions.iter().flat_map(|portion| &portion.blocks)),
@@ -132,7 +133,8 @@ impl Shape {
                     }
                 }
                 Step::Join(join) => {
-                    let (probed, yielded) = stage.seen[joins];
+                    let JoinFlow { probed, yielded, .. } =
+                        counted.joins.get(joins).copied().unwrap_or_default();
                     if std::mem::take(&mut uncounted) {
                         shape.count(Rows(probed as u64));
                     }

@@ -252,7 +252,7 @@ impl Pricing<'_> {
                         join: join.id,
                         probed,
                         yielded,
-                        spilled: Bytes(0),
+                        ..JoinCounts::default()
                     });
                 }
                 Step::Apply(Operator::PartialAggregate(_) | Operator::FinalAggregate(_)) => {

@@ -274,6 +274,9 @@ impl World {
                 .run()
             }
         };
+        if let Ok((finished, _)) = &outcome {
+            self.witnesses[task.query.index()].note_work(task, &finished.counts);
+        }
         match &outcome {
             Err(Failure::Unreadable { .. }) => {
                 took += READ_DEADLINE;

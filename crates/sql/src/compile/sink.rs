@@ -22,6 +22,7 @@ use pivotwell_protocol::{
 /// What an attempt has done so far. It can be read from any thread while the attempt runs.
 #[derive(Default)]
 pub struct Progress {
+    pub(super) scanned: Arc<AtomicU64>,
     pub(super) source: Arc<AtomicU64>,
     pub(super) shuffled: Arc<AtomicU64>,
     /// The bytes read for the broadcast tables and filters that this attempt began to build.
@@ -38,7 +39,7 @@ impl Progress {
 
     /// For an attempt that starts again from its beginning.
     pub fn restart(&self) {
-        for count in [&*self.source, &*self.shuffled, &self.written] {
+        for count in [&*self.scanned, &*self.source, &*self.shuffled, &self.written] {
             count.store(0, Relaxed);
         }
         self.joins.lock().clear();
@@ -49,6 +50,7 @@ impl Progress {
         let spilled_by_joins = joins.iter().map(|join| join.spilled).sum();
         Counts {
             busy: Default::default(),
+            scanned: Rows(self.scanned.load(Relaxed)),
             source: Rows(self.source.load(Relaxed)),
             joins,
             written: Rows(self.written.load(Relaxed)),

@@ -39,17 +39,18 @@ impl Planner {
     }
 
     fn running_scouts(&self) -> impl Iterator<Item = &Launched> {
-        self.scouts.iter().map(|scout| &self.stages[scout.index()]).filter(|scout| scout.running)
+        self.samples.iter().map(|scout| &self.stages[scout.index()]).filter(|scout| scout.running)
     }
 
     /// Whether `source` is a long scan that has not begun, so that more may yet be learned of it.
     pub(crate) fn is_long_scan(&self, source: &Source) -> bool {
-        matches!(&source.origin, Origin::Table(scan)
+        self.settings.sampling
+            && matches!(&source.origin, Origin::Table(scan)
             if source.stage.is_none() && rows_of(&*scan.extents) as f64 >= self.long_rows(scan))
     }
 
     fn long_rows(&self, scan: &Scan) -> f64 {
-        if self.chaos_tries(scan.id) {
+        if self.chaos.as_ref().is_some_and(|chaos| chaos.samples(scan.id)) {
             return 1.0;
         }
         let is_far = scan.extents.first().is_some_and(|extent| extent.rows.file.is_far());
@@ -65,7 +66,8 @@ impl Planner {
             return true;
         }
         let (most, long) = (self.facts.scans[scan.id.0].untried, self.long_rows(scan));
-        if scan.share < 1.0
+        if !self.settings.sampling
+            || scan.share < 1.0
             || most.is_none_or(|most| most * STORED_OVER_SCANNED < long)
             || (rows_of(&self.facts.sift(scan).0) as f64) < long
         {
@@ -117,7 +119,7 @@ impl Planner {
             ..it
         });
         let portions = portions.collect();
-        let source = Source { origin: Origin::Table(scan), stage: None, fans_out: false };
+        let source = Source { origin: Origin::Table(scan), stage: None, fan_out: None };
         let pipeline = Pipeline::new(&source, &keys.iter().copied().collect(), &self.facts);
         let exchange = self.facts.add_exchange(Layout::Discarded, Size::default());
         let fragment = pipeline.fragment(Sink {
@@ -127,7 +129,7 @@ impl Planner {
             sketch: keys,
         });
         let stage = self.launch(&pipeline, fragment, portions);
-        self.scouts.push(stage);
+        self.samples.push(stage);
     }
 
     pub(crate) fn observe_scout(&mut self, id: StageId) {

@@ -1,0 +1,124 @@
+//! The one place where a pivot takes effect, and the record that it leaves.
+
+use std::collections::BTreeSet;
+
+use pivotwell_protocol::{Adaptation, JoinId, Rows, StageId, Strategy};
+
+use super::Pivot;
+use crate::plan::{Join, Origin, Plan};
+use crate::planner::{Command, Planner};
+
+/// A join as a pivot finds it.
+struct Before {
+    join: JoinId,
+    strategy: Strategy,
+    slices_kept: u64,
+    slices_remaining: u64,
+}
+
+impl Planner {
+    /// Puts the pivot's replacement at `path`. The record goes out before any work can start under it.
+    pub(crate) fn apply(&mut self, path: &[usize], pivot: Pivot) {
+        let old = self.node_mut(path).clone();
+        let halts = &old.stages() - &pivot.replacement.stages();
+        for &exchange in &pivot.gives_up {
+            self.facts.exchange_mut(exchange).given_up = true;
+        }
+        let joins = old.joins();
+        let logged = pivot.logged.iter().filter_map(|&id| joins.iter().find(|join| join.id == id));
+        let logged: Vec<_> = logged.map(|join| self.before(join, &halts)).collect();
+
+        // Halting also reaches the joins above, whose build sides may have had part of their verdict.
+        self.halt_all(halts);
+        self.commands.extend(pivot.gives_up.iter().copied().map(Command::Discard));
+        pivot.payers.iter().for_each(|&account| self.allowance.spend(account));
+        pivot.narrowings.iter().for_each(|narrowing| narrowing.note(&mut self.facts));
+        if pivot.narrowings.iter().any(|narrowing| narrowing.upsets_order()) {
+            self.surprise.get_or_insert(pivot.trigger.clone());
+        }
+        self.reserve_ids(&pivot.replacement);
+        // The reference run keeps the memory budget too, but it has only one version.
+        for before in logged.into_iter().filter(|_| self.settings.adaptive).collect::<Vec<_>>() {
+            self.record(&pivot, before);
+        }
+        *self.node_mut(path) = pivot.replacement;
+    }
+
+    fn reserve_ids(&mut self, plan: &Plan) {
+        plan.visit(&mut |node| match node {
+            Plan::Join(join) => self.next_join = self.next_join.max(JoinId(join.id.0 + 1)),
+            Plan::Source(source) => {
+                let Origin::Table(scan) = &source.origin else { return };
+                for filter in &scan.runtime_filters {
+                    self.next_broadcast.0 = self.next_broadcast.0.max(filter.id.0 + 1);
+                }
+            }
+            _ => {}
+        });
+    }
+
+    /// A join's slices are those that run through it, those that shuffle its probe side, and those
+    /// of its build side if the pivot halts the writing of that.
+    fn before(&self, join: &Join, halts: &BTreeSet<StageId>) -> Before {
+        let kept = |exchange| !self.facts.exchange(exchange).given_up;
+        let through = self.stages.iter().filter(|stage| stage.runs_through(join.id));
+        let joined = through.filter(|stage| kept(stage.fragment.sink.exchange));
+        let joined: usize = joined.map(|stage| stage.slices_committed()).sum();
+        let (mut written, mut remaining) = self.slices_of(&join.probe);
+        if !join.build.stages().is_disjoint(halts) {
+            let build = self.slices_of(&join.build);
+            (written, remaining) = (written + build.0, remaining + build.1);
+        }
+        Before {
+            join: join.id,
+            strategy: join.strategy,
+            slices_kept: (joined + written) as u64,
+            slices_remaining: remaining as u64,
+        }
+    }
+
+    /// The slices of a side that have been written, and those that have yet to run. A source that
+    /// has not been cut yet counts its row groups or its outputs.
+    fn slices_of(&self, plan: &Plan) -> (usize, usize) {
+        match plan {
+            Plan::Source(source) => match (source.stage, &source.origin) {
+                (Some(stage), _) => (0, self.stages[stage.index()].slices_left),
+                (None, Origin::Table(scan)) => (0, scan.extents.len()),
+                (None, Origin::Sealed { parts, .. }) => {
+                    (0, parts.iter().map(|part| part.outputs.len()).sum())
+                }
+            },
+            Plan::Join(join) => (0, self.slices_of(&join.probe).1),
+            Plan::Filling(filling) => {
+                let remaining = filling.input.as_ref().map_or(0, |input| self.slices_of(input).1);
+                let exchange = self.facts.exchange(filling.exchange);
+                (if exchange.given_up { 0 } else { exchange.outputs.len() }, remaining)
+            }
+            plan => {
+                let counts = plan.children().into_iter().map(|child| self.slices_of(child));
+                counts.fold((0, 0), |sum, count| (sum.0 + count.0, sum.1 + count.1))
+            }
+        }
+    }
+
+    /// Begins the next plan version.
+    fn record(&mut self, pivot: &Pivot, before: Before) {
+        let after = pivot.replacement.joins().into_iter().find(|join| join.id == before.join);
+        self.version.advance();
+        let adaptation = Adaptation {
+            version: self.version,
+            kind: pivot.kind,
+            join: Some(before.join),
+            from: Some(before.strategy),
+            to: Some(after.map_or(before.strategy, |join| join.strategy)),
+            reason: pivot.trigger.reason.clone(),
+            estimated: pivot.trigger.estimated,
+            observed: pivot.trigger.observed,
+            slices_kept: before.slices_kept,
+            slices_remaining: before.slices_remaining,
+            rows_streamed: Rows(0),
+        };
+        self.adaptations.push(adaptation.clone());
+        self.commands.push(Command::Record(adaptation));
+    }
+}

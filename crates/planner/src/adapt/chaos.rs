@@ -1,0 +1,163 @@
+//! `pivotwell.pivot_chaos`: legal pivots at random moments.
+//!
+//! It only chooses when and which. Each pivot is made by the same code, under the same rules and
+//! bounds, as when the counts call for it.
+
+use pivotwell_protocol::{JoinId, PivotKind, Settings, StageId, Strategy};
+use rand::seq::IndexedRandom;
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use super::allowance::FREE_CHANGES;
+use super::consult::Place;
+use super::{Pivot, Review, Situation, reorder, resize, strategy, swap};
+use crate::graph::Set;
+use crate::legality;
+use crate::plan::{Join, ScanId};
+use crate::planner::Planner;
+
+const REASON: &str = "pivot_chaos chose this moment";
+
+#[derive(Clone, Debug)]
+pub struct Chaos {
+    seed: u64,
+    random: ChaCha8Rng,
+}
+
+#[derive(Clone, Copy)]
+enum Choice {
+    Strategy(Strategy),
+    Swap,
+    Reorder,
+    Resize,
+}
+
+/// What is left to chance about one thing. Asked again, it gets the same answer.
+#[derive(Clone, Copy)]
+enum Question {
+    Races,
+    Defers,
+    Insists,
+    Relays,
+    Samples,
+}
+
+impl Chaos {
+    pub fn new(settings: &Settings) -> Option<Self> {
+        let seed = settings.pivot_chaos;
+        (seed != 0 && settings.adaptive)
+            .then(|| Self { seed, random: ChaCha8Rng::seed_from_u64(seed) })
+    }
+
+    pub fn slices(&mut self) -> usize {
+        self.random.random_range(4..=12)
+    }
+
+    fn draws(&self, question: Question, about: u32, probability: f64) -> bool {
+        draw(self.seed, (question as u128) << 32 | u128::from(about)) < probability
+    }
+
+    /// Whether the probe side starts without waiting for the build side.
+    pub fn races(&self, join: JoinId) -> bool {
+        self.draws(Question::Races, join.0, 0.5)
+    }
+
+    /// Whether to leave a change of strategy that is due for a later moment.
+    pub fn defers(&self, join: JoinId) -> bool {
+        self.draws(Question::Defers, join.0, 0.75)
+    }
+
+    /// Whether to make legal pivots that would not pay.
+    pub fn insists(&self, join: JoinId) -> bool {
+        self.draws(Question::Insists, join.0, 0.4)
+    }
+
+    /// Whether a stage reads through relays that would not pay.
+    pub fn relays(&self, stage: StageId) -> bool {
+        self.draws(Question::Relays, stage.0, 0.2)
+    }
+
+    /// Whether a scan is sampled again through its runtime filters, however short it is.
+    pub fn samples(&self, scan: ScanId) -> bool {
+        self.draws(Question::Samples, scan.0 as u32, 0.3)
+    }
+}
+
+impl Planner {
+    /// Perhaps makes a pivot, and says whether the plan may have changed. Most are aimed at joins that are running.
+    pub(crate) fn cause_chaos(&mut self) -> bool {
+        let opening = self.is_opening();
+        let Some(Chaos { random, .. }) = self.chaos.as_mut().filter(|_| !opening) else {
+            return false;
+        };
+        if !random.random_bool(0.3) {
+            return false;
+        }
+        let mut random = ChaCha8Rng::seed_from_u64(random.random());
+        self.settle();
+        let (situation, places) = (self.situation(), self.places());
+        let probing = random.random_bool(0.7);
+        let open = places.iter().filter(|Place { join, .. }| {
+            legality::may_change_strategy(join)
+                && !(probing && join.probe.driving_stages().is_empty())
+        });
+        let choices =
+            open.flat_map(|place| choices(&situation, place.join).map(move |it| (place, it)));
+        let choices: Vec<_> = choices.collect();
+        let Some(&(place, choice)) = choices.choose(&mut random) else { return true };
+        let (join, trigger) = (place.join, situation.about_build(place.join, REASON.into()));
+        let (mut path, seed) = (place.path.clone(), random.random());
+        let pivot = match choice {
+            Choice::Strategy(Strategy::Shuffle) => {
+                Some(strategy::refuse(&situation, join, trigger.reason))
+            }
+            Choice::Strategy(to) => {
+                Some(strategy::change(&situation, situation.halted_join(join), to, trigger))
+            }
+            Choice::Swap => Some(swap::swap(&situation, join, trigger.reason)),
+            Choice::Reorder => {
+                let review = Review::new(trigger.clone(), &self.plans, &self.facts);
+                let above = places.iter().filter(|it| place.path.starts_with(&it.path));
+                let heads: Vec<_> = above.filter(|it| review.heads_graph(it.join.id)).collect();
+                let bias =
+                    |probe: Set, build: Set| 1.0 + 2.0 * draw(seed, probe ^ build.rotate_left(64));
+                heads.choose(&mut random).and_then(|head| {
+                    path = head.path.clone();
+                    reorder::at_any_cost(&situation, head.join, &head.needed, &bias, seed, trigger)
+                })
+            }
+            Choice::Resize => join.probe.driving_stages().first().map(|&stage| {
+                let rest = resize::cut_again(&situation, join, stage, false);
+                Pivot::new(PivotKind::Resize, join, trigger, rest).paid_by(join)
+            }),
+        };
+        // Chaos could spend all that a long query earns. It gets only what every join starts with.
+        let is_free =
+            |pivot: &Pivot| pivot.payers.iter().all(|&it| self.allowance.spent(it) < FREE_CHANGES);
+        if let Some(pivot) = pivot.filter(is_free) {
+            self.apply(&path, pivot);
+        }
+        true
+    }
+}
+
+fn choices(situation: &Situation<'_>, join: &Join) -> impl Iterator<Item = Choice> + use<> {
+    let mut choices = vec![Choice::Reorder];
+    match join.strategy {
+        Strategy::Broadcast => choices.extend([Choice::Strategy(Strategy::Shuffle); 3]),
+        Strategy::Shuffle if strategy::may_broadcast(situation, join) => {
+            choices.extend([Choice::Strategy(Strategy::Broadcast); 3])
+        }
+        Strategy::Shuffle => {}
+    }
+    choices.extend(swap::may_swap(situation, join).then_some(Choice::Swap));
+    choices.extend((!join.history.resized).then_some(Choice::Resize));
+    choices.into_iter()
+}
+
+/// A number between 0 and 1 that depends only on its arguments.
+fn draw(seed: u64, of: u128) -> f64 {
+    let mut random = ChaCha8Rng::seed_from_u64(seed ^ (of >> 64) as u64);
+    random.set_stream(of as u64);
+    random.random()
+}

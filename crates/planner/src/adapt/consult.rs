@@ -1,0 +1,164 @@
+//! Shows every join to the rules, from the top down, until none of them has a proposal.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use pivotwell_protocol::JoinId;
+
+use super::{RULES, Site, Situation};
+use crate::checkpoint::Trigger;
+use crate::facts::Facts;
+use crate::graph::Graph;
+use crate::plan::{Columns, Join, Plan};
+use crate::planner::Planner;
+
+/// A point beyond which a join does not run until the rules have seen it there.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Gate {
+    /// Its probe side could start, and its strategy is still open.
+    Strategy,
+    /// It is a shuffle, and both sides have sealed.
+    Start,
+}
+
+/// The joins that have yet to be weighed again after a change of estimates.
+#[derive(Clone, Debug)]
+pub struct Review {
+    trigger: Trigger,
+    joins: BTreeSet<JoinId>,
+    heads: BTreeSet<JoinId>,
+}
+
+/// Which of the plans a node is in, and then which child to take at each level.
+pub type Path = Vec<usize>;
+
+pub struct Place<'a> {
+    pub path: Path,
+    pub join: &'a Join,
+    pub needed: Columns,
+}
+
+impl Review {
+    pub fn new(trigger: Trigger, plans: &[Plan], facts: &Facts) -> Self {
+        let joins = plans.iter().flat_map(Plan::joins).map(|join| join.id).collect();
+        let mut heads = BTreeSet::new();
+        let mut pending: Vec<_> = plans.iter().collect();
+        while let Some(plan) = pending.pop() {
+            match plan {
+                Plan::Join(join) => {
+                    heads.insert(join.id);
+                    pending.extend(Graph::new(join, facts).inputs.iter().map(|input| input.plan));
+                }
+                other => pending.extend(other.children()),
+            }
+        }
+        Self { trigger, joins, heads }
+    }
+
+    pub fn heads_graph(&self, join: JoinId) -> bool {
+        self.heads.contains(&join)
+    }
+
+    pub fn pass(&mut self, join: JoinId) {
+        self.joins.remove(&join);
+        self.heads.remove(&join);
+    }
+}
+
+impl Planner {
+    pub(crate) fn situation(&self) -> Situation<'_> {
+        Situation {
+            settings: &self.settings,
+            costs: &self.costs,
+            facts: &self.facts,
+            stages: &self.stages,
+            allowance: &self.allowance,
+            chaos: self.chaos.as_ref(),
+            begun: self.stages.len() > self.samples.len(),
+            next_join: self.next_join,
+            next_broadcast: self.next_broadcast,
+        }
+    }
+
+    /// Every join, each before those below it. The result's come before the shared subplans'.
+    pub(crate) fn places(&self) -> Vec<Place<'_>> {
+        let roots = self.plans.iter().zip(self.needed_of_roots()).enumerate();
+        let mut pending: Vec<_> = roots.map(|(index, root)| (vec![index], root)).collect();
+        let mut places = Vec::new();
+        while let Some((path, (plan, needed))) = pending.pop() {
+            let below =
+                plan.children().into_iter().zip(self.facts.needed_of_children(plan, &needed));
+            pending
+                .extend(below.enumerate().map(|(at, child)| ([&path[..], &[at]].concat(), child)));
+            if let Plan::Join(join) = plan {
+                places.push(Place { path, join, needed });
+            }
+        }
+        places
+    }
+
+    pub(crate) fn node_mut(&mut self, path: &[usize]) -> &mut Plan {
+        let root = &mut self.plans[path[0]];
+        path[1..].iter().fold(root, |node, &child| node.children_mut().swap_remove(child))
+    }
+
+    /// Applies pivots until no rule proposes one. `gates` are where the launcher has stopped.
+    pub(crate) fn adapt(&mut self, mut gates: BTreeMap<JoinId, Gate>) {
+        let mut review = None;
+        loop {
+            self.settle();
+            review = self.begin_review().or(review);
+            if !self.consult(review.as_mut(), &mut gates) {
+                break;
+            }
+        }
+        if review.is_some() {
+            self.considered = self.join_estimates();
+        }
+    }
+
+    /// Applies the first proposal, and says whether there was one.
+    fn consult(
+        &mut self,
+        mut review: Option<&mut Review>,
+        gates: &mut BTreeMap<JoinId, Gate>,
+    ) -> bool {
+        let (situation, mut passed, mut proposal) = (self.situation(), Vec::new(), None);
+        for Place { path, join, needed } in self.places() {
+            let gate = gates.get(&join.id).copied();
+            let review = review.as_deref();
+            let undecided = !join.history.weighed && join.build.sealed_parts().is_some();
+            let site = Site {
+                join,
+                needed: &needed,
+                review: review.filter(|it| it.joins.contains(&join.id)).map(|it| &it.trigger),
+                heads_graph: review.is_some_and(|it| it.heads_graph(join.id)),
+                decides: undecided && (gate.is_some() || !self.awaits_probe_side(join, &needed)),
+                starts: gate == Some(Gate::Start),
+            };
+            if let Some(pivot) = RULES.iter().find_map(|rule| rule(&situation, &site)) {
+                proposal = Some((path, join.id, pivot));
+                break;
+            }
+            let expected = join.expected_build.or_else(|| Some(self.expected_build(join, &needed)));
+            passed.push((path, site.decides, site.starts, expected));
+        }
+        for (path, decided, started, expected) in passed {
+            let Plan::Join(join) = self.node_mut(&path) else { continue };
+            join.expected_build = expected;
+            join.history.weighed |= decided;
+            join.history.cleared |= started;
+            join.history.offered = join.build.sealed_parts().is_some();
+            if let Some(review) = &mut review {
+                review.pass(join.id);
+            }
+        }
+        let Some((path, join, pivot)) = proposal else { return false };
+        // What was asked at a gate was asked of the join as it stood.
+        gates.remove(&join);
+        if let Some(review) = review {
+            review.heads.remove(&join);
+        }
+        self.apply(&path, pivot);
+        true
+    }
+}

@@ -1,0 +1,303 @@
+//! Chooses the order and the sides of the joins that remain, whenever the estimates have changed.
+//!
+//! Sealed outputs are inputs of the new order, and a stage that runs through the top join keeps its
+//! commits. That leaves an exchange *between* two of the joins that is half written. There are three
+//! ways to deal with one, and each is weighed against finishing the plan as it is:
+//!
+//! ```text
+//!   as it stands   c ⋈ filling( a ⋈ b )           a's slices 0-5 have committed, as k
+//!
+//!   finish it      c ⋈ filling( a ⋈ b )           only the joins around it change
+//!   give it up     (a ⋈ c) ⋈ b                    k is discarded, which nothing has read
+//!   split at it    c ⋈ k  ∪  (a[6..] ⋈ c) ⋈ b     k is kept, and c is read twice
+//! ```
+//!
+//! The split is right because a join graph is linear in each input that is not attached.
+
+use pivotwell_protocol::{ExchangeId, JoinId, PivotKind};
+
+use super::{Pivot, Site, Situation};
+use crate::checkpoint::Trigger;
+use crate::cost::{self, WORTHWHILE};
+use crate::graph::{Graph, Set};
+use crate::legality;
+use crate::order::{Search, Tree};
+use crate::plan::{Columns, Filling, Join, Origin, Plan};
+
+/// Before any join has begun, the old order has nothing to be said for it.
+const WORTHWHILE_AT_FIRST: f64 = 0.99;
+/// Sides that have changed places once change back only for a gain that no noise explains.
+const WORTHWHILE_TO_SWAP_BACK: f64 = 0.7;
+
+/// Scales the cost of each candidate join.
+type Bias<'a> = &'a dyn Fn(Set, Set) -> f64;
+
+/// One join graph, in its cheapest order.
+struct Ordered {
+    plan: Plan,
+    /// The cost of its joins as they stand, and as they would be.
+    before: f64,
+    after: f64,
+    changed: Vec<Changed>,
+}
+
+#[derive(Clone, Copy)]
+struct Changed {
+    id: JoinId,
+    account: JoinId,
+    /// It is between the same inputs as before, the other way round.
+    flipped: bool,
+    flips_back: bool,
+    running: bool,
+}
+
+/// A way to finish the work of a join graph.
+struct Candidate {
+    plan: Plan,
+    changed: Vec<Changed>,
+    gives_up: Vec<ExchangeId>,
+    /// The cost of the joins that it replaces, and by how much it costs less in all.
+    stake: f64,
+    saving: f64,
+}
+
+/// The graph under `root` in its cheapest order, for plan version 1.
+pub fn cheapest_order(situation: &Situation<'_>, root: &Join, needed: &Columns) -> Option<Plan> {
+    order(situation, root, needed, &|_, _| 1.0).map(|ordered| ordered.plan)
+}
+
+pub fn reorder(situation: &Situation<'_>, site: &Site<'_>) -> Option<Pivot> {
+    let trigger = site.review.filter(|_| site.heads_graph)?;
+    let running = Plan::from(site.join.clone()).stages();
+    let gain = |candidate: &Candidate| {
+        let price = situation.price_of_halting(&running - &candidate.plan.stages());
+        let (worthwhile, noise) = match candidate.changed.iter().any(|it| it.flips_back) {
+            true => (WORTHWHILE_TO_SWAP_BACK, cost::RESTART * situation.costs.slots() as f64),
+            false if situation.begun => (WORTHWHILE, 0.0),
+            false => (WORTHWHILE_AT_FIRST, 0.0),
+        };
+        candidate.saving - price - noise - (1.0 - worthwhile) * candidate.stake
+    };
+    let candidates = candidates(situation, site.join, site.needed, &|_, _| 1.0).into_iter();
+    let (gain, best) = candidates.map(|it| (gain(&it), it)).max_by(|a, b| a.0.total_cmp(&b.0))?;
+    (gain > 0.0).then(|| pivot(site.join, best, trigger.clone()))
+}
+
+/// One of the legal reorderings, whatever it costs.
+pub fn at_any_cost(
+    situation: &Situation<'_>,
+    root: &Join,
+    needed: &Columns,
+    bias: Bias<'_>,
+    choice: u64,
+    trigger: Trigger,
+) -> Option<Pivot> {
+    let mut candidates = candidates(situation, root, needed, bias);
+    candidates.retain(|candidate| candidate.changed.iter().all(|it| !it.flips_back));
+    let chosen = choice.checked_rem(candidates.len() as u64)? as usize;
+    Some(pivot(root, candidates.swap_remove(chosen), trigger))
+}
+
+fn pivot(root: &Join, candidate: Candidate, trigger: Trigger) -> Pivot {
+    let Candidate { plan, changed, gives_up, .. } = candidate;
+    let mut payers: Vec<_> = changed.iter().map(|it| it.account).collect();
+    payers.sort();
+    payers.dedup();
+    // A reorder is one pivot however many joins it moves, but each swap is one of its own.
+    let (kind, logged) = if changed.iter().all(|it| it.flipped) {
+        (PivotKind::SwapSides, changed.iter().map(|it| it.id).collect())
+    } else {
+        let named = changed.iter().find(|it| it.running).or(changed.first());
+        (PivotKind::ReorderJoins, vec![named.map_or(root.id, |it| it.id)])
+    };
+    Pivot { logged, payers, gives_up, ..Pivot::new(kind, root, trigger, plan) }
+}
+
+/// The ways to change the graph under `root` that the allowance affords.
+fn candidates(
+    situation: &Situation<'_>,
+    root: &Join,
+    needed: &Columns,
+    bias: Bias<'_>,
+) -> Vec<Candidate> {
+    let around = order(situation, &situation.halted_join(root), needed, bias).map(|ordered| {
+        let Ordered { plan, before, after, changed } = ordered;
+        Candidate { plan, changed, gives_up: Vec::new(), stake: before, saving: before - after }
+    });
+    let graph = Graph::new(root, situation.facts);
+    let inputs = graph.inputs.iter().filter(|input| input.attachment.is_none());
+    let fillings = inputs.filter_map(|input| match input.plan {
+        Plan::Filling(filling) if legality::may_move(root, situation.facts) => Some(filling),
+        _ => None,
+    });
+    let through = fillings.flat_map(|filling| through(situation, root, filling, needed, bias));
+    let mut candidates: Vec<_> = around.into_iter().chain(through.flatten()).collect();
+    let joins = Plan::from(root.clone());
+    let joins = joins.joins();
+    for changed in candidates.iter_mut().flat_map(|it| &mut it.changed) {
+        let join = joins.iter().find(|join| join.id == changed.id);
+        changed.running = join.is_some_and(|join| !join.probe.driving_stages().is_empty());
+    }
+    let affordable = |it: &Changed| situation.allowance.affords(it.account);
+    candidates.retain(|it| !it.changed.is_empty() && it.changed.iter().all(affordable));
+    candidates
+}
+
+/// The orders that do without the rest of `filling`: by giving it up, and by splitting at it.
+fn through(
+    situation: &Situation<'_>,
+    root: &Join,
+    filling: &Filling,
+    needed: &Columns,
+    bias: Bias<'_>,
+) -> Option<Vec<Candidate>> {
+    let (facts, whole) = (situation.facts, filling.whole.as_deref()?);
+    let rest = situation.halted(filling.input.as_ref()?);
+    let with = |input: &Plan| replacing(root, filling.exchange, input);
+    // An order that still makes the filling's rows is better reached without stopping it.
+    let opened = |input: &Plan| {
+        let ordered = order(situation, &with(input), needed, bias)?;
+        let top = input.joins().first()?.id;
+        let moves = ordered.changed.iter().any(|it| it.id == top && !it.flipped);
+        Some((ordered, moves))
+    };
+    let (of_rest, rest_moves) = opened(&rest).map_or((None, false), |it| (Some(it.0), it.1));
+    let stake = of_rest
+        .as_ref()
+        .map_or_else(|| joins_cost(situation, &with(&rest), needed), |it| it.before);
+    let inputs = |join: &Join| inputs_cost(situation, join, needed);
+    let kept = facts.exchange(filling.exchange).size;
+    let joining_kept = cost::moved(kept.rows.0 as f64, facts.width(&filling.columns));
+    let finishing = stake + inputs(&with(&rest)) + joining_kept;
+
+    let mut candidates = Vec::new();
+    if let Some((Ordered { plan, after, changed, .. }, true)) = opened(whole) {
+        let mut gives_up = Vec::new();
+        Plan::Filling(Box::new(filling.clone())).visit(&mut |node| {
+            if let Plan::Filling(inner) = node {
+                gives_up.push(inner.exchange);
+            }
+        });
+        let saving = finishing - after - inputs(&with(whole));
+        candidates.push(Candidate { plan, changed, gives_up, stake, saving });
+    }
+    let written = facts.written_so_far(filling);
+    let done = renumbered(with(&written), situation.next_join);
+    let splits = rest_moves
+        && legality::has_no_marks(&rest)
+        && (written.is_empty() || legality::may_repeat(&done.clone().into(), facts));
+    if let Some(Ordered { plan, after, changed, .. }) = of_rest.filter(|_| splits) {
+        let mut saving = stake - after;
+        let mut branches = vec![plan];
+        if !written.is_empty() {
+            let again = order(situation, &done, needed, bias)?;
+            saving += joining_kept - again.after - inputs(&done);
+            branches.push(without_filters(again.plan));
+        }
+        let plan = Plan::union(branches);
+        candidates.push(Candidate { plan, changed, gives_up: Vec::new(), stake, saving });
+    }
+    Some(candidates)
+}
+
+fn replacing(root: &Join, exchange: ExchangeId, by: &Plan) -> Join {
+    let mut join = root.clone();
+    for side in [&mut join.probe, &mut join.build] {
+        side.rewrite(&mut |node| {
+            if matches!(node, Plan::Filling(filling) if filling.exchange == exchange) {
+                *node = by.clone();
+            }
+        });
+    }
+    join
+}
+
+/// Copies of joins are joins of their own, but still draw on the allowance of the originals.
+fn renumbered(mut root: Join, mut next: JoinId) -> Join {
+    root.id = next.advance();
+    for side in [&mut root.probe, &mut root.build] {
+        side.rewrite(&mut |node| {
+            if let Plan::Join(join) = node {
+                join.id = next.advance();
+            }
+        });
+    }
+    root
+}
+
+/// Both branches of a split share their estimates, which a filter in one would spoil for the other.
+fn without_filters(mut plan: Plan) -> Plan {
+    plan.rewrite(&mut |node| {
+        if let Plan::Join(join) = node {
+            join.history.filtered = true;
+        }
+    });
+    plan
+}
+
+/// The cheapest order of the graph under `root`, through which no stage may run.
+fn order(
+    situation: &Situation<'_>,
+    root: &Join,
+    needed: &Columns,
+    bias: Bias<'_>,
+) -> Option<Ordered> {
+    if !legality::may_flip(root) {
+        return None;
+    }
+    let graph = Graph::new(root, situation.facts);
+    let search = Search::new(&graph, situation.costs, needed);
+    let (current, tree) = (search.current(), search.best(bias)?);
+    let changed = graph.placed.iter().filter_map(|old| {
+        let sides = tree.get(&(old.probe | old.build)).copied();
+        let flipped = sides == Some((old.build, old.probe));
+        let Join { id, account, history, .. } = *old.join;
+        let flips_back = flipped && history.swapped;
+        let moved = Changed { id, account, flipped, flips_back, running: false };
+        (sides != Some((old.probe, old.build))).then_some(moved)
+    });
+    let changed: Vec<_> = changed.collect();
+    let cost = |tree: &Tree| search.cost(tree) - search.unavoidable();
+    let mut plan = if changed.is_empty() { root.clone().into() } else { search.plan(&tree) };
+    // A side that was being written as a build side, and now drives, need not be.
+    plan.rewrite(&mut |node| match node {
+        Plan::Join(join) if changed.iter().any(|it| it.id == join.id) => {
+            join.probe = situation.dissolved(&join.probe)
+        }
+        _ => {}
+    });
+    Some(Ordered { plan, before: cost(&current), after: cost(&tree), changed })
+}
+
+fn joins_cost(situation: &Situation<'_>, root: &Join, needed: &Columns) -> f64 {
+    let graph = Graph::new(root, situation.facts);
+    let search = Search::new(&graph, situation.costs, needed);
+    search.cost(&search.current()) - search.unavoidable()
+}
+
+/// What it costs to produce the inputs of the graph under `root`, whatever their order.
+fn inputs_cost(situation: &Situation<'_>, root: &Join, needed: &Columns) -> f64 {
+    let graph = Graph::new(root, situation.facts);
+    graph.inputs.iter().map(|input| work_left(situation, input.plan, needed)).sum()
+}
+
+fn work_left(situation: &Situation<'_>, plan: &Plan, needed: &Columns) -> f64 {
+    let facts = situation.facts;
+    let below = || plan.children().into_iter().map(|it| work_left(situation, it, needed)).sum();
+    match plan {
+        Plan::Source(source) => match &source.origin {
+            Origin::Table(scan) => {
+                let rows = facts.table_rows[scan.table.index()] * scan.share;
+                cost::scan(rows, facts.width(&plan.columns()))
+            }
+            Origin::Sealed { .. } => 0.0,
+        },
+        Plan::Join(join) => {
+            joins_cost(situation, join, needed) + inputs_cost(situation, join, needed)
+        }
+        Plan::Apply(apply) if apply.needs.is_some() => {
+            facts.rows(&apply.input) * cost::STORED_ROW + work_left(situation, &apply.input, needed)
+        }
+        _ => below(),
+    }
+}

@@ -1,0 +1,319 @@
+//! Sends the keys of a sealed build side to the scans below the probe side, through any joins and
+//! aggregates in between, so that rows which cannot match are never decoded, joined or shuffled.
+
+use pivotwell_protocol::{
+    Blocks, BroadcastId, ColumnId, PivotKind, Rows, RuntimeFilter, Side, Span, Strategy,
+};
+
+use super::{Pivot, Site, Situation};
+use crate::cost::{self, Costs, MOST_PASSING};
+use crate::facts::{Domain, Facts};
+use crate::legality;
+use crate::plan::{Join, Origin, Plan, Scan, ScanId, Source, other};
+use crate::slicing::rows_of;
+
+/// Keys that fill a range may rule out whole row groups, so such a filter pays sooner.
+const MOST_PASSING_A_RANGE: f64 = 0.8;
+pub const FEWEST_ROWS_SCANNED: f64 = 50_000.0;
+/// Nanoseconds for a worker to take one key into its filter.
+const COST_OF_A_KEY: f64 = 16.0;
+
+/// What would become of a row that a filter drops, the cheapest first.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Fate {
+    /// It is looked up by that key alone, which is much like testing it.
+    LookedUp,
+    Joined,
+    /// It is written or grouped.
+    Stored,
+}
+
+impl Fate {
+    fn nanoseconds(self) -> f64 {
+        match self {
+            Self::LookedUp => 2.5,
+            Self::Joined => 6.0,
+            Self::Stored => cost::STORED_ROW,
+        }
+    }
+}
+
+/// A filter on its way down.
+struct Offer<'a> {
+    side: &'a [Blocks],
+    key: ColumnId,
+    rows: Rows,
+    distinct: f64,
+    domain: Domain,
+    span: Span,
+    /// The columns that it has been tested on or has passed through.
+    narrowed: Vec<ColumnId>,
+    tables: Vec<String>,
+}
+
+/// What a filter is expected to do to the estimates.
+#[derive(Clone, Copy, Debug)]
+pub enum Narrowing {
+    /// A scan keeps this share of its rows. A sample could check that, if it had so many before.
+    Rows {
+        scan: ScanId,
+        share: f64,
+        unchecked: Option<f64>,
+    },
+    Values {
+        column: ColumnId,
+        distinct: f64,
+    },
+    /// It has reached joins below an aggregate, whose order was chosen without it.
+    Order,
+}
+
+impl Narrowing {
+    pub fn note(&self, facts: &mut Facts) {
+        match *self {
+            Self::Rows { scan, share, unchecked } => {
+                let scan = &mut facts.scans[scan.0];
+                scan.runtime_selectivity *= share;
+                scan.untried = scan.untried.or(unchecked);
+            }
+            Self::Values { column, distinct } => facts.narrow(column, distinct),
+            Self::Order => {}
+        }
+    }
+
+    pub fn upsets_order(&self) -> bool {
+        matches!(self, Self::Order)
+    }
+}
+
+/// Takes one join's filters down its probe side.
+struct Courier<'a> {
+    situation: &'a Situation<'a>,
+    /// Every legal filter is sent, whether it pays or not.
+    insists: bool,
+    next_broadcast: BroadcastId,
+    narrowings: Vec<Narrowing>,
+}
+
+impl Offer<'_> {
+    /// The least share of the rows that may pass it on `column`, and the share that is expected to.
+    fn passing(&self, facts: &Facts, column: ColumnId) -> (f64, f64) {
+        let tested = facts.domain(column, self.rows.0 as f64);
+        let built = self.domain.meeting(&[tested]).distinct;
+        let share = |tested: Domain| (self.distinct / tested.distinct.max(built)).min(1.0);
+        (share(tested), share(tested.meeting(&[self.domain])))
+    }
+}
+
+pub fn runtime_filter(situation: &Situation<'_>, site: &Site<'_>) -> Option<Pivot> {
+    let (join, facts) = (site.join, situation.facts);
+    let has_news = !join.history.offered || site.decides || site.review.is_some();
+    if !situation.settings.adaptive
+        || !legality::may_flip(join)
+        || join.history.filtered
+        || !has_news
+    {
+        return None;
+    }
+    let side = join.build.sealed_parts()?;
+    let keys = join.keys.iter().filter(|key| legality::may_filter_probe(join, key));
+    let mut offers: Vec<_> =
+        keys.map(|key| (key.probe, filter_on(facts, key.build, &side))).collect();
+    // Each makes the next less worthwhile.
+    let share = |(column, offer): &(_, Offer<'_>)| offer.passing(facts, *column).1;
+    offers.sort_by(|a, b| share(a).total_cmp(&share(b)));
+    let fate = match (join.strategy, join.keys.len()) {
+        (Strategy::Shuffle, _) => Fate::Stored,
+        (Strategy::Broadcast, 1) => Fate::LookedUp,
+        (Strategy::Broadcast, _) => Fate::Joined,
+    };
+    let mut courier = Courier {
+        situation,
+        insists: situation.chaos.is_some_and(|chaos| chaos.insists(join.id)),
+        next_broadcast: situation.next_broadcast,
+        narrowings: Vec::new(),
+    };
+    let (mut filtered, mut reached) = (join.clone(), Vec::new());
+    for (column, mut offer) in offers {
+        let Offer { key, distinct, .. } = offer;
+        if courier.offer(&mut offer, &mut filtered.probe, column, fate) {
+            let values =
+                offer.narrowed.iter().map(|&column| Narrowing::Values { column, distinct });
+            courier.narrowings.extend(values);
+            let (name, tables) = (&facts.columns[key.index()].name, offer.tables.join(" and "));
+            reached.push(format!("about {distinct:.0} values of {name} now filter {tables}"));
+        }
+    }
+    filtered.history.filtered = true;
+    (!reached.is_empty()).then(|| {
+        let trigger = situation.about_build(join, reached.join("; "));
+        let pivot = Pivot::new(PivotKind::RuntimeFilter, join, trigger, filtered);
+        Pivot { narrowings: courier.narrowings, ..pivot }
+    })
+}
+
+/// Whether the build side may yet become a filter, for all that it has committed so far.
+pub fn may_yet_filter(facts: &Facts, costs: &Costs, join: &Join) -> bool {
+    let rows = facts.committed(&join.build).rows;
+    let mut keys = join.keys.iter();
+    keys.any(|key| {
+        legality::may_filter_probe(join, key) && !too_many(facts, costs, key.build, rows)
+    })
+}
+
+fn too_many(facts: &Facts, costs: &Costs, key: ColumnId, rows: Rows) -> bool {
+    rows.0 as f64 * facts.width(&[key]) > costs.broadcast_limit.0 as f64
+}
+
+fn filter_on<'a>(facts: &Facts, key: ColumnId, side: &'a [Blocks]) -> Offer<'a> {
+    let rows = facts.parts_bound(side).rows;
+    let most = rows.0 as f64;
+    Offer {
+        side,
+        key,
+        rows,
+        distinct: facts.seen_distinct(key).map_or(most, |seen| seen.min(most)),
+        domain: facts.domain(key, most),
+        span: facts.span_of(side, key),
+        narrowed: vec![key],
+        tables: Vec::new(),
+    }
+}
+
+impl Courier<'_> {
+    /// Whether a scan in `plan` took the filter. Nothing that has started is touched.
+    fn offer(
+        &mut self,
+        offer: &mut Offer<'_>,
+        plan: &mut Plan,
+        column: ColumnId,
+        fate: Fate,
+    ) -> bool {
+        let taken = match plan {
+            Plan::Source(Source { origin: Origin::Table(scan), stage: None, .. }) => {
+                let taken = self.offer_keys(offer, scan, column, fate)
+                    || self.offer_span(offer, scan, column);
+                offer.tables.extend(
+                    taken.then(|| self.situation.facts.tables[scan.table.index()].name.clone()),
+                );
+                taken
+            }
+            Plan::Apply(apply) => legality::filter_column_below(&apply.operator, column)
+                .is_some_and(|below| {
+                    let fate = if apply.needs.is_some() { Fate::Stored } else { fate };
+                    let taken = self.offer(offer, &mut apply.input, below, fate);
+                    if taken && apply.needs.is_some() && !apply.input.joins().is_empty() {
+                        self.narrowings.push(Narrowing::Order);
+                    }
+                    taken
+                }),
+            Plan::Union(inputs) => {
+                inputs
+                    .iter_mut()
+                    .map(|input| self.offer(offer, input, column, fate))
+                    .filter(|&taken| taken)
+                    .count()
+                    > 0
+            }
+            Plan::Join(join) => self.offer_through_join(offer, join, column, fate),
+            _ => false,
+        };
+        if taken {
+            offer.narrowed.push(column);
+        }
+        taken
+    }
+
+    fn offer_through_join(
+        &mut self,
+        offer: &mut Offer<'_>,
+        join: &mut Join,
+        column: ColumnId,
+        fate: Fate,
+    ) -> bool {
+        let Some(owner) = legality::side_to_filter(join, column) else { return false };
+        let pairs = join.key_columns(owner).into_iter().zip(join.key_columns(other(owner)));
+        let twins = pairs.filter(|pair| pair.0 == column).map(|pair| (other(owner), pair.1));
+        let mut taken = false;
+        for (side, column) in twins.chain([(owner, column)]).collect::<Vec<_>>() {
+            let stored = side == Side::Build || join.strategy == Strategy::Shuffle;
+            let fate = fate.max(if stored { Fate::Stored } else { Fate::Joined });
+            let plan = if side == Side::Probe { &mut join.probe } else { &mut join.build };
+            taken |= self.offer(offer, plan, column, fate);
+        }
+        taken
+    }
+
+    fn offer_keys(
+        &mut self,
+        offer: &mut Offer<'_>,
+        scan: &mut Scan,
+        column: ColumnId,
+        fate: Fate,
+    ) -> bool {
+        if scan
+            .runtime_filters
+            .iter()
+            .any(|it| (it.column, it.key) == (column, offer.key) && it.side == offer.side)
+        {
+            return false;
+        }
+        let left = self.narrowings.iter().map(|narrowing| match *narrowing {
+            Narrowing::Rows { scan: id, share, .. } if id == scan.id => share,
+            _ => 1.0,
+        });
+        let rows = self.situation.facts.scan_rows(scan.id) * scan.share * left.product::<f64>();
+        let (hoped, expected) = offer.passing(self.situation.facts, column);
+        // A filter that is missing costs far more than a vain one, where rows would be stored.
+        let least = if fate == Fate::Stored { hoped } else { expected };
+        let dropped = 1.0 - (least + expected) / 2.0;
+        let fills_range = 2.0 * offer.distinct > offer.span.room();
+        let most = if fills_range { MOST_PASSING_A_RANGE } else { MOST_PASSING };
+        let saved = if least > most { 0.0 } else { rows * dropped * fate.nanoseconds() };
+        let scanned = self.situation.facts.table_rows[scan.table.index()] * scan.share;
+        let waiting = self
+            .situation
+            .costs
+            .slots()
+            .min(self.situation.costs.widest(scanned * cost::STORED_ROW));
+        let cost = offer.rows.0 as f64 * COST_OF_A_KEY * waiting as f64;
+        if too_many(self.situation.facts, self.situation.costs, offer.key, offer.rows)
+            || (scanned < FEWEST_ROWS_SCANNED || saved < cost) && !self.insists
+        {
+            return false;
+        }
+        let id = self.next_broadcast.advance();
+        scan.runtime_filters.push(RuntimeFilter {
+            id,
+            column,
+            side: offer.side.to_vec(),
+            key: offer.key,
+            rows: offer.rows,
+        });
+        self.narrowings.push(Narrowing::Rows {
+            scan: scan.id,
+            share: expected,
+            unchecked: Some(rows),
+        });
+        true
+    }
+
+    /// Keys that are too many to send may still rule out row groups, which costs the workers nothing.
+    fn offer_span(&mut self, offer: &Offer<'_>, scan: &mut Scan, column: ColumnId) -> bool {
+        let pair = (column, offer.key);
+        if scan.spans.contains_key(&pair) {
+            return false;
+        }
+        let before = rows_of(&self.situation.facts.sift(scan).0) as f64;
+        scan.spans.insert(pair, offer.span);
+        let left = rows_of(&self.situation.facts.sift(scan).0) as f64 / before.max(1.0);
+        let pays = left <= MOST_PASSING_A_RANGE
+            && (before >= FEWEST_ROWS_SCANNED || self.situation.chaos.is_some());
+        if pays {
+            self.narrowings.push(Narrowing::Rows { scan: scan.id, share: left, unchecked: None });
+        } else {
+            scan.spans.remove(&pair);
+        }
+        pays
+    }
+}

@@ -1,0 +1,147 @@
+//! Splits a shuffle's hot buckets over many tasks.
+//!
+//! Rows match only within a bucket, so a join of any kind is the union of its joins over disjoint
+//! sets of buckets. The hot ones become a join of their own, whose larger side is divided among
+//! tasks and whose smaller side each task reads whole.
+
+use std::ops::Range;
+
+use pivotwell_protocol::{BUCKETS, Blocks, Bytes, PivotKind, Rows, Side, Size};
+
+use super::{Pivot, Site, Situation};
+use crate::checkpoint::Trigger;
+use crate::cost::SMALLEST_TASK;
+use crate::facts::{Facts, in_buckets, restricted, selected_buckets};
+use crate::legality;
+use crate::plan::{Join, Plan, Role};
+
+/// A bucket is hot if it alone would keep a slot busy for this share of the whole stage.
+const SHARE_OF_THE_STAGE: f64 = 0.5;
+const LEAST_HOT_WORK: f64 = 4.0 * SMALLEST_TASK;
+/// So few are all split, if their join has been seen to fan out.
+const FEW_BUCKETS: usize = 8;
+
+struct Bucket {
+    number: u16,
+    probe: Size,
+    build: Size,
+    work: f64,
+}
+
+pub fn split_skew(
+    situation: &Situation<'_>,
+    &Site { join, starts, .. }: &Site<'_>,
+) -> Option<Pivot> {
+    let facts = situation.facts;
+    let (probe, build) =
+        (join.probe.sealed_parts().filter(|_| starts)?, join.build.sealed_parts()?);
+    let whole = facts.parts_size(&probe) + facts.parts_size(&build);
+    let too_much =
+        (work(whole) * SHARE_OF_THE_STAGE / situation.costs.slots() as f64).max(LEAST_HOT_WORK);
+    let mut hot = outstanding_buckets(facts, join, &probe, &build);
+    // A join that had to be cut finer has shown that its rows cost more than their size says.
+    let forced = match situation.chaos {
+        Some(chaos) if chaos.insists(join.id) || join.history.resized => 2,
+        _ if join.history.resized => FEW_BUCKETS,
+        _ => 0,
+    };
+    hot.truncate(hot.iter().take_while(|bucket| bucket.work > too_much).count().max(forced));
+    let hottest = hot.first()?;
+
+    let size = hottest.probe + hottest.build;
+    let even = |all: u64| all / u64::from(BUCKETS);
+    let trigger = Trigger {
+        reason: format!(
+            "one bucket has {} of the {} rows of both sides; {} are split",
+            size.rows,
+            whole.rows,
+            hot.len()
+        ),
+        estimated: Some(Size { rows: Rows(even(whole.rows.0)), bytes: Bytes(even(whole.bytes.0)) }),
+        observed: size,
+    };
+    Some(Pivot::new(PivotKind::SplitSkew, join, trigger, divided(join, hot, &probe, &build)))
+}
+
+/// The buckets that stood out on either side, the most work first.
+fn outstanding_buckets(
+    facts: &Facts,
+    join: &Join,
+    probe: &[Blocks],
+    build: &[Blocks],
+) -> Vec<Bucket> {
+    let (hot_probe, hot_build) = (facts.hot_buckets(probe), facts.hot_buckets(build));
+    let nulls =
+        join.keys.iter().filter(|key| !key.null_safe).map(|key| facts.null_share(key.build));
+    let null_rows = nulls.fold(0.0, f64::max) * facts.parts_size(build).rows.0 as f64;
+    let mut numbers: Vec<u16> = hot_probe.keys().chain(hot_build.keys()).copied().collect();
+    let left = probe.iter().map(|part| selected_buckets(&part.selection));
+    if join.history.resized && left.clone().all(|buckets| buckets.len() <= FEW_BUCKETS) {
+        numbers.extend(left.flatten());
+    }
+    numbers.sort_unstable();
+    numbers.dedup();
+    let mut buckets: Vec<_> = numbers
+        .into_iter()
+        .map(|number| {
+            let [probe, build] = [probe, build]
+                .map(|parts| facts.parts_size(&in_buckets(parts, number..number + 1)));
+            // A key that is frequent on both sides multiplies, unless it is the NULL that matches nothing.
+            let is_null = crate::facts::factor_between(null_rows, build.rows.0 as f64) < 1.2;
+            let multiplies =
+                hot_probe.contains_key(&number) && hot_build.contains_key(&number) && !is_null;
+            let tests_pairs = join.kind.yields_pairs() || !join.residual.is_empty();
+            let pairs = if multiplies && tests_pairs {
+                probe.rows.0 as f64 * build.rows.0 as f64
+            } else {
+                0.0
+            };
+            Bucket { number, probe, build, work: work(probe + build) + 4.0 * pairs }
+        })
+        .collect();
+    buckets.retain(|bucket| bucket.work > 0.0);
+    buckets.sort_by(|a, b| b.work.total_cmp(&a.work));
+    buckets
+}
+
+/// `join` over its sealed sides as a union: the `hot` buckets, each with its larger side probing,
+/// and all the others.
+fn divided(join: &Join, mut hot: Vec<Bucket>, probe: &[Blocks], build: &[Blocks]) -> Plan {
+    hot.sort_by_key(|bucket| bucket.number);
+    let part = |role, buckets: &[Range<u16>]| {
+        let side = |side: Side, parts| {
+            Plan::sealed(
+                restricted(parts, buckets),
+                join.side(side).columns().into_iter().collect(),
+            )
+        };
+        Join {
+            role,
+            probe: side(Side::Probe, probe),
+            build: side(Side::Build, build),
+            ..join.clone()
+        }
+    };
+    let mut parts = Vec::new();
+    for flip in [false, true] {
+        let chosen = hot.iter().filter(|bucket| {
+            flip == (legality::may_flip(join) && work(bucket.build) > work(bucket.probe))
+        });
+        let buckets: Vec<_> = chosen.map(|bucket| bucket.number..bucket.number + 1).collect();
+        if !buckets.is_empty() {
+            let mut part = part(Role::Hot, &buckets);
+            if flip {
+                part.flip();
+            }
+            parts.push(part);
+        }
+    }
+    let starts = [0].into_iter().chain(hot.iter().map(|bucket| bucket.number + 1));
+    let between = starts.zip(hot.iter().map(|bucket| bucket.number).chain([BUCKETS]));
+    parts.push(part(Role::Cold, &between.map(|(start, end)| start..end).collect::<Vec<_>>()));
+    Plan::Union(parts.into_iter().map(|part| Plan::Join(Box::new(part))).collect())
+}
+
+fn work(size: Size) -> f64 {
+    20.0 * size.rows.0 as f64 + size.bytes.0 as f64
+}

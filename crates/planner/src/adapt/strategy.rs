@@ -1,0 +1,134 @@
+//! Broadcast to shuffle, and shuffle to broadcast.
+//!
+//! Whether a side *may* be broadcast rests on committed bytes, which only grow: "too large" is
+//! proved by a partial count, and "small enough" only by sealing. Whether it *should* be rests on
+//! the estimate of the probe side, and is weighed again whenever that changes.
+
+use pivotwell_protocol::{PivotKind, Side, Size, Strategy};
+
+use super::{Pivot, Site, Situation};
+use crate::checkpoint::Trigger;
+use crate::cost::{Costs, WORTHWHILE};
+use crate::facts::Facts;
+use crate::legality;
+use crate::plan::{Columns, Join, Role};
+
+pub fn cheaper_strategy(facts: &Facts, costs: &Costs, join: &Join, needed: &Columns) -> Strategy {
+    if join.intersects {
+        return Strategy::Broadcast;
+    }
+    let [probe, build] = [Side::Probe, Side::Build].map(|side| facts.input(join, side, needed));
+    costs.best(probe, build, !join.keys.is_empty(), join.kind.preserves(Side::Build)).0
+}
+
+/// A build side that has outgrown the limit cannot shrink, so this need not wait for it to seal.
+pub fn too_large_to_broadcast(situation: &Situation<'_>, site: &Site<'_>) -> Option<Pivot> {
+    let (join, limit) = (site.join, situation.costs.broadcast_limit);
+    let open = join.strategy == Strategy::Broadcast && !join.history.weighed;
+    (open && legality::may_change_strategy(join) && measured(situation.facts, join).bytes > limit)
+        .then(|| {
+            let found = describe_build(situation.facts, join);
+            refuse(situation, join, format!("{found}, above the broadcast limit of {limit}"))
+        })
+        .map(|pivot| unlogged_if_added(pivot, join))
+}
+
+/// The build side is never to be broadcast again.
+pub fn refuse(situation: &Situation<'_>, join: &Join, reason: String) -> Pivot {
+    let mut rest = situation.halted_join(join);
+    rest.history.build_ruled_out = true;
+    change(situation, rest, Strategy::Shuffle, situation.about_build(join, reason))
+}
+
+pub fn cheaper(situation: &Situation<'_>, site: &Site<'_>) -> Option<Pivot> {
+    let join = site.join;
+    if !legality::may_change_strategy(join) {
+        return None;
+    }
+    match site.review {
+        _ if site.decides => at_sealing(situation, site),
+        Some(trigger) if join.history.weighed => on_review(situation, site, trigger),
+        _ => None,
+    }
+}
+
+/// Nothing has been spent on either strategy, so the present one gets no benefit of the doubt.
+fn at_sealing(situation: &Situation<'_>, &Site { join, needed, .. }: &Site<'_>) -> Option<Pivot> {
+    let fixed = !situation.settings.adaptive && join.role == Role::Written;
+    if fixed || situation.chaos.is_some_and(|chaos| chaos.defers(join.id)) {
+        return None;
+    }
+    let cheaper = || cheaper_strategy(situation.facts, situation.costs, join, needed);
+    let (to, why) = if may_broadcast(situation, join) && cheaper() == Strategy::Broadcast {
+        (Strategy::Broadcast, "small enough to broadcast")
+    } else {
+        (Strategy::Shuffle, "so its copies would cost more than a shuffle")
+    };
+    (to != join.strategy).then(|| {
+        let reason = format!("{}, {why}", describe_build(situation.facts, join));
+        let trigger = situation.about_build(join, reason);
+        unlogged_if_added(change(situation, join.clone(), to, trigger), join)
+    })
+}
+
+/// Weighs finishing the join as it is against halting it, and finishing it the other way.
+fn on_review(situation: &Situation<'_>, site: &Site<'_>, trigger: &Trigger) -> Option<Pivot> {
+    let (join, facts) = (site.join, situation.facts);
+    let to = match join.strategy {
+        Strategy::Broadcast if !join.keys.is_empty() && !join.intersects => Strategy::Shuffle,
+        Strategy::Shuffle if may_broadcast(situation, join) => Strategy::Broadcast,
+        _ => return None,
+    };
+    if !situation.allowance.affords(join.account) || situation.chaos.is_some() {
+        return None;
+    }
+    let rest = situation.halted_join(join);
+    let [probe, build] =
+        [Side::Probe, Side::Build].map(|side| facts.input(&rest, side, site.needed));
+    let marked = join.kind.preserves(Side::Build);
+    let cost = |strategy| situation.costs.join(strategy, probe, build, marked);
+    let reason = format!("{}, so a {to} costs less for the rest", trigger.reason);
+    let pivot = change(situation, rest, to, Trigger { reason, ..trigger.clone() });
+    let price = situation.price_of_halting(&join.probe.stages() - &pivot.replacement.stages());
+    (cost(to) + price + crate::cost::SMALLEST_TASK < WORTHWHILE * cost(join.strategy))
+        .then(|| pivot.paid_by(join))
+}
+
+/// Whether the build side has sealed small enough, and no worker has refused it.
+pub fn may_broadcast(situation: &Situation<'_>, join: &Join) -> bool {
+    !join.history.build_ruled_out
+        && join.build.sealed_parts().is_some()
+        && measured(situation.facts, join).bytes <= situation.costs.broadcast_limit
+}
+
+/// Gives another strategy to `rest`, a join through which no stage runs.
+pub fn change(situation: &Situation<'_>, mut rest: Join, to: Strategy, trigger: Trigger) -> Pivot {
+    rest.strategy = to;
+    rest.history.weighed = rest.build.sealed_parts().is_some();
+    rest.history.cleared = false;
+    let kind = match to {
+        Strategy::Shuffle => PivotKind::BroadcastToShuffle,
+        Strategy::Broadcast => {
+            rest.probe = situation.dissolved(&rest.probe);
+            PivotKind::ShuffleToBroadcast
+        }
+    };
+    Pivot::new(kind, &rest, trigger, rest.clone())
+}
+
+/// The planner's own joins have no strategy in plan version 1, so their first is no change.
+fn unlogged_if_added(mut pivot: Pivot, join: &Join) -> Pivot {
+    pivot.logged.retain(|_| join.role != Role::Added);
+    pivot
+}
+
+fn measured(facts: &Facts, join: &Join) -> Size {
+    let sealed = join.build.sealed_parts();
+    sealed.map_or_else(|| facts.committed(&join.build), |parts| facts.parts_bound(&parts))
+}
+
+fn describe_build(facts: &Facts, join: &Join) -> String {
+    let state = if join.build.sealed_parts().is_some() { "sealed at" } else { "has reached" };
+    let size = measured(facts, join);
+    format!("the build side {state} {} rows and {}", size.rows, size.bytes)
+}

@@ -1,0 +1,160 @@
+//! Keeps the estimates true to the joins that are running.
+//!
+//! What matters to a decision is the work that remains, so that is what a running join's estimate
+//! comes to describe: its [`Forecast`](crate::forecast::Forecast), and not its average so far.
+
+use pivotwell_protocol::{JoinKind, Layout, Rows, Size, StageId};
+
+use super::Trigger;
+use crate::adapt::Review;
+use crate::cost::RESTART;
+use crate::plan::{Join, Plan};
+use crate::planner::Planner;
+use crate::stage::Launched;
+
+/// A join's fan-out is believed once it has taken in or yielded this many rows.
+const ROWS_TO_JUDGE_A_JOIN: f64 = 100_000.0;
+
+/// Each join step's rows out for each row in, over the rest of the stage, where the counts tell.
+fn fanouts(stage: &Launched) -> Vec<Option<f64>> {
+    let (so_far, rest) = (stage.forecast.so_far(), stage.forecast.remainder());
+    let judged = so_far.joins.iter().zip(&rest.joins).zip(&stage.fanouts);
+    let fanout = judged.map(|((so_far, rest), &believed)| {
+        let fanout = rest.yielded.max(1.0) / rest.probed;
+        let enough = so_far.probed.max(so_far.yielded) >= ROWS_TO_JUDGE_A_JOIN && rest.probed > 0.0;
+        // The rows that match may lie together, in slices that are still to come.
+        (enough && believed > 0.0 && (fanout > believed || stage.is_telling())).then_some(fanout)
+    });
+    fanout.collect()
+}
+
+impl Planner {
+    /// Says whether a running stage has strayed so far that the plan should be weighed again: by a
+    /// join's fan-out, or by its work in all. Uncommitted counts are taken too, since a slice that
+    /// explodes may never commit.
+    pub(crate) fn watch_joins(&mut self, id: StageId) -> bool {
+        let stage = &self.stages[id.index()];
+        let (fragment, so_far, rest) =
+            (stage.fragment.clone(), stage.forecast.so_far(), stage.forecast.remainder());
+        if stage.slices_left == 0 || so_far.joins.is_empty() {
+            return false;
+        }
+        let judged = fanouts(stage).into_iter().zip(stage.fanouts.clone());
+        let mut diverged = false;
+        for (step, (join, (fanout, believed))) in fragment.joins().zip(judged).enumerate() {
+            let Some(fanout) = fanout else { continue };
+            let (counted, probed) = (so_far.joins[step], rest.joins[step].probed);
+            let (expected, projected) = (probed * believed, probed * fanout);
+            let size = |rows| self.facts.size(rows, &join.output);
+            diverged |= self.compare(size(expected), size(projected), |_| {
+                format!(
+                    "{} has made {:.0} rows of {:.0}, and the rest is on course for {projected:.0}, not {expected:.0}",
+                    join.id, counted.yielded, counted.probed
+                )
+            });
+        }
+        diverged || self.watch_work(id)
+    }
+
+    /// Errors that each stay below the threshold multiply. Their product gets half as much room.
+    fn watch_work(&mut self, id: StageId) -> bool {
+        let stage = &self.stages[id.index()];
+        let (expected, projected) = (stage.expected_work, stage.forecast.total_work());
+        let noise = RESTART * self.costs.slots() as f64;
+        if projected < noise + expected * self.settings.divergence_threshold.sqrt() {
+            return false;
+        }
+        let made = stage.forecast.so_far().joins.iter().map(|join| join.made).fold(0.0, f64::max);
+        let reason = format!(
+            "the stage that runs {} is on course for {:.1} times its expected work",
+            self.describe_stage(id),
+            projected / expected.max(1.0)
+        );
+        let observed = Size { rows: Rows(made as u64), ..Size::default() };
+        self.surprise.get_or_insert(Trigger { reason, estimated: None, observed });
+        true
+    }
+
+    /// If anything has asked for a new plan, brings all estimates up to date, however little they
+    /// have strayed, and lists the joins to weigh.
+    pub(crate) fn begin_review(&mut self) -> Option<Review> {
+        let trigger = self.surprise.take().or_else(|| self.drift())?;
+        let mut plans = std::mem::take(&mut self.plans);
+        for plan in &mut plans {
+            plan.rewrite(&mut |node| self.calibrate(node));
+        }
+        self.plans = plans;
+        for stage in self.stages.iter_mut().filter(|stage| stage.running) {
+            for (step, fanout) in fanouts(stage).into_iter().enumerate() {
+                stage.fanouts[step] = fanout.unwrap_or(stage.fanouts[step]);
+            }
+            if stage.forecast.so_far().read > 0.0 {
+                stage.expected_work = stage.forecast.total_work();
+            }
+        }
+        self.estimate_shared();
+        self.considered = self.join_estimates();
+        Some(Review::new(trigger, &self.plans, &self.facts))
+    }
+
+    /// All below `node` has been calibrated.
+    fn calibrate(&mut self, node: &Plan) {
+        match node {
+            Plan::Source(source) => source.stage.into_iter().for_each(|id| self.calibrate_scan(id)),
+            Plan::Join(join) => self.calibrate_join(join),
+            Plan::Filling(filling) => {
+                let exchange = self.facts.exchange(filling.exchange);
+                let Some(input) = &filling.input else { return };
+                if exchange.layout == Layout::Result || exchange.enough.is_some() {
+                    return;
+                }
+                let writers: Vec<_> =
+                    input.driving_stages().iter().map(|id| &self.stages[id.index()]).collect();
+                let counted =
+                    writers.iter().map(|it| it.projected_rows() - it.counts.written.0 as f64);
+                let told = writers.len() == input.drivers().len() && !writers.is_empty();
+                let to_come = match told && writers.iter().all(|it| it.is_telling()) {
+                    true => counted.sum(),
+                    false => self.facts.rows(&self.situation().halted(input)).max(counted.sum()),
+                };
+                let expected =
+                    self.facts.size(exchange.size.rows.0 as f64 + to_come, &filling.columns);
+                self.facts.exchange_mut(filling.exchange).expected = expected;
+            }
+            _ => {}
+        }
+    }
+
+    fn calibrate_scan(&mut self, id: StageId) {
+        let stage = &self.stages[id.index()];
+        let Some(scan) = stage.scan else { return };
+        let passing = stage.forecast.remainder().source
+            / (stage.input_rows - stage.committed_input_rows).max(1.0);
+        let scan = &mut self.facts.scans[scan.0];
+        if passing > scan.selectivity * scan.runtime_selectivity {
+            scan.observe(passing.min(1.0));
+        }
+    }
+
+    fn calibrate_join(&mut self, join: &Join) {
+        let counted = join.probe.driving_stages().into_iter().find_map(|id| {
+            let stage = &self.stages[id.index()];
+            let step = stage.joins().position(|step| step.id == join.id)?;
+            Some((fanouts(stage).get(step).copied()??, stage.fragment.is_multiway(join.id)))
+        });
+        let Some((fanout, multiway)) = counted else { return };
+        let believed = self.facts.join_rows(join) / self.facts.rows(&join.probe).max(1.0);
+        // Workers that choose their own order steer round a fan-out, and so hide it.
+        if believed == 0.0 || multiway && fanout < believed {
+            return;
+        }
+        let correction = match join.keys.first().filter(|_| join.kind == JoinKind::Inner) {
+            Some(key) => {
+                let pair = (key.probe.min(key.build), key.probe.max(key.build));
+                self.facts.corrections.entry(pair).or_insert(1.0)
+            }
+            None => self.facts.join_corrections.entry(join.id).or_insert(1.0),
+        };
+        *correction *= fanout / believed;
+    }
+}
