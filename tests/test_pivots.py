@@ -118,9 +118,15 @@ def test_prune(provoke, kind):
     provoke("prune", digest(join(kind, nobody, "large")))
 
 
+@pytest.mark.parametrize("kind", ["inner", "left", "right", "full"])
+def test_resize(provoke, kind):
+    """No statistic tells that a computed key has one value, so the join begins as one slice."""
+    one_key = "(SELECT id, least(k, 0) + id / 9999 AS k, v FROM {} WHERE id < 10000)"
+    provoke("resize", digest(join(kind, one_key.format("large"), one_key.format("medium"))))
+
+
 @every_join
-def test_resize(load, kind):
-    """Slices are cut from true sizes, so on tables of a test's size only chaos cuts them again."""
+def test_resize_at_any_moment(load, kind):
     sql = join(kind, "port", "starboard")
     assert any(run.pivots("resize") for run in chaotic_runs(load, sql))
 

@@ -13,13 +13,12 @@ from harness import datasets
 from harness.client import Client
 from harness.cluster import wait_until
 
-# Some 18 million rows and 700 MB.
-HUGE = "SELECT a.l_orderkey, b.l_comment FROM lineitem a JOIN lineitem b USING (l_partkey)"
-# One row, after billions of pairs: no test sees it.
-SILENT = """
-    SELECT max(a.l_orderkey * length(b.l_comment))
+# 24 billion rows: no test sees the end of either.
+ENDLESS = """
+    SELECT a.l_orderkey, b.l_comment
     FROM lineitem a JOIN lineitem b ON a.l_linenumber = b.l_linenumber AND a.l_tax <> b.l_discount
 """
+SILENT = f"SELECT max(l_orderkey * length(l_comment)) FROM ({ENDLESS}) pairs"
 # Some 60 MB, which no socket buffers.
 LARGE = "SELECT * FROM lineitem JOIN orders ON l_orderkey = o_orderkey"
 
@@ -62,18 +61,25 @@ def send(connection: psycopg.Connection, sql: str, protocol: str) -> None:
         connection.pgconn.send_query_params(sql.encode(), [])
 
 
-def test_rows_arrive_while_the_join_runs(tpch, connection, tag):
-    with contextlib.closing(connection.cursor().stream(HUGE)) as rows:
+def test_rows_arrive_long_before_the_last_is_made(tpch, connection, tag):
+    sql = "SELECT a.l_orderkey, b.l_comment FROM lineitem a JOIN lineitem b USING (l_partkey)"
+    with contextlib.closing(connection.cursor().stream(sql)) as rows:
         next(rows)
         (record,) = history(tpch.client, tag)
     assert record.state == "running"
-    assert record.rows_streamed < tpch.client.records(f"SELECT count(*) AS n FROM ({HUGE}) t")[0].n
+    assert record.rows_streamed < tpch.client.records(f"SELECT count(*) AS n FROM ({sql}) t")[0].n
+
+
+def test_rows_arrive_while_the_join_runs(tpch, connection, tag):
+    with contextlib.closing(connection.cursor().stream(ENDLESS)) as rows:
+        next(rows)
+        assert states(tpch.client, tag) == ["running"]
 
 
 @pytest.mark.parametrize("protocol", ["simple", "extended"])
 def test_a_stalled_reader_costs_the_coordinator_no_memory(tpch, connection, tag, protocol):
     before = tpch.cluster.coordinator.peak_memory_bytes
-    send(connection, HUGE, protocol)
+    send(connection, ENDLESS, protocol)
     wait_until(lambda: any(r.rows_streamed for r in history(tpch.client, tag)), "the first rows")
     wait_until(lambda: not running_tasks(tpch.client), "the workers to be held back")
     assert states(tpch.client, tag) == ["running"]
@@ -88,14 +94,14 @@ def test_a_reader_that_stalls_loses_no_row(tpch, connection):
 
 
 @pytest.mark.parametrize("protocol", ["simple", "extended"])
-@pytest.mark.parametrize("sql", [SILENT, HUGE], ids=["before any row", "while not reading"])
+@pytest.mark.parametrize("sql", [SILENT, ENDLESS], ids=["before any row", "while not reading"])
 @pytest.mark.parametrize("how", ["cancel", "timeout", "close"])
 def test_a_query_is_ended(tpch, connection, tag, how, sql, protocol):
     if how == "timeout":
         connection.execute("SET statement_timeout = '1s'")
     send(connection, sql, protocol)
     wait_until(lambda: history(tpch.client, tag), "the query to begin")
-    if sql == HUGE and how != "timeout":
+    if sql == ENDLESS and how != "timeout":
         wait_until(lambda: history(tpch.client, tag)[0].rows_streamed, "the first rows")
     if how == "cancel":
         connection.cancel()
@@ -125,7 +131,7 @@ def test_a_cancel_between_statements_hits_neither(connection):
 
 def test_closing_a_cursor_ends_its_query(tpch, connection, tag):
     with connection.transaction(), connection.cursor("pairs") as cursor:
-        assert len(cursor.execute(HUGE).fetchmany(10)) == 10
+        assert len(cursor.execute(ENDLESS).fetchmany(10)) == 10
     assert states(tpch.client, tag) == ["cancelled"]
 
 
@@ -150,7 +156,7 @@ def test_the_history_is_complete_when_the_client_hears(tpch, connection, tag):
 def test_a_restart_keeps_the_history(own_cluster, tag):
     with own_cluster.connect(application_name=tag) as connection:
         connection.execute("SELECT count(*) FROM generate_series(1, 10)")
-        rows = connection.cursor().stream("SELECT * FROM generate_series(1, 30000000)")
+        rows = connection.cursor().stream("SELECT * FROM generate_series(1, 1000000000000)")
         next(rows)
         own_cluster.stop()
         with pytest.raises(psycopg.OperationalError):
