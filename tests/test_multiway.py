@@ -36,9 +36,8 @@ def random_join(rng: Random) -> str:
             )
         condition = " AND ".join(conditions)
         if rng.random() < 0.25:
-            filters.append(
-                f"{rng.choice(['', 'NOT '])}EXISTS (SELECT 1 FROM {table} {alias} WHERE {condition})"
-            )
+            test = rng.choice(["EXISTS", "NOT EXISTS"])
+            filters.append(f"{test} (SELECT 1 FROM {table} {alias} WHERE {condition})")
         else:
             sql += f" {rng.choice(['JOIN'] * 7 + ['LEFT JOIN'])} {table} {alias} ON {condition}"
             joined.append(alias)
@@ -78,7 +77,7 @@ def test_a_condition_that_can_fail_waits_for_the_join_that_guards_it(database):
 
 @pytest.mark.parametrize("lie", [None, "too_small", "too_large"])
 def test_a_triangle_makes_no_paths_through_a_busy_node(load, lie):
-    """Every order of two joins makes 3.6 billion paths. Each edge of the ring closes one triangle."""
+    """Every order of two joins makes 3.6 billion paths. Each edge of the ring closes one."""
     sql = """
         SELECT count(*) FROM follows a JOIN follows b ON a.dst = b.src
         JOIN follows c ON b.dst = c.src AND c.dst = a.src

@@ -89,11 +89,12 @@ def _spread(rng: Random, least: float, most: float) -> float:
 def _star(events: str, tariffs: str, accounts: int, rng: Random) -> Case:
     """`accounts` keeps few events, by a condition that no filter on one table can test."""
     span = int(_spread(rng, 2000, 40_000))
+    cap = f"{span} - pick(i, 7, {span // 50})"
     return Case(
         {
             "events": events,
             "tariffs": tariffs,
-            "accounts": f"SELECT i::int c, {span} - pick(i, 7, 400) cap FROM range({accounts}) t(i)",
+            "accounts": f"SELECT i::int c, {cap} cap FROM range({accounts}) t(i)",
         },
         {"e": "events", "a": "accounts", "t": "tariffs"},
         {"a.c = e.c": {"a", "e"}, f"a.cap < e.i % {span}": {"a", "e"}, "t.k = e.k": {"t", "e"}},
