@@ -65,7 +65,10 @@ pub(crate) fn physical(expr: &Expr, schema: &DFSchema) -> Result<Arc<dyn Physica
 
 pub fn is_aggregate(name: &str) -> bool {
     TEMPLATE.aggregate_functions().contains_key(name)
-        || matches!(name, "any_value" | "every" | "mode" | "percentile_disc" | "variance")
+        || matches!(
+            name,
+            "any_value" | "every" | "mode" | "percentile_disc" | "quantile_cont" | "variance"
+        )
         || name.ends_with("_agg")
 }
 
