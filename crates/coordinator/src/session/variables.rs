@@ -268,12 +268,7 @@ impl Variables {
     pub fn at_startup(admin: bool, settings: Vec<(String, String)>) -> Result<Self> {
         let mut variables = Self { admin, ..Self::default() };
         for (name, value) in settings {
-            // JDBC always sends its zone, and learns ours from the report.
-            if !(name.eq_ignore_ascii_case("TimeZone")
-                && matches!(find(&name)?.kind, Kind::Fixed { .. }))
-            {
-                variables.set(&name, &value)?;
-            }
+            variables.set(&name, &value)?;
         }
         Ok(variables)
     }
