@@ -148,8 +148,12 @@ impl LocalTime {
             let relative = constant.try_as_str().flatten().and_then(|text| self.relative(text, to));
             let constant =
                 relative.map(ScalarValue::from).as_ref().unwrap_or(constant).to_array()?;
-            let cast = cast_time(&constant, to, &self.zone, is_attempt)?;
-            return Ok(Some(lit(ScalarValue::try_from_array(&cast, 0)?)));
+            match cast_time(&constant, to, &self.zone, is_attempt) {
+                Ok(cast) => return Ok(Some(lit(ScalarValue::try_from_array(&cast, 0)?))),
+                // Only a quoted constant is read before any row, and so fails even under a guard.
+                Err(error) if from == DataType::Utf8 => return Err(error),
+                Err(_) => {}
+            }
         }
         if self.arrow_agrees(&from, to) {
             return Ok(None);
