@@ -210,7 +210,9 @@ def test_polling_gives_a_partition_that_another_connection_reads(small, arrow):
 
 def test_reading_goes_on_in_mid_page_and_never_goes_back(small):
     rows, client = 3_000_000, wire.bare(small.cluster)
-    client.get_flight_info(wire.query(sql := tagged(f"SELECT * FROM generate_series(1, {rows})")))
+    client.get_flight_info(
+        wire.query(sql := tagged(f"SELECT * FROM generate_series(1::int8, {rows})"))
+    )
     query_id, values = record(small, sql, "running").query_id, []
 
     def exchange(start: int):
@@ -252,7 +254,7 @@ def test_a_dying_coordinator_never_leaves_a_short_answer(own_cluster):
 
 def test_a_driver_follows_its_endpoint_to_another_coordinator(tmp_path):
     rows = 20_000_000
-    sql = f"SELECT value FROM generate_series(1, {rows})"
+    sql = f"SELECT value FROM generate_series(1::int8, {rows})"
     begun = f"SELECT 1 FROM system.queries WHERE sql = '{sql}' AND rows_streamed > 0"
     with Cluster(tmp_path, workers=2, coordinators=2) as cluster, wire.connect(cluster) as driver:
         alive = "SELECT count(*) FROM system.coordinators"

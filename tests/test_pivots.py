@@ -164,9 +164,9 @@ def test_strategy_changes_after_rows_reached_the_client(load, pivot, kind, way):
 def test_a_hot_bucket_whose_sides_change_places_keeps_a_key_column_that_comes_twice(load):
     sql = """
         SELECT count(*), count(b.x)
-        FROM (SELECT n AS x, n + 1 AS y FROM generate_series(1, 3000000) t(n)) a
+        FROM (SELECT n AS x, n + 1 AS y FROM generate_series(1::int8, 3000000) t(n)) a
         LEFT JOIN (SELECT least(7, n) AS x, least(8, n + 1) AS y, least(6, n - 1) + 1 AS z
-                   FROM generate_series(1, 2000000) t(n)) b
+                   FROM generate_series(1::int8, 2000000) t(n)) b
             ON a.x = b.x AND a.y = b.y AND a.x = b.z
     """
     database = load(datasets.from_script(TABLES / "pivots.sql"))

@@ -38,7 +38,7 @@ VALUES = {
         datetime(2024, 2, 29, 10, tzinfo=timezone.utc),
     ),
     "INTERVAL '-1 day 2 hours'": ("interval", timedelta(days=-1, hours=2)),
-    "ARRAY[1, NULL]": ("int8[]", [1, None]),
+    "ARRAY[1, NULL]": ("int4[]", [1, None]),
     "ARRAY['a b', 'NULL', '', '\"']": ("text[]", ["a b", "NULL", "", '"']),
     "NULL": ("text", None),
 }
@@ -155,7 +155,7 @@ def test_a_statement_is_described_before_it_has_values(connection):
     described = connection.pgconn.describe_prepared(b"s")
     name = lambda oid: connection.adapters.types[oid].name  # noqa: E731
     assert [name(described.param_type(n)) for n in range(3)] == ["int8", "text", "date"]
-    assert [name(described.ftype(n)) for n in range(2)] == ["int8", "date"]
+    assert [name(described.ftype(n)) for n in range(2)] == ["int4", "date"]
     rows = connection.pgconn.exec_prepared(b"s", [b"1", b"x", b"2024-01-02"])
     assert rows.get_value(0, 1) == b"2024-01-02"
 

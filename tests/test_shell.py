@@ -144,7 +144,7 @@ def cutting_proxy(address: str, after_bytes: int, silently: bool) -> Iterator[tu
 @pytest.mark.parametrize(("silently", "after_bytes"), [(False, 1_000_003), (True, 6_000_001)])
 def test_an_answer_is_unbroken_though_its_connection_is_not(small, silently, after_bytes):
     rows = 2_000_000
-    script = "SET application_name = 'cut'; SELECT * FROM generate_series(1, {}); SHOW ALL"
+    script = "SET application_name = 'cut'; SELECT * FROM generate_series(1::int8, {}); SHOW ALL"
     with cutting_proxy(small.cluster.addresses["sql"], after_bytes, silently) as (proxy, cuts):
         command = [paths.PROGRAM, "sql", "--server", f"{proxy},{proxy}", "--format", "csv"]
         lines = subprocess.check_output([*command, "-c", script.format(rows)], text=True).split()

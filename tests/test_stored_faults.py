@@ -16,7 +16,7 @@ from harness.cluster import Cluster, Node, wait_until
 
 ROWS = 3_000_000
 #: About ten files, whose every byte the digest needs.
-SERIES = f"SELECT value AS n, value * 7919 % 1000003 AS m FROM generate_series(1, {ROWS})"
+SERIES = f"SELECT value AS n, value * 7919 % 1000003 AS m FROM generate_series(1::int8, {ROWS})"
 SLOW_SERIES = f"{SERIES} WHERE md5(md5(value::text)) <> ''"
 DIGEST = "SELECT count(*), sum(n), sum(m) FROM {}"
 EXPECTED = (ROWS, ROWS * (ROWS + 1) // 2, sum(n * 7919 % 1000003 for n in range(1, ROWS + 1)))

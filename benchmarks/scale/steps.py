@@ -67,7 +67,7 @@ def machines(trial: Trial) -> None:
 
 def network(trial: Trial) -> None:
     count = _NUMBERS_PER_WORKER * trial.options.workers
-    side = f"(SELECT value AS k, value + 1 AS v FROM generate_series(1, {count}))"
+    side = f"(SELECT value AS k, value + 1 AS v FROM generate_series(1::int8, {count}))"
     sql = f"SELECT count(*), max(a.v + b.v) FROM {side} a JOIN {side} b ON a.v = b.k"
     expected = in_any_order([(count - 1, 2 * count + 1)])
     for variant in ("first connections", "connected"):

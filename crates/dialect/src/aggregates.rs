@@ -28,19 +28,22 @@ use datafusion::logical_expr::{
 
 use self::accumulate::{Groups, Single, Total};
 use self::distinct::Distinct;
+pub use self::exact::small_ratio;
 use self::extremes::Extreme;
 use self::floats::FloatSum;
 use self::integers::IntegerSum;
 use self::intervals::IntervalSum;
 use self::moments::{Moments, Statistic};
-use crate::functions::QUOTIENT_SCALE;
 use crate::functions::time::INTERVAL;
+use crate::functions::{inexact_type, numeric_type};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 enum Kind {
     Sum,
     /// A sum of integers as a `numeric`.
     SumBigint,
+    /// A sum of floats as a `real`.
+    SumReal,
     Average,
     Least,
     Greatest,
@@ -53,6 +56,7 @@ const DEFINITIONS: &[(&[&str], Kind)] = &[
     (&["sum_bigint"], Kind::SumBigint),
     (&["min_float"], Kind::Least),
     (&["max_float"], Kind::Greatest),
+    (&["sum_real"], Kind::SumReal),
     (&["avg", "mean"], Kind::Average),
     (&["var", "var_samp", "var_sample"], Kind::Of(Statistic::SampleVariance)),
     (&["var_pop", "var_population"], Kind::Of(Statistic::Variance)),
@@ -75,6 +79,7 @@ pub static SUM: LazyLock<Arc<AggregateUDF>> = LazyLock::new(|| define(DEFINITION
 pub static SUM_BIGINT: LazyLock<Arc<AggregateUDF>> = LazyLock::new(|| define(DEFINITIONS[1]));
 pub static MIN_FLOAT: LazyLock<Arc<AggregateUDF>> = LazyLock::new(|| define(DEFINITIONS[2]));
 pub static MAX_FLOAT: LazyLock<Arc<AggregateUDF>> = LazyLock::new(|| define(DEFINITIONS[3]));
+pub static SUM_REAL: LazyLock<Arc<AggregateUDF>> = LazyLock::new(|| define(DEFINITIONS[4]));
 
 pub fn all() -> impl Iterator<Item = Arc<AggregateUDF>> {
     DEFINITIONS.iter().copied().map(define).chain([percentile::PERCENTILE.clone()])
@@ -160,9 +165,19 @@ impl AggregateUDFImpl for Exactly {
 
     fn coerce_types(&self, types: &[DataType]) -> Result<Vec<DataType>> {
         use DataType::*;
-        let is_number = |data_type: &DataType| data_type.is_numeric() || data_type.is_null();
+        // Typing lets only a quoted constant become a number.
+        let is_number = |data_type: &DataType| {
+            data_type.is_numeric() || data_type.is_null() || data_type.is_string()
+        };
         Ok(match (self.kind, types) {
             (_, [Dictionary(_, values)]) => return self.coerce_types(std::slice::from_ref(values)),
+            (Kind::Of(statistic), [exact])
+                if statistic.arguments() == 1
+                    && matches!(numeric_type(exact), Decimal128(..))
+                    && (exact.is_integer() || exact.is_decimal()) =>
+            {
+                vec![numeric_type(exact)]
+            }
             (Kind::Of(statistic), _)
                 if types.len() == statistic.arguments() && types.iter().all(is_number) =>
             {
@@ -192,9 +207,10 @@ impl AggregateUDFImpl for Exactly {
             return stock.return_type(types);
         }
         Ok(match (self.kind, &types[0]) {
-            (Kind::Average, DataType::Decimal128(_, scale)) => {
-                DataType::Decimal128(38, QUOTIENT_SCALE.max(*scale))
+            (Kind::Average | Kind::Of(_), DataType::Decimal128(..) | DataType::Int64) => {
+                inexact_type(types)
             }
+            (Kind::SumReal, _) => DataType::Float32,
             (_, DataType::Decimal128(_, scale)) => DataType::Decimal128(38, *scale),
             (Kind::Least | Kind::Greatest, float) => float.clone(),
             (_, DataType::Interval(_)) => INTERVAL,

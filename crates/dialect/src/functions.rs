@@ -4,8 +4,11 @@
 mod arguments;
 mod arrays;
 mod bytes;
+mod casts;
 mod conversion;
+mod decimal;
 mod json;
+mod math;
 mod numeric;
 mod order;
 mod pattern;
@@ -35,12 +38,16 @@ pub use self::arrays::{
     ANY_ITEM, CAST_ITEMS, INCLUDES, ITEM, READ_ARRAY, SLICE, array_items, item_type, read_items,
 };
 pub use self::bytes::{BYTE_LENGTH, TO_BYTEA, TO_UUID, UUID, is_bytea, read_bytea};
-pub use self::conversion::{
-    FLOAT_TO_DECIMAL, ROUND_TO_BIGINT, TO_NUMERIC, TO_TEXT, prints_differently,
+pub use self::casts::{
+    NARROW, TO_NUMBER, TO_NUMERIC, TRY_NUMBER, as_cast, float_digits, numeric_type, read_decimal,
+    to_number,
 };
+pub use self::conversion::{TO_TEXT, prints_differently};
+pub use self::decimal::{Computed, Decimal, Fault, MOST_DIGITS, QUOTIENT_SCALE, UNCONSTRAINED};
 pub use self::json::{JSON_SCALAR, Json, TO_JSON};
+pub use self::math::{of_decimals, of_double, rounded_type};
 pub use self::numeric::{
-    ADD, DIVIDE, MULTIPLY, ONE_NAN, QUOTIENT_SCALE, REMAINDER, SUBTRACT, scaled_quotient,
+    ADD, DIVIDE, MAGNITUDE, MULTIPLY, NEGATE, REMAINDER, SUBTRACT, inexact_type, lost_float,
 };
 pub use self::order::ORDER_KEY;
 pub use self::pattern::{LIKE_PATTERN, SIMILAR_PATTERN};
@@ -57,10 +64,10 @@ pub fn all() -> Vec<Arc<ScalarUDF>> {
     let own = [&SINGLE_VALUE, &ROW, &NAMED_CAST, &MOST_FREQUENT, &BY_TEMPLATE].into_iter();
     let all = own.chain(numeric::ALL).chain(conversion::ALL);
     let all = all.chain(text::ALL).chain(json::ALL).chain(picture::ALL).chain(pattern::ALL);
-    let all = all.chain(sorting::ALL);
+    let all = all.chain(sorting::ALL).chain(casts::ALL);
     let all = all.chain(arrays::ALL).chain(bytes::ALL).chain(order::ALL).chain(printing::ALL);
     let all = all.chain(regex::ALL).chain(strings::ALL).chain([&UNTYPED]);
-    all.map(|function| Arc::clone(function)).chain(time::all()).collect()
+    all.map(|function| Arc::clone(function)).chain(time::all()).chain(math::all()).collect()
 }
 
 /// The operator that a function of two arguments stands for, if it is checked arithmetic.
@@ -171,12 +178,14 @@ struct Definition {
     kernel: Kernel,
     /// A NULL argument makes the result NULL.
     is_strict: bool,
+    /// If not, the kernel gets a constant as an array of one row.
+    spreads_constants: bool,
 }
 
 impl Definition {
     fn new(name: &'static str, accepts: Accepts, returns: Returns, kernel: Kernel) -> Self {
         let signature = Signature::user_defined(Volatility::Immutable);
-        Self { name, signature, accepts, returns, kernel, is_strict: true }
+        Self { name, signature, accepts, returns, kernel, is_strict: true, spreads_constants: true }
     }
 
     fn build(self) -> Arc<ScalarUDF> {
@@ -253,8 +262,11 @@ impl ScalarUDFImpl for Definition {
 
     fn invoke_with_args(&self, call: ScalarFunctionArgs) -> Result<ColumnarValue> {
         let is_constant = call.args.iter().all(|arg| matches!(arg, ColumnarValue::Scalar(_)));
-        let result =
-            (self.kernel)(&ColumnarValue::values_to_arrays(&call.args)?, call.return_type())?;
+        let args = match self.spreads_constants {
+            true => ColumnarValue::values_to_arrays(&call.args)?,
+            false => call.args.iter().map(|arg| arg.to_array(1)).collect::<Result<_>>()?,
+        };
+        let result = (self.kernel)(&args, call.return_type())?;
         Ok(match is_constant {
             true => ColumnarValue::Scalar(ScalarValue::try_from_array(&result, 0)?),
             false => ColumnarValue::Array(result),

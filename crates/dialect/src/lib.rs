@@ -6,7 +6,7 @@
 //! | [`parse`]    | `parse`, `limits`, `accepted`                             | statements          |
 //! | [`plan`]     | `syntax`, DataFusion's SQL planner, `with`                | the plan as written |
 //! | [`optimize`] | `typing`, `subquery`, `simplify`, `pushdown`,             | a plan to lower     |
-//! |              | `collecting`, `grouping`                                  |                     |
+//! |              | `collecting`, `grouping`, `guards`                        |                     |
 //!
 //! Plans call the `functions` and `aggregates` of [`session_state`], which workers find by name.
 
@@ -41,7 +41,10 @@ mod with;
 pub use aggregates::is_exact_aggregate;
 pub use empty::assume_empty;
 pub use error::{raise, to_error};
-pub use functions::{Json, UUID, array_items, is_row, operator_of, print, quote_name, read_bytea};
+pub use functions::{
+    Json, UNCONSTRAINED, UUID, array_items, as_cast, is_row, operator_of, print, quote_name,
+    read_bytea,
+};
 pub use limits::{check_length, supervised};
 pub use local_time::{in_time_zone, set_time_zone};
 pub use names::{column_names, folded, of_item as item_name, quote_identifier};

@@ -68,7 +68,7 @@ impl VisitorMut for Rewriter {
         let naming = (self.depth == 0).then_some(self.naming);
         self.depth += 1;
         for with in query.with.iter_mut().filter(|with| with.recursive) {
-            with.cte_tables.iter_mut().for_each(|table| widen_seed(&mut table.query.body));
+            with.cte_tables.iter_mut().for_each(|table| keep_casts_of_step(&mut table.query.body));
         }
         match query.body.as_mut() {
             SetExpr::Select(select) => {
@@ -151,22 +151,17 @@ fn name_operands(operation: &mut SetExpr) -> Result<()> {
     Ok(())
 }
 
-/// The seed of a recursion fixes its types, and a constant such as `1.0` has room for two digits.
-fn widen_seed(body: &mut SetExpr) {
-    let SetExpr::SetOperation { left, .. } = body else { return };
-    match left.as_mut() {
-        SetExpr::Select(select) => {
-            for item in &mut select.projection {
-                if let SelectItem::UnnamedExpr(expr) | SelectItem::ExprWithAlias { expr, .. } = item
-                {
-                    exprs::widen_constant(expr);
-                }
-            }
+fn keep_casts_of_step(body: &mut SetExpr) {
+    let SetExpr::SetOperation { right, .. } = body else { return };
+    let mut step = right.as_mut();
+    while let SetExpr::Query(query) = step {
+        step = query.body.as_mut();
+    }
+    let SetExpr::Select(select) = step else { return };
+    for item in &mut select.projection {
+        if let SelectItem::UnnamedExpr(expr) | SelectItem::ExprWithAlias { expr, .. } = item {
+            exprs::keep_cast(expr);
         }
-        SetExpr::Values(values) => {
-            values.rows.iter_mut().flat_map(|row| row.iter_mut()).for_each(exprs::widen_constant)
-        }
-        nested => widen_seed(nested),
     }
 }
 

@@ -8,7 +8,11 @@ mod arithmetic;
 mod composite;
 mod expr;
 mod floats;
+mod implicit;
 mod intervals;
+mod math;
+mod numbers;
+mod recursion;
 mod sets;
 mod text;
 mod time;
@@ -19,7 +23,7 @@ use std::sync::Arc;
 use datafusion::arrow::datatypes::{DataType, FieldRef};
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{
-    Column, DFSchema, DFSchemaRef, NullEquality, Result, ScalarValue, TableReference, not_impl_err,
+    Column, DFSchema, DFSchemaRef, NullEquality, Result, TableReference, not_impl_err,
     unqualified_field_not_found,
 };
 use datafusion::logical_expr::{
@@ -27,6 +31,7 @@ use datafusion::logical_expr::{
 };
 
 pub use self::expr::{coerce, compare, convert, has_order};
+pub use self::numbers::is_integer_series;
 use crate::algebra::{contains, map_exprs, map_inputs, refresh, take};
 use crate::functions::{NAMED_CAST, UNTYPED};
 use crate::simplify::Simplifier;
@@ -34,6 +39,16 @@ use crate::subquery::{is_outer, is_subquery, may_be_lateral};
 
 pub fn resolve(plan: LogicalPlan, simplifier: &Simplifier) -> Result<LogicalPlan> {
     Typing { scopes: vec![], subqueries: 0, simplifier }.plan(plan)
+}
+
+/// The final type of an expression that reads no column and no subquery.
+pub fn type_of_constant(constant: Expr) -> Result<DataType> {
+    let (simplifier, schema) = (
+        Simplifier::new(Arc::default(), pivotwell_calendar::Zone::UTC),
+        Arc::new(DFSchema::empty()),
+    );
+    let mut typing = Typing { scopes: vec![], subqueries: 0, simplifier: &simplifier };
+    typing.expr(constant, &schema)?.get_type(&schema)
 }
 
 /// The columns that a node's expressions can read.
@@ -66,6 +81,9 @@ impl Typing<'_> {
             LogicalPlan::Distinct(Distinct::On(node)) => {
                 return self.plan(sets::first_of_each(node)?);
             }
+            LogicalPlan::RecursiveQuery(node) => {
+                return intervals::plan(recursion::typed(node, |term| self.plan(term))?);
+            }
             LogicalPlan::Repartition(node) => return self.plan(take(node.input)),
             LogicalPlan::Values(node) if node.values.iter().flatten().any(varies) => {
                 return self.plan(sets::select_each(node)?);
@@ -79,7 +97,6 @@ impl Typing<'_> {
             LogicalPlan::TableScan(_) => self.exprs(plan).and_then(time::read_as_intervals),
             LogicalPlan::Union(node) => sets::union_all(node),
             LogicalPlan::Distinct(Distinct::All(input)) => sets::distinct(take(input)),
-            LogicalPlan::RecursiveQuery(node) => sets::recursive(node),
             LogicalPlan::Limit(node) => self.limit(node),
             LogicalPlan::Values(node) => {
                 sets::values(node, |value| self.expr(value, &Arc::new(DFSchema::empty())))
@@ -129,7 +146,8 @@ impl Typing<'_> {
                 return not_impl_err!("LIMIT and OFFSET must be constants");
             }
             let count = self.expr(count, &schema)?;
-            self.simplifier.expr(count.cast_to(&DataType::Int64, &schema)?, &schema)
+            let from = count.get_type(&schema)?;
+            self.simplifier.expr(expr::written_cast(count, &from, &DataType::Int64)?, &schema)
         })
     }
 
@@ -180,10 +198,7 @@ impl Typing<'_> {
                     "an aggregate of an enclosing query's columns must be written in that query"
                 );
             }
-            Expr::Literal(
-                value @ (ScalarValue::Decimal128(..) | ScalarValue::Decimal256(..)),
-                _,
-            ) => arithmetic::numeric_literal(value)?,
+            Expr::Literal(value, _) => numbers::constant(value)?,
             Expr::ScalarSubquery(subquery) => Expr::ScalarSubquery(self.subquery(subquery, scope)?),
             Expr::Exists(mut test) => {
                 test.subquery = self.subquery(test.subquery, scope)?;
@@ -200,10 +215,7 @@ impl Typing<'_> {
             Expr::ScalarFunction(mut call) if call.func == *NAMED_CAST || call.func == *UNTYPED => {
                 call.args.swap_remove(0)
             }
-            other => {
-                let typed = intervals::expr(expr::typed(other, schema)?, schema)?;
-                floats::with_one_nan(typed, schema)?
-            }
+            other => intervals::expr(expr::typed(other, schema)?, schema)?,
         })
     }
 }

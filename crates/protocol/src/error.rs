@@ -92,6 +92,10 @@ impl SqlState {
     pub const DIVISION_BY_ZERO: Self = Self(*b"22012");
     pub const INVALID_FRAME_SIZE: Self = Self(*b"22013");
     pub const INTERVAL_FIELD_OVERFLOW: Self = Self(*b"22015");
+    pub const INVALID_NTH_VALUE: Self = Self(*b"22016");
+    pub const INVALID_LOGARITHM: Self = Self(*b"2201E");
+    pub const INVALID_POWER: Self = Self(*b"2201F");
+    pub const INVALID_WIDTH_BUCKET: Self = Self(*b"2201G");
     pub const INVALID_PARAMETER_VALUE: Self = Self(*b"22023");
     pub const NULL_VALUE_NOT_ALLOWED: Self = Self(*b"22004");
     pub const INVALID_USE_OF_ESCAPE_CHARACTER: Self = Self(*b"2200C");

@@ -34,7 +34,8 @@ def create_tables(doors: Doors, clients: int) -> None:
         for lie, rows in _LIES.items():
             connection.execute(
                 f"CREATE OR REPLACE TABLE numbers_{lie} AS SELECT value AS n, "
-                f"1 + value * 7919 % {_NUMBERS} AS shuffled FROM generate_series(1, {_NUMBERS})"
+                f"1 + value * 7919 % {_NUMBERS} AS shuffled "
+                f"FROM generate_series(1::int8, {_NUMBERS})"
             )
             connection.execute(f"ALTER TABLE numbers_{lie} SET (row_count = {rows})")
         for table in LEDGERS:

@@ -92,7 +92,7 @@ def _combining_mark(case: Case) -> bool:
 EXCUSES: dict[str, Callable[[Case], bool]] = {
     "one scale for a whole column": _trailing_zeros,
     "Of equal intervals": _equal_intervals,
-    "a quotient prints 18": _last_decimal,
+    "has room for 20 decimals": _last_decimal,
     "`varchar` and `char(n)` are `text`": _text_types,
     "An array of arrays is a list of lists": _lists_of_lists,
     "A quoted constant that meets no type is text": _untyped_constant,

@@ -34,6 +34,17 @@ impl Term {
         Self { mantissa: self.mantissa * other.mantissa, exponent: self.exponent + other.exponent }
     }
 
+    /// Terms that add up to the square of an integer of any size.
+    pub fn square(whole: i128) -> impl Iterator<Item = Self> {
+        const BITS: i32 = 43;
+        let part = |at: i32| Self {
+            mantissa: (whole.unsigned_abs() >> (BITS * at) & ((1 << BITS) - 1)) as i128,
+            exponent: BITS * at,
+        };
+        let parts = [0, 1, 2].map(part).into_iter().filter(|part| part.mantissa != 0);
+        parts.clone().flat_map(move |one| parts.clone().map(move |other| one.times(other)))
+    }
+
     pub fn negated_if(self, negate: bool) -> Self {
         Self { mantissa: if negate { -self.mantissa } else { self.mantissa }, ..self }
     }
@@ -212,6 +223,11 @@ pub struct Fraction {
 impl Fraction {
     pub fn whole(value: u64) -> Self {
         Self { mantissa: value.into(), exponent: 0 }
+    }
+
+    /// Its whole part.
+    pub fn integer(&self) -> BigInt {
+        &self.mantissa << self.exponent.max(0) >> (-self.exponent).max(0)
     }
 
     pub fn is_zero(&self) -> bool {

@@ -10,6 +10,7 @@ use datafusion::common::Result;
 use super::Kind;
 use super::accumulate::{Call, Total};
 use super::exact::{Exact, Term, read_count, write_count};
+use crate::functions::{lost_float, to_number};
 
 #[derive(Clone, Debug, Default)]
 pub struct FloatSum {
@@ -109,7 +110,13 @@ impl Total for FloatSum {
     }
 
     fn finish(totals: &[Self], call: &Call) -> Result<ArrayRef> {
-        Ok(Arc::new(totals.iter().map(|total| total.result(call.kind)).collect::<Float64Array>()))
+        let result = |total: &Self| match total.result(call.kind) {
+            Some(sum) if sum.is_infinite() && total.infinite.is_none() => Err(lost_float(sum)),
+            result => Ok(result),
+        };
+        let results: ArrayRef =
+            Arc::new(totals.iter().map(result).collect::<Result<Float64Array>>()?);
+        if call.kind == Kind::SumReal { to_number(&results, &call.output) } else { Ok(results) }
     }
 
     fn allocated_bytes(&self) -> usize {

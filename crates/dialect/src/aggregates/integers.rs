@@ -7,15 +7,14 @@ use datafusion::arrow::array::{
 };
 use datafusion::arrow::buffer::{BooleanBuffer, NullBuffer};
 use datafusion::arrow::datatypes::{
-    ArrowPrimitiveType, DataType, Decimal128Type, DecimalType, Float64Type, Int64Type, UInt64Type,
+    ArrowPrimitiveType, DataType, Decimal128Type, DecimalType, Int64Type, UInt64Type,
 };
 use datafusion::common::Result;
 
 use super::Kind;
 use super::accumulate::{Call, Total};
-use super::exact::small_ratio;
 use crate::error::{out_of_range, raise};
-use crate::functions::scaled_quotient;
+use crate::functions::{Decimal, Fault};
 
 const STATE: DataType = DataType::Decimal128(38, 0);
 
@@ -53,8 +52,9 @@ fn results<T: ArrowPrimitiveType>(
 ) -> Result<ArrayRef> {
     let values: Option<Vec<_>> =
         totals.iter().map(|total| result(total.sum, total.count.max(1))).collect();
-    let values = values.ok_or_else(|| {
-        raise(out_of_range(if output.is_integer() { "bigint" } else { "numeric value" }))
+    let values = values.ok_or_else(|| match output.is_integer() {
+        true => raise(out_of_range("bigint")),
+        false => Fault::Overflow.into(),
     })?;
     Ok(Arc::new(
         PrimitiveArray::<T>::new(values.into(), nulls(totals)).with_data_type(output.clone()),
@@ -108,19 +108,16 @@ impl Total for IntegerSum {
     }
 
     fn finish(totals: &[Self], call: &Call) -> Result<ArrayRef> {
-        match (&call.input, &call.output) {
-            (_, DataType::Int64) => {
+        match call.output {
+            DataType::Int64 => {
                 results::<Int64Type>(totals, &call.output, |sum, _| sum.try_into().ok())
             }
-            (_, DataType::Float64) => results::<Float64Type>(totals, &call.output, |sum, count| {
-                Some(small_ratio(sum, 0, count))
-            }),
-            (DataType::Decimal128(_, from), DataType::Decimal128(_, to))
-                if call.kind == Kind::Average =>
-            {
-                let average =
-                    |sum, count: u64| scaled_quotient(sum, (to - from).into(), count.into()).ok();
-                results::<Decimal128Type>(totals, &call.output, average)
+            DataType::Decimal128(_, scale) if call.kind == Kind::Average => {
+                results::<Decimal128Type>(totals, &call.output, |sum, count| {
+                    let sum = Decimal::stored(sum, &call.input);
+                    let average = sum.over(Decimal::whole(count), scale.into()).ok()?;
+                    average.digits_at(scale.into()).ok()
+                })
             }
             _ => results::<Decimal128Type>(totals, &call.output, |sum, _| {
                 Decimal128Type::is_valid_decimal_precision(sum, 38).then_some(sum)

@@ -4,14 +4,16 @@
 
 use std::sync::Arc;
 
-use datafusion::arrow::array::{ArrayRef, AsArray, Float64Array};
-use datafusion::arrow::datatypes::{DataType, Float64Type};
+use datafusion::arrow::array::{ArrayRef, AsArray, Decimal128Array, Float64Array};
+use datafusion::arrow::datatypes::{DataType, Decimal128Type, Float64Type};
 use datafusion::common::{Result, internal_err};
+use num_bigint::BigInt;
 
 use super::Kind;
 use super::accumulate::{Call, Total};
 use super::exact::{Exact, Fraction, Term, read_count, write_count};
 use super::floats::written;
+use crate::functions::{Computed, Decimal, Fault, UNCONSTRAINED, lost_float};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Statistic {
@@ -50,10 +52,46 @@ pub struct Moments {
 }
 
 impl Moments {
-    fn result(&self, statistic: Statistic) -> Option<f64> {
+    /// `None` if there are too few rows.
+    fn freedom(&self, statistic: Statistic) -> Option<u64> {
         use Statistic::*;
         let is_of_sample = matches!(statistic, SampleVariance | SampleDeviation | SampleCovariance);
-        let freedom = self.count.checked_sub(is_of_sample.into()).filter(|freedom| *freedom > 0)?;
+        self.count.checked_sub(is_of_sample.into()).filter(|freedom| *freedom > 0)
+    }
+
+    /// The variance or the deviation of decimals, whose digits were summed. PostgreSQL rounds the
+    /// variance as any quotient, and takes the root of that, to as many decimals.
+    fn spread(&self, statistic: Statistic, freedom: u64, input: &DataType) -> Computed {
+        let [sum, squares] = [0, 1].map(|at| self.sums[at].value().integer());
+        let above: BigInt = squares * self.count - &sum * &sum;
+        let below = BigInt::from(self.count) * freedom;
+        let &DataType::Decimal128(_, own) = input else { return Err(Fault::Overflow) };
+        let (squared, ten) = (2 * i32::from(own), BigInt::from(10));
+        // Only the first digits of each decide the scale.
+        let leading = |mut digits: BigInt, mut scale: i32| loop {
+            match i128::try_from(&digits) {
+                Ok(digits) => return Decimal { digits, scale },
+                Err(_) => (digits, scale) = (digits / 10, scale - 1),
+            }
+        };
+        let dividend = leading(above.clone(), squared);
+        let is_open = *input == UNCONSTRAINED;
+        let dividend = if is_open { dividend.trimmed() } else { dividend };
+        let scale = dividend.quotient_scale(leading(below.clone(), 0));
+        let scale = if is_open { scale } else { scale.max(squared) };
+        let power = |exponent: i32| ten.pow(exponent.max(0).unsigned_abs());
+        let halved = |doubled: BigInt| (doubled + 1) / 2;
+        let mut result: BigInt =
+            halved(above * 2 * power(scale - squared) / (below * power(squared - scale)));
+        if matches!(statistic, Statistic::Deviation | Statistic::SampleDeviation) {
+            result = halved(BigInt::sqrt(&(result * 4 * power(scale))));
+        }
+        Ok(leading(result, scale))
+    }
+
+    fn result(&self, statistic: Statistic) -> Option<f64> {
+        use Statistic::*;
+        let freedom = self.freedom(statistic)?;
         if self.not_finite > 0 {
             return Some(f64::NAN);
         }
@@ -95,10 +133,21 @@ impl Total for Moments {
         values: &[ArrayRef],
         rows: impl Iterator<Item = (usize, usize)>,
     ) -> Result<usize> {
-        let ys = values[0].as_primitive::<Float64Type>();
-        let xs = values.get(1).map(|xs| xs.as_primitive::<Float64Type>());
         let step = if RETRACT { u64::MAX } else { 1 };
         let mut allocated = 0;
+        if let Some(decimals) = values[0].as_primitive_opt::<Decimal128Type>() {
+            for (row, group) in rows {
+                let (total, mantissa) = (&mut totals[group], decimals.value(row));
+                total.count = total.count.wrapping_add(step);
+                allocated += total.sums[0].add(Term { mantissa, exponent: 0 }.negated_if(RETRACT));
+                for term in Term::square(mantissa) {
+                    allocated += total.sums[1].add(term.negated_if(RETRACT));
+                }
+            }
+            return Ok(allocated);
+        }
+        let ys = values[0].as_primitive::<Float64Type>();
+        let xs = values.get(1).map(|xs| xs.as_primitive::<Float64Type>());
         for (row, group) in rows {
             let total = &mut totals[group];
             total.count = total.count.wrapping_add(step);
@@ -148,7 +197,19 @@ impl Total for Moments {
         let Kind::Of(statistic) = call.kind else {
             return internal_err!("{:?} has no moments", call.kind);
         };
-        Ok(Arc::new(totals.iter().map(|total| total.result(statistic)).collect::<Float64Array>()))
+        if let DataType::Decimal128(_, scale) = call.output {
+            let spread = |total: &Self| {
+                let spread = |freedom| total.spread(statistic, freedom, &call.input);
+                total.freedom(statistic).map(|it| spread(it)?.digits_at(scale.into())).transpose()
+            };
+            let spreads = totals.iter().map(spread).collect::<Computed<Decimal128Array>>()?;
+            return Ok(Arc::new(spreads.with_data_type(call.output.clone())));
+        }
+        let result = |total: &Self| match total.result(statistic) {
+            Some(huge) if huge.is_infinite() => Err(lost_float(huge)),
+            result => Ok(result),
+        };
+        Ok(Arc::new(totals.iter().map(result).collect::<Result<Float64Array>>()?))
     }
 
     fn allocated_bytes(&self) -> usize {

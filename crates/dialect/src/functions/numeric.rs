@@ -1,139 +1,154 @@
-//! Arithmetic that raises PostgreSQL's errors, and rounds decimals half away from zero.
+//! The arithmetic operators, where Arrow's would wrap, lose a value or round otherwise.
+//!
+//! No result is a NaN with its sign bit set, which Arrow would order below every number.
 
 use std::sync::{Arc, LazyLock};
 
-use datafusion::arrow::array::{
-    Array, ArrayRef, AsArray, Decimal128Array, Int32Array, PrimitiveArray,
-};
+use datafusion::arrow::array::{Array, ArrayRef, AsArray, Decimal128Array, PrimitiveArray};
 use datafusion::arrow::buffer::NullBuffer;
 use datafusion::arrow::datatypes::{
-    ArrowPrimitiveType, DataType, Decimal128Type, Float32Type, Float64Type, Int64Type, i256,
+    ArrowPrimitiveType, DataType, Decimal128Type, Float32Type, Float64Type, Int64Type,
 };
-use datafusion::common::{Result, internal_err};
+use datafusion::common::{DataFusionError, Result, internal_err};
+use datafusion::logical_expr::{Operator, ScalarUDF};
 use pivotwell_protocol::{Error, SqlState};
 
-use super::{Function, as_given, define};
-use crate::error::{division_by_zero, out_of_range, raise};
-
-/// The decimals of a quotient or an average, which leave room for any `bigint` before the point.
-pub const QUOTIENT_SCALE: i8 = 18;
-const LARGEST_DECIMAL: u128 = 10_u128.pow(38) - 1;
+use super::decimal::{Computed, Decimal, Fault, MOST_DIGITS, QUOTIENT_SCALE};
+use super::{Definition, Function, Kernel, as_given, define};
+use crate::error::{out_of_range, raise};
 
 pub const ALL: [&Function; 7] =
-    [&ONE_NAN, &ADD, &SUBTRACT, &MULTIPLY, &DIVIDE, &REMAINDER, &WIDTH_BUCKET];
+    [&ADD, &SUBTRACT, &MULTIPLY, &DIVIDE, &REMAINDER, &NEGATE, &MAGNITUDE];
+
+/// `+`, `-` or `*` of two `bigint`s, or of two floats of one width.
+macro_rules! checked {
+    ($args:expr, $to:expr, $op:expr, $integers:expr, $floats:expr) => {
+        match $to {
+            DataType::Int64 => pairs::<Int64Type>($args, $integers, |_, _| Err(too_big())),
+            DataType::Float32 => floats::<Float32Type>($args, $op, $floats),
+            _ => floats::<Float64Type>($args, $op, $floats),
+        }
+    };
+}
 
 pub static ADD: Function = LazyLock::new(|| {
-    define("checked_add", bigints, result_type, |args, _| checked(args, i64::overflowing_add))
-});
-
-pub static SUBTRACT: Function = LazyLock::new(|| {
-    define("checked_sub", bigints, result_type, |args, _| checked(args, i64::overflowing_sub))
-});
-
-pub static MULTIPLY: Function = LazyLock::new(|| {
-    define(
-        "checked_mul",
-        |types| decimals(types).or_else(|| bigints(types)),
-        result_type,
-        |args, to| match to {
-            DataType::Decimal128(_, scale) => multiply_decimals(args, *scale),
-            _ => checked(args, i64::overflowing_mul),
-        },
-    )
-});
-
-pub static DIVIDE: Function = LazyLock::new(|| {
-    define(
-        "checked_div",
-        |types| decimals(types).or_else(|| floats(types)),
-        result_type,
-        |args, to| match to {
-            DataType::Decimal128(_, scale) => divide_decimals(args, *scale),
-            DataType::Float32 => by_nonzero::<Float32Type>(args, |l, r| l / r),
-            _ => by_nonzero::<Float64Type>(args, |l, r| l / r),
-        },
-    )
-});
-
-pub static REMAINDER: Function = LazyLock::new(|| {
-    define("checked_mod", floats, result_type, |args, to| match to {
-        DataType::Float32 => by_nonzero::<Float32Type>(args, |l, r| l % r),
-        _ => by_nonzero::<Float64Type>(args, |l, r| l % r),
+    operator("checked_add", |args, to| {
+        checked!(args, to, Operator::Plus, i64::overflowing_add, |a, b| a + b)
     })
 });
 
-pub static ONE_NAN: Function = LazyLock::new(|| {
-    define(
-        "one_nan",
-        as_given,
-        |types| Ok(types[0].clone()),
-        |args, _| {
-            Ok(match args[0].data_type() {
-                DataType::Float32 => replace_nans::<Float32Type>(&args[0], f32::is_nan, f32::NAN),
-                DataType::Float64 => replace_nans::<Float64Type>(&args[0], f64::is_nan, f64::NAN),
-                _ => args[0].clone(),
-            })
-        },
-    )
+pub static SUBTRACT: Function = LazyLock::new(|| {
+    operator("checked_sub", |args, to| {
+        checked!(args, to, Operator::Minus, i64::overflowing_sub, |a, b| a - b)
+    })
 });
 
-fn replace_nans<T: ArrowPrimitiveType>(
-    column: &ArrayRef,
-    is_nan: impl Fn(T::Native) -> bool,
-    nan: T::Native,
-) -> ArrayRef {
-    let floats = column.as_primitive::<T>();
-    match floats.values().iter().fold(false, |found, &value| found | is_nan(value)) {
-        true => Arc::new(floats.unary::<_, T>(|value| if is_nan(value) { nan } else { value })),
-        false => column.clone(),
-    }
-}
+pub static MULTIPLY: Function = LazyLock::new(|| {
+    operator("checked_mul", |args, to| match to {
+        DataType::Decimal128(..) => decimals(args, to, |[a, b], most| a.times(b, most)),
+        _ => checked!(args, to, Operator::Multiply, i64::overflowing_mul, |a, b| a * b),
+    })
+});
 
-static WIDTH_BUCKET: Function = LazyLock::new(|| {
-    let accepts = |_: &[DataType]| Some(vec![DataType::Float64; 4]);
+pub static DIVIDE: Function = LazyLock::new(|| {
+    operator("checked_div", |args, to| match to {
+        DataType::Decimal128(..) => decimals(args, to, |[a, b], most| a.over(b, most)),
+        DataType::Float32 => floats::<Float32Type>(args, Operator::Divide, |a, b| a / b),
+        _ => floats::<Float64Type>(args, Operator::Divide, |a, b| a / b),
+    })
+});
+
+pub static REMAINDER: Function = LazyLock::new(|| {
+    operator("checked_mod", |args, to| match to {
+        DataType::Float32 => floats::<Float32Type>(args, Operator::Modulo, |a, b| a % b),
+        _ => floats::<Float64Type>(args, Operator::Modulo, |a, b| a % b),
+    })
+});
+
+/// `abs` of a `bigint`.
+pub static MAGNITUDE: Function = LazyLock::new(|| {
+    let accepts = |_: &[DataType]| Some(vec![DataType::Int64]);
     define(
-        "width_bucket",
+        "checked_abs",
         accepts,
-        |_| Ok(DataType::Int32),
+        |_| Ok(DataType::Int64),
         |args, _| {
-            let bucket = |row| {
-                let [value, low, high, count] =
-                    [0, 1, 2, 3].map(|at| args[at].as_primitive::<Float64Type>().value(row));
-                if count < 1.0 || low == high || value.is_nan() || !(high - low).is_finite() {
-                    let message =
-                        "width_bucket needs a positive count, and two finite bounds that differ";
-                    return Err(raise(Error::new(SqlState::INVALID_PARAMETER_VALUE, message)));
-                }
-                Ok(((count * (value - low) / (high - low)).floor() + 1.0).clamp(0.0, count + 1.0)
-                    as i32)
-            };
-            let buckets: Int32Array = for_each_row(args, bucket)?;
-            Ok(Arc::new(buckets))
+            let twice = [args[0].clone(), args[0].clone()];
+            pairs::<Int64Type>(&twice, |whole, _| whole.overflowing_abs(), |_, _| Err(too_big()))
         },
     )
 });
 
-fn bigints(_: &[DataType]) -> Option<Vec<DataType>> {
-    Some(vec![DataType::Int64; 2])
-}
+pub static NEGATE: Function = LazyLock::new(|| {
+    fn negated<T: ArrowPrimitiveType<Native: Float>>(values: &ArrayRef) -> ArrayRef {
+        let negate = |it: T::Native| if it.into().is_nan() { Float::NAN } else { -it };
+        Arc::new(values.as_primitive::<T>().unary::<_, T>(negate))
+    }
+    let accepts = |types: &[DataType]| match types {
+        [DataType::Float32] => as_given(types),
+        _ => Some(vec![DataType::Float64]),
+    };
+    define(
+        "negate_float",
+        accepts,
+        |types| Ok(types[0].clone()),
+        |args, to| match to {
+            DataType::Float32 => Ok(negated::<Float32Type>(&args[0])),
+            _ => Ok(negated::<Float64Type>(&args[0])),
+        },
+    )
+});
 
-fn decimals(types: &[DataType]) -> Option<Vec<DataType>> {
-    matches!(types, [DataType::Decimal128(..), DataType::Decimal128(..)]).then(|| types.to_vec())
-}
-
-fn floats(types: &[DataType]) -> Option<Vec<DataType>> {
-    let single = types.iter().all(|data_type| *data_type == DataType::Float32);
-    Some(vec![if single { DataType::Float32 } else { DataType::Float64 }; 2])
-}
-
-fn result_type(types: &[DataType]) -> Result<DataType> {
-    match types {
-        [DataType::Decimal128(_, left), DataType::Decimal128(_, right)] => {
-            Ok(DataType::Decimal128(38, QUOTIENT_SCALE.max(*left).max(*right)))
+/// Typing has made the operands two decimals, or two of one other type.
+fn operator(name: &'static str, kernel: Kernel) -> Arc<ScalarUDF> {
+    let accepts = |types: &[DataType]| match types {
+        [DataType::Decimal128(..), DataType::Decimal128(..)] => as_given(types),
+        [DataType::Int64 | DataType::Float32 | DataType::Float64, other] => {
+            as_given(types).filter(|_| *other == types[0])
         }
+        _ => None,
+    };
+    let returns = |types: &[DataType]| match types {
+        [DataType::Decimal128(..), _] => Ok(inexact_type(types)),
         [same, _] => Ok(same.clone()),
         _ => internal_err!("arithmetic takes two operands"),
-    }
+    };
+    Definition { spreads_constants: false, ..Definition::new(name, accepts, returns, kernel) }
+        .build()
+}
+
+/// The type of a rounded result of these decimals.
+pub fn inexact_type(operands: &[DataType]) -> DataType {
+    let scales = operands.iter().map(|operand| match operand {
+        DataType::Decimal128(_, scale) => *scale,
+        _ => 0,
+    });
+    DataType::Decimal128(MOST_DIGITS as u8, scales.fold(QUOTIENT_SCALE, i8::max))
+}
+
+fn too_big() -> DataFusionError {
+    raise(out_of_range("bigint"))
+}
+
+/// For a float that became infinite, or zero, only for want of bits.
+pub fn lost_float(result: f64) -> DataFusionError {
+    let how = if result == 0.0 { "underflow" } else { "overflow" };
+    raise(Error::new(SqlState::NUMERIC_VALUE_OUT_OF_RANGE, format!("value out of range: {how}")))
+}
+
+/// An argument of one row is a constant, and stands for every row.
+fn rows_and_nulls(args: &[ArrayRef]) -> (usize, Option<NullBuffer>) {
+    let rows = args.iter().map(|arg| arg.len()).find(|rows| *rows != 1).unwrap_or(1);
+    let nulls = args.iter().fold(None, |nulls, arg| match arg.logical_nulls() {
+        Some(own) if own.len() != rows && own.null_count() > 0 => Some(NullBuffer::new_null(rows)),
+        own => NullBuffer::union(nulls.as_ref(), own.filter(|own| own.len() == rows).as_ref()),
+    });
+    (rows, nulls)
+}
+
+#[inline]
+fn at<T: Copy>(values: &[T], row: usize) -> T {
+    values[row.min(values.len() - 1)]
 }
 
 /// Computes the rows in which no argument is NULL.
@@ -141,10 +156,8 @@ pub fn for_each_row<T: ArrowPrimitiveType>(
     args: &[ArrayRef],
     compute: impl Fn(usize) -> Result<T::Native>,
 ) -> Result<PrimitiveArray<T>> {
-    let nulls = args
-        .iter()
-        .fold(None, |nulls, arg| NullBuffer::union(nulls.as_ref(), arg.logical_nulls().as_ref()));
-    let mut values = vec![T::Native::default(); args[0].len()];
+    let (rows, nulls) = rows_and_nulls(args);
+    let mut values = vec![T::Native::default(); rows];
     for (row, value) in values.iter_mut().enumerate() {
         if nulls.as_ref().is_none_or(|nulls| nulls.is_valid(row)) {
             *value = compute(row)?;
@@ -153,102 +166,89 @@ pub fn for_each_row<T: ArrowPrimitiveType>(
     Ok(PrimitiveArray::new(values.into(), nulls))
 }
 
-/// Looks at single rows only if some overflowed, which may have been NULLs.
-fn checked(args: &[ArrayRef], op: impl Fn(i64, i64) -> (i64, bool)) -> Result<ArrayRef> {
-    let (left, right) = (args[0].as_primitive::<Int64Type>(), args[1].as_primitive::<Int64Type>());
-    let mut overflowed = false;
-    let values = left.values().iter().zip(right.values()).map(|(&left, &right)| {
-        let (value, overflow) = op(left, right);
-        overflowed |= overflow;
-        value
-    });
-    let result = PrimitiveArray::<Int64Type>::new(
-        values.collect(),
-        NullBuffer::union(left.nulls(), right.nulls()),
-    );
-    if overflowed
-        && (0..result.len())
-            .any(|row| result.is_valid(row) && op(left.value(row), right.value(row)).1)
-    {
-        return Err(raise(out_of_range("bigint")));
-    }
-    Ok(Arc::new(result))
-}
-
-fn by_nonzero<T: ArrowPrimitiveType>(
+/// `compute` is told how many decimals the result has room for.
+pub fn decimals<const N: usize>(
     args: &[ArrayRef],
-    op: impl Fn(T::Native, T::Native) -> T::Native,
+    to: &DataType,
+    compute: impl Fn([Decimal; N], i32) -> Computed,
 ) -> Result<ArrayRef> {
-    let (left, right) = (args[0].as_primitive::<T>(), args[1].as_primitive::<T>());
-    let result = for_each_row::<T>(args, |row| match right.value(row) {
-        zero if zero == T::Native::default() => Err(raise(division_by_zero())),
-        divisor => Ok(op(left.value(row), divisor)),
+    let columns: Option<Vec<_>> =
+        args.iter().map(|arg| arg.as_primitive_opt::<Decimal128Type>()).collect();
+    let columns = columns.and_then(|columns| <[_; N]>::try_from(columns).ok());
+    let (Some(columns), &DataType::Decimal128(_, scale)) = (columns, to) else {
+        return internal_err!("{N} decimals were expected");
+    };
+    let results: Decimal128Array = for_each_row(args, |row| {
+        let operands = columns.map(|it| Decimal::stored(at(it.values(), row), it.data_type()));
+        Ok(compute(operands, scale.into())?.digits_at(scale.into())?)
     })?;
-    Ok(Arc::new(result))
+    Ok(Arc::new(results.with_data_type(to.clone())))
 }
 
-fn multiply_decimals(args: &[ArrayRef], scale: i8) -> Result<ArrayRef> {
-    let (left, right) =
-        (args[0].as_primitive::<Decimal128Type>(), args[1].as_primitive::<Decimal128Type>());
-    let excess = i32::from(left.scale()) + i32::from(right.scale()) - i32::from(scale);
-    let (up, down) = (power_of_ten(-excess)?, power_of_ten(excess)?);
-    let products: Decimal128Array = for_each_row(args, |row| {
-        let product =
-            i256::from_i128(left.value(row)).wrapping_mul(i256::from_i128(right.value(row)));
-        rounded_quotient(product.checked_mul(up), down)
-    })?;
-    Ok(Arc::new(products.with_precision_and_scale(38, scale)?))
-}
-
-fn divide_decimals(args: &[ArrayRef], scale: i8) -> Result<ArrayRef> {
-    let (left, right) =
-        (args[0].as_primitive::<Decimal128Type>(), args[1].as_primitive::<Decimal128Type>());
-    let shift = i32::from(scale) - i32::from(left.scale()) + i32::from(right.scale());
-    let quotients: Decimal128Array =
-        for_each_row(args, |row| scaled_quotient(left.value(row), shift, right.value(row)))?;
-    Ok(Arc::new(quotients.with_precision_and_scale(38, scale)?))
-}
-
-/// `dividend * 10^shift / divisor`, rounded.
-pub fn scaled_quotient(dividend: i128, shift: i32, divisor: i128) -> Result<i128> {
-    if divisor == 0 {
-        return Err(raise(division_by_zero()));
+/// Computes all rows without a branch. `quick` also says whether its result is in doubt, and only
+/// then does `careful` see the row, unless it is NULL.
+fn pairs<T: ArrowPrimitiveType>(
+    args: &[ArrayRef],
+    quick: impl Fn(T::Native, T::Native) -> (T::Native, bool),
+    careful: impl Fn(T::Native, T::Native) -> Result<T::Native>,
+) -> Result<ArrayRef> {
+    let [Some(left), Some(right)] = [0, 1].map(|at| args[at].as_primitive_opt::<T>()) else {
+        return internal_err!("{} was expected", T::DATA_TYPE);
+    };
+    let (left, right): (&[_], &[_]) = (left.values(), right.values());
+    let mut in_doubt = false;
+    let mut compute = |a, b| {
+        let (value, doubt) = quick(a, b);
+        in_doubt |= doubt;
+        value
+    };
+    let values: Vec<_> = match (left, right) {
+        (&[a], _) => right.iter().map(|&b| compute(a, b)).collect(),
+        (_, &[b]) => left.iter().map(|&a| compute(a, b)).collect(),
+        _ => left.iter().zip(right).map(|(&a, &b)| compute(a, b)).collect(),
+    };
+    if !in_doubt {
+        return Ok(Arc::new(PrimitiveArray::<T>::new(values.into(), rows_and_nulls(args).1)));
     }
-    let narrow = u32::try_from(shift).ok().and_then(|shift| POWERS_OF_TEN.get(shift as usize));
-    match narrow.and_then(|power| dividend.unsigned_abs().checked_mul(*power)) {
-        Some(scaled @ ..=LARGEST_DECIMAL) => {
-            let magnitude = (scaled + divisor.unsigned_abs() / 2) / divisor.unsigned_abs();
-            Ok(magnitude as i128 * dividend.signum() * divisor.signum())
+    Ok(Arc::new(for_each_row::<T>(args, |row| {
+        let (a, b) = (at(left, row), at(right, row));
+        if quick(a, b).1 { careful(a, b) } else { Ok(values[row]) }
+    })?))
+}
+
+trait Float: Copy + Into<f64> + std::ops::Neg<Output = Self> {
+    const NAN: Self;
+}
+
+impl Float for f32 {
+    const NAN: Self = f32::NAN;
+}
+
+impl Float for f64 {
+    const NAN: Self = f64::NAN;
+}
+
+#[inline(always)]
+fn floats<T: ArrowPrimitiveType<Native: Float>>(
+    args: &[ArrayRef],
+    op: Operator,
+    compute: impl Fn(T::Native, T::Native) -> T::Native,
+) -> Result<ArrayRef> {
+    let can_vanish = matches!(op, Operator::Multiply | Operator::Divide);
+    let divides = matches!(op, Operator::Divide | Operator::Modulo);
+    let quick = |a: T::Native, b: T::Native| {
+        let result = compute(a, b);
+        let [a, b, wide]: [f64; 3] = [a.into(), b.into(), result.into()];
+        (result, !wide.is_finite() | (can_vanish & (wide == 0.0) & (a != 0.0) & (b != 0.0)))
+    };
+    pairs::<T>(args, quick, |a, b| {
+        let result = compute(a, b);
+        let [a, b, wide]: [f64; 3] = [a.into(), b.into(), result.into()];
+        match wide {
+            _ if divides && b == 0.0 && !a.is_nan() => Err(Fault::DivisionByZero.into()),
+            _ if wide.is_nan() => Ok(Float::NAN),
+            _ if a.is_finite() && b.is_finite() => Err(lost_float(wide)),
+            _ => Ok(result),
         }
-        _ => rounded_quotient(
-            i256::from_i128(dividend).checked_mul(power_of_ten(shift)?),
-            i256::from_i128(divisor),
-        ),
-    }
-}
-
-const POWERS_OF_TEN: [u128; 39] = {
-    let mut powers = [1_u128; 39];
-    let mut exponent = 1;
-    while exponent < powers.len() {
-        powers[exponent] = 10 * powers[exponent - 1];
-        exponent += 1;
-    }
-    powers
-};
-
-/// 1 if the exponent is negative.
-fn power_of_ten(exponent: i32) -> Result<i256> {
-    let power = i256::from_i128(10).checked_pow(exponent.max(0).unsigned_abs());
-    power.ok_or_else(|| raise(out_of_range("numeric value")))
-}
-
-fn rounded_quotient(dividend: Option<i256>, divisor: i256) -> Result<i128> {
-    let half: i256 = divisor.wrapping_abs() >> 1_u8;
-    let nudged = dividend
-        .and_then(|value| value.checked_add(if value.is_negative() { -half } else { half }));
-    let quotient = nudged.and_then(|value| value.checked_div(divisor)?.to_i128());
-    quotient
-        .filter(|value| value.unsigned_abs() <= LARGEST_DECIMAL)
-        .ok_or_else(|| raise(out_of_range("numeric value")))
+    })
 }

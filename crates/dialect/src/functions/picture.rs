@@ -6,8 +6,9 @@ use datafusion::arrow::array::{ArrayRef, AsArray, StringViewArray};
 use datafusion::arrow::datatypes::{DataType, Decimal128Type};
 use datafusion::common::{Result, not_impl_err};
 
-use super::conversion::{as_numeric, cast};
-use super::numeric::{QUOTIENT_SCALE, scaled_quotient};
+use super::casts::{numeric_type, to_number};
+use super::conversion::cast;
+use super::decimal::{QUOTIENT_SCALE, scaled_quotient};
 use super::text::{texts, two_texts};
 use super::{Function, define};
 
@@ -131,7 +132,7 @@ impl Picture {
 
 /// `to_char` of a number.
 pub fn print(args: &[ArrayRef]) -> Result<ArrayRef> {
-    let numbers = as_numeric(&args[0])?;
+    let numbers = to_number(&args[0], &numeric_type(args[0].data_type()))?;
     let numbers = match numbers.data_type() {
         DataType::Decimal128(_, 0..) => numbers,
         _ => cast(&numbers, &DataType::Decimal128(38, QUOTIENT_SCALE))?,

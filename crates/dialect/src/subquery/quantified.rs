@@ -84,7 +84,7 @@ impl Unnester {
         let (mut left, mut right) = (vec![], vec![]);
         for (operand, value) in operands.into_iter().zip(values) {
             let (operand, value) =
-                compare(operand, outer.plan.schema(), value, lifted.plan.schema())?;
+                compare(operand, outer.plan.schema(), op, value, lifted.plan.schema())?;
             left.push(self.evaluated_once(outer, operand)?);
             right.push(value);
         }

@@ -5,14 +5,14 @@ use std::ops::ControlFlow;
 use datafusion::sql::sqlparser::ast::{
     AccessExpr, BinaryOperator, CastKind, CharacterLength, DataType, ExactNumberInfo, Expr,
     Function, FunctionArg, FunctionArgExpr, FunctionArgumentClause, FunctionArgumentList,
-    FunctionArguments, Ident, ObjectName, UnaryOperator, Value, visit_expressions,
+    FunctionArguments, Ident, ObjectName, TypedString, UnaryOperator, Value, visit_expressions,
     visit_expressions_mut,
 };
 use pivotwell_protocol::{Error, Result, SqlState};
 
 use super::macros::quoted;
 use super::rows::{self, compare_rows, in_subquery, is_written_out, membership, row_in_list};
-use crate::functions::{NAMED_CAST, QUOTIENT_SCALE, TO_NUMERIC, UNTYPED};
+use crate::functions::{NAMED_CAST, TO_NUMERIC, UNTYPED};
 use crate::names::folded;
 use crate::parse::take;
 
@@ -84,6 +84,11 @@ pub fn respell(expr: &mut Expr) -> Result<()> {
             format: None,
             array: false,
         } => convert(*value, data_type),
+        Expr::TypedString(TypedString {
+            data_type: data_type @ (DataType::Numeric(_) | DataType::Decimal(_)),
+            value,
+            ..
+        }) => convert(Expr::Value(value), data_type),
         Expr::Function(function) => function_call(function)?,
         Expr::CompoundFieldAccess { root, mut access_chain } => {
             // Until brackets of either kind, the names may be those of a table and its column.
@@ -140,32 +145,14 @@ fn leave_untyped(expr: &mut Expr) {
     }
 }
 
-/// Hides a written cast to a decimal from the pass that undoes the planner's in `VALUES`.
+/// Doubles a written cast, for the pass that undoes the planner's in `VALUES` and recursive steps.
 pub fn keep_cast(cell: &mut Expr) {
-    if let Expr::Nested(inner) = cell {
-        keep_cast(inner);
-    } else if matches!(
-        cell,
-        Expr::Cast { data_type: DataType::Numeric(_) | DataType::Decimal(_), .. }
-    ) {
-        *cell = call(TO_NUMERIC.name(), vec![take(cell)]);
-    }
-}
-
-/// Gives a `numeric` of no stated size as many decimals as a quotient has.
-pub fn widen_constant(expr: &mut Expr) {
-    let widest = DataType::Numeric(ExactNumberInfo::PrecisionAndScale(38, QUOTIENT_SCALE.into()));
-    match expr {
-        Expr::Value(constant) if matches!(&constant.value, Value::Number(digits, _) if digits.contains('.')) =>
-        {
-            *expr = cast(take(expr), widest);
+    match cell {
+        Expr::Nested(inner) => keep_cast(inner),
+        Expr::Cast { data_type, .. } | Expr::TypedString(TypedString { data_type, .. }) => {
+            let data_type = data_type.clone();
+            *cell = cast(take(cell), data_type);
         }
-        Expr::Cast {
-            data_type:
-                unsized_type @ (DataType::Numeric(ExactNumberInfo::None)
-                | DataType::Decimal(ExactNumberInfo::None)),
-            ..
-        } => *unsized_type = widest,
         _ => {}
     }
 }
@@ -244,7 +231,7 @@ fn convert(value: Expr, data_type: DataType) -> Expr {
         DataType::Numeric(ExactNumberInfo::None) | DataType::Decimal(ExactNumberInfo::None)
             if !is_placeholder =>
         {
-            quoted_number(&value).unwrap_or_else(|| call(TO_NUMERIC.name(), vec![value]))
+            call(TO_NUMERIC.name(), vec![value])
         }
         // DataFusion cannot compare a decimal whose scale is negative.
         DataType::Numeric(ExactNumberInfo::PrecisionAndScale(digits, scale @ ..0))
@@ -273,18 +260,6 @@ fn convert(value: Expr, data_type: DataType) -> Expr {
 fn cut_short(value: Expr, length: u64) -> Expr {
     let length = Expr::value(Value::Number(length.to_string(), false));
     call("left", vec![cast(value, DataType::Text), length])
-}
-
-/// A quoted constant as a `numeric` with as many decimals as are written.
-fn quoted_number(value: &Expr) -> Option<Expr> {
-    let Expr::Value(constant) = value else { return None };
-    let Value::SingleQuotedString(text) = &constant.value else { return None };
-    let (whole, decimals) = text.split_once('.').unwrap_or((text, ""));
-    let digits = (whole.len() + decimals.len()) as u64;
-    let is_plain =
-        (1..=38).contains(&digits) && text.bytes().all(|byte| b"-.0123456789".contains(&byte));
-    let size = ExactNumberInfo::PrecisionAndScale(digits, decimals.len() as i64);
-    is_plain.then(|| cast(value.clone(), DataType::Numeric(size)))
 }
 
 fn is_beyond_numeric(value: &Value) -> bool {
@@ -319,8 +294,8 @@ fn function_call(mut function: Function) -> Result<Expr> {
     }
     if COUNTS.contains(&name.as_str()) || name == "cardinality" {
         // A count always fits, and a plain cast would be planned around as one that can fail.
-        let data_type =
-            if name == "cardinality" { DataType::Int(None) } else { DataType::BigInt(None) };
+        let is_short = matches!(&*name, "cardinality" | "ntile");
+        let data_type = if is_short { DataType::Int(None) } else { DataType::BigInt(None) };
         let expr = Box::new(Expr::Function(function));
         return Ok(Expr::Cast {
             kind: CastKind::TryCast,
@@ -347,12 +322,6 @@ fn function_call(mut function: Function) -> Result<Expr> {
     }
     Ok(match (name.as_str(), args.as_mut_slice()) {
         ("mod", [left, right]) => binary(take(left), BinaryOperator::Modulo, take(right)),
-        ("div", [left, right]) => {
-            let exact = |operand: &mut Expr| call(TO_NUMERIC.name(), vec![take(operand)]);
-            let quotient =
-                call("trunc", vec![binary(exact(left), BinaryOperator::Divide, exact(right))]);
-            cast(quotient, DataType::Numeric(ExactNumberInfo::PrecisionAndScale(38, 0)))
-        }
         ("percentile_disc", [fraction]) if function.within_group.len() == 1 => {
             discrete_percentile(take(fraction), &function)
         }
@@ -386,7 +355,7 @@ fn over_known(aggregate: &str, written: &Function) -> Expr {
     let filter = written
         .filter
         .iter()
-        .fold(known, |known, filter| binary(known, BinaryOperator::And, filter.as_ref().clone()));
+        .fold(known, |known, filter| binary(filter.as_ref().clone(), BinaryOperator::And, known));
     let mut values = call(aggregate, vec![value.clone()]);
     if let Expr::Function(call) = &mut values {
         (call.filter, call.over) = (Some(Box::new(filter)), written.over.clone());

@@ -18,7 +18,7 @@ use datafusion::sql::sqlparser::ast::{
 use super::{arrays, scopes, select_list, using};
 use crate::algebra::contains;
 use crate::functions::time::{self, INTERVAL};
-use crate::functions::{Json, UUID};
+use crate::functions::{Json, MOST_DIGITS, MULTIPLY, UNTYPED, UUID};
 use crate::limits::go_on;
 use crate::names::folded;
 use crate::subquery::is_subquery;
@@ -85,6 +85,9 @@ impl RelationPlanner for Hooks {
             alias.iter_mut().for_each(|alias| name_the_rest(alias, plan.schema()));
             return Ok(RelationPlanning::Planned(Box::new(PlannedRelation::new(plan, alias))));
         }
+        if let Some(series) = super::tables::integer_series(&relation, context)? {
+            return Ok(RelationPlanning::Planned(Box::new(series)));
+        }
         let alias = match &mut relation {
             TableFactor::Derived { alias, .. } => alias.take(),
             TableFactor::Table { alias, .. } => alias.take_if(|alias| !alias.columns.is_empty()),
@@ -116,6 +119,10 @@ impl ExprPlanner for Hooks {
     ) -> Result<PlannerResult<RawBinaryExpr>> {
         use BinaryOperator::{Custom, Eq, Gt, GtEq, Lt, LtEq, NotEq};
         go_on()?;
+        let scale = |operand: &Expr| match operand.get_type(schema) {
+            Ok(DataType::Decimal128(_, scale)) => i32::from(scale),
+            _ => 0,
+        };
         Ok(PlannerResult::Planned(match &pair.op {
             Custom(name) if name == using::SHARED => using::shared_column(pair.left, schema),
             Custom(name) if name == select_list::REPLACING => {
@@ -132,9 +139,17 @@ impl ExprPlanner for Hooks {
             BinaryOperator::AtArrow | BinaryOperator::ArrowAt | BinaryOperator::StringConcat => {
                 return arrays::operator(pair, schema);
             }
+            // The planner refuses a product of more decimals than a type can have.
+            BinaryOperator::Multiply if scale(&pair.left) + scale(&pair.right) > MOST_DIGITS => {
+                MULTIPLY.call(vec![pair.left, pair.right])
+            }
             _ => match time_operator(&pair, schema) {
                 Some(function) => function.call(vec![pair.left, pair.right]),
-                None => return Ok(PlannerResult::Original(pair)),
+                None => {
+                    let left = untyped_beside_number(pair.left, &pair.right, schema);
+                    let right = untyped_beside_number(pair.right, &left, schema);
+                    return Ok(PlannerResult::Original(RawBinaryExpr { left, right, ..pair }));
+                }
             },
         }))
     }
@@ -188,6 +203,15 @@ fn read_as(operand: Expr, other: &Expr, schema: &DFSchema) -> Expr {
         Ok(other) if other.is_nested() || other.is_binary() => cast(operand, other),
         Ok(DataType::Duration(_) | DataType::Interval(_)) => cast(operand, INTERVAL),
         _ => operand,
+    }
+}
+
+/// The planner refuses arithmetic on a quoted constant.
+fn untyped_beside_number(operand: Expr, other: &Expr, schema: &DFSchema) -> Expr {
+    let is_quoted = operand.as_literal().is_some_and(|constant| constant.data_type().is_string());
+    match is_quoted && other.get_type(schema).is_ok_and(|other| other.is_numeric()) {
+        true => UNTYPED.call(vec![operand]),
+        false => operand,
     }
 }
 

@@ -4,8 +4,11 @@ use std::collections::HashSet;
 use std::convert::Infallible;
 use std::ops::ControlFlow;
 
+use datafusion::arrow::datatypes::DataType::{Int32, Int64};
 use datafusion::common::tree_node::TreeNodeRecursion;
-use datafusion::logical_expr::{self, LogicalPlan};
+use datafusion::common::{Column, DFSchema};
+use datafusion::logical_expr::planner::{PlannedRelation, RelationPlannerContext};
+use datafusion::logical_expr::{self, LogicalPlan, LogicalPlanBuilder, try_cast};
 use datafusion::sql::parser::Statement;
 use datafusion::sql::sqlparser::ast::{
     DataType, Expr, FunctionArg, Ident, Interval, ObjectName, Query, Select, SelectItem,
@@ -18,9 +21,10 @@ use pivotwell_protocol::Error;
 
 use super::exprs::{call, reads_column, unnamed};
 use super::macros::quoted;
-use crate::algebra::mentions;
+use crate::algebra::{mentions, named, project};
 use crate::names::{folded, numbered};
 use crate::parse::{standard_part, take};
+use crate::typing::{is_integer_series, type_of_constant};
 
 const SERIES: &str = "generate_series";
 
@@ -92,6 +96,34 @@ fn is_over_time(args: &[Expr]) -> bool {
         _ => ControlFlow::Continue(()),
     });
     search.is_break() || quoted(step).is_some_and(|text| text.trim().parse::<f64>().is_err())
+}
+
+/// A series between `integer`s is of `integer`s. DataFusion's is always of `bigint`s.
+pub fn integer_series(
+    table: &TableFactor,
+    context: &mut dyn RelationPlannerContext,
+) -> datafusion::common::Result<Option<PlannedRelation>> {
+    let TableFactor::Table { name, args: Some(args), alias, .. } = table else { return Ok(None) };
+    if last_part(name).as_deref() != Some(SERIES) {
+        return Ok(None);
+    }
+    let (mut bounds, mut types) = (vec![], vec![]);
+    for mut arg in args.args.clone() {
+        let Some(bound) = unnamed(&mut arg) else { return Ok(None) };
+        let bound = context.sql_to_expr(take(bound), &DFSchema::empty())?;
+        let Ok(data_type) = type_of_constant(bound.clone()) else { return Ok(None) };
+        bounds.push(logical_expr::cast(bound, Int64));
+        types.push(data_type);
+    }
+    if !is_integer_series(&types) {
+        return Ok(None);
+    }
+    let source = context.context_provider().get_table_function_source(SERIES, bounds)?;
+    let series = LogicalPlanBuilder::scan(format!("{SERIES}()"), source, None)?.build()?;
+    // Every value fits, and a plain cast would be planned around as one that can fail.
+    let column = Column::from(series.schema().qualified_field(0));
+    let value = named(try_cast(column.clone().into(), Int32), &column);
+    Ok(Some(PlannedRelation::new(project(series, vec![value])?, alias.clone())))
 }
 
 /// A quoted step is an interval, unless it is a number.

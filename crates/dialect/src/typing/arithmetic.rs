@@ -8,9 +8,12 @@ use datafusion::common::{DFSchema, Result, ScalarValue};
 use datafusion::logical_expr::{Expr, ExprSchemable, Operator, binary_expr, cast, lit};
 
 use super::expr::{coerce, convert};
-use super::unify::unify_typed;
-use crate::functions::time;
-use crate::functions::{ADD, DIVIDE, MULTIPLY, QUOTIENT_SCALE, REMAINDER, SUBTRACT};
+use super::implicit::Meeting;
+use super::math::of_constants;
+use super::numbers::{self, nearest_type};
+use crate::functions::{
+    ADD, DIVIDE, Decimal, MULTIPLY, NEGATE, QUOTIENT_SCALE, REMAINDER, SUBTRACT, of_decimals, time,
+};
 
 pub fn arithmetic(
     mut left: Expr,
@@ -22,43 +25,34 @@ pub fn arithmetic(
     if let Some(function) = time::operator(op, &types) {
         return super::time::call(function, vec![left, right], schema);
     }
-    let scales = matches!(op, Operator::Multiply | Operator::Divide);
-    if types[0] != types[1] && !(scales && types.iter().all(is_exact)) {
-        unify_typed(vec![&mut left, &mut right], &types);
-        types = [left.get_type(schema)?, right.get_type(schema)?];
+    let name = op.to_string();
+    let meeting = Meeting::Operator(&name);
+    numbers::read_quoted(&mut [&mut left, &mut right], &mut types)?;
+    let result = match numbers::common_type(&types, meeting) {
+        Some(common) => nearest_type(&common),
+        None if types.iter().all(DataType::is_null) => DataType::Int32,
+        None => return Err(meeting.mismatch(&types[0], &types[1])),
+    };
+    if result.is_integer() {
+        return integer(left, op, right, &types, &result, schema);
     }
-    if types.iter().all(|t| t.is_integer() && *t != DataType::UInt64) {
-        return Ok(integer(left, op, right, &types, schema));
+    if result.is_decimal() {
+        return decimal(left, op, right, &types, schema);
     }
-    if types.iter().all(is_exact) {
-        let (left, right) = (decimal(left, &types[0]), decimal(right, &types[1]));
-        let (l, r) = (left.get_type(schema)?, right.get_type(schema)?);
-        return match (op, l, r) {
-            (Operator::Divide, DataType::Decimal128(..), DataType::Decimal128(..)) => {
-                Ok(DIVIDE.call(vec![left, right]))
-            }
-            (Operator::Multiply, DataType::Decimal128(p1, s1), DataType::Decimal128(p2, s2))
-                if s1 + s2 > QUOTIENT_SCALE && p1 + p2 >= 38 =>
-            {
-                Ok(MULTIPLY.call(vec![left, right]))
-            }
-            _ => coerce(binary_expr(left, op, right), schema),
-        };
-    }
-    Ok(match op {
-        Operator::Divide if types.iter().all(DataType::is_floating) => {
-            DIVIDE.call(vec![left, right])
-        }
-        Operator::Modulo if types.iter().all(DataType::is_floating) => {
-            REMAINDER.call(vec![left, right])
-        }
-        _ => coerce(binary_expr(left, op, right), schema)?,
-    })
+    let checked = match op {
+        Operator::Plus => &ADD,
+        Operator::Minus => &SUBTRACT,
+        Operator::Multiply => &MULTIPLY,
+        Operator::Divide => &DIVIDE,
+        _ => &REMAINDER,
+    };
+    Ok(checked.call(vec![convert(left, &types[0], &result), convert(right, &types[1], &result)]))
 }
 
 pub fn negation(operand: Expr, schema: &DFSchema) -> Result<Expr> {
     match operand.get_type(schema)? {
-        whole if whole.is_integer() => arithmetic(lit(0_i64), Operator::Minus, operand, schema),
+        whole if whole.is_integer() => arithmetic(lit(0_i16), Operator::Minus, operand, schema),
+        float if float.is_floating() => coerce(NEGATE.call(vec![operand]), schema),
         span if span.is_temporal() => {
             super::time::call(time::function("time_negate"), vec![operand], schema)
         }
@@ -66,36 +60,71 @@ pub fn negation(operand: Expr, schema: &DFSchema) -> Result<Expr> {
     }
 }
 
-fn is_exact(data_type: &DataType) -> bool {
-    data_type.is_integer() || data_type.is_decimal()
+/// `&`, `|`, `#` and the shifts. A shift has the type of what is shifted, and at least 32 bits to
+/// move in.
+pub fn bitwise(mut left: Expr, op: Operator, mut right: Expr, schema: &DFSchema) -> Result<Expr> {
+    let mut types = [left.get_type(schema)?, right.get_type(schema)?];
+    numbers::read_quoted(&mut [&mut left, &mut right], &mut types)?;
+    let name = op.to_string();
+    let meeting = Meeting::Operator(&name);
+    let common = numbers::common_type(&types, meeting).filter(DataType::is_integer);
+    let common = common.ok_or_else(|| meeting.mismatch(&types[0], &types[1]))?;
+    let shifts = matches!(op, Operator::BitwiseShiftLeft | Operator::BitwiseShiftRight);
+    let result = if shifts && !types[0].is_null() { nearest_type(&types[0]) } else { common };
+    let is_short = shifts && result == DataType::Int16;
+    let wide = if is_short { &DataType::Int32 } else { &result };
+    let bits = binary_expr(convert(left, &types[0], wide), op, convert(right, &types[1], wide));
+    Ok(if is_short { cast((bits << lit(16)) >> lit(16), DataType::Int16) } else { bits })
 }
 
-/// Integers are computed as `bigint`, and checked unless they are too short to overflow it.
+/// A formula is computed in `bigint`s, and checked only where its operands are long enough to
+/// overflow one. A narrower `result` is checked once, at the end.
 fn integer(
     left: Expr,
     op: Operator,
     right: Expr,
     types: &[DataType; 2],
+    result: &DataType,
     schema: &DFSchema,
-) -> Expr {
+) -> Result<Expr> {
+    if let Some(constant) = of_integer_constants(&left, op, &right, result) {
+        return Ok(constant);
+    }
+    let (left, own) = numbers::unnarrowed(left, &types[0]);
+    let (right, other) = numbers::unnarrowed(right, &types[1]);
+    let stays_narrow = matches!(op, Operator::Divide | Operator::Modulo)
+        && ![own, other].contains(&&DataType::Int64);
+    let wide = if stays_narrow { result } else { &DataType::Int64 };
     let fits = result_bits(bits(&left, schema), op, bits(&right, schema)) <= 63;
-    let left = convert(left, &types[0], &DataType::Int64);
-    let right = convert(right, &types[1], &DataType::Int64);
-    match op {
+    let (left, right) = (convert(left, own, wide), convert(right, other, wide));
+    let computed = match op {
         Operator::Plus if !fits => ADD.call(vec![left, right]),
         Operator::Minus if !fits => SUBTRACT.call(vec![left, right]),
         Operator::Multiply if !fits => MULTIPLY.call(vec![left, right]),
         _ => binary_expr(left, op, right),
-    }
+    };
+    if stays_narrow { Ok(computed) } else { numbers::narrowed(computed, result) }
+}
+
+fn of_integer_constants(left: &Expr, op: Operator, right: &Expr, to: &DataType) -> Option<Expr> {
+    let whole = |operand: &Expr| Some(Decimal::of_scalar(operand.as_literal()?)?.digits);
+    let (left, right) = (whole(left)?, whole(right)?);
+    let value = match op {
+        Operator::Plus => left.checked_add(right),
+        Operator::Minus => left.checked_sub(right),
+        Operator::Multiply => left.checked_mul(right),
+        Operator::Divide => left.checked_div(right),
+        _ => left.checked_rem(right),
+    };
+    ScalarValue::from(i64::try_from(value?).ok()?).cast_to(to).ok().map(lit)
 }
 
 /// The magnitude of an integer expression is below 2 to this power.
 #[recursive::recursive]
 fn bits(expr: &Expr, schema: &DFSchema) -> u32 {
     match expr {
-        Expr::Literal(ScalarValue::Int64(Some(value)), _) => {
-            64 - value.unsigned_abs().leading_zeros()
-        }
+        Expr::Literal(whole, _) => Decimal::of_scalar(whole)
+            .map_or(64, |it| 128 - it.digits.unsigned_abs().leading_zeros()),
         Expr::Cast(node) if node.field.data_type() == &DataType::Int64 => bits(&node.expr, schema),
         Expr::BinaryExpr(pair) if pair.op.is_numerical_operators() => {
             result_bits(bits(&pair.left, schema), pair.op, bits(&pair.right, schema))
@@ -117,69 +146,50 @@ fn result_bits(left: u32, op: Operator, right: u32) -> u32 {
     }
 }
 
-/// Whether PostgreSQL would call an integer expression `integer`, where ours is `bigint`.
-#[recursive::recursive]
-pub fn fits_integer(expr: &Expr, schema: &DFSchema) -> bool {
-    // A cast of an operand may be ours. A cast of the whole expression is the user's.
-    let operand_fits = |operand: &Expr| match operand {
-        Expr::Cast(node) => fits_integer(operand, schema) || fits_integer(&node.expr, schema),
-        _ => fits_integer(operand, schema),
+fn decimal(
+    left: Expr,
+    op: Operator,
+    right: Expr,
+    types: &[DataType; 2],
+    schema: &DFSchema,
+) -> Result<Expr> {
+    let exact = |value: Expr, own: &DataType, other: &DataType| {
+        let adds = matches!(op, Operator::Plus | Operator::Minus);
+        match at_scale_of(&value, other).filter(|_| adds && own.is_integer()) {
+            Some(constant) => Ok(constant),
+            None => numbers::to_numeric(value, own),
+        }
     };
-    match expr {
-        Expr::Literal(ScalarValue::Int64(Some(value)), _) => i32::try_from(*value).is_ok(),
-        Expr::BinaryExpr(pair) => operand_fits(&pair.left) && operand_fits(&pair.right),
-        Expr::Case(case) => {
-            let results = case.when_then_expr.iter().map(|(_, result)| result);
-            results.chain(&case.else_expr).all(|result| operand_fits(result))
-        }
-        Expr::ScalarFunction(call)
-            if ["coalesce", ADD.name(), SUBTRACT.name(), MULTIPLY.name()]
-                .contains(&call.name()) =>
-        {
-            call.args.iter().all(operand_fits)
-        }
-        other => other.get_type(schema).is_ok_and(|t| {
-            t.is_null()
-                || t == DataType::Date32
-                || (t.is_integer() && t.primitive_width() <= Some(4))
-        }),
-    }
-}
-
-fn decimal(value: Expr, from: &DataType) -> Expr {
-    let to = match from {
-        DataType::Decimal32(precision, scale) | DataType::Decimal64(precision, scale) => {
-            DataType::Decimal128(*precision, *scale)
-        }
-        DataType::Int64 | DataType::UInt64 => DataType::Decimal128(20, 0),
-        whole if whole.is_integer() => DataType::Decimal128(10, 0),
-        _ => return value,
+    let operands = [exact(left, &types[0], &types[1])?, exact(right, &types[1], &types[0])?];
+    let (DataType::Decimal128(p1, s1), DataType::Decimal128(p2, s2)) =
+        (operands[0].get_type(schema)?, operands[1].get_type(schema)?)
+    else {
+        let [left, right] = operands;
+        return coerce(binary_expr(left, op, right), schema);
     };
-    as_decimal(&value, &to).unwrap_or_else(|| cast(value, to))
+    let constant = match op {
+        Operator::Divide => of_constants(&operands, |it, most| it[0].over(it[1], most)),
+        Operator::Multiply => of_constants(&operands, |it, most| it[0].times(it[1], most)),
+        _ => None,
+    };
+    Ok(match (constant, op, of_decimals("mod", 2)) {
+        (Some(constant), ..) => constant,
+        (_, Operator::Divide, _) => DIVIDE.call(operands.into()),
+        // DataFusion takes any remainder by 1 for 0.
+        (_, Operator::Modulo, Some(remainder)) => remainder.function.call(operands.into()),
+        (_, Operator::Multiply, _) if s1 + s2 > QUOTIENT_SCALE && p1 + p2 >= 38 => {
+            MULTIPLY.call(operands.into())
+        }
+        _ => {
+            let [left, right] = operands;
+            coerce(binary_expr(left, op, right), schema)?
+        }
+    })
 }
 
 /// An integer constant with the scale of `like`, which spares each row a rescaling.
-pub fn as_decimal(expr: &Expr, like: &DataType) -> Option<Expr> {
-    let (Expr::Literal(ScalarValue::Int64(Some(value)), _), DataType::Decimal128(_, scale)) =
-        (expr, like)
-    else {
-        return None;
-    };
-    let scaled =
-        i128::from(*value).checked_mul(10_i128.checked_pow(u32::try_from(*scale).ok()?)?)?;
-    let digits = (scaled.unsigned_abs().checked_ilog10().unwrap_or(0) as u8 + 1).max(*scale as u8);
-    (digits <= 38).then(|| lit(ScalarValue::Decimal128(Some(scaled), digits, *scale)))
-}
-
-/// A constant with a point or an exponent is exact, unless it has more than 38 digits.
-pub fn numeric_literal(value: ScalarValue) -> Result<Expr> {
-    Ok(lit(match value {
-        ScalarValue::Decimal128(_, _, 0..) => value,
-        ScalarValue::Decimal128(_, precision, scale)
-            if i32::from(precision) - i32::from(scale) <= 38 =>
-        {
-            value.cast_to(&DataType::Decimal128(precision + scale.unsigned_abs(), 0))?
-        }
-        _ => value.cast_to(&DataType::Float64)?,
-    }))
+fn at_scale_of(whole: &Expr, like: &DataType) -> Option<Expr> {
+    let &DataType::Decimal128(_, scale) = like else { return None };
+    let digits = Decimal::of_scalar(whole.as_literal()?)?.digits_at(scale.into()).ok()?;
+    Decimal { digits, scale: scale.into() }.to_scalar().map(lit)
 }

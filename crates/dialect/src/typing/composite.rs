@@ -9,7 +9,8 @@ use datafusion::logical_expr::{Expr, ExprSchemable, Operator, cast, lit};
 use pivotwell_protocol::SqlState;
 
 use super::expr::{self, binary, typed};
-use super::unify::{common_type, is_quoted};
+use super::implicit::is_quoted;
+use super::unify::common_type;
 use crate::algebra::balanced;
 use crate::functions::{
     CAST_ITEMS, JSON_SCALAR, Json, PRINT, READ_ARRAY, TEXT, TO_JSON, TO_UUID, UUID, failure,

@@ -1,25 +1,28 @@
 //! The type and meaning of one node of an expression, whose operands have theirs.
 
+use std::sync::Arc;
+
 use datafusion::arrow::datatypes::DataType;
-use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRewriter};
-use datafusion::common::{DFSchema, Result, ScalarValue, plan_err};
+use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion, TreeNodeRewriter};
+use datafusion::common::{DFSchema, Result, ScalarValue, not_impl_err, plan_err};
 use datafusion::logical_expr::binary::BinaryTypeCoercer;
 use datafusion::logical_expr::expr::{Between, Case, InList, ScalarFunction, WindowFunctionParams};
 use datafusion::logical_expr::{
-    Expr, ExprSchemable, Operator, WindowFrameBound, WindowFrameUnits, WindowFunctionDefinition,
-    binary_expr, cast, lit, when,
+    AggregateUDF, Expr, ExprSchemable, Operator, WindowFrameBound, WindowFrameUnits,
+    WindowFunctionDefinition, binary_expr, cast, lit, when,
 };
 use datafusion::optimizer::analyzer::type_coercion::TypeCoercionRewriter;
+use pivotwell_protocol::{Error, SqlState};
 
-use super::arithmetic::{arithmetic, fits_integer, negation};
-use super::floats::{allow_any_nan, unsign_zero};
-use super::unify::{common_type, is_coarse, unify, unify_typed};
-use super::{composite, text, time};
-use crate::aggregates::SUM_BIGINT;
+use super::arithmetic::{arithmetic, bitwise, negation};
+use super::floats::unsign_zero;
+use super::implicit::{Meeting, Taker, check_cast, check_conversion, is_quoted, is_untyped};
+use super::unify::{is_coarse, meet, unify};
+use super::{composite, math, numbers, text, time};
+use crate::aggregates::{SUM_BIGINT, SUM_REAL};
+use crate::error::raise;
 use crate::functions::time::{INTERVAL, INTERVAL_SPAN};
-use crate::functions::{
-    FLOAT_TO_DECIMAL, ORDER_KEY, ROUND_TO_BIGINT, TO_BYTEA, TO_NUMERIC, TO_TEXT,
-};
+use crate::functions::{Decimal, MULTIPLY, ORDER_KEY, TO_BYTEA, TO_TEXT};
 use crate::local_time::casts_time;
 
 pub fn typed(expr: Expr, schema: &DFSchema) -> Result<Expr> {
@@ -28,12 +31,17 @@ pub fn typed(expr: Expr, schema: &DFSchema) -> Result<Expr> {
         Expr::BinaryExpr(pair) => return binary(*pair.left, pair.op, *pair.right, schema),
         Expr::Between(range) if !range.expr.is_volatile() => return between(range, schema),
         Expr::InList(test) if needs_equalities(&test, schema)? => return one_by_one(test, schema),
+        Expr::Not(operand) => return Ok(!boolean(*operand, schema)?),
         Expr::Negative(operand) => return negation(*operand, schema),
         Expr::Cast(node) => {
             let from = node.expr.get_type(schema)?;
-            composite::check_cast(&from, node.field.data_type())?;
-            return Ok(convert(*node.expr, &from, node.field.data_type()));
+            return written_cast(*node.expr, &from, node.field.data_type());
         }
+        Expr::ScalarFunction(mut call) if call.func == *MULTIPLY && call.args.len() == 2 => {
+            let (right, left) = (call.args.swap_remove(1), call.args.swap_remove(0));
+            return arithmetic(left, Operator::Multiply, right, schema);
+        }
+        Expr::TryCast(node) => return numbers::try_convert(node, schema),
         Expr::IsNull(value) => return composite::null_test(*value, true, schema),
         Expr::IsNotNull(value) => return composite::null_test(*value, false, schema),
         Expr::ScalarFunction(call) => {
@@ -42,11 +50,14 @@ pub fn typed(expr: Expr, schema: &DFSchema) -> Result<Expr> {
         other => other,
     };
     match &mut expr {
-        Expr::Between(range) => {
-            unify(vec![&mut range.expr, &mut range.low, &mut range.high], schema)?
-        }
+        Expr::Between(range) => unify(
+            vec![&mut range.expr, &mut range.low, &mut range.high],
+            schema,
+            Meeting::Operator("<="),
+        )?,
         Expr::InList(test) => {
-            unify([&mut *test.expr].into_iter().chain(&mut test.list).collect(), schema)?
+            let meeting = if test.list.len() > 1 { Meeting::List } else { Meeting::Operator("=") };
+            unify([&mut *test.expr].into_iter().chain(&mut test.list).collect(), schema, meeting)?
         }
         Expr::Like(test) => {
             *test.pattern = text::like_pattern(std::mem::take(&mut test.pattern), schema)?
@@ -55,13 +66,15 @@ pub fn typed(expr: Expr, schema: &DFSchema) -> Result<Expr> {
         Expr::WindowFunction(call) if matches!(call.fun.name(), "lag" | "lead") => {
             hold_default(&mut call.params.args, schema)?
         }
-        Expr::AggregateFunction(call)
-            if sums_bigints(call.func.name(), &call.params.args, schema)? =>
-        {
-            call.func = SUM_BIGINT.clone();
+        Expr::AggregateFunction(call) => {
+            if let Some(sum) = other_sum(call.func.name(), &call.params.args, schema)? {
+                call.func = sum;
+            }
         }
-        Expr::WindowFunction(call) if sums_bigints(call.fun.name(), &call.params.args, schema)? => {
-            call.fun = WindowFunctionDefinition::AggregateUDF(SUM_BIGINT.clone());
+        Expr::WindowFunction(call) => {
+            if let Some(sum) = other_sum(call.fun.name(), &call.params.args, schema)? {
+                call.fun = WindowFunctionDefinition::AggregateUDF(sum);
+            }
         }
         _ => {}
     }
@@ -83,16 +96,16 @@ pub fn typed(expr: Expr, schema: &DFSchema) -> Result<Expr> {
             {
                 call.params.args[0] = lit(ScalarValue::Float64(None));
             }
-            "sum" | "avg" if !call.params.distinct => {
-                call.params.args.iter_mut().for_each(allow_any_nan)
-            }
             _ => {}
         },
         Expr::InList(test) => {
             let mut operands = [&mut *test.expr].into_iter().chain(&mut test.list);
             operands.try_for_each(|operand| unsign_zero(operand, schema))?
         }
-        Expr::WindowFunction(call) => window_keys(&mut call.params, schema)?,
+        Expr::WindowFunction(call) => {
+            check_offset(call.fun.name(), &call.params.args)?;
+            window_keys(&mut call.params, schema)?
+        }
         _ => {}
     }
     coerce(expr, schema)
@@ -119,6 +132,19 @@ fn check_order(function: &str, args: &[Expr], schema: &DFSchema) -> Result<()> {
     }
 }
 
+/// DataFusion takes a NULL offset for 1, and counts from the end for a negative position.
+fn check_offset(function: &str, args: &[Expr]) -> Result<()> {
+    let ("lag" | "lead" | "nth_value", [_, offset, ..]) = (function, args) else { return Ok(()) };
+    let Some(constant) = offset.as_literal().filter(|constant| !constant.is_null()) else {
+        return not_impl_err!("the second argument of {function} must be a constant, and not NULL");
+    };
+    if function == "nth_value" && Decimal::of_scalar(constant).is_some_and(|it| it.digits < 1) {
+        let message = "argument of nth_value must be greater than zero";
+        return Err(raise(Error::new(SqlState::INVALID_NTH_VALUE, message)));
+    }
+    Ok(())
+}
+
 /// DataFusion finds the edges of a `RANGE` by arithmetic in the key's own type.
 fn window_keys(window: &mut WindowFunctionParams, schema: &DFSchema) -> Result<()> {
     time::range(window, schema)?;
@@ -128,7 +154,6 @@ fn window_keys(window: &mut WindowFunctionParams, schema: &DFSchema) -> Result<(
         .all(|bound| bound.is_unbounded() || **bound == WindowFrameBound::CurrentRow);
     for key in window.order_by.iter_mut().map(|key| &mut key.expr) {
         let from = key.get_type(schema)?;
-        let is_narrow = from.is_integer() && from.primitive_width() < Some(8);
         let is_time = matches!(
             from,
             DataType::Time32(_)
@@ -137,8 +162,9 @@ fn window_keys(window: &mut WindowFunctionParams, schema: &DFSchema) -> Result<(
                 | DataType::Duration(_)
         );
         match (frame.units, has_no_offset) {
-            (WindowFrameUnits::Range, false) if is_narrow => {
-                *key = cast(std::mem::take(key), DataType::Int64);
+            (WindowFrameUnits::Range, false) => {
+                *key = numbers::range_key(std::mem::take(key), &from, frame)?;
+                unsign_zero(key, schema)?
             }
             (WindowFrameUnits::Range, true) if is_time || from.is_binary() || from.is_nested() => {
                 frame.units = WindowFrameUnits::Groups;
@@ -149,10 +175,46 @@ fn window_keys(window: &mut WindowFunctionParams, schema: &DFSchema) -> Result<(
     window.partition_by.iter_mut().try_for_each(|key| unsign_zero(key, schema))
 }
 
-/// DataFusion's own coercion of one node.
+/// DataFusion's own coercion of one node. Each cast that it adds must be one that PostgreSQL would
+/// make unasked, and is then made as ours.
 pub fn coerce(expr: Expr, schema: &DFSchema) -> Result<Expr> {
+    let target = |operand: &Expr| match operand {
+        Expr::Cast(node) => Some(node.field.data_type().clone()),
+        _ => None,
+    };
+    let mut written = vec![];
+    expr.apply_children(|operand| {
+        written.push(target(operand));
+        Ok(TreeNodeRecursion::Continue)
+    })?;
     let coerced = TypeCoercionRewriter::new(schema).f_up(expr)?.data;
-    Ok(coerced.map_children(|operand| Ok(Transformed::yes(folded(operand))))?.data)
+    let (taker, mut written) = (Taker::of(&coerced), written.into_iter());
+    let checked = coerced.map_children(|operand| {
+        let is_added = written.next().flatten() != target(&operand);
+        let node = match operand {
+            Expr::Cast(node) if is_added => node,
+            other => return Ok(Transformed::yes(folded(other))),
+        };
+        let (from, to) = (node.expr.get_type(schema)?, node.field.data_type());
+        if !is_untyped(&node.expr, &from) {
+            check_conversion(&taker, &from, to)?;
+        }
+        Ok(Transformed::yes(match numbers::converts(&from, to) {
+            true => written_cast(*node.expr, &from, to)?,
+            false => folded(Expr::Cast(node)),
+        }))
+    });
+    Ok(checked?.data)
+}
+
+/// A cast that the query asks for. A quoted number that is malformed fails at once.
+pub fn written_cast(value: Expr, from: &DataType, to: &DataType) -> Result<Expr> {
+    check_cast(from, to)?;
+    composite::check_cast(from, to)?;
+    match value.as_literal() {
+        Some(text) if is_quoted(&value) && to.is_numeric() => numbers::converted(text, to).map(lit),
+        _ => Ok(convert(value, from, to)),
+    }
 }
 
 /// Casts a constant at once, since the type of a call such as `round(x, 2)` can depend on it.
@@ -171,22 +233,7 @@ pub fn convert(value: Expr, from: &DataType, to: &DataType) -> Expr {
     let (value, reached) = match (from, to) {
         _ if from == to => return value,
         _ if composite::concerns(from, to) => return composite::convert(value, from, to),
-        (DataType::Float32 | DataType::Decimal256(..), _) if to.is_integer() => {
-            return convert(cast(value, DataType::Float64), &DataType::Float64, to);
-        }
-        _ if to.is_integer() && (from.is_floating() || from.is_decimal()) => {
-            (ROUND_TO_BIGINT.call(vec![value]), DataType::Int64)
-        }
-        (_, DataType::Decimal128(precision, scale)) if from.is_floating() => {
-            let like = lit(ScalarValue::Decimal128(Some(0), *precision, *scale));
-            return FLOAT_TO_DECIMAL.call(vec![value, like]);
-        }
-        // Inside a call, since DataFusion drops a cast that is compared with a constant.
-        (DataType::Decimal128(_, had), DataType::Decimal128(_, kept))
-            if kept < had && value.any_column_refs() =>
-        {
-            return TO_NUMERIC.call(vec![cast(value, to.clone())]);
-        }
+        _ if numbers::converts(from, to) => return numbers::convert(value, from, to),
         _ if to.is_binary() && from.is_string() => {
             (TO_BYTEA.call(vec![folded(cast(value, DataType::Utf8View))]), DataType::Binary)
         }
@@ -205,8 +252,9 @@ pub fn boolean(expr: Expr, schema: &DFSchema) -> Result<Expr> {
     }
     match expr.get_type(schema)? {
         DataType::Boolean => Ok(expr),
-        DataType::Null => Ok(cast(expr, DataType::Boolean)),
-        other => plan_err!("cannot coerce a condition of type {other} to boolean"),
+        other if is_untyped(&expr, &other) => Ok(convert(expr, &other, &DataType::Boolean)),
+        other => check_conversion(&Taker::Clause, &other, &DataType::Boolean)
+            .map(|()| cast(expr, DataType::Boolean)),
     }
 }
 
@@ -214,12 +262,13 @@ pub fn boolean(expr: Expr, schema: &DFSchema) -> Result<Expr> {
 pub fn compare(
     mut left: Expr,
     left_schema: &DFSchema,
+    op: Operator,
     mut right: Expr,
     right_schema: &DFSchema,
 ) -> Result<(Expr, Expr)> {
     let mut types = [left.get_type(left_schema)?, right.get_type(right_schema)?];
-    if types[0] != types[1] {
-        unify_typed(vec![&mut left, &mut right], &types);
+    if types[0] != types[1] || types[0].is_integer() {
+        meet(vec![&mut left, &mut right], &types, Meeting::Operator(&op.to_string()))?;
         types = [left.get_type(left_schema)?, right.get_type(right_schema)?];
     }
     if types == [INTERVAL, INTERVAL] {
@@ -248,7 +297,12 @@ pub fn binary(left: Expr, op: Operator, right: Expr, schema: &DFSchema) -> Resul
     let (left, right) = match op {
         _ if op.is_logic_operator() => (boolean(left, schema)?, boolean(right, schema)?),
         _ if op.is_numerical_operators() => return arithmetic(left, op, right, schema),
-        _ if is_comparison(op) => compare(left, schema, right, schema)?,
+        _ if is_comparison(op) => compare(left, schema, op, right, schema)?,
+        Operator::BitwiseAnd
+        | Operator::BitwiseOr
+        | Operator::BitwiseXor
+        | Operator::BitwiseShiftLeft
+        | Operator::BitwiseShiftRight => return bitwise(left, op, right, schema),
         Operator::StringConcat => return text::concatenation(left, right, schema),
         Operator::LikeMatch
         | Operator::ILikeMatch
@@ -293,44 +347,49 @@ fn unify_case(case: &mut Case, schema: &DFSchema) -> Result<()> {
         case.when_then_expr.iter_mut().map(|(test, result)| (&mut **test, &mut **result)).unzip();
     if let Some(operand) = case.expr.as_deref_mut() {
         tests.insert(0, operand);
-        unify(tests.iter_mut().map(|test| &mut **test).collect(), schema)?;
+        unify(tests.iter_mut().map(|test| &mut **test).collect(), schema, Meeting::Operator("="))?;
         tests.into_iter().try_for_each(|test| unsign_zero(test, schema))?;
     }
     results.extend(case.else_expr.as_deref_mut());
-    unify(results, schema)
+    unify(results, schema, Meeting::Choice("CASE"))
 }
 
 /// DataFusion cuts the default of `lag` down to the type of the values.
 fn hold_default(args: &mut [Expr], schema: &DFSchema) -> Result<()> {
     let [value, _, default] = args else { return Ok(()) };
-    let (own, other) = (value.get_type(schema)?, default.get_type(schema)?);
-    let may_be_cut = own.is_numeric() && other.is_numeric() && !other.is_integer();
-    if let Some(both) = common_type(&own, &other).filter(|_| may_be_cut) {
-        *value = convert(std::mem::take(value), &own, &both);
-        *default = convert(std::mem::take(default), &other, &both);
-    }
-    Ok(())
+    unify(vec![value, default], schema, Meeting::Choice("lag or lead"))
 }
 
-/// The sum of integers is a `bigint`, and the sum of `bigint`s is a `numeric`.
-fn sums_bigints(name: &str, args: &[Expr], schema: &DFSchema) -> Result<bool> {
-    Ok(match (name, args) {
-        ("sum", [value]) => value.get_type(schema)?.is_integer() && !fits_integer(value, schema),
-        _ => false,
+/// The sum of `bigint`s is a `numeric`, and that of `real`s a `real`.
+fn other_sum(name: &str, args: &[Expr], schema: &DFSchema) -> Result<Option<Arc<AggregateUDF>>> {
+    let ("sum", [value]) = (name, args) else { return Ok(None) };
+    Ok(match numbers::nearest_type(&value.get_type(schema)?) {
+        DataType::Int64 => Some(SUM_BIGINT.clone()),
+        DataType::Float32 => Some(SUM_REAL.clone()),
+        _ => None,
     })
 }
 
-fn function(mut call: ScalarFunction, schema: &DFSchema) -> Result<Expr> {
-    let map_args = |args: &mut Vec<Expr>, adapt: &dyn Fn(Expr, DataType) -> Expr| {
-        args.iter_mut().try_for_each(|arg| {
-            let data_type = arg.get_type(schema)?;
-            *arg = adapt(std::mem::take(arg), data_type);
-            Result::<()>::Ok(())
-        })
+/// `nullif` compares as `=` does, and then yields its first operand.
+fn null_if(mut call: ScalarFunction, schema: &DFSchema) -> Result<Expr> {
+    let own = match call.args.first() {
+        Some(first) if !is_quoted(first) => first.get_type(schema)?,
+        _ => DataType::Null,
     };
+    unify(call.args.iter_mut().collect(), schema, Meeting::Operator("="))?;
+    call.args.iter_mut().try_for_each(|arg| unsign_zero(arg, schema))?;
+    let result = coerce(Expr::ScalarFunction(call), schema)?;
+    let common = result.get_type(schema)?;
+    Ok(convert(result, &common, &numbers::as_compared(&own, &common)))
+}
+
+fn function(mut call: ScalarFunction, schema: &DFSchema) -> Result<Expr> {
     text::function(&mut call, schema)?;
     if let Some(other) = composite::function(&mut call, schema)? {
         return Ok(other);
+    }
+    if math::is_mathematical(&call) {
+        return math::call(call, schema);
     }
     // Simplifying repeats each operand but the last, so nested calls would double at each level.
     if call.func.name() == "coalesce" {
@@ -341,27 +400,12 @@ fn function(mut call: ScalarFunction, schema: &DFSchema) -> Result<Expr> {
         call.args = operands.collect();
     }
     match call.func.name() {
-        "nullif" => {
-            unify(call.args.iter_mut().collect(), schema)?;
-            call.args.iter_mut().try_for_each(|arg| unsign_zero(arg, schema))?;
+        "nullif" => return null_if(call, schema),
+        name @ ("coalesce" | "greatest" | "least" | "make_array") => {
+            let construct = name.trim_start_matches("make_").to_uppercase();
+            unify(call.args.iter_mut().collect(), schema, Meeting::Choice(&construct))?;
         }
-        "coalesce" | "greatest" | "least" | "make_array" => {
-            unify(call.args.iter_mut().collect(), schema)?;
-        }
-        "power" | "log" => {
-            map_args(&mut call.args, &|arg, from| convert(arg, &from, &DataType::Float64))?
-        }
-        "abs" => map_args(&mut call.args, &|arg, from| match from {
-            DataType::Int8 => cast(arg, DataType::Int16),
-            _ => arg,
-        })?,
-        // Rounding away from zero can take another digit.
-        "ceil" | "floor" => map_args(&mut call.args, &|arg, from| match from {
-            DataType::Decimal128(digits @ ..38, scale) => {
-                cast(arg, DataType::Decimal128(digits + 1, scale))
-            }
-            _ => arg,
-        })?,
+        "generate_series" => return numbers::series(call, schema),
         // DataFusion takes a negative length for a huge one.
         "lpad" | "rpad"
             if call.args.len() > 1 && call.args[1].get_type(schema)?.is_signed_integer() =>

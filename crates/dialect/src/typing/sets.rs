@@ -4,18 +4,19 @@ use std::sync::Arc;
 
 use datafusion::arrow::datatypes::DataType;
 use datafusion::common::config::ConfigOptions;
-use datafusion::common::{Column, DFSchema, Result, plan_err};
+use datafusion::common::{Column, DFSchema, Result, ScalarValue};
 use datafusion::functions_aggregate::expr_fn::count;
 use datafusion::logical_expr::{
     Aggregate, DistinctOn, EmptyRelation, Expr, ExprSchemable, Join, LogicalPlan,
-    LogicalPlanBuilder, Operator, RecursiveQuery, Sort, Union, Values, binary_expr, cast, lit,
+    LogicalPlanBuilder, Operator, Sort, Union, Values, binary_expr, cast, lit,
 };
 use datafusion::optimizer::AnalyzerRule;
 use datafusion::optimizer::analyzer::resolve_grouping_function::ResolveGroupingFunction;
 
 use super::expr::convert;
+use super::implicit::{Meeting, is_quoted};
 use super::intervals::by_length;
-use super::unify::common_type;
+use super::unify::{common_type, meet};
 use crate::algebra::{
     aggregate, columns, contains, filter, join, map_inputs, named, narrow, number_rows, one_row,
     project, take, union,
@@ -57,7 +58,8 @@ pub fn resolve_grouping(mut node: Aggregate) -> Result<LogicalPlan> {
     map_inputs(resolved, |groups| map_inputs(groups, |_| Ok(input.as_ref().clone())))
 }
 
-pub fn union_all(node: Union) -> Result<LogicalPlan> {
+pub fn union_all(mut node: Union) -> Result<LogicalPlan> {
+    read_constants(node.inputs.iter_mut().collect(), "UNION")?;
     let types = common_types(&node.inputs, "UNION")?;
     let mut inputs = vec![];
     for input in node.inputs {
@@ -69,20 +71,11 @@ pub fn union_all(node: Union) -> Result<LogicalPlan> {
     union(inputs, &node.schema.columns())
 }
 
-/// The step was planned to read the types that the seed had before it was typed.
-pub fn recursive(node: RecursiveQuery) -> Result<LogicalPlan> {
-    let types: Vec<_> =
-        node.schema.fields().iter().map(|field| field.data_type().clone()).collect();
-    let seed = Arc::new(conform(take(node.static_term), &types)?);
-    let step = Arc::new(conform(take(node.recursive_term), &types)?);
-    RecursiveQuery::try_new(node.name, seed, step, node.is_distinct)
-        .map(LogicalPlan::RecursiveQuery)
-}
-
 /// With `ALL`, the nth copy of a left row has a match if the right side has at least n copies.
-pub fn intersect_or_except(node: Join) -> Result<LogicalPlan> {
+pub fn intersect_or_except(mut node: Join) -> Result<LogicalPlan> {
     const COPY: &str = "__copy";
     const COPIES: &str = "__copies";
+    read_constants(vec![&mut node.left, &mut node.right], "INTERSECT or EXCEPT")?;
     let types = common_types(&[node.left.clone(), node.right.clone()], "INTERSECT or EXCEPT")?;
     let has_no_copies =
         matches!(node.left.as_ref(), LogicalPlan::Aggregate(groups) if groups.aggr_expr.is_empty());
@@ -123,18 +116,31 @@ pub fn select_each(node: Values) -> Result<LogicalPlan> {
     if rows.len() == 1 { Ok(take(rows.remove(0))) } else { union(rows, &names) }
 }
 
-/// The planner has cast the cells to types of its own choice. Casts to decimals are undone, since
-/// they would round quotients and floats. A written one is inside a call by now.
+/// The planner has cast numbers and text to a type of its own choice, which would round quotients
+/// and floats, and make text of numbers. A written cast has been doubled, so one is left.
+pub fn without_planners_cast(value: Expr) -> Expr {
+    let is_chosen = |data_type: &DataType| data_type.is_numeric() || data_type.is_string();
+    match value {
+        Expr::Cast(node) if is_chosen(node.field.data_type()) => *node.expr,
+        Expr::Literal(null, _) if null.is_null() && is_chosen(&null.data_type()) => {
+            lit(ScalarValue::Null)
+        }
+        other => other,
+    }
+}
+
 pub fn values(node: Values, mut typed: impl FnMut(Expr) -> Result<Expr>) -> Result<LogicalPlan> {
     let mut rows = node.values;
     let no_columns = DFSchema::empty();
     for at in 0..node.schema.fields().len() {
-        let mut common = DataType::Null;
+        let mut types = vec![];
         for row in &mut rows {
-            row[at] = typed(match std::mem::take(&mut row[at]) {
-                Expr::Cast(node) if node.field.data_type().is_decimal() => *node.expr,
-                other => other,
-            })?;
+            row[at] = typed(without_planners_cast(std::mem::take(&mut row[at])))?;
+            types.push(row[at].get_type(&no_columns)?);
+        }
+        meet(rows.iter_mut().map(|row| &mut row[at]).collect(), &types, Meeting::Choice("VALUES"))?;
+        let mut common = DataType::Null;
+        for row in &rows {
             common = widen(common, &row[at].get_type(&no_columns)?, "VALUES")?;
         }
         for row in &mut rows {
@@ -145,11 +151,40 @@ pub fn values(node: Values, mut typed: impl FnMut(Expr) -> Result<Expr>) -> Resu
     LogicalPlanBuilder::values(rows)?.build()
 }
 
-fn widen(common: DataType, next: &DataType, operation: &str) -> Result<DataType> {
-    match common_type(&common, next) {
-        Some(common) => Ok(common),
-        None => plan_err!("{operation} cannot coerce {common} and {next} to one type"),
+/// Reads each quoted constant that an input selects as the type of the others' column.
+fn read_constants(mut inputs: Vec<&mut Arc<LogicalPlan>>, operation: &str) -> Result<()> {
+    for at in 0..inputs[0].schema().fields().len() {
+        let quoted = |input: &LogicalPlan| match input {
+            LogicalPlan::Projection(select) => {
+                Some(select.expr[at].clone().unalias()).filter(is_quoted)
+            }
+            _ => None,
+        };
+        let typed = inputs.iter().filter(|input| quoted(input).is_none());
+        let mut types = typed.map(|input| input.schema().field(at).data_type());
+        let common =
+            types.try_fold(DataType::Null, |common, next| widen(common, next, operation))?;
+        for input in inputs.iter_mut().filter(|_| !common.is_null() && !common.is_string()) {
+            if let (Some(constant), LogicalPlan::Projection(select)) =
+                (quoted(input), input.as_ref())
+            {
+                let value = match common.is_numeric() {
+                    true => super::numbers::read(constant, &common)?,
+                    false => convert(constant, &DataType::Utf8, &common),
+                };
+                let mut exprs = select.expr.clone();
+                exprs[at] = named(value, &select.schema.qualified_field(at).into());
+                **input = Arc::new(project(select.input.as_ref().clone(), exprs)?);
+            }
+        }
     }
+    Ok(())
+}
+
+pub fn widen(common: DataType, next: &DataType, operation: &str) -> Result<DataType> {
+    let meeting = Meeting::Choice(operation);
+    meeting.check([&common, next])?;
+    common_type(&common, next).ok_or_else(|| meeting.mismatch(&common, next))
 }
 
 fn common_types(inputs: &[Arc<LogicalPlan>], operation: &str) -> Result<Vec<DataType>> {
@@ -160,7 +195,7 @@ fn common_types(inputs: &[Arc<LogicalPlan>], operation: &str) -> Result<Vec<Data
     (0..inputs[0].schema().fields().len()).map(of_column).collect()
 }
 
-fn conform(plan: LogicalPlan, types: &[DataType]) -> Result<LogicalPlan> {
+pub fn conform(plan: LogicalPlan, types: &[DataType]) -> Result<LogicalPlan> {
     let schema: &DFSchema = &plan.schema().clone();
     if schema.fields().iter().map(|field| field.data_type()).eq(types) {
         return Ok(plan);

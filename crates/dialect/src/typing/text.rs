@@ -7,7 +7,7 @@ use datafusion::logical_expr::{Expr, ExprSchemable, Operator, binary_expr, lit};
 use pivotwell_protocol::SqlState;
 
 use super::expr::{coerce, convert};
-use super::unify::is_quoted;
+use super::implicit::is_quoted;
 use crate::functions::{
     BYTE_LENGTH, BYTES, LIKE_PATTERN, OVERLAY, PRINT, RESPELL_REGEX, TEXT, failure, is_bytea,
 };

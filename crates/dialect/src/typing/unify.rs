@@ -1,29 +1,41 @@
 //! The one type that several values take, where PostgreSQL's choice is not DataFusion's.
 //!
-//! Floats win over decimals, a quoted constant takes the type of what it meets, and timestamps
+//! They must be of one family. A quoted constant takes the type of what it meets, and timestamps
 //! meet in microseconds, whose range holds the year 9999. DataFusion decides the rest.
 
 use datafusion::arrow::datatypes::{DataType, TimeUnit};
-use datafusion::common::{DFSchema, Result, ScalarValue};
+use datafusion::common::{DFSchema, Result};
 use datafusion::logical_expr::binary::type_union_coercion;
 use datafusion::logical_expr::{Expr, ExprSchemable};
 
-use super::arithmetic::as_decimal;
 use super::expr::convert;
+use super::implicit::{Meeting, is_quoted, is_untyped};
+use super::numbers;
 
 pub fn common_type(left: &DataType, right: &DataType) -> Option<DataType> {
     match (left, right) {
         _ if left == right => Some(left.clone()),
         (DataType::Null, other) | (other, DataType::Null) => Some(other.clone()),
-        _ => preferred(&[left, right]).or_else(|| type_union_coercion(left, right)),
+        _ => numbers::common_type([left, right], Meeting::Choice(""))
+            .or_else(|| preferred(&[left, right]))
+            .or_else(|| type_union_coercion(left, right)),
     }
 }
 
 /// Converts the operands that DataFusion would convert otherwise.
-pub fn unify(operands: Vec<&mut Expr>, schema: &DFSchema) -> Result<()> {
+pub fn unify(operands: Vec<&mut Expr>, schema: &DFSchema, meeting: Meeting) -> Result<()> {
     let types =
         operands.iter().map(|operand| operand.get_type(schema)).collect::<Result<Vec<_>>>()?;
-    unify_typed(operands, &types);
+    meet(operands, &types, meeting)
+}
+
+/// The same, for operands whose types are known.
+pub fn meet(mut operands: Vec<&mut Expr>, types: &[DataType], meeting: Meeting) -> Result<()> {
+    let typed = operands.iter().zip(types).filter(|(operand, own)| !is_untyped(operand, own));
+    meeting.check(typed.map(|(_, own)| own))?;
+    if !numbers::unify(&mut operands, types, meeting)? {
+        unify_typed(operands, types);
+    }
     Ok(())
 }
 
@@ -34,21 +46,14 @@ pub fn unify_typed(operands: Vec<&mut Expr>, types: &[DataType]) {
     let known: Vec<&DataType> = known.into_iter().map(|(_, data_type)| data_type).collect();
     let Some(&first) = known.first() else { return };
     let uniform = known.iter().all(|other| *other == first);
-    let takes_quoted = first.is_integer()
-        || first.is_floating()
-        || first.is_temporal()
+    let takes_quoted = first.is_temporal()
         || first.is_binary()
         || first.is_nested()
         || *first == DataType::Boolean;
     let target = if uniform && takes_quoted { Some(first.clone()) } else { preferred(&known) };
-    let target = target.map(|target| holding_constants(target, &operands, types));
-    let decimal = known.into_iter().find(|data_type| data_type.is_decimal());
+    let Some(target) = target.map(|it| holding_constants(it, &operands, types)) else { return };
     for (operand, from) in operands.into_iter().zip(types) {
-        if let Some(target) = &target {
-            *operand = convert(std::mem::take(operand), from, target);
-        } else if let Some(literal) = decimal.and_then(|decimal| as_decimal(operand, decimal)) {
-            *operand = literal;
-        }
+        *operand = convert(std::mem::take(operand), from, &target);
     }
 }
 
@@ -72,15 +77,8 @@ fn holding_constants(target: DataType, operands: &[&mut Expr], types: &[DataType
     }
 }
 
-pub fn is_quoted(expr: &Expr) -> bool {
-    matches!(expr, Expr::Literal(ScalarValue::Utf8(_) | ScalarValue::Utf8View(_), _))
-}
-
 /// Of two timestamps' zones the first wins, so that a column can stay as it is.
 fn preferred(types: &[&DataType]) -> Option<DataType> {
-    if types.iter().all(|t| t.is_numeric()) {
-        return types.iter().any(|t| t.is_floating()).then_some(DataType::Float64);
-    }
     if types.iter().all(|t| matches!(t, DataType::Time32(_) | DataType::Time64(_))) {
         return Some(DataType::Time64(TimeUnit::Nanosecond));
     }

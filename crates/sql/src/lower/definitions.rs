@@ -217,6 +217,9 @@ impl Definitions {
                 let (left, op, right) = checked_operation(&node)?;
                 Some(binary_expr(left.clone(), op, right.clone()))
             });
+            let written = written.or_else(|| {
+                pivotwell_dialect::as_cast(&node).map(|(value, to)| cast(value.clone(), to))
+            });
             Ok(written.map_or(Transformed::no(node), Transformed::yes))
         });
         let named = named.data()?;

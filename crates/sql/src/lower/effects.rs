@@ -11,6 +11,8 @@ use datafusion::logical_expr::{
     BinaryExpr, Expr, ExprSchemable, Operator, WindowFrameUnits, WindowFunctionDefinition,
 };
 
+use crate::selectivity::checked_operation;
+
 /// DataFusion's aggregates whose result is the same in whatever order the rows come.
 const ORDERLESS_AGGREGATES: &[&str] = &[
     "approx_distinct",
@@ -51,6 +53,9 @@ const TOTAL_FUNCTIONS: &[&str] = &[
     "concat_ws",
     "contains",
     "ends_with",
+    "float_round",
+    "float_signum",
+    "float_trunc",
     "floor",
     "get_field",
     "greatest",
@@ -65,10 +70,15 @@ const TOTAL_FUNCTIONS: &[&str] = &[
     "make_array",
     "md5",
     "named_struct",
+    "negate_float",
     "nullif",
+    "numeric_ceil",
+    "numeric_floor",
+    "numeric_round",
+    "numeric_sign",
+    "numeric_trunc",
     "nvl",
     "octet_length",
-    "one_nan",
     "order_key",
     "print",
     "random",
@@ -76,12 +86,12 @@ const TOTAL_FUNCTIONS: &[&str] = &[
     "reverse",
     "right",
     "rtrim",
-    "signum",
     "starts_with",
     "strpos",
     "struct",
     "to_text",
     "translate",
+    "try_cast_number",
     "upper",
     "uuid",
 ];
@@ -133,7 +143,17 @@ pub(super) fn is_fallible(expr: &Expr, input: &DFSchema) -> bool {
 }
 
 fn can_raise(node: &Expr, input: &DFSchema) -> Result<bool> {
+    if let Some((value, to)) = pivotwell_dialect::as_cast(node) {
+        return Ok(!always_casts(&value.get_type(input)?, &to));
+    }
     Ok(match node {
+        // No measurement comes near 1e308, so a float's overflow is no reason for a slower plan.
+        _ if checked_operation(node).is_some_and(|(_, op, _)| {
+            matches!(op, Operator::Plus | Operator::Minus | Operator::Multiply)
+        }) =>
+        {
+            !node.get_type(input)?.is_floating()
+        }
         Expr::BinaryExpr(binary) => operator_can_raise(binary, || node.get_type(input))?,
         Expr::Cast(cast) => !always_casts(&cast.expr.get_type(input)?, cast.field.data_type()),
         Expr::SimilarTo(similar) => !is_literal(&similar.pattern),
@@ -193,6 +213,7 @@ fn always_casts(from: &DataType, to: &DataType) -> bool {
         (_, T::Utf8 | T::LargeUtf8 | T::Utf8View) => {
             from.is_string() || from.is_numeric() || *from == T::Boolean
         }
+        (T::Float64, T::Float32) => false,
         (_, T::Float32 | T::Float64) => from.is_numeric(),
         (T::Boolean, _) => to.is_integer(),
         (T::Date32, T::Date64 | T::Int32 | T::Int64) | (T::Timestamp(..), T::Int64) => true,

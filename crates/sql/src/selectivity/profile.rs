@@ -126,13 +126,7 @@ impl Estimator {
                 .map_or_else(Profile::default, |id| self.profile(id).clone()),
             Expr::Literal(value, _) => literal(value),
             Expr::Cast(Cast { expr, field }) | Expr::TryCast(TryCast { expr, field }) => {
-                let (input, to) = (self.derive(expr, result), field.data_type());
-                let keeps_positions = to.is_numeric() || to.is_temporal();
-                let mut cast = input.mapped(to).within(input.range.filter(|_| keeps_positions));
-                if to.is_string() {
-                    cast.width = input.width.max(cast.width);
-                }
-                cast
+                self.cast(expr, field.data_type(), result)
             }
             Expr::BinaryExpr(BinaryExpr { left, op, right }) => {
                 self.arithmetic(left, *op, right, result)
@@ -143,7 +137,10 @@ impl Estimator {
             }
             Expr::ScalarFunction(call) if !expr.is_volatile() => match checked_operation(expr) {
                 Some((left, op, right)) => self.arithmetic(left, op, right, result),
-                None => self.function(call, result),
+                None => match pivotwell_dialect::as_cast(expr) {
+                    Some((value, to)) => self.cast(value, &to, result),
+                    None => self.function(call, result),
+                },
             },
             Expr::AggregateFunction(call) if matches!(call.func.name(), "min" | "max") => {
                 let input = call.params.args.first().map(|arg| self.derive(arg, result));
@@ -151,6 +148,16 @@ impl Estimator {
             }
             _ => Profile::of_type(result),
         }
+    }
+
+    fn cast(&self, value: &Expr, to: &DataType, result: &DataType) -> Profile {
+        let input = self.derive(value, result);
+        let keeps_positions = to.is_numeric() || to.is_temporal();
+        let mut cast = input.mapped(to).within(input.range.filter(|_| keeps_positions));
+        if to.is_string() {
+            cast.width = input.width.max(cast.width);
+        }
+        cast
     }
 
     fn arithmetic(&self, left: &Expr, op: Operator, right: &Expr, result: &DataType) -> Profile {

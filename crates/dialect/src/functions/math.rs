@@ -1,0 +1,328 @@
+//! Mathematical functions, with PostgreSQL's rounding and its errors.
+//!
+//! Those of doubles take the place of DataFusion's. Those of decimals have names of their own, and
+//! typing chooses between the two.
+
+use std::sync::{Arc, LazyLock};
+
+use datafusion::arrow::array::{ArrayRef, AsArray, Float64Array, Int32Array};
+use datafusion::arrow::datatypes::{DataType, Float64Type, i256};
+use datafusion::common::Result;
+use datafusion::logical_expr::ScalarUDF;
+
+use super::casts::numeric_type;
+use super::decimal::{self, Computed, Decimal, Fault, MOST_DIGITS, Rounding};
+use super::numeric::{decimals, for_each_row, inexact_type, lost_float};
+use super::{Definition, Kernel, Returns, define};
+use crate::error::{out_of_range, raise};
+
+pub fn all() -> impl Iterator<Item = Arc<ScalarUDF>> {
+    let of_doubles = OF_DOUBLES.iter().map(|&(name, kernel)| of_one_double(name, kernel));
+    let of_doubles = of_doubles.chain(TOTAL.iter().cloned());
+    let others = [&POWER, &LOG, &WIDTH_BUCKET].map(|function| Arc::clone(function));
+    of_doubles.chain(others).chain(OF_DECIMALS.iter().map(|own| own.function.clone()))
+}
+
+/// A function of decimals.
+pub struct Exact {
+    /// As it is written in a query.
+    name: &'static str,
+    arguments: usize,
+    pub function: Arc<ScalarUDF>,
+    /// For one row, with no more than so many decimals.
+    pub compute: fn(&[Decimal], i32) -> Computed,
+}
+
+pub fn of_decimals(name: &str, arguments: usize) -> Option<&'static Exact> {
+    OF_DECIMALS.iter().find(|own| own.name == name && own.arguments == arguments)
+}
+
+macro_rules! exact {
+    ($name:literal as $own:literal, $returns:expr, |$($operand:ident),*; $most:pat_param| $body:expr) => {{
+        let kernel: Kernel = |args, to| decimals(args, to, |[$($operand),*], $most| $body);
+        const ARGUMENTS: usize = [$(stringify!($operand)),*].len();
+        Exact {
+            name: $name,
+            arguments: ARGUMENTS,
+            function: of_exact_numbers::<ARGUMENTS>($own, $returns, kernel),
+            compute: |operands, $most| match *operands {
+                [$($operand),*] => $body,
+                _ => Err(Fault::Overflow),
+            },
+        }
+    }};
+}
+
+#[rustfmt::skip]
+static OF_DECIMALS: LazyLock<Vec<Exact>> = LazyLock::new(|| {
+    use Rounding::{Down, HalfAwayFromZero, TowardZero, Up};
+    let inexact: Returns = |types| Ok(inexact_type(types));
+    let widest: Returns = |_| Ok(DataType::Decimal128(MOST_DIGITS as u8, 0));
+    let whole: Returns = |types| Ok(rounded_type(&types[0], Some(0)));
+    let as_fine: Returns = |types| Ok(rounded_type(&types[0], None));
+    vec![
+        exact!("ceil" as "numeric_ceil", whole, |x; _| Ok(x.rounded(0, Up))),
+        exact!("floor" as "numeric_floor", whole, |x; _| Ok(x.rounded(0, Down))),
+        exact!("round" as "numeric_round", whole, |x; _| Ok(x.rounded(0, HalfAwayFromZero))),
+        exact!("trunc" as "numeric_trunc", whole, |x; _| Ok(x.rounded(0, TowardZero))),
+        exact!("round" as "numeric_round_to", as_fine, |x, n; _| to_places(x, n, HalfAwayFromZero)),
+        exact!("trunc" as "numeric_trunc_to", as_fine, |x, n; _| to_places(x, n, TowardZero)),
+        exact!("signum" as "numeric_sign", whole, |x; _| Ok(Decimal::whole(x.digits.signum()))),
+        exact!("sqrt" as "numeric_sqrt", inexact, |x; most| decimal::sqrt(x, most)),
+        exact!("exp" as "numeric_exp", inexact, |x; most| decimal::exp(x, most)),
+        exact!("ln" as "numeric_ln", inexact, |x; most| decimal::ln(x, most)),
+        exact!("log10" as "numeric_log10", inexact, |x; most| decimal::log(Decimal::whole(10), x, most)),
+        exact!("log" as "numeric_log", inexact, |base, x; most| decimal::log(base, x, most)),
+        exact!("power" as "numeric_power", inexact, |x, y; most| decimal::power(x, y, most)),
+        exact!("div" as "div", widest, |x, y; _| whole_quotient(x, y)),
+        exact!("mod" as "numeric_mod", |types| Ok(remainder_type(types)), |x, y; _| remainder(x, y)),
+        exact!("factorial" as "numeric_factorial", widest, |n; _| factorial(n)),
+        exact!("width_bucket" as "numeric_bucket", widest, |x, a, b, n; _| bucket([x, a, b], n)),
+    ]
+});
+
+fn of_exact_numbers<const N: usize>(
+    name: &'static str,
+    returns: Returns,
+    kernel: Kernel,
+) -> Arc<ScalarUDF> {
+    let accepts = |types: &[DataType]| {
+        let is_readable = |it: &DataType| {
+            (it.is_numeric() || it.is_string() || it.is_null())
+                && !matches!(it, DataType::Decimal256(..))
+        };
+        let fits = types.len() == N && types.iter().all(is_readable);
+        fits.then(|| types.iter().map(numeric_type).collect())
+    };
+    Definition { spreads_constants: false, ..Definition::new(name, accepts, returns, kernel) }
+        .build()
+}
+
+/// The type that holds a decimal once it is rounded, which can take another digit.
+pub fn rounded_type(of: &DataType, places: Option<i32>) -> DataType {
+    let &DataType::Decimal128(precision, scale) = of else { return of.clone() };
+    let whole = i32::from(precision) - i32::from(scale) + 1;
+    let scale = places.unwrap_or(scale.into()).clamp(0, (MOST_DIGITS - whole).max(scale.into()));
+    DataType::Decimal128((whole + scale).clamp(1, MOST_DIGITS) as u8, scale as i8)
+}
+
+fn to_places(value: Decimal, places: Decimal, rounding: Rounding) -> Computed {
+    let places = places.digits.clamp((-2 * MOST_DIGITS).into(), MOST_DIGITS.into()) as i32;
+    let rounded = value.rounded(places, rounding);
+    Ok(rounded
+        .digits_at(places.max(0))
+        .map_or(rounded, |digits| Decimal { digits, scale: places.max(0) }))
+}
+
+fn whole_quotient(dividend: Decimal, divisor: Decimal) -> Computed {
+    let [dividend, divisor] = Decimal::aligned([dividend, divisor])?;
+    let quotient = dividend.checked_div(divisor).ok_or(Fault::DivisionByZero)?;
+    quotient.to_i128().map(Decimal::whole).ok_or(Fault::Overflow)
+}
+
+fn remainder(dividend: Decimal, divisor: Decimal) -> Computed {
+    let scale = dividend.scale.max(divisor.scale);
+    let digits = match (dividend.digits_at(scale), divisor.digits_at(scale)) {
+        (Ok(dividend), Ok(divisor)) => dividend.checked_rem(divisor),
+        _ => {
+            let [dividend, divisor] = Decimal::aligned([dividend, divisor])?;
+            dividend.checked_rem(divisor).and_then(i256::to_i128)
+        }
+    };
+    Ok(Decimal { digits: digits.ok_or(Fault::DivisionByZero)?, scale })
+}
+
+/// A remainder is no larger than either operand.
+fn remainder_type(operands: &[DataType]) -> DataType {
+    let [DataType::Decimal128(p1, s1), DataType::Decimal128(p2, s2)] = *operands else {
+        return decimal::UNCONSTRAINED;
+    };
+    let (whole, scale) = ((p1 as i8 - s1).min(p2 as i8 - s2), s1.max(s2));
+    DataType::Decimal128((whole + scale).max(1) as u8, scale)
+}
+
+fn factorial(count: Decimal) -> Computed {
+    let product = (2..=count.digits).try_fold(1, i128::checked_mul);
+    product.filter(|_| count.digits >= 0).map(Decimal::whole).ok_or(Fault::Overflow)
+}
+
+fn bucket(numbers: [Decimal; 3], count: Decimal) -> Computed {
+    let [value, start, end] = Decimal::aligned(numbers)?;
+    if count.digits < 1 || start == end {
+        return Err(Fault::Buckets);
+    }
+    let (from, to, at) = if start < end { (start, end, value) } else { (-start, -end, -value) };
+    let before = match at {
+        _ if at < from => Some(-1),
+        _ if at >= to => Some(count.digits),
+        _ => (at.checked_sub(from))
+            .and_then(|offset| offset.checked_mul(i256::from_i128(count.digits)))
+            .and_then(|scaled| scaled.checked_div(to.checked_sub(from)?)?.to_i128()),
+    };
+    before.map(|before| Decimal::whole(before + 1)).ok_or(Fault::Overflow)
+}
+
+fn doubles(types: &[DataType], count: usize) -> Option<Vec<DataType>> {
+    (types.len() == count).then(|| vec![DataType::Float64; count])
+}
+
+#[rustfmt::skip]
+const OF_DOUBLES: &[(&str, Kernel)] = &[
+    ("sqrt", |args, _| each(args, f64::sqrt, |x, _| fail_if(x < 0.0, Fault::SquareRoot))),
+    ("ln", |args, _| each(args, f64::ln, logarithm)),
+    ("log10", |args, _| each(args, f64::log10, logarithm)),
+    ("log2", |args, _| each(args, f64::log2, logarithm)),
+    ("exp", |args, _| each(args, f64::exp, |x, y| in_range(x.is_finite(), y))),
+    ("degrees", |args, _| each(args, |x| x / 1_f64.to_radians(), scaled)),
+    ("radians", |args, _| each(args, f64::to_radians, scaled)),
+    ("sin", |args, _| each(args, f64::sin, in_domain)),
+    ("cos", |args, _| each(args, f64::cos, in_domain)),
+    ("tan", |args, _| each(args, f64::tan, in_domain)),
+    ("cot", |args, _| each(args, |x| 1.0 / x.tan(), in_domain)),
+    ("asin", |args, _| each(args, f64::asin, in_domain)),
+    ("acos", |args, _| each(args, f64::acos, in_domain)),
+    ("asinh", |args, _| each(args, |x| asinh(x), in_domain)),
+    ("acosh", |args, _| each(args, |x| acosh(x), in_domain)),
+    ("atanh", |args, _| each(args, |x| atanh(x), in_domain)),
+];
+
+// The C library's, which PostgreSQL calls too. Rust's are formulas that lose the last bits.
+unsafe extern "C" {
+    safe fn asinh(value: f64) -> f64;
+    safe fn acosh(value: f64) -> f64;
+    safe fn atanh(value: f64) -> f64;
+}
+
+/// `check` sees the argument and the result, where that is zero, infinite or NaN.
+fn each(
+    args: &[ArrayRef],
+    compute: impl Fn(f64) -> f64,
+    check: impl Fn(f64, f64) -> Result<()>,
+) -> Result<ArrayRef> {
+    let values = args[0].as_primitive::<Float64Type>().values();
+    let results: Float64Array = for_each_row(args, |row| match compute(values[row]) {
+        usual if usual != 0.0 && usual.is_finite() => Ok(usual),
+        odd => check(values[row], odd).map(|()| if odd.is_nan() { f64::NAN } else { odd }),
+    })?;
+    Ok(Arc::new(results))
+}
+
+fn fail_if(is_wrong: bool, fault: Fault) -> Result<()> {
+    if is_wrong { Err(fault.into()) } else { Ok(()) }
+}
+
+fn logarithm(argument: f64, _: f64) -> Result<()> {
+    fail_if(argument <= 0.0, Fault::Logarithm)
+}
+
+fn in_range(is_lost: bool, result: f64) -> Result<()> {
+    if is_lost { Err(lost_float(result)) } else { Ok(()) }
+}
+
+fn scaled(argument: f64, result: f64) -> Result<()> {
+    in_range(argument.is_finite() && argument != 0.0, result)
+}
+
+fn in_domain(argument: f64, result: f64) -> Result<()> {
+    match result.is_nan() && !argument.is_nan() {
+        true => Err(raise(out_of_range("input is"))),
+        false => Ok(()),
+    }
+}
+
+/// `round`, `trunc` or `signum` of one double, where DataFusion's differs.
+pub fn of_double(name: &str) -> Option<&'static Arc<ScalarUDF>> {
+    TOTAL.iter().find(|own| own.name().strip_prefix("float_") == Some(name))
+}
+
+static TOTAL: LazyLock<[Arc<ScalarUDF>; 3]> = LazyLock::new(|| {
+    fn all(args: &[ArrayRef], compute: impl Fn(f64) -> f64) -> Result<ArrayRef> {
+        Ok(Arc::new(args[0].as_primitive::<Float64Type>().unary::<_, Float64Type>(compute)))
+    }
+    let kernels: [(_, Kernel); 3] = [
+        ("float_round", |args, _| all(args, f64::round_ties_even)),
+        ("float_trunc", |args, _| all(args, f64::trunc)),
+        ("float_signum", |args, _| all(args, |x| f64::from(x > 0.0) - f64::from(x < 0.0))),
+    ];
+    kernels.map(|(name, kernel)| of_one_double(name, kernel))
+});
+
+fn of_one_double(name: &'static str, kernel: Kernel) -> Arc<ScalarUDF> {
+    define(name, |types| doubles(types, 1), |_| Ok(DataType::Float64), kernel)
+}
+
+fn doubles_at<const N: usize>(args: &[ArrayRef], row: usize) -> [f64; N] {
+    std::array::from_fn(|at| args[at].as_primitive::<Float64Type>().value(row))
+}
+
+static POWER: super::Function = LazyLock::new(|| {
+    define(
+        "power",
+        |types| doubles(types, 2),
+        |_| Ok(DataType::Float64),
+        |args, _| {
+            let [bases, exponents] =
+                [0, 1].map(|at| args[at].as_primitive::<Float64Type>().values());
+            let powers: Float64Array = for_each_row(args, |row| {
+                let (base, exponent) = (bases[row], exponents[row]);
+                let is_fraction = exponent.floor() != exponent && !exponent.is_nan();
+                fail_if(
+                    (base == 0.0 && exponent < 0.0) || (base < 0.0 && is_fraction),
+                    Fault::Power,
+                )?;
+                match base.powf(exponent) {
+                    nan if nan.is_nan() => Ok(f64::NAN),
+                    usual if usual != 0.0 && usual.is_finite() => Ok(usual),
+                    odd => scaled(if exponent.is_finite() { base } else { 0.0 }, odd).map(|()| odd),
+                }
+            })?;
+            Ok(Arc::new(powers))
+        },
+    )
+});
+
+/// To base 10, or to the base that comes first.
+static LOG: super::Function = LazyLock::new(|| {
+    let accepts = |types: &[DataType]| doubles(types, types.len().clamp(1, 2));
+    define(
+        "log",
+        accepts,
+        |_| Ok(DataType::Float64),
+        |args, _| {
+            if args.len() == 1 {
+                return each(args, f64::log10, logarithm);
+            }
+            let logarithms: Float64Array = for_each_row(args, |row| {
+                let [base, value] = doubles_at(args, row);
+                fail_if(base <= 0.0 || value <= 0.0, Fault::Logarithm)?;
+                fail_if(base == 1.0, Fault::DivisionByZero)?;
+                Ok(Some(value.log2() / base.log2()).filter(|it| !it.is_nan()).unwrap_or(f64::NAN))
+            })?;
+            Ok(Arc::new(logarithms))
+        },
+    )
+});
+
+static WIDTH_BUCKET: super::Function = LazyLock::new(|| {
+    define(
+        "width_bucket",
+        |types| doubles(types, 4),
+        |_| Ok(DataType::Int32),
+        |args, _| {
+            let buckets: Int32Array = for_each_row(args, |row| {
+                let [value, start, end, count] = doubles_at(args, row);
+                let has_width = start != end && (end - start).is_finite();
+                fail_if(count < 1.0 || !has_width || value.is_nan(), Fault::Buckets)?;
+                let (from, to, at) =
+                    if start < end { (start, end, value) } else { (-start, -end, -value) };
+                let bucket = match at {
+                    _ if at < from => 0.0,
+                    _ if at >= to => count + 1.0,
+                    _ => count * (at - from) / (to - from) + 1.0,
+                };
+                i32::try_from(bucket as i64).map_err(|_| raise(out_of_range("integer")))
+            })?;
+            Ok(Arc::new(buckets))
+        },
+    )
+});
