@@ -19,6 +19,7 @@ mod empty;
 mod error;
 mod functions;
 mod grouping;
+mod guards;
 mod limits;
 mod local_time;
 mod names;

@@ -7,7 +7,7 @@ use pivotwell_protocol::Result;
 use crate::limits::{check_plan, with_deep_stack};
 use crate::local_time::zone_of;
 use crate::simplify::Simplifier;
-use crate::{collecting, grouping, pushdown, subquery, to_error, typing};
+use crate::{collecting, grouping, guards, pushdown, subquery, to_error, typing};
 
 /// Rewrites a plan whose parameters are bound, and pins `now()` in it.
 ///
@@ -23,6 +23,7 @@ pub fn optimize(state: &SessionState, plan: LogicalPlan) -> Result<LogicalPlan> 
             .and_then(|plan| pushdown::push_down(plan, &simplifier))
             .and_then(collecting::sort_afterwards)
             .and_then(grouping::improve)
+            .and_then(guards::guard_filtered)
             .and_then(grouping::correct_extremes)
     });
     plan.map_err(to_error)

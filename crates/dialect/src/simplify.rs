@@ -14,8 +14,8 @@ use pivotwell_calendar::Zone;
 
 use crate::algebra::{contains, map_exprs, map_inputs, mentions};
 use crate::functions::NAMED_CAST;
+use crate::guards::{hide_case, show_case};
 use crate::local_time::{LocalTime, on_the_column};
-use crate::pushdown::cannot_fail;
 use crate::typing::input_schema;
 
 pub struct Simplifier {
@@ -76,7 +76,7 @@ impl Simplifier {
             .with_query_execution_start_time(Some(self.now))
             .build();
         let expr = expr.transform_up(|part| self.local.part(part, schema))?.data;
-        let guarded = expr.transform_up(|part| Ok(keep_guards(part, schema)))?.data;
+        let guarded = expr.transform_up(|part| Ok(hide_case(part, schema)))?.data;
         let simplifier = ExprSimplifier::new(context);
         let guarded = guarded.transform_up(|part| keep_fraction(part, schema, &simplifier))?.data;
         let guarded = guarded.transform_up(|part| Ok(keep_attempt(part, schema)))?.data;
@@ -91,18 +91,6 @@ impl Simplifier {
         })?;
         Ok(compared.data)
     }
-}
-
-/// DataFusion turns a boolean `CASE` into `AND` and `OR`, which evaluate what it guards. It leaves
-/// `CASE true WHEN …` alone.
-fn keep_guards(mut expr: Expr, schema: &DFSchemaRef) -> Transformed<Expr> {
-    let is_at_risk = matches!(&expr, Expr::Case(case) if case.expr.is_none())
-        && !cannot_fail(&expr)
-        && expr.get_type(schema).is_ok_and(|data_type| data_type == DataType::Boolean);
-    if is_at_risk && let Expr::Case(case) = &mut expr {
-        case.expr = Some(Box::new(lit(true)));
-    }
-    Transformed::new_transformed(expr, is_at_risk)
 }
 
 /// DataFusion drops a `TRY_CAST` that is compared with a constant, and with it the NULLs that it
@@ -132,6 +120,7 @@ fn unwrapped(expr: Expr) -> Transformed<Expr> {
         Expr::ScalarFunction(mut call) if call.func == *NAMED_CAST => {
             Transformed::yes(call.args.swap_remove(0))
         }
+        case @ Expr::Case(_) => Transformed::yes(show_case(case)),
         other => Transformed::no(other),
     }
 }

@@ -1,6 +1,8 @@
-//! Our own kernels, for the common expressions on which Arrow's or DataFusion's waste most time.
+//! Our own kernels, for the common expressions on which Arrow's or DataFusion's waste most time,
+//! and for `AND` and `OR`, which in DataFusion evaluate what they should guard.
 
 mod decimals;
+mod logic;
 mod text;
 
 use std::fmt;
@@ -18,10 +20,13 @@ pub(crate) use self::decimals::widen;
 
 type Expr = Arc<dyn PhysicalExpr>;
 
-/// An expression with the same values and errors. Nothing that a scan could skip by is replaced.
+/// An expression with the same values, and no more errors. No test that a scan could skip by is
+/// replaced.
 pub fn accelerated(expr: Expr, input: &Schema) -> Result<Expr> {
     let rewritten = expr.transform_up(|expr| {
-        let own = arithmetic(&expr, input).or_else(|| search(&expr, input));
+        let own = arithmetic(&expr, input)
+            .or_else(|| search(&expr, input))
+            .or_else(|| logic::guard(&expr, input));
         Ok(match own {
             Some((kernel, operands)) => {
                 let data_type = expr.data_type(input)?;
@@ -51,6 +56,10 @@ enum Kernel {
         negated: bool,
     },
     Position,
+    Guard {
+        op: Operator,
+        tries_all_rows: bool,
+    },
 }
 
 fn arithmetic(expr: &Expr, input: &Schema) -> Option<(Kernel, Vec<Expr>)> {
@@ -99,6 +108,11 @@ impl PhysicalExpr for KernelExpr {
     }
 
     fn evaluate(&self, batch: &RecordBatch) -> Result<ColumnarValue> {
+        if let (&Kernel::Guard { op, tries_all_rows }, [left, right]) =
+            (&self.kernel, &self.operands[..])
+        {
+            return logic::evaluate([left, right], op, tries_all_rows, batch);
+        }
         let values = self.operands.iter().map(|operand| operand.evaluate(batch));
         let array = |value: &ColumnarValue| value.to_array(batch.num_rows());
         let result = match (&self.kernel, &values.collect::<Result<Vec<_>>>()?[..]) {

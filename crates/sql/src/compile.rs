@@ -30,6 +30,7 @@ use datafusion::physical_expr::{PhysicalExpr, conjunction_opt};
 use pivotwell_operators::exchange::{ExchangeReadExec, ExchangeReader, OutputStore};
 use pivotwell_operators::exec::{Exec, Plan};
 use pivotwell_operators::join::{BuildSide, Chain, Granter, JoinExec, JoinTable, MultiwayExec};
+use pivotwell_operators::kernels;
 use pivotwell_operators::runtime_filter::KeyFilter;
 use pivotwell_operators::scan::{self, Files, ScanExec};
 use pivotwell_protocol::{
@@ -266,7 +267,8 @@ fn residual(
     pair: &SchemaRef,
 ) -> Result<Option<Arc<dyn PhysicalExpr>>> {
     let conjuncts = conjuncts.iter().map(|&conjunct| program.scalar(conjunct, pair));
-    Ok(conjunction_opt(conjuncts.collect::<Result<Vec<_>>>()?))
+    let all = conjunction_opt(conjuncts.collect::<Result<Vec<_>>>()?);
+    all.map(|all| kernels::accelerated(all, pair)).transpose()
 }
 
 fn position(schema: &Schema, id: ColumnId) -> Result<usize> {

@@ -176,10 +176,12 @@ impl Program {
         let mut call = call.with_name(id.to_string()).build()?;
         let AggregatePhysicalExpressions { args, order_by_exprs } =
             call.aggregate.all_expressions();
-        let args = args.into_iter().map(|it| kernels::accelerated(it, input));
-        let faster =
-            call.aggregate.with_new_expressions(args.collect::<Result<_>>()?, order_by_exprs);
+        let ours = |exprs: Vec<_>| -> Result<Vec<_>> {
+            exprs.into_iter().map(|it| kernels::accelerated(it, input)).collect()
+        };
+        let faster = call.aggregate.with_new_expressions(ours(args)?, ours(order_by_exprs)?);
         call.aggregate = faster.map_or(call.aggregate, Arc::new);
+        call.filter = call.filter.map(|it| kernels::accelerated(it, input)).transpose()?;
         Ok(call)
     }
 

@@ -1,6 +1,6 @@
 //! Window functions: one [`Window`] for each distinct partitioning and order.
 //!
-//! In the program, a call partitions and orders by plain columns.
+//! In the program, a call reads, partitions and orders by plain columns.
 
 use datafusion::common::{Result, internal_err};
 use datafusion::logical_expr::{self as logical, Expr, SortExpr};
@@ -35,6 +35,12 @@ impl Lowering {
             call.params.partition_by = partition.iter().copied().map(program::column).collect();
             for key in &mut call.params.order_by {
                 key.expr = program::column(self.window_key(&key.expr, &mut keys)?);
+            }
+            let params = &mut call.params;
+            for operand in params.args.iter_mut().chain(params.filter.as_deref_mut()) {
+                if operand.any_column_refs() && !operand.is_volatile() {
+                    *operand = program::column(self.window_key(operand, &mut keys)?);
+                }
             }
             let order = call.params.order_by.clone();
 

@@ -1,0 +1,63 @@
+"""Runs each line of `sql/numbers.txt` here and in PostgreSQL, which judges values and types."""
+
+from collections import Counter
+from collections.abc import Iterator
+from pathlib import Path
+
+import psycopg
+import pytest
+
+from harness.answers import canonical
+from harness.cluster import Cluster
+from harness.postgres import Postgres
+
+LOADS = """
+CREATE TABLE loads AS SELECT
+    g::int AS g, (g % 5)::int AS k, (g % 4)::int AS qty, (g - 100)::smallint AS small,
+    (g * 1000003)::bigint AS big, (g * 1.37)::numeric(12, 2) AS price, g::float8 / 4 AS x,
+    (g::float8 / 2)::real AS r, DATE '2025-01-01' + g::int AS day,
+    CASE WHEN g % 3 = 0 THEN 'none' ELSE g::text END AS label
+FROM generate_series(1, 200) AS series (g)"""
+
+
+def statements() -> Iterator:
+    lines = (Path(__file__).parent / "sql" / "numbers.txt").read_text().splitlines()
+    for number, line in enumerate(lines, start=1):
+        if line and not line.startswith("--"):
+            yield pytest.param(line, id=f"numbers.txt:{number}")
+
+
+@pytest.fixture(scope="module")
+def engines(tmp_path_factory) -> Iterator[tuple[psycopg.Connection, psycopg.Connection]]:
+    postgres = Postgres()
+    try:
+        with (
+            Cluster(tmp_path_factory.mktemp("cluster")) as cluster,
+            cluster.connect() as ours,
+            psycopg.connect(postgres.url, autocommit=True) as referee,
+        ):
+            ours.execute(LOADS)
+            referee.execute(LOADS)
+            yield ours, referee
+    finally:
+        postgres.close()
+
+
+def outcome(connection: psycopg.Connection, sql: str) -> tuple[list[int], Counter] | str:
+    """The types and the rows, or the SQLSTATE. A `numeric`'s trailing zeros do not count."""
+    try:
+        cursor = connection.execute(sql)
+    except psycopg.Error as error:
+        print(error)
+        return error.sqlstate
+    return [column.type_code for column in cursor.description], Counter(map(canonical, cursor))
+
+
+@pytest.mark.parametrize("sql", list(statements()))
+def test_as_in_postgresql(engines, sql):
+    ours, expected = (outcome(connection, sql) for connection in engines)
+    if isinstance(ours, str) or isinstance(expected, str):
+        assert ours == expected, sql
+    else:
+        assert ours[0] == expected[0], sql
+        assert (list(ours[1] - expected[1])[:2], list(expected[1] - ours[1])[:2]) == ([], []), sql
