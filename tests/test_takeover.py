@@ -13,7 +13,7 @@ import psycopg
 import pyarrow.flight
 import pytest
 
-from harness import datasets, flight, paths
+from harness import datasets, flight, namespaces, paths
 from harness.client import Client
 from harness.cluster import Cluster, wait_until
 from harness.database import Database
@@ -264,7 +264,7 @@ def test_a_coordinator_that_sleeps_for_30_s_wakes_to_no_effect(tmp_path, catalog
 @pytest.mark.skipif(bool(network.obstacle()), reason=str(network.obstacle()))
 def test_a_coordinator_that_is_cut_off_from_the_workers_lets_its_query_go(tmp_path):
     allow, data = [paths.DATA], datasets.dataset("tpch", 0.1)
-    with network.private(), Cluster(tmp_path, allow, workers=3, coordinators=2) as cluster:
+    with namespaces.private(), Cluster(tmp_path, allow, workers=3, coordinators=2) as cluster:
         network.tell_apart(cluster)
         for node in cluster.coordinators:
             wait_until(lambda node=node: cluster.active_workers(node) == 3, "the workers")

@@ -6,15 +6,14 @@ with the group that opened it, so the mark names one end and the port the other.
 """
 
 import contextlib
-import ctypes
 import os
 import shutil
 import subprocess
 from collections.abc import Iterable, Iterator
 
 from harness.cluster import Cluster, Node
+from harness.namespaces import run
 
-_CLONE_NEWNET = 0x40000000
 _FIRST_GROUP = 61000
 
 
@@ -23,28 +22,14 @@ def obstacle() -> str | None:
     if missing := [tool for tool in ("nft", "ip", "unshare") if not shutil.which(tool)]:
         return f"{' and '.join(missing)} must be installed"
     try:
-        _run(["unshare", "--net", "nft", "add", "table", "ip", "trial"], group=_FIRST_GROUP)
+        run(["unshare", "--net", "nft", "add", "table", "ip", "trial"], group=_FIRST_GROUP)
     except (PermissionError, subprocess.CalledProcessError):
         return "this user may not make a network namespace and set its firewall"
     return None
 
 
-@contextlib.contextmanager
-def private() -> Iterator[None]:
-    """Moves this thread, and the threads and processes that it starts, to an empty network."""
-    libc = ctypes.CDLL(None, use_errno=True)
-    with open("/proc/thread-self/ns/net") as home:
-        if libc.unshare(_CLONE_NEWNET) != 0:
-            raise OSError(ctypes.get_errno(), "cannot make a network namespace")
-        try:
-            _run(["ip", "link", "set", "lo", "up"])
-            yield
-        finally:
-            libc.setns(home.fileno(), _CLONE_NEWNET)
-
-
 def tell_apart(cluster: Cluster) -> None:
-    """Restarts each node under a group of its own. Call it only inside `private`."""
+    """Restarts each node under a group of its own. Call it only inside `namespaces.private`."""
     for number, node in enumerate(cluster.nodes):
         node.group = _FIRST_GROUP + number
     marks = [
@@ -92,17 +77,13 @@ def _dropping(rules: list[str]) -> Iterator[None]:
     try:
         yield
     finally:
-        _run(["nft", "delete", "table", "ip", table])
+        run(["nft", "delete", "table", "ip", table])
 
 
 def _add_table(name: str, hook: str, rules: list[str]) -> None:
     chain = "\n".join([f"type filter hook {hook} priority 0", *rules])
-    _run(["nft", "-f", "-"], f"table ip {name} {{\nchain rules {{\n{chain}\n}}\n}}\n")
+    run(["nft", "-f", "-"], f"table ip {name} {{\nchain rules {{\n{chain}\n}}\n}}\n")
 
 
 def _port(node: Node) -> str:
     return node.address.rpartition(":")[2]
-
-
-def _run(command: list[str], text: str = "", **options) -> None:
-    subprocess.run(command, input=text, text=True, check=True, capture_output=True, **options)

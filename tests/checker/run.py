@@ -7,6 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, field
 from pathlib import Path
 
+from harness import namespaces
 from harness.client import Client
 from harness.cluster import Cluster, RemoteCluster, wait_until
 from tests.checker import history, network
@@ -56,7 +57,7 @@ def stage(plan: Plan, kinds: dict[str, Kind], folder: Path, **options) -> Iterat
     partitions = any(kinds[name].partition for name in plan.kinds)
     options |= {"workers": plan.workers, "slots": plan.slots, "memory": f"{plan.memory_mib}MiB"}
     with (
-        network.private() if partitions else contextlib.nullcontext(),
+        namespaces.private() if partitions else contextlib.nullcontext(),
         Cluster(folder, **options) as cluster,
     ):
         if partitions:

@@ -2,7 +2,7 @@
 
 import pytest
 
-from harness import paths
+from harness import namespaces, paths
 from harness.cluster import Cluster, wait_until
 from tests.checker import history, network, report
 from tests.checker.faults import KINDS
@@ -51,7 +51,7 @@ def test_answers_are_unbroken_while_coordinators_fail(tmp_path, catalog):
 
 @pytest.mark.parametrize("way", [1, -1], ids=["outward", "inward"])
 def test_a_cut_is_real_and_heals(tmp_path, may_partition, way):
-    with network.private(), Cluster(tmp_path, [paths.DATA], workers=2) as cluster:
+    with namespaces.private(), Cluster(tmp_path, [paths.DATA], workers=2) as cluster:
         network.tell_apart(cluster)
         victim, other = cluster.workers
         wait_until(lambda: len(history.workers(cluster)) == 2, "the workers")
