@@ -141,6 +141,42 @@ def test_a_query_outlives_all_the_holders_that_it_began_with(tmp_path):
         assert reader.execute("MOVE ALL FROM c").statusmessage == "MOVE 2000006"
 
 
+def test_a_query_finds_copies_that_it_has_not_heard_of(tmp_path):
+    """The table is dropped under the query, so that nothing lists the copies where they now are."""
+    late = """SELECT repeat(value::text, 20) FROM generate_series(1, 2000000)
+              UNION ALL SELECT x FROM t"""
+    with Cluster(tmp_path, slots=1) as cluster, cluster.connect() as reader:
+        run(cluster, "CREATE TABLE t AS SELECT 'x' AS x")
+        reader.execute(f"BEGIN; DECLARE c CURSOR FOR {late}")
+        assert reader.execute("FETCH 1 FROM c").rowcount == 1
+        run(cluster, "DROP TABLE t")
+        copies = [copy for worker in cluster.workers for copy in disks.copies_on(worker)]
+        others = [worker for worker in cluster.workers if not disks.copies_on(worker)]
+        for copy, other in zip(copies, others, strict=True):
+            copy.rename(other.dir / "tables" / copy.name)
+        assert reader.execute("MOVE ALL FROM c").statusmessage == "MOVE 2000000"
+
+
+def test_a_write_that_loses_all_its_random_rows_starts_over(cluster):
+    run(cluster, f"CREATE TABLE u AS {SERIES}")
+    dice = f"SELECT n, m, 1 + floor(random() * {ROWS})::bigint AS dice FROM u"
+    slowly = "md5(md5(md5((a.n + b.m)::text))) <> ''"
+    rows = f"SELECT a.n, a.m FROM ({dice}) a JOIN u b ON a.dice = b.n WHERE {slowly}"
+    streamed = "SELECT 1 FROM system.queries WHERE state = 'running' AND rows_streamed > 0"
+    with concurrent.futures.ThreadPoolExecutor() as pool:
+        shuffled = "SET pivotwell.join_strategy = shuffle; SET pivotwell.adaptive = off"
+        writing = pool.submit(run, cluster, f"{shuffled}; CREATE TABLE t AS {rows}")
+        wait_until(lambda: writing.done() or run(cluster, streamed), "a first file")
+        assert not writing.done(), "the write was already over"
+        for worker in cluster.workers:
+            worker.kill()
+        for worker in cluster.workers:
+            cluster.restart(worker)
+        writing.result()
+    check(cluster)
+    assert run(cluster, "SELECT max(attempts_retried) > 0 FROM system.queries") == [(True,)]
+
+
 def test_a_scan_and_a_write_go_round_a_paused_holder(loaded):
     worker = fullest(loaded)
     worker.pause()

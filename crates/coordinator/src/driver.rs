@@ -218,6 +218,7 @@ impl Driver {
             address: worker.hello.address.clone(),
             state: match worker.liveness {
                 Liveness::Active if worker.draining => WorkerState::Draining,
+                Liveness::Active if worker.cut_off => WorkerState::CutOff,
                 Liveness::Active => WorkerState::Active,
                 Liveness::Silent => WorkerState::Silent,
             },
@@ -226,6 +227,7 @@ impl Driver {
             memory_peak: worker.memory_peak,
             memory_resident: worker.memory_resident,
             running_tasks: worker.running.len() as u32 + worker.running_for_others,
+            broken_links: worker.broken_links,
             disk: worker.hello.disk,
             ..WorkerRow::default()
         });

@@ -66,14 +66,13 @@ impl Spool {
         }
         let request = Request::whole(holder, query, attempt, exchange, rows);
         let mut frames = match inline {
-            Some(bytes) => inline_frames(bytes),
+            Some(bytes) => inline_frames(bytes, request.clone()),
             None => self.workers.fetch(&request),
         };
         let mut receiver = Receiver::new(request.clone());
         let mut kept = Kept::default();
         while !receiver.has_ended() {
-            let frame = frames.next().await.ok_or_else(|| receiver.cut_short())?;
-            let frame = frame.map_err(|reason| request.unreadable(reason))?;
+            let frame = frames.next().await.ok_or_else(|| receiver.cut_short())??;
             receiver.verify(&frame)?;
             kept.push(&frame, self).await.map_err(|cause| Failure::Query(disk_error(cause)))?;
         }
@@ -82,9 +81,14 @@ impl Spool {
     }
 }
 
-fn inline_frames(mut bytes: bytes::Bytes) -> BoxStream<'static, Result<Frame, String>> {
+fn inline_frames(
+    mut bytes: bytes::Bytes,
+    request: Request,
+) -> BoxStream<'static, Result<Frame, Failure>> {
     let next = move || (!bytes.is_empty()).then(|| Frame::split_from(&mut bytes));
-    stream::iter(std::iter::from_fn(next)).map(|frame| frame.map_err(|e| e.to_string())).boxed()
+    stream::iter(std::iter::from_fn(next))
+        .map(move |frame| frame.map_err(|e| request.unreadable(e)))
+        .boxed()
 }
 
 /// A whole result slice. It yields its rows once, in order and in flat types, and frees all that it

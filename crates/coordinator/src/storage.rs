@@ -8,6 +8,7 @@
 //! Every coordinator reconciles the disks that join it, and says in the catalog what it is reading
 //! and writing. The one that has the lease also copies and deletes.
 
+mod locating;
 mod reading;
 mod roster;
 mod rounds;
@@ -83,6 +84,9 @@ impl Storage {
             round_wanted,
         }));
         storage.begin_epoch()?;
+        let locating = storage.clone();
+        let locator = &storage.0.driver.whereabouts.locator;
+        locator.get_or_init(|| Box::new(move |files| Box::pin(locating.clone().locate(files))));
         tokio::spawn(storage.clone().keep_reporting());
         tokio::spawn(storage.clone().follow_workers());
         tokio::spawn(storage.clone().run_rounds());

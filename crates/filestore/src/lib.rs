@@ -98,12 +98,15 @@ impl FileStore {
         self.0.network.spawn_blocking(move || work(&shared.folder)).await?
     }
 
-    /// The other workers among `holders`, with those that have lately failed to answer last.
+    /// The other workers among `holders`, with those that have lately failed to answer last, and
+    /// before them those that take a detour.
     fn others(&self, holders: impl IntoIterator<Item = Arc<Holder>>) -> Vec<Arc<Holder>> {
         let mut others: Vec<_> = holders.into_iter().filter(|it| it.disk != self.disk()).collect();
         let mut unanswered = self.0.unanswered.lock();
         unanswered.retain(|_, since| since.elapsed() < DISTRUST);
-        others.sort_by_key(|holder| unanswered.get(&holder.disk).copied());
+        others.sort_by_cached_key(|it| {
+            (unanswered.get(&it.disk).copied(), self.0.peers.is_broken(&it.address))
+        });
         others
     }
 

@@ -77,17 +77,11 @@ impl Ranges for Opened {
         let pieces = store.fetch(file.clone(), range, Urgency::Statement);
         let whole = pieces.try_fold(BytesMut::new(), join).map_ok(BytesMut::freeze);
         // The reader of a near file waits with its thread, so another must do the work.
-        let (reading, outcome) = whole.map_err(blamed).remote_handle();
+        let file = file.stored.as_ref().map(|stored| stored.id).unwrap_or_default();
+        let no_copy = move |error| Failure::NoCopy { file, error };
+        let (reading, outcome) = whole.map_err(no_copy).remote_handle();
         store.0.network.spawn(reading);
         outcome.boxed()
-    }
-}
-
-/// Only where a holder did not answer may a later attempt do better.
-fn blamed(error: Error) -> Failure {
-    match error.state {
-        SqlState::IO_ERROR => Failure::Worker(error),
-        _ => Failure::Query(error),
     }
 }
 

@@ -28,8 +28,8 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AttemptId, BroadcastId, Bytes, Error, ExchangeId, Fragment, HotBucket, JoinId, QueryId, Rows,
-    Size, Sketch, Slice, SortBoundary, StageId, Tenure,
+    AttemptId, BroadcastId, Bytes, Error, ExchangeId, FileId, Fragment, HotBucket, JoinId, QueryId,
+    Rows, Size, Sketch, Slice, SortBoundary, StageId, Tenure,
 };
 
 /// How a worker keeps time. A large cluster has a slower pace than the default.
@@ -78,6 +78,10 @@ pub enum Order {
     Leave { query: QueryId },
     /// To a worn worker: drain, and then start afresh in the same process.
     Restart,
+    /// The addresses of the workers to ask for a way round a broken link. Holds until the next one.
+    Detours(Vec<String>),
+    /// The worker at this address cannot call this one, so the link should be checked from here too.
+    Probe(String),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -168,6 +172,8 @@ pub struct Heartbeat {
     /// The queries that have an attempt here which makes very long calls. It makes room beside those.
     pub stalled: BTreeSet<QueryId>,
     pub wear: Wear,
+    /// What it has found of its links since the last heartbeat, by the address of the other end.
+    pub links: Vec<(String, LinkHealth)>,
 }
 
 /// What attempts that crashed or would not stop have left behind. Only a restart frees it.
@@ -179,6 +185,19 @@ pub enum Wear {
     Light,
     /// The restart is worth computing the worker's outputs again.
     Heavy,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum LinkHealth {
+    Direct,
+    /// Calls go through a third worker.
+    Detoured,
+    /// Calls go through a coordinator, since no worker leads there.
+    Unreachable,
+    /// No node that was asked reaches the other end either.
+    PeerIsolated,
+    /// No node that was asked has answered.
+    SelfIsolated,
 }
 
 /// What an attempt has done so far.
@@ -250,9 +269,15 @@ pub enum Failure {
     /// The worker could not reserve the memory for this join's broadcast.
     #[error("the broadcast of {join} was refused: it needs {needed} and {available} is free")]
     Refused { join: JoinId, needed: Bytes, available: Bytes },
-    /// A holder could not be reached, fell silent, or did not have an output whole.
+    /// The holder of this attempt's output did not have it whole, or could not be reached by any way.
     #[error("{exchange} could not be read from {holder}: {reason}")]
-    Unreadable { exchange: ExchangeId, holder: String, reason: String },
+    Unreadable { exchange: ExchangeId, attempt: AttemptId, holder: String, reason: String },
+    /// None of the holders that the task names gave it this stored file. Others may have it by now.
+    #[error("{error}")]
+    NoCopy { file: FileId, error: Error },
+    /// A read lost its way, through no fault of either end.
+    #[error("a read was interrupted: {0}")]
+    Interrupted(String),
     /// Trouble of this worker's own, such as a full disk. Another worker may do better.
     #[error(transparent)]
     Worker(Error),

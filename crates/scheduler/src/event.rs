@@ -1,9 +1,11 @@
 //! All that goes into the scheduler, and all that comes out.
 
+use std::sync::Arc;
+
 use pivotwell_planner::Planner;
 use pivotwell_protocol::{
-    AttemptId, Error, ExchangeId, Failure, Order, QueryId, Report, Result, Rows, Save, Totals,
-    WorkerId,
+    AttemptId, Error, ExchangeId, Failure, FileId, Holder, Order, QueryId, Report, Result, Rows,
+    Save, Totals, WorkerId,
 };
 
 use crate::takeover::Replayed;
@@ -31,10 +33,22 @@ pub enum Event {
     Disconnected { worker: WorkerId },
     /// The answer to [`Action::Collect`].
     Collected { query: QueryId, attempt: AttemptId, outcome: Result<(), Failure> },
+    /// The answer to [`Action::Locate`].
+    Located { query: QueryId, files: Vec<(FileId, Location)> },
     /// The client has this many rows of the answer.
     Consumed { query: QueryId, rows: Rows },
     /// Time has passed. Only failures and stragglers wait for it.
     Tick,
+}
+
+/// Where a stored file is.
+#[derive(Debug)]
+pub enum Location {
+    /// These disks have just said that they have a good copy.
+    On(Vec<Arc<Holder>>),
+    /// On a disk that does not answer, as the error says.
+    Away(Error),
+    Nowhere,
 }
 
 #[derive(Debug)]
@@ -71,6 +85,15 @@ pub enum Action {
         query: QueryId,
         attempt: AttemptId,
         rows_streamed: Rows,
+    },
+    /// A write has started over, so the files that have been released to its session are void.
+    Retract {
+        query: QueryId,
+    },
+    /// Ask all disks for these files, and answer with [`Event::Located`].
+    Locate {
+        query: QueryId,
+        files: Vec<FileId>,
     },
     /// Throw away a collected slice that will never be released.
     Discard {

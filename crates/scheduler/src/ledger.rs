@@ -40,6 +40,8 @@ pub struct StageEntry {
     pub locality: Locality,
     pub reads: BTreeSet<ExchangeId>,
     pub timing: Timing,
+    /// The workers that have committed a slice of it, and so have built its broadcasts.
+    pub committed_on: BTreeSet<WorkerId>,
     /// After a failure, nothing of it is tried again before this time.
     pub not_before: Duration,
     /// Joins whose broadcast was refused when a committed slice had to be computed again.
@@ -143,6 +145,7 @@ impl Ledger {
             waiting: (0..stage.slices.len()).collect(),
             locality: Locality::of(&stage),
             timing: Timing::default(),
+            committed_on: BTreeSet::new(),
             not_before: Duration::ZERO,
             refused: BTreeSet::new(),
             copying: None,
@@ -267,6 +270,7 @@ impl Ledger {
         let Attempt { stage, slice, worker, started_at } = self.attempts.remove(&id)?;
         let rivals = self.set(stage, slice, Slice::Committed { attempt: id });
         let entry = self.stages.get_mut(&stage)?;
+        entry.committed_on.insert(worker);
         let Timing { commits, weight, took, busy, shuffled } = &mut entry.timing;
         *commits += 1;
         *weight += entry.slices[slice].weight;

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use pivotwell_protocol::{
-    Blocks, ExchangeId, Manifest, OutputLocation, Piece, Rows, Task, WorkerId,
+    Blocks, ExchangeId, Fragment, Manifest, OutputLocation, Piece, Rows, Slice, Task, WorkerId,
 };
 
 use crate::ledger::{ExchangeEntry, Ledger, OutputEntry};
@@ -29,7 +29,9 @@ impl Ledger {
     /// The manifests that `worker` lacks for `task`.
     pub fn manifests_for(&mut self, task: &Task, worker: WorkerId) -> Vec<Arc<Manifest>> {
         let mut read: BTreeMap<ExchangeId, Vec<&Blocks>> = BTreeMap::new();
-        blocks_of(task).for_each(|blocks| read.entry(blocks.exchange).or_default().push(blocks));
+        for (blocks, _) in blocks_of(&task.fragment, &task.slice) {
+            read.entry(blocks.exchange).or_default().push(blocks);
+        }
         let manifests = read.into_iter().filter_map(|(id, blocks)| {
             self.exchanges.entry(id).or_default().manifest_for(id, &blocks, worker)
         });
@@ -73,17 +75,22 @@ impl ExchangeEntry {
     }
 }
 
-/// All that a task may read.
-fn blocks_of(task: &Task) -> impl Iterator<Item = &Blocks> {
-    let source = task.slice.pieces.iter().filter_map(|piece| match piece {
-        Piece::Blocks(blocks) => Some(blocks),
+/// All that a slice may read, each with whether a worker reads it once for all of its tasks.
+pub fn blocks_of<'a>(
+    fragment: &'a Fragment,
+    slice: &'a Slice,
+) -> impl Iterator<Item = (&'a Blocks, bool)> {
+    let source = slice.pieces.iter().filter_map(|piece| match piece {
+        Piece::Blocks(blocks) => Some((blocks, false)),
         Piece::Rows(_) => None,
     });
-    let builds = task.fragment.joins().flat_map(move |join| {
-        let whole = join.build.broadcast.is_some();
-        join.build.side.iter().filter(move |it| whole || it.within(&task.slice.buckets).is_some())
+    let builds = fragment.joins().flat_map(move |join| {
+        let (side, whole) = (join.build.side.iter(), join.build.broadcast.is_some());
+        side.filter(move |it| whole || it.within(&slice.buckets).is_some())
+            .map(move |it| (it, whole))
     });
-    source.chain(builds).chain(task.fragment.runtime_filters().iter().flat_map(|it| &it.side))
+    let filters = fragment.runtime_filters().iter().flat_map(|it| &it.side);
+    source.chain(builds).chain(filters.map(|blocks| (blocks, true)))
 }
 
 fn manifest<'a>(

@@ -56,7 +56,9 @@ impl Run {
     pub fn wants_slots(&self) -> bool {
         let allowed =
             |trial| self.service < trial && self.ledger.attempts.len() < ATTEMPTS_ON_TRIAL;
-        let held = self.journal.has_unsaved_pivot() || self.awaits_claims();
+        let held = self.journal.has_unsaved_pivot()
+            || self.awaits_claims()
+            || self.files.hold_up_the_query();
         !self.ledger.wanting.is_empty() && !held && self.trial.is_none_or(allowed)
     }
 
@@ -228,6 +230,7 @@ impl Run {
             alone: self.poison.begin(attempt, &begun),
             due: cx.shares.rank(query, cx.workers.slots()).0,
         };
+        self.files.redirect(&mut task);
         self.order_holders(cx, &mut task, &begun);
         cx.workers.assign(worker, (query, attempt));
         let task = without_broadcasts(task, &self.ledger.stages[&stage].refused);

@@ -1,8 +1,11 @@
-//! What a query does when attempts fail, workers vanish or links break.
+//! What a query does when attempts fail, or workers vanish.
 //!
 //! A second attempt is harmless, so nothing waits for a verdict on a worker. Its attempts are made
 //! again elsewhere at once, and its outputs are recomputed when a waiting slice needs them, by the
 //! fragment that they were committed under.
+//!
+//! A broken link is not seen here, since a read goes round it. An output is called unreadable only
+//! when no node that was asked could get it from its holder.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -11,12 +14,14 @@ use std::time::Duration;
 use pivotwell_planner::Planner;
 use pivotwell_protocol::picture::AttemptOutcome;
 use pivotwell_protocol::{
-    ALL_BUCKETS, AttemptId, Error, ExchangeId, Failure, Join, JoinId, Order, SqlState, StageId,
-    Step, Task, WorkerId,
+    ALL_BUCKETS, AttemptId, Blocks, Error, ExchangeId, Failure, Join, JoinId, Order, SqlState,
+    StageId, Step, Task, WorkerId,
 };
 
+use crate::event::Action;
 use crate::journal::Entry;
-use crate::ledger::{Attempt, OutputEntry, Slice};
+use crate::ledger::{Attempt, OutputEntry, Slice, StageEntry};
+use crate::manifests::blocks_of;
 use crate::release::Releases;
 use crate::run::{Context, Run};
 use crate::takeover::NOBODY;
@@ -32,26 +37,13 @@ const LONGEST_BACKOFF: Duration = Duration::from_secs(5);
 /// Workers that look healthy to the coordinator, but have failed this query.
 #[derive(Debug, Default)]
 pub struct Suspicions {
-    /// A reader, and a holder that it could not read from. A worker's own trouble names it twice.
-    broken: BTreeSet<(WorkerId, WorkerId)>,
-    /// Few workers that between them touch every broken link. The query does without them.
+    /// Workers with trouble of their own, such as a full or damaged disk. The query does without them.
     pub shunned: BTreeSet<WorkerId>,
     /// Workers that were overtaken by far, and until when they are given no more of the query.
     slow: BTreeMap<WorkerId, Duration>,
 }
 
 impl Suspicions {
-    pub fn shunning(workers: impl Iterator<Item = WorkerId>) -> Self {
-        let mut suspicions = Self::default();
-        workers.for_each(|worker| suspicions.add(worker, worker));
-        suspicions
-    }
-
-    /// The workers that it shuns for their links to others.
-    pub fn cut_off(&self) -> impl Iterator<Item = WorkerId> {
-        self.shunned.iter().copied().filter(|&worker| !self.broken.contains(&(worker, worker)))
-    }
-
     pub fn favours(&self, worker: WorkerId, now: Duration) -> bool {
         !self.shunned.contains(&worker) && self.slow.get(&worker).is_none_or(|&until| until <= now)
     }
@@ -63,37 +55,19 @@ impl Suspicions {
             self.slow.insert(loser.worker, now + lost_in * SLOW_FACTOR.pow(2));
         }
     }
-
-    /// When every worker has failed, the trouble was not theirs, and all are tried again in turn.
-    fn forgive_all_but(&mut self, worker: WorkerId) {
-        self.broken.retain(|(reader, holder)| reader != holder);
-        self.add(worker, worker);
-    }
-
-    fn add(&mut self, reader: WorkerId, holder: WorkerId) {
-        self.broken.insert((reader, holder));
-        self.shunned =
-            self.broken.iter().filter(|link| link.0 == link.1).map(|link| link.0).collect();
-        loop {
-            let mut blame = BTreeMap::<WorkerId, u32>::new();
-            for (reader, holder) in self
-                .broken
-                .iter()
-                .filter(|link| !self.shunned.contains(&link.0) && !self.shunned.contains(&link.1))
-            {
-                *blame.entry(*reader).or_default() += 2;
-                *blame.entry(*holder).or_default() += 3;
-            }
-            let Some((worst, _)) = blame.into_iter().max_by_key(|entry| entry.1) else { return };
-            self.shunned.insert(worst);
-        }
-    }
 }
+
+/// For each exchange, the positions of the outputs that are no longer where its readers were told.
+type Moved = BTreeMap<ExchangeId, BTreeSet<usize>>;
 
 impl Run {
     pub fn failed(&mut self, cx: &mut Context<'_>, id: AttemptId, failure: Failure) {
         let Some(attempt) = self.abandon(cx, id) else { return };
         self.trace.fault(cx.now, Some(attempt.worker), &failure);
+        let unreadable = || {
+            Error::new(SqlState::IO_ERROR, failure.to_string())
+                .with_hint("Check the network between the nodes, and their disks.")
+        };
         let error = match failure {
             Failure::Query(error) => return self.fail(error),
             Failure::Fatal(_) => return self.poison.suspect(&attempt),
@@ -106,25 +80,57 @@ impl Run {
                 Error::new(SqlState::OUT_OF_MEMORY, failure.to_string())
                     .with_hint("Run fewer queries at once, or raise --worker-memory.")
             }
-            Failure::Unreadable { exchange, ref holder, .. } => {
-                self.unreadable(cx, attempt.worker, exchange, holder);
-                Error::new(SqlState::IO_ERROR, failure.to_string())
-                    .with_hint("Check the network between the nodes, and their disks.")
+            Failure::Unreadable { exchange, attempt: writer, .. } => {
+                // The coordinator's own failure to fetch a result names no committed output.
+                let own = (writer == id).then_some(attempt.worker);
+                if let Some(holder) = own.or_else(|| self.holder_of(exchange, writer)) {
+                    self.shun(cx, holder);
+                    self.lose_outputs(cx, holder);
+                }
+                unreadable()
+            }
+            Failure::Interrupted(_) => unreadable(),
+            Failure::NoCopy { file, error } => {
+                // If others can read the file, the trouble is this worker's.
+                if self.files.was_found(file) && error.state != SqlState::DATA_CORRUPTED {
+                    self.shun(cx, attempt.worker);
+                }
+                self.miss(cx, &attempt, file, error.clone());
+                error
             }
             Failure::Worker(error) => {
-                self.suspicions.add(attempt.worker, attempt.worker);
-                if self.trusted(cx).next().is_none() {
-                    // Waiting makes no room for a table, so each worker is tried only once.
-                    if error.state == SqlState::DISK_FULL && self.planner.writes_files() {
-                        return self.fail(error);
-                    }
-                    self.suspicions.forgive_all_but(attempt.worker);
+                // Waiting makes no room for a table, so each worker is tried only once.
+                let is_final = error.state == SqlState::DISK_FULL && self.planner.writes_files();
+                if !self.shun(cx, attempt.worker) && is_final {
+                    return self.fail(error);
                 }
                 error
             }
             Failure::Cancelled => Error::internal(format!("{id} was cancelled by nobody")),
         };
         self.count_failure(cx, &attempt, error);
+    }
+
+    /// Says whether any worker was left. If not, the trouble was not theirs, and all are tried again
+    /// in turn.
+    fn shun(&mut self, cx: &mut Context<'_>, worker: WorkerId) -> bool {
+        self.suspicions.shunned.insert(worker);
+        if self.trusted(cx).next().is_none() {
+            cx.workers.readmit(cx.now);
+        }
+        let any_left = self.trusted(cx).next().is_some();
+        if !any_left {
+            self.suspicions.shunned = [worker].into();
+        }
+        any_left
+    }
+
+    /// `None` if the output is known to be lost, or has been replaced. A complaint about it is then
+    /// only late, and blames nobody.
+    fn holder_of(&self, exchange: ExchangeId, writer: AttemptId) -> Option<WorkerId> {
+        let entry = self.ledger.exchanges.get(&exchange)?;
+        let position = entry.outputs.iter().position(|it| it.attempt == writer && it.rows.0 > 0)?;
+        (!entry.lost.contains(&position)).then_some(entry.outputs[position].holder)
     }
 
     fn count_failure(&mut self, cx: &Context<'_>, attempt: &Attempt, error: Error) {
@@ -158,37 +164,48 @@ impl Run {
         }
     }
 
-    fn unreadable(
-        &mut self,
-        cx: &mut Context<'_>,
-        reader: WorkerId,
-        exchange: ExchangeId,
-        address: &str,
-    ) {
-        let outputs = self.ledger.exchanges.get(&exchange).map_or(&[][..], |entry| &entry.outputs);
-        let holders =
-            outputs.iter().filter(|output| output.address == address && output.rows.0 > 0);
-        // The coordinator's own failure to fetch a result names no committed output.
-        let holder = holders.map(|output| output.holder).max().unwrap_or(reader);
-        self.suspicions.add(reader, holder);
-        // If the reader is to blame, another can read instead, provided that there is one.
-        if self.suspicions.shunned.contains(&holder) || self.trusted(cx).next().is_none() {
-            self.lose_outputs(cx, holder);
+    /// Those that still need a moved output would only hold a slot until a deadline. Any other reader
+    /// goes on, and if it needs one after all it fails by itself.
+    fn stop_readers(&mut self, cx: &mut Context<'_>, moved: &Moved) {
+        let doomed = self.ledger.attempts.iter().filter(|&(id, attempt)| {
+            let entry = &self.ledger.stages[&attempt.stage];
+            let has_built =
+                entry.committed_on.contains(&attempt.worker) && entry.refused.is_empty();
+            let needs = |(blocks, is_shared): (&Blocks, bool)| {
+                let read = blocks.outputs.start as usize..blocks.outputs.end as usize;
+                // Each worker has one of a relay's copies at the positions of the first.
+                let is_copied = || self.ledger.exchanges[&blocks.exchange].copies > 1;
+                let positions = moved.get(&blocks.exchange).filter(|_| !(is_shared && has_built));
+                positions.is_some_and(|it| is_copied() || it.range(read).next().is_some())
+            };
+            !self.collecting.contains_key(id)
+                && entry.reads.iter().any(|exchange| moved.contains_key(exchange))
+                && blocks_of(&entry.stage.fragment, &entry.stage.slices[attempt.slice].slice)
+                    .any(needs)
+        });
+        for id in doomed.map(|(&id, _)| id).collect::<Vec<_>>() {
+            self.abandon(cx, id);
         }
     }
 
-    /// The worker has gone or fallen silent.
+    /// The worker has gone, fallen silent or been cut off.
     pub fn do_without(&mut self, cx: &mut Context<'_>, worker: WorkerId) {
-        let what = if cx.workers.get(worker).is_some() { "fell silent" } else { "left" };
+        let what = match cx.workers.get(worker) {
+            Some(it) if it.liveness == Liveness::Active => "was cut off from its peers",
+            Some(_) => "fell silent",
+            None => "left",
+        };
         self.trace.fault(cx.now, Some(worker), what);
         self.abandon_where(cx, |_, attempt| attempt.worker == worker);
         self.lose_outputs(cx, worker);
     }
 
-    /// Whoever is reading them would only hold a slot until a deadline, and so is stopped too.
+    /// What a holder that is only cut off has, and nobody could compute again, is still read from it.
     pub fn lose_outputs(&mut self, cx: &mut Context<'_>, holder: WorkerId) {
-        let silent = holder == NOBODY || is(cx, holder, Liveness::Silent);
-        let mut damaged = BTreeSet::new();
+        let answers =
+            is(cx, holder, Liveness::Active) && !self.suspicions.shunned.contains(&holder);
+        let silent = answers || holder == NOBODY || is(cx, holder, Liveness::Silent);
+        let mut moved = Moved::new();
         let lengths = self.ledger.exchanges.iter().map(|(&id, entry)| (id, entry.outputs.len()));
         for (id, length) in lengths.collect::<Vec<_>>() {
             for position in 0..length {
@@ -198,15 +215,14 @@ impl Run {
                 if replaced
                     || output.holder == holder
                         && output.rows.0 > 0
+                        && (!answers || self.ledger.stages[&output.stage].stage.repeatable)
                         && exchange.lost.insert(position)
                 {
-                    damaged.insert(id);
+                    moved.entry(id).or_default().insert(position);
                 }
             }
         }
-        self.abandon_where(cx, |run, attempt| {
-            !run.ledger.stages[&attempt.stage].reads.is_disjoint(&damaged)
-        });
+        self.stop_readers(cx, &moved);
     }
 
     /// A silent worker has spoken. What it holds, and nobody has begun to recompute, is good again.
@@ -255,7 +271,7 @@ impl Run {
     /// Rows that later work depends on are gone for good, so all of it is done again if the client
     /// has none of it yet.
     pub fn start_over(&mut self, cx: &mut Context<'_>, lost_with: &str) {
-        if self.totals.rows_streamed.0 > 0 || self.starts == MAX_STARTS {
+        if self.has_answered() || self.starts == MAX_STARTS {
             self.ending = Some(Err(unrepeatable(lost_with)));
             return;
         }
@@ -267,7 +283,16 @@ impl Run {
         self.enter(cx, &Entry::StartedOver);
     }
 
+    /// The rows of a write are the list of its files, of which nothing counts before its commit.
+    fn has_answered(&self) -> bool {
+        self.totals.rows_streamed.0 > 0 && !self.planner.writes_files()
+    }
+
+    /// Rows go on being numbered where they were, so that a late receipt is for none of the new ones.
     pub fn void_all(&mut self, cx: &mut Context<'_>) {
+        if self.totals.rows_streamed.0 > 0 {
+            cx.actions.push(Action::Retract { query: self.id });
+        }
         (self.starts, self.ending) = (self.starts + 1, None);
         self.totals.attempts_retried += 1;
         self.releases = Releases::default();
@@ -289,6 +314,21 @@ impl Run {
         hope
     }
 
+    /// Whether anything that stands may have been made from what the stage has read.
+    fn has_had_effect(&self, reader: &StageEntry) -> bool {
+        // A relay's slices have their places before they have run.
+        let is_written = |&(exchange, position): &(ExchangeId, usize)| {
+            let entry = self.ledger.exchanges.get(&exchange);
+            entry.is_none_or(|entry| !entry.outputs[position].address.is_empty())
+        };
+        reader.slices.iter().any(|slice| match reader.stage.repeatable {
+            // Its own output may be lost too, and what was made from that may stand.
+            true => slice.places.iter().flatten().any(is_written),
+            // It would not be made again if anything had been made from it.
+            false => matches!(slice.state, Slice::Committed { .. }),
+        })
+    }
+
     pub fn recompute(&mut self, cx: &mut Context<'_>, output: &OutputEntry) {
         let entry = &self.ledger.stages[&output.stage];
         let places = entry.slices[output.slice].places.clone().unwrap_or_default();
@@ -301,12 +341,10 @@ impl Run {
                     .values()
                     .filter(|reader| reader.copying.is_none() && reads_it(&reader.reads))
             };
-            // A slice whose own output is lost too still counts: what was made from that may stand.
-            let relied_on =
-                readers().flat_map(|reader| &reader.slices).any(|slice| slice.places.is_some());
+            let relied_on = readers().any(|reader| self.has_had_effect(reader));
             if relied_on || entry.is_result() {
                 // Rows that the client has can be continued only from the very same output.
-                if self.totals.rows_streamed.0 == 0 || !self.may_turn_up(cx, output) {
+                if !self.has_answered() || !self.may_turn_up(cx, output) {
                     self.start_over(cx, &output.address);
                 }
                 return;
@@ -316,13 +354,14 @@ impl Run {
                     cx.send(worker, Order::Release { query: self.id, broadcast })
                 });
             }
+            self.abandon_where(cx, |run, it| reads_it(&run.ledger.stages[&it.stage].reads));
         }
         // A slice's outputs commit together, so they are replaced together.
         for &(exchange, position) in &places {
             self.ledger.exchanges.entry(exchange).or_default().lost.insert(position);
             self.ledger.forget_copy(exchange, position);
         }
-        self.abandon_where(cx, |run, attempt| reads_it(&run.ledger.stages[&attempt.stage].reads));
+        self.stop_readers(cx, &places.iter().map(|&(id, at)| (id, [at].into())).collect());
         self.ledger.set(output.stage, output.slice, Slice::Waiting);
         self.dismiss(cx, vec![(output.attempt, output.holder)]);
         self.totals.attempts_retried += 1;

@@ -15,6 +15,7 @@ use pivotwell_protocol::{
 use crate::event::Action;
 use crate::journal::{Commit, Entry, Journal};
 use crate::ledger::{Attempt, Dismissed, Ledger};
+use crate::missing::MissingFiles;
 use crate::poison::Poison;
 use crate::recovery::Suspicions;
 use crate::release::{Custody, Page, Releases};
@@ -52,6 +53,7 @@ pub struct Run {
     pub releases: Releases,
     pub suspicions: Suspicions,
     pub poison: Poison,
+    pub files: MissingFiles,
     pub totals: Totals,
     pub trace: Box<Trace>,
     /// The workers that have been sent the program.
@@ -88,6 +90,7 @@ impl Run {
             releases: Releases::default(),
             suspicions: Suspicions::default(),
             poison: Poison::default(),
+            files: MissingFiles::default(),
             totals: Totals { plan_version: PlanVersion(1), ..Totals::default() },
             trace: Box::default(),
             opened: BTreeSet::new(),
@@ -320,7 +323,6 @@ impl Run {
         let outcome =
             self.outcome.unwrap_or_else(|| Err(Error::internal("a query was closed while it ran")));
         self.trace.close(cx.now);
-        self.suspicions.cut_off().for_each(|worker| cx.workers.note_cut_off(worker, cx.now));
         let Self { totals, planner, trace, .. } = self;
         cx.actions.push(Action::End { query, outcome, totals, planner, trace });
     }

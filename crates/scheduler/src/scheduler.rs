@@ -16,11 +16,10 @@ use crate::admission::{Admission, Elsewhere, Limits, Wait};
 use crate::event::{Action, Event};
 use crate::journal::Entry;
 use crate::placement::{Placing, WORKERS_CONSIDERED};
-use crate::recovery::Suspicions;
 use crate::restarts::{self, Reliance, Restarts};
 use crate::run::{Context, Run};
 use crate::shares::Shares;
-use crate::workers::{Worker, Workers};
+use crate::workers::{Review, Worker, Workers};
 
 /// A gap between two steps that means the coordinator itself stood still.
 const OWN_LAPSE: Duration = Duration::from_millis(300);
@@ -153,6 +152,9 @@ impl Scheduler {
             Event::Collected { query, attempt, outcome } => {
                 self.with_run(query, actions, |run, cx| run.collected(cx, attempt, outcome))
             }
+            Event::Located { query, files } => {
+                self.with_run(query, actions, |run, cx| run.located(cx, files))
+            }
             Event::Consumed { query, rows } => {
                 self.with_run(query, actions, |run, cx| run.confirmed(cx, rows))
             }
@@ -162,8 +164,7 @@ impl Scheduler {
 
     fn submit(&mut self, run: Run, user: Arc<str>, actions: &mut Vec<Action>) {
         let query = run.id;
-        let suspicions = Suspicions::shunning(self.workers.set_aside(self.now));
-        self.running.insert(query, Run { trial: Some(self.limits.trial), suspicions, ..run });
+        self.running.insert(query, Run { trial: Some(self.limits.trial), ..run });
         self.shares.open(query, user.clone());
         self.admission.enqueue(query, user);
         self.admit(actions);
@@ -187,6 +188,8 @@ impl Scheduler {
                     worker.memory_peak = heartbeat.memory_peak;
                     worker.memory_resident = heartbeat.memory_resident;
                 });
+                let probes = self.workers.note_links(worker, &heartbeat.links).into_iter();
+                actions.extend(probes.map(|(worker, order)| Action::Send { worker, order }));
                 for (query, attempt, counts) in &heartbeat.running {
                     self.with_run(*query, actions, |run, cx| run.progress(cx, *attempt, counts));
                 }
@@ -262,6 +265,7 @@ impl Scheduler {
         dead.into_iter().for_each(|worker| self.remove_worker(worker, actions));
         self.restart_worn(actions);
         self.dismiss_drained(actions);
+        self.review_links(actions);
         for (worker, pace) in self.workers.out_of_pace() {
             actions.push(Action::Send { worker, order: Order::Pace(pace) });
         }
@@ -276,9 +280,33 @@ impl Scheduler {
                 .with_hint("Start a worker, and look at system.workers.");
             self.with_each_run(actions, |run, _| run.fail(error.clone()));
         }
-        self.with_each_run(actions, Run::tend_takeover);
+        self.with_each_run(actions, |run, cx| {
+            run.tend_takeover(cx);
+            run.look_for_files(cx);
+        });
         self.admit_and_place(actions, usize::MAX);
         self.with_each_run(actions, Run::race_stragglers);
+    }
+
+    /// The coordinator can pass on about as much as one worker sends. So what one cut-off worker
+    /// holds is read through it, and what several hold is computed again.
+    fn review_links(&mut self, actions: &mut Vec<Action>) {
+        let Some(Review { before, cut_off, detours }) = self.workers.review_links(self.now) else {
+            return;
+        };
+        for (worker, detours) in detours {
+            actions.push(Action::Send { worker, order: Order::Detours(detours) });
+        }
+        for &worker in before.difference(&cut_off) {
+            if self.workers.get(worker).is_some_and(Worker::takes_work) {
+                self.running.values_mut().for_each(|run| run.welcome_back(worker));
+            }
+        }
+        for &worker in cut_off.iter().filter(|_| cut_off.len() > 1) {
+            if before.len() <= 1 || !before.contains(&worker) {
+                self.with_each_run(actions, |run, cx| run.do_without(cx, worker));
+            }
+        }
     }
 
     fn admit(&mut self, actions: &mut Vec<Action>) {

@@ -137,10 +137,16 @@ impl Run {
 
     /// Gives rivals to the attempts that will end last.
     pub fn race_stragglers(&mut self, cx: &mut Context<'_>) {
-        if self.journal.has_unsaved_pivot() || self.poison.has_suspects(&self.ledger) {
+        if self.files.hold_up_the_query()
+            || self.journal.has_unsaved_pivot()
+            || self.poison.has_suspects(&self.ledger)
+        {
             return;
         }
-        let late = self.ledger.attempts.values().filter_map(|attempt| {
+        // An attempt may have all that it needs of an output which a rival could no longer read.
+        let is_whole = |id| self.ledger.exchanges.get(id).is_none_or(|it| it.lost.is_empty());
+        let raceable = |it: &&Attempt| self.ledger.stages[&it.stage].reads.iter().all(is_whole);
+        let late = self.ledger.attempts.values().filter(raceable).filter_map(|attempt| {
             Some((self.ledger.stages[&attempt.stage].lateness(attempt, cx)?, *attempt))
         });
         let mut late: Vec<_> = late.collect();

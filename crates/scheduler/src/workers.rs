@@ -5,10 +5,12 @@ use std::mem::replace;
 use std::time::Duration;
 
 use pivotwell_planner::Capacity;
-use pivotwell_protocol::{AttemptId, Bytes, DiskId, Hello, Pace, QueryId, Wear, WorkerId};
+use pivotwell_protocol::{
+    AttemptId, Bytes, DiskId, Hello, LinkHealth, Order, Pace, QueryId, Wear, WorkerId,
+};
 
+use crate::links::{Links, choose_detours};
 use crate::patience::{self, Patience};
-use crate::quarantine::Quarantine;
 use crate::shares::Dearness;
 use crate::stragglers::Slowness;
 
@@ -16,6 +18,9 @@ use crate::stragglers::Slowness;
 const DEAD_AFTER: Duration = Duration::from_secs(60);
 /// A worker is sent tasks far beyond its slots only if it has this much memory for each.
 const MEMORY_FOR_A_TASK: Bytes = Bytes::mib(256);
+const READMITTED_FOR: Duration = Duration::from_secs(30);
+/// News of links comes in bursts, and a part of a burst may point at the wrong workers.
+const TIME_BETWEEN_REVIEWS: Duration = Duration::from_millis(150);
 
 #[derive(Clone, Debug)]
 pub struct Worker {
@@ -27,6 +32,12 @@ pub struct Worker {
     pub wear: Wear,
     /// The queries that are in very long calls here, as of its last heartbeat.
     pub stalled: BTreeSet<QueryId>,
+    /// Many of its peers reach it only through the coordinator. It gets no tasks.
+    pub cut_off: bool,
+    /// How many peers it does not reach directly.
+    pub broken_links: u32,
+    /// The workers that it was last told to try as detours.
+    detours: Vec<WorkerId>,
     pub memory_peak: Bytes,
     pub memory_resident: Bytes,
     /// Attempts that it has been sent and has not reported ended, cancelled ones too.
@@ -59,7 +70,22 @@ pub struct Workers {
     tasks_sent: u64,
     pub dearness: Dearness,
     patience: Patience,
-    quarantine: Quarantine,
+    by_address: BTreeMap<String, WorkerId>,
+    links: Links,
+    /// Since when a change of workers or of links has waited for a review.
+    unreviewed_since: Option<Duration>,
+    is_changed: bool,
+    /// Until then nobody is cut off.
+    readmitted_until: Option<Duration>,
+}
+
+/// What follows from the links as they are now.
+pub struct Review {
+    /// The workers that were cut off, and those that are.
+    pub before: BTreeSet<WorkerId>,
+    pub cut_off: BTreeSet<WorkerId>,
+    /// The workers that must be told of other detours.
+    pub detours: Vec<(WorkerId, Vec<String>)>,
 }
 
 impl Worker {
@@ -77,6 +103,10 @@ impl Worker {
     }
 
     pub fn takes_work(&self) -> bool {
+        self.is_willing() && !self.cut_off
+    }
+
+    fn is_willing(&self) -> bool {
         self.liveness == Liveness::Active && !self.draining
     }
 
@@ -138,6 +168,7 @@ impl Workers {
 
     pub fn add(&mut self, id: WorkerId, hello: Hello, now: Duration) {
         self.by_disk.insert(hello.disk.id, id);
+        self.by_address.insert(hello.address.clone(), id);
         let (memory_peak, running) = (Bytes(0), BTreeSet::new());
         self.all.insert(
             id,
@@ -148,6 +179,9 @@ impl Workers {
                 draining_since: now,
                 wear: Wear::None,
                 stalled: BTreeSet::new(),
+                cut_off: false,
+                broken_links: 0,
+                detours: Vec::new(),
                 memory_peak,
                 memory_resident: Bytes(0),
                 running,
@@ -169,14 +203,19 @@ impl Workers {
     pub fn remove(&mut self, id: WorkerId) -> Option<Worker> {
         self.leaving.remove(&id);
         self.update(id, |worker| worker.liveness = Liveness::Silent);
-        self.all.remove(&id)
+        let worker = self.all.remove(&id)?;
+        self.by_address.remove(&worker.hello.address);
+        self.links.forget(id);
+        self.is_changed = true;
+        Some(worker)
     }
 
     pub fn update<T>(&mut self, id: WorkerId, change: impl FnOnce(&mut Worker) -> T) -> Option<T> {
         let worker = self.all.get_mut(&id)?;
         let standing = |it: &Worker| it.takes_work().then(|| (it.load(), it.hello.slots));
-        let before = standing(worker);
+        let (before, was_willing) = (standing(worker), worker.is_willing());
         let changed = change(worker);
+        self.is_changed |= was_willing != worker.is_willing();
         let after = standing(worker);
         if let Some((load, slots)) = before.filter(|_| before != after) {
             self.by_load.remove(&(load, id));
@@ -204,8 +243,12 @@ impl Workers {
         let Some(worker) = self.all.get_mut(&id) else { return false };
         self.patience.observe(now.saturating_sub(worker.heard_at), now, count);
         worker.heard_at = now;
-        worker.liveness == Liveness::Silent
-            && self.update(id, |worker| worker.liveness = Liveness::Active).is_some()
+        let was_silent = worker.liveness == Liveness::Silent;
+        if was_silent {
+            self.update(id, |worker| worker.liveness = Liveness::Active);
+            self.links.forget_calls_to(id);
+        }
+        was_silent
     }
 
     /// Does not hold against the workers a time during which the coordinator was not listening.
@@ -213,21 +256,75 @@ impl Workers {
         self.all.values_mut().for_each(|worker| worker.heard_at += lapse);
     }
 
-    /// The workers that a new query should do without.
-    pub fn set_aside(&self, now: Duration) -> impl Iterator<Item = WorkerId> {
-        self.quarantine.members(now)
+    /// Returns the orders that tell the other ends of newly broken links.
+    pub fn note_links(
+        &mut self,
+        from: WorkerId,
+        news: &[(String, LinkHealth)],
+    ) -> Vec<(WorkerId, Order)> {
+        let mut probes = Vec::new();
+        let Some(reporter) = self.all.get(&from) else { return probes };
+        for (address, health) in news {
+            if let Some(&to) = self.by_address.get(address)
+                && self.links.report(from, to, *health)
+            {
+                self.is_changed = true;
+                if self.links.is_broken(from, to) && !self.links.is_broken(to, from) {
+                    probes.push((to, Order::Probe(reporter.hello.address.clone())));
+                }
+            }
+        }
+        probes
     }
 
-    /// Its peers could not reach it. That is news only if the coordinator still can.
-    pub fn note_cut_off(&mut self, id: WorkerId, now: Duration) {
-        if self.get(id).is_some_and(Worker::takes_work) {
-            self.quarantine.add(id, self.all.len(), now);
+    /// All other workers have failed a query, so those that are cut off may be the only good ones.
+    pub fn readmit(&mut self, now: Duration) {
+        let cut_off = self.iter().filter(|(_, worker)| worker.cut_off).map(|(id, _)| id);
+        for id in cut_off.collect::<Vec<_>>() {
+            self.update(id, |worker| worker.cut_off = false);
+            self.readmitted_until = Some(now + READMITTED_FOR);
         }
+    }
+
+    /// Decides who is cut off and who is whose detour, a short while after anything has changed.
+    pub fn review_links(&mut self, now: Duration) -> Option<Review> {
+        self.is_changed |= self.readmitted_until.take_if(|until| *until <= now).is_some();
+        if !self.is_changed
+            || now < *self.unreviewed_since.get_or_insert(now) + TIME_BETWEEN_REVIEWS
+        {
+            return None;
+        }
+        (self.is_changed, self.unreviewed_since) = (false, None);
+        let those = |test: fn(&Worker) -> bool| -> BTreeSet<_> {
+            self.iter().filter(|(_, worker)| test(worker)).map(|(id, _)| id).collect()
+        };
+        let (all, before, willing) =
+            (those(|_| true), those(|it| it.cut_off), those(Worker::is_willing));
+        let cut_off = match self.readmitted_until {
+            Some(_) => BTreeSet::new(),
+            None => self.links.cut_off(&willing),
+        };
+        let usable: Vec<_> = willing.difference(&cut_off).copied().collect();
+        let mut detours = Vec::new();
+        for id in all {
+            let chosen = choose_detours(id, &self.all[&id].detours, &usable);
+            if chosen != self.all[&id].detours {
+                let addresses = chosen.iter().map(|it| self.all[it].hello.address.clone());
+                detours.push((id, addresses.collect()));
+            }
+            let now = (cut_off.contains(&id), self.links.broken_from(id) as u32, chosen);
+            self.update(id, |it| (it.cut_off, it.broken_links, it.detours) = now);
+        }
+        Some(Review { before, cut_off, detours })
+    }
+
+    pub fn pace(&self) -> Pace {
+        patience::pace(self.all.len())
     }
 
     /// The workers that must be told of a new pace, which they are then taken to keep.
     pub fn out_of_pace(&mut self) -> impl Iterator<Item = (WorkerId, Pace)> {
-        let pace = patience::pace(self.all.len());
+        let pace = self.pace();
         let all = self.all.iter_mut();
         all.filter_map(move |(&id, it)| (replace(&mut it.pace, pace) != pace).then_some((id, pace)))
     }

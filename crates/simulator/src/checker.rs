@@ -36,11 +36,12 @@ pub struct Witness {
     owed: BTreeMap<Vec<Option<i64>>, usize>,
     pub received: usize,
     pub taken_over: bool,
-    pub worker_struck: bool,
     /// How many attempts it has crashed a worker with, when they were made alone.
     pub fatal_retries: u32,
     /// A worker has restarted for poison, at a time of the scheduler's choosing.
     pub worker_restarted: bool,
+    /// How many faults have struck workers.
+    pub strikes: u32,
     /// How many rows there were up to the end of each page, and before each pivot.
     page_ends: BTreeSet<Rows>,
     pivots_after: Vec<Rows>,
@@ -64,9 +65,9 @@ impl Witness {
             owed,
             received: 0,
             taken_over: false,
-            worker_struck: false,
             fatal_retries: 0,
             worker_restarted: false,
+            strikes: 0,
             page_ends: [Rows(0)].into(),
             pivots_after: Vec::new(),
             version: PlanVersion(1),
@@ -179,7 +180,7 @@ impl Witness {
         if totals.attempts_retried > 0 {
             coverage.note("queries that retried");
         }
-        if self.taken_over && !self.worker_struck {
+        if self.taken_over && self.strikes == 0 {
             coverage.note(match totals.attempts_retried {
                 0 => "queries that were taken over and kept all that was saved",
                 _ => "queries that were taken over and retried",
@@ -187,7 +188,7 @@ impl Witness {
         }
         let unrepeatable =
             self.case.ordered || self.case.query.exprs.iter().any(|expr| expr.volatile);
-        require(self.fatal_retries <= 1 || self.worker_struck || self.worker_restarted, || {
+        require(self.fatal_retries <= 1 || self.strikes > 0 || self.worker_restarted, || {
             "poison had more than one more try".into()
         })?;
         match outcome {
@@ -195,7 +196,7 @@ impl Witness {
                 coverage.note("poison was found");
                 require(self.fatal_retries > 0, || "an innocent query was blamed".into())
             }
-            Err(error) if self.worker_restarted && !self.worker_struck => {
+            Err(error) if self.worker_restarted && self.strikes == 0 => {
                 Err(format!("a restart cost a query its answer: {error:?}"))
             }
             Ok(()) => {
@@ -209,7 +210,7 @@ impl Witness {
             Err(error)
                 if error.state == SqlState::SERIALIZATION_FAILURE
                     && self.taken_over
-                    && self.worker_struck
+                    && self.strikes > 0
                     && totals.rows_streamed.0 > 0 =>
             {
                 coverage.note("queries that lost a page with both its coordinator and its worker");
@@ -218,6 +219,7 @@ impl Witness {
             Err(error)
                 if error.state == SqlState::SERIALIZATION_FAILURE
                     && unrepeatable
+                    && self.strikes > 1
                     && self.received > 0 =>
             {
                 coverage.note("queries that lost every copy of an unrepeatable output");

@@ -20,10 +20,18 @@ pub enum Fault {
     Pause,
     /// It works and serves its peers, but its stream to the coordinator stands still.
     CutFromCoordinator,
-    /// About half of the other workers cannot read from it.
+    /// About half of the other workers cannot call it, and no coordinator can.
     Unreachable,
-    /// It cannot read from any other worker.
+    /// It cannot call any other worker.
     Deaf,
+    /// No node can call it, though its stream to the coordinator is well.
+    Firewalled,
+    /// So many in a hundred of all pairs of workers cannot reach each other.
+    CutLinks {
+        percent: u64,
+    },
+    /// It and the workers before it reach each other and the coordinator, and no other worker.
+    CutOffGroup,
     /// Some of what it holds is damaged.
     Corrupt,
     Slow,
@@ -77,6 +85,9 @@ impl Strike {
             Fault::CutFromCoordinator,
             Fault::Unreachable,
             Fault::Deaf,
+            Fault::Firewalled,
+            Fault::CutLinks { percent: *[3, 15, 50].choose(random).unwrap_or(&3) },
+            Fault::CutOffGroup,
             Fault::Corrupt,
             Fault::Slow,
             Fault::Full,

@@ -334,6 +334,25 @@ impl<'a> Builder<'a> {
         self.aggregate(part, vec![key], vec![count])
     }
 
+    /// Joins each row to a random one of a second table, and keeps only its own columns. So its rows
+    /// stream while it is in a stage that cannot be repeated.
+    #[cfg(test)]
+    pub fn dice_case(random: &'a mut Random) -> Case {
+        let weight = *[1_000, 100_000].choose(random).unwrap_or(&1);
+        let mut builder = Self::new(weight, random);
+        let [rows, faces] = [60, 8].map(|count| {
+            let lie = 1000f64.powi(builder.random.random_range(-1..=1));
+            builder.scan((0..count).map(|row| vec![Some(row); 2]).collect(), lie, 2)
+        });
+        let (own, dice) = (rows.columns[0], builder.column());
+        let roll = Value::Expr(builder.expr(Vec::new(), true));
+        let rolled = builder.project(rows, vec![(own, Value::Column(own)), (dice, roll)]);
+        let keys = vec![Equality { left: dice, right: faces.columns[0], null_safe: false }];
+        let joined = builder.join(JoinType::Inner, rolled, faces, keys, Vec::new());
+        let settings = random_settings(builder.random);
+        builder.finish(Part { columns: vec![own], ..joined }, settings)
+    }
+
     fn sorted(&mut self, mut part: Part) -> Part {
         let keys: Vec<_> = part
             .columns

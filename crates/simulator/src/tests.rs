@@ -38,6 +38,9 @@ fn the_promises_hold_and_the_rare_branches_are_reached() {
         "a draining worker was let go",
         "a drain ran out of time",
         "a relay ran",
+        "a read went through a third worker",
+        "a read went through the coordinator",
+        "runs in which a worker was cut off",
         "a manifest came as an excerpt",
     ] {
         assert!(reached.0.contains_key(rare), "no seed reached: {rare}");
@@ -108,6 +111,42 @@ fn the_promises_hold_when_only_counts_change_the_plan() {
     for kind in ["swap_sides", "reorder_joins", "shuffle_to_broadcast"] {
         assert!(reached.contains_key(&format!("{kind} kept committed slices")), "no seed: {kind}");
     }
+}
+
+#[test]
+fn broken_links_cost_no_work_and_no_worker() {
+    let cut = |seed| {
+        let mut random = Random::seed_from_u64(seed);
+        let strike = |_: &mut Random| Strike {
+            fault: Fault::CutLinks { percent: 15 },
+            lasting: Duration::from_secs(3600),
+        };
+        let scenario = Scenario::random(&mut random);
+        World::new(Scenario { workers: 24, faults: 1, strike, ..scenario }, random).run()
+    };
+    let runs = (0..300).into_par_iter().map(cut);
+    let reached = runs.try_reduce(Coverage::default, |a, b| Ok(a.merge(b))).unwrap().0;
+    assert!(reached.contains_key("a read went through a third worker"));
+    assert_eq!(reached.get("runs in which a worker was cut off"), None);
+    assert_eq!(reached.get("queries that retried"), None);
+}
+
+#[test]
+fn one_crash_never_ends_a_query_that_cannot_be_repeated() {
+    let struck_once = |seed| {
+        let mut random = Random::seed_from_u64(seed);
+        let strike = |_: &mut Random| Strike {
+            fault: Fault::Crash { noticed: true },
+            lasting: Duration::from_millis(100),
+        };
+        let (scenario, cases) = (Scenario::random(&mut random), Builder::dice_case(&mut random));
+        let scenario = Scenario { workers: 3, faults: 1, strike, cases: vec![cases], ..scenario };
+        World::new(scenario, random).run().map_err(|broken| format!("seed {seed}: {broken}"))
+    };
+    let runs = (0..20_000).into_par_iter().map(struck_once);
+    let reached = runs.try_reduce(Coverage::default, |a, b| Ok(a.merge(b))).unwrap().0;
+    assert!(reached.contains_key("broadcast_to_shuffle after rows had streamed"));
+    assert!(reached.contains_key("an unrepeatable output was copied"));
 }
 
 #[test]

@@ -158,7 +158,11 @@ impl Cluster {
                 let (case, submitted) = self.cases.remove(&query)?;
                 return Some(Ended { kind: case.kind, took: self.now - submitted });
             }
-            Action::Disconnect { .. } | Action::Start { .. } | Action::Discard { .. } => {}
+            Action::Disconnect { .. }
+            | Action::Start { .. }
+            | Action::Discard { .. }
+            | Action::Retract { .. }
+            | Action::Locate { .. } => {}
         }
         None
     }

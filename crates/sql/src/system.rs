@@ -52,6 +52,8 @@ pub struct WorkerRow {
     pub memory_peak: Bytes,
     pub memory_resident: Bytes,
     pub running_tasks: u32,
+    /// The peers that it does not reach directly.
+    pub broken_links: u32,
     pub disk: Mount,
     /// The copies that the catalog lists on that disk.
     pub stored_files: u64,
@@ -68,6 +70,9 @@ pub enum WorkerState {
     /// It has been asked to stop, and finishes what needs it.
     Draining,
     Silent,
+    /// Many of its peers reach it only through the coordinator, so it is given no tasks.
+    #[display("cut off")]
+    CutOff,
     /// Its copies are moving to other workers.
     Retiring,
     Retired,
@@ -76,11 +81,12 @@ pub enum WorkerState {
 }
 
 impl WorkerState {
-    pub const ALL: [Self; 7] = [
+    pub const ALL: [Self; 8] = [
         Self::Joining,
         Self::Active,
         Self::Draining,
         Self::Silent,
+        Self::CutOff,
         Self::Retiring,
         Self::Retired,
         Self::Ahead,

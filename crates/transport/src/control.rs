@@ -24,7 +24,6 @@ use tonic::codec::{Codec, DecodeBuf, Decoder, EncodeBuf, Encoder};
 use tonic::codegen::{Service, http};
 use tonic::metadata::{MetadataMap, MetadataValue};
 use tonic::server::{NamedService, StreamingService};
-use tonic::service::Routes;
 use tonic::{Request, Response, Status, Streaming};
 
 use crate::{reason_for, socket};
@@ -96,15 +95,14 @@ pub struct WorkerLink {
 }
 
 /// Serves `listener` for as long as the returned stream is polled, and yields each worker that
-/// says hello.
+/// says hello. Workers that no other worker connects take their detours here too.
 pub fn accept(listener: TcpListener, host: Host) -> BoxStream<'static, WorkerLink> {
     let (links, accepted) = mpsc::unbounded_channel();
-    let serving = socket::serve(listener, Routes::new(Control { links, host }))
-        .into_stream()
-        .filter_map(|ended| async move {
-            tracing::error!(?ended, "no longer accepting workers");
-            None
-        });
+    let routes = crate::flight::forwarding().add_service(Control { links, host });
+    let serving = socket::serve(listener, routes).into_stream().filter_map(|ended| async move {
+        tracing::error!(?ended, "no longer accepting workers");
+        None
+    });
     stream::select(UnboundedReceiverStream::new(accepted), serving).boxed()
 }
 

@@ -2,24 +2,51 @@
 //!
 //! What the frames mean, and whether they are whole, is the exchange's business. This module moves
 //! them, and tells a silent holder from a busy one: a server with nothing to send yet says so
-//! several times within the time for which a client will wait.
+//! several times within the time for which a client will wait. Where a link is broken, the same
+//! frames come through a third node.
 
+mod call;
 mod client;
+mod detours;
 mod files;
+mod forward;
 mod server;
 mod threads;
 
+use std::borrow::Cow;
 use std::time::Duration;
+
+use bytes::Bytes;
+use pivotwell_operators::exchange::Request;
+use pivotwell_protocol::FileCall;
 
 pub use client::Client;
 pub use files::FileService;
-pub use server::{serve, serve_with_files};
+pub use forward::Forwarder;
+pub(crate) use server::forwarding;
+pub use server::{serve, serve_worker};
 
 /// A ticket.
 #[derive(serde::Serialize, serde::Deserialize)]
-enum Wanted<Outputs = pivotwell_operators::exchange::Request> {
-    Outputs(Outputs),
-    Files(pivotwell_protocol::FileCall),
+enum Wanted<'a> {
+    Outputs(Cow<'a, Request>),
+    Files(FileCall),
+    /// Answered at once, with no frame.
+    Ping,
+    /// Answered with no frame, once the node at this address has answered a ping.
+    Reach(String),
+    /// Answered with the reply of the node `to`.
+    Forward {
+        to: String,
+        ticket: Bytes,
+    },
+}
+
+impl Wanted<'_> {
+    /// Plain data always encodes, and an empty ticket would be refused.
+    fn encode(&self) -> Bytes {
+        postcard::to_stdvec(self).unwrap_or_default().into()
+    }
 }
 
 /// The longest that a server leaves a client without a message.

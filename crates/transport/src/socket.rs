@@ -5,7 +5,8 @@
 
 use std::io;
 use std::net::SocketAddr;
-use std::sync::{LazyLock, OnceLock};
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, LazyLock, OnceLock};
 use std::time::Duration;
 
 use futures::{Stream, StreamExt, stream};
@@ -125,6 +126,11 @@ pub(crate) fn callers(listener: TcpListener) -> impl Stream<Item = (TcpStream, S
 /// A channel to `address`, a `host:port`. It connects at its first request, and again after a
 /// break. Its work runs on the runtime that calls this.
 pub fn connect(address: &str) -> Result<Channel> {
+    connect_noting(address, Arc::default())
+}
+
+/// The same. `accepted` is set once the other machine has answered, before any handshake.
+pub(crate) fn connect_noting(address: &str, accepted: Arc<AtomicBool>) -> Result<Channel> {
     let endpoint = Endpoint::from_shared(format!("http://{address}")).map_err(|cause| {
         Error::new(SqlState::CONNECTION_FAILURE, format!("{address} is no address: {cause}"))
             .with_hint("Write it as host:port.")
@@ -137,11 +143,17 @@ pub fn connect(address: &str) -> Result<Channel> {
         .http2_max_local_error_reset_streams(None)
         .http2_keep_alive_interval(PING_INTERVAL)
         .keep_alive_timeout(PING_TIMEOUT)
-        .connect_with_connector_lazy(tower::service_fn(move |_| dial(address.clone()))))
+        .connect_with_connector_lazy(tower::service_fn(move |_| {
+            dial(address.clone(), accepted.clone())
+        })))
 }
 
-async fn dial(address: String) -> io::Result<TokioIo<impl AsyncRead + AsyncWrite + Unpin>> {
+async fn dial(
+    address: String,
+    accepted: Arc<AtomicBool>,
+) -> io::Result<TokioIo<impl AsyncRead + AsyncWrite + Unpin>> {
     let socket = tokio::time::timeout(patience(), TcpStream::connect(address)).await??;
+    accepted.store(true, Ordering::Relaxed);
     socket.set_nodelay(true)?;
     Ok(TokioIo::new(match MEMBERSHIP.get() {
         Some(membership) => Either::Left(handshake::connect(socket, membership).await?),

@@ -125,7 +125,9 @@ async fn call(
         match joined {
             Ok((host, orders)) => {
                 tracing::info!(coordinator = host.name, address, "joined");
+                node.peers.set_coordinator(address, true);
                 let reason = incarnation::live(node.clone(), orders, reports, draining).await;
+                node.peers.set_coordinator(address, false);
                 node.coordinators.state.lock().joined.remove(&host.name);
                 if draining.is_cancelled() {
                     break;

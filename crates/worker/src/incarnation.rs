@@ -13,6 +13,7 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Instant;
 
 use futures::{FutureExt, Stream, StreamExt};
 use pivotwell_containment::Sandbox;
@@ -61,6 +62,8 @@ struct Incarnation {
     attempts: JoinSet<Outcome>,
     running: HashMap<task::Id, Running>,
     heartbeats: Interval,
+    /// When this coordinator was last told of the worker's links.
+    links_told: Option<Instant>,
     /// The tenures that have displaced this coordinator's.
     displaced: (mpsc::UnboundedSender<Tenure>, mpsc::UnboundedReceiver<Tenure>),
 }
@@ -83,9 +86,9 @@ struct Running {
 
 impl Incarnation {
     fn new(node: Arc<Node>, reports: mpsc::Sender<Report>) -> Self {
-        let (queries, attempts, running) = Default::default();
+        let (queries, attempts, running, links_told) = Default::default();
         let (heartbeats, displaced) = (heartbeats(Pace::default()), mpsc::unbounded_channel());
-        Self { node, reports, queries, attempts, running, heartbeats, displaced }
+        Self { node, reports, queries, attempts, running, heartbeats, links_told, displaced }
     }
 
     /// Returns why the stream broke.
@@ -130,6 +133,8 @@ impl Incarnation {
             }
             Order::Coordinators(listed) => self.node.coordinators.list(listed),
             Order::Restart => self.node.wear.order_restart(),
+            Order::Detours(workers) => self.node.peers.set_detours(workers),
+            Order::Probe(peer) => self.node.peers.probe(vec![peer]),
             Order::Run(task) => return self.start(task),
             Order::Cancel { query, attempt } => self.cancel(query, attempt),
             Order::Release { query, broadcast } => {
@@ -239,10 +244,11 @@ impl Incarnation {
         self.send(Report::Ended { query, attempt, outcome })
     }
 
-    fn beat(&self) -> Result<()> {
+    fn beat(&mut self) -> Result<()> {
         if self.reports.max_capacity() - self.reports.capacity() >= HEARTBEAT_BACKLOG {
             return Ok(());
         }
+        let links = self.node.peers.link_news(&mut self.links_told);
         let running = self.running.values().map(|it| (it.query, it.attempt, it.progress.counts()));
         let (memory_resident, memory_peak) = memory::resident_and_peak();
         let stalled = self.running.values().filter(|it| it.sandbox.has_stalled());
@@ -254,6 +260,7 @@ impl Incarnation {
             stalled: stalled.map(|it| it.query).collect(),
             wear: self.node.wear(),
             running: running.collect(),
+            links,
         }))
     }
 

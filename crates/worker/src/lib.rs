@@ -84,8 +84,9 @@ pub async fn run(mut config: Config, drain: impl Future<Output = ()>) -> Result<
 
     let node = Arc::new(Node::new(&config, address, &network)?);
     let (outputs, files) = (node.store.clone(), Arc::new(node.stored.clone()));
-    let serving =
-        network.handle.spawn(flight::serve_with_files(listener, outputs, files, config.slots));
+    let detours = flight::Forwarder::of_worker(node.peers.clone(), outputs.clone(), config.memory);
+    let serving = flight::serve_worker(listener, outputs, files, detours, config.slots);
+    let serving = network.handle.spawn(serving);
     tracing::info!(name = config.name, address = node.hello.address, "the worker is ready");
     let draining = CancellationToken::new();
     // It ends with this function.

@@ -5,7 +5,7 @@ use std::sync::atomic::AtomicU64;
 
 use pivotwell_protocol::{AttemptId, Failure, Finished, QueryId, Wear};
 use pivotwell_transport::monitoring::Monitored;
-use prometheus_client::metrics::counter::Counter;
+use prometheus_client::metrics::counter::{ConstCounter, Counter};
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::registry::Registry;
@@ -94,6 +94,8 @@ impl Monitored for Monitor {
         registry.register("attempts", "Attempts that have ended, by outcome", attempts.clone());
         registry.register("bytes", "Bytes that attempts read or spilled, by kind", bytes.clone());
         registry.register("busy_seconds", "Core time of finished attempts", busy_seconds.clone());
+        let forwarded = ConstCounter::new(self.node.peers.forwarded_bytes());
+        registry.register("forwarded_bytes", "Bytes passed on as another's detour", forwarded);
         let mut text = String::new();
         let _ = prometheus_client::encoding::text::encode(&mut text, &registry);
         text

@@ -53,6 +53,7 @@ pub struct Node {
     pub reader: ExchangeReader,
     pub compute: Executor,
     pub wear: WearGauge,
+    pub peers: flight::Client,
     pub coordinators: Coordinators,
     pub tenures: Tenures,
     /// For all coordinators together.
@@ -95,10 +96,11 @@ impl Node {
             ),
             engine: Engine::new(config, &state),
             files: Arc::new(Files::new(storages, network.handle.clone(), budget.footers(), kept)),
-            reader: ExchangeReader::new(store.clone(), &address, Arc::new(remote)),
             compute: compute_threads(budget, turns.clone())?,
             wear: WearGauge::default(),
             turns,
+            reader: ExchangeReader::new(store.clone(), &address, Arc::new(remote.clone())),
+            peers: remote,
             hello: Hello {
                 name: config.name.clone(),
                 address,

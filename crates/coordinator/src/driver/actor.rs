@@ -205,6 +205,19 @@ impl Actor {
                     client.deliver(Delivery::Slice { slice, through: rows_streamed });
                 }
             }
+            Action::Retract { query } => {
+                self.clients.get(&query).inspect(|client| client.deliver(Delivery::Retraction));
+            }
+            Action::Locate { query, files } => {
+                let Some(tenure) = self.clients.get(&query).map(|it| it.owned.tenure) else {
+                    return;
+                };
+                let driver = self.driver.clone();
+                self.runtime.spawn(async move {
+                    let files = driver.whereabouts.locate(files).await;
+                    driver.tell_as(tenure, Event::Located { query, files });
+                });
+            }
             Action::Discard { query, attempt } => {
                 self.clients.get_mut(&query).and_then(|client| client.collected.remove(&attempt));
             }

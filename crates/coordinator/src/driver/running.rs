@@ -29,6 +29,8 @@ pub enum Delivery {
         slice: Option<Collected>,
         through: Rows,
     },
+    /// Of a write: the slices so far are void.
+    Retraction,
     End {
         outcome: Result<()>,
         totals: Totals,
@@ -88,6 +90,7 @@ pub struct RunningQuery {
     outline: Option<String>,
     last: Option<(Totals, Arc<Planner>)>,
     ended: bool,
+    retracted: bool,
 }
 
 impl RunningQuery {
@@ -116,6 +119,7 @@ impl RunningQuery {
                 outline,
                 last: None,
                 ended: false,
+                retracted: false,
             },
             sender,
         )
@@ -136,6 +140,12 @@ impl RunningQuery {
         self.confirms_itself = false;
         let (driver, owned) = (self.driver.clone(), self.owned.clone());
         Receipts { driver, owned, page_ends: self.page_ends.clone() }
+    }
+
+    /// Whether a write has started over since this was last asked. If so, all batches before the
+    /// latest, or before the end, are void.
+    pub fn take_retraction(&mut self) -> bool {
+        std::mem::take(&mut self.retracted)
     }
 
     pub fn totals(&self) -> Totals {
@@ -229,6 +239,7 @@ impl RunningQuery {
                     self.reading = Some((slice, before));
                     self.page_ends.lock().extend(self.owned.lasting.then_some(through.0));
                 }
+                Some(Delivery::Retraction) => self.retracted = true,
                 Some(Delivery::End { outcome, totals, planner }) => {
                     self.last = Some((totals, planner));
                     let listed_at = (self.owned.tenure.epoch == 0).then_some(self.submitted);

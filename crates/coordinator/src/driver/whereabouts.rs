@@ -5,17 +5,24 @@
 
 use std::collections::HashMap;
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
+use futures::future::BoxFuture;
 use parking_lot::{Mutex, RwLock};
 use pivotwell_protocol::{Error, FileId, Holder, Piece, SqlState, Task};
+use pivotwell_scheduler::Location;
 
 /// Shorter than the silence after which a coordinator is given up.
 const LONG_GAP: Duration = Duration::from_secs(4);
 
+type Locator =
+    Box<dyn Fn(Vec<FileId>) -> BoxFuture<'static, Vec<(FileId, Location)>> + Send + Sync>;
+
 #[derive(Default)]
 pub struct Whereabouts {
+    /// Asks the disks. It is there before any query has a stored file.
+    pub locator: OnceLock<Locator>,
     moved: RwLock<HashMap<FileId, Vec<Arc<Holder>>>>,
     /// From the first to the last of this coordinator's reports since it last left a long gap.
     reported: Mutex<Option<Range<Instant>>>,
@@ -51,6 +58,14 @@ impl Whereabouts {
             .with_hint("Run the query again.")
     }
 
+    pub(super) async fn locate(&self, files: Vec<FileId>) -> Vec<(FileId, Location)> {
+        match self.locator.get() {
+            Some(locate) => locate(files).await,
+            None => Vec::new(),
+        }
+    }
+
+    /// What the task knew comes last, since it may have been found on a disk and not yet be listed.
     pub(super) fn tell(&self, task: &mut Task) {
         let moved = self.moved.read();
         for piece in &mut task.slice.pieces {
@@ -58,7 +73,8 @@ impl Whereabouts {
                 && let Some(holders) = rows.file.stored.as_ref().and_then(|it| moved.get(&it.id))
                 && let Some(stored) = &mut Arc::make_mut(&mut rows.file).stored
             {
-                stored.holders.clone_from(holders);
+                stored.holders.retain(|known| holders.iter().all(|it| it.disk != known.disk));
+                stored.holders.splice(..0, holders.iter().cloned());
             }
         }
     }

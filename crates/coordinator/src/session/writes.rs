@@ -138,7 +138,12 @@ impl Writer {
         let mut running = self.submit(rows).await?;
         let collecting = async {
             let mut files = Vec::new();
-            while let Some(batch) = running.try_next().await? {
+            loop {
+                let batch = running.try_next().await?;
+                if running.take_retraction() {
+                    files.clear();
+                }
+                let Some(batch) = batch else { return Ok(files) };
                 for mut written in written_files(&batch)? {
                     if files.len() >= FILES_WITH_FINE_ZONES {
                         written.zones = [Zone::around(&written.zones)].into();
@@ -146,7 +151,6 @@ impl Writer {
                     files.push(written);
                 }
             }
-            Ok(files)
         };
         let files = self.interrupt.guard(collecting).await;
         *totals = running.totals();

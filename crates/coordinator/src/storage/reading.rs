@@ -172,7 +172,7 @@ fn list(table: &str, manifest: &Manifest, all: &Manifests, roster: &Roster) -> V
     listed.collect()
 }
 
-fn holders_of(entry: &Entry, all: &Manifests, roster: &Roster) -> Vec<Arc<Holder>> {
+pub(super) fn holders_of(entry: &Entry, all: &Manifests, roster: &Roster) -> Vec<Arc<Holder>> {
     let holder = |&disk: &DiskId| match (roster.members.get(&disk), all.disks.get(&disk)) {
         (Some(member), _) => member.holder.clone(),
         (None, Some(known)) => known.holder.clone(),

@@ -13,7 +13,7 @@ use arrow::array::RecordBatch;
 use arrow::datatypes::{Schema, SchemaRef};
 use arrow::error::ArrowError;
 use datafusion::common::Result;
-use pivotwell_protocol::{Error, ExchangeId, Failure, Selection};
+use pivotwell_protocol::{AttemptId, Error, ExchangeId, Failure, Selection};
 
 use super::disk::DiskRun;
 use super::flat;
@@ -50,6 +50,7 @@ pub(super) struct Cursor {
 
 struct Wanted {
     exchange: ExchangeId,
+    attempt: AttemptId,
     output: Arc<StoredOutput>,
     selection: Selection,
     columns: Vec<usize>,
@@ -60,9 +61,13 @@ impl Cursor {
         let mut outputs = VecDeque::new();
         for part in &request.parts {
             let (exchange, holder) = (part.exchange, &request.holder);
-            let unreadable =
-                |reason| Failure::Unreadable { exchange, holder: holder.clone(), reason };
             for &(attempt, expected) in &part.outputs {
+                let unreadable = |reason| Failure::Unreadable {
+                    exchange,
+                    attempt,
+                    holder: holder.clone(),
+                    reason,
+                };
                 let (output, rows) = store
                     .get((request.query, attempt, exchange))
                     .ok_or_else(|| unreadable(format!("it has no output of {attempt}")))?;
@@ -75,7 +80,7 @@ impl Cursor {
                     None => Ok((0..output.schema.fields().len()).collect()),
                 };
                 let (selection, columns) = (part.selection.clone(), columns.map_err(broken)?);
-                outputs.push_back(Wanted { exchange, output, selection, columns });
+                outputs.push_back(Wanted { exchange, attempt, output, selection, columns });
             }
         }
         let schema = match outputs.front() {
@@ -158,9 +163,10 @@ impl Cursor {
     }
 
     fn next_stretch(&mut self) -> Result<Option<Stretch>, Failure> {
-        let Wanted { exchange, output, selection, .. } = &self.outputs[0];
+        let Wanted { exchange, attempt, output, selection, .. } = &self.outputs[0];
         let unreadable = |cause: &dyn std::fmt::Display| Failure::Unreadable {
             exchange: *exchange,
+            attempt: *attempt,
             holder: self.holder.clone(),
             reason: format!("its file is damaged: {cause}"),
         };

@@ -63,15 +63,23 @@ impl Frame {
         Self::seal(position, note, message)
     }
 
+    /// Bytes that are no Arrow message.
+    pub fn of_bytes(position: u64, note: &impl Serialize, body: Bytes) -> Result<Self> {
+        Self::of_parts(position, note, Bytes::new(), body)
+    }
+
     fn seal(position: u64, note: &impl Serialize, message: EncodedData) -> Result<Self> {
+        Self::of_parts(position, note, message.ipc_message.into(), message.arrow_data.into())
+    }
+
+    fn of_parts(position: u64, note: &impl Serialize, header: Bytes, body: Bytes) -> Result<Self> {
         let mut note = postcard::to_stdvec(note).map_err(malformed)?;
-        let (header, body) = (message.ipc_message, message.arrow_data);
         note.extend(checksum(position, [&note, &header, &body]).to_le_bytes());
-        Ok(Self { note: note.into(), header: header.into(), body: body.into() })
+        Ok(Self { note: note.into(), header, body })
     }
 
     /// Verifies the frame and returns its note. Nothing else in it is to be trusted before.
-    pub(super) fn open<N: DeserializeOwned>(&self, position: u64) -> Result<N> {
+    pub fn open<N: DeserializeOwned>(&self, position: u64) -> Result<N> {
         match self.note.split_last_chunk() {
             Some((note, sum))
                 if u64::from_le_bytes(*sum)

@@ -44,6 +44,8 @@ pub const STREAM_WINDOW_BYTES: usize = 1 << 20;
 /// Holders are asked at once for as long as what they could send ahead stays within these.
 const MAX_BUFFERED_BYTES: usize = 8 << 20;
 const MAX_HOLDERS_AT_ONCE: usize = 32;
+/// So many are always asked at once.
+const FEW_HOLDERS: usize = 6;
 /// With more holders than can be asked at once, replies are short and round trips count for more.
 const MAX_BUFFERED_BYTES_OF_MANY: usize = 32 << 20;
 
@@ -52,9 +54,9 @@ const VARIABLE_WIDTH_BYTES: usize = 256;
 
 /// How a reader reaches other workers.
 pub trait Remote: Send + Sync {
-    /// The frames of the holder's [`Reply`](super::Reply). The stream must fail, with a reason,
-    /// rather than wait for a holder that is silent.
-    fn fetch(&self, request: &Request) -> BoxStream<'static, Result<Frame, String>>;
+    /// The frames of the holder's [`Reply`](super::Reply). The stream must fail rather than
+    /// wait for a holder that is silent.
+    fn fetch(&self, request: &Request) -> BoxStream<'static, Result<Frame, Failure>>;
 
     /// These holders are about to be asked, in this order. A transport may connect ahead.
     fn expect(&self, _holders: Vec<String>) {}
@@ -134,7 +136,7 @@ impl ExchangeReadExec {
             self.requests.iter().cloned().partition(|request| *request.holder == **address);
         waiting.rotate_left(turn.fetch_add(1, Ordering::Relaxed) % waiting.len().max(1));
         let many = waiting.len() > MAX_HOLDERS_AT_ONCE;
-        if many {
+        if waiting.len() > FEW_HOLDERS {
             remote.expect(waiting.iter().map(|request| request.holder.clone()).collect());
         }
 
@@ -265,14 +267,13 @@ impl Stream for Reading {
 /// The verified pages of one holder, and then word that there are no more.
 fn arrivals(
     receiver: Receiver,
-    frames: BoxStream<'static, Result<Frame, String>>,
+    frames: BoxStream<'static, Result<Frame, Failure>>,
     buffer_bytes: usize,
 ) -> BoxStream<'static, Result<Arrival, Failure>> {
     futures::stream::try_unfold(Some((receiver, frames)), move |state| async move {
         let Some((mut receiver, mut frames)) = state else { return Ok(None) };
         while !receiver.has_ended() {
-            let frame = frames.next().await.ok_or_else(|| receiver.cut_short())?;
-            let frame = frame.map_err(|reason| receiver.request().unreadable(reason))?;
+            let frame = frames.next().await.ok_or_else(|| receiver.cut_short())??;
             if let Some(rows) = receiver.decode(&frame)? {
                 return Ok(Some((Arrival::Rows(rows), Some((receiver, frames)))));
             }

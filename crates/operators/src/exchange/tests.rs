@@ -44,7 +44,7 @@ struct Network {
 }
 
 impl Remote for Network {
-    fn fetch(&self, request: &Request) -> BoxStream<'static, Result<Frame, String>> {
+    fn fetch(&self, request: &Request) -> BoxStream<'static, Result<Frame, Failure>> {
         self.requests.lock().push(request.clone());
         let store = &self.stores[request.holder.parse::<usize>().unwrap()];
         let mut frames = store.reply(request.clone()).collect();

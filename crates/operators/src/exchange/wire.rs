@@ -66,8 +66,9 @@ impl Request {
 
     /// Blames the holder for trouble that concerns no exchange more than another.
     pub fn unreadable(&self, reason: impl Display) -> Failure {
-        let exchange = self.parts.first().map(|part| part.exchange).unwrap_or_default();
-        Failure::Unreadable { exchange, holder: self.holder.clone(), reason: reason.to_string() }
+        let first = self.parts.first().and_then(|it| Some((it.exchange, it.outputs.first()?.0)));
+        let ((exchange, attempt), holder) = (first.unwrap_or_default(), self.holder.clone());
+        Failure::Unreadable { exchange, attempt, holder, reason: reason.to_string() }
     }
 
     /// The rows of all the outputs, selected or not.

@@ -12,7 +12,7 @@ use pivotwell_protocol::{
     Layout, Mount, Order, Output, Piece, PivotKind, QueryId, Report, Rows, Settings, Size,
     SqlState, Stored, Task, WorkerId,
 };
-use pivotwell_scheduler::{Action, Event, Limits, Scheduler};
+use pivotwell_scheduler::{Action, Event, Limits, Location, Scheduler};
 use rand::SeedableRng;
 
 use crate::Random;
@@ -26,6 +26,7 @@ struct Story {
     now: Duration,
     running: Vec<(WorkerId, Task)>,
     released: Vec<AttemptId>,
+    sought: Vec<FileId>,
     pivots: Vec<PivotKind>,
     outcome: Option<Result<(), SqlState>>,
     /// What a new owner is given.
@@ -38,10 +39,11 @@ struct Story {
 impl Story {
     /// A large table probes a small one on three workers of one slot. The small one has sealed.
     fn in_mid_probe() -> Self {
-        Self::in_mid_probe_of(false)
+        Self::in_mid_probe_of(false).0
     }
 
-    fn in_mid_probe_of(lasting: bool) -> Self {
+    /// With the holder of the small table.
+    fn in_mid_probe_of(lasting: bool) -> (Self, WorkerId) {
         let mut random = Random::seed_from_u64(0);
         let mut builder = Builder::new(100_000, &mut random);
         let probe = builder.scan(vec![vec![Some(1); 2]; 100], 1.0, 1);
@@ -52,11 +54,13 @@ impl Story {
         let case =
             builder.finish(joined, Settings { divergence_threshold: 1e12, ..Settings::default() });
         let mut story = Self::begin(case.query, case.settings, lasting);
+        let mut holder = WORKERS[0];
         while story.running[0].1.fragment.sink.layout != Layout::Result {
             let (worker, task) = story.running.remove(0);
             story.finish(worker, &task);
+            holder = worker;
         }
-        story
+        (story, holder)
     }
 
     /// A scan of twelve stored files. The first two workers hold them, and the third none.
@@ -89,6 +93,7 @@ impl Story {
             now: Duration::ZERO,
             running,
             released,
+            sought: Vec::new(),
             pivots,
             outcome,
             origin: planner.clone(),
@@ -116,6 +121,7 @@ impl Story {
                 Action::Collect { query, attempt, .. } => {
                     self.step(Event::Collected { query, attempt, outcome: Ok(()) })
                 }
+                Action::Locate { files, .. } => self.sought.extend(files),
                 Action::Release { attempt, .. } => self.released.push(attempt),
                 Action::Save { query, save } => {
                     self.pivots.extend(save.pivots.iter().map(|(_, pivot)| pivot.kind));
@@ -228,6 +234,73 @@ fn a_worker_whose_wish_to_leave_overtakes_its_greeting_gets_no_task() {
     story.step(Event::Reported { worker, report: Report::Draining });
     story.hello(worker, worker);
     assert!(story.running.iter().all(|running| running.0 != worker));
+}
+
+#[test]
+fn a_lost_broadcast_stops_only_the_workers_that_may_not_have_built_it() {
+    let (mut story, holder) = Story::in_mid_probe_of(false);
+    let others: Vec<_> = WORKERS.into_iter().filter(|&worker| worker != holder).collect();
+    let first = story.take(others[0]);
+    story.finish(others[0], &first);
+    let (built, building) = (story.take(others[0]), story.take(others[1]));
+    story.step(Event::Disconnected { worker: holder });
+    story.finish(others[0], &built);
+    story.finish(others[1], &building);
+    assert_eq!(story.released, [first.attempt, built.attempt]);
+}
+
+/// The first task of a stored scan fails with `state`, for want of its file.
+fn missing_a_file(state: SqlState) -> (Story, FileId) {
+    let mut story = Story::in_stored_scan();
+    let (worker, task) = story.running.remove(0);
+    let file = file_of(&task).id;
+    let error = Error::new(state, "no copy");
+    story.end(worker, &task, Err(Failure::NoCopy { file, error }));
+    assert_eq!(std::mem::take(&mut story.sought), [file]);
+    (story, file)
+}
+
+fn file_of(task: &Task) -> &Stored {
+    let Piece::Rows(rows) = &task.slice.pieces[0] else { unreachable!() };
+    rows.file.stored.as_ref().unwrap()
+}
+
+#[test]
+fn a_file_is_called_lost_only_when_no_disk_has_it() {
+    let (mut story, file) = missing_a_file(SqlState::DATA_CORRUPTED);
+    let new = Arc::new(Holder { disk: DiskId(2), ..Holder::default() });
+    story.step(Event::Located {
+        query: QUERY,
+        files: vec![(file, Location::On(vec![new.clone()]))],
+    });
+    assert_eq!(story.outcome, None);
+    let again = story.running.iter().map(|it| file_of(&it.1)).rfind(|it| it.id == file);
+    assert_eq!(again.unwrap().holders, [new]);
+
+    let (mut story, file) = missing_a_file(SqlState::DATA_CORRUPTED);
+    story.step(Event::Located { query: QUERY, files: vec![(file, Location::Nowhere)] });
+    assert_eq!(story.outcome, Some(Err(SqlState::DATA_CORRUPTED)));
+}
+
+#[test]
+fn a_file_on_silent_disks_is_an_error_within_ten_seconds() {
+    const TIME_TO_FAIL: u32 = 3;
+    let (mut story, file) = missing_a_file(SqlState::IO_ERROR);
+    let error = Error::new(SqlState::IO_ERROR, "no copy");
+    let earlier = story.running.len();
+    while story.outcome.is_none() {
+        let files = vec![(file, Location::Away(error.clone()))];
+        story.step(Event::Located { query: QUERY, files });
+        let retry = story.running.extract_if(earlier.., |it| file_of(&it.1).id == file).next();
+        for _ in 0..if retry.is_some() { TIME_TO_FAIL } else { 1 } {
+            story.hear_only(&WORKERS);
+        }
+        if let Some((worker, task)) = retry {
+            story.end(worker, &task, Err(Failure::NoCopy { file, error: error.clone() }));
+        }
+    }
+    assert_eq!(story.outcome, Some(Err(SqlState::IO_ERROR)));
+    assert!((5..=7).contains(&story.now.as_secs()), "{:?} after the first failure", story.now);
 }
 
 fn is_at_home(worker: WorkerId, task: &Task) -> bool {

@@ -1,12 +1,14 @@
 //! The simulated cluster: a queue of things that will happen, and the schedulers at its centre.
 
 mod coordinator;
+mod network;
 mod node;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use coordinator::{Account, Coordinator, Write};
+use network::Network;
 use node::Node;
 use pivotwell_planner::{Capacity, Planner};
 use pivotwell_protocol::{
@@ -148,6 +150,7 @@ pub struct World {
     lasting: bool,
     troubles_left: u32,
     nodes: Vec<Node>,
+    network: Network,
     /// The node and the coordinator of each incarnation, by [`WorkerId`].
     incarnations: Vec<(usize, usize)>,
     witnesses: Vec<Witness>,
@@ -177,6 +180,7 @@ impl World {
             lasting: troubles > 0,
             troubles_left: troubles,
             nodes: (0..workers).map(|_| Node::new(slots)).collect(),
+            network: Network::default(),
             incarnations: Vec::new(),
             witnesses: Vec::new(),
             draining: BTreeSet::new(),
@@ -318,6 +322,11 @@ impl World {
             }
         }
         let actions = self.coordinators[at].scheduler.step_all(self.now, events);
+        if !self.network.is_whole(self.now)
+            && self.coordinators[at].scheduler.workers().any(|worker| worker.cut_off)
+        {
+            self.coverage.0.insert("runs in which a worker was cut off".into(), 1);
+        }
         // A crash may come between any two actions.
         actions.into_iter().try_for_each(|action| match self.coordinators[at].alive {
             true => self.carry_out(at, action),
@@ -358,6 +367,8 @@ impl World {
             }
             Action::Disconnect { worker } => self.hang_up(worker),
             Action::Start { .. } => {}
+            Action::Retract { .. } => return Err("rows were taken back from a client".into()),
+            Action::Locate { .. } => return Err("a file was sought that no task had missed".into()),
             Action::Save { query, save } => {
                 let (tenure, pivots) = (tenure(query), save.pivots.len());
                 *coordinator.unsaved_pivots.entry(query).or_default() += pivots;
@@ -410,7 +421,7 @@ impl World {
         let node = self.random.random_range(0..spared.min(8));
         let strike = (self.strike)(&mut self.random);
         self.coverage.note(format!("fault: {:?}", strike.fault));
-        self.witnesses.iter_mut().for_each(|witness| witness.worker_struck = true);
+        self.witnesses.iter_mut().for_each(|witness| witness.strikes += 1);
         self.strike(node, strike);
     }
 }

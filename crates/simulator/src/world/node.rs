@@ -6,8 +6,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use pivotwell_protocol::{
-    AttemptId, Blocks, Bytes, Error, ExchangeId, Failure, Finished, Heartbeat, Hello, Manifest,
-    Order, QueryId, Report, Task, Tenure, Wear, WorkerId,
+    AttemptId, Blocks, Bytes, Error, ExchangeId, Failure, Finished, Heartbeat, Hello, LinkHealth,
+    Manifest, Order, QueryId, Report, Task, Tenure, Wear, WorkerId,
 };
 use pivotwell_scheduler::Event;
 use rand::{RngExt, SeedableRng};
@@ -20,6 +20,7 @@ use crate::faults::{Fault, Strike};
 /// How long a reader waits for a holder that does not answer.
 pub const READ_DEADLINE: Duration = Duration::from_secs(2);
 const LONGEST_RESTART: Duration = Duration::from_secs(25);
+const TIME_TO_FIND_A_DETOUR: Duration = Duration::from_millis(500);
 const HEARTBEAT: Duration = Duration::from_millis(200);
 
 type OutputKey = (QueryId, AttemptId, ExchangeId);
@@ -38,8 +39,9 @@ pub struct Node {
     cut_off_until: Duration,
     draining: Option<WorkerId>,
     paused_until: Duration,
-    unreachable_until: Duration,
-    deaf_until: Duration,
+    pub detours: Vec<usize>,
+    /// The peers whose links it reports on, until they have healed.
+    doubted: BTreeSet<usize>,
     slow_until: Duration,
     full_until: Duration,
     wear: Wear,
@@ -68,6 +70,10 @@ impl Node {
 
     fn is_open(&self, query: QueryId, on: WorkerId) -> bool {
         self.tenures.get(&query).is_some_and(|tenure| tenure.1 == on)
+    }
+
+    pub fn answers(&self, now: Duration) -> bool {
+        self.up && now >= self.paused_until
     }
 
     pub fn new(slots: u32) -> Self {
@@ -177,7 +183,16 @@ impl World {
             Some((query, attempt, outcome.as_ref().ok()?.0.counts.clone()))
         });
         let wear = self.nodes[node].wear;
-        let beat = Heartbeat { running: running.collect(), wear, ..Heartbeat::default() };
+        let doubted =
+            self.nodes[node].doubted.iter().filter(|_| !self.nodes[node].detours.is_empty());
+        let links = doubted.map(|&to| (to, self.health(node, to)));
+        let (running, links): (_, Vec<_>) = (running.collect(), links.collect());
+        let healed = |peer| links.contains(&(peer, LinkHealth::Direct));
+        if self.nodes[node].streams.len() == 1 {
+            self.nodes[node].doubted.retain(|&peer| !healed(peer));
+        }
+        let links = links.iter().map(|(to, health)| (to.to_string(), *health)).collect();
+        let beat = Heartbeat { running, links, wear, ..Heartbeat::default() };
         let arrival = self.report(worker, Report::Heartbeat(beat)).unwrap_or_default();
         self.at(arrival.max(self.now + HEARTBEAT), Happening::Heartbeat { worker });
     }
@@ -222,6 +237,10 @@ impl World {
                 self.witnesses.iter_mut().for_each(|witness| witness.worker_restarted = true);
                 self.strike(node, Strike { fault: Fault::Drain, lasting: LONGEST_RESTART });
             }
+            Order::Detours(workers) => {
+                state.detours = workers.iter().filter_map(|it| it.parse().ok()).collect();
+            }
+            Order::Probe(peer) => state.doubted.extend(peer.parse::<usize>()),
             Order::Leave { query } if state.is_open(query, worker) => state.stop_attempts(query),
             _ => {}
         }
@@ -257,6 +276,7 @@ impl World {
             .fragment
             .joins()
             .find(|join| join.build.broadcast.is_some() && self.now < self.nodes[node].full_until);
+        let mut broken = BTreeSet::new();
         let mut outcome = match refused {
             Some(join) => Err(Failure::Refused {
                 join: join.id,
@@ -264,7 +284,8 @@ impl World {
                 available: Bytes(0),
             }),
             None => {
-                let fetch = &mut |blocks: &Blocks| self.fetch_blocks(node, task.query, blocks);
+                let fetch =
+                    &mut |blocks: &Blocks| self.fetch_blocks(node, task.query, blocks, &mut broken);
                 Execution {
                     case: &self.witnesses[task.query.index()].case,
                     task,
@@ -277,6 +298,16 @@ impl World {
         if let Ok((finished, _)) = &outcome {
             self.witnesses[task.query.index()].note_work(task, &finished.counts);
         }
+        if !broken.is_subset(&self.nodes[node].doubted) {
+            took += TIME_TO_FIND_A_DETOUR;
+        }
+        for &holder in broken.iter().filter(|_| outcome.is_ok()) {
+            self.coverage.note(match self.health(node, holder) {
+                LinkHealth::Detoured => "a read went through a third worker",
+                _ => "a read went through the coordinator",
+            });
+        }
+        self.nodes[node].doubted.extend(broken);
         match &outcome {
             Err(Failure::Unreadable { .. }) => {
                 took += READ_DEADLINE;
@@ -347,7 +378,7 @@ impl World {
             }
             self.report(worker, Report::Ended { query, attempt, outcome: Err(failure) });
         }
-        self.witnesses.iter_mut().for_each(|witness| witness.worker_struck = true);
+        self.witnesses.iter_mut().for_each(|witness| witness.strikes += 1);
         self.strike(node, Strike { fault: Fault::Crash { noticed: true }, lasting: HEARTBEAT });
     }
 
@@ -356,16 +387,15 @@ impl World {
         reader: usize,
         query: QueryId,
         blocks: &Blocks,
+        broken: &mut BTreeSet<usize>,
     ) -> Result<Vec<Rc<Stored>>, Failure> {
         let manifest = &self.nodes[reader].manifests[&(query, blocks.exchange)];
         let outputs = manifest.locate(&blocks.outputs).expect("the manifest lists what is read");
         let held = outputs.iter().filter(|output| output.rows.0 > 0);
         held.map(|output| {
-            self.fetch(
-                Some(reader),
-                &manifest.holders[output.holder as usize],
-                (query, output.attempt, blocks.exchange),
-            )
+            let holder = &manifest.holders[output.holder as usize];
+            broken.extend(holder.parse().ok().filter(|&it| !self.calls(Some(reader), it)));
+            self.fetch(Some(reader), holder, (query, output.attempt, blocks.exchange))
         })
         .collect()
     }
@@ -378,15 +408,11 @@ impl World {
         key: OutputKey,
     ) -> Result<Rc<Stored>, Failure> {
         let index: usize = holder.parse().unwrap_or_default();
-        let node = &self.nodes[index];
-        let deaf = reader.is_some_and(|reader| self.now < self.nodes[reader].deaf_until);
-        let unreachable =
-            self.now < node.unreachable_until && reader.is_none_or(|reader| reader % 2 == 0);
-        let answers = reader == Some(index)
-            || node.up && self.now >= node.paused_until && !deaf && !unreachable;
-        let stored = node.outputs.get(&key).filter(|_| answers).cloned();
+        let stored = self.nodes[index].outputs.get(&key);
+        let stored = stored.filter(|_| self.reaches(reader, index)).cloned();
         stored.ok_or_else(|| Failure::Unreadable {
             exchange: key.2,
+            attempt: key.1,
             holder: holder.to_owned(),
             reason: String::new(),
         })
@@ -416,8 +442,11 @@ impl World {
                     state.paused_until = until;
                 }
             }
-            Fault::Unreachable => state.unreachable_until = until,
-            Fault::Deaf => state.deaf_until = until,
+            Fault::Unreachable
+            | Fault::Deaf
+            | Fault::Firewalled
+            | Fault::CutLinks { .. }
+            | Fault::CutOffGroup => self.network.add(fault, node, until),
             Fault::Corrupt => state.outputs.retain(|_, _| self.random.random()),
             Fault::Slow => state.slow_until = until,
             Fault::Full => state.full_until = until,

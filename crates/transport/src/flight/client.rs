@@ -1,27 +1,32 @@
 //! Fetches replies over one shared connection to each holder. Connections are made when they are
 //! needed, and in a large cluster closed when they have not been for long.
 
+use std::borrow::Cow;
 use std::collections::HashMap;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, Weak};
 use std::task::{Context, Poll};
 use std::time::{Duration, Instant};
 
 use arrow_flight::flight_service_client::FlightServiceClient;
-use arrow_flight::{Empty, FlightData, Ticket};
+use arrow_flight::{FlightData, Ticket};
+use bytes::Bytes;
 use futures::future::BoxFuture;
 use futures::stream::{self, BoxStream};
-use futures::{FutureExt, StreamExt, TryFutureExt};
+use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt};
 use http_body_util::BodyExt;
 use parking_lot::Mutex;
 use pivotwell_operators::exchange::{Frame, Remote, Request};
+use pivotwell_protocol::{Error, Failure, SqlState};
 use tokio::runtime::Handle;
 use tonic::body::Body;
 use tonic::codegen::{Service, http};
 use tonic::transport::Channel;
-use tonic::{Status, Streaming};
+use tonic::{Code, Status, Streaming};
 
-use super::{KEEP_ALIVE_INTERVAL, MAX_MESSAGE_BYTES, Wanted};
+use super::call::{Call, NoReply};
+use super::detours::Links;
+use super::{MAX_MESSAGE_BYTES, Wanted};
 use crate::{reason_for, socket};
 
 /// This many connections are kept however long they lie idle.
@@ -29,6 +34,12 @@ const FEW_CONNECTIONS: usize = 64;
 const LONGEST_IDLE: Duration = Duration::from_secs(900);
 /// A first packet to a peer can take long, so connections that will be needed are made together.
 const CONNECTING_AT_ONCE: usize = 128;
+/// Silence is counted in these.
+const INTERVAL: Duration = Duration::from_millis(50);
+/// A little longer than a server ever leaves a client without a message.
+const DOUBT_AFTER: Duration = Duration::from_millis(300);
+/// Marks the statuses that a server means, as against those that gRPC makes of a broken connection.
+const MEANT: &str = "pivotwell-meant";
 
 /// By holder, each with when it was last asked for.
 type Connections = Mutex<HashMap<String, (Connection, Instant)>>;
@@ -36,17 +47,20 @@ type Connections = Mutex<HashMap<String, (Connection, Instant)>>;
 /// Cheap to clone. Its streams may be polled on any runtime.
 #[derive(Clone)]
 pub struct Client {
-    sockets: Handle,
+    pub(super) sockets: Handle,
     connections: Arc<Connections>,
     most_connections: usize,
+    pub(super) links: Arc<Mutex<Links>>,
+    /// The bytes that it has fetched for other nodes.
+    pub(super) forwarded: Arc<AtomicU64>,
 }
 
 impl Client {
     /// Connections and deadlines run on `sockets`, which should never be kept busy for long.
     pub fn new(sockets: Handle) -> Self {
-        let connections = Arc::default();
+        let (connections, links, forwarded): (Arc<Connections>, _, _) = Default::default();
         sockets.spawn(close_idle(Arc::downgrade(&connections)));
-        Self { sockets, connections, most_connections: usize::MAX }
+        Self { sockets, connections, most_connections: usize::MAX, links, forwarded }
     }
 
     /// Beyond this many, a new connection closes the one that has been idle for longest.
@@ -54,38 +68,93 @@ impl Client {
         Self { most_connections, ..self }
     }
 
+    pub fn forwarded_bytes(&self) -> u64 {
+        self.forwarded.load(Ordering::Relaxed)
+    }
+
     pub(super) fn call(
         &self,
         holder: &str,
-        wanted: &Wanted<&Request>,
-    ) -> BoxStream<'static, Result<Frame, String>> {
-        let (client, holder) = (self.clone(), holder.to_owned());
-        let ticket = postcard::to_stdvec(wanted).map_err(|cause| cause.to_string());
-        let frames = async move {
-            let opened = Call::open(client, holder, Ticket::new(ticket?)).await?;
-            Ok(stream::try_unfold(opened, |(call, mut messages)| async move {
-                Ok(call.next_frame(&mut messages).await?.map(|frame| (frame, (call, messages))))
-            }))
-        };
-        frames.try_flatten_stream().boxed()
+        wanted: &Wanted<'_>,
+    ) -> BoxStream<'static, Result<Frame, NoReply>> {
+        Call::frames(self.clone(), holder, wanted.encode())
     }
 
-    /// The connection to `holder`, and whether it was used before.
-    fn connection(&self, holder: &str) -> Result<(Connection, bool), String> {
+    /// Any byte from the peer is an answer, since the ping's own may queue behind a long reply.
+    pub(super) async fn ping(&self, peer: &str) -> Result<(), Trouble> {
+        let arrivals = self.connection(peer).map_err(Trouble::Broken)?.arrivals;
+        let before = arrivals.load(Ordering::Relaxed);
+        let heard = async {
+            while arrivals.load(Ordering::Relaxed) == before {
+                tokio::time::sleep(INTERVAL / 2).await;
+            }
+        };
+        let answer =
+            async { Hop::open(self, peer, Wanted::Ping.encode(), false).await?.end().await };
+        tokio::select! {
+            answer = answer => answer,
+            () = heard => Ok(()),
+        }
+    }
+
+    pub(super) async fn ping_through(&self, via: &str, peer: &str) -> Result<(), Trouble> {
+        Hop::open(self, via, Wanted::Reach(peer.to_owned()).encode(), false).await?.end().await
+    }
+
+    /// Connects to these peers, or checks the connections, so that all the broken links among them
+    /// are found in the time of one.
+    pub fn probe(&self, peers: Vec<String>) {
+        let client = self.clone();
+        self.sockets.spawn(stream::iter(peers).for_each_concurrent(
+            CONNECTING_AT_ONCE,
+            move |peer| {
+                let client = client.clone();
+                async move {
+                    if !client.is_broken(&peer)
+                        && let Ok(hop) =
+                            Hop::open(&client, &peer, Wanted::Ping.encode(), true).await
+                    {
+                        drop(hop.end().await);
+                    }
+                }
+            },
+        ));
+    }
+
+    pub(super) fn connected(&self) -> Vec<String> {
+        self.connections.lock().keys().cloned().collect()
+    }
+
+    /// Whether the peer's machine has accepted a connection, and its process has yet to speak on it.
+    pub(super) fn is_shaking_hands(&self, peer: &str) -> bool {
+        self.connections.lock().get(peer).is_some_and(|(it, _)| {
+            it.accepted.load(Ordering::Relaxed) && it.arrivals.load(Ordering::Relaxed) == 0
+        })
+    }
+
+    /// From now on, calls to `address` really go to `instead`.
+    #[cfg(test)]
+    pub(super) fn divert(&self, address: &str, instead: &str) {
+        let connection = self.connection(instead).unwrap();
+        self.connections.lock().insert(address.to_owned(), (connection, Instant::now()));
+    }
+
+    fn connection(&self, holder: &str) -> Result<Connection, String> {
         let mut connections = self.connections.lock();
         if let Some((connection, used_at)) = connections.get_mut(holder) {
             *used_at = Instant::now();
-            return Ok((connection.clone(), true));
+            return Ok(connection.clone());
         }
         if connections.len() >= self.most_connections {
             let oldest = connections.values().map(|(_, used_at)| *used_at).min();
             connections.retain(|_, (_, used_at)| Some(*used_at) != oldest);
         }
         let _runtime = self.sockets.enter();
-        let channel = socket::connect(holder).map_err(|error| error.message)?;
-        let connection = Connection { channel, arrivals: Arc::default() };
+        let (accepted, arrivals): (Arc<AtomicBool>, _) = Default::default();
+        let channel = socket::connect_noting(holder, accepted.clone()).map_err(|it| it.message)?;
+        let connection = Connection { channel, accepted, arrivals };
         connections.insert(holder.to_owned(), (connection.clone(), Instant::now()));
-        Ok((connection, false))
+        Ok(connection)
     }
 
     /// Makes the next request connect afresh. TCP may take long to revive a stalled connection.
@@ -110,66 +179,85 @@ async fn close_idle(connections: Weak<Connections>) {
 }
 
 impl Remote for Client {
-    fn fetch(&self, request: &Request) -> BoxStream<'static, Result<Frame, String>> {
-        self.call(&request.holder, &Wanted::Outputs(request))
+    fn fetch(&self, request: &Request) -> BoxStream<'static, Result<Frame, Failure>> {
+        let unreadable = request.unreadable("");
+        let blame = move |no_reply| match (no_reply, unreadable.clone()) {
+            (NoReply::Holder(reason), Failure::Unreadable { exchange, attempt, holder, .. }) => {
+                Failure::Unreadable { exchange, attempt, holder, reason }
+            }
+            (NoReply::Interrupted(reason), _) => Failure::Interrupted(reason),
+            (isolated, _) => Failure::Worker(
+                Error::new(SqlState::IO_ERROR, isolated.to_string())
+                    .with_hint("Check the network between the nodes."),
+            ),
+        };
+        self.call(&request.holder, &Wanted::Outputs(Cow::Borrowed(request))).map_err(blame).boxed()
     }
 
     fn expect(&self, mut holders: Vec<String>) {
         holders.truncate(self.most_connections);
         let known = self.connections.lock();
         holders.retain(|holder| !known.contains_key(holder));
-        let client = self.clone();
-        // Any call makes the connection. If it fails, the fetch that follows will say why.
-        let connect = move |holder: String| {
-            let new = client.connection(&holder).ok().filter(|(_, used)| !used);
-            async move {
-                let Some((connection, _)) = new else { return };
-                let mut flight = FlightServiceClient::new(connection);
-                drop(tokio::time::timeout(socket::patience(), flight.list_actions(Empty {})).await);
-            }
-        };
-        self.sockets.spawn(stream::iter(holders).for_each_concurrent(CONNECTING_AT_ONCE, connect));
-    }
-}
-
-struct Call {
-    client: Client,
-    holder: String,
-    connection: Connection,
-}
-
-enum Trouble {
-    Silent,
-    Broken(Status),
-}
-
-impl Call {
-    async fn open(
-        client: Client,
-        holder: String,
-        ticket: Ticket,
-    ) -> Result<(Self, Streaming<FlightData>), String> {
-        let mut retried = false;
-        loop {
-            let (connection, used) = client.connection(&holder)?;
-            let mut flight = FlightServiceClient::new(connection.clone())
-                .max_decoding_message_size(MAX_MESSAGE_BYTES);
-            let call = Self { client: client.clone(), holder: holder.clone(), connection };
-            match call.watch(flight.do_get(ticket.clone())).await {
-                Ok(response) => return Ok((call, response.into_inner())),
-                // An idle connection may have died unnoticed while its holder is well.
-                Err(Trouble::Broken(_)) if used && !retried => retried = true,
-                Err(trouble) => return Err(trouble.reason()),
-            }
+        if !holders.is_empty() {
+            self.probe(holders);
         }
     }
+}
 
-    async fn next_frame(
-        &self,
-        messages: &mut Streaming<FlightData>,
-    ) -> Result<Option<Frame>, String> {
-        while let Some(data) = self.watch(messages.message()).await.map_err(Trouble::reason)? {
+/// A request to one node, over the connection to it, and the reply as it arrives.
+pub(super) struct Hop {
+    watch: Watch,
+    messages: Streaming<FlightData>,
+}
+
+struct Watch {
+    client: Client,
+    peer: String,
+    connection: Connection,
+    /// After so much silence, it is given up for any detour that has been found.
+    detour_after: Option<Duration>,
+}
+
+#[derive(Debug, derive_more::Display)]
+pub(super) enum Trouble {
+    /// With when the silence began.
+    #[display("it was silent for {:?}", socket::patience())]
+    Silent(Instant),
+    Broken(String),
+    #[display("it was silent, and {_0} could reach it")]
+    Overtaken(String),
+    /// The holder itself has said no.
+    Refused(String),
+    /// The node that was asked for a detour cannot reach the holder either.
+    DeadEnd(String),
+    #[display("no node had room for a detour")]
+    Busy,
+    #[display("its reply began otherwise when it was asked again")]
+    Differs,
+}
+
+impl Hop {
+    /// If it `may_detour`, silence casts doubt on the link.
+    pub async fn open(
+        client: &Client,
+        peer: &str,
+        ticket: Bytes,
+        may_detour: bool,
+    ) -> Result<Self, Trouble> {
+        let connection = client.connection(peer).map_err(Trouble::Broken)?;
+        let mut flight = FlightServiceClient::new(connection.clone())
+            .max_decoding_message_size(MAX_MESSAGE_BYTES);
+        let detour_after = may_detour.then_some(DOUBT_AFTER);
+        let watch = Watch { client: client.clone(), peer: peer.into(), connection, detour_after };
+        let messages = watch.wait(flight.do_get(Ticket::new(ticket))).await?.into_inner();
+        Ok(Self { watch, messages })
+    }
+
+    pub async fn next_frame(&mut self) -> Result<Option<Frame>, Trouble> {
+        while let Some(data) = self.watch.wait(self.messages.message()).await? {
             if data != FlightData::default() {
+                // A detour begins the reply anew, which a few lost packets are not worth.
+                self.watch.detour_after.iter_mut().for_each(|it| *it = socket::patience() / 2);
                 let (note, header, body) = (data.app_metadata, data.data_header, data.data_body);
                 return Ok(Some(Frame { note, header, body }));
             }
@@ -177,43 +265,71 @@ impl Call {
         Ok(None)
     }
 
-    /// Waits for `answer` for as long as the holder is heard from. Intervals without a byte are
-    /// counted, not timed, so that a pause of this process is not blamed on the holder.
-    async fn watch<T>(
-        &self,
-        answer: impl Future<Output = Result<T, Status>>,
-    ) -> Result<T, Trouble> {
+    async fn end(mut self) -> Result<(), Trouble> {
+        self.next_frame().await.map(drop)
+    }
+}
+
+impl Watch {
+    /// Waits for `answer` for as long as the peer is heard from. Intervals without a byte are
+    /// counted, not timed, so that a pause of this process is not blamed on the peer.
+    async fn wait<T>(&self, answer: impl Future<Output = Result<T, Status>>) -> Result<T, Trouble> {
+        let Self { client, peer, connection, detour_after } = self;
         let mut answer = std::pin::pin!(answer);
-        let arrivals = || self.connection.arrivals.load(Ordering::Relaxed);
-        let mut silent = 0;
+        let arrivals = || connection.arrivals.load(Ordering::Relaxed);
+        let (mut silence, mut since) = (Duration::ZERO, Instant::now());
         let trouble = loop {
             let before = arrivals();
             let interval = {
-                let _runtime = self.client.sockets.enter();
-                tokio::time::timeout(KEEP_ALIVE_INTERVAL, &mut answer)
+                let _runtime = client.sockets.enter();
+                tokio::time::timeout(INTERVAL, &mut answer)
             };
             match interval.await {
                 Ok(Ok(answer)) => return Ok(answer),
-                Ok(Err(status)) => break Trouble::Broken(status),
-                Err(_) if arrivals() != before => silent = 0,
-                Err(_) => silent += 1,
+                Ok(Err(status)) if status.metadata().contains_key(MEANT) => {
+                    return Err(Trouble::meant_by(&status));
+                }
+                Ok(Err(status)) => break Trouble::Broken(reason_for(&status)),
+                Err(_) if arrivals() != before => {
+                    (silence, since) = (Duration::ZERO, Instant::now())
+                }
+                Err(_) => silence += INTERVAL,
             }
-            if KEEP_ALIVE_INTERVAL * silent >= socket::patience() {
-                break Trouble::Silent;
+            if silence == DOUBT_AFTER && detour_after.is_some() && client.knows_others() {
+                client.doubt(peer);
+            }
+            if detour_after.is_some_and(|after| silence >= after)
+                && let Some(via) = client.detour_to(peer)
+            {
+                return Err(Trouble::Overtaken(via));
+            }
+            if silence >= socket::patience() {
+                break Trouble::Silent(since);
             }
         };
-        self.client.forget(&self.holder, &self.connection);
+        client.forget(peer, connection);
         Err(trouble)
     }
 }
 
 impl Trouble {
-    fn reason(self) -> String {
-        match self {
-            Self::Silent => {
-                format!("it was silent for {:?}", socket::patience())
-            }
-            Self::Broken(status) => reason_for(&status),
+    /// How a server tells its client of trouble that it has had itself, or on a detour.
+    pub fn pass_on(self) -> Status {
+        let code = match self {
+            Self::Refused(_) => Code::FailedPrecondition,
+            Self::Busy => Code::ResourceExhausted,
+            _ => Code::Unavailable,
+        };
+        let mut status = Status::new(code, self.to_string());
+        status.metadata_mut().insert(MEANT, 1.into());
+        status
+    }
+
+    fn meant_by(status: &Status) -> Self {
+        match status.code() {
+            Code::ResourceExhausted => Self::Busy,
+            Code::Unavailable => Self::DeadEnd(status.message().into()),
+            _ => Self::Refused(status.message().into()),
         }
     }
 }
@@ -223,6 +339,7 @@ impl Trouble {
 #[derive(Clone)]
 struct Connection {
     channel: Channel,
+    accepted: Arc<AtomicBool>,
     arrivals: Arc<AtomicU64>,
 }
 

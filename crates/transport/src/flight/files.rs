@@ -1,4 +1,5 @@
-//! Calls about stored files. They share the connections and the deadlines of outputs.
+//! Calls about stored files. They share the connections, deadlines and detours of outputs, and
+//! their frames are checksummed and numbered in the same way.
 
 use bytes::Bytes;
 use futures::stream::BoxStream;
@@ -7,6 +8,7 @@ use pivotwell_operators::exchange::Frame;
 use pivotwell_protocol::{Error, FileCall, FileReply, FileRequest, Holder, Result, SqlState};
 use tonic::Status;
 
+use super::server::refusal;
 use super::{Client, Wanted};
 
 /// What answers for a worker's stored files. Each reply may have bytes with it.
@@ -35,9 +37,9 @@ impl Client {
         request: FileRequest,
     ) -> impl Stream<Item = Result<(FileReply, Bytes)>> + Unpin + use<> {
         let wanted = Wanted::Files(FileCall { disk: holder.disk, request });
-        let replies = self.call(&holder.address, &wanted).map(|frame| {
-            let frame = frame.map_err(|reason| Error::new(SqlState::CONNECTION_FAILURE, reason))?;
-            match postcard::from_bytes(&frame.note).map_err(Error::internal)? {
+        let replies = self.call(&holder.address, &wanted).enumerate().map(|(position, frame)| {
+            let frame = frame.map_err(no_answer)?;
+            match frame.open(position as u64).map_err(no_answer)? {
                 FileReply::Failed(error) => Err(error),
                 reply => Ok((reply, frame.body)),
             }
@@ -46,11 +48,17 @@ impl Client {
     }
 }
 
-pub(super) fn frame((reply, body): (FileReply, Bytes)) -> Result<Frame, Status> {
-    let note = postcard::to_stdvec(&reply).map_err(|cause| Status::internal(cause.to_string()))?;
-    Ok(Frame { note: note.into(), header: Bytes::new(), body })
+pub(super) fn frames(
+    replies: impl Stream<Item = (FileReply, Bytes)>,
+) -> impl Stream<Item = Result<Frame, Status>> {
+    let seal = |(position, (reply, body))| Frame::of_bytes(position as u64, &reply, body);
+    replies.enumerate().map(seal).map_err(refusal)
+}
+
+fn no_answer(reason: impl ToString) -> Error {
+    Error::new(SqlState::CONNECTION_FAILURE, reason.to_string())
 }
 
 fn cut_short() -> Error {
-    Error::new(SqlState::CONNECTION_FAILURE, "its answer was cut short")
+    no_answer("its answer was cut short")
 }

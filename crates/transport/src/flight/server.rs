@@ -1,4 +1,4 @@
-//! Serves a worker's outputs.
+//! Serves a worker's outputs and files, and any node's detours.
 //!
 //! Frames are made on a few threads of their own, and only as fast as the client takes them.
 //! So neither encoding nor a slow disk delays the sockets, which also carry heartbeats.
@@ -19,8 +19,11 @@ use tokio::net::TcpListener;
 use tonic::service::Routes;
 use tonic::{Request, Response, Status, Streaming};
 
+use super::client::Trouble;
 use super::threads::Threads;
-use super::{FileService, KEEP_ALIVE_INTERVAL, MAX_MESSAGE_BYTES, Wanted, files};
+use super::{
+    Client, FileService, Forwarder, KEEP_ALIVE_INTERVAL, MAX_MESSAGE_BYTES, Wanted, files,
+};
 use crate::socket;
 
 /// A server that has made no frame for this long is stuck, most likely on its disk, and stops
@@ -35,39 +38,69 @@ const REPLY_BYTES: usize = 1 << 20;
 
 /// Serves `store` until the future is dropped, making frames on `threads` threads.
 pub async fn serve(listener: TcpListener, store: OutputStore, threads: usize) -> Result<(), Error> {
-    serve_on(listener, store, None, Threads::start(threads).map_err(cannot_serve)?).await
+    let outputs = Some((store, Threads::start(threads).map_err(cannot_serve)?));
+    serve_on(listener, Server { outputs, files: None, forwarder: None }).await
 }
 
-/// Like [`serve`], for a node that has stored files too.
-pub async fn serve_with_files(
+/// Like [`serve`], with stored files and detours too.
+pub async fn serve_worker(
     listener: TcpListener,
     store: OutputStore,
     files: Arc<dyn FileService>,
+    forwarder: Forwarder,
     threads: usize,
 ) -> Result<(), Error> {
-    serve_on(listener, store, Some(files), Threads::start(threads).map_err(cannot_serve)?).await
+    let outputs = Some((store, Threads::start(threads).map_err(cannot_serve)?));
+    serve_on(listener, Server { outputs, files: Some(files), forwarder: Some(forwarder) }).await
 }
 
-pub(super) async fn serve_on(
-    listener: TcpListener,
-    store: OutputStore,
-    files: Option<Arc<dyn FileService>>,
-    threads: Threads,
-) -> Result<(), Error> {
-    let service = FlightServiceServer::new(Outputs { store, files, threads });
-    socket::serve(listener, Routes::new(service.max_decoding_message_size(MAX_MESSAGE_BYTES)))
-        .await
-        .map_err(cannot_serve)
+/// What a coordinator serves: only detours.
+pub(crate) fn forwarding() -> Routes {
+    let forwarder = Forwarder::of_coordinator(Client::new(tokio::runtime::Handle::current()));
+    Server { outputs: None, files: None, forwarder: Some(forwarder) }.routes()
+}
+
+pub(super) async fn serve_on(listener: TcpListener, server: Server) -> Result<(), Error> {
+    socket::serve(listener, server.routes()).await.map_err(cannot_serve)
 }
 
 fn cannot_serve(cause: impl std::fmt::Display) -> Error {
     Error::new(SqlState::SYSTEM_ERROR, format!("cannot serve outputs: {cause}"))
 }
 
-struct Outputs {
-    store: OutputStore,
-    files: Option<Arc<dyn FileService>>,
-    threads: Threads,
+pub(super) struct Server {
+    pub outputs: Option<(OutputStore, Threads)>,
+    pub files: Option<Arc<dyn FileService>>,
+    pub forwarder: Option<Forwarder>,
+}
+
+impl Server {
+    fn routes(self) -> Routes {
+        Routes::new(FlightServiceServer::new(self).max_decoding_message_size(MAX_MESSAGE_BYTES))
+    }
+
+    /// `None` if this node does not serve such things.
+    fn answer(&self, wanted: Wanted<'_>) -> Option<Messages<Frame>> {
+        let frames = match wanted {
+            Wanted::Ping => return Some(stream::iter([Ok(Frame::default())]).boxed()),
+            Wanted::Reach(peer) => return Some(self.forwarder.clone()?.reach(peer)),
+            Wanted::Forward { to, ticket } => {
+                return Some(self.forwarder.clone()?.forward(to, ticket));
+            }
+            Wanted::Outputs(request) => {
+                let (store, threads) = self.outputs.as_ref()?;
+                frames(store.reply(request.into_owned()), threads.clone()).boxed()
+            }
+            Wanted::Files(call) => files::frames(self.files.as_ref()?.answer(call)).boxed(),
+        };
+        // A reply that waited for memory could be the one that its holders are waiting for.
+        let buffers = self.outputs.as_ref()?.0.charge("a reply", REPLY_BYTES);
+        Some(frames.inspect(move |_| _ = buffers.size()).boxed())
+    }
+}
+
+pub(super) fn refusal(reason: impl std::fmt::Display) -> Status {
+    Trouble::Refused(reason.to_string()).pass_on()
 }
 
 type Messages<T> = BoxStream<'static, Result<T, Status>>;
@@ -78,7 +111,7 @@ fn frames(reply: Reply, threads: Threads) -> impl Stream<Item = Result<Frame, St
         let turn = reply.map(|reply| threads.run(|| take_turn(reply)));
         async move {
             let Some(turn) = turn else { return Ok(None) };
-            turn.await.map(Some).map_err(|_| Status::internal("it failed while making a frame"))
+            turn.await.map(Some).map_err(|_| refusal("it failed while making a frame"))
         }
     });
     turns.map_ok(|frames| stream::iter(frames).map(Ok)).try_flatten()
@@ -106,11 +139,11 @@ fn kept_alive(
             {
                 Ok(frame) => (frame?.map(message), Duration::ZERO),
                 Err(_) if idle < STUCK => (Ok(FlightData::default()), idle + KEEP_ALIVE_INTERVAL),
-                Err(_) => (Err(Status::unavailable(format!("it read nothing in {STUCK:?}"))), idle),
+                Err(_) => (Err(refusal(format!("it read nothing in {STUCK:?}"))), idle),
             };
             Some((message, (frames, idle)))
         });
-    messages.boxed()
+    messages.fuse().boxed()
 }
 
 fn message(Frame { note, header, body }: Frame) -> FlightData {
@@ -122,7 +155,7 @@ fn only_do_get<T>() -> Answer<T> {
 }
 
 #[tonic::async_trait]
-impl FlightService for Outputs {
+impl FlightService for Server {
     type DoGetStream = Messages<FlightData>;
     type HandshakeStream = Messages<HandshakeResponse>;
     type ListFlightsStream = Messages<FlightInfo>;
@@ -133,17 +166,9 @@ impl FlightService for Outputs {
 
     async fn do_get(&self, ticket: Request<Ticket>) -> Answer<Self::DoGetStream> {
         let wanted = postcard::from_bytes(&ticket.get_ref().ticket)
-            .map_err(|cause| Status::invalid_argument(format!("a malformed ticket: {cause}")))?;
-        let frames = match (wanted, &self.files) {
-            (Wanted::Outputs(request), _) => {
-                frames(self.store.reply(request), self.threads.clone()).boxed()
-            }
-            (Wanted::Files(call), Some(files)) => files.answer(call).map(files::frame).boxed(),
-            (Wanted::Files(_), None) => return Err(Status::unimplemented("it stores no files")),
-        };
-        // A reply that waited for memory could be the one that its holders are waiting for.
-        let buffers = self.store.charge("a reply", REPLY_BYTES);
-        let mut messages = kept_alive(frames.inspect(move |_| _ = buffers.size()));
+            .map_err(|cause| refusal(format!("a malformed ticket: {cause}")))?;
+        let frames = self.answer(wanted).ok_or_else(|| refusal("it serves no such thing"))?;
+        let mut messages = kept_alive(frames);
         // The headers wait for the first message, so that a short reply is one packet.
         let first = messages.next().await;
         Ok(Response::new(stream::iter(first).chain(messages).boxed()))

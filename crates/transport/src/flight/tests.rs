@@ -1,5 +1,7 @@
 //! A reader and a holder on real sockets, with a link between them that can be made to fail.
 
+mod detours;
+
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
@@ -20,8 +22,9 @@ use tokio::net::TcpStream;
 use tokio::runtime::Handle;
 use tokio::sync::watch;
 
+use super::server::{Server, serve_on};
 use super::threads::Threads;
-use super::{Client, KEEP_ALIVE_INTERVAL, server};
+use super::{Client, KEEP_ALIVE_INTERVAL};
 use crate::socket;
 
 const QUERY: QueryId = QueryId(1);
@@ -49,6 +52,9 @@ struct Pair {
     link: watch::Sender<Link>,
     connections: Arc<AtomicUsize>,
     reader: ExchangeReader,
+    client: Client,
+    /// Where the holder really listens.
+    upstream: String,
     manifest: Manifest,
     batch: RecordBatch,
     _dir: TempDir,
@@ -62,15 +68,12 @@ impl Pair {
         let holder = store("holder").unwrap();
         let ids: ArrayRef = Arc::new(Int64Array::from_iter_values(0..rows as i64));
         let batch = RecordBatch::try_from_iter([("c0", ids)]).unwrap();
-        let (columns, layout) = (vec![ColumnId(0)], Layout::Result);
-        let sink = Sink { exchange: EXCHANGE, columns, layout, sketch: vec![] };
-        let mut writer = holder.writer(QUERY, AttemptId(0), &sink, &batch.schema()).unwrap();
-        writer.push(&batch).unwrap();
-        writer.finish().unwrap();
+        write(&holder, &batch);
 
         let listener = socket::listen("127.0.0.1:0").await.unwrap();
         let (upstream, threads) = (listener.local_addr().unwrap(), Threads::start(1).unwrap());
-        tokio::spawn(server::serve_on(listener, holder.clone(), None, threads.clone()));
+        let outputs = Some((holder.clone(), threads.clone()));
+        tokio::spawn(serve_on(listener, Server { outputs, files: None, forwarder: None }));
 
         let relay = socket::listen("127.0.0.1:0").await.unwrap();
         let holders = vec![relay.local_addr().unwrap().to_string()];
@@ -84,11 +87,23 @@ impl Pair {
             }
         });
 
-        let client = Arc::new(Client::new(Handle::current()));
-        let reader = ExchangeReader::new(store("reader").unwrap(), "reader", client);
+        let (client, upstream) = (Client::new(Handle::current()), upstream.to_string());
+        let reader =
+            ExchangeReader::new(store("reader").unwrap(), "reader", Arc::new(client.clone()));
         let output = OutputLocation { attempt: AttemptId(0), holder: 0, rows: Rows(rows as u64) };
         let manifest = Manifest { exchange: EXCHANGE, holders, outputs: vec![output], only: None };
-        Self { holder, threads, link, connections, reader, manifest, batch, _dir: dir }
+        Self {
+            holder,
+            threads,
+            link,
+            connections,
+            reader,
+            client,
+            upstream,
+            manifest,
+            batch,
+            _dir: dir,
+        }
     }
 
     fn stream(&self) -> SendableRecordBatchStream {
@@ -121,13 +136,26 @@ impl Pair {
                 assert!(read.unwrap() == self.batch);
                 Ok(())
             }
-            Err(Some(Failure::Unreadable { exchange: EXCHANGE, holder, reason })) => {
+            Err(Some(Failure::Unreadable { exchange: EXCHANGE, holder, reason, .. })) => {
                 assert_eq!(holder, self.manifest.holders[0]);
                 Err(reason)
+            }
+            Err(Some(other @ (Failure::Worker(_) | Failure::Interrupted(_))))
+                if self.client.knows_others() =>
+            {
+                Err(other.to_string())
             }
             Err(other) => panic!("{other:?}"),
         }
     }
+}
+
+fn write(holder: &OutputStore, batch: &RecordBatch) {
+    let (columns, layout) = (vec![ColumnId(0)], Layout::Result);
+    let sink = Sink { exchange: EXCHANGE, columns, layout, sketch: vec![] };
+    let mut writer = holder.writer(QUERY, AttemptId(0), &sink, &batch.schema()).unwrap();
+    writer.push(batch).unwrap();
+    writer.finish().unwrap();
 }
 
 async fn pass(mut near: TcpStream, mut far: TcpStream, link: watch::Sender<Link>) {

@@ -5,7 +5,7 @@ use super::*;
 #[track_caller]
 fn assert_unreadable(outcome: Result<Vec<i64>, Failure>, from: &str, why: &str) {
     match outcome.map(|ids| ids.len()) {
-        Err(Failure::Unreadable { exchange: EXCHANGE, holder, reason }) => {
+        Err(Failure::Unreadable { exchange: EXCHANGE, holder, reason, .. }) => {
             assert_eq!(holder, from);
             assert!(reason.contains(why), "{reason}");
         }

@@ -14,7 +14,7 @@ type Copies = [(WorkerId, AttemptId); 2];
 impl Story {
     /// The client has half of the first page of a scan. Returns where that page is.
     fn in_mid_page() -> (Self, (WorkerId, AttemptId)) {
-        let mut story = Self::in_mid_probe_of(true);
+        let (mut story, _) = Self::in_mid_probe_of(true);
         let (worker, task) = story.running.remove(0);
         story.finish(worker, &task);
         story.client = Rows(5);
@@ -151,6 +151,27 @@ fn a_copy_that_gave_way_while_its_holder_was_silent_is_not_forgotten() {
     assert!(story.running.iter().any(|it| it.0 == first), "the first copy is not in use");
     story.step(Event::Disconnected { worker: first });
     assert_eq!(story.play_out(&[second]), Some(Ok(())));
+}
+
+/// Tasks on one worker share the build of a broadcast. So one that began after a holder was lost
+/// can fail for the sake of an earlier one that still asked that holder.
+#[test]
+fn a_late_complaint_about_a_lost_holder_blames_nobody() {
+    let (mut story, [(first, original), (second, _)]) = Story::streaming_random_groups();
+    let exchange = story.running.iter().find_map(|(_, task)| match &task.slice.pieces[0] {
+        Piece::Blocks(blocks) => Some(blocks.exchange),
+        Piece::Rows(_) => None,
+    });
+    story.step(Event::Disconnected { worker: first });
+    for (worker, task) in std::mem::take(&mut story.running) {
+        story.end(worker, &task, Err(Failure::Cancelled));
+    }
+    let (third, copying) = story.running.remove(0);
+    story.finish_with(third, &copying, LARGE);
+    let (task, holder, reason) = (story.take(second), first.to_string(), String::new());
+    let (exchange, attempt) = (exchange.unwrap(), original);
+    story.end(second, &task, Err(Failure::Unreadable { exchange, attempt, holder, reason }));
+    assert_eq!(story.take(second).stage, task.stage, "the worker that complained was blamed");
 }
 
 #[test]

@@ -1,0 +1,71 @@
+//! Finds the copies of files that a query could not read where it looked for them.
+//!
+//! The disks themselves are asked. So a copy is found from the moment that repair has made it, before
+//! the catalog lists it, and also for a query that was taken over or whose table has been dropped.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use pivotwell_protocol::{DiskId, Error, FileId, FileReply, FileRequest, Result, SqlState};
+use pivotwell_scheduler::Location;
+
+use super::Storage;
+use super::reading::holders_of;
+
+impl Storage {
+    /// A file of which nothing could be learned is left out.
+    pub(super) async fn locate(self, files: Vec<FileId>) -> Vec<(FileId, Location)> {
+        let members = self.0.roster.borrow().members.clone();
+        let (workers, request) = (&self.0.workers, &FileRequest::Lacks(files.clone()));
+        let live = members.into_values().filter(|member| member.live);
+        let mut answers: FuturesUnordered<_> = live
+            .map(|it| async move { (workers.ask(&it.holder, request.clone()).await, it.holder) })
+            .collect();
+        let (mut found, mut answered) = (BTreeMap::<_, Vec<_>>::new(), BTreeSet::new());
+        while found.len() < files.len()
+            && let Some((answer, holder)) = answers.next().await
+        {
+            let Ok(FileReply::Lacking(lacking)) = answer else { continue };
+            answered.insert(holder.disk);
+            for file in files.iter().filter(|file| !lacking.contains(file)) {
+                found.entry(*file).or_default().push(holder.clone());
+            }
+        }
+        let rest: BTreeSet<_> = files.into_iter().filter(|it| !found.contains_key(it)).collect();
+        let mut locations = match rest.is_empty() {
+            true => BTreeMap::new(),
+            false => self.blocking(move |it| it.listed(rest, &answered)).await.unwrap_or_default(),
+        };
+        locations.extend(found.into_iter().map(|(file, on)| (file, Location::On(on))));
+        locations.into_iter().collect()
+    }
+
+    /// Of files that none of the disks that have `answered` has: whether another may.
+    fn listed(
+        &self,
+        files: BTreeSet<FileId>,
+        answered: &BTreeSet<DiskId>,
+    ) -> Result<BTreeMap<FileId, Location>> {
+        self.0.catalog.refresh()?;
+        let (manifests, roster) = (self.0.catalog.manifests()?, self.0.roster.borrow());
+        let mut locations: BTreeMap<_, _> =
+            files.iter().map(|&it| (it, Location::Nowhere)).collect();
+        let tables = self.0.catalog.tables();
+        let entries =
+            manifests.tables.iter().flat_map(|(&id, it)| it.entries().map(move |e| (id, e)));
+        for (table, entry) in entries.filter(|(_, entry)| files.contains(&entry.id)) {
+            let table = tables.iter().find(|it| it.id == table);
+            let location = entry.id.location(table.map_or("dropped", |it| &it.definition.name));
+            let holders = holders_of(entry, &manifests, &roster);
+            if let Some(away) = holders.iter().find(|holder| !answered.contains(&holder.disk)) {
+                let message = format!("no copy of {location} can be reached");
+                let error = Error::new(SqlState::IO_ERROR, message)
+                    .with_detail(format!("{} has one, and does not answer.", away.name))
+                    .with_hint("Start that worker. No data is lost unless its disk is.");
+                locations.insert(entry.id, Location::Away(error));
+            }
+        }
+        Ok(locations)
+    }
+}

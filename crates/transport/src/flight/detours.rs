@@ -1,0 +1,293 @@
+//! What a node knows of its links, and how it finds a way round a broken one.
+//!
+//! A link is trusted until a call over it meets silence or breaks. From then on one task looks after
+//! it, for all calls and all queries, until the peer answers directly again:
+//!
+//! ```text
+//!   ping the peer ------------------------------------------------> it answers: Direct
+//!        ask 3 workers to ping it, then 6 more, then the coordinators -> one has: Via
+//!                                                                       none has: NoWay
+//! ```
+//!
+//! A detour has one hop, and a node that is asked for one never looks for another. So however many
+//! links are broken, each costs a bounded number of messages a second.
+
+use std::collections::{BTreeSet, HashMap};
+use std::future::pending;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
+use pivotwell_protocol::LinkHealth;
+use tokio::sync::{Notify, watch};
+use tokio::time::{sleep, timeout};
+
+use super::Client;
+use super::client::Trouble;
+use crate::socket;
+
+/// The direct ping is this far ahead of any other, so that a peer which is only busy wins the race.
+const HEAD_START: Duration = Duration::from_millis(100);
+/// How many workers are asked in each wave, and how long they have until the next.
+const WAVES: [(usize, Duration); 2] =
+    [(3, Duration::from_millis(150)), (6, Duration::from_millis(250))];
+/// A round takes at least this long, and for a peer that seems dead ever longer.
+const SHORTEST_ROUND: Duration = Duration::from_secs(1);
+const LONGEST_ROUND: Duration = Duration::from_secs(8);
+/// A detour through a worker is checked in one round of so many, unless a call fails on it.
+const ROUNDS_FOR_A_DETOUR: u32 = 8;
+/// A peer that seems dead, and that nobody has called for this long, is forgotten.
+const FORGOTTEN_AFTER: Duration = Duration::from_secs(60);
+/// Links seldom break alone, so a broken one has all others checked, at most this often.
+const TIME_BETWEEN_SURVEYS: Duration = Duration::from_secs(10);
+
+/// How a peer can be reached.
+#[derive(Clone, Debug, PartialEq)]
+pub(super) enum Way {
+    Direct,
+    Worker(String),
+    Coordinator(String),
+    /// Unless `isolated`, others have tried too, or there is nobody to ask.
+    None {
+        isolated: bool,
+    },
+}
+
+#[derive(Default)]
+pub(super) struct Links {
+    workers: Vec<String>,
+    coordinators: BTreeSet<String>,
+    /// Each has a task that looks after it.
+    doubted: HashMap<String, (Arc<Link>, Instant)>,
+    /// What the coordinators are to be told, and when it was last found true.
+    news: HashMap<String, (LinkHealth, Instant)>,
+    searches: usize,
+    surveyed_at: Option<Instant>,
+}
+
+#[derive(Default)]
+struct Link {
+    /// With when it was found.
+    way: watch::Sender<Option<(Way, Instant)>>,
+    search_again: Notify,
+}
+
+impl Way {
+    pub fn via(&self) -> Option<&str> {
+        match self {
+            Self::Worker(via) | Self::Coordinator(via) => Some(via),
+            Self::Direct | Self::None { .. } => None,
+        }
+    }
+
+    fn health(&self) -> LinkHealth {
+        match self {
+            Self::Direct => LinkHealth::Direct,
+            Self::Worker(_) => LinkHealth::Detoured,
+            Self::Coordinator(_) => LinkHealth::Unreachable,
+            Self::None { isolated: false } => LinkHealth::PeerIsolated,
+            Self::None { isolated: true } => LinkHealth::SelfIsolated,
+        }
+    }
+}
+
+impl Links {
+    fn way_to(&self, peer: &str) -> Option<Way> {
+        Some(self.doubted.get(peer)?.0.way.borrow().as_ref()?.0.clone())
+    }
+
+    fn note(&mut self, peer: &str, way: &Way) {
+        // Until it has been told of other workers, it cannot say that none of them would do.
+        let health = match way.health() {
+            LinkHealth::Unreachable if self.workers.is_empty() => LinkHealth::Detoured,
+            health => health,
+        };
+        let before = self.news.get(peer).map_or(LinkHealth::Direct, |news| news.0);
+        if health != before {
+            tracing::info!(peer, ?health, via = way.via(), "a link has changed");
+        }
+        if health != LinkHealth::Direct || health != before {
+            self.news.insert(peer.to_owned(), (health, Instant::now()));
+        }
+    }
+}
+
+impl Client {
+    /// The workers that it may ask for a detour.
+    pub fn set_detours(&self, workers: Vec<String>) {
+        self.links.lock().workers = workers;
+    }
+
+    /// A coordinator that this node has `joined` is its detour of last resort.
+    pub fn set_coordinator(&self, address: &str, joined: bool) {
+        let coordinators = &mut self.links.lock().coordinators;
+        match joined {
+            true => coordinators.insert(address.to_owned()),
+            false => coordinators.remove(address),
+        };
+    }
+
+    /// What has been found of links since `told`, which is moved on. A broken link is found so again
+    /// every few seconds.
+    pub fn link_news(&self, told: &mut Option<Instant>) -> Vec<(String, LinkHealth)> {
+        let mut links = self.links.lock();
+        let since = told.replace(Instant::now());
+        links.news.retain(|_, (_, at)| at.elapsed() < FORGOTTEN_AFTER);
+        let news = links.news.iter().filter(|(_, (_, at))| Some(*at) >= since);
+        news.map(|(peer, (health, _))| (peer.clone(), *health)).collect()
+    }
+
+    /// Whether `peer` was last found not to answer directly.
+    pub fn is_broken(&self, peer: &str) -> bool {
+        self.links.lock().way_to(peer).is_some()
+    }
+
+    /// The node that calls to `peer` should go through.
+    pub(super) fn detour_to(&self, peer: &str) -> Option<String> {
+        self.links.lock().way_to(peer)?.via().map(str::to_owned)
+    }
+
+    pub(super) fn knows_others(&self) -> bool {
+        let links = self.links.lock();
+        !links.workers.is_empty() || !links.coordinators.is_empty()
+    }
+
+    /// Has the link looked after. If no way was found before, one is sought again at once.
+    pub(super) fn doubt(&self, peer: &str) {
+        let link = self.doubted(peer);
+        if matches!(*link.way.borrow(), Some((Way::None { .. }, _))) {
+            link.search_again.notify_one();
+        }
+    }
+
+    /// The way to `peer`, as found at some time after `since`.
+    pub(super) async fn find_way(&self, peer: &str, since: Instant) -> Way {
+        let is_fresh = |found: &Option<(Way, Instant)>| {
+            found.as_ref().is_some_and(|(way, at)| *way == Way::Direct || *at >= since)
+        };
+        let link = self.doubted(peer);
+        let mut way = link.way.subscribe();
+        if way.borrow().is_some() && !is_fresh(&way.borrow()) {
+            link.search_again.notify_one();
+        }
+        let found = way.wait_for(is_fresh).await.ok().and_then(|found| found.clone());
+        found.map_or(Way::Direct, |(way, _)| way)
+    }
+
+    fn doubted(&self, peer: &str) -> Arc<Link> {
+        let mut links = self.links.lock();
+        let (link, called_at) = links.doubted.entry(peer.to_owned()).or_insert_with(|| {
+            let link = Arc::<Link>::default();
+            self.sockets.spawn(self.clone().look_after(peer.to_owned(), link.clone()));
+            (link, Instant::now())
+        });
+        *called_at = Instant::now();
+        link.clone()
+    }
+
+    async fn look_after(self, peer: String, link: Arc<Link>) {
+        let (mut way, mut unchecked, mut length) = (Way::Direct, 0, SHORTEST_ROUND);
+        loop {
+            let answers = self.ping(&peer).map(|outcome| outcome.is_ok()).boxed().shared();
+            let ping_ends_as = async |wanted| {
+                if answers.clone().await != wanted {
+                    pending::<()>().await;
+                }
+            };
+            let round = async {
+                let began = Instant::now();
+                if unchecked == 0 {
+                    let _ = timeout(HEAD_START, ping_ends_as(false)).await;
+                    // A busy peer is slow to shake hands, but its machine has answered.
+                    while self.is_shaking_hands(&peer) && began.elapsed() < socket::patience() / 3 {
+                        sleep(HEAD_START / 4).await;
+                    }
+                    way = self.search(&peer, &[]).await;
+                    if way.via().is_none() {
+                        ping_ends_as(false).await;
+                    }
+                    self.publish(&peer, &link, &way);
+                }
+                self.links.lock().note(&peer, &way);
+                let seems_dead = way == Way::None { isolated: false };
+                length = if seems_dead { LONGEST_ROUND.min(length * 2) } else { SHORTEST_ROUND };
+                let is_settled = matches!(way, Way::Worker(_));
+                let rest =
+                    ping_ends_as(false).then(|()| sleep(length.saturating_sub(began.elapsed())));
+                unchecked = tokio::select! {
+                    () = rest => if is_settled { (unchecked + 1) % ROUNDS_FOR_A_DETOUR } else { 0 },
+                    () = link.search_again.notified() => 0,
+                };
+            };
+            let healed = tokio::select! {
+                () = ping_ends_as(true) => true,
+                () = round => false,
+            };
+            let mut links = self.links.lock();
+            let unwanted =
+                links.doubted.get(&peer).is_none_or(|it| it.1.elapsed() > FORGOTTEN_AFTER);
+            if healed || unwanted && way == (Way::None { isolated: false }) {
+                links.doubted.remove(&peer);
+                links.note(&peer, &Way::Direct);
+                link.way.send_replace(Some((Way::Direct, Instant::now())));
+                return;
+            }
+        }
+    }
+
+    fn publish(&self, peer: &str, link: &Link, way: &Way) {
+        let is_new = link.way.send_replace(Some((way.clone(), Instant::now()))).is_none();
+        let mut links = self.links.lock();
+        let is_due = links.surveyed_at.is_none_or(|at| at.elapsed() > TIME_BETWEEN_SURVEYS);
+        if is_new && is_due && *way != (Way::None { isolated: false }) {
+            links.surveyed_at = Some(Instant::now());
+            let mut others: BTreeSet<_> = links.workers.iter().cloned().collect();
+            others.extend(self.connected());
+            others.retain(|it| it != peer && !links.coordinators.contains(it));
+            self.probe(others.into_iter().collect());
+        }
+    }
+
+    /// The first node, other than those to `avoid`, to say that `peer` answers it.
+    pub(super) async fn search(&self, peer: &str, avoid: &[String]) -> Way {
+        let (mut workers, coordinators, is_alone) = {
+            let mut links = self.links.lock();
+            let turn = links.searches % links.workers.len().max(1);
+            links.searches += 1;
+            let (later, first) = links.workers.split_at(turn);
+            let is_alone =
+                links.coordinators.is_empty() && links.workers.iter().all(|it| it == peer);
+            let usable = |via: &&String| *via != peer && !avoid.contains(via);
+            let workers = first.iter().chain(later).filter(usable);
+            let workers = workers.filter(|via| links.way_to(via).is_none());
+            let coordinators = links.coordinators.iter().filter(usable);
+            (
+                workers.cloned().map(Way::Worker).collect::<Vec<_>>().into_iter(),
+                coordinators.cloned().map(Way::Coordinator).collect::<Vec<_>>(),
+                is_alone,
+            )
+        };
+        let waves = WAVES.map(|(count, wait)| (workers.by_ref().take(count).collect(), wait));
+        let (mut asked, mut isolated) = (FuturesUnordered::new(), !is_alone);
+        for (wave, wait) in waves.into_iter().chain([(coordinators, socket::patience() * 2)]) {
+            asked.extend(wave.into_iter().map(async |way: Way| {
+                let outcome = self.ping_through(way.via().unwrap_or_default(), peer).await;
+                outcome.map(|()| way)
+            }));
+            let first_way = async {
+                while let Some(outcome) = asked.next().await {
+                    match outcome {
+                        Ok(way) => return Some(way),
+                        Err(trouble) => isolated &= !matches!(trouble, Trouble::DeadEnd(_)),
+                    }
+                }
+                None
+            };
+            if let Ok(Some(way)) = timeout(wait, first_way).await {
+                return way;
+            }
+        }
+        Way::None { isolated }
+    }
+}

@@ -1,0 +1,34 @@
+# What a broken link costs
+
+**The problem.** The run on 1,000 machines [failed on broken links](many-workers.md#broken-links-are-found-one-at-a-time).
+A query answered each by doing without one of its ends, which is a vertex cover: with 1% of pairs broken
+at random it leaves 271 of 1,000 workers. Finding the links sooner would only have got there sooner.
+
+## The options
+
+| Option | |
+|---|---|
+| Probe all links all the time, and route from the coordinator's map | A million pings a round at 1,000 workers, paid by a healthy cluster. Not built. |
+| Copy a holder's outputs to a third worker as a stage | Every reader waits for a round of scheduling, and stored files and repair need something else. Not built. |
+| **The reader finds its own detour, in the transport** | One mechanism for all that nodes ask each other, and a healthy cluster pays nothing. The first read over each broken link waits about half a second. |
+| Where no worker leads there: run the task inside the cut-off group | It needs placement to know the partition, and does not help a join of both sides' files. Not built. |
+| **Where no worker leads there: go through the coordinator** | Every worker that gets tasks reaches it. So no answer depends on leaving out the right workers, which becomes only a matter of speed. |
+
+The last choice is what let the old rule go. An output is now unreadable only if nobody could get it, so
+there is no blame to share between a reader and a holder.
+
+A reply that is cut in the middle is asked for again from its start, and the frames that the reader has are
+compared by checksum and dropped. Going on from a row would save those bytes, but an output that has
+since gone to disk is cut into other frames, and a mistake there would be a wrong answer.
+
+## What went wrong on the way
+
+- **A ping queued behind a long reply.** The coordinator, passing on a cut-off worker's outputs at its full
+  bandwidth, said that it could not reach that worker. 27 attempts were retried and the query took 1.56
+  times as long. Any byte from a peer now answers a ping.
+- **The one good worker was cut off.** Of three, two could be called by nobody, and the third had the most
+  broken links. The simulator found it at seed 12282. A link now counts only against the end that others
+  have shown to be at fault. Seed 3648 did the same with a real partition, so those that are cut off are
+  readmitted when all others have failed a query.
+- **Sparing readers let second attempts start without their inputs.** A task that had built its broadcast
+  went on after the holder's loss, was raced, and its rivals failed twelve times.
