@@ -1,6 +1,7 @@
 """What each fault does. It lasts as long as its function runs, and leaves its nodes running."""
 
 import contextlib
+import itertools
 import os
 import random
 import shutil
@@ -130,6 +131,23 @@ def _cut(blow: Blow, others: list[Node]) -> None:
         time.sleep(blow.seconds)
 
 
+def _cut_many_links(blow: Blow) -> None:
+    """A third of the links of its workers, each one way. Most have a detour."""
+    links = [(node, other) for node in blow.nodes for other in blow.cluster.workers]
+    links = [blow.rng.sample(link, 2) for link in links if link[0] is not link[1]]
+    links = blow.rng.sample(links, len(links) // 3 + 1)
+    blow.detail = f"({len(links)} links)"
+    with network.cut(links):
+        time.sleep(blow.seconds)
+
+
+def _cut_off_group(blow: Blow) -> None:
+    """Its workers reach only each other and the coordinators."""
+    others = [worker for worker in blow.cluster.workers if worker not in blow.nodes]
+    with network.cut(itertools.product(blow.nodes, others)):
+        time.sleep(blow.seconds)
+
+
 def partition(others: Callable[[Blow], list[Node]], workers: int = 1) -> Kind:
     return Kind(lambda blow: _cut(blow, others(blow)), 2, workers, length=0.5, partition=True)
 
@@ -147,6 +165,8 @@ KINDS = {
     "cut_from_coordinator": partition(lambda blow: blow.cluster.coordinators),
     "cut_from_workers": partition(lambda blow: blow.cluster.workers),
     "cut_one_link": partition(lambda blow: blow.nodes, workers=2),
+    "cut_many_links": Kind(_cut_many_links, 2, workers=2, length=0.5, partition=True),
+    "cut_off_group": Kind(_cut_off_group, 2, workers=2, length=0.5, partition=True),
     "kill_coordinator": Kind(_crash, 1, workers=0),
     "kill_and_empty_coordinator": Kind(_crash_and_empty, 1, workers=0),
     "terminate_coordinator": Kind(_terminate, 1, workers=0),

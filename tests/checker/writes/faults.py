@@ -84,7 +84,7 @@ DATABASE_KINDS = ["restart_database", "cut_coordinator_from_database", "cut_coor
 KINDS |= {name: of_coordinators.KINDS[name] for name in DATABASE_KINDS}
 
 #: These make a holder late rather than absent, so that it is raced. They too must be asked for.
-LAGGING_KINDS = ["slow", "cut_one_link"]
+LAGGING_KINDS = ["slow", "cut_one_link", "cut_many_links", "cut_off_group"]
 KINDS |= {name: faults.KINDS[name] for name in LAGGING_KINDS}
 
 
