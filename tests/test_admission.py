@@ -11,8 +11,8 @@ from harness.client import Client
 from harness.cluster import Cluster, wait_until
 
 RUNNING, QUEUED = 3, 5
-#: Its client never reads, so it holds its place without using a core for long.
-UNREAD = b"SELECT value, repeat('x', 100) FROM generate_series(1, 8000000)"
+#: It computes for ever, and so keeps its place.
+ENDLESS = "SELECT max(repeat(value::text, 2)) FROM generate_series(1, 1000000000000)"
 
 
 class Crowd:
@@ -23,20 +23,13 @@ class Crowd:
 
     def ask(self, user: str, count: int = 1) -> None:
         for _ in range(count):
-            before = len(self.queries())
             self.connections.append(self.cluster.connect(user=user))
-            self.connections[-1].pgconn.send_query(UNREAD)
-            wait_until(lambda n=before: self.settled(n + 1), "the query to wait or be refused")
+            # A cursor is declared once its query is with the scheduler.
+            self.connections[-1].execute(f"DECLARE c CURSOR WITH HOLD FOR {ENDLESS}")
 
     def queries(self) -> list:
         return self.observer.records(
             "SELECT * FROM system.queries WHERE sql LIKE '%repeat%' ORDER BY query_id"
-        )
-
-    def settled(self, count: int) -> bool:
-        queries = self.queries()
-        return len(queries) == count and all(
-            query.finished_at or query.waiting_for for query in queries
         )
 
     def states(self) -> list[str]:
@@ -61,9 +54,9 @@ def crowd(tmp_path) -> Iterator[Crowd]:
 def test_long_queries_wait_with_a_reason_and_a_short_one_passes_them(crowd):
     crowd.ask("bob", RUNNING + 2)
     wait_until(lambda: crowd.states() == ["running"] * RUNNING + ["queued"] * 2, "the queue")
-    reasons = ["the client"] * RUNNING + ["admission"] * 2
+    expected = [False] * RUNNING + [True] * 2
     wait_until(
-        lambda: [(it.waiting_for or "").split(":")[0] for it in crowd.queries()] == reasons,
+        lambda: ["admission:" in (it.waiting_for or "") for it in crowd.queries()] == expected,
         "the reasons",
     )
     short = crowd.observer.run("SELECT sum(value) FROM generate_series(1, 1000)")

@@ -21,26 +21,28 @@ DEEP_TYPE = "arrow_cast(NULL, '" + "List(" * 600_000 + "Int8" + ")" * 600_000 + 
 
 
 def huge(width: str) -> str:
-    """10 GB, from a function that checks nothing."""
-    return f"length(array_to_string(range(100000), repeat('x', {width})))"
+    """A hundred values, of which each is small enough to pass any check."""
+    values = ", ".join(f"repeat('x', {width} + {number})" for number in range(100))
+    return f"length(concat({values}))"
 
 
 HOSTILE = {
     "an abort": "SELECT approx_percentile_cont(0.5, 100000000000000) WITHIN GROUP (ORDER BY v)"
     " FROM (VALUES (1), (2)) t(v)",
     "a deep type": f"SELECT {DEEP_TYPE}",
-    "a constant": f"SELECT {huge('100000')}",
-    "a constant beside a table": f"SELECT n FROM parts WHERE n = {huge('100000')}",
-    "a series' end": f"SELECT * FROM generate_series(1, {huge('100000')})",
-    "a system table": f"SELECT {huge('100000 + slots')} FROM system.workers",
-    "the catalog": f"SELECT {huge('90000 + oid % 2')} FROM pg_namespace",
+    "a long list": "SELECT length(array_to_string(range(100000), repeat('x', 100000)))",
+    "a constant": f"SELECT {huge('4000000')}",
+    "a constant beside a table": f"SELECT n FROM parts WHERE n = {huge('4000000')}",
+    "a series' end": f"SELECT * FROM generate_series(1, {huge('4000000')})",
+    "a system table": f"SELECT {huge('4000000 + slots')} FROM system.workers",
+    "the catalog": f"SELECT {huge('1000000 + oid % 2')} FROM pg_namespace",
     "a sample": f"EXPLAIN SELECT * FROM parts WHERE {huge('100000 + n')} = 1",
-    "a folder's name": f"EXPLAIN SELECT * FROM parts WHERE {huge('100000 + part')} = 1",
+    "a folder's name": f"EXPLAIN SELECT * FROM parts WHERE {huge('4000000 + part')} = 1",
     "a long sum": "SELECT 1" + "+1" * 1_000_000,
-    "a prepared statement": f"PREPARE p AS SELECT {huge('100000')}",
+    "a prepared statement": f"PREPARE p AS SELECT {huge('4000000')}",
     "a view": f"CREATE VIEW v AS SELECT {DEEP_TYPE} AS c",
-    "a new table": f"CREATE TABLE t AS SELECT {huge('100000')} AS c",
-    "a default": f"CREATE TABLE t (c bigint DEFAULT {huge('100000')})",
+    "a new table": f"CREATE TABLE t AS SELECT {huge('4000000')} AS c",
+    "a default": f"CREATE TABLE t (c bigint DEFAULT {huge('4000000')})",
 }
 
 

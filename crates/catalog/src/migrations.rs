@@ -26,6 +26,7 @@ const MIGRATIONS: &[(&str, &str)] = &[
     migration!("counts"),
     migration!("users"),
     migration!("concealed"),
+    migration!("user-settings"),
 ];
 
 /// The tables that the scripts make, in their order.

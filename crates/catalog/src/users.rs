@@ -36,6 +36,10 @@ pub struct User {
 pub struct Users {
     by_name: BTreeMap<String, User>,
     grants: BTreeSet<(String, i64)>,
+    /// By the user's id, and so with those for all users first.
+    settings: BTreeMap<(i64, String), String>,
+    /// Rises with every change.
+    pub version: u64,
     /// From which the salts of users who do not exist are made, alike on every coordinator.
     #[serde(skip)]
     pub decoy_key: Vec<u8>,
@@ -56,11 +60,32 @@ pub enum Readable {
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum UserChange {
-    Create { name: String, options: UserOptions },
-    Alter { name: String, options: UserOptions },
-    Drop { names: Vec<String>, if_exists: bool },
-    Grant { what: Readable, to: Vec<String> },
-    Revoke { what: Readable, from: Vec<String> },
+    Create {
+        name: String,
+        options: UserOptions,
+    },
+    Alter {
+        name: String,
+        options: UserOptions,
+    },
+    Drop {
+        names: Vec<String>,
+        if_exists: bool,
+    },
+    /// For one user, or for all. With no value it resets, and with no name it resets everything.
+    Set {
+        user: Option<String>,
+        name: Option<String>,
+        value: Option<String>,
+    },
+    Grant {
+        what: Readable,
+        to: Vec<String>,
+    },
+    Revoke {
+        what: Readable,
+        from: Vec<String>,
+    },
 }
 
 impl User {
@@ -84,7 +109,11 @@ impl Users {
         let all = "SELECT relation, user_id FROM grants";
         let grants = db.map(all, &[], |row| Ok((row.get(0)?, row.get(1)?)))?;
         let decoy_key = db.value("SELECT value FROM secrets WHERE name = 'decoy'", &[])?;
+        let all = "SELECT user_id, name, value FROM user_settings";
+        let settings = db.map(all, &[], |row| Ok(((row.get(0)?, row.get(1)?), row.get(2)?)))?;
         Ok(Self {
+            settings: settings.into_iter().collect(),
+            version: db.counter(VERSION)?,
             by_name: users.into_iter().map(|user| (user.name.clone(), user)).collect(),
             grants: grants.into_iter().collect(),
             decoy_key: decoy_key.unwrap_or_default(),
@@ -108,6 +137,13 @@ impl Users {
         let names: BTreeMap<_, _> = self.all().map(|user| (user.id, &*user.name)).collect();
         let name = |id| names.get(id).copied().unwrap_or(PUBLIC);
         self.grants.iter().map(|(relation, id)| (&**relation, name(id))).collect()
+    }
+
+    /// Each with its user, its name and its value. Those for all users have none, and come first.
+    pub fn settings(&self) -> Vec<(Option<&str>, &str, &str)> {
+        let names: BTreeMap<_, _> = self.all().map(|user| (user.id, &*user.name)).collect();
+        let settings = self.settings.iter();
+        settings.map(|((id, name), value)| (names.get(id).copied(), &**name, &**value)).collect()
     }
 
     /// Someone who logged in earlier, with the rights that they have now.
@@ -147,6 +183,9 @@ impl Catalog {
                 UserChange::Alter { name, options } => alter(db, id_of(db, name)?, options),
                 UserChange::Drop { names, if_exists } => {
                     names.iter().try_for_each(|name| remove(db, name, *if_exists))
+                }
+                UserChange::Set { user, name, value } => {
+                    set(db, user.as_ref().map_or(Ok(PUBLIC_ID), |it| id_of(db, it))?, name, value)
                 }
                 UserChange::Grant { what, to } => grant(db, what, to, true),
                 UserChange::Revoke { what, from } => grant(db, what, from, false),
@@ -194,9 +233,21 @@ fn alter(db: &Transaction, id: i64, UserOptions { verifier, admin }: &UserOption
     Ok(())
 }
 
+fn set(db: &Transaction, id: i64, name: &Option<String>, value: &Option<String>) -> Result<()> {
+    let reset = "DELETE FROM user_settings WHERE user_id = $1 AND name = coalesce($2, name)";
+    db.execute(reset, &values![id, name])?;
+    if value.is_some() {
+        db.execute("INSERT INTO user_settings VALUES ($1, $2, $3)", &values![id, name, value])?;
+    }
+    Ok(())
+}
+
 fn remove(db: &Transaction, name: &str, if_exists: bool) -> Result<()> {
     match db.value::<i64>("DELETE FROM users WHERE name = $1 RETURNING id", &values![name])? {
-        Some(id) => db.execute("DELETE FROM grants WHERE user_id = $1", &values![id]).map(drop),
+        Some(id) => {
+            db.execute("DELETE FROM grants WHERE user_id = $1", &values![id])?;
+            set(db, id, &None, &None)
+        }
         None if if_exists => Ok(()),
         None => Err(undefined(name)),
     }

@@ -11,6 +11,7 @@
 
 mod actor;
 mod album;
+mod eviction;
 mod origin;
 mod running;
 mod tenures;
@@ -29,7 +30,8 @@ use pivotwell_operators::storage::Tails;
 use pivotwell_planner::query::Query;
 use pivotwell_planner::{Capacity, Planner};
 use pivotwell_protocol::{
-    Bytes, Error, QueryId, Report, Result, Rows, Save, Settings, Tenure, Totals, WorkerId,
+    Bytes, Error, QueryId, Report, Result, Rows, Save, Settings, Tenure, Totals, UserLimits,
+    WorkerId,
 };
 use pivotwell_scheduler::{Elsewhere, Event, Limits, Liveness, Replayed, Scheduler, Wait};
 use pivotwell_sql::lower::Lowered;
@@ -41,6 +43,7 @@ use crate::metrics::Labelled;
 use crate::spool::Spool;
 use actor::{Actor, Message};
 use album::Album;
+pub use eviction::start_eviction;
 use origin::Origin;
 pub use running::{Receipts, RunningQuery};
 pub use tenures::{Owned, Tenures};
@@ -171,18 +174,46 @@ impl Driver {
     /// Ends a tenure from outside its session, whose next read gets the error.
     pub fn stop(&self, owned: &Owned, error: Error) {
         if owned.stopped.set(error.clone()).is_ok() {
+            owned.spooled.revoke(&error);
             self.tell_as(owned.tenure, Event::Stopped { query: owned.tenure.query, error });
         }
     }
 
     /// Also ends its row in the history, since its client may not read again for long.
     pub fn cancel(&self, owned: &Owned) {
-        let totals = self.totals(owned.tenure.query).unwrap_or_default();
+        let totals = self
+            .totals(owned.tenure.query)
+            .or(owned.final_totals.get().copied())
+            .unwrap_or_default();
         let _ = self
             .catalog
             .record_now(owned.tenure, QueryChange::End { totals, error: Some(Error::cancelled()) });
         self.stop(owned, Error::cancelled());
         owned.cancelled.cancel();
+    }
+
+    /// Like [`Self::cancel`], but for a reason of the coordinator's own, and without waiting.
+    pub fn fail(&self, owned: &Owned, error: Error) {
+        let totals = self.scheduler.try_lock_for(TICK).and_then(|it| it.totals(owned.tenure.query));
+        let totals = totals.or(owned.final_totals.get().copied()).unwrap_or_default();
+        if owned.stopped.get().is_none() {
+            let end = QueryChange::End { totals, error: Some(error.clone()) };
+            self.catalog.record(owned.tenure, end, drop);
+            self.stop(owned, error);
+        }
+    }
+
+    pub fn set_user_limits(&self, for_all: UserLimits, by_user: BTreeMap<String, UserLimits>) {
+        self.scheduler.lock().set_user_limits(for_all, by_user);
+    }
+
+    /// Those of its queries that have given up their places, because their clients do not read.
+    pub fn parked(&self) -> Vec<QueryId> {
+        let (owned, scheduler) = (self.tenures.all(), self.scheduler.lock());
+        let mut parked: Vec<_> = owned.iter().map(|it| it.tenure.query).collect();
+        parked.retain(|&query| scheduler.is_parked(query));
+        parked.sort();
+        parked
     }
 
     pub fn explain(&self, query: &Query, settings: &Settings) -> String {

@@ -16,6 +16,7 @@ use pivotwell_protocol::{Error, Identity, Result, SqlState};
 
 use crate::blocking::blocking;
 use crate::door::{DoorConfig, Peer, is_local};
+use parking_lot::Mutex;
 pub use scram::{Binding, Exchange, Verifier};
 use throttle::Throttle;
 
@@ -25,6 +26,7 @@ const FIRST_USER: &str = "admin";
 pub struct Logins {
     catalog: Catalog,
     throttle: Throttle,
+    latest: Mutex<Option<Arc<Users>>>,
 }
 
 /// What a client must do to be let in under some name.
@@ -45,7 +47,12 @@ pub struct Claim {
 
 impl Logins {
     pub fn new(catalog: Catalog) -> Self {
-        Self { catalog, throttle: Throttle::default() }
+        Self { catalog, throttle: Throttle::default(), latest: Mutex::default() }
+    }
+
+    /// The users as of the last login, or the last statement of one who has an account.
+    pub fn latest(&self) -> Option<Arc<Users>> {
+        self.latest.lock().clone()
     }
 
     /// Whether no user has been created.
@@ -172,7 +179,8 @@ impl Logins {
 
     async fn users(&self) -> Result<Arc<Users>> {
         let catalog = self.catalog.clone();
-        blocking(move || catalog.refresh().and_then(|()| catalog.users())).await
+        let users = blocking(move || catalog.refresh().and_then(|()| catalog.users())).await?;
+        Ok(self.latest.lock().insert(users).clone())
     }
 }
 

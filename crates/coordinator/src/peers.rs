@@ -4,6 +4,7 @@
 //! ```text
 //!   renew the lease -> read the roll -> stop what was cancelled or taken
 //!                                    -> adopt or fail what has no owner
+//!                                    -> obey signals, and end dropped users' sessions
 //!                                    -> adjust the share of the admission limits
 //! ```
 //!
@@ -13,7 +14,7 @@
 mod seats;
 mod silences;
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
@@ -25,7 +26,7 @@ use pivotwell_scheduler::Elsewhere;
 use serde::{Deserialize, Serialize};
 
 use crate::driver::Owned;
-use crate::session::{Engine, TIME_TO_RETURN, adopt, orphaned};
+use crate::session::{Engine, SessionRow, Signal, TIME_TO_RETURN, adopt, orphaned};
 
 const ROUND: Duration = Duration::from_millis(200);
 const RENEWAL: Duration = Duration::from_secs(1);
@@ -40,6 +41,10 @@ pub struct News {
     pub active_workers: usize,
     /// The totals of each of its queries, and what that waits for.
     queries: HashMap<QueryId, (Totals, Option<String>)>,
+    /// Those of its queries that need no seat.
+    parked: Vec<QueryId>,
+    sessions: Vec<SessionRow>,
+    signals: Vec<Signal>,
 }
 
 /// The coordinators as of the last round.
@@ -101,10 +106,24 @@ impl Peers {
 
     /// Of another coordinator's query: its totals, and what it waits for.
     pub fn news_of(&self, query: QueryId) -> Option<(Totals, Option<String>)> {
+        self.news(|news| news.queries.get(&query).cloned()).into_iter().next()
+    }
+
+    /// Those of the other coordinators.
+    pub fn sessions(&self) -> Vec<SessionRow> {
+        self.news(|news| news.sessions.clone())
+    }
+
+    /// Some part of what each of the others has last said.
+    fn news<Items: IntoIterator>(&self, part: impl Fn(&News) -> Items) -> Vec<Items::Item> {
         let view = self.view.read();
         let others =
             view.coordinators.iter().filter(|it| it.0.id != view.own_id && it.0.is_alive());
-        others.filter_map(|(_, news)| news.queries.get(&query)).next().cloned()
+        others.flat_map(|(_, news)| part(news)).collect()
+    }
+
+    pub fn adopt_no_more(&self) {
+        self.stopping.store(true, Relaxed);
     }
 
     pub fn note_reminder(&self, query: QueryId) {
@@ -170,7 +189,7 @@ pub fn start(engine: Arc<Engine>, id: u64) -> Result<()> {
 
 /// Hands over its queries for good, and adopts no more.
 pub fn retire(engine: &Engine) {
-    engine.peers.stopping.store(true, Relaxed);
+    engine.peers.adopt_no_more();
     hand_over(engine);
 }
 
@@ -211,14 +230,30 @@ impl Rounds {
             let foreign = roll.queries.iter().filter(|it| it.owner != self.id);
             foreign.for_each(|it| self.rescue(&roll, it));
         }
+        self.engine
+            .sessions
+            .obey(self.engine.peers.news(|it| it.signals.clone()).into_iter().collect());
+        let parked = self.engine.peers.news(|it| it.parked.clone()).into_iter();
+        let parked: HashSet<_> = parked.chain(self.engine.driver.parked()).collect();
+        roll.queries.retain(|query| !parked.contains(&query.tenure.query));
         self.share_limits(&roll)?;
-        self.catalog.refresh()
+        // Before the users, so that none of their users can be newer than those.
+        let sessions = self.engine.sessions.all();
+        self.catalog.refresh()?;
+        let users = self.catalog.users()?;
+        sessions.iter().for_each(|session| session.terminate_if_dropped(&users));
+        self.engine.quotas.catch_up(&users);
+        Ok(())
     }
 
     fn renew(&mut self) -> Result<()> {
         let driver = &self.engine.driver;
         let mut news = News { active_workers: driver.active_workers(), ..News::default() };
         if self.engine.peers.alive().len() > 1 {
+            (news.parked, news.signals) = (driver.parked(), self.engine.sessions.outgoing());
+            // What idle sessions last ran would be most of the news.
+            news.sessions = self.engine.sessions.rows();
+            news.sessions.iter_mut().filter(|it| !it.is_active).for_each(|it| it.query.clear());
             for query in driver.tenures.all().iter().map(|owned| owned.tenure.query) {
                 let wait = || driver.wait(query).map(|wait| wait.to_string());
                 news.queries.extend(driver.totals(query).map(|totals| (query, (totals, wait()))));

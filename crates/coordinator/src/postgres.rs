@@ -33,13 +33,13 @@ use tokio_util::task::TaskTracker;
 
 use crate::door::Caller;
 use crate::flight;
-use crate::session::{Engine, Interrupt};
+use crate::session::{Account, Engine, Interrupt};
 use connection::Connection;
 pub use rows::TextColumn;
 pub use rows::as_text;
 use startup::Arrival;
 pub use types::{postgres_type, type_modifier, type_size};
-use wire::{Inbox, client_gone};
+use wire::{Inbox, Received, client_gone};
 
 /// How long clients get to take the news of a shutdown.
 const FAREWELL_TIMEOUT: Duration = Duration::from_secs(1);
@@ -88,16 +88,24 @@ async fn serve_client(
         None => return,
     };
     let interrupt = client.session.interrupt().clone();
+    let (activity, account) = (client.session.activity().clone(), client.session.account().clone());
     keys.0.lock().insert(client.key, interrupt.clone());
     engine.metrics.connections.inc();
 
     let (messages, received) = mpsc::channel(MESSAGES_AHEAD);
     let watch = async {
-        let read = shutdown.run_until_cancelled(read_messages(client.inbox, messages)).await;
+        let read =
+            shutdown.run_until_cancelled(read_messages(client.inbox, &account, messages)).await;
         interrupt.close(read.unwrap_or_else(Error::shutting_down));
         std::future::pending().await
     };
+    // A client that does not read must not keep a terminated session alive.
+    let terminated = async {
+        activity.terminated.cancelled().await;
+        tokio::time::sleep(FAREWELL_TIMEOUT).await;
+    };
     tokio::select! {
+        () = terminated => {}
         () = Connection::new(client.session, client.outbox).serve(received) => {}
         () = watch => {}
     }
@@ -107,10 +115,14 @@ async fn serve_client(
 }
 
 /// Passes messages on until the connection is over, and returns why it is.
-async fn read_messages(mut inbox: Inbox, messages: mpsc::Sender<PgWireFrontendMessage>) -> Error {
+async fn read_messages(
+    mut inbox: Inbox,
+    account: &Account,
+    messages: mpsc::Sender<Received>,
+) -> Error {
     loop {
-        match inbox.receive().await {
-            None | Some(Ok(PgWireFrontendMessage::Terminate(_))) => return client_gone(),
+        match inbox.receive(account).await {
+            None | Some(Ok((PgWireFrontendMessage::Terminate(_), _))) => return client_gone(),
             Some(Err(violation)) => return violation,
             Some(Ok(message)) => {
                 let _ = messages.send(message).await;

@@ -4,6 +4,7 @@
 //! and an error leaves a [`transaction`] usable.
 
 mod access;
+mod activity;
 mod answer;
 mod apart;
 mod cancel;
@@ -23,6 +24,7 @@ mod pg_catalog;
 mod planning;
 mod prepared;
 mod query;
+mod quotas;
 mod request;
 mod resume;
 mod script;
@@ -43,6 +45,7 @@ use arrow::datatypes::{DataType, SchemaRef};
 use parking_lot::Mutex;
 use pivotwell_protocol::{Identity, Result, SqlState};
 
+pub use activity::{Activity, SESSION_BITS, SessionRow, Signal, pid_prefix};
 pub use answer::Answer;
 use answer::text_schema;
 pub use apart::LatestQuery;
@@ -56,6 +59,7 @@ use pg_catalog::Assignment;
 use prepared::Prepared;
 pub use prepared::{duplicate_statement, no_statement};
 use query::PLAN_COLUMN;
+pub use quotas::{Account, Charge, exceeded};
 pub use resume::{TIME_TO_RETURN, adopt, orphaned, remind};
 use statement::Command;
 pub use statement::Statement;
@@ -66,6 +70,8 @@ pub use variables::is_variable;
 pub struct Session {
     engine: Arc<Engine>,
     identity: Identity,
+    activity: Arc<Activity>,
+    account: Arc<Account>,
     interrupt: Interrupt,
     latest_query: LatestQuery,
     /// A statement has changed something beyond the session, or may have.
@@ -77,7 +83,7 @@ pub struct Session {
     cursors: HashMap<String, Cursor>,
     /// Its client follows a query to another coordinator.
     resumable: bool,
-    prepared: HashMap<String, Prepared>,
+    prepared: HashMap<String, (Prepared, Charge)>,
     /// What the statement at hand has asked of `set_config`.
     assignments: Arc<Mutex<Vec<Assignment>>>,
 }
@@ -113,11 +119,17 @@ impl Session {
         identity: Identity,
         settings: Vec<(String, String)>,
     ) -> Result<Self> {
+        engine.logins.latest().inspect(|users| engine.quotas.catch_up(users));
+        let settings = [engine.quotas.variables(&identity.name), settings].concat();
         let at_startup = Variables::at_startup(identity.admin, settings)?;
         let (interrupt, latest_query, transaction, cursors, resumable, prepared, assignments) =
             Default::default();
         let variables = at_startup.clone();
+        let activity = engine.sessions.open(engine.peers.own_id(), &identity, &interrupt);
+        activity.note_session(variables.application_name(), false);
         Ok(Self {
+            activity,
+            account: engine.quotas.account(&identity.name),
             engine,
             identity,
             interrupt,
@@ -137,6 +149,23 @@ impl Session {
         &self.identity
     }
 
+    pub fn activity(&self) -> &Arc<Activity> {
+        &self.activity
+    }
+
+    pub fn account(&self) -> &Arc<Account> {
+        &self.account
+    }
+
+    /// `bytes` are those that it holds besides its rows.
+    pub fn charge_cursor(&self, bytes: usize) -> Result<Charge> {
+        self.account.charge_cursor(bytes, &self.engine.quotas.limits(&self.identity.name))
+    }
+
+    pub fn charge_prepared(&self, bytes: usize) -> Result<Charge> {
+        self.account.charge_prepared(bytes, &self.engine.quotas.limits(&self.identity.name))
+    }
+
     pub fn interrupt(&self) -> &Interrupt {
         &self.interrupt
     }
@@ -144,7 +173,9 @@ impl Session {
     /// From now on a cancel request has effect, and `statement_timeout` runs. Later calls change
     /// nothing until [`Self::end_statement`].
     pub fn begin_statement(&self) {
-        self.interrupt.begin(self.variables.statement_timeout);
+        let longest = self.engine.quotas.limits(&self.identity.name).statement_time;
+        self.interrupt
+            .begin(Some(self.variables.statement_timeout.map_or(longest, |it| it.min(longest))));
     }
 
     pub fn end_statement(&self) {
@@ -160,12 +191,18 @@ impl Session {
     }
 
     pub async fn parse(&self, sql: &str) -> Result<Vec<Statement>> {
-        self.interrupt.guard(planning::parse(&self.engine, &self.identity, sql, false)).await
+        self.read(sql, false).await
     }
 
     /// Like [`Self::parse`], but each `?` is the next parameter.
     pub async fn parse_with_marks(&self, sql: &str) -> Result<Vec<Statement>> {
-        self.interrupt.guard(planning::parse(&self.engine, &self.identity, sql, true)).await
+        self.read(sql, true).await
+    }
+
+    async fn read(&self, sql: &str, marks: bool) -> Result<Vec<Statement>> {
+        // Until it has been parsed, nobody knows whether it holds a password.
+        self.activity.note_statement("");
+        self.interrupt.guard(planning::parse(&self.engine, &self.identity, sql, marks)).await
     }
 
     /// `declared` has an entry for each parameter, with its type if the client gave one.
@@ -174,6 +211,7 @@ impl Session {
         statement: &Statement,
         declared: Vec<Option<DataType>>,
     ) -> Result<Description> {
+        self.activity.note_statement(&statement.text);
         let (parameters, schema) = if statement.place().is_some() {
             let (parameters, schema) = self.describe_query(statement, declared).await?;
             (parameters, Some(schema))
@@ -204,6 +242,7 @@ impl Session {
         parameters: Vec<Parameter>,
     ) -> Result<Outcome> {
         self.assignments = Arc::default();
+        self.activity.note_statement(&statement.text);
         let outcome = self.run(statement, parameters).await.map_err(|it| statement.locate(it));
         self.has_effects |= match &outcome {
             Ok(_) => !statement.command.is_for_everyone(),
@@ -212,7 +251,9 @@ impl Session {
         if outcome.is_ok() {
             self.note_success(&statement.command);
         }
-        outcome.and_then(|outcome| self.apply_assignments().map(|()| outcome))
+        let outcome = outcome.and_then(|outcome| self.apply_assignments().map(|()| outcome));
+        self.activity.note_session(self.variables.application_name(), self.in_transaction());
+        outcome
     }
 
     /// Whether any statement since the last call may have changed a table, a user or a file.
@@ -222,6 +263,7 @@ impl Session {
 
     async fn run(&mut self, statement: &Statement, parameters: Vec<Parameter>) -> Result<Outcome> {
         self.identity = self.authorize(statement).await?;
+        self.engine.logins.latest().inspect(|users| self.engine.quotas.catch_up(users));
         self.enter(&statement.command).await?;
         let done = |tag: &str, releases| Ok(Outcome::Done(Done { tag: tag.into(), releases }));
         let tag = match statement.command.clone() {
@@ -258,8 +300,9 @@ impl Session {
             Command::Fetch { name, count, skip: true } => &self.skip(&name, count).await?,
             Command::Declare { name, hold, .. } => {
                 self.check_declare(&name, hold)?;
+                let _charge = self.charge_cursor(name.len())?;
                 let answer = self.query(statement, &statement.text, parameters).await?;
-                self.cursors.insert(name, Cursor { answer, outlives_transaction: hold });
+                self.cursors.insert(name, Cursor { answer, outlives_transaction: hold, _charge });
                 "DECLARE CURSOR"
             }
             Command::Close(name) => self.close_cursor(name).await?,

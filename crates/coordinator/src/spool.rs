@@ -4,6 +4,8 @@
 //! begun to stream. It is kept as the frames that arrived: in memory while the coordinator-wide
 //! limit allows, and from then on in a file. They are verified again when they are decoded.
 
+mod account;
+
 use std::collections::VecDeque;
 use std::fmt::Display;
 use std::io::{Read, Seek, SeekFrom};
@@ -27,6 +29,9 @@ use tokio::io::AsyncWriteExt;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::task::JoinHandle;
 
+pub use self::account::Account;
+use self::account::{Batches, Charge};
+
 const FRAMES_A_READ: usize = 8;
 
 /// Cheap to clone.
@@ -36,6 +41,7 @@ pub struct Spool {
     /// One permit for each byte of the limit.
     memory: Arc<Semaphore>,
     workers: flight::Client,
+    account: Arc<Account>,
 }
 
 impl Spool {
@@ -45,7 +51,17 @@ impl Spool {
         empty_folder(&dir).map_err(disk_error)?;
         let permits = (memory_limit.0 as usize).min(Semaphore::MAX_PERMITS);
         let workers = flight::Client::new(tokio::runtime::Handle::current());
-        Ok(Self { dir: dir.into(), memory: Arc::new(Semaphore::new(permits)), workers })
+        Ok(Self {
+            dir: dir.into(),
+            memory: Arc::new(Semaphore::new(permits)),
+            workers,
+            account: Arc::default(),
+        })
+    }
+
+    /// The same spool, for the slices of one query.
+    pub fn charging(&self, account: &Arc<Account>) -> Self {
+        Self { account: account.clone(), ..self.clone() }
     }
 
     /// Takes and verifies all of one result slice, from `inline` if its report carried it.
@@ -62,7 +78,7 @@ impl Spool {
         inline: Option<bytes::Bytes>,
     ) -> Result<Collected, Failure> {
         if rows == Rows(0) {
-            return Ok(Collected { rows, batches: stream::empty().boxed() });
+            return Ok(Collected { rows, batches: self.account.hold(stream::empty().boxed()) });
         }
         let request = Request::whole(holder, query, attempt, exchange, rows);
         let mut frames = match inline {
@@ -70,14 +86,19 @@ impl Spool {
             None => self.workers.fetch(&request),
         };
         let mut receiver = Receiver::new(request.clone());
-        let mut kept = Kept::default();
+        let (mut kept, mut charge) = (Kept::default(), self.account.charge());
         while !receiver.has_ended() {
             let frame = frames.next().await.ok_or_else(|| receiver.cut_short())??;
             receiver.verify(&frame)?;
+            charge.grow(frame.stored_bytes()).map_err(Failure::Query)?;
             kept.push(&frame, self).await.map_err(|cause| Failure::Query(disk_error(cause)))?;
         }
         kept.close().await.map_err(|cause| Failure::Query(disk_error(cause)))?;
-        Ok(Collected { rows, batches: batches(kept, ResultDecoder::new(request)) })
+        kept.charge = Some(charge);
+        Ok(Collected {
+            rows,
+            batches: self.account.hold(batches(kept, ResultDecoder::new(request))),
+        })
     }
 }
 
@@ -95,7 +116,7 @@ fn inline_frames(
 /// holds when it has ended or is dropped.
 pub struct Collected {
     rows: Rows,
-    batches: BoxStream<'static, Result<RecordBatch>>,
+    batches: Arc<Batches>,
 }
 
 impl Collected {
@@ -108,8 +129,8 @@ impl Collected {
 impl Stream for Collected {
     type Item = Result<RecordBatch>;
 
-    fn poll_next(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<Option<Self::Item>> {
-        self.batches.poll_next_unpin(cx)
+    fn poll_next(self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<Option<Self::Item>> {
+        self.batches.lock().poll_next_unpin(cx)
     }
 }
 
@@ -132,6 +153,7 @@ fn batches(kept: Kept, decoder: ResultDecoder) -> BoxStream<'static, Result<Reco
 /// A queue of written frames. Those in memory come before those on disk.
 #[derive(Default)]
 struct Kept {
+    charge: Option<Charge>,
     in_memory: VecDeque<(bytes::Bytes, OwnedSemaphorePermit)>,
     /// The length of each frame in the file, from `read_to` on.
     on_disk: VecDeque<usize>,

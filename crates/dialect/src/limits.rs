@@ -61,8 +61,8 @@ pub fn go_on() -> datafusion::common::Result<()> {
     checkpoint().map_err(crate::error::raise)
 }
 
-pub fn check_length(sql: &str) -> Result<()> {
-    if sql.len() <= MOST_BYTES {
+pub fn check_length(bytes: usize) -> Result<()> {
+    if bytes <= MOST_BYTES {
         return Ok(());
     }
     Err(Error::new(SqlState::STATEMENT_TOO_COMPLEX, "statement is too long").with_hint(format!(

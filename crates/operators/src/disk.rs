@@ -1,7 +1,7 @@
 //! A worker's budget for its disk, which stored files, exchange files and spill files share.
 //!
-//! Bytes are claimed before they are written. The last part of the budget is kept from the query
-//! that has most: that one fails, and the others go on in the room that it could not take.
+//! Bytes are claimed before they are written. The last part of the budget is kept from the user
+//! who has most: that user's largest queries fail, and the others go on in the room that is left.
 //! Stored files leave a part of the budget to queries, so that a full disk can still be read.
 
 use std::collections::HashMap;
@@ -17,7 +17,7 @@ use datafusion::common::Result;
 use datafusion::execution::spill_file::{SpillFile, SpillWriter, TempFileFactory};
 use futures::{Stream, stream};
 use parking_lot::Mutex;
-use pivotwell_protocol::{Bytes, Error, Failure, QueryId, SqlState};
+use pivotwell_protocol::{Bytes, Error, Failure, Payer, QueryId, SqlState};
 use rustix::buffer::spare_capacity;
 use rustix::io::{Errno, pread};
 use tempfile::TempPath;
@@ -52,12 +52,15 @@ struct Usage {
     kept: u64,
     /// Only those that have bytes on disk.
     queries: HashMap<QueryId, Holding>,
+    /// Of the queries that are open.
+    payers: HashMap<QueryId, Payer>,
 }
 
 #[derive(Debug, Default)]
 struct Holding {
     bytes: u64,
-    /// It had most when another query found the disk nearly full.
+    payer: Payer,
+    /// It was chosen when another query found the disk, or their user's part of it, nearly full.
     must_go: bool,
 }
 
@@ -120,33 +123,91 @@ impl Disk {
         }
     }
 
+    pub fn enroll(&self, query: QueryId, payer: Payer) {
+        self.usage.lock().payers.insert(query, payer);
+    }
+
+    pub fn forget(&self, query: QueryId) {
+        self.usage.lock().payers.remove(&query);
+    }
+
+    /// The queries that have to make room. One whose client does not read runs no attempt that could
+    /// find that out.
+    pub fn evicted(&self) -> Vec<(QueryId, Error)> {
+        let usage = self.usage.lock();
+        let evicted = usage.queries.iter().filter(|(_, holding)| holding.must_go);
+        evicted.map(|(&query, holding)| (query, self.full(holding.bytes))).collect()
+    }
+
     fn take(&self, query: QueryId, bytes: u64) -> Result<(), Failure> {
         self.check(query)?;
-        let mut usage = self.usage.lock();
-        let total = usage.total + bytes;
-        let for_queries = self.limit.0.saturating_sub(usage.kept);
-        if total > self.limit.0 - for_queries / 100 * KEPT_FROM_LARGEST_PERCENT {
-            let own = usage.queries.get(&query).map_or(0, |holding| holding.bytes) + bytes;
-            match usage.queries.values_mut().max_by_key(|holding| holding.bytes) {
-                Some(largest) if largest.bytes > own => largest.must_go = true,
-                _ => return Err(Failure::Query(self.full(own))),
-            }
-            if total > self.limit.0 {
-                return Err(Failure::Worker(self.full(own)));
-            }
-        }
-        usage.total = total;
-        usage.queries.entry(query).or_default().bytes += bytes;
-        Ok(())
+        let usage = &mut *self.usage.lock();
+        let payer = || usage.payers.get(&query).cloned().unwrap_or_default();
+        let new = || Holding { payer: payer(), ..Holding::default() };
+        let own = usage.queries.entry(query).or_insert_with(new);
+        (own.bytes, usage.total) = (own.bytes + bytes, usage.total + bytes);
+        let own = own.bytes;
+        let refusal = match usage.make_room(query, self.limit.0) {
+            false => Failure::Query(self.full(own)),
+            true if usage.total > self.limit.0 => Failure::Worker(self.full(own)),
+            true => return Ok(()),
+        };
+        usage.release(query, bytes);
+        Err(refusal)
     }
 
     fn full(&self, own: u64) -> Error {
         let message = format!("a worker has used up its {} of disk", self.limit);
         Error::new(SqlState::DISK_FULL, message)
-            .with_detail(format!("This query needed {} of it.", Bytes(own)))
+            .with_detail(format!(
+                "This query needed {} of it, and its user had more than their share.",
+                Bytes(own)
+            ))
             .with_hint(
                 "Look for a join that multiplies rows. Else add workers or raise --worker-disk.",
             )
+    }
+}
+
+impl Usage {
+    /// Chooses queries that must go, until the rest are within the lines. Returns `false`, and
+    /// chooses no more, if it comes to the `asker`.
+    fn make_room(&mut self, asker: QueryId, limit: u64) -> bool {
+        let one_percent = limit.saturating_sub(self.kept) / 100;
+        let Payer { user, scratch_percent } = &self.queries[&asker].payer;
+        let line = limit.saturating_sub(self.kept) - one_percent * KEPT_FROM_LARGEST_PERCENT;
+        let own_line = one_percent * u64::from(*scratch_percent);
+        if self.total - self.kept <= line.min(own_line) {
+            return true;
+        }
+        let own_user = user.clone();
+        loop {
+            let staying = || self.queries.iter().filter(|(_, holding)| !holding.must_go);
+            let mut by_user = HashMap::<_, u64>::new();
+            staying().for_each(|(_, it)| *by_user.entry(&it.payer.user).or_default() += it.bytes);
+            let user =
+                match by_user.iter().max_by_key(|(user, bytes)| (**bytes, ***user == own_user)) {
+                    _ if by_user.get(&own_user).is_some_and(|bytes| *bytes > own_line) => &own_user,
+                    Some((greediest, _)) if by_user.values().sum::<u64>() > line => greediest,
+                    _ => return true,
+                };
+            let theirs = staying().filter(|(_, holding)| holding.payer.user == *user);
+            let largest = theirs.max_by_key(|(query, it)| (it.bytes, **query == asker));
+            match largest.map(|(query, _)| *query).filter(|query| *query != asker) {
+                Some(query) => self.queries.entry(query).or_default().must_go = true,
+                None => return false,
+            }
+        }
+    }
+
+    fn release(&mut self, query: QueryId, bytes: u64) {
+        self.total -= bytes;
+        if let Some(holding) = self.queries.get_mut(&query) {
+            holding.bytes -= bytes;
+            if holding.bytes == 0 {
+                self.queries.remove(&query);
+            }
+        }
     }
 }
 
@@ -162,14 +223,7 @@ impl Claim {
 
 impl Drop for Claim {
     fn drop(&mut self) {
-        let (bytes, mut usage) = (*self.bytes.get_mut(), self.disk.usage.lock());
-        usage.total -= bytes;
-        if let Some(holding) = usage.queries.get_mut(&self.query) {
-            holding.bytes -= bytes;
-            if holding.bytes == 0 {
-                usage.queries.remove(&self.query);
-            }
-        }
+        self.disk.usage.lock().release(self.query, *self.bytes.get_mut());
     }
 }
 
@@ -297,6 +351,20 @@ impl SpillWriter for Appender {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn the_user_who_has_most_makes_room_however_small_their_queries() {
+        let disk = Disk::new(Bytes(1000));
+        let claim = |query, user: &str, bytes| {
+            disk.enroll(QueryId(query), Payer { user: user.into(), ..Payer::default() });
+            let claim = disk.claim(QueryId(query));
+            claim.grow(bytes).map(|()| claim)
+        };
+        let _hoard: Vec<_> = (0..40).map(|query| claim(query, "bob", 20).unwrap()).collect();
+        let _report = claim(40, "ann", 150).unwrap();
+        let evicted = disk.evicted();
+        assert!(evicted.len() == 3 && evicted.iter().all(|(query, _)| query.0 < 40));
+    }
     use crate::failure::find;
 
     #[test]

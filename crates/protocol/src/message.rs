@@ -59,7 +59,7 @@ pub fn most_peers(memory_budget: Bytes) -> usize {
 pub enum Order {
     /// `program` says what the query's column, expression and table ids mean. From now on, orders of
     /// earlier tenures have no effect. A `lasting` query can be taken over.
-    Open { tenure: Tenure, program: bytes::Bytes, lasting: bool },
+    Open { tenure: Tenure, program: bytes::Bytes, lasting: bool, payer: crate::Payer },
     /// Replaces any earlier manifest of the same exchange, for the tasks that come after it.
     Seal { query: QueryId, manifest: Arc<Manifest> },
     /// The coordinator counts the slots. Where tasks outnumber them, the worker gives out turns.
@@ -169,6 +169,8 @@ pub struct Heartbeat {
     pub running: Vec<(QueryId, AttemptId, Counts)>,
     /// How many attempts it runs for other coordinators.
     pub running_for_others: u32,
+    /// The queries that must end, to make room on its disk.
+    pub evicted: Vec<(QueryId, Error)>,
     /// The queries that have an attempt here which makes very long calls. It makes room beside those.
     pub stalled: BTreeSet<QueryId>,
     pub wear: Wear,

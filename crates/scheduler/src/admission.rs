@@ -4,13 +4,16 @@
 //! in the queue is tried: it may use a little slot time, and keeps what that achieves. A short one
 //! ends without ever being admitted. A long one stops there until its turn comes, which is the
 //! oldest query's of the user who has the fewest admitted.
+//!
+//! A query whose client does not read is parked: it gives up its place, so it keeps nobody waiting.
+//! When its client reads on, it is tried again and waits for a place, but is never refused.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use derive_more::Display;
-use pivotwell_protocol::{Error, QueryId, SqlState};
+use pivotwell_protocol::{Error, QueryId, SqlState, UserLimits};
 
 #[derive(Clone, Copy, Debug)]
 pub struct Limits {
@@ -76,6 +79,11 @@ pub struct Admission {
     users: BTreeMap<Arc<str>, Queries>,
     owners: BTreeMap<QueryId, Arc<str>>,
     running: usize,
+    parked: BTreeSet<QueryId>,
+    /// Those of the queued queries that have been parked before.
+    resumed: BTreeSet<QueryId>,
+    for_all: UserLimits,
+    by_user: BTreeMap<String, UserLimits>,
 }
 
 #[derive(Debug, Default)]
@@ -91,44 +99,91 @@ impl Admission {
         self.running
     }
 
+    pub fn set_user_limits(&mut self, for_all: UserLimits, by_user: BTreeMap<String, UserLimits>) {
+        (self.for_all, self.by_user) = (for_all, by_user);
+    }
+
+    pub fn limits_of(&self, user: &str) -> &UserLimits {
+        self.by_user.get(user).unwrap_or(&self.for_all)
+    }
+
     pub fn enqueue(&mut self, query: QueryId, user: Arc<str>) {
         self.users.entry(user.clone()).or_default().queued.insert(query);
         self.owners.insert(query, user);
     }
 
     pub fn remove(&mut self, query: QueryId) {
-        let Some(user) = self.owners.remove(&query) else { return };
-        let Some(queries) = self.users.get_mut(&user) else { return };
+        if !self.parked.remove(&query) {
+            self.vacate(query);
+        }
+        self.owners.remove(&query);
+    }
+
+    /// Takes its place, among the running or in the queue.
+    pub fn park(&mut self, query: QueryId) {
+        if self.parked.insert(query) {
+            self.vacate(query);
+        }
+    }
+
+    pub fn is_parked(&self, query: QueryId) -> bool {
+        self.parked.contains(&query)
+    }
+
+    /// Says whether it was parked.
+    pub fn resume(&mut self, query: QueryId) -> bool {
+        let Some(user) = self.parked.take(&query).and_then(|it| self.owners.get(&it)) else {
+            return false;
+        };
+        self.enqueue(query, user.clone());
+        self.resumed.insert(query)
+    }
+
+    fn vacate(&mut self, query: QueryId) {
+        self.resumed.remove(&query);
+        let Some(user) = self.owners.get(&query) else { return };
+        let Some(queries) = self.users.get_mut(user) else { return };
         if !queries.queued.remove(&query) {
             queries.running -= 1;
             self.running -= 1;
         }
         if queries.running == 0 && queries.queued.is_empty() {
-            self.users.remove(&user);
+            self.users.remove(user);
         }
     }
 
     /// Admits the query whose turn it is, if there is room.
     pub fn admit(&mut self, limits: &Limits) -> Option<QueryId> {
         if self.running
-            >= limits.running.saturating_sub(self.elsewhere.seats).min(self.owners.len())
+            >= limits
+                .running
+                .saturating_sub(self.elsewhere.seats)
+                .min(self.owners.len() - self.parked.len())
         {
             return None;
         }
-        let waiting = self.users.values_mut().filter(|it| !it.queued.is_empty());
+        let most = |user: &str| self.by_user.get(user).unwrap_or(&self.for_all).running;
+        let waiting = self.users.iter_mut().filter(|(_, it)| !it.queued.is_empty());
+        let waiting = waiting.filter(|(user, it)| it.running < most(user)).map(|(_, it)| it);
         let next = waiting.min_by_key(|it| (it.running, it.queued.first().copied()))?;
         next.running += 1;
         self.running += 1;
-        next.queued.pop_first()
+        next.queued.pop_first().inspect(|query| {
+            self.resumed.remove(query);
+        })
     }
 
     /// While the queue is too long: the newest query of the user who has the most in it. So one
     /// user's flood never shuts the others out.
     pub fn excess(&self, limits: &Limits) -> Option<QueryId> {
-        if self.owners.len() - self.running <= limits.queued.saturating_sub(self.elsewhere.queued) {
+        let queued = self.owners.len() - self.running - self.parked.len() - self.resumed.len();
+        if queued <= limits.queued.saturating_sub(self.elsewhere.queued) {
             return None;
         }
-        let newest = self.users.values().map(|it| (it.queued.len(), it.queued.last().copied()));
+        let newest = self.users.values().map(|it| {
+            let mut refusable = it.queued.iter().filter(|query| !self.resumed.contains(query));
+            (refusable.clone().count(), refusable.next_back().copied())
+        });
         newest.max()?.1
     }
 
@@ -163,6 +218,28 @@ mod tests {
         admission.remove(QueryId(0));
         assert_eq!(admission.admit(&limits), Some(QueryId(4)));
         admission.remove(QueryId(1));
+        assert_eq!(admission.admit(&limits), Some(QueryId(2)));
+    }
+
+    #[test]
+    fn a_parked_query_has_no_place_and_is_not_refused_when_it_wants_one_again() {
+        let (mut admission, limits) = crowd(&["bob"; 5]);
+        admission.park(QueryId(0));
+        assert_eq!(admission.admit(&limits), Some(QueryId(2)));
+        admission.enqueue(QueryId(5), "bob".into());
+        assert!(admission.resume(QueryId(0)));
+        assert_eq!((admission.admit(&limits), admission.excess(&limits)), (None, None));
+        admission.remove(QueryId(1));
+        assert_eq!(admission.admit(&limits), Some(QueryId(0)));
+    }
+
+    #[test]
+    fn a_user_at_their_limit_leaves_the_other_places_free() {
+        let (mut admission, limits) = crowd(&["bob"]);
+        admission.set_user_limits(UserLimits { running: 1, ..Default::default() }, BTreeMap::new());
+        admission.enqueue(QueryId(1), "bob".into());
+        assert_eq!(admission.admit(&limits), None);
+        admission.enqueue(QueryId(2), "ann".into());
         assert_eq!(admission.admit(&limits), Some(QueryId(2)));
     }
 

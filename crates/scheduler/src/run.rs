@@ -8,8 +8,8 @@ use std::time::Duration;
 use pivotwell_planner::{Command, Planner};
 use pivotwell_protocol::picture::AttemptOutcome;
 use pivotwell_protocol::{
-    Adaptation, AttemptId, Counts, Error, Failure, Finished, Order, PlanVersion, QueryId, Result,
-    Tenure, Totals, WorkerId,
+    Adaptation, AttemptId, Counts, Error, Failure, Finished, Order, Payer, PlanVersion, QueryId,
+    Result, Tenure, Totals, WorkerId,
 };
 
 use crate::event::Action;
@@ -46,6 +46,7 @@ pub struct Run {
     pub epoch: u32,
     pub planner: Box<Planner>,
     pub program: bytes::Bytes,
+    pub payer: Payer,
     pub ledger: Ledger,
     pub journal: Journal,
     /// `None` under the query's first owner.
@@ -64,6 +65,8 @@ pub struct Run {
     pub service: Duration,
     /// Until it is admitted: the slot time that it may have.
     pub trial: Option<Duration>,
+    /// Since when it has done nothing but wait for a client that reads nothing.
+    pub unread_since: Option<Duration>,
     /// How often it has been begun.
     pub starts: u32,
     /// How it will end, once the client has the pages that have been released.
@@ -97,6 +100,8 @@ impl Run {
             collecting: BTreeMap::new(),
             service: Duration::ZERO,
             trial: None,
+            unread_since: None,
+            payer: Payer::default(),
             starts: 1,
             ending: None,
             outcome: None,

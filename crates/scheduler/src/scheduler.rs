@@ -9,7 +9,7 @@ use std::time::Duration;
 use pivotwell_planner::Capacity;
 use pivotwell_protocol::picture::{Picture, Progress};
 use pivotwell_protocol::{
-    Error, Hello, Order, QueryId, Report, SqlState, Tenure, Totals, WorkerId,
+    Error, Hello, Order, Payer, QueryId, Report, SqlState, Tenure, Totals, UserLimits, WorkerId,
 };
 
 use crate::admission::{Admission, Elsewhere, Limits, Wait};
@@ -25,6 +25,8 @@ use crate::workers::{Review, Worker, Workers};
 const OWN_LAPSE: Duration = Duration::from_millis(300);
 /// Room that so many queries have turned down is not offered to the rest before the next tick.
 const MOST_OFFERS: usize = 8;
+/// A query whose client has read nothing for this long gives up its place.
+const PARKED_AFTER: Duration = Duration::from_millis(200);
 
 #[derive(Debug, Default)]
 pub struct Scheduler {
@@ -98,6 +100,15 @@ impl Scheduler {
         self.admission.share(elsewhere)
     }
 
+    pub fn set_user_limits(&mut self, for_all: UserLimits, by_user: BTreeMap<String, UserLimits>) {
+        self.admission.set_user_limits(for_all, by_user);
+    }
+
+    /// Whether it has given up its place, because its client does not read.
+    pub fn is_parked(&self, query: QueryId) -> bool {
+        self.admission.is_parked(query)
+    }
+
     pub fn is_queued(&self, query: QueryId) -> bool {
         self.running.get(&query).is_some_and(|run| run.trial.is_some())
     }
@@ -164,7 +175,9 @@ impl Scheduler {
 
     fn submit(&mut self, run: Run, user: Arc<str>, actions: &mut Vec<Action>) {
         let query = run.id;
-        self.running.insert(query, Run { trial: Some(self.limits.trial), ..run });
+        let scratch_percent = self.admission.limits_of(&user).scratch_percent;
+        let payer = Payer { user: user.to_string(), scratch_percent };
+        self.running.insert(query, Run { trial: Some(self.limits.trial), payer, ..run });
         self.shares.open(query, user.clone());
         self.admission.enqueue(query, user);
         self.admit(actions);
@@ -190,6 +203,9 @@ impl Scheduler {
                 });
                 let probes = self.workers.note_links(worker, &heartbeat.links).into_iter();
                 actions.extend(probes.map(|(worker, order)| Action::Send { worker, order }));
+                for (query, error) in heartbeat.evicted {
+                    self.with_run(query, actions, |run, _| run.fail(error));
+                }
                 for (query, attempt, counts) in &heartbeat.running {
                     self.with_run(*query, actions, |run, cx| run.progress(cx, *attempt, counts));
                 }
@@ -367,6 +383,14 @@ impl Scheduler {
             run.outcome = Some(Err(Error::internal("the query's scheduling broke an invariant")));
         }
         if run.outcome.is_none() {
+            let is_unread =
+                run.ledger.attempts.is_empty() && run.wait(self.now) == Some(Wait::Client);
+            run.unread_since = is_unread.then(|| run.unread_since.unwrap_or(self.now));
+            if run.unread_since.is_some_and(|since| self.now - since >= PARKED_AFTER) {
+                self.admission.park(query);
+            } else if !is_unread && self.admission.resume(query) {
+                run.trial = Some(run.service + self.limits.trial);
+            }
             self.shares.revise(query, run.need(&self.workers));
             match run.wants_slots() {
                 true => self.wanting.insert(query),

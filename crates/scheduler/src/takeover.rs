@@ -289,7 +289,10 @@ impl Run {
     pub fn open(&mut self, cx: &mut Context<'_>, worker: WorkerId) {
         if self.opened.insert(worker) {
             let (program, lasting) = (self.program.clone(), self.journal.lasting);
-            cx.send(worker, Order::Open { tenure: self.tenure(), program, lasting });
+            cx.send(
+                worker,
+                Order::Open { tenure: self.tenure(), program, lasting, payer: self.payer.clone() },
+            );
         }
     }
 }

@@ -103,6 +103,7 @@ pub fn register(tables: &Tables, live: Arc<dyn Live>) -> Result<()> {
         ("coordinators", Kind::Coordinators, rows::coordinators(&[])?),
         ("users", Kind::Users, rows::users(&[])?),
         ("grants", Kind::Grants, rows::grants(&[])?),
+        ("user_settings", Kind::UserSettings, rows::user_settings(&[])?),
         ("tables", Kind::Tables, rows::tables(&[])?),
         ("table_statistics", Kind::TableStatistics, rows::table_statistics(&[])?),
     ];
@@ -124,6 +125,7 @@ enum Kind {
     Coordinators,
     Users,
     Grants,
+    UserSettings,
     Tables,
     TableStatistics,
 }
@@ -161,7 +163,7 @@ impl SystemTable {
                     Ok(vec![rows::table_statistics(&health)?])
                 })
             }
-            kind @ (Kind::Users | Kind::Grants) => {
+            kind @ (Kind::Users | Kind::Grants | Kind::UserSettings) => {
                 let reader = reader()?;
                 tokio::task::spawn_blocking(move || read_users(&catalog, kind, &reader))
             }
@@ -219,6 +221,10 @@ fn read_users(catalog: &Catalog, kind: Kind, reader: &Identity) -> Result<Vec<Re
     let is_shown = |name: &str| name == PUBLIC || reader.may_see(name);
     Ok(vec![match kind {
         Kind::Users => rows::users(&Vec::from_iter(users.all().filter(|it| is_shown(&it.name))))?,
+        Kind::UserSettings => {
+            let settings = users.settings().into_iter().filter(|it| it.0.is_none_or(is_shown));
+            rows::user_settings(&Vec::from_iter(settings))?
+        }
         _ => rows::grants(&Vec::from_iter(users.grants().into_iter().filter(|it| is_shown(it.1))))?,
     }])
 }

@@ -309,6 +309,7 @@ mod tests {
             tenure: Tenure::first(QueryId(7)),
             program: vec![3; 20 << 20].into(),
             lasting: false,
+            payer: Default::default(),
         };
         link.orders.send(large.clone()).unwrap();
         assert!(orders.next().await == Some(Ok(large)));

@@ -118,7 +118,10 @@ impl Incarnation {
     fn take(&mut self, order: Order) -> Result<()> {
         self.notice_displacement()?;
         match order {
-            Order::Open { tenure, program, lasting } => return self.open(tenure, program, lasting),
+            Order::Open { tenure, program, lasting, payer } => {
+                self.node.disk.enroll(tenure.query, payer);
+                return self.open(tenure, program, lasting);
+            }
             Order::Seal { query, manifest } => {
                 if let Some(query) = self.queries.get_mut(&query) {
                     Arc::make_mut(&mut query.manifests).insert(manifest.exchange, manifest);
@@ -170,6 +173,7 @@ impl Incarnation {
     fn close(&mut self, id: QueryId, ended: bool) {
         let Some(query) = self.queries.remove(&id) else { return };
         query.closed.cancel();
+        self.node.disk.forget(id);
         self.node.tenures.leave(query.tenure, ended);
         self.node.tidy(move |store| {
             if ended || !query.lasting {
@@ -261,6 +265,7 @@ impl Incarnation {
             wear: self.node.wear(),
             running: running.collect(),
             links,
+            evicted: self.node.disk.evicted(),
         }))
     }
 

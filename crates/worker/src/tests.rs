@@ -67,7 +67,12 @@ impl Coordinator {
         program.add_column(DataType::Int64).unwrap();
         let expr = (lit(1i64) / program::column(PROBE)).eq(lit(1i64));
         program.add_expr(&expr, &pivotwell_dialect::session_state().task_ctx()).unwrap();
-        self.order(Order::Open { tenure, program: program.encode(), lasting });
+        self.order(Order::Open {
+            tenure,
+            program: program.encode(),
+            lasting,
+            payer: Default::default(),
+        });
     }
 
     fn order(&self, order: Order) {

@@ -8,7 +8,7 @@ use futures::stream::AbortHandle;
 use pivotwell_catalog::QueryChange;
 use pivotwell_planner::Planner;
 use pivotwell_protocol::{
-    Adaptation, AttemptId, Error, Failure, Order, QueryId, Save, Tenure, WorkerId,
+    Adaptation, AttemptId, Error, Failure, Order, QueryId, Save, SqlState, Tenure, WorkerId,
 };
 use pivotwell_scheduler::{Action, Event};
 use tokio::sync::mpsc::UnboundedSender;
@@ -189,14 +189,23 @@ impl Actor {
             Action::Start { query } => self.set_queued(query, false),
             Action::Save { query, save } => self.save(query, save),
             Action::Collect { query, attempt, exchange, holder, rows, inline } => {
-                let Some(tenure) = self.clients.get(&query).map(|it| it.owned.tenure) else {
+                let Some(owned) = self.clients.get(&query).map(|it| it.owned.clone()) else {
                     return;
                 };
-                let (driver, spool) = (self.driver.clone(), self.spool.clone());
+                let (driver, spool) = (self.driver.clone(), self.spool.charging(&owned.spooled));
                 self.runtime.spawn(async move {
-                    let outcome =
-                        spool.collect(&holder, query, attempt, exchange, rows, inline).await;
-                    driver.post(Message::Fetched { tenure, attempt, outcome });
+                    let outcome = loop {
+                        match spool
+                            .collect(&holder, query, attempt, exchange, rows, inline.clone())
+                            .await
+                        {
+                            Err(Failure::Query(error))
+                                if error.state == SqlState::DISK_FULL
+                                    && driver.make_room(&owned, &error) => {}
+                            outcome => break outcome,
+                        }
+                    };
+                    driver.post(Message::Fetched { tenure: owned.tenure, attempt, outcome });
                 });
             }
             Action::Release { query, attempt, rows_streamed } => {
@@ -225,6 +234,14 @@ impl Actor {
                 let planner = Arc::<Planner>::from(planner);
                 self.driver.album.add(query, planner.clone(), trace);
                 if let Some(client) = self.clients.remove(&query) {
+                    client.owned.final_totals.get_or_init(|| totals);
+                    // It may have been ended for others, whom it must not keep waiting for its reader.
+                    if let Err(error) = outcome.clone()
+                        && error.state == SqlState::DISK_FULL
+                    {
+                        let (driver, owned) = (self.driver.clone(), client.owned.clone());
+                        self.runtime.spawn_blocking(move || driver.fail(&owned, error));
+                    }
                     client.deliver(Delivery::End { outcome, totals, planner });
                 }
             }

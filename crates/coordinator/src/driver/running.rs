@@ -104,6 +104,7 @@ impl RunningQuery {
     ) -> (Self, UnboundedSender<Delivery>) {
         let (sender, deliveries) = unbounded_channel();
         let submitted = Instant::now();
+        owned.spooled.note_reader(false);
         (
             Self {
                 driver,
@@ -264,7 +265,9 @@ impl Stream for RunningQuery {
         if self.ended {
             return Poll::Ready(None);
         }
-        let next = ready!(self.poll_batch(cx)).transpose();
+        let polled = self.poll_batch(cx);
+        self.owned.spooled.note_reader(polled.is_pending());
+        let next = ready!(polled).transpose();
         self.ended = !matches!(next, Some(Ok(_)));
         Poll::Ready(next)
     }

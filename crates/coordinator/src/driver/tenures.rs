@@ -5,11 +5,17 @@ use std::collections::HashMap;
 use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
-use pivotwell_protocol::{Error, QueryId, Result, Tenure};
+use pivotwell_protocol::{Error, QueryId, Result, Tenure, Totals};
 use tokio_util::sync::CancellationToken;
+
+use crate::spool::Account;
 
 pub struct Owned {
     pub tenure: Tenure,
+    pub user: String,
+    pub spooled: Arc<Account>,
+    /// Set once the scheduler is done with it, which may be long before its client is.
+    pub final_totals: OnceLock<Totals>,
     /// It can be taken over.
     pub lasting: bool,
     /// Why it was stopped from outside its session. Its reader gets no more rows.
@@ -29,9 +35,10 @@ pub struct Tenures(Mutex<HashMap<QueryId, Arc<Owned>>>);
 
 impl Tenures {
     /// Of two tenures of one query, only the later stays.
-    pub fn begin(&self, tenure: Tenure, lasting: bool) -> Arc<Owned> {
-        let (stopped, cancelled) = Default::default();
-        let owned = Arc::new(Owned { tenure, lasting, stopped, cancelled });
+    pub fn begin(&self, tenure: Tenure, user: String, lasting: bool) -> Arc<Owned> {
+        let (spooled, final_totals, stopped, cancelled) = Default::default();
+        let owned =
+            Arc::new(Owned { tenure, user, spooled, final_totals, lasting, stopped, cancelled });
         let mut all = self.0.lock();
         let displaced = match all.get(&tenure.query) {
             Some(other) if other.tenure.epoch > tenure.epoch => Some(owned.clone()),

@@ -14,11 +14,12 @@ use super::Server;
 use super::contract::{Progress, malformed};
 use super::results::Delivery;
 use crate::door::Seat;
-use crate::session::{Done, Interrupt, LatestQuery, Outcome, Parameter, Session};
+use crate::session::{Activity, Done, Interrupt, LatestQuery, Outcome, Parameter, Session};
 
 pub struct Guest {
     /// As it was at the login.
     pub identity: Identity,
+    pub activity: Arc<Activity>,
     server: Server,
     session: Arc<tokio::sync::Mutex<Session>>,
     /// What other calls ask of the session while a statement holds it.
@@ -47,10 +48,11 @@ impl Guest {
             session.set(&name, Some(value), false)?;
         }
         let settings = Mutex::new(session.changed_variables());
-        let session = Arc::new(session.into());
+        let (activity, session) = (session.activity().clone(), Arc::new(session.into()));
         engine.metrics.connections.inc();
         Ok(Self {
             identity,
+            activity,
             server: server.clone(),
             session,
             latest: Mutex::default(),
@@ -113,7 +115,9 @@ impl Guest {
         let running = self.server.results.tasks.spawn(async move {
             let mut work = std::pin::pin!(work);
             if let Some(outcome) = unwanted.run_until_cancelled(&mut work).await {
-                return outcome.map(|outcome| (outcome, interrupt));
+                return outcome
+                    .inspect_err(|_| interrupt.end())
+                    .map(|outcome| (outcome, interrupt));
             }
             // A client may try again elsewhere after a shutdown, and never after a cancellation.
             match shutdown.is_cancelled() {
@@ -152,8 +156,16 @@ impl Guest {
                 }
                 outcome = session.execute(&statement, parameters.clone()).await?;
             }
-            if matches!(outcome, Outcome::Done(_)) {
-                session.end_statement();
+            match &mut outcome {
+                Outcome::Done(_) => session.end_statement(),
+                // It waits for a reader, like a cursor.
+                Outcome::Rows(answer) => match session.charge_cursor(0) {
+                    Ok(cursor) => answer.count_as(cursor).await,
+                    Err(error) => {
+                        answer.fail(&error).await;
+                        return Err(error);
+                    }
+                },
             }
             Ok(outcome)
         };
@@ -166,8 +178,10 @@ impl Guest {
         sql: String,
         parameters: Vec<Parameter>,
     ) -> Result<Option<i64>> {
-        let tag = finish(self.run(sql, parameters).await?.0).await?;
-        Ok(tag.rsplit(' ').next().and_then(|count| count.parse().ok()))
+        let (outcome, interrupt) = self.run(sql, parameters).await?;
+        let tag = finish(outcome).await;
+        interrupt.end();
+        Ok(tag?.rsplit(' ').next().and_then(|count| count.parse().ok()))
     }
 
     /// Takes a query from another coordinator. A caller that goes away does not cancel it, and may
@@ -185,6 +199,7 @@ impl Guest {
 
     /// Makes an answer that was begun elsewhere this connection's latest statement.
     pub fn adopt(&self, interrupt: Interrupt, query: LatestQuery) {
+        self.activity.begin_apart(&interrupt);
         *self.latest.lock() = (interrupt, query);
     }
 

@@ -71,7 +71,9 @@ impl Prepared {
             declared.resize(statement.parameter_count(), None);
             session.describe(statement, declared).await
         };
-        Ok(guest.as_statement(work).await?.0)
+        let (description, interrupt) = guest.as_statement(work).await?;
+        interrupt.end();
+        Ok(description)
     }
 
     pub async fn created(&self, guest: &Arc<Guest>) -> Result<ActionCreatePreparedStatementResult> {

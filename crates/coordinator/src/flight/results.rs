@@ -215,6 +215,7 @@ impl Delivery {
             if let Err(error) = &ending {
                 answer.fail(error).await;
             }
+            interrupt.end();
             begun.cancel();
             let _ = pages.send(ending.map(|()| None)).await;
         }

@@ -81,6 +81,8 @@ impl Visit {
 
     async fn admit(&self, headers: &HeaderMap) -> Result<(Arc<Guest>, String)> {
         let (logins, credentials) = (&self.server.engine.logins, Credentials::read(headers)?);
+        // A session that was terminated is over, and the next call begins another.
+        let _ended = self.guest.lock().take_if(|guest| guest.activity.terminated.is_cancelled());
         let present = self.guest.lock().clone();
         let identity = match (&credentials, present) {
             (Credentials::Password { user, password }, _) => {

@@ -12,7 +12,7 @@ use tokio::sync::mpsc;
 
 use super::extended::{Portal, Prepared};
 use super::types::{Format, row_description};
-use super::wire::{Outbox, error_response, violation};
+use super::wire::{Outbox, Received, error_response, violation};
 use crate::session::{Outcome, Session};
 
 pub struct Connection {
@@ -32,9 +32,12 @@ impl Connection {
         Self { session, outbox, prepared, portals, reported, skipping: false }
     }
 
-    pub async fn serve(mut self, mut messages: mpsc::Receiver<PgWireFrontendMessage>) {
+    pub async fn serve(mut self, mut messages: mpsc::Receiver<Received>) {
         self.ready().await;
-        while let Some(message) = messages.recv().await {
+        let terminated = self.session.activity().terminated.clone();
+        while let Some(Some((message, _room))) =
+            terminated.run_until_cancelled(messages.recv()).await
+        {
             self.handle(message).await;
             if self.outbox.is_full() {
                 let _ = self.outbox.flush().await;
@@ -111,6 +114,14 @@ impl Connection {
             self.outbox.push(EmptyQueryResponse::new());
         }
         for statement in statements {
+            if let Some(reason) = self
+                .session
+                .interrupt()
+                .closed()
+                .filter(|_| self.session.activity().terminated.is_cancelled())
+            {
+                return Err(reason);
+            }
             self.session.begin_statement();
             let tag = match self.session.execute(&statement, Vec::new()).await? {
                 Outcome::Done(done) => self.apply(done).await,

@@ -13,9 +13,9 @@ use pivotwell_protocol::{Error, Result, SqlState};
 use super::connection::Connection;
 use super::parameters;
 use super::types::{Format, arrow_type, column_types, postgres_type, row_description};
-use super::wire::violation;
+use super::wire::{SMALL_MESSAGE_BYTES, violation};
 use crate::session::{
-    Answer, Done, Outcome, Parameter, Release, Statement, duplicate_statement, no_statement,
+    Answer, Charge, Done, Outcome, Parameter, Release, Statement, duplicate_statement, no_statement,
 };
 
 pub struct Prepared {
@@ -24,12 +24,15 @@ pub struct Prepared {
     parameters: Vec<Type>,
     /// The types of the result's columns, once the client has been told them.
     promised: Option<Vec<Type>>,
+    bytes: usize,
+    _charge: Option<Charge>,
 }
 
 pub struct Portal {
     state: PortalState,
     format_codes: Vec<i16>,
     promised: Option<Vec<Type>>,
+    _charge: Option<Charge>,
 }
 
 enum PortalState {
@@ -57,7 +60,11 @@ impl Connection {
         let mut parameters: Vec<_> = declared.map(|known| known.unwrap_or(Type::UNKNOWN)).collect();
         let needed = statement.as_ref().map_or(0, Statement::parameter_count);
         parameters.resize(parameters.len().max(needed), Type::UNKNOWN);
-        self.prepared.insert(name, Prepared { statement, parameters, promised: None });
+        let bytes = name.len() + parse.query.len() + size_of_val(&parameters[..]);
+        let _charge =
+            counts(&name, bytes).then(|| self.session.charge_prepared(bytes)).transpose()?;
+        self.prepared
+            .insert(name, Prepared { statement, parameters, promised: None, bytes, _charge });
         self.outbox.push(ParseComplete::new());
         Ok(())
     }
@@ -72,16 +79,22 @@ impl Connection {
             )));
         }
         let formats = Format::expand(&bind.parameter_format_codes, given)?;
-        let values = (prepared.parameters.iter().zip(formats).zip(&bind.parameters))
-            .map(|((of, format), bytes)| parameters::decode(of, format, bytes.as_deref()))
-            .collect::<Result<_>>()?;
+        let values: Vec<Parameter> =
+            (prepared.parameters.iter().zip(formats).zip(&bind.parameters))
+                .map(|((of, format), bytes)| parameters::decode(of, format, bytes.as_deref()))
+                .collect::<Result<_>>()?;
         let statement = prepared.statement.clone();
+        let name = bind.portal_name.unwrap_or_default();
+        let bytes = values.iter().map(|it| it.value.bytes()).sum::<usize>();
+        let bytes =
+            bytes + name.len() + prepared.bytes + size_of_val(&bind.result_column_format_codes[..]);
         let portal = Portal {
+            _charge: counts(&name, bytes).then(|| self.session.charge_cursor(bytes)).transpose()?,
             state: statement.map_or(PortalState::Empty, |bound| PortalState::Bound(bound, values)),
             format_codes: bind.result_column_format_codes,
             promised: prepared.promised.clone(),
         };
-        if let Some(replaced) = self.portals.insert(bind.portal_name.unwrap_or_default(), portal) {
+        if let Some(replaced) = self.portals.insert(name, portal) {
             replaced.close().await;
         }
         self.outbox.push(BindComplete::new());
@@ -224,7 +237,7 @@ impl Connection {
             return Ok(portal);
         }
         let state = PortalState::Open(self.session.fetch(name, u64::MAX)?);
-        Ok(Portal { state, format_codes: Vec::new(), promised: None })
+        Ok(Portal { state, format_codes: Vec::new(), promised: None, _charge: None })
     }
 
     fn put_portal(&mut self, name: String, portal: Portal) {
@@ -232,6 +245,12 @@ impl Connection {
             self.portals.insert(name, portal);
         }
     }
+}
+
+/// A connection has one statement and one portal without a name. A user who is at a limit needs them
+/// to close something.
+fn counts(name: &str, bytes: usize) -> bool {
+    !name.is_empty() || bytes > SMALL_MESSAGE_BYTES
 }
 
 impl Portal {

@@ -10,6 +10,10 @@ use super::{numeric, text};
 use crate::session::{Parameter, Value};
 
 pub fn decode(postgres: &Type, format: Format, bytes: Option<&[u8]>) -> Result<Parameter> {
+    // Its elements take many times the memory of their text, and are planned as if written out.
+    if array_element(postgres).is_some() {
+        pivotwell_dialect::check_length(bytes.map_or(0, <[u8]>::len))?;
+    }
     let value = match (bytes, format) {
         (None, _) => Some(Value::Null),
         (Some(bytes), Format::Binary) => from_binary(postgres, bytes),

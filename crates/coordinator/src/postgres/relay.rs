@@ -6,19 +6,9 @@ use tokio::io::AsyncWriteExt;
 use tokio::net::TcpStream;
 
 use crate::peers::Peers;
+use crate::session::{SESSION_BITS, pid_prefix as prefix};
 
 const CANCEL_REQUEST: [i32; 2] = [16, 80_877_102];
-const SESSION_BITS: u32 = 20;
-
-fn prefix(coordinator: u64) -> i32 {
-    (coordinator % (1 << (31 - SESSION_BITS))) as i32
-}
-
-/// A process id and a secret, for a new session here.
-pub fn new_key(peers: &Peers) -> (i32, i32) {
-    let session = rand::random_range(1..1 << SESSION_BITS);
-    (prefix(peers.own_id()) << SESSION_BITS | session, rand::random())
-}
 
 /// Does nothing if the key is this coordinator's or nobody's.
 pub async fn pass_on(peers: &Peers, (process, secret): (i32, i32)) -> std::io::Result<()> {

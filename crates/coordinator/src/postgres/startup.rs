@@ -95,7 +95,7 @@ pub async fn greet(caller: Caller, engine: &Arc<Engine>, keys: &CancelKeys) -> O
     let admitted: Result<_> = admitting.await;
     match admitted {
         Ok((_seat, session)) => {
-            let key = relay::new_key(&engine.peers);
+            let key = (session.activity().pid, rand::random());
             outbox.push(Authentication::Ok);
             outbox.push(BackendKeyData::new(key.0, SecretKey::I32(key.1)));
             let inbox = Inbox::new(reader);

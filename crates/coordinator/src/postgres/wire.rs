@@ -1,18 +1,23 @@
 //! A connection's socket, as messages in and messages out.
 
-use std::panic::{AssertUnwindSafe, catch_unwind};
-
 use bytes::{Buf, BytesMut};
 use pgwire::messages::response::ErrorResponse;
 use pgwire::messages::{DecodeContext, Message, PgWireFrontendMessage};
 use pivotwell_protocol::{Error, Result, SqlState};
 use tokio::io::{AsyncReadExt, AsyncWriteExt, ReadHalf, WriteHalf};
+use tokio::sync::OwnedSemaphorePermit;
 
 use crate::door::Socket;
+use crate::session::Account;
 
 const MAX_MESSAGE_BYTES: usize = 64 << 20;
+/// A larger message counts against its user.
+pub const SMALL_MESSAGE_BYTES: usize = 64 << 10;
 /// Replies are sent once there are this many, whether or not the client has asked for them.
 const FULL_BYTES: usize = 128 << 10;
+
+/// A message, with the room that it takes until it has been handled.
+pub type Received = (PgWireFrontendMessage, Option<OwnedSemaphorePermit>);
 
 pub struct Inbox {
     socket: ReadHalf<Socket>,
@@ -25,7 +30,8 @@ impl Inbox {
     }
 
     /// `None` once the client has gone.
-    pub async fn receive(&mut self) -> Option<Result<PgWireFrontendMessage>> {
+    pub async fn receive(&mut self, account: &Account) -> Option<Result<Received>> {
+        let mut room = None;
         loop {
             if let Some(mut header) = self.received.get(1..5) {
                 let length = header.get_u32() as usize;
@@ -33,7 +39,15 @@ impl Inbox {
                     return Some(Err(violation(format!("invalid message length {length}"))));
                 }
                 if self.received.len() > length {
-                    return Some(decode(self.received.split_to(length + 1)));
+                    let frame = self.received.split_to(length + 1);
+                    if room.is_some() {
+                        // The rest would keep the large buffer alive.
+                        self.received = self.received[..].into();
+                    }
+                    return Some(decode(frame).map(|message| (message, room)));
+                }
+                if length > SMALL_MESSAGE_BYTES && room.is_none() {
+                    room = account.room_for(length).await;
                 }
             }
             self.received.reserve(8 << 10);
@@ -47,11 +61,48 @@ fn decode(mut frame: BytesMut) -> Result<PgWireFrontendMessage> {
     context.awaiting_frontend_ssl = false;
     context.awaiting_frontend_startup = false;
     // pgwire panics on a message that is shorter than its own fields say.
-    match catch_unwind(AssertUnwindSafe(|| PgWireFrontendMessage::decode(&mut frame, &context))) {
-        Ok(Ok(Some(message))) => Ok(message),
-        Ok(Err(error)) => Err(violation(error.to_string())),
+    let decoded = check_fields(frame[0], &frame[5..])
+        .map(|()| PgWireFrontendMessage::decode(&mut frame, &context));
+    match decoded {
+        Some(Ok(Some(message))) => Ok(message),
+        Some(Err(error)) => Err(violation(error.to_string())),
         _ => Err(violation("invalid message format")),
     }
+}
+
+/// `None` unless the body has exactly the fields of its kind of message.
+fn check_fields(kind: u8, mut body: &[u8]) -> Option<()> {
+    fn skip(body: &mut &[u8], bytes: usize) -> Option<()> {
+        body.split_off(..bytes).map(drop)
+    }
+    fn text(body: &mut &[u8]) -> Option<()> {
+        skip(body, body.iter().position(|byte| *byte == 0)? + 1)
+    }
+    fn list(body: &mut &[u8], item: fn(&mut &[u8]) -> Option<()>) -> Option<()> {
+        (0..body.try_get_u16().ok()?).try_for_each(|_| item(body))
+    }
+    let format = |body: &mut &[u8]| skip(body, 2);
+    let value = |body: &mut &[u8]| {
+        let length = body.try_get_i32().ok()?;
+        skip(body, length.max(0) as usize)
+    };
+    let body = &mut body;
+    match kind {
+        b'Q' | b'f' => text(body)?,
+        b'P' => text(body).and_then(|()| text(body)).and_then(|()| list(body, |it| skip(it, 4)))?,
+        b'B' => {
+            text(body).and_then(|()| text(body))?;
+            list(body, format)
+                .and_then(|()| list(body, value))
+                .and_then(|()| list(body, format))?;
+        }
+        b'C' | b'D' => skip(body, 1).and_then(|()| text(body))?,
+        b'E' => text(body).and_then(|()| skip(body, 4))?,
+        b'H' | b'S' | b'X' | b'c' => {}
+        b'd' => *body = &[],
+        _ => return None,
+    }
+    body.is_empty().then_some(())
 }
 
 pub fn violation(message: impl Into<String>) -> Error {

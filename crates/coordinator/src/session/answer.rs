@@ -14,7 +14,7 @@ use tokio::sync::Mutex;
 
 use super::history::{Record, abandoned};
 use super::planning::LateRecord;
-use super::{CopyOptions, Interrupt};
+use super::{Charge, CopyOptions, Interrupt};
 use crate::driver::{Receipts, RunningQuery};
 
 pub struct Answer {
@@ -45,6 +45,8 @@ struct Reader {
     /// The rest of a batch of which fewer rows were asked for.
     held: Option<RecordBatch>,
     state: State,
+    /// Held until it ends.
+    charge: Option<Charge>,
 }
 
 enum State {
@@ -61,7 +63,8 @@ impl Answer {
         interrupt: Interrupt,
     ) -> Self {
         let query = record.as_ref().map(|record| record.id);
-        let reader = Reader { interrupt, held: None, state: State::Open { source, record } };
+        let reader =
+            Reader { interrupt, held: None, charge: None, state: State::Open { source, record } };
         Self { schema, verb, query, copy: None, reader: Arc::new(Mutex::new(reader)) }
     }
 
@@ -104,6 +107,13 @@ impl Answer {
 
     pub fn schema(&self) -> &SchemaRef {
         &self.schema
+    }
+
+    /// It counts as a cursor until it ends, unless it is a part of one.
+    pub async fn count_as(&mut self, cursor: Charge) {
+        if !matches!(self.verb, Verb::Fetch { .. }) {
+            self.reader.lock().await.charge = Some(cursor);
+        }
     }
 
     /// Tells the source that its rows will be cast to `schema`, so that it may yield them so.
@@ -189,7 +199,7 @@ impl Reader {
         if matches!(self.state, State::Ended(_)) {
             return;
         }
-        self.held = None;
+        (self.held, self.charge) = (None, None);
         let state = std::mem::replace(&mut self.state, State::Ended(outcome.clone()));
         if let State::Open { source, record } = state
             && let Some(record) = record.or_else(|| source.take_record())

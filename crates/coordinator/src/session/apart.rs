@@ -37,6 +37,7 @@ impl Session {
     pub fn begin_apart(&mut self) -> (Interrupt, LatestQuery) {
         (self.interrupt, self.latest_query) = Default::default();
         self.begin_statement();
+        self.activity.begin_apart(&self.interrupt);
         (self.interrupt.clone(), self.latest_query.clone())
     }
 

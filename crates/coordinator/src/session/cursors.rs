@@ -4,11 +4,12 @@
 use pivotwell_protocol::{Error, Result, SqlState};
 
 use super::transaction::no_transaction;
-use super::{Answer, Session};
+use super::{Answer, Charge, Session};
 
 pub struct Cursor {
     pub answer: Answer,
     pub outlives_transaction: bool,
+    pub _charge: Charge,
 }
 
 impl Session {

@@ -8,6 +8,8 @@ use pivotwell_protocol::{QueryId, Result, Totals};
 use pivotwell_sql::system::{self, WorkerRow};
 use pivotwell_sql::tables::Tables;
 
+use super::activity::Sessions;
+use super::quotas::Quotas;
 use super::threads::Threads;
 use crate::door::Doors;
 use crate::driver::Driver;
@@ -27,6 +29,8 @@ pub struct Engine {
     pub storage: Storage,
     pub peers: Arc<Peers>,
     pub metrics: Metrics,
+    pub sessions: Sessions,
+    pub quotas: Quotas,
     pub(super) tables: Tables,
     pub(super) threads: Threads,
     pub(super) sandboxes: Arc<Sandboxes>,
@@ -55,6 +59,8 @@ impl Engine {
         let export_memory = Arc::new(GreedyMemoryPool::new(EXPORT_MEMORY_BYTES));
         let (metrics, threads) = (Metrics::new(&driver), Threads::new()?);
         Ok(Self {
+            sessions: Sessions::default(),
+            quotas: Quotas::new(driver.clone()),
             doors,
             logins,
             driver,

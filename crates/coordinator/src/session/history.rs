@@ -12,6 +12,8 @@ use crate::driver::{Owned, TIME_TO_RECORD};
 
 /// How long the news of an error waits for its row.
 const TIME_TO_RECORD_ERROR: Duration = Duration::from_secs(3);
+/// The history is read a thousand rows at a time, so each must be small.
+const LONGEST_TEXT_BYTES: usize = 64 << 10;
 
 /// Ends exactly once. One that is dropped before then ends as cancelled.
 pub struct Record {
@@ -32,11 +34,11 @@ impl Record {
         lasting: bool,
     ) -> Result<Self> {
         let (owner, began) = (engine.clone(), Instant::now());
-        let [application, user, sql] = [application, user, sql].map(String::from);
+        let [application, user, sql] = [application, user, sql].map(shortened);
         let writing = engine.threads.finish(async move {
             let tenure = owner.catalog().begin_query(&application, &user, &sql)?;
             tracing::info!(query = %tenure.query, user, application, "query began");
-            let mut record = Self::of(&owner, tenure, lasting);
+            let mut record = Self::of(&owner, tenure, user, lasting);
             record.began = began;
             Ok(record)
         });
@@ -44,9 +46,9 @@ impl Record {
     }
 
     /// For a tenure that the catalog has just given to this coordinator.
-    pub fn of(engine: &Arc<Engine>, tenure: Tenure, lasting: bool) -> Self {
+    pub fn of(engine: &Arc<Engine>, tenure: Tenure, user: String, lasting: bool) -> Self {
         engine.metrics.queries_running.inc();
-        let owned = engine.driver.tenures.begin(tenure, lasting);
+        let owned = engine.driver.tenures.begin(tenure, user, lasting);
         Self {
             engine: engine.clone(),
             id: tenure.query,
@@ -97,6 +99,13 @@ impl Drop for Record {
         if !self.ended {
             drop(self.write(Totals::default(), Some(abandoned())));
         }
+    }
+}
+
+fn shortened(text: &str) -> String {
+    match text.len() > LONGEST_TEXT_BYTES {
+        true => format!("{}…", &text[..text.floor_char_boundary(LONGEST_TEXT_BYTES)]),
+        false => text.into(),
     }
 }
 

@@ -8,6 +8,7 @@ use pivotwell_sql::tables::remote::{RemoteTables, SentQuery};
 use serde::Serialize;
 
 use super::Statement;
+use super::activity::{SessionRow, SignalKind};
 use super::jobs::{Inputs, Job, Report, SentType, Task};
 use super::request::Request;
 use super::script::number_placeholders;
@@ -41,6 +42,14 @@ pub fn serve_as_sandbox(memory: Bytes) -> Result<()> {
 impl Host {
     pub fn prepared(&self) -> Result<Vec<(String, Arc<str>)>> {
         self.channel.exchange(&Report::Prepared)
+    }
+
+    pub fn activity(&self) -> Result<Vec<SessionRow>> {
+        self.channel.exchange(&Report::Activity)
+    }
+
+    pub fn signal(&self, pid: i32, kind: SignalKind) -> Result<bool> {
+        self.channel.exchange(&Report::Signal { pid, kind })?
     }
 
     async fn carry_out(&self, job: Job) -> Report {

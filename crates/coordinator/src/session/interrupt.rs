@@ -1,5 +1,6 @@
 //! What ends a statement from outside: a cancel request, its timeout, or the end of its session.
 
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use pivotwell_protocol::{Error, Result, SqlState};
@@ -8,7 +9,9 @@ use tokio::time::Instant;
 
 /// One for each session. Clones share it.
 #[derive(Clone, Default)]
-pub struct Interrupt(watch::Sender<State>);
+pub struct Interrupt(Arc<watch::Sender<State>>);
+
+pub struct WeakInterrupt(Weak<watch::Sender<State>>);
 
 #[derive(Default)]
 enum State {
@@ -22,7 +25,21 @@ enum State {
     Closed(Error),
 }
 
+impl WeakInterrupt {
+    pub fn upgrade(&self) -> Option<Interrupt> {
+        self.0.upgrade().map(Interrupt)
+    }
+}
+
 impl Interrupt {
+    pub fn downgrade(&self) -> WeakInterrupt {
+        WeakInterrupt(Arc::downgrade(&self.0))
+    }
+
+    pub fn is_running(&self) -> bool {
+        matches!(*self.0.borrow(), State::Running { .. })
+    }
+
     /// Does nothing between statements, so that a late request cannot hit the next one.
     pub fn cancel(&self) {
         self.change(|state| matches!(state, State::Running { .. }).then_some(State::Cancelled));
@@ -46,7 +63,7 @@ impl Interrupt {
         self.change(|state| matches!(state, State::Idle).then_some(State::Running { deadline }));
     }
 
-    pub(super) fn end(&self) {
+    pub fn end(&self) {
         self.change(|state| (!matches!(state, State::Closed(_))).then_some(State::Idle));
     }
 

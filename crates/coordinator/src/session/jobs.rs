@@ -18,6 +18,7 @@ use pivotwell_sql::tables::remote::{Changes, Question, SentQuery};
 use serde::de::Error as _;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
+use super::activity::SignalKind;
 use super::pg_catalog::{Assignment, Viewer};
 use super::{Parameter, Statement};
 
@@ -67,6 +68,13 @@ pub enum Report {
     Tables(Question),
     /// Answered with the name and the text of each of the session's prepared statements.
     Prepared,
+    /// Answered with the rows of `pg_stat_activity`.
+    Activity,
+    /// Answered with `Result<bool>`: whether there is such a session.
+    Signal {
+        pid: i32,
+        kind: SignalKind,
+    },
     /// The planning of [`Task::Run`] is over.
     Running {
         schema: SentSchema,

@@ -44,6 +44,17 @@ impl Value {
         let values = items.iter().map(|item| item.as_deref().map_or(Some(Self::Null), &element));
         values.collect::<Option<_>>().map(Self::List)
     }
+
+    /// The memory that it takes.
+    pub fn bytes(&self) -> usize {
+        size_of::<Self>()
+            + match self {
+                Self::Null => 0,
+                Self::Text(text) | Self::Expression(text) => text.len(),
+                Self::Bytes(bytes) => bytes.len(),
+                Self::List(values) => values.iter().map(Self::bytes).sum(),
+            }
+    }
 }
 
 impl Parameter {

@@ -10,6 +10,7 @@
 //! | `pg_tables`, all of `information_schema` | `views.sql`                                      |
 //! | Indexes, triggers and all the rest      | Empty, and dropped from the query before it is planned |
 
+mod activity;
 mod functions;
 mod rewrite;
 mod snapshot;

@@ -71,7 +71,7 @@ pub async fn parse(
     sql: &str,
     marks: bool,
 ) -> Result<Vec<Statement>> {
-    pivotwell_dialect::check_length(sql)?;
+    pivotwell_dialect::check_length(sql.len())?;
     let wanted = Wanted::Parse { sql: sql.into(), marks };
     Conversation::new(engine.clone(), user).hold(wanted, |parsed, _| Ok(parsed)).await
 }
@@ -285,6 +285,15 @@ impl Conversation {
                     channel.send(&self.tables.answer(question, sent, link).await)?;
                 }
                 (Report::Prepared, _) => channel.send(&self.planning()?.prepared)?,
+                (Report::Activity, _) => channel.send(&self.engine.activity(self.identity()?))?,
+                (Report::Signal { pid, kind }, _) => {
+                    channel.send(&match self.occupant.executes() {
+                        true => self.engine.signal(self.identity()?, pid, kind),
+                        false => Err(Error::unsupported(
+                            "signalling a session in a query that reads a table",
+                        )),
+                    })?
+                }
                 (Report::Running { schema, assignments }, _) => {
                     self.occupant.begin_executing();
                     self.planning()?.assignments.lock().extend(assignments);
@@ -303,6 +312,10 @@ impl Conversation {
         self.planning
             .as_ref()
             .ok_or_else(|| Error::internal("a sandbox plans what it was to parse"))
+    }
+
+    fn identity(&self) -> Result<&Identity> {
+        Ok(&self.planning()?.inputs.viewer.identity)
     }
 
     fn rows(&mut self) -> Result<&mut RowSink> {

@@ -82,10 +82,12 @@ impl Session {
         if self.prepared.contains_key(&name) {
             return Err(duplicate_statement(&name));
         }
+        let texts = prepared.types.iter().chain([&name]).map(String::len);
+        let charge = self.charge_prepared(texts.sum::<usize>() + prepared.query.text.len())?;
         let mut parameters = prepared.bind(prepared.types.iter().map(|_| "NULL"));
         parameters.resize(prepared.parameter_count(), Parameter::null(None));
         self.describe_bound(&prepared.query, parameters).await?;
-        self.prepared.insert(name, prepared);
+        self.prepared.insert(name, (prepared, charge));
         Ok("PREPARE")
     }
 
@@ -95,7 +97,7 @@ impl Session {
         name: &str,
         arguments: &[String],
     ) -> Result<(Statement, Vec<Parameter>)> {
-        let prepared = self.prepared.get(name).ok_or_else(|| no_statement(name))?;
+        let (prepared, _) = self.prepared.get(name).ok_or_else(|| no_statement(name))?;
         let (given, needed) = (arguments.len(), prepared.parameter_count());
         if given != needed {
             let message = format!("wrong number of parameters for prepared statement \"{name}\"");

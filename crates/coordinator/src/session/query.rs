@@ -144,13 +144,16 @@ impl Session {
         let record =
             Record::begin(&self.engine, application, &self.identity.name, text, lasting).await?;
         self.latest_query.set(record.id);
+        self.activity.note_query(record.id);
         Ok(Some(record))
     }
 
     pub(super) fn request(&self, statement: &Statement, parameters: Vec<Parameter>) -> Planning {
-        let prepared = self.prepared.iter().map(|(name, it)| (name.clone(), it.query.text.clone()));
+        let prepared =
+            self.prepared.iter().map(|(name, (it, _))| (name.clone(), it.query.text.clone()));
         let viewer = Viewer {
             identity: self.identity.clone(),
+            pid: self.activity.pid,
             variables: self.variables.clone(),
             cursors: self.cursors.keys().cloned().collect(),
             assignments: Arc::default(),

@@ -100,7 +100,7 @@ async fn take_over(
     let (tenure, journal) = taken.ok_or_else(Error::taken_over)?;
     let (query, epoch, rows) = (tenure.query, tenure.epoch, client.map(|rows| rows.0));
     tracing::info!(%query, epoch, rows, "took a query over");
-    let record = Record::of(engine, tenure, true);
+    let record = Record::of(engine, tenure, user.clone(), true);
     match engine.driver.replay(record.owned.clone(), user, &journal, client) {
         Ok(running) => Ok((running, record)),
         // The request may be a stale one, whose client has read on elsewhere and will ask again.

@@ -9,7 +9,8 @@ use pivotwell_dialect::SCHEMA;
 use pivotwell_protocol::{Error, Result, SqlState};
 use serde::{Deserialize, Serialize};
 
-use super::Session;
+use super::variables::Variables;
+use super::{Session, quotas};
 use crate::logins::Verifier;
 
 /// PostgreSQL's role for those who may read every table.
@@ -17,7 +18,8 @@ const READ_ALL: &str = "pg_read_all_data";
 const MAX_NAME_BYTES: usize = 63;
 
 const USER_FORM: &str = "CREATE USER or ALTER USER name [WITH] [SUPERUSER | NOSUPERUSER] \
-    [PASSWORD 'secret' | PASSWORD NULL], or DROP USER [IF EXISTS] name [, …].";
+    [PASSWORD 'secret' | PASSWORD NULL], ALTER USER {name | ALL} {SET name = value | RESET {name | ALL}}, \
+    or DROP USER [IF EXISTS] name [, …].";
 const GRANT_FORM: &str = "GRANT SELECT ON {table [, …] | ALL TABLES} TO {user [, …] | PUBLIC}, \
     or GRANT pg_read_all_data TO user. REVOKE … FROM takes either back.";
 
@@ -56,7 +58,13 @@ impl Words<'_> {
             (!if_exists || self.take("EXISTS")).then_some(())?;
             return Some(Ok(UserChange::Drop { if_exists, names: self.list(Self::user_name)? }));
         }
+        if verb == "ALTER" && self.take("ALL") {
+            return self.setting(None);
+        }
         let (name, mut options) = (self.user_name()?, UserOptions::default());
+        if verb == "ALTER" && ["SET", "RESET"].into_iter().any(|word| Words(self.0).take(word)) {
+            return self.setting(Some(name));
+        }
         self.take("WITH");
         while !self.0.is_empty() {
             if options.admin.is_none() && self.take("SUPERUSER") {
@@ -77,6 +85,33 @@ impl Words<'_> {
             "CREATE" => UserChange::Create { name, options },
             _ => UserChange::Alter { name, options },
         }))
+    }
+
+    fn setting(&mut self, user: Option<String>) -> Option<Result<UserChange>> {
+        let resets = self.take("RESET");
+        if resets && self.take("ALL") {
+            return Some(Ok(UserChange::Set { user, name: None, value: None }));
+        }
+        (resets || self.take("SET")).then_some(())?;
+        let mut name = self.name()?.to_lowercase();
+        while self.skip(&Token::Period) {
+            name = format!("{name}.{}", self.name()?.to_lowercase());
+        }
+        (resets || self.skip(&Token::Eq) || self.take("TO")).then_some(())?;
+        let value = match resets || self.take("DEFAULT") {
+            true => None,
+            false => Some(self.list(Self::value)?.join(", ")),
+        };
+        let checked = check_setting(&name, value.as_deref());
+        Some(checked.map(|()| UserChange::Set { user, name: Some(name), value }))
+    }
+
+    fn value(&mut self) -> Option<String> {
+        match self.0.first()? {
+            Token::Word(_) => self.name(),
+            Token::Number(..) => self.0.split_off_first().map(Token::to_string),
+            _ => self.text().map(String::from),
+        }
     }
 
     fn grant(&mut self, given: bool) -> Option<UserCommand> {
@@ -149,11 +184,22 @@ impl Words<'_> {
     }
 }
 
+/// A value that a session could not begin with would keep its user from logging in.
+fn check_setting(name: &str, value: Option<&str>) -> Result<()> {
+    match value {
+        _ if quotas::is_limit(name) => value.map_or(Ok(()), |it| quotas::check_limit(name, it)),
+        None => Variables::default().show(name).map(drop),
+        Some(value) => [false, true].into_iter().try_for_each(|admin| {
+            Variables::at_startup(admin, vec![(name.into(), value.into())]).map(drop)
+        }),
+    }
+}
+
 impl UserCommand {
     pub fn tag(&self) -> &'static str {
         match self.change {
             UserChange::Create { .. } => "CREATE ROLE",
-            UserChange::Alter { .. } => "ALTER ROLE",
+            UserChange::Alter { .. } | UserChange::Set { .. } => "ALTER ROLE",
             UserChange::Drop { .. } => "DROP ROLE",
             UserChange::Grant { .. } => "GRANT",
             UserChange::Revoke { .. } => "REVOKE",
@@ -169,9 +215,10 @@ impl UserCommand {
 impl Session {
     /// Is not interrupted, so that an error always means that nothing changed.
     pub(super) async fn change_users(&self, command: UserCommand) -> Result<&'static str> {
-        let (catalog, tag) = (self.engine.catalog().clone(), command.tag());
+        let (engine, tag) = (self.engine.clone(), command.tag());
         let (UserCommand { mut change, of_all_tables }, by) = (command, self.identity.name.clone());
         let changing = self.engine.threads.finish(async move {
+            let catalog = engine.catalog();
             let whom = match &mut change {
                 UserChange::Grant { what, to: users }
                 | UserChange::Revoke { what, from: users } => {
@@ -181,9 +228,12 @@ impl Session {
                     users.join(", ")
                 }
                 UserChange::Create { name, .. } | UserChange::Alter { name, .. } => name.clone(),
+                UserChange::Set { user, .. } => user.clone().unwrap_or("ALL".into()),
                 UserChange::Drop { names, .. } => names.join(", "),
             };
             catalog.change_users(&change)?;
+            // The change stands, and the next round takes it up if this cannot.
+            let _ = catalog.users().map(|users| engine.quotas.catch_up(&users));
             tracing::info!(by, statement = tag, users = whom, "users changed");
             Ok(tag)
         });

@@ -14,6 +14,8 @@ use super::transaction::{Isolation, Modes, no_transaction};
 
 /// Drivers choose their behavior by the number at its start.
 pub const SERVER_VERSION: &str = concat!("16.0 (Pivotwell ", env!("CARGO_PKG_VERSION"), ")");
+/// A session keeps its values, and sends them with each statement that it plans.
+const LONGEST_VALUE_BYTES: usize = 8 << 10;
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Variables {
@@ -275,6 +277,10 @@ impl Variables {
 
     pub fn set(&mut self, name: &str, text: &str) -> Result<()> {
         let Variable { name, kind } = find(name)?;
+        if text.len() > LONGEST_VALUE_BYTES {
+            let message = format!("the value for parameter \"{name}\" is too long");
+            return Err(Error::new(SqlState::INVALID_PARAMETER_VALUE, message));
+        }
         let folded = text.trim().to_lowercase();
         let invalid = |takes| {
             let message = format!("invalid value for parameter \"{name}\": \"{text}\"");
@@ -385,7 +391,7 @@ fn show_switch(on: bool) -> String {
 const MILLISECONDS: [(&str, u64); 5] =
     [("d", 86_400_000), ("h", 3_600_000), ("min", 60_000), ("s", 1000), ("ms", 1)];
 
-fn duration(text: &str) -> Option<Duration> {
+pub fn duration(text: &str) -> Option<Duration> {
     let number = text.trim_end_matches(char::is_alphabetic);
     let factor = match &text[number.len()..] {
         "" => 1.0,

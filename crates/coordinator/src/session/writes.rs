@@ -71,6 +71,7 @@ impl Session {
         let application = self.variables.application_name();
         let record = Record::begin(&engine, application, &user, &statement.text, false).await?;
         self.latest_query.set(record.id);
+        self.activity.note_query(record.id);
         let (settings, interrupt) = (self.variables.settings.clone(), self.interrupt.clone());
         Ok(Writer { engine, record, user, settings, interrupt })
     }

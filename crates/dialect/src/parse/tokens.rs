@@ -15,7 +15,7 @@ const COLLATIONS: [&str; 4] = ["C", "POSIX", "default", "ucs_basic"];
 
 /// Each token is located on line 1, in the column that counts all characters up to it.
 pub fn tokenize(sql: &str) -> Result<Vec<TokenWithSpan>> {
-    limits::check_length(sql)?;
+    limits::check_length(sql.len())?;
     let ends = sql.chars().zip(1..).filter(|(character, _)| *character == '\n');
     let before_line: Vec<u64> = [0, 0].into_iter().chain(ends.map(|(_, count)| count)).collect();
     let flat = |at: Location| {

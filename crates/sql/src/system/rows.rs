@@ -107,6 +107,14 @@ pub fn grants(rows: &[(&str, &str)]) -> Result<RecordBatch> {
         .finish()
 }
 
+pub fn user_settings(rows: &[(Option<&str>, &str, &str)]) -> Result<RecordBatch> {
+    Columns::of(rows)
+        .text("user_name", |it| it.0)
+        .text("name", |it| Some(it.1))
+        .text("value", |it| Some(it.2))
+        .finish()
+}
+
 /// Each table comes with the counts of its files.
 pub fn tables(rows: &[(Arc<Table>, Option<FileCounts>)]) -> Result<RecordBatch> {
     Columns::of(rows)

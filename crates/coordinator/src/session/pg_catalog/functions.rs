@@ -13,6 +13,7 @@ use super::PG_CATALOG;
 use super::snapshot::{Assignment, NAMESPACES, Relation, Snapshot};
 use super::tables::{PROCEDURES, Procedure, types};
 use crate::postgres::postgres_type;
+use crate::session::activity::SignalKind;
 use crate::session::variables::SERVER_VERSION;
 
 /// `(name or oid, 'regclass')`, and so for the other types of oids.
@@ -50,6 +51,8 @@ enum Kernel {
     Number(fn(&Call) -> Result<Option<i64>>),
     Truth(fn(&Call) -> Option<bool>),
     Texts(fn(&Call) -> Vec<&'static str>),
+    /// It has an effect, so it is never folded.
+    Signal(SignalKind),
 }
 
 const fn text(name: &'static str, kernel: fn(&Call) -> Result<Option<String>>) -> Function {
@@ -79,7 +82,9 @@ static FUNCTIONS: &[Function] = &[
     text("version", |_| Ok(Some(format!("PostgreSQL {SERVER_VERSION}")))),
     text("current_setting", current_setting),
     text("set_config", set_config),
-    number("pg_backend_pid", |_| Ok(Some(std::os::unix::process::parent_id().into()))),
+    number("pg_backend_pid", |call| Ok(Some(call.snapshot.viewer.pid.into()))),
+    Function { name: "pg_cancel_backend", kernel: Kernel::Signal(SignalKind::Cancel) },
+    Function { name: "pg_terminate_backend", kernel: Kernel::Signal(SignalKind::Terminate) },
     truth("pg_is_in_recovery", |_| Some(false)),
     text("pg_client_encoding", |_| Ok(Some("UTF8".into()))),
     text("pg_encoding_to_char", |_| Ok(Some("UTF8".into()))),
@@ -214,6 +219,16 @@ impl Call<'_> {
             Ok(ScalarValue::Int64(number)) => number,
             _ => None,
         }
+    }
+
+    fn signal(&self, kind: SignalKind) -> Result<Option<bool>> {
+        if self.args.len() != 1 {
+            let message = "pg_cancel_backend and pg_terminate_backend take one process id";
+            return Err(Error::new(SqlState::UNDEFINED_FUNCTION, message));
+        }
+        let signal =
+            |pid: i64| pid.try_into().map_or(Ok(false), |it| self.snapshot.host.signal(it, kind));
+        self.number(0).map(signal).transpose()
     }
 
     fn is_true(&self, at: usize) -> bool {

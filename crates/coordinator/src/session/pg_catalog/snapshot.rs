@@ -28,6 +28,7 @@ const FIRST_OID: i32 = 16_384;
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Viewer {
     pub identity: Identity,
+    pub pid: i32,
     pub variables: Variables,
     pub cursors: Vec<String>,
     /// Where `set_config` leaves what the session is to do.

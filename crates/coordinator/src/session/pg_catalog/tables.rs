@@ -19,13 +19,13 @@ use pivotwell_dialect::{CATALOG, macro_names, session_state};
 use pivotwell_protocol::{Error, Result};
 
 use super::snapshot::{NAMESPACES, OWNER, Snapshot};
-use super::{functions, view};
+use super::{activity, functions, view};
 use crate::postgres::{postgres_type, type_modifier, type_size};
 
 /// Those that are the same in every PostgreSQL.
 const CONSTANT: [&str; 5] = ["pg_am", "pg_get_keywords", "pg_language", "pg_tablespace", "pg_type"];
 /// Those that are made for each statement.
-const LIVE: [&str; 9] = [
+const LIVE: [&str; 10] = [
     "pg_attribute",
     "pg_class",
     "pg_cursors",
@@ -35,6 +35,7 @@ const LIVE: [&str; 9] = [
     "pg_proc",
     "pg_roles",
     "pg_settings",
+    "pg_stat_activity",
 ];
 const HEAP: i64 = 2;
 const UTF8: i64 = 6;
@@ -89,6 +90,10 @@ fn templates() -> datafusion::common::Result<BTreeMap<&'static str, RecordBatch>
     for &name in names.filter(|name| exists(name)) {
         let table = match name {
             "pg_get_keywords" => Some(PgCatalogTable::Static(stock.pg_get_keywords.clone())),
+            "pg_stat_activity" => {
+                all.insert(name, RecordBatch::new_empty(activity::layout()));
+                continue;
+            }
             _ => provider.build_table_by_name(name)?,
         };
         let rows = match table {
@@ -128,7 +133,7 @@ fn with_lists(table: &str, rows: &RecordBatch) -> datafusion::common::Result<Rec
     Ok(RecordBatch::try_from_iter_with_nullable(columns.chain(lacking))?)
 }
 
-type Columns = Vec<(&'static str, ArrayRef)>;
+pub type Columns = Vec<(&'static str, ArrayRef)>;
 
 pub fn read(name: &str, snapshot: &Snapshot) -> Result<RecordBatch> {
     let viewer = &snapshot.viewer;
@@ -156,6 +161,7 @@ pub fn read(name: &str, snapshot: &Snapshot) -> Result<RecordBatch> {
             ("rolcanlogin", numbers([true])),
             ("rolconnlimit", numbers([-1])),
         ],
+        "pg_stat_activity" => activity::columns(snapshot)?,
         "pg_settings" => settings(snapshot),
         _ => return template(name).cloned(),
     };
@@ -183,11 +189,11 @@ fn fill(layout: SchemaRef, given: Columns) -> datafusion::common::Result<RecordB
     )?)
 }
 
-fn numbers(values: impl IntoIterator<Item = impl Into<i64>>) -> ArrayRef {
+pub fn numbers(values: impl IntoIterator<Item = impl Into<i64>>) -> ArrayRef {
     Arc::new(Int64Array::from_iter_values(values.into_iter().map(Into::into)))
 }
 
-fn texts(values: impl IntoIterator<Item = impl AsRef<str>>) -> ArrayRef {
+pub fn texts(values: impl IntoIterator<Item = impl AsRef<str>>) -> ArrayRef {
     Arc::new(values.into_iter().map(Some).collect::<StringArray>())
 }
 

@@ -19,7 +19,9 @@ use super::{Call, Function, Kernel, Snapshot, TYPE_OF, name_of_type};
 impl Function {
     pub fn bind(&'static self, snapshot: Arc<Snapshot>) -> Arc<ScalarUDF> {
         let arguments = vec![TypeSignature::Nullary, TypeSignature::VariadicAny];
-        let signature = Signature::one_of(arguments, Volatility::Stable);
+        let has_effect = matches!(self.kernel, Kernel::Signal(_));
+        let volatility = if has_effect { Volatility::Volatile } else { Volatility::Stable };
+        let signature = Signature::one_of(arguments, volatility);
         Arc::new(ScalarUDF::new_from_impl(Bound { function: self, snapshot, signature }))
     }
 }
@@ -42,6 +44,7 @@ impl Bound {
             Kernel::Text(kernel) => ScalarValue::Utf8(kernel(&call).map_err(raise)?),
             Kernel::Number(kernel) => ScalarValue::Int64(kernel(&call).map_err(raise)?),
             Kernel::Truth(kernel) => ScalarValue::Boolean(kernel(&call)),
+            Kernel::Signal(kind) => ScalarValue::Boolean(call.signal(kind).map_err(raise)?),
             Kernel::Texts(kernel) => {
                 let items: Vec<_> = kernel(&call).into_iter().map(ScalarValue::from).collect();
                 ScalarValue::List(ScalarValue::new_list_nullable(&items, &DataType::Utf8))
@@ -63,7 +66,7 @@ impl ScalarUDFImpl for Bound {
         Ok(match self.function.kernel {
             Kernel::Text(_) => DataType::Utf8,
             Kernel::Number(_) => DataType::Int64,
-            Kernel::Truth(_) => DataType::Boolean,
+            Kernel::Truth(_) | Kernel::Signal(_) => DataType::Boolean,
             Kernel::Texts(_) => DataType::new_list(DataType::Utf8, true),
         })
     }
@@ -74,7 +77,9 @@ impl ScalarUDFImpl for Bound {
         context: &SimplifyContext,
     ) -> Result<ExprSimplifyResult, DataFusionError> {
         // Folding would keep quiet about an error, and leave the call to workers that lack it.
-        if let Some(constants) = args.iter().map(|arg| arg.as_literal().cloned()).collect() {
+        if self.signature.volatility != Volatility::Volatile
+            && let Some(constants) = args.iter().map(|arg| arg.as_literal().cloned()).collect()
+        {
             return Ok(ExprSimplifyResult::Simplified(lit(self.compute(constants, true)?)));
         }
         let (TYPE_OF, [value]) = (self.name(), &args[..]) else {
@@ -94,8 +99,8 @@ impl ScalarUDFImpl for Bound {
             self.compute(args.collect::<Result<_, _>>()?, is_constant)
         };
         Ok(match call.number_rows {
-            _ if is_constant => ColumnarValue::Scalar(compute(0)?),
             0 => ColumnarValue::Array(new_empty_array(call.return_type())),
+            _ if is_constant => ColumnarValue::Scalar(compute(0)?),
             rows => {
                 let values = (0..rows).map(compute).collect::<Result<Vec<_>, DataFusionError>>()?;
                 ColumnarValue::Array(ScalarValue::iter_to_array(values)?)

@@ -1,0 +1,65 @@
+//! Ends the queries whose results take too much of the spool. They are always those of the user who
+//! has too much, or who has the most when the disk is full.
+
+use std::collections::HashMap;
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use itertools::Itertools;
+use pivotwell_protocol::{Bytes, Error, Result};
+
+use super::{Driver, Owned};
+use crate::session::{Engine, exceeded};
+
+const ROUND: Duration = Duration::from_millis(200);
+/// A result that its client is reading has a bounded window, and is never ended for its size.
+const UNREAD_AFTER: Duration = Duration::from_secs(1);
+
+/// Keeps each user within `max_spool`, by ending their largest unread results.
+pub fn start_eviction(engine: &Arc<Engine>) -> Result<()> {
+    let (engine, thread) =
+        (Arc::downgrade(engine), std::thread::Builder::new().name("spool".into()));
+    thread.spawn(move || limit_spool(&engine)).map(drop).map_err(Error::internal)
+}
+
+fn limit_spool(engine: &Weak<Engine>) {
+    while let Some(engine) = engine.upgrade() {
+        for (user, queries) in by_user(&engine.driver) {
+            let (limit, mut held) = (engine.quotas.limits(&user).spool, total(&queries));
+            let unread = queries.iter().filter(|(it, _)| it.spooled.unread_for() > UNREAD_AFTER);
+            for (owned, bytes) in unread {
+                if held <= limit {
+                    break;
+                }
+                held = Bytes(held.0 - bytes.0);
+                let error = exceeded("unread results take too much room", limit, "max_spool");
+                engine.driver.fail(owned, error);
+            }
+        }
+        drop(engine);
+        std::thread::sleep(ROUND);
+    }
+}
+
+impl Driver {
+    /// For `asker`, which found the disk full. Says whether another query has been ended for it.
+    pub(super) fn make_room(&self, asker: &Owned, full: &Error) -> bool {
+        let greediest = by_user(self).into_values().max_by_key(|queries| total(queries));
+        let largest = greediest.and_then(|queries| queries.into_iter().next());
+        let other =
+            largest.filter(|(it, _)| it.tenure != asker.tenure && asker.stopped.get().is_none());
+        other.inspect(|(owned, _)| self.fail(owned, full.clone())).is_some()
+    }
+}
+
+/// The queries that have rows in the spool, the largest first.
+fn by_user(driver: &Driver) -> HashMap<String, Vec<(Arc<Owned>, Bytes)>> {
+    let running = driver.tenures.all().into_iter().filter(|it| it.stopped.get().is_none());
+    let holding = running.map(|it| (it.spooled.bytes(), it)).filter(|(bytes, _)| bytes.0 > 0);
+    let largest_first = holding.sorted_by_key(|(bytes, _)| *bytes).rev();
+    largest_first.map(|(bytes, it)| (it.user.clone(), (it, bytes))).into_group_map()
+}
+
+fn total(queries: &[(Arc<Owned>, Bytes)]) -> Bytes {
+    queries.iter().map(|(_, bytes)| *bytes).sum()
+}

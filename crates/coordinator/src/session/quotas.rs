@@ -1,0 +1,208 @@
+//! The limits of each user, and what each holds in this coordinator's memory.
+//!
+//! An administrator sets them with `ALTER USER name SET`, or for everybody with `ALTER USER ALL SET`.
+//! A request that would pass one fails, so only the user who has too much is ever refused.
+
+use std::collections::HashMap;
+use std::sync::{Arc, Weak};
+
+use parking_lot::{Mutex, RwLock};
+use pivotwell_catalog::Users;
+use pivotwell_protocol::{Bytes, Error, Result, SqlState, UserLimits};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+
+use super::variables::duration;
+use crate::driver::Driver;
+
+/// What a prepared statement or a portal takes besides its text and its values.
+const OVERHEAD_BYTES: u64 = 256;
+/// Of the large messages that a user's connections have begun to send, and that are not yet handled.
+const INCOMING_BYTES: usize = 128 << 20;
+
+type Setter = fn(&mut UserLimits, &str) -> Option<()>;
+
+/// Each with what it takes.
+const LIMITS: [(&str, &str, Setter); 7] = [
+    ("pivotwell.max_running", COUNT, |all, text| count(text).map(|to| all.running = to as usize)),
+    ("pivotwell.max_cursors", COUNT, |all, text| count(text).map(|to| all.cursors = to)),
+    ("pivotwell.max_prepared", COUNT, |all, text| count(text).map(|to| all.prepared = to)),
+    ("pivotwell.max_prepared_size", SIZE, |all, text| {
+        text.parse().ok().map(|to| all.prepared_bytes = to)
+    }),
+    ("pivotwell.max_spool", SIZE, |all, text| text.parse().ok().map(|to| all.spool = to)),
+    ("pivotwell.max_scratch_percent", "a whole number from 1 to 100", |all, text| {
+        count(text).filter(|to| *to <= 100).map(|to| all.scratch_percent = to as u8)
+    }),
+    ("pivotwell.max_statement_time", "a length of time, such as '30min'", |all, text| {
+        duration(text).filter(|to| !to.is_zero()).map(|to| all.statement_time = to)
+    }),
+];
+const COUNT: &str = "a whole number of at least 1";
+const SIZE: &str = "a size such as '10MB' or '1GiB'";
+
+pub struct Quotas {
+    driver: Driver,
+    settings: RwLock<Settings>,
+    accounts: Mutex<HashMap<String, Weak<Account>>>,
+}
+
+#[derive(Default)]
+struct Settings {
+    /// Of the users that these are from.
+    version: u64,
+    for_all: Profile,
+    by_user: HashMap<String, Profile>,
+}
+
+#[derive(Clone, Default)]
+struct Profile {
+    limits: UserLimits,
+    variables: Vec<(String, String)>,
+}
+
+/// What one user's sessions hold.
+pub struct Account {
+    held: Mutex<Amounts>,
+    incoming: Arc<Semaphore>,
+}
+
+#[derive(Clone, Copy, Default, derive_more::Add, derive_more::Sub)]
+struct Amounts {
+    cursors: u64,
+    prepared: u64,
+    bytes: u64,
+}
+
+/// Given back when it is dropped.
+pub struct Charge {
+    account: Arc<Account>,
+    amounts: Amounts,
+}
+
+impl Quotas {
+    pub fn new(driver: Driver) -> Self {
+        Self { driver, settings: RwLock::default(), accounts: Mutex::default() }
+    }
+
+    /// Takes up the settings in `users`, unless it has later ones.
+    pub fn catch_up(&self, users: &Users) {
+        if self.settings.read().version >= users.version {
+            return;
+        }
+        let (mut for_all, mut by_user) = (Profile::default(), HashMap::<_, Profile>::new());
+        // Those for all come first.
+        for (user, name, value) in users.settings() {
+            let profile = match user {
+                Some(user) => by_user.entry(user.to_owned()).or_insert_with(|| for_all.clone()),
+                None => &mut for_all,
+            };
+            match find(name) {
+                Some((_, _, set)) => drop(set(&mut profile.limits, value)),
+                None => profile.variables.push((name.into(), value.into())),
+            }
+        }
+        let mut settings = self.settings.write();
+        if settings.version < users.version {
+            let limits = by_user.iter().map(|(user, it)| (user.clone(), it.limits));
+            self.driver.set_user_limits(for_all.limits, limits.collect());
+            *settings = Settings { version: users.version, for_all, by_user };
+        }
+    }
+
+    pub fn limits(&self, user: &str) -> UserLimits {
+        self.settings.read().of(user).limits
+    }
+
+    /// Those that the user's sessions begin with, the weakest first.
+    pub fn variables(&self, user: &str) -> Vec<(String, String)> {
+        self.settings.read().of(user).variables.clone()
+    }
+
+    pub fn account(&self, user: &str) -> Arc<Account> {
+        let mut accounts = self.accounts.lock();
+        accounts.get(user).and_then(Weak::upgrade).unwrap_or_else(|| {
+            accounts.retain(|_, account| account.strong_count() > 0);
+            let incoming = Arc::new(Semaphore::new(INCOMING_BYTES));
+            let account = Arc::new(Account { held: Mutex::default(), incoming });
+            accounts.insert(user.into(), Arc::downgrade(&account));
+            account
+        })
+    }
+}
+
+impl Settings {
+    fn of(&self, user: &str) -> &Profile {
+        self.by_user.get(user).unwrap_or(&self.for_all)
+    }
+}
+
+impl Account {
+    /// `bytes` are those of its statement and its parameters.
+    pub fn charge_cursor(self: &Arc<Self>, bytes: usize, limits: &UserLimits) -> Result<Charge> {
+        self.charge(Amounts { cursors: 1, prepared: 0, bytes: bytes as u64 }, limits)
+    }
+
+    pub fn charge_prepared(self: &Arc<Self>, bytes: usize, limits: &UserLimits) -> Result<Charge> {
+        self.charge(
+            Amounts { cursors: 0, prepared: 1, bytes: bytes as u64 + OVERHEAD_BYTES },
+            limits,
+        )
+    }
+
+    /// Waits until the user may send a message of this size.
+    pub async fn room_for(&self, bytes: usize) -> Option<OwnedSemaphorePermit> {
+        self.incoming.clone().acquire_many_owned(bytes.min(INCOMING_BYTES) as u32).await.ok()
+    }
+
+    fn charge(self: &Arc<Self>, amounts: Amounts, limits: &UserLimits) -> Result<Charge> {
+        let mut held = self.held.lock();
+        let Amounts { cursors, prepared, bytes } = *held + amounts;
+        if amounts.cursors > 0 && cursors > limits.cursors {
+            return Err(exceeded("too many open cursors", limits.cursors, "max_cursors"));
+        } else if amounts.prepared > 0 && prepared > limits.prepared {
+            return Err(exceeded("too many prepared statements", limits.prepared, "max_prepared"));
+        } else if amounts.bytes > 0 && Bytes(bytes) > limits.prepared_bytes {
+            let message = "prepared statements take too much memory";
+            return Err(exceeded(message, limits.prepared_bytes, "max_prepared_size"));
+        }
+        *held = *held + amounts;
+        Ok(Charge { account: self.clone(), amounts })
+    }
+}
+
+impl Drop for Charge {
+    fn drop(&mut self) {
+        let mut held = self.account.held.lock();
+        *held = *held - self.amounts;
+    }
+}
+
+pub fn exceeded(message: &str, most: impl std::fmt::Display, limit: &str) -> Error {
+    Error::new(SqlState::CONFIGURATION_LIMIT_EXCEEDED, message)
+        .with_detail(format!("The user may have {most}, in all sessions together."))
+        .with_hint(format!(
+            "Close some, or have an administrator ALTER USER … SET pivotwell.{limit}."
+        ))
+}
+
+pub fn is_limit(name: &str) -> bool {
+    find(name).is_some()
+}
+
+/// Fails if `name` is a limit, and cannot have this value.
+pub fn check_limit(name: &str, value: &str) -> Result<()> {
+    let Some((_, takes, set)) = find(name) else { return Ok(()) };
+    set(&mut UserLimits::default(), value).ok_or_else(|| {
+        let message = format!("invalid value for parameter \"{name}\": \"{value}\"");
+        Error::new(SqlState::INVALID_PARAMETER_VALUE, message)
+            .with_hint(format!("It takes {takes}."))
+    })
+}
+
+fn find(name: &str) -> Option<&'static (&'static str, &'static str, Setter)> {
+    LIMITS.iter().find(|(own, ..)| own.eq_ignore_ascii_case(name))
+}
+
+fn count(text: &str) -> Option<u64> {
+    text.parse().ok().filter(|count| *count > 0)
+}

@@ -1,0 +1,50 @@
+//! What one user may have at a time, so that nobody can take all of anything.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::Bytes;
+
+/// All but the disk's are counted by each coordinator, over all of the user's sessions there.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct UserLimits {
+    /// More queries wait for their turn.
+    pub running: usize,
+    pub cursors: u64,
+    pub prepared: u64,
+    pub prepared_bytes: Bytes,
+    /// Of the results that wait for their clients.
+    pub spool: Bytes,
+    /// Of the disk that a worker has for queries.
+    pub scratch_percent: u8,
+    /// No `statement_timeout` allows more.
+    pub statement_time: Duration,
+}
+
+impl Default for UserLimits {
+    fn default() -> Self {
+        Self {
+            running: 100,
+            cursors: 1000,
+            prepared: 100_000,
+            prepared_bytes: Bytes::mib(128),
+            spool: Bytes::mib(1024),
+            scratch_percent: 90,
+            statement_time: Duration::from_hours(12),
+        }
+    }
+}
+
+/// Whose query it is, for a worker that divides its disk.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Payer {
+    pub user: String,
+    pub scratch_percent: u8,
+}
+
+impl Default for Payer {
+    fn default() -> Self {
+        Self { user: String::new(), scratch_percent: UserLimits::default().scratch_percent }
+    }
+}
