@@ -1,6 +1,10 @@
 """Every statement can be seen and ended, from any coordinator, by those who may."""
 
 import contextlib
+import ctypes
+import platform
+import signal
+import struct
 from collections.abc import Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
 
@@ -8,6 +12,7 @@ import psycopg
 import pytest
 
 from harness.cluster import Cluster, wait_until
+from harness.shell import Shell
 
 ENDLESS = {
     "on the workers": "SELECT max(md5(value::text)) FROM generate_series(1, 1000000000000)",
@@ -111,3 +116,35 @@ def test_no_password_shows_in_the_activity(office):
     failure(watcher, "ALTER USER bob PASWORD 'sesame'")
     shown = office.connect("admin").execute("SELECT query FROM pg_stat_activity").fetchall()
     assert ("ALTER ROLE",) in shown and "sesame" not in str(shown)
+
+
+def crash(pid: int) -> None:
+    """Sends SIGABRT in the process's own name, as its `abort()` would."""
+    queued = -1
+    details = struct.pack("iiiii", signal.SIGABRT, 0, queued, 0, pid).ljust(128, b"\0")
+    call = RT_SIGQUEUEINFO[platform.machine()]
+    assert ctypes.CDLL(None).syscall(call, pid, signal.SIGABRT, details) == 0
+
+
+def test_the_shell_sends_nothing_again_that_was_terminated_or_saw_its_coordinator_crash(tmp_path):
+    with Cluster(tmp_path, workers=1, coordinators=2) as cluster:
+        first, second = cluster.coordinators
+        watcher = cluster.connect(second)
+        wait_until(lambda: one(watcher, "SELECT count(*) FROM system.coordinators") == 2, "both")
+        with Shell(cluster.coordinators, ENDLESS["on the workers"]) as shell:
+            pid = wait_until(lambda: one(watcher, ACTIVE, ENDLESS["on the workers"]), "the query")
+            watcher.execute(f"SELECT pg_terminate_backend({pid})")
+            with pytest.raises(RuntimeError, match="administrator command"):
+                list(shell.rows(str))
+
+        with contextlib.ExitStack() as stack:
+            shells = [stack.enter_context(Shell([first, second], it)) for it in ENDLESS.values()]
+            running = "SELECT count(*) FROM system.queries WHERE finished_at IS NULL"
+            wait_until(lambda: one(watcher, running) == 2, "both queries")
+            crash(first.pid)
+            for shell in shells:
+                with pytest.raises(RuntimeError, match="the coordinator crashed"):
+                    list(shell.rows(str))
+        wait_until(lambda: not first.alive, "the coordinator to die")
+        history = watcher.execute("SELECT state, takeovers FROM system.queries ORDER BY query_id")
+        assert history.fetchall() == [("cancelled", 0), ("failed", 0), ("failed", 0)]

@@ -8,6 +8,7 @@
 //! ```
 
 mod blocking;
+mod crash;
 mod driver;
 mod healing;
 mod housekeeping;
@@ -106,6 +107,7 @@ pub async fn run(config: Config, shutdown: impl Future<Output = ()>) -> Result<(
     let storage = Storage::start(catalog.clone(), driver.clone(), config.repair_after)?;
     let engine = Arc::new(Engine::new(tables.clone(), driver, storage, doors, logins, sandboxes)?);
     peers::start(engine.clone(), id)?;
+    crash::announce_crashes(&engine)?;
     driver::start_eviction(&engine)?;
     tokio::spawn(engine.clone().merge_small_files());
     tokio::spawn(healing::run(engine.clone(), tables));
