@@ -20,8 +20,9 @@ what holds now, and [the benchmarks](../benchmarks/README.md) have the latest fi
 
 | Question | Outcome |
 |---|---|
-| [DataFusion's optimizer, or our own passes?](dialect.md) | Our own, with one algorithm for every subquery, and a supervisor that bounds planning. |
+| [DataFusion's optimizer, or our own passes?](dialect.md) | Our own, with one algorithm for every subquery. |
 | [How do we know that an expression is right?](referee.md) | PostgreSQL judges every function in its catalog that we share. The first run found 14,998 differences in 65,423 cases. |
+| [Where does a coordinator run users' SQL?](sandboxes.md) | In child processes that the kernel bounds, and that ask it for tables. A crash of its own is announced, so that nothing is sent again. |
 | [How do we find wrong answers that we cannot think of?](second-judge.md) | With other engines' tests and random conditions, judged by PostgreSQL. All were where we had trusted a library. |
 | [How do we know that nothing is parsed and then ignored?](obeyed.md) | Each field of the tree has a verdict that the compiler asks for, and each keyword must survive printing. |
 | [How does a view hide rows from a planner that reorders everything?](hiding-views.md) | What cannot fail goes in, a computed column keeps the rest out, and plans and counts are withheld whole. |
@@ -39,6 +40,7 @@ what holds now, and [the benchmarks](../benchmarks/README.md) have the latest fi
 | Question | Outcome |
 |---|---|
 | [Whose task runs next?](fair-shares.md) | That of the query which would finish first under even shares, in turns of a core. |
+| [Who fails when something runs out?](user-limits.md) | The user who has the most. An unread query gives up its place. |
 | [Why did lookups wait for 23 seconds?](overdue-queries.md) | Underestimated queries were all overdue, and were served as they came. Now the shortest go first. |
 | [Why did stages end late?](stragglers.md) | They waited for slow workers, which are now remembered, relieved of their files and raced early. |
 | [How long to wait for a silent worker?](recovery.md) | Hardly at all, since a second attempt is harmless. With what the simulator found. |
