@@ -86,6 +86,14 @@ def test_unread_results_beyond_the_limit_end_and_free_the_spool(cluster, connect
     assert len(ann.execute("FETCH ALL c0").fetchall()) == 1000
 
 
+def test_the_constants_of_open_queries_are_bounded(connect):
+    bob = connect("bob")
+    bob.execute("ALTER USER ALL SET pivotwell.max_spool = '7MB'")
+    sql = ENDLESS.replace("value::text", "value || repeat('x', 3000000)")
+    hoard(bob, 2, sql)
+    assert failure(bob, sql) == "53400"
+
+
 def test_cursors_are_counted_over_all_of_a_users_sessions(cluster, connect):
     first, second, ann = connect("pivotwell"), connect("pivotwell"), connect("ann")
     ann.execute("ALTER USER ALL SET pivotwell.max_cursors = 2")

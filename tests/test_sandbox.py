@@ -12,6 +12,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
+from harness import flight as wire
 from harness.cluster import Cluster, wait_until
 
 MIB = 1 << 20
@@ -138,6 +139,20 @@ def test_a_sandbox_that_is_killed_from_outside_costs_no_statement(cluster, conne
         for pid in killed:
             os.kill(pid, signal.SIGKILL)
         assert connection.execute("SELECT count(*) FROM parts").fetchone() == (36,)
+
+
+def test_a_small_result_that_is_huge_in_the_clients_format_fails_alone(own_cluster):
+    text = "arrow_cast(repeat('x', 1000000), 'Utf8View')"
+    sql = f"SELECT array_agg(s) FROM (SELECT {text} AS s) t, unnest(range(1000))"
+    with own_cluster.connect() as connection:
+        assert failure(connection, sql) == "53200"
+        with wire.connect(own_cluster) as flight, flight.cursor() as cursor:
+            with pytest.raises(Exception, match="was refused"):
+                cursor.execute(sql)
+                cursor.fetchall()
+            cursor.execute("SELECT 1")
+        assert connection.execute("SELECT 1").fetchone() == (1,)
+    assert own_cluster.coordinator.peak_memory_bytes < 1024 * MIB
 
 
 def test_no_sandbox_outlives_its_coordinator(tmp_path):

@@ -118,6 +118,7 @@ impl Driver {
     ) -> Result<RunningQuery> {
         let owned = self.tenures.get(query).ok_or_else(Error::cancelled)?;
         let (capacity, program) = (self.capacity(), lowered.program.encode());
+        self.admit_program(&owned, Bytes(program.len() as u64))?;
         let outline = lowered.outline;
         if outline.is_some() {
             self.catalog.conceal(query)?;

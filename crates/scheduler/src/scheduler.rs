@@ -104,6 +104,10 @@ impl Scheduler {
         self.admission.set_user_limits(for_all, by_user);
     }
 
+    pub fn limits_of(&self, user: &str) -> UserLimits {
+        *self.admission.limits_of(user)
+    }
+
     /// Whether it has given up its place, because its client does not read.
     pub fn is_parked(&self, query: QueryId) -> bool {
         self.admission.is_parked(query)

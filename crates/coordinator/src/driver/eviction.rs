@@ -14,6 +14,7 @@ use crate::session::{Engine, exceeded};
 const ROUND: Duration = Duration::from_millis(200);
 /// A result that its client is reading has a bounded window, and is never ended for its size.
 const UNREAD_AFTER: Duration = Duration::from_secs(1);
+const SMALL_PROGRAM: Bytes = Bytes::kib(256);
 
 /// Keeps each user within `max_spool`, by ending their largest unread results.
 pub fn start_eviction(engine: &Arc<Engine>) -> Result<()> {
@@ -42,6 +43,23 @@ fn limit_spool(engine: &Weak<Engine>) {
 }
 
 impl Driver {
+    /// Fails if the programs of the user's queries would take more room than their results may.
+    pub(super) fn admit_program(&self, owned: &Owned, size: Bytes) -> Result<()> {
+        if *owned.program_bytes.get_or_init(|| size) <= SMALL_PROGRAM {
+            return Ok(());
+        }
+        let limit = self.scheduler.lock().limits_of(&owned.user).spool;
+        let own = self.tenures.all().into_iter().filter(|it| it.user == owned.user);
+        match own.filter_map(|it| it.program_bytes.get().copied()).sum::<Bytes>() <= limit {
+            true => Ok(()),
+            false => Err(exceeded(
+                "the constants of open queries take too much room",
+                limit,
+                "max_spool",
+            )),
+        }
+    }
+
     /// For `asker`, which found the disk full. Says whether another query has been ended for it.
     pub(super) fn make_room(&self, asker: &Owned, full: &Error) -> bool {
         let greediest = by_user(self).into_values().max_by_key(|queries| total(queries));

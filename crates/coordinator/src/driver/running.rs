@@ -21,6 +21,7 @@ use pivotwell_scheduler::Event;
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 
 use super::{Driver, Owned};
+use crate::blocking::bounded;
 use crate::spool::Collected;
 
 pub enum Delivery {
@@ -223,8 +224,8 @@ impl RunningQuery {
                         (self.from.0.saturating_sub(before.0) as usize, batch.num_rows());
                     before.0 += rows as u64;
                     if had < rows {
-                        let rest = retyped(&batch.slice(had, rows - had), &self.schema);
-                        return Poll::Ready(rest.map(Some).map_err(Error::internal));
+                        let rest = || retyped(&batch.slice(had, rows - had), &self.schema);
+                        return Poll::Ready(bounded(|| rest().map(Some).map_err(Error::internal)));
                     }
                     continue;
                 }

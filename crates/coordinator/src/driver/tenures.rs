@@ -5,7 +5,7 @@ use std::collections::HashMap;
 use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
-use pivotwell_protocol::{Error, QueryId, Result, Tenure, Totals};
+use pivotwell_protocol::{Bytes, Error, QueryId, Result, Tenure, Totals};
 use tokio_util::sync::CancellationToken;
 
 use crate::spool::Account;
@@ -14,6 +14,8 @@ pub struct Owned {
     pub tenure: Tenure,
     pub user: String,
     pub spooled: Arc<Account>,
+    /// The size of its program, which holds its constants.
+    pub program_bytes: OnceLock<Bytes>,
     /// Set once the scheduler is done with it, which may be long before its client is.
     pub final_totals: OnceLock<Totals>,
     /// It can be taken over.
@@ -36,9 +38,17 @@ pub struct Tenures(Mutex<HashMap<QueryId, Arc<Owned>>>);
 impl Tenures {
     /// Of two tenures of one query, only the later stays.
     pub fn begin(&self, tenure: Tenure, user: String, lasting: bool) -> Arc<Owned> {
-        let (spooled, final_totals, stopped, cancelled) = Default::default();
-        let owned =
-            Arc::new(Owned { tenure, user, spooled, final_totals, lasting, stopped, cancelled });
+        let (spooled, program_bytes, final_totals, stopped, cancelled) = Default::default();
+        let owned = Arc::new(Owned {
+            tenure,
+            user,
+            spooled,
+            program_bytes,
+            final_totals,
+            lasting,
+            stopped,
+            cancelled,
+        });
         let mut all = self.0.lock();
         let displaced = match all.get(&tenure.query) {
             Some(other) if other.tenure.epoch > tenure.epoch => Some(owned.clone()),

@@ -18,6 +18,8 @@ use pivotwell_operators::batch::is_json;
 use pivotwell_operators::exchange::retyped;
 use pivotwell_protocol::{Error, Result};
 
+use crate::blocking::{blocking, bounded};
+
 /// gRPC clients take 4 MiB unless they are told otherwise.
 const MAX_PAGE_BYTES: usize = 3 << 20;
 
@@ -84,8 +86,8 @@ pub async fn paginate(batches: Vec<OfSlice>, schema: SchemaRef) -> Result<Vec<Pa
         Ok(pages)
     };
     match bytes < SMALL_BYTES {
-        true => encode(),
-        false => tokio::task::spawn_blocking(encode).await.map_err(Error::internal)?,
+        true => bounded(encode),
+        false => blocking(|| bounded(encode)).await,
     }
 }
 

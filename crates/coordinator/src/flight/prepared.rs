@@ -15,7 +15,7 @@ use super::contract::malformed;
 use super::guest::Guest;
 use super::pages::{client_schema, schema_bytes};
 use super::parameters;
-use crate::blocking::blocking;
+use crate::blocking::{blocking, bounded};
 use crate::session::{Description, Parameter, Session};
 
 #[derive(Message)]
@@ -46,7 +46,7 @@ impl Prepared {
         if !has_batches {
             return Ok(vec![Vec::new()]);
         }
-        blocking(move || parameters::decode(&values)).await
+        blocking(move || bounded(|| parameters::decode(&values))).await
     }
 
     /// The values of a statement whose rows are wanted.

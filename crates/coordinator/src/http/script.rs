@@ -18,6 +18,7 @@ use tokio::sync::mpsc;
 use super::Site;
 use super::problem::{Problem, Reply};
 use super::visitor::Visitor;
+use crate::blocking::bounded;
 use crate::postgres::{as_text, postgres_type};
 use crate::session::{Answer, Interrupt, Outcome, Session};
 
@@ -102,7 +103,8 @@ async fn send_rows(answer: &mut Answer, limit: u64, events: &Events) -> Result<(
             return Ok((answer.tag(rows), true));
         }
         rows += batch.num_rows() as u64;
-        bytes += events.send(json!({ "event": "rows", "rows": as_text(&batch)? })).await?;
+        bytes +=
+            events.send(json!({ "event": "rows", "rows": bounded(|| as_text(&batch))? })).await?;
     }
     Ok((answer.tag(rows), false))
 }

@@ -16,7 +16,7 @@ use super::connection::Connection;
 use super::copy::CopyWriter;
 use super::rows::RowEncoder;
 use super::types::Format;
-use crate::blocking::blocking;
+use crate::blocking::{blocking, bounded};
 use crate::session::{Answer, CopyFormat, CopyOptions};
 
 const BATCHES_AHEAD: usize = 4;
@@ -113,7 +113,10 @@ impl Connection {
                     interrupt.guard(outbox.flush()).await?;
                     // Serving a fast client would otherwise keep this thread to itself.
                     tokio::task::yield_now().await;
-                    encoding.go_on();
+                    bounded(|| {
+                        encoding.go_on();
+                        Ok(())
+                    })?;
                 }
             }
             Ok(sent)
@@ -144,6 +147,6 @@ fn encodings(
 async fn encode(layout: Arc<Layout>, batch: Result<(RecordBatch, bool)>) -> Result<Encoding> {
     let (batch, opens_answer) = batch?;
     let is_small = batch.num_rows() * batch.num_columns() < FEW_VALUES;
-    let begin = move || Encoding::begin(layout, &batch, opens_answer);
+    let begin = move || bounded(|| Encoding::begin(layout, &batch, opens_answer));
     if is_small { begin() } else { blocking(begin).await }
 }
