@@ -49,11 +49,11 @@ pub use self::math::{of_decimals, of_double, rounded_type};
 pub use self::numeric::{
     ADD, DIVIDE, MAGNITUDE, MULTIPLY, NEGATE, REMAINDER, SUBTRACT, inexact_type, lost_float,
 };
-pub use self::order::ORDER_KEY;
+pub use self::order::{KEYED, OF_KEYED, ORDER_KEY, is_equal_by_key, is_ordered_by_key};
 pub use self::pattern::{LIKE_PATTERN, SIMILAR_PATTERN};
 pub use self::printing::{PRINT, is_printed, is_row, print};
 pub use self::regex::RESPELL_REGEX;
-pub use self::sorting::{SORT_LIST, SORT_RECORDS, directions};
+pub use self::sorting::{SORT_LIST, SORT_RECORDS, direction, directions};
 pub use self::strings::OVERLAY;
 pub use self::text::quote_name;
 use crate::error::raise;
@@ -150,7 +150,7 @@ static MOST_FREQUENT: Function = LazyLock::new(|| {
         let lists = args[0].as_list::<i32>();
         let positions = lists.iter().zip(lists.offsets().iter()).map(|(values, start)| {
             let Some(values) = values.filter(|values| !values.is_empty()) else { return Ok(None) };
-            let runs = partition(&[time::comparable(&values)?])?.ranges();
+            let runs = partition(&[order::for_sorting(&values)?])?.ranges();
             let longest = runs.into_iter().rev().max_by_key(|run| run.len());
             Ok(longest.map(|run| *start as u64 + run.start as u64))
         });

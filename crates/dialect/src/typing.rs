@@ -23,17 +23,19 @@ use std::sync::Arc;
 use datafusion::arrow::datatypes::{DataType, FieldRef};
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{
-    Column, DFSchema, DFSchemaRef, NullEquality, Result, TableReference, not_impl_err,
+    Column, DFSchema, DFSchemaRef, NullEquality, Result, ScalarValue, TableReference, not_impl_err,
     unqualified_field_not_found,
 };
+use datafusion::logical_expr::expr::WindowFunction;
 use datafusion::logical_expr::{
-    Distinct, Expr, ExprSchemable, Join, Limit, LogicalPlan, Operator, Subquery, binary_expr,
+    Distinct, Expr, ExprSchemable, Join, Limit, LogicalPlan, Operator, Subquery, binary_expr, lit,
 };
+use pivotwell_protocol::SqlState;
 
 pub use self::expr::{coerce, compare, convert, has_order};
 pub use self::numbers::is_integer_series;
 use crate::algebra::{contains, map_exprs, map_inputs, refresh, take};
-use crate::functions::{NAMED_CAST, UNTYPED};
+use crate::functions::{NAMED_CAST, UNTYPED, failure};
 use crate::simplify::Simplifier;
 use crate::subquery::{is_outer, is_subquery, may_be_lateral};
 
@@ -185,6 +187,26 @@ impl Typing<'_> {
         Ok(Expr::OuterReferenceColumn(Arc::new(field.as_ref().clone().with_nullable(true)), column))
     }
 
+    /// DataFusion takes an offset of NULL for 0, and counts a negative `nth_value` from the end.
+    fn check_offset(&self, call: &mut WindowFunction, schema: &DFSchemaRef) -> Result<()> {
+        let [value, offset, rest @ ..] = &mut call.params.args[..] else { return Ok(()) };
+        let Expr::Literal(count, _) = self.simplifier.expr(offset.clone(), schema)? else {
+            return not_impl_err!("the second argument of {} must be a constant", call.fun.name());
+        };
+        if count.is_null() {
+            for result in rest.iter_mut().chain([value]) {
+                *result = lit(ScalarValue::try_from(result.get_type(schema)?)?);
+            }
+            *offset = lit(1_i64);
+        } else if call.fun.name() == "nth_value"
+            && matches!(count.cast_to(&DataType::Int64), Ok(ScalarValue::Int64(Some(..=0))))
+        {
+            let message = "argument of nth_value must be greater than zero";
+            return Err(failure(SqlState::INVALID_ARGUMENT_FOR_NTH_VALUE, message));
+        }
+        Ok(())
+    }
+
     /// Types one node of an expression, whose operands are done.
     fn part(&mut self, expr: Expr, schema: &DFSchemaRef) -> Result<Expr> {
         crate::limits::go_on()?;
@@ -215,7 +237,14 @@ impl Typing<'_> {
             Expr::ScalarFunction(mut call) if call.func == *NAMED_CAST || call.func == *UNTYPED => {
                 call.args.swap_remove(0)
             }
-            other => intervals::expr(expr::typed(other, schema)?, schema)?,
+            mut other => {
+                if let Expr::WindowFunction(call) = &mut other
+                    && matches!(call.fun.name(), "lag" | "lead" | "nth_value")
+                {
+                    self.check_offset(call, schema)?;
+                }
+                intervals::expr(expr::typed(other, schema)?, schema)?
+            }
         })
     }
 }

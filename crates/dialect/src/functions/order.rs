@@ -5,7 +5,9 @@
 
 use std::sync::{Arc, LazyLock};
 
-use datafusion::arrow::array::{Array, ArrayRef, AsArray, BinaryViewArray, ListArray, StructArray};
+use datafusion::arrow::array::{
+    Array, ArrayRef, AsArray, BinaryViewArray, ListArray, StructArray, new_null_array,
+};
 use datafusion::arrow::compute::SortOptions;
 use datafusion::arrow::datatypes::{DataType, Field, Float64Type};
 use datafusion::arrow::row::{RowConverter, SortField};
@@ -16,17 +18,74 @@ use super::arguments::{BYTES, failure, strictly};
 use super::arrays::{as_list, item_type};
 use super::conversion::cast;
 use super::json::{self, Json, json_texts};
-use super::{Function, as_given, define, time};
+use super::{Function, as_given, cast_like, define, time};
 
-pub const ALL: [&Function; 1] = [&ORDER_KEY];
+pub const ALL: [&Function; 3] = [&ORDER_KEY, &KEYED, &OF_KEYED];
 
 /// Bytes that compare as the value does.
 pub static ORDER_KEY: Function = LazyLock::new(|| {
-    let returns = |types: &[DataType]| check_comparable(&types[0]).map(|()| BYTES);
-    define("order_key", as_given, returns, |args, _| Ok(Arc::new(order_keys(&args[0])?)))
+    define("order_key", as_given, key_type, |args, _| Ok(Arc::new(order_keys(&args[0])?)))
 });
 
-pub fn check_comparable(data_type: &DataType) -> Result<()> {
+/// The key, the value and the key's length. So the least or the greatest can be turned back.
+pub static KEYED: Function = LazyLock::new(|| {
+    define("keyed_value", as_given, key_type, |args, _| {
+        let values = encoding(args[0].data_type())?.convert_columns(&args[..1])?;
+        strictly::<BinaryViewArray, _>(&[Arc::new(order_keys(&args[0])?)], |row| {
+            let key = row.bytes(0);
+            Ok(Some([key, values.row(row.at).data(), &key.len().to_le_bytes()].concat()))
+        })
+    })
+});
+
+/// `of_keyed_value(bytes, like)`
+pub static OF_KEYED: Function = LazyLock::new(|| {
+    cast_like("of_keyed_value", |args, to| {
+        let (encoding, keyed) = (encoding(to)?, cast(&args[0], &BYTES)?);
+        let (parser, null) =
+            (encoding.parser(), encoding.convert_columns(&[new_null_array(to, 1)])?);
+        let values = keyed.as_binary_view().iter().map(|bytes| {
+            let (both, length) = bytes?.split_last_chunk()?;
+            Some(parser.parse(both.get(usize::from_le_bytes(*length)..)?))
+        });
+        cast(&encoding.convert_rows(values.map(|it| it.unwrap_or(null.row(0))))?[0], to)
+    })
+});
+
+fn key_type(types: &[DataType]) -> Result<DataType> {
+    check_comparable(&types[0]).map(|()| BYTES)
+}
+
+fn encoding(data_type: &DataType) -> Result<RowConverter> {
+    let nulls_last = SortOptions::new(false, false);
+    Ok(RowConverter::new(vec![SortField::new_with_options(data_type.clone(), nulls_last)])?)
+}
+
+/// Whether Arrow could put two values in the wrong order.
+pub fn is_ordered_by_key(data_type: &DataType) -> bool {
+    data_type.is_nested() && crate::typing::has_order(data_type)
+}
+
+/// Whether it could even take two equal values for different ones.
+pub fn is_equal_by_key(data_type: &DataType) -> bool {
+    let varies = |inner: &DataType| inner.is_floating() || is_equal_by_key(inner);
+    is_ordered_by_key(data_type)
+        && match data_type {
+            _ if Json::of(data_type).is_some() => true,
+            DataType::Struct(fields) => fields.iter().any(|field| varies(field.data_type())),
+            other => item_type(other).is_some_and(varies),
+        }
+}
+
+/// The values, or their keys if they need them.
+pub fn for_sorting(values: &ArrayRef) -> Result<ArrayRef> {
+    match is_ordered_by_key(values.data_type()) {
+        true => Ok(Arc::new(order_keys(values)?)),
+        false => time::comparable(values),
+    }
+}
+
+fn check_comparable(data_type: &DataType) -> Result<()> {
     match data_type {
         _ if Json::of(data_type) == Some(Json::Text) => {
             let message = "values of type json cannot be compared, but those of jsonb can";
@@ -42,9 +101,7 @@ pub fn check_comparable(data_type: &DataType) -> Result<()> {
 pub fn order_keys(values: &ArrayRef) -> Result<BinaryViewArray> {
     let nulls = values.logical_nulls();
     let values = comparable(values)?;
-    let field =
-        SortField::new_with_options(values.data_type().clone(), SortOptions::new(false, false));
-    let rows = RowConverter::new(vec![field])?.convert_columns(&[values])?;
+    let rows = encoding(values.data_type())?.convert_columns(&[values])?;
     let is_known = |at: usize| nulls.as_ref().is_none_or(|nulls| nulls.is_valid(at));
     Ok(rows.iter().enumerate().map(|(at, row)| is_known(at).then_some(row.data())).collect())
 }

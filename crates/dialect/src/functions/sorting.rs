@@ -19,9 +19,11 @@ const NULLS_FIRST: u8 = 2;
 
 /// The second argument of either function: a digit for each key.
 pub fn directions(keys: &[Sort]) -> String {
-    let digit =
-        |key: &Sort| DESCENDING * u8::from(!key.asc) + NULLS_FIRST * u8::from(key.nulls_first);
-    keys.iter().map(|key| char::from(b'0' + digit(key))).collect()
+    keys.iter().map(|key| direction(key.asc, key.nulls_first)).collect()
+}
+
+pub fn direction(is_ascending: bool, nulls_first: bool) -> char {
+    char::from(b'0' + DESCENDING * u8::from(!is_ascending) + NULLS_FIRST * u8::from(nulls_first))
 }
 
 fn list_and_directions(types: &[DataType]) -> Option<Vec<DataType>> {
@@ -64,11 +66,12 @@ fn sort(
     let directions = args[1].as_string_view().iter().next().flatten().unwrap_or_default();
     let (start, end) = (lists.offsets()[0] as usize, lists.offsets()[lists.len()] as usize);
     let keys = keys_of(lists.values().slice(start, end - start));
-    let fields = keys.iter().zip(directions.bytes().chain([b'0'])).map(|(key, digit)| {
+    let sorted_by = keys.iter().map(super::order::for_sorting).collect::<Result<Vec<_>>>()?;
+    let fields = sorted_by.iter().zip(directions.bytes().chain([b'0'])).map(|(key, digit)| {
         let options = SortOptions::new(digit & DESCENDING != 0, digit & NULLS_FIRST != 0);
         SortField::new_with_options(key.data_type().clone(), options)
     });
-    let rows = RowConverter::new(fields.collect())?.convert_columns(&keys)?;
+    let rows = RowConverter::new(fields.collect())?.convert_columns(&sorted_by)?;
     let offsets = OffsetBuffer::<i32>::from_lengths(lists.offsets().lengths());
     let mut order: Vec<u32> = (0..rows.num_rows() as u32).collect();
     for list in offsets.windows(2) {

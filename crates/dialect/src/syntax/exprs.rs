@@ -12,7 +12,7 @@ use pivotwell_protocol::{Error, Result, SqlState};
 
 use super::macros::quoted;
 use super::rows::{self, compare_rows, in_subquery, is_written_out, membership, row_in_list};
-use crate::functions::{NAMED_CAST, TO_NUMERIC, UNTYPED};
+use crate::functions::{NAMED_CAST, SORT_LIST, TO_NUMERIC, UNTYPED};
 use crate::names::folded;
 use crate::parse::take;
 
@@ -343,9 +343,10 @@ fn discrete_percentile(fraction: Expr, written: &Function) -> Expr {
 
 /// The values that a call's `WITHIN GROUP` orders, as a list.
 fn sorted_group(written: &Function) -> Expr {
-    let direction = if written.within_group[0].options.asc == Some(false) { "DESC" } else { "ASC" };
+    let direction =
+        crate::functions::direction(written.within_group[0].options.asc != Some(false), false);
     let direction = Expr::value(Value::SingleQuotedString(direction.into()));
-    call("array_sort", vec![over_known("array_agg", written), direction])
+    call(SORT_LIST.name(), vec![over_known("array_agg", written), direction])
 }
 
 /// An aggregate of the values of `WITHIN GROUP` that are not NULL.

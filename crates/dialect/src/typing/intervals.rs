@@ -1,10 +1,11 @@
-//! Has every node that compares, sorts or groups do so by the length of its intervals.
+//! Has every node that compares, sorts or groups do so by a key, where Arrow's order is not SQL's:
+//! an interval by its length, and an array, a row or `jsonb` by the bytes of [`ORDER_KEY`].
 //!
-//! Afterwards no key of any operator is an interval. So hashing, top-N, runtime filters and skipping
-//! need to know nothing of them. `functions/time/order.rs` has the numbers that stand in.
+//! So hashing, top-N, runtime filters and skipping need to know nothing of these types.
+//! `functions/time/order.rs` and `functions/order.rs` have the keys.
 
 use datafusion::arrow::datatypes::DataType;
-use datafusion::common::{Column, DFSchema, Result};
+use datafusion::common::{Column, DFSchema, Result, ScalarValue};
 use datafusion::functions_aggregate::array_agg::array_agg_udaf;
 use datafusion::functions_aggregate::expr_fn::min;
 use datafusion::logical_expr::expr::{AggregateFunction, ScalarFunction};
@@ -17,30 +18,59 @@ use crate::functions::time::{
     DISTINCT_INTERVALS, INTERVAL, INTERVAL_KEY, INTERVAL_OF_KEY, INTERVAL_PERCENTILE,
     INTERVAL_SPAN, LONGEST, SHORTEST, holds_interval,
 };
+use crate::functions::{KEYED, OF_KEYED, ORDER_KEY, is_equal_by_key, is_ordered_by_key};
 
 fn has_interval(value: &Expr, schema: &DFSchema) -> bool {
     value.get_type(schema).is_ok_and(|data_type| holds_interval(&data_type))
 }
 
+fn is_composite(value: &Expr, schema: &DFSchema) -> bool {
+    value.get_type(schema).is_ok_and(|data_type| is_ordered_by_key(&data_type))
+}
+
+/// Whether two values that are equal can have different bytes.
+fn has_spellings(value: &Expr, schema: &DFSchema) -> bool {
+    has_interval(value, schema) || value.get_type(schema).is_ok_and(|it| is_equal_by_key(&it))
+}
+
 /// What a value is compared by.
-pub fn by_length(value: Expr, schema: &DFSchema) -> Expr {
-    if has_interval(&value, schema) { INTERVAL_SPAN.call(vec![value]) } else { value }
+pub fn key_of(value: Expr, schema: &DFSchema) -> Expr {
+    match value {
+        _ if is_composite(&value, schema) => ORDER_KEY.call(vec![value]),
+        _ if has_interval(&value, schema) => INTERVAL_SPAN.call(vec![value]),
+        _ => value,
+    }
 }
 
 fn measure<'a>(values: impl IntoIterator<Item = &'a mut Expr>, schema: &DFSchema) {
-    values.into_iter().for_each(|value| *value = by_length(std::mem::take(value), schema));
+    values.into_iter().for_each(|value| *value = key_of(std::mem::take(value), schema));
+}
+
+/// The same, where only equality counts.
+fn equate<'a>(values: impl IntoIterator<Item = &'a mut Expr>, schema: &DFSchema) {
+    measure(values.into_iter().filter(|value| has_spellings(value, schema)), schema);
+}
+
+/// Makes a value one that Arrow orders rightly, and returns what turns it back.
+fn reversibly(value: &mut Expr, schema: &DFSchema) -> Result<Finish> {
+    let own = value.get_type(schema)?;
+    if !is_ordered_by_key(&own) {
+        *value = INTERVAL_KEY.call(vec![std::mem::take(value)]);
+        return Ok(Box::new(|key| INTERVAL_OF_KEY.call(vec![key])));
+    }
+    let like = lit(ScalarValue::try_from(&own)?);
+    *value = KEYED.call(vec![std::mem::take(value)]);
+    Ok(Box::new(|key| OF_KEYED.call(vec![key, like])))
 }
 
 fn refuse<T>(what: &str) -> Result<T> {
-    Err(raise(Error::unsupported(format!("{what} of intervals"))))
+    Err(raise(Error::unsupported(format!("{what} of values of this type"))))
 }
 
 /// One node of an expression, whose operands have one type by now.
 pub fn expr(mut expr: Expr, schema: &DFSchema) -> Result<Expr> {
     match &mut expr {
-        Expr::InList(test) if has_interval(&test.expr, schema) => {
-            measure([&mut *test.expr].into_iter().chain(&mut test.list), schema)
-        }
+        Expr::InList(test) => measure([&mut *test.expr].into_iter().chain(&mut test.list), schema),
         Expr::Between(range) => {
             measure([&mut *range.expr, &mut range.low, &mut range.high], schema)
         }
@@ -52,7 +82,8 @@ pub fn expr(mut expr: Expr, schema: &DFSchema) -> Result<Expr> {
         }
         Expr::WindowFunction(call) => {
             let order = call.params.order_by.iter_mut().map(|key| &mut key.expr);
-            measure(order.chain(&mut call.params.partition_by), schema)
+            measure(order, schema);
+            equate(&mut call.params.partition_by, schema)
         }
         Expr::ScalarFunction(call) => return Ok(function(call, schema)?.unwrap_or(expr)),
         _ => {}
@@ -63,16 +94,24 @@ pub fn expr(mut expr: Expr, schema: &DFSchema) -> Result<Expr> {
 fn function(call: &mut ScalarFunction, schema: &DFSchema) -> Result<Option<Expr>> {
     let (name, args) = (call.func.name(), &mut call.args);
     let may_compare = matches!(name, "greatest" | "least" | "nullif") || name.starts_with("array");
+    if args.iter().any(|arg| is_composite(arg, schema)) {
+        match name {
+            "greatest" | "least" => {
+                let finishes = args.iter_mut().map(|arg| reversibly(arg, schema));
+                let finish = finishes.collect::<Result<Vec<_>>>()?.swap_remove(0);
+                return Ok(Some(finish(call.func.call(std::mem::take(args)))));
+            }
+            "nullif" if !args[0].is_volatile() => return null_if(args, schema).map(Some),
+            _ => {}
+        }
+    }
     if !may_compare || !args.iter().any(|arg| has_interval(arg, schema)) {
         return Ok(None);
     }
     Ok(Some(match name {
         "greatest" => LONGEST.call(std::mem::take(args)),
         "least" => SHORTEST.call(std::mem::take(args)),
-        "nullif" if !args[0].is_volatile() => {
-            let [value, other] = [0, 1].map(|at| by_length(args[at].clone(), schema));
-            when(value.eq(other).is_not_true(), args[0].clone()).end()?
-        }
+        "nullif" if !args[0].is_volatile() => null_if(args, schema)?,
         "array_sort" | "array_min" | "array_max" => {
             args[0] = INTERVAL_KEY.call(vec![std::mem::take(&mut args[0])]);
             INTERVAL_OF_KEY.call(vec![call.func.call(std::mem::take(args))])
@@ -81,7 +120,9 @@ fn function(call: &mut ScalarFunction, schema: &DFSchema) -> Result<Option<Expr>
             .iter()
             .any(|it| name.starts_with(it)) =>
         {
-            measure(args, schema);
+            for arg in args.iter_mut().filter(|arg| has_interval(arg, schema)) {
+                *arg = INTERVAL_SPAN.call(vec![std::mem::take(arg)]);
+            }
             return Ok(None);
         }
         "nullif" | "array_distinct" | "array_union" | "array_intersect" | "array_except" => {
@@ -92,6 +133,11 @@ fn function(call: &mut ScalarFunction, schema: &DFSchema) -> Result<Option<Expr>
         }
         _ => return Ok(None),
     }))
+}
+
+fn null_if(args: &[Expr], schema: &DFSchema) -> Result<Expr> {
+    let [value, other] = [0, 1].map(|at| key_of(args[at].clone(), schema));
+    when(value.eq(other).is_not_true(), args[0].clone()).end()
 }
 
 /// One node of a plan, whose expressions are done.
@@ -116,10 +162,6 @@ pub fn plan(plan: LogicalPlan) -> Result<LogicalPlan> {
 /// Makes the wanted value of what a changed call yields.
 type Finish = Box<dyn FnOnce(Expr) -> Expr>;
 
-fn of_key() -> Option<Finish> {
-    Some(Box::new(|key| INTERVAL_OF_KEY.call(vec![key])))
-}
-
 /// What aggregates and windows have in common.
 fn arguments(
     name: &str,
@@ -128,12 +170,13 @@ fn arguments(
     schema: &DFSchema,
 ) -> Result<Option<Finish>> {
     match name {
-        _ if !args.iter().any(|arg| has_interval(arg, schema)) => {}
-        "min" | "max" => {
-            args[0] = INTERVAL_KEY.call(vec![std::mem::take(&mut args[0])]);
-            return Ok(of_key());
+        "min" | "max"
+            if args.iter().any(|it| has_interval(it, schema) || is_composite(it, schema)) =>
+        {
+            return reversibly(&mut args[0], schema).map(Some);
         }
-        "count" | "approx_distinct" => measure(args, schema),
+        "count" | "approx_distinct" if is_distinct || name != "count" => equate(args, schema),
+        _ if !args.iter().any(|arg| has_interval(arg, schema)) => {}
         "percentile_cont" | "median" => return refuse(&format!("this use of {name}")),
         _ if is_distinct => return refuse(&format!("{name}(DISTINCT …)")),
         _ => {}
@@ -149,7 +192,10 @@ fn call(call: &mut AggregateFunction, schema: &DFSchema) -> Result<Option<Finish
         ("array_agg", true) if is_plain() => &DISTINCT_INTERVALS,
         ("percentile_cont", false) if is_plain() => &INTERVAL_PERCENTILE,
         (name, is_distinct) => {
-            measure(params.order_by.iter_mut().map(|key| &mut key.expr), schema);
+            // With `DISTINCT` the keys must stay the values, which are sorted as lists afterwards.
+            if !is_distinct {
+                measure(params.order_by.iter_mut().map(|key| &mut key.expr), schema);
+            }
             return arguments(name, &mut params.args, is_distinct, schema);
         }
     };
@@ -162,10 +208,10 @@ fn call(call: &mut AggregateFunction, schema: &DFSchema) -> Result<Option<Finish
     Ok(Some(Box::new(|list| of_list.call([vec![list], options].concat()))))
 }
 
-/// Groups by the length, and shows the least key of each group.
+/// Groups by the key, and shows the least value of each group.
 fn groups(node: Aggregate) -> Result<LogicalPlan> {
     let input = node.input.schema().clone();
-    let holds = |part: &Expr| !matches!(part, Expr::GroupingSet(_)) && has_interval(part, &input);
+    let holds = |part: &Expr| !matches!(part, Expr::GroupingSet(_)) && has_spellings(part, &input);
     let keys = datafusion::logical_expr::utils::grouping_set_to_exprlist(&node.group_expr)?;
     let measured: Vec<(usize, Expr)> = keys
         .into_iter()
@@ -178,7 +224,7 @@ fn groups(node: Aggregate) -> Result<LogicalPlan> {
     let plan = map_exprs(LogicalPlan::Aggregate(node), |mut expr| {
         match &mut expr {
             Expr::AggregateFunction(own) => finishes.push(call(own, &input)?),
-            key if !measured.is_empty() => measure([key], &input),
+            key if !measured.is_empty() => equate([key], &input),
             _ => {}
         }
         Ok(expr)
@@ -189,12 +235,13 @@ fn groups(node: Aggregate) -> Result<LogicalPlan> {
         return Ok(plan);
     };
     let (mut results, mut calls) = (columns(&wanted), node.aggr_expr.clone());
-    for (at, key) in measured {
-        let least = Column::from_name(format!("__interval{at}"));
-        calls.push(named(min(INTERVAL_KEY.call(vec![key])), &least));
+    for (at, mut key) in measured {
+        let least = Column::from_name(format!("__least{at}"));
+        let restore = reversibly(&mut key, &input)?;
+        calls.push(named(min(key), &least));
         // A grouping set that leaves the key out has NULL for it.
         let is_grouped = results[at].clone().is_not_null();
-        results[at] = when(is_grouped, INTERVAL_OF_KEY.call(vec![least.into()])).end()?;
+        results[at] = when(is_grouped, restore(least.into())).end()?;
     }
     finish(
         aggregate(take(node.input.clone()), node.group_expr.clone(), calls)?,

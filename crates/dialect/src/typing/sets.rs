@@ -15,7 +15,7 @@ use datafusion::optimizer::analyzer::resolve_grouping_function::ResolveGroupingF
 
 use super::expr::convert;
 use super::implicit::{Meeting, is_quoted};
-use super::intervals::by_length;
+use super::intervals::key_of;
 use super::unify::{common_type, meet};
 use crate::algebra::{
     aggregate, columns, contains, filter, join, map_inputs, named, narrow, number_rows, one_row,
@@ -82,7 +82,7 @@ pub fn intersect_or_except(mut node: Join) -> Result<LogicalPlan> {
     let (left, right) = (conform(take(node.left), &types)?, conform(take(node.right), &types)?);
     let schema = left.schema().clone();
     let right = keys_only(right)?;
-    let left_row: Vec<_> = columns(&schema).into_iter().map(|it| by_length(it, &schema)).collect();
+    let left_row: Vec<_> = columns(&schema).into_iter().map(|it| key_of(it, &schema)).collect();
     let right_row = columns(right.schema());
     let pairs = left_row.iter().cloned().zip(right_row.iter().cloned());
     let mut same: Vec<_> =
@@ -100,7 +100,7 @@ pub fn intersect_or_except(mut node: Join) -> Result<LogicalPlan> {
 /// Each column as what it is compared by.
 fn keys_only(plan: LogicalPlan) -> Result<LogicalPlan> {
     let schema = plan.schema().clone();
-    let key = |column: Column| named(by_length(column.clone().into(), &schema), &column);
+    let key = |column: Column| named(key_of(column.clone().into(), &schema), &column);
     let keys: Vec<_> = schema.columns().into_iter().map(key).collect();
     if keys == columns(&schema) { Ok(plan) } else { project(plan, keys) }
 }
