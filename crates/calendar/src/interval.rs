@@ -144,7 +144,7 @@ impl Interval {
         let (now, since) = (Civil::of(now.div_euclid(DAY)), Civil::of(since.div_euclid(DAY)));
         let days = now.day - since.day - i64::from(time < 0);
         let months = 12 * (now.year - since.year) + now.month - since.month - i64::from(days < 0);
-        let days = days.rem_euclid(since.days_in_month());
+        let days = if days < 0 { days + since.days_in_month() } else { days };
         Self::new(months.into(), days.into(), time.rem_euclid(DAY).into())
     }
 
