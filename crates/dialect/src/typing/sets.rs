@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use datafusion::arrow::datatypes::DataType;
+use datafusion::arrow::datatypes::{DataType, TimeUnit};
 use datafusion::common::config::ConfigOptions;
 use datafusion::common::{Column, DFSchema, Result, ScalarValue};
 use datafusion::functions_aggregate::expr_fn::count;
@@ -16,7 +16,7 @@ use datafusion::optimizer::analyzer::resolve_grouping_function::ResolveGroupingF
 use super::expr::convert;
 use super::implicit::{Meeting, is_quoted};
 use super::intervals::key_of;
-use super::unify::{common_type, meet};
+use super::unify::{common_type, is_coarse, meet};
 use crate::algebra::{
     aggregate, columns, contains, filter, join, map_inputs, named, narrow, number_rows, one_row,
     project, take, union,
@@ -164,6 +164,12 @@ fn read_constants(mut inputs: Vec<&mut Arc<LogicalPlan>>, operation: &str) -> Re
         let mut types = typed.map(|input| input.schema().field(at).data_type());
         let common =
             types.try_fold(DataType::Null, |common, next| widen(common, next, operation))?;
+        let common = match common {
+            DataType::Timestamp(_, ref zone) if is_coarse(&common) => {
+                DataType::Timestamp(TimeUnit::Microsecond, zone.clone())
+            }
+            other => other,
+        };
         for input in inputs.iter_mut().filter(|_| !common.is_null() && !common.is_string()) {
             if let (Some(constant), LogicalPlan::Projection(select)) =
                 (quoted(input), input.as_ref())
