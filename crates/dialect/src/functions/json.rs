@@ -127,7 +127,7 @@ static MEMBER: Function = LazyLock::new(|| {
             (*args[1].data_type() == TEXT, Json::of(to) == Some(Json::Binary));
         let found = each_document(args, |it, row| {
             let found = match (kind(it), is_key) {
-                ("object", true) => member(it, row.text(1))?,
+                ("object", true) => inside(it, row.text(1))?.pop(),
                 ("array", false) => element(&elements(it)?, row.integer(1)),
                 ("object", _) | (_, true) => None,
                 // To `jsonb`, a scalar is an array of one.
@@ -146,20 +146,17 @@ static PATH: Function = LazyLock::new(|| {
         _ => None,
     };
     define("json_path", accepts, same_kind, |args, to| {
-        let found = each_document(args, |mut value, row| {
+        let found = each_document(args, |document, row| {
+            let mut found = vec![document];
             for step in args[1].as_list::<i32>().value(row.at).as_string_view() {
-                let inner = match (step, kind(value)) {
-                    (Some(key), "object") => member(value, key)?,
-                    (Some(index), "array") => match index.trim_start().parse() {
-                        Ok(index) => element(&elements(value)?, index),
-                        Err(_) => None,
-                    },
-                    _ => None,
-                };
-                let Some(inner) = inner else { return Ok(None) };
-                value = inner;
+                let Some(step) = step else { return Ok(None) };
+                found = found
+                    .into_iter()
+                    .map(|it| inside(it, step))
+                    .collect::<Result<Vec<_>>>()?
+                    .concat();
             }
-            Ok(Some(value.get().into()))
+            Ok(found.last().map(|it| it.get().into()))
         });
         documents(found?, to)
     })
@@ -268,9 +265,15 @@ fn element<'a>(elements: &[&'a RawValue], index: i64) -> Option<&'a RawValue> {
     elements.get(from.checked_add_signed(index as isize)?).copied()
 }
 
-/// Of several with one key, the last.
-fn member<'a>(object: &'a RawValue, key: &str) -> Result<Option<&'a RawValue>> {
-    Ok(members(object)?.into_iter().rfind(|(own, _)| own == key).map(|(_, value)| value))
+/// All that one step of a path leads to, since `json` can repeat a key.
+fn inside<'a>(value: &'a RawValue, step: &str) -> Result<Vec<&'a RawValue>> {
+    Ok(match (kind(value), step.trim_start().parse()) {
+        ("object", _) => {
+            members(value)?.into_iter().filter(|it| it.0 == step).map(|it| it.1).collect()
+        }
+        ("array", Ok(index)) => element(&elements(value)?, index).into_iter().collect(),
+        _ => vec![],
+    })
 }
 
 /// In the order written, with any repeated keys.

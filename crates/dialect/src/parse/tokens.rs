@@ -49,8 +49,11 @@ pub fn respell(tokens: Vec<TokenWithSpan>) -> Result<Vec<TokenWithSpan>> {
             }
             _ => {}
         }
-        if let Token::Arrow | Token::LongArrow | Token::HashArrow | Token::HashLongArrow =
-            token.token
+        if let Token::Arrow
+        | Token::LongArrow
+        | Token::HashArrow
+        | Token::HashLongArrow
+        | Token::CaretAt = token.token
         {
             // The parser would bind these more loosely than a comparison, and they bind as `||` does.
             let name = Token::make_word(&token.token.to_string(), None);

@@ -43,9 +43,6 @@ pub fn respell(expr: &mut Expr) -> Result<()> {
     super::arrays::close_slices(expr);
     leave_untyped(expr);
     *expr = match take(expr) {
-        Expr::BinaryOp { left, op: BinaryOperator::PGStartsWith, right } => {
-            call("starts_with", vec![*left, *right])
-        }
         Expr::BinaryOp { left, op: BinaryOperator::BitwiseXor, right } => {
             call("power", vec![*left, *right])
         }

@@ -117,7 +117,7 @@ fn with_document(function: &str, mut args: Vec<Expr>) -> Vec<Expr> {
         Some(first) if function.starts_with("jsonb_") => {
             *first = cast(take(first), DataType::JSONB)
         }
-        Some(first) if function.starts_with("json_") && quoted(first).is_some() => {
+        Some(first) if function.starts_with("json_") && matches!(first, Expr::Value(_)) => {
             *first = cast(take(first), DataType::JSON);
         }
         _ => {}
@@ -199,13 +199,14 @@ fn each_fraction(function: &Function) -> Result<Option<Expr>> {
     Ok(Some(call("make_array", each.collect::<Result<_>>()?)))
 }
 
-/// An operator of JSON has been spelled as a name between two `||`.
+/// An operator of JSON, or `^@`, has been spelled as a name between two `||`.
 fn json_operator(left: &mut Expr, right: &mut Expr) -> Result<Option<Expr>> {
     let Expr::BinaryOp { left, right: name, .. } = left else { return Ok(None) };
     let Expr::Identifier(Ident { value: op, quote_style: None, .. }) = name.as_ref() else {
         return Ok(None);
     };
     let function = match op.as_str() {
+        "^@" => return Ok(Some(call("starts_with", vec![take(left), take(right)]))),
         "->" | "->>" => "json_member",
         "#>" | "#>>" => read_array(right).map(|()| "json_path")?,
         _ => return Ok(None),

@@ -139,9 +139,14 @@ pub fn function(call: &mut ScalarFunction, schema: &DFSchema) -> Result<Option<E
         operands.push((operand, own, role));
     }
     let common = if common.is_null() { TEXT } else { common };
+    // DataFusion would take the items that lie hidden under a NULL list, and a cast drops them.
+    let sees_hidden = matches!(call.func.name(), "array_append" | "array_concat" | "array_prepend");
     for (operand, own, role) in operands {
         let wanted = if role == 'L' { list_of(&common) } else { common.clone() };
         *operand = expr::convert(std::mem::take(operand), &own, &wanted);
+        if sees_hidden && role == 'L' && operand.any_column_refs() {
+            *operand = convert(std::mem::take(operand), &wanted, &wanted);
+        }
     }
     Ok(None)
 }
