@@ -87,9 +87,13 @@ impl Pattern {
         Ok(Self { branches, groups: parser.groups, ignores_case: parser.flags.ignores_case })
     }
 
-    /// Matches the same texts, and captures nothing.
+    /// Matches the same texts. DataFusion turns a plain pattern into one for `LIKE`, in which a
+    /// backslash would escape. An empty group keeps it from that.
     pub fn respelled(&self) -> String {
-        format!("{}{}", if self.ignores_case { "(?i)" } else { "" }, alternatives(&self.branches))
+        let body = alternatives(&self.branches);
+        let flags = if self.ignores_case { "(?i)" } else { "" };
+        let group = if body.contains(&literal('\\'.into())) { "()" } else { "" };
+        format!("{flags}{body}{group}")
     }
 }
 
