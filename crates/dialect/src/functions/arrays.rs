@@ -360,7 +360,10 @@ static POSITIONS: Function = LazyLock::new(|| {
 static FIRST_POSITION: Function = LazyLock::new(|| {
     lenient(
         "item_position",
-        |_| Ok(DataType::Int32),
+        |types| match taking(types.get(2..).unwrap_or_default(), &[INTEGER], 1) {
+            Some(_) => Ok(DataType::Int32),
+            None => plan_err!("no function matches the arguments of array_position"),
+        },
         |args, _| {
             let (lists, starts) = (as_list(&args[0])?, cast(&args[2], &INTEGER)?);
             let rows = found(args)?.into_iter().zip(starts.as_primitive::<Int64Type>());

@@ -85,7 +85,7 @@ pub fn for_sorting(values: &ArrayRef) -> Result<ArrayRef> {
     }
 }
 
-fn check_comparable(data_type: &DataType) -> Result<()> {
+pub fn check_comparable(data_type: &DataType) -> Result<()> {
     match data_type {
         _ if Json::of(data_type) == Some(Json::Text) => {
             let message = "values of type json cannot be compared, but those of jsonb can";

@@ -10,6 +10,7 @@ use datafusion::arrow::row::{RowConverter, SortField};
 use datafusion::common::{Result, plan_err};
 use datafusion::logical_expr::expr::Sort;
 
+use super::order::{check_comparable, for_sorting};
 use super::{Function, define};
 
 pub const ALL: [&Function; 2] = [&SORT_LIST, &SORT_RECORDS];
@@ -33,7 +34,7 @@ fn list_and_directions(types: &[DataType]) -> Option<Vec<DataType>> {
 
 /// Each item is its own key.
 pub static SORT_LIST: Function = LazyLock::new(|| {
-    let returns = |types: &[DataType]| Ok(types[0].clone());
+    let returns = |types: &[DataType]| check_comparable(&types[0]).map(|()| types[0].clone());
     define("sort_list", list_and_directions, returns, |args, to| {
         sort(args, to, |items| vec![items])
     })
@@ -66,7 +67,7 @@ fn sort(
     let directions = args[1].as_string_view().iter().next().flatten().unwrap_or_default();
     let (start, end) = (lists.offsets()[0] as usize, lists.offsets()[lists.len()] as usize);
     let keys = keys_of(lists.values().slice(start, end - start));
-    let sorted_by = keys.iter().map(super::order::for_sorting).collect::<Result<Vec<_>>>()?;
+    let sorted_by = keys.iter().map(for_sorting).collect::<Result<Vec<_>>>()?;
     let fields = sorted_by.iter().zip(directions.bytes().chain([b'0'])).map(|(key, digit)| {
         let options = SortOptions::new(digit & DESCENDING != 0, digit & NULLS_FIRST != 0);
         SortField::new_with_options(key.data_type().clone(), options)

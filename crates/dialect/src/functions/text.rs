@@ -11,7 +11,7 @@ use pivotwell_protocol::{Error, SqlState};
 
 use super::arguments::failure;
 use super::{Definition, Function, define};
-use crate::error::raise;
+use crate::error::{out_of_range, raise};
 use crate::size;
 
 pub const ALL: [&Function; 2] = [&FORMAT, &PRETTY_SIZE];
@@ -86,9 +86,10 @@ fn format(
             Some((position, after)) => (value_at(position)?.unwrap_or("0").trim(), after),
             None => leading_digits(options),
         };
-        let width: i32 = match width {
-            "" => 0,
-            digits => digits.parse().map_err(|_| super::bytes::misspelled("integer"))?,
+        let width = match width.parse::<i128>() {
+            Ok(width) => i32::try_from(width).map_err(|_| raise(out_of_range("integer")))?,
+            Err(_) if options.starts_with('*') => return Err(super::bytes::misspelled("integer")),
+            Err(_) => 0,
         };
         let kind = after.chars().next().ok_or_else(|| invalid("unterminated format() field"))?;
         rest = &after[kind.len_utf8()..];

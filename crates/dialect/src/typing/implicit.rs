@@ -24,6 +24,7 @@ enum Family {
     Clock,
     Span,
     Bytes,
+    Uuid,
     List(Box<Option<Family>>),
     Other,
 }
@@ -45,6 +46,7 @@ fn family(data_type: &DataType) -> Option<Family> {
         },
         number if number.is_numeric() => Family::Number,
         text if text.is_string() => Family::Text,
+        uuid if *uuid == crate::functions::UUID => Family::Uuid,
         bytes if bytes.is_binary() => Family::Bytes,
         _ => Family::Other,
     })
