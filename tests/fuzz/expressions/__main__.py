@@ -1,4 +1,5 @@
 import argparse
+import re
 import sys
 import tempfile
 from pathlib import Path
@@ -31,7 +32,9 @@ def main() -> bool:
     ):
         if options.sql:
             return compare(both, [f"SELECT {sql}" for sql in options.sql])
-        shared, refused = run.shared_forms(both, options.family, options.only)
+        shared, refused = run.shared_forms(
+            both, lambda form: form.family in options.family and re.search(options.only, form.sql)
+        )
         print(f"{len(shared):,} forms are shared, and we refuse {len(refused):,}", flush=True)
         if options.forms:
             print(*(f"shared   {form.sql}" for form in shared), sep="\n")

@@ -70,10 +70,10 @@ _SUITED_TEXT = {
 _TAKES_SMALL = (
     "repeat|right|[lr]pad|factorial|generate_.*|array_fill|round|trunc|make_.*|regexp_.*|ntile"
 )
-#: These tell of the server, the session or the time of day.
+#: These tell of the server, the session or the time of day, or are called only by their syntax.
 _NOT_OF_THEIR_ARGUMENTS = """pg_(?!size_pretty).*|has_.*|current_.*|.*_description|to_reg.*|_pg.*|
     format_type|version|now|.*_timestamp(?<!to_timestamp)(?<!make_timestamp)|session_user|
-    inet_.*|txid_.*|getdatabaseencoding|getpgusername|row_security_active|extract"""
+    inet_.*|txid_.*|getdatabaseencoding|getpgusername|row_security_active|extract|position"""
 
 # `<T>` is each type in turn, `<N>` each type of number, and `<E>` the element of the array `<A>`.
 _SCALAR_SYNTAX = """<T> IS NULL; <T> IS NOT NULL; <T> IS DISTINCT FROM <T>;

@@ -225,6 +225,7 @@ class Round:
             )
             shown = {row: self._written(sql, row, "col({})") for row in worth}
             differing |= self._compare(form, "columns", of_columns, judged, shown)
+            expected |= {row: answer for row, answer in judged.items() if answer.state}
         elif not fresh:
             differing = set(rows)
         return expected, differing

@@ -2,8 +2,7 @@
 
 import contextlib
 import itertools
-import re
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from concurrent.futures import ProcessPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
@@ -53,13 +52,12 @@ def servers(folder: Path, zone: str = "UTC") -> Iterator[Servers]:
         yield both
 
 
-def shared_forms(both: Servers, families: list[str], only: str) -> tuple[list[Form], list[Form]]:
+def shared_forms(both: Servers, chosen: Callable[[Form], bool]) -> tuple[list[Form], list[Form]]:
     """The chosen forms that we accept, and those that we refuse."""
     with both.connect() as (ours, referee), Round(0, ours, referee) as probe:
         shared, refused = [], []
-        for form in all_forms(referee.connection):
-            if form.family in families and re.search(only, form.sql):
-                (shared if probe.is_shared(form) else refused).append(form)
+        for form in filter(chosen, all_forms(referee.connection)):
+            (shared if probe.is_shared(form) else refused).append(form)
         return shared, refused
 
 
