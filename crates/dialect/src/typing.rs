@@ -9,7 +9,7 @@ mod composite;
 mod expr;
 mod floats;
 mod implicit;
-mod intervals;
+mod keys;
 mod math;
 mod numbers;
 mod recursion;
@@ -84,7 +84,7 @@ impl Typing<'_> {
                 return self.plan(sets::first_of_each(node)?);
             }
             LogicalPlan::RecursiveQuery(node) => {
-                return intervals::plan(recursion::typed(node, |term| self.plan(term))?);
+                return keys::plan(recursion::typed(node, |term| self.plan(term))?);
             }
             LogicalPlan::Repartition(node) => return self.plan(take(node.input)),
             LogicalPlan::Values(node) if node.values.iter().flatten().any(varies) => {
@@ -106,7 +106,7 @@ impl Typing<'_> {
             LogicalPlan::Aggregate(_) => crate::collecting::imply_order(self.exprs(plan)?),
             _ => self.exprs(plan),
         };
-        intervals::plan(typed?)
+        keys::plan(typed?)
     }
 
     fn exprs(&mut self, plan: LogicalPlan) -> Result<LogicalPlan> {
@@ -243,7 +243,7 @@ impl Typing<'_> {
                 {
                     self.check_offset(call, schema)?;
                 }
-                intervals::expr(expr::typed(other, schema)?, schema)?
+                keys::expr(expr::typed(other, schema)?, schema)?
             }
         })
     }

@@ -15,7 +15,7 @@ use datafusion::optimizer::analyzer::resolve_grouping_function::ResolveGroupingF
 
 use super::expr::convert;
 use super::implicit::{Meeting, is_quoted};
-use super::intervals::key_of;
+use super::keys::key_of;
 use super::unify::{common_type, is_coarse, meet};
 use crate::algebra::{
     aggregate, columns, contains, filter, join, map_inputs, named, narrow, number_rows, one_row,
