@@ -1,6 +1,7 @@
 //! Bounds on the bytes of a batch and of a row, and the functions that could pass them by far.
 //!
-//! Such a function works out the size of its result first, and fails before it allocates. The
+//! A function whose result has a size that is known exactly checks it first. That is not what keeps
+//! a node within its memory, but tells a stage how many rows fit without a shortage. The
 //! bounds are the process's, as its memory is. Until a worker sets them they are small, so that a
 //! coordinator leaves large constants for the workers to compute.
 
@@ -76,7 +77,6 @@ fn growth(function: &str) -> Option<Growth> {
     Some(match function {
         "repeat" => |args| args[0] * args[1],
         "lpad" | "rpad" => |args| args[1],
-        "replace" => |args| args[0] * (args[2] / args[1].max(1.0)).max(1.0),
         "array_repeat" => |args| (ELEMENT_BYTES + args[0].max(0.0)) * args[1],
         "array_resize" => |args| ELEMENT_BYTES * args[1],
         "range" | "generate_series" => |args| match *args {
@@ -198,7 +198,6 @@ mod tests {
         for expression in [
             "repeat('ab', 1000000000 + i)",
             "lpad('a', 2000000000 + i)",
-            "replace(repeat('a', 1000000 + i), 'a', repeat('b', 1000000))",
             "array_repeat(i, 1000000000000)",
             "range(i, 1000000000000)",
             "regexp_replace(repeat('a', 1000000 + i), '.', repeat('b', 1000000), 'g')",
