@@ -39,7 +39,14 @@ _VALUES = {
     "text": [
         *["'a'", "''", "'g'", "'day'", "'%'", "'\\'", "'(.*)'", "'(a*)*b'", "'.{1000}{1000}'"],
         *["'%2000000000s'", "'%1$2000000000s'", "'List(Int64)'", "'FixedSizeBinary(2000000000)'"],
-        *["'FixedSizeList(2000000000, Int64)'", "'base64'", "'é😀'", "repeat('a', 300000)"],
+        *[
+            "'[1]'",
+            "'sha256'",
+            "'FixedSizeList(2000000000, Int64)'",
+            "'base64'",
+            "'é😀'",
+            "repeat('a', 300000)",
+        ],
         *[
             "repeat('ab,', 500000)",
             "repeat('é', 4000000)",
@@ -70,20 +77,26 @@ _VALUES = {
         *["INTERVAL '1 day'", "INTERVAL '0'", "INTERVAL '1 microsecond'", "INTERVAL '-1 second'"],
         *["INTERVAL '178000000 years'", "INTERVAL '1 month -30 days'"],
     ],
+    "json": [
+        "'[1]'::json",
+        "('[' || repeat('1,', 500000) || '1]')::json",
+        "repeat('[', 99999)::json",
+    ],
     "bool": ["true", "false"],
     "bytes": ["'a'::bytea", "''::bytea", "repeat('a', 1000000)::bytea"],
     "row": ["named_struct('a', 1)", "named_struct('a', range(100000))"],
     "map": ["map(['a'], [1])", "map(range(30000), range(30000))"],
     "lambda": ["x -> x", "x -> range(100000)", "x -> repeat('a', 1000000)", "x -> true"],
 }
-_KINDS, _WEIGHTS = list(_VALUES), [8, 8, 4, 2, 1, 2, 1.5, 0.7, 0.5, 0.3, 0.3, 0.3]
+_KINDS, _WEIGHTS = list(_VALUES), [8, 8, 4, 2, 1, 2, 1.5, 0.7, 0.7, 0.5, 0.3, 0.3, 0.3]
 _SOURCES = ["parts", "parts", "parts", "generate_series(1, 20000) g(v)"]
 #: The kinds of arguments with which every function is tried first, and then with random ones.
-_USUAL_SHAPES = """; int; text; list; float; time; bool; bytes; map; interval; int int; text int;
-    text text; list int; list list; list text; list lambda; float float; text time; time text;
-    time time; interval time; map text; row text; bytes text; int int int; text int int;
-    text int text; text text text; text text int; list int int; list text text; time time interval;
-    int float int; float float float; text text text text; text text int text; list int int int"""
+_USUAL_SHAPES = """; int; text; list; float; time; bool; json; json text; bytes; map; interval;
+    int int; text int; text text; list int; int list; list list; list text; list lambda;
+    float float; text time; time text; time time; interval time; map text; row text; bytes text;
+    int int int; text int int; text int text; text text text; text text int; list int int;
+    list text text; time time interval; int float int; float float float; text text text text;
+    text text int text; list int int int"""
 
 
 @dataclass
@@ -207,13 +220,16 @@ def main() -> None:
     parser.add_argument("--statements", type=int, default=10_000)
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--clients", type=int, default=3)
-    parser.add_argument("--memory", default="256MiB", help="of each of three workers")
+    parser.add_argument("--workers", type=int, default=3)
+    parser.add_argument("--memory", default="256MiB", help="of each worker")
     parser.add_argument("--on-coordinator", type=float, default=0.3, help="the share with no table")
     parser.add_argument("--keep", type=Path, help="a folder for the cluster, to read its logs")
     options = parser.parse_args()
     with (
         tempfile.TemporaryDirectory() as folder,
-        Cluster(options.keep or Path(folder), workers=3, memory=options.memory) as cluster,
+        Cluster(
+            options.keep or Path(folder), workers=options.workers, memory=options.memory
+        ) as cluster,
     ):
         limit = (_COORDINATOR_DATA_BYTES, _COORDINATOR_DATA_BYTES)
         resource.prlimit(cluster.coordinator.pid, resource.RLIMIT_DATA, limit)
