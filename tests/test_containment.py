@@ -6,6 +6,7 @@ import resource
 import signal
 import socket
 import subprocess
+import time
 import urllib.error
 import urllib.request
 from collections.abc import Iterator
@@ -62,7 +63,7 @@ def watched(folder: Path, **options) -> Iterator[tuple[Cluster, Bystander]]:
 @contextlib.contextmanager
 def unrepeatable_rows(cluster: Cluster) -> Iterator[Iterator[tuple]]:
     with (
-        cluster.connect() as connection,
+        cluster.connect(cluster.coordinators[-1]) as connection,
         contextlib.closing(connection.cursor().stream(UNREPEATABLE, size=10_000)) as rows,
     ):
         yield rows
@@ -97,13 +98,19 @@ def test_a_function_that_would_pass_the_budget_fails_alone(tmp_path):
         for sql in [
             "SELECT approx_percentile_cont(0.5, 100000000000000) WITHIN GROUP (ORDER BY v) "
             "FROM parts",
-            f"SELECT length(regexp_replace({text}, '(.*)', repeat('\\1', 30000))) FROM parts",
+            f"SELECT length(replace({text}, 'x', {text})) FROM parts",
             "SELECT max(array_position(l, a)) "
             "FROM (SELECT array_agg(v) l FROM generate_series(1, 30000) g(v)) x, unnest(l) u(a)",
         ]:
             error = error_of(cluster, sql, pivot_chaos=1)
             assert error.sqlstate == "53200" and "was refused" in error.diag.message_detail, sql
         assert not any("restarting" in log for log in logs(cluster))
+        # It could have been 10 GB, but is not.
+        with cluster.connect() as connection:
+            found = connection.execute(
+                f"SELECT max(length(replace({text}, 'y', {text}))) FROM parts"
+            )
+            assert found.fetchall() == [(100_007,)]
 
 
 def test_a_batch_that_would_pass_the_budget_is_computed_in_smaller_ones(tmp_path):
@@ -141,7 +148,7 @@ def test_long_calls_keep_nobody_waiting_and_end_when_they_are_cancelled(tmp_path
 
 @pytest.mark.parametrize(("how", "state"), [(1, "XX000"), (2, "54001")], ids=["abort", "overflow"])
 def test_a_crash_on_every_worker_costs_the_others_nothing(tmp_path, broken_library, how, state):
-    with watched(tmp_path, environment=broken_library) as (cluster, bystander):
+    with watched(tmp_path, environment=broken_library, coordinators=2) as (cluster, bystander):
         with unrepeatable_rows(cluster) as rows:
             drawn = {next(rows)[:2]}
             crashes = [0]
@@ -153,6 +160,9 @@ def test_a_crash_on_every_worker_costs_the_others_nothing(tmp_path, broken_libra
                 # A task for each slot and one beside, and then one more try.
                 assert sum(crashes) - before <= 3 * 3 + 1
             go_on(bystander)
+            # Two workers hold the rows, and no coordinator restarts those.
+            time.sleep(2)
+            assert sorted(starts(cluster))[:2] == [1, 1]
             rest = [row[:2] for row in rows]
             assert len(rest) == 2_000_000 - 1 and len(drawn.union(rest)) == 1000
         wait_for_restarts(cluster)

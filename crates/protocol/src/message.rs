@@ -78,6 +78,9 @@ pub enum Order {
     Leave { query: QueryId },
     /// To a worn worker: drain, and then start afresh in the same process.
     Restart,
+    /// To a worn worker: whether this coordinator needs it too much for a restart now.
+    /// The worker tells every coordinator, so that none orders one.
+    Pin(bool),
     /// The addresses of the workers to ask for a way round a broken link. Holds until the next one.
     Detours(Vec<String>),
     /// The worker at this address cannot call this one, so the link should be checked from here too.
@@ -174,6 +177,8 @@ pub struct Heartbeat {
     /// The queries that have an attempt here which makes very long calls. It makes room beside those.
     pub stalled: BTreeSet<QueryId>,
     pub wear: Wear,
+    /// Some coordinator has [pinned](Order::Pin) it.
+    pub pinned: bool,
     /// What it has found of its links since the last heartbeat, by the address of the other end.
     pub links: Vec<(String, LinkHealth)>,
 }

@@ -187,9 +187,18 @@ impl Ledger {
             || self.exchanges.iter().any(|(&id, it)| it.outputs.iter().any(|out| holds(id, out)))
     }
 
-    /// Whether it holds any output that could come out differently if it were computed again.
-    pub fn has_unrepeatable(&self) -> bool {
-        self.exchanges.values().any(|exchange| exchange.unrepeatable)
+    /// Whether `worker` holds, or is making, a copy of rows that cannot be computed again.
+    pub fn has_unrepeatable_on(&self, worker: WorkerId) -> bool {
+        let mut outputs =
+            self.exchanges.values().filter(|it| it.unrepeatable).flat_map(|it| &it.outputs);
+        let makes = |attempt: &Attempt| {
+            let entry = &self.stages[&attempt.stage];
+            attempt.worker == worker && entry.copying.is_some()
+        };
+        outputs.any(|output| {
+            let mut copies = output.spare.iter().chain(&output.aside);
+            output.rows.0 > 0 && (output.holder == worker || copies.any(|it| it.holder == worker))
+        }) || self.attempts.values().any(makes)
     }
 
     /// The attempt, the holder and the address of every output and of every copy.

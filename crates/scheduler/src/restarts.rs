@@ -1,15 +1,20 @@
 //! Has worn workers restart, one at a time, when that loses nothing.
 //!
 //! One query can wear every worker at once. One restart at a time leaves a copy of every stored file
-//! within reach, and a worker is passed over while it holds anything that cannot be computed again.
-//! Coordinators choose by name, so that several of them tend to choose the same worker.
+//! within reach. A coordinator *pins* a worker whose restart would cost it more than the wear does,
+//! and no coordinator restarts a pinned worker. They choose by name, and so tend to choose alike.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use pivotwell_protocol::{Wear, WorkerId};
+use pivotwell_protocol::{Order, Wear, WorkerId};
 
 use crate::workers::{Worker, Workers};
 
+/// A worker must have been worn for so long, for the other coordinators to have pinned it.
+const TIME_TO_PIN: Duration = Duration::from_millis(200);
+/// A write survives the restart of one holder after another, but may have to store its files again.
+const LONGEST_WAIT_FOR_WRITES: Duration = Duration::from_secs(120);
 /// A worker that restarts is given so long for its attempts to end and its outputs to be read.
 const GRACE: Duration = Duration::from_secs(1);
 /// The next one does not wait for longer than this for it to come back.
@@ -22,13 +27,22 @@ const SETTLING: Duration = Duration::from_millis(300);
 pub enum Reliance {
     None,
     Recomputable,
+    Write,
     Irreplaceable,
 }
 
 #[derive(Debug, Default)]
 pub struct Restarts {
+    worn: BTreeMap<WorkerId, Worn>,
     current: Option<Restart>,
     not_before: Duration,
+}
+
+#[derive(Debug)]
+struct Worn {
+    since: Duration,
+    /// By this coordinator.
+    pinned: bool,
 }
 
 #[derive(Debug)]
@@ -39,37 +53,60 @@ struct Restart {
 }
 
 impl Restarts {
-    /// The worker that should be told to restart now, if any.
-    pub fn next(
+    /// The orders that are due now.
+    pub fn tick(
         &mut self,
         now: Duration,
         workers: &Workers,
         reliance: impl Fn(WorkerId) -> Reliance,
-    ) -> Option<WorkerId> {
-        if let Some(Restart { worker, address, ordered_at }) = &self.current {
-            let is_back =
-                workers.iter().any(|(id, it)| id != *worker && it.hello.address == *address);
-            if is_back || now > *ordered_at + LONGEST_RESTART {
-                (self.current, self.not_before) = (None, now + SETTLING);
+    ) -> Vec<(WorkerId, Order)> {
+        self.worn
+            .retain(|&id, it| workers.get(id).is_some_and(|w| it.pinned || w.wear != Wear::None));
+        for (id, _) in workers.iter().filter(|(_, worker)| worker.wear != Wear::None) {
+            self.worn.entry(id).or_insert(Worn { since: now, pinned: false });
+        }
+        let (mut orders, mut candidates, mut is_under_way) = (Vec::new(), Vec::new(), false);
+        for (&id, worn) in &mut self.worn {
+            let Some(worker) = workers.get(id) else { continue };
+            let (reliance, age) = (reliance(id), now - worn.since);
+            let pin = worker.wear != Wear::None
+                && match reliance {
+                    Reliance::None => false,
+                    Reliance::Recomputable => worker.wear == Wear::Light,
+                    Reliance::Write => age < LONGEST_WAIT_FOR_WRITES,
+                    Reliance::Irreplaceable => true,
+                };
+            if std::mem::replace(&mut worn.pinned, pin) != pin {
+                orders.push((id, Order::Pin(pin)));
             }
-            return None;
+            // Another coordinator may have ordered it.
+            is_under_way |= worker.draining;
+            let is_due = worker.wear != Wear::None && age >= TIME_TO_PIN;
+            if is_due && worker.takes_work() && !pin && !worker.pinned {
+                candidates.push((id, worker));
+            }
         }
-        let worn = workers.by_load().filter(|(_, worker)| worker.wear != Wear::None);
-        let mut worn: Vec<_> = worn.collect();
-        // Another coordinator may have begun a restart.
-        let is_under_way = |it: &Worker| it.draining && it.wear != Wear::None;
-        if worn.is_empty() || now < self.not_before || workers.iter().any(|it| is_under_way(it.1)) {
-            return None;
+        if self.is_free(now, workers)
+            && !is_under_way
+            && let Some((id, worker)) = candidates.into_iter().min_by_key(|it| &it.1.hello.name)
+        {
+            let address = worker.hello.address.clone();
+            self.current = Some(Restart { worker: id, address, ordered_at: now });
+            orders.push((id, Order::Restart));
         }
-        worn.sort_by_key(|(_, worker)| &worker.hello.name);
-        let (worker, chosen) = worn.into_iter().find(|&(id, worker)| match reliance(id) {
-            Reliance::None => true,
-            Reliance::Recomputable => worker.wear == Wear::Heavy,
-            Reliance::Irreplaceable => false,
-        })?;
-        self.current =
-            Some(Restart { worker, address: chosen.hello.address.clone(), ordered_at: now });
-        Some(worker)
+        orders
+    }
+
+    /// Whether the last restart is over.
+    fn is_free(&mut self, now: Duration, workers: &Workers) -> bool {
+        let is_over = |Restart { worker, address, ordered_at }: &mut Restart| {
+            now > *ordered_at + LONGEST_RESTART
+                || workers.iter().any(|(id, it)| id != *worker && it.hello.address == *address)
+        };
+        if self.current.take_if(is_over).is_some() {
+            self.not_before = now + SETTLING;
+        }
+        self.current.is_none() && now >= self.not_before
     }
 }
 
@@ -77,7 +114,7 @@ impl Restarts {
 /// is waited for. One that restarts is wanted back soon.
 pub fn may_leave(worker: &Worker, elapsed: Duration, reliance: impl Fn() -> Reliance) -> bool {
     match worker.wear {
-        Wear::Light | Wear::Heavy if elapsed > GRACE => reliance() != Reliance::Irreplaceable,
+        Wear::Light | Wear::Heavy if elapsed > GRACE => reliance() <= Reliance::Recomputable,
         _ => worker.running.is_empty() && reliance() == Reliance::None,
     }
 }

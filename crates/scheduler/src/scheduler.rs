@@ -202,6 +202,7 @@ impl Scheduler {
                     worker.slowness.fade(worker.pace.beat);
                     worker.running_for_others = heartbeat.running_for_others;
                     (worker.wear, worker.stalled) = (heartbeat.wear, heartbeat.stalled);
+                    worker.pinned = heartbeat.pinned;
                     worker.memory_peak = heartbeat.memory_peak;
                     worker.memory_resident = heartbeat.memory_resident;
                 });
@@ -271,10 +272,8 @@ impl Scheduler {
     }
 
     fn restart_worn(&mut self, actions: &mut Vec<Action>) {
-        let next = self.restarts.next(self.now, &self.workers, |id| reliance(&self.running, id));
-        if let Some(worker) = next {
-            actions.push(Action::Send { worker, order: Order::Restart });
-        }
+        let orders = self.restarts.tick(self.now, &self.workers, |id| reliance(&self.running, id));
+        actions.extend(orders.into_iter().map(|(worker, order)| Action::Send { worker, order }));
     }
 
     fn tick(&mut self, actions: &mut Vec<Action>) {
@@ -427,9 +426,8 @@ fn reliance(running: &BTreeMap<QueryId, Run>, worker: WorkerId) -> Reliance {
         }
         match run.ledger.relies_on(worker) {
             false => Reliance::None,
-            true if run.planner.writes_files() || run.ledger.has_unrepeatable() => {
-                Reliance::Irreplaceable
-            }
+            true if run.ledger.has_unrepeatable_on(worker) => Reliance::Irreplaceable,
+            true if run.planner.writes_files() => Reliance::Write,
             true => Reliance::Recomputable,
         }
     };

@@ -30,6 +30,8 @@ pub struct Worker {
     pub draining: bool,
     pub draining_since: Duration,
     pub wear: Wear,
+    /// By any coordinator, against a restart.
+    pub pinned: bool,
     /// The queries that are in very long calls here, as of its last heartbeat.
     pub stalled: BTreeSet<QueryId>,
     /// Many of its peers reach it only through the coordinator. It gets no tasks.
@@ -178,6 +180,7 @@ impl Workers {
                 draining: self.leaving.contains(&id),
                 draining_since: now,
                 wear: Wear::None,
+                pinned: false,
                 stalled: BTreeSet::new(),
                 cut_off: false,
                 broken_links: 0,

@@ -89,9 +89,12 @@ fn a_page_lost_with_its_worker_and_its_coordinator_is_replaced_or_else_an_error(
 fn poison_is_found_and_the_queries_beside_it_finish() {
     let runs = (0..1500).into_par_iter().map(simulate_poison);
     let reached = runs.try_reduce(Coverage::default, |a, b| Ok(a.merge(b))).unwrap().0;
-    for rare in
-        ["poison was found", "an innocent attempt was named", "a worn worker was told to restart"]
-    {
+    for rare in [
+        "poison was found",
+        "an innocent attempt was named",
+        "a worn worker was pinned",
+        "a worn worker was told to restart",
+    ] {
         assert!(reached.contains_key(rare), "no seed reached: {rare}");
     }
 }

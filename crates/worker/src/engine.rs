@@ -1,9 +1,10 @@
 //! Ballista's executor, with our engine in the place of its shuffle writers.
 //!
-//! The executor registers each running attempt, aborts it on request, and catches its panics.
+//! The executor registers each running attempt, and aborts it on request.
 
 use std::any::Any;
 use std::fmt;
+use std::panic::AssertUnwindSafe;
 use std::sync::Arc;
 
 use async_trait::async_trait;
@@ -21,6 +22,7 @@ use datafusion::physical_plan::collect;
 use datafusion::physical_plan::display::DisplayableExecutionPlan;
 use datafusion::physical_plan::metrics::MetricsSet;
 use datafusion::prelude::SessionConfig;
+use futures::FutureExt;
 use pivotwell_containment::Breach;
 use pivotwell_operators::exec::{Exec, Plan};
 use pivotwell_operators::failure;
@@ -173,7 +175,9 @@ impl QueryStageExecutor for Stage {
         _: usize,
         context: Arc<TaskContext>,
     ) -> Result<Vec<ShuffleWritePartition>> {
-        collect(self.0.clone(), context).await?;
+        // The executor would catch an unwinding too, but could not tell a breach from a panic.
+        let collected = AssertUnwindSafe(collect(self.0.clone(), context)).catch_unwind().await;
+        collected.map_err(|payload| failure::raise(unwound(&*payload)))??;
         Ok(Vec::new())
     }
 

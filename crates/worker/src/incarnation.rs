@@ -32,6 +32,7 @@ use crate::attempt::{Attempt, OpenQuery};
 use crate::memory;
 use crate::node::Node;
 use crate::tenures::Owner;
+use crate::wear::Pin;
 
 /// A coordinator that leaves this many reports unread is taken for dead.
 pub const MAX_UNSENT_REPORTS: usize = 1 << 16;
@@ -62,6 +63,7 @@ struct Incarnation {
     attempts: JoinSet<Outcome>,
     running: HashMap<task::Id, Running>,
     heartbeats: Interval,
+    pin: Option<Pin>,
     /// When this coordinator was last told of the worker's links.
     links_told: Option<Instant>,
     /// The tenures that have displaced this coordinator's.
@@ -88,7 +90,17 @@ impl Incarnation {
     fn new(node: Arc<Node>, reports: mpsc::Sender<Report>) -> Self {
         let (queries, attempts, running, links_told) = Default::default();
         let (heartbeats, displaced) = (heartbeats(Pace::default()), mpsc::unbounded_channel());
-        Self { node, reports, queries, attempts, running, heartbeats, links_told, displaced }
+        Self {
+            node,
+            reports,
+            queries,
+            attempts,
+            running,
+            heartbeats,
+            pin: None,
+            links_told,
+            displaced,
+        }
     }
 
     /// Returns why the stream broke.
@@ -135,6 +147,7 @@ impl Incarnation {
                 }
             }
             Order::Coordinators(listed) => self.node.coordinators.list(listed),
+            Order::Pin(pinned) => self.pin = pinned.then(|| self.node.wear.pin()),
             Order::Restart => self.node.wear.order_restart(),
             Order::Detours(workers) => self.node.peers.set_detours(workers),
             Order::Probe(peer) => self.node.peers.probe(vec![peer]),
@@ -263,6 +276,7 @@ impl Incarnation {
             memory_resident,
             stalled: stalled.map(|it| it.query).collect(),
             wear: self.node.wear(),
+            pinned: self.node.wear.is_pinned(),
             running: running.collect(),
             links,
             evicted: self.node.disk.evicted(),

@@ -5,6 +5,7 @@
 //! all restarted at once both copies of everything would be gone. So a worker only reports its
 //! [`Wear`], and a coordinator says when.
 
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
@@ -27,7 +28,11 @@ const LONGEST_DRAIN: Duration = Duration::from_secs(25);
 pub struct WearGauge {
     worn_since: Mutex<Option<Instant>>,
     restarting: CancellationToken,
+    pins: Arc<()>,
 }
+
+/// While a coordinator holds one, the others are asked not to order a restart.
+pub struct Pin(#[expect(dead_code, reason = "it is only counted")] Arc<()>);
 
 impl WearGauge {
     pub fn read(&self, lost: Lost, budget: &Budget) -> Wear {
@@ -42,6 +47,14 @@ impl WearGauge {
             || lost.bytes > budget.pool / HEAVY_POOL_DIVISOR
             || lost.threads > HEAVY_THREADS_A_SLOT * budget.slots;
         if heavy { Wear::Heavy } else { Wear::Light }
+    }
+
+    pub fn pin(&self) -> Pin {
+        Pin(self.pins.clone())
+    }
+
+    pub fn is_pinned(&self) -> bool {
+        Arc::strong_count(&self.pins) > 1
     }
 
     pub fn order_restart(&self) {

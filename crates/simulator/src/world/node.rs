@@ -45,6 +45,7 @@ pub struct Node {
     slow_until: Duration,
     full_until: Duration,
     wear: Wear,
+    pinned_by: BTreeSet<WorkerId>,
     /// The running attempts that were told to have the worker to themselves.
     alone: BTreeSet<(QueryId, AttemptId)>,
 }
@@ -182,7 +183,8 @@ impl World {
         let running = running.filter_map(|(&(query, attempt), (_, outcome))| {
             Some((query, attempt, outcome.as_ref().ok()?.0.counts.clone()))
         });
-        let wear = self.nodes[node].wear;
+        let Node { wear, ref pinned_by, ref streams, .. } = self.nodes[node];
+        let pinned = pinned_by.iter().any(|it| streams.contains_key(it));
         let doubted =
             self.nodes[node].doubted.iter().filter(|_| !self.nodes[node].detours.is_empty());
         let links = doubted.map(|&to| (to, self.health(node, to)));
@@ -192,7 +194,7 @@ impl World {
             self.nodes[node].doubted.retain(|&peer| !healed(peer));
         }
         let links = links.iter().map(|(to, health)| (to.to_string(), *health)).collect();
-        let beat = Heartbeat { running, links, wear, ..Heartbeat::default() };
+        let beat = Heartbeat { running, links, wear, pinned, ..Heartbeat::default() };
         let arrival = self.report(worker, Report::Heartbeat(beat)).unwrap_or_default();
         self.at(arrival.max(self.now + HEARTBEAT), Happening::Heartbeat { worker });
     }
@@ -232,6 +234,11 @@ impl World {
             Order::Close { query } if state.is_open(query, worker) => {
                 state.outputs.retain(|key, _| key.0 != query)
             }
+            Order::Pin(true) => {
+                self.coverage.note("a worn worker was pinned");
+                state.pinned_by.insert(worker);
+            }
+            Order::Pin(false) => drop(state.pinned_by.remove(&worker)),
             Order::Restart => {
                 self.coverage.note("a worn worker was told to restart");
                 self.witnesses.iter_mut().for_each(|witness| witness.worker_restarted = true);
