@@ -238,3 +238,11 @@ def test_a_sample_of_hostile_calls(tmp_path):
             tally = calls.fuzz(cluster, seed=1, count=60)
         bystander.check()
     assert not tally.findings and tally.states["00000"] > 10
+
+
+def test_huge_constants_never_reach_a_worker(tmp_path):
+    with watched(tmp_path, memory="192MiB") as (cluster, _):
+        constant = "replace(repeat('a', 10000), 'a', repeat('b', 3000))"
+        error = error_of(cluster, f"SELECT max(strpos({constant}, v::text)) FROM parts")
+        assert error.sqlstate == "53200" and "constants" in str(error)
+        assert starts(cluster) == [1, 1, 1]

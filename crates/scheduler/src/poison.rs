@@ -7,10 +7,39 @@
 
 use std::collections::BTreeSet;
 
-use pivotwell_protocol::{AttemptId, Error, Failure, Finished, QueryId, StageId, WorkerId};
+use pivotwell_protocol::{
+    AttemptId, Bytes, Error, Failure, Finished, QueryId, SqlState, StageId, WorkerId,
+};
 
 use crate::ledger::{Attempt, Ledger, Slice};
 use crate::workers::{Liveness, Workers};
+
+/// Programs above this size may together take one part in so many of a worker's memory.
+const LARGE_PROGRAM_BYTES: usize = 64 << 10;
+const PROGRAMS_DIVISOR: u64 = 24;
+
+/// Refuses a query whose program could kill workers before any attempt of it had begun. A worker
+/// receives a program outside any sandbox, and holds it for as long as the query runs.
+pub fn check_program(
+    bytes: usize,
+    others: impl Iterator<Item = usize>,
+    workers: &Workers,
+) -> Result<(), Error> {
+    let Some(capacity) = (bytes > LARGE_PROGRAM_BYTES).then(|| workers.capacity(0)).flatten()
+    else {
+        return Ok(());
+    };
+    let taken: usize = others.filter(|&other| other > LARGE_PROGRAM_BYTES).sum();
+    let limit = Bytes(capacity.worker_memory.0 / PROGRAMS_DIVISOR);
+    let (size, taken) = (Bytes(bytes as u64), Bytes(taken as u64));
+    if size + taken <= limit {
+        return Ok(());
+    }
+    let message = format!("the query's expressions and constants, of {size}, are too large");
+    Err(Error::new(SqlState::OUT_OF_MEMORY, message)
+        .with_detail(format!("A worker has {limit} for those, and other queries have {taken}."))
+        .with_hint("Put large values in a table, or raise --worker-memory."))
+}
 
 #[derive(Debug, Default)]
 pub struct Poison {

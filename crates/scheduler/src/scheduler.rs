@@ -16,6 +16,7 @@ use crate::admission::{Admission, Elsewhere, Limits, Wait};
 use crate::event::{Action, Event};
 use crate::journal::Entry;
 use crate::placement::{Placing, WORKERS_CONSIDERED};
+use crate::poison;
 use crate::restarts::{self, Reliance, Restarts};
 use crate::run::{Context, Run};
 use crate::shares::Shares;
@@ -179,11 +180,16 @@ impl Scheduler {
 
     fn submit(&mut self, run: Run, user: Arc<str>, actions: &mut Vec<Action>) {
         let query = run.id;
+        let others = self.running.values().map(|other| other.program.len());
+        let fits = poison::check_program(run.program.len(), others, &self.workers);
         let scratch_percent = self.admission.limits_of(&user).scratch_percent;
         let payer = Payer { user: user.to_string(), scratch_percent };
         self.running.insert(query, Run { trial: Some(self.limits.trial), payer, ..run });
         self.shares.open(query, user.clone());
         self.admission.enqueue(query, user);
+        if let Err(refusal) = fits {
+            return self.with_run(query, actions, |run, _| run.fail(refusal));
+        }
         self.admit(actions);
         if let Some(excess) = self.admission.excess(&self.limits) {
             let refusal = self.limits.refusal();
