@@ -10,11 +10,13 @@
 use std::alloc::{GlobalAlloc, Layout};
 use std::cell::Cell;
 use std::ptr::null_mut;
+use std::sync::atomic::Ordering::Relaxed;
 
 use tikv_jemallocator::Jemalloc;
 
 use crate::budget::{self, Priority};
 use crate::sandbox::{self, Breach};
+use crate::signals;
 
 const CREDIT_BYTES: usize = 128 << 10;
 const SMALL_BYTES: usize = 4 << 10;
@@ -101,6 +103,9 @@ fn checked(bytes: usize, owed: usize, allocate: impl FnOnce() -> *mut u8) -> *mu
         null_mut()
     };
     let growth = turn.map_or(0, |turn| turn.growth().saturating_add(bytes));
+    if let Some(thread) = signals::THREAD.get().filter(|_| turn.is_some()) {
+        thread.growth.store(growth, Relaxed);
+    }
     let sudden = budget::is_sudden(growth);
     let priority = match turn {
         Some(_) if is_stack_short() => return refuse(Refusal::Stack),

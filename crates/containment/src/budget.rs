@@ -64,6 +64,11 @@ impl Lines {
         self.total - self.stop
     }
 
+    /// Reservations stop at the full line, so what is in use may stay just below it for long.
+    fn crowded(&self) -> usize {
+        self.full + (self.stop - self.full) / 2
+    }
+
     fn limit(&self, priority: Priority) -> usize {
         match priority {
             Priority::Sudden => self.stop,
@@ -162,6 +167,8 @@ pub(crate) fn claim(bytes: usize, owed: usize, priority: Priority) -> Option<Cla
         if bytes < SHORTEST_STRIDE_BYTES && !watch.is_critical() {
             return Some(Claim(0));
         }
+        // Meanwhile it counts as made, so that sandboxes are refused and make way for it.
+        let _waiting = watch.count(bytes, owed);
         std::thread::sleep(ESSENTIAL_WAIT);
     }
     restart::emergency()
@@ -200,14 +207,30 @@ pub fn is_past(line: usize) -> bool {
     WATCH.get().is_some_and(|watch| watch.resident.load(Relaxed) > line && watch.purge() > line)
 }
 
+/// Whether the process has been left with too little room for other work to get by, and `bytes` is
+/// enough to be a cause of that.
+pub(crate) fn is_crowded_by(bytes: usize) -> bool {
+    WATCH.get().is_some_and(|watch| {
+        let line = watch.lines.crowded();
+        bytes > watch.lines.margin()
+            && watch.ceiling.load(Relaxed) > line
+            && watch.file_bytes.load(Relaxed) + Heap::now().in_use() > line
+    })
+}
+
 impl Watch {
+    fn count(&self, bytes: usize, owed: usize) -> Claim {
+        self.in_flight.fetch_add(bytes, SeqCst);
+        self.ceiling.fetch_add(owed.min(self.lines.total), SeqCst);
+        Claim(bytes)
+    }
+
     fn claim(&self, bytes: usize, owed: usize, limit: usize) -> Option<Claim> {
         if bytes > limit {
             return None;
         }
-        self.in_flight.fetch_add(bytes, SeqCst);
-        let claim = Claim(bytes);
-        if self.ceiling.fetch_add(owed, SeqCst) + owed <= limit {
+        let claim = self.count(bytes, owed);
+        if self.ceiling.load(SeqCst) <= limit {
             return Some(claim);
         }
         // A claim that waits here must not count against the one that is being judged.
@@ -247,10 +270,9 @@ impl Watch {
             }
             _ => bytes + resident,
         };
-        let Lines { full, stop, .. } = self.lines;
-        // Reservations stop at the line, so what is in use may stay just below it for long.
-        let trigger = full + (stop - full) / 2;
-        if expected(self.measure()) > trigger && expected(self.purge()) > stop {
+        if expected(self.measure()) > self.lines.crowded()
+            && expected(self.purge()) > self.lines.stop
+        {
             self.drop_code();
         }
     }
@@ -315,6 +337,10 @@ struct Heap {
 }
 
 impl Heap {
+    fn in_use(&self) -> usize {
+        self.bytes - self.free
+    }
+
     fn now() -> Self {
         use tikv_jemalloc_ctl::{epoch, stats};
         let bytes = epoch::advance().and_then(|_| stats::resident::read()).unwrap_or(0);

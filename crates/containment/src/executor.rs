@@ -78,7 +78,7 @@ pub(crate) struct Thread {
     pub id: OnceLock<libc::pthread_t>,
     pub turn: Mutex<Watched>,
     pub crash: OnceLock<Crash>,
-    /// What its turn had allocated when it crashed, or last paused.
+    /// What its turn had allocated, as of the allocator's last check.
     pub growth: AtomicUsize,
 }
 
@@ -183,6 +183,7 @@ impl Shared {
         let mut again = None;
         while let Some(job) = self.next(thread, again.take()) {
             (self.options.before_turn)();
+            thread.growth.store(0, Relaxed);
             *thread.turn.lock() = Watched::new(job.sandbox.clone());
             let woken = job.take_turn(&self.timers);
             *thread.turn.lock() = Watched::default();

@@ -49,6 +49,8 @@ pub enum Breach {
     Panic(String),
     /// It was told to stop, and would not. Its thread is lost.
     Stuck,
+    /// It stayed in one call while it held memory that others needed. Its thread is lost.
+    Hoarding,
     /// It overflowed its stack. Its thread is lost.
     Overflow,
     /// It called `abort`. Its thread is lost.
@@ -75,6 +77,9 @@ impl Breach {
             Self::Memory { wanted, .. } => {
                 let message = format!("an allocation of {} was refused", Bytes(*wanted as u64));
                 Error::new(SqlState::OUT_OF_MEMORY, message)
+            }
+            Self::Hoarding => {
+                Error::new(SqlState::OUT_OF_MEMORY, "one call kept nearly all memory")
             }
             Self::Emergency => Error::new(SqlState::OUT_OF_MEMORY, "the process ran out of memory"),
             Self::Stack | Self::Overflow => {

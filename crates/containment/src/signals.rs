@@ -6,7 +6,6 @@
 use std::cell::Cell;
 use std::ffi::{c_int, c_void};
 use std::sync::Once;
-use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use nix::libc::{self, siginfo_t};
@@ -57,13 +56,10 @@ pub(crate) fn pause(thread: libc::pthread_t) {
 }
 
 extern "C" fn on_pause(_: c_int) {
-    if let Some((thread, turn)) = THREAD.get().zip(sandbox::current_turn())
-        && !allocator::is_shielded()
-    {
+    if sandbox::current_turn().is_some() && !allocator::is_shielded() {
         if restart::is_emergency() {
             park();
         }
-        thread.growth.store(turn.growth(), SeqCst);
         let errno = nix::errno::Errno::last_raw();
         std::thread::sleep(watchdog::TICK - Duration::from_millis(1));
         nix::errno::Errno::set_raw(errno);
@@ -84,8 +80,7 @@ extern "C" fn on_crash(number: c_int, info: *mut siginfo_t, _: *mut c_void) {
             _ if is_fault && overflowed() => Crash::Overflow,
             _ => Crash::Fault,
         };
-        if let Some((thread, turn)) = THREAD.get().zip(sandbox::current_turn()) {
-            thread.growth.store(turn.growth(), SeqCst);
+        if let Some(thread) = THREAD.get().filter(|_| sandbox::current_turn().is_some()) {
             let _ = thread.crash.set(crash);
             park();
         }

@@ -5,7 +5,7 @@
 //! punctual, except for what the allocator never sees: stacks, and the heap of C libraries.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use nix::libc;
@@ -20,6 +20,9 @@ pub(crate) const TICK: Duration = Duration::from_millis(50);
 /// A turn that has computed for so long no longer keeps other jobs from the cores.
 const LONG_TURN: Duration = Duration::from_millis(100);
 const VERY_LONG_TURN: Duration = Duration::from_millis(300);
+/// A turn may keep the process short of memory for so long. It may never allocate again, and others
+/// cannot make it spill.
+const LONGEST_HOARDING: Duration = Duration::from_millis(700);
 /// After a stop, a turn may compute for so long before its allocations fail...
 const REFUSE_AFTER: Duration = Duration::from_millis(100);
 /// ... and for so long before its thread is given up.
@@ -31,6 +34,7 @@ pub(crate) struct Watched {
     sandbox: Option<Arc<Sandbox>>,
     first_seen: Option<Duration>,
     stop_seen: Option<Duration>,
+    hoard_seen: Option<Duration>,
 }
 
 impl Watched {
@@ -115,7 +119,9 @@ fn pause(thread: &Thread) {
 }
 
 fn inspect(thread: &Thread) -> Activity {
-    let Watched { sandbox: Some(sandbox), first_seen, stop_seen } = &mut *thread.turn.lock() else {
+    let Watched { sandbox: Some(sandbox), first_seen, stop_seen, hoard_seen } =
+        &mut *thread.turn.lock()
+    else {
         return Activity::Idle;
     };
     if !sandbox.lost.is_cancelled() {
@@ -126,20 +132,29 @@ fn inspect(thread: &Thread) -> Activity {
         sandbox.overdue.fetch_or(since_stop > REFUSE_AFTER, Relaxed);
         let length = since(first_seen);
         sandbox.stalled.fetch_or(length > VERY_LONG_TURN, Relaxed);
+        if length <= VERY_LONG_TURN || !budget::is_crowded_by(held(sandbox, thread)) {
+            *hoard_seen = None;
+        }
         let breach = match thread.crash.get() {
             Some(Crash::Abort) => Breach::Aborted,
             Some(Crash::Overflow) => Breach::Overflow,
             Some(Crash::Fault) => Breach::Fault,
             None if since_stop > GIVE_UP_AFTER => Breach::Stuck,
+            None if since(hoard_seen) > LONGEST_HOARDING => Breach::Hoarding,
             None if length > LONG_TURN => return Activity::LongTurn,
             None => return Activity::Turn,
         };
+        sandbox.overdue.store(true, Relaxed);
         sandbox.give_up(breach.clone());
         if breach == Breach::Fault {
             restart::soon();
         }
     }
-    Activity::Lost { bytes: sandbox.held() + thread.growth.load(SeqCst) }
+    Activity::Lost { bytes: held(sandbox, thread) }
+}
+
+fn held(sandbox: &Sandbox, thread: &Thread) -> usize {
+    sandbox.held() + thread.growth.load(Relaxed)
 }
 
 #[cfg(target_os = "linux")]

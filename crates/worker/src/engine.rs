@@ -112,9 +112,11 @@ pub fn breach_to_failure(breach: &Breach) -> Failure {
         Breach::Memory { .. } => Failure::Worker(error),
         Breach::Stack | Breach::Panic(_) => Failure::Query(error),
         Breach::Stopped | Breach::Stuck => Failure::Cancelled,
-        Breach::Overflow | Breach::Aborted | Breach::Fault | Breach::Emergency => {
-            Failure::Fatal(error)
-        }
+        Breach::Hoarding
+        | Breach::Overflow
+        | Breach::Aborted
+        | Breach::Fault
+        | Breach::Emergency => Failure::Fatal(error),
     }
 }
 
