@@ -2,6 +2,7 @@
 
 import contextlib
 import threading
+import uuid
 
 import duckdb
 import pyarrow as pa
@@ -157,6 +158,24 @@ def test_deletes_of_a_partition_whose_column_was_widened(lake, client, name):
             (7,),
             (57,),
         ]
+
+
+def test_two_partition_fields_of_one_size(lake, client, name):
+    rows = parcels(0, 2).append_column("tax", parcels(8, 10)["price"])
+    table = lake.catalog.tables.create_table(f"freight.{name}", rows.schema)
+    table.update_spec().add_identity("price").add_identity("tax").commit()
+    table.append(rows)
+    attach(lake, client, name)
+    check(client, table, "SELECT * FROM {t} WHERE tax > 1")
+
+
+def test_a_uuid_equals_its_literal(lake, client, name):
+    keys = [uuid.UUID(int=2**127 + 10), uuid.UUID(int=11)]
+    rows = pa.table({"id": [1, 2], "u": pa.array([it.bytes for it in keys], pa.uuid())})
+    lake.catalog.tables.create_table(f"freight.{name}", rows.schema).append(rows)
+    attach(lake, client, name)
+    for literal in [f"'{keys[0]}'", f"'{keys[0]}'::uuid", f"'{keys[0].hex.upper()}'"]:
+        assert client.run(f"SELECT id FROM {name} WHERE u = {literal}").rows == [(1,)]
 
 
 def test_the_first_version_after_a_partition_field_is_dropped(lake, client, name):

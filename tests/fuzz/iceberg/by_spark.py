@@ -38,7 +38,7 @@ def _start(folder: Path):
         "spark.master": "local[2]",
         "spark.driver.memory": "2g",
         "spark.driver.extraClassPath": str(maven.jar(RUNTIME)),
-        "spark.driver.extraJavaOptions": "-XX:TieredStopAtLevel=1 -XX:+UseSerialGC",
+        "spark.driver.extraJavaOptions": "-XX:+UseSerialGC",
         "spark.local.dir": str(folder),
         "spark.log.level": "OFF",
         "spark.ui.enabled": "false",

@@ -39,7 +39,7 @@ def column_type(rng: random.Random, depth: int = 0) -> t.IcebergType:
         return t.StructType(*fields)
     common = [t.IntegerType(), t.StringType(), t.DateType(), t.TimestampType()]
     rare = [t.LongType(), t.FloatType(), t.DoubleType(), t.DecimalType(4, 2), t.BooleanType()]
-    return rng.choice([*common, *common, *rare, t.TimestamptzType(), t.BinaryType()])
+    return rng.choice([*common, *common, *rare, t.TimestamptzType(), t.UUIDType(), t.BinaryType()])
 
 
 def wider(kind: t.IcebergType) -> t.IcebergType | None:
@@ -134,7 +134,7 @@ def leaves(fields: t.StructType) -> list[Leaf]:
             case t.MapType():
                 yield from step("['k']", leaf.kind.value_type, lambda it: dict(it).get("k"))
             case t.UUIDType():
-                yield Leaf(leaf.sql, leaf.kind, lambda row: _uuid_text(leaf.of(row)))
+                yield Leaf(leaf.sql, leaf.kind, lambda row: _as_uuid(leaf.of(row)))
             case _:
                 yield leaf
 
@@ -144,15 +144,14 @@ def leaves(fields: t.StructType) -> list[Leaf]:
     return [leaf for column in columns for leaf in inside(column)]
 
 
-def _uuid_text(read) -> str | None:
-    return str(uuid.UUID(bytes=read)) if isinstance(read, bytes) else read and str(read)
+def _as_uuid(read) -> uuid.UUID | None:
+    return uuid.UUID(bytes=read) if isinstance(read, bytes) else read and uuid.UUID(str(read))
 
 
 def condition(rng: random.Random, among: list[Leaf]) -> tuple[str, Callable[[dict], bool]]:
     """Its SQL, and whether a row passes."""
     leaf, draw = rng.choice(among), rng.random()
     some = [value(rng, leaf.kind, nulls=0) for _ in range(3)]
-    some = [str(it) if isinstance(it, uuid.UUID) else it for it in some]
     if draw < 0.2:
         (a, passes_a), (b, passes_b) = condition(rng, among), condition(rng, among)
         word, join = rng.choice([("AND", all), ("OR", any)])

@@ -96,6 +96,7 @@ fn text(value: &Literal, of: &Type) -> Option<String> {
             Datum::timestamp_micros(micros).to_string()
         }
         (Value::Double(number), Kind::Float | Kind::Double) => number.to_string(),
+        (Value::Int128(bits), Kind::Uuid) => uuid::Uuid::from_u128(bits as u128).to_string(),
         (Value::Long(number), Kind::Int | Kind::Long) => number.to_string(),
         (Value::Int128(digits), Kind::Decimal { scale, .. }) => format!("{digits}e-{scale}"),
         (Value::Boolean(truth), _) => truth.to_string(),
@@ -138,6 +139,7 @@ fn primitive_type(own: &PrimitiveType) -> DataType {
         TimestampNs => DataType::Timestamp(Nanosecond, None),
         TimestamptzNs => DataType::Timestamp(Nanosecond, Some("UTC".into())),
         String => DataType::Utf8,
-        Uuid | Fixed(_) | Binary => DataType::Binary,
+        Uuid => pivotwell_dialect::UUID,
+        Fixed(_) | Binary => DataType::Binary,
     }
 }

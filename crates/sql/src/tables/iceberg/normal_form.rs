@@ -6,6 +6,7 @@
 //! - It finds partition values by the field's name, which writers escape if Avro would refuse it.
 //!   They are then all NULL, and filters rule out every file.
 //! - It matches deletes to data by comparing partition values, where an `int` never equals a `long`.
+//! - It gives Avro types of one size one name, which Avro refuses to see twice.
 //! - It holds old partitionings to the rules for new ones, which dropped fields and columns break.
 //!
 //! So it is shown one schema for all of time. That has every column that can bear on planning, dropped
@@ -15,8 +16,9 @@
 use std::collections::{BTreeMap, HashMap};
 
 use apache_avro::types::Value as Avro;
+use arrow::datatypes::DECIMAL128_MAX_PRECISION;
 use bytes::Bytes;
-use iceberg::spec::{PrimitiveType, Schema, Snapshot, TableMetadata, Transform};
+use iceberg::spec::{PrimitiveType, Schema, Snapshot, TableMetadata, Transform, Type};
 use itertools::Itertools;
 use serde_json::{Value, json};
 
@@ -46,9 +48,10 @@ impl NormalForm {
         Self(columns)
     }
 
-    /// The name and the type by which a predicate refers to a column.
+    /// The name and the type by which a predicate refers to a column, if one may.
     pub fn column(&self, id: i32) -> Option<(String, &PrimitiveType)> {
-        Some((column_name(id), self.0.get(&id)?))
+        let is_fixed = |own: &&_| matches!(own, PrimitiveType::Uuid | PrimitiveType::Fixed(_));
+        Some((column_name(id), self.0.get(&id).filter(|own| !is_fixed(own))?))
     }
 
     /// The table with this `snapshot` alone.
@@ -106,14 +109,16 @@ impl NormalForm {
         }
         let written: Schema = serde_json::from_value(entry(&header, "schema")?)?;
         let old_fields: Vec<Value> = serde_json::from_value(entry(&header, "partition-spec")?)?;
+        let mut avro = entry(&header, "avro.schema")?;
+        let sizes = restate_values(&mut avro).filter(|sizes| sizes.len() == old_fields.len());
+        let sizes = sizes.ok_or("its partition values are not as it says")?;
         // The crate wants only the types of values from these, so each becomes a column's identity.
         let (mut columns, mut fields) = (self.0.clone(), Vec::new());
-        for (id, field) in (FIRST_SPARE_ID..).zip(&old_fields) {
-            columns.insert(id, self.value_type(field, &written)?);
+        for (id, (field, size)) in (FIRST_SPARE_ID..).zip(old_fields.iter().zip(sizes)) {
+            let distinct = size.and_then(|size| decimal_of(size, fields.len() as u32));
+            columns.insert(id, distinct.map_or_else(|| self.value_type(field, &written), Ok)?);
             fields.push(partition_field(id, id, Transform::Identity));
         }
-        let mut avro = entry(&header, "avro.schema")?;
-        restate_values(&mut avro, fields.len()).ok_or("its partition values are not as it says")?;
         for (key, value) in
             [("schema", schema(&columns)), ("partition-spec", fields.into()), ("avro.schema", avro)]
         {
@@ -128,7 +133,6 @@ impl NormalForm {
         use PrimitiveType::*;
         let source: i32 = serde_json::from_value(field["source-id"].clone())?;
         let transform: Transform = serde_json::from_value(field["transform"].clone())?;
-        // Avro stores a decimal in as many bytes as its precision needed at the time.
         let then = written.field_by_id(source).and_then(|it| it.field_type.as_primitive_type());
         let source = then.map(widest).or_else(|| self.0.get(&source).cloned()).unwrap_or(Long);
         Ok(match transform.result_type(&source.into())?.as_primitive_type() {
@@ -155,12 +159,20 @@ pub fn rejected_metadata(cause: &iceberg::Error) -> Option<serde_json::Result<Ta
     Some(serde_json::from_value(std::mem::take(metadata).into()))
 }
 
-/// The crate cannot read a UUID as Iceberg's writers put it in Avro, and needs only its bytes.
+/// A type for the partition value at `position`, which has `size` bytes. No predicate compares such a
+/// value, so any type of that size will do, and the scale gives this one a name of its own.
+fn decimal_of(size: u64, position: u32) -> Option<PrimitiveType> {
+    let fits = |precision: &u32| {
+        Type::decimal_required_bytes(*precision).is_ok_and(|it| u64::from(it) == size)
+    };
+    let precision = (1..=DECIMAL128_MAX_PRECISION.into()).rfind(fits)?;
+    Some(PrimitiveType::Decimal { precision, scale: position % (precision + 1) })
+}
+
 fn widest(own: &PrimitiveType) -> PrimitiveType {
     match own {
         PrimitiveType::Int => PrimitiveType::Long,
         PrimitiveType::Float => PrimitiveType::Double,
-        PrimitiveType::Uuid => PrimitiveType::Fixed(size_of::<uuid::Uuid>() as u64),
         other => other.clone(),
     }
 }
@@ -190,25 +202,34 @@ fn entry(header: &HashMap<String, Avro>, key: &str) -> Outcome<Value> {
     }
 }
 
-/// Renames the `count` partition values in the Avro schema of a manifest, and strips them to their
-/// physical types.
-fn restate_values(avro: &mut Value, count: usize) -> Option<()> {
+/// Renames the partition values in the Avro schema of a manifest, and strips them to their physical
+/// types. Returns the size of each that has a fixed one.
+fn restate_values(avro: &mut Value) -> Option<Vec<Option<u64>>> {
     fn type_of<'a>(record: &'a mut Value, name: &str) -> Option<&'a mut Value> {
         let fields = record.get_mut("fields")?.as_array_mut()?;
         fields.iter_mut().find(|field| field["name"] == name)?.get_mut("type")
     }
     let values = type_of(type_of(avro, "data_file")?, "partition")?.get_mut("fields")?;
-    let values = values.as_array_mut().filter(|values| values.len() == count)?;
-    for (id, value) in (FIRST_SPARE_ID..).zip(values) {
+    let (mut sizes, mut by_name) = (Vec::new(), HashMap::new());
+    for (id, value) in (FIRST_SPARE_ID..).zip(values.as_array_mut()?) {
         *value.get_mut("name")? = value_name(id).into();
         let choices = match value.get_mut("type")? {
             Value::Array(choices) => choices.as_mut_slice(),
             only => std::slice::from_mut(only),
         };
-        choices
-            .iter_mut()
-            .filter_map(Value::as_object_mut)
-            .for_each(|it| drop(it.remove("logicalType")));
+        let mut fixed = None;
+        for choice in choices {
+            // A type that has been defined is referred to by its name.
+            let name = choice["name"].as_str().or(choice.as_str()).unwrap_or_default().to_owned();
+            if let Some(size) = choice["size"].as_u64().or(by_name.get(&name).copied()) {
+                by_name.insert(name, size);
+                *choice = json!({ "type": "fixed", "name": value_name(id), "size": size });
+                fixed = Some(size);
+            } else if let Some(physical) = choice.get("type") {
+                *choice = physical.clone();
+            }
+        }
+        sizes.push(fixed);
     }
-    Some(())
+    Some(sizes)
 }
