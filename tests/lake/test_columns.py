@@ -2,6 +2,7 @@
 
 import concurrent.futures
 import os
+from decimal import Decimal
 
 import pyarrow as pa
 import pyarrow.parquet as pq
@@ -94,3 +95,35 @@ def test_a_struct_gains_fields(client, name, add, tmp_path):
     assert read(f"{name}_stored", "z") == [(None,) * 3, (None,) * 3, (0.5,) * 3]
     add("d", id=[5], **nested(x="text"))
     assert_fails(client, f"SELECT * FROM {name}", "42804", "d.parquet")
+
+
+@pytest.mark.parametrize(
+    ("value", "declared"),
+    [
+        (2.7, "INT"),
+        (Decimal("-2.5"), "BIGINT"),
+        (1e20, "TEXT"),
+        ("1.25", "NUMERIC(5, 1)"),
+        ("2026-01-02 23:30:00-05", "DATE"),
+        ("2026-01-02 23:30:00-05", "TIMESTAMP"),
+        ("5", "INTERVAL"),
+        ("A0EEBC99-9C0B-4EF8-BB6D-6BB9BD380A11", "UUID"),
+    ],
+)
+def test_a_declared_type_is_reached_as_by_a_cast(client, name, tmp_path, value, declared):
+    for folder in ["parquet", "csv", f"hive/v={value}"]:
+        (tmp_path / folder).mkdir(parents=True)
+    pq.write_table(pa.table({"v": [value]}), tmp_path / "parquet/0.parquet")
+    client.execute(create(name, tmp_path / "parquet"))
+    expected = client.run(f"SELECT v::{declared} FROM {name}").rows
+    tables = [create(f"{name}_as (v {declared})", tmp_path / "parquet")]
+    if isinstance(value, str):
+        (tmp_path / "csv/0.csv").write_text(f"v\n{value}\n")
+        pq.write_table(pa.table({"id": [1]}), tmp_path / f"hive/v={value}/0.parquet")
+        tables.append(create(f"{name}_as (v {declared})", tmp_path / "csv", "CSV"))
+        tables.append(
+            create(f"{name}_as", tmp_path / "hive", clauses=f"PARTITIONED BY (v {declared})")
+        )
+    for table in tables:
+        client.execute(f"DROP TABLE IF EXISTS {name}_as; {table}")
+        assert client.run(f"SELECT v FROM {name}_as WHERE v IS NOT NULL").rows == expected, table

@@ -3,9 +3,12 @@
 import datetime
 import hashlib
 import random
+from decimal import Decimal
 
 import duckdb
+import polars
 import pyarrow as pa
+import pyarrow.parquet as pq
 import pytest
 
 from harness import parquet
@@ -125,3 +128,46 @@ def test_an_interval_keeps_its_months(client, name, tmp_path):
     client.execute(create(name, tmp_path))
     sql = f"SELECT DATE '2026-01-01' + i, DATE '2026-01-01' + many[1] FROM {name}"
     assert client.run(sql).rows == [(datetime.datetime(2027, 3, 3, 0, 0, 3),) * 2]
+
+
+def test_dictionaries_that_arrow_noted(client, name, attach):
+    """The keys of each part have 8 bits, and all parts together have more values than that."""
+    values = [pa.array(range(first, first + 100)) for first in (0, 100, 200)]
+    parts = [pa.DictionaryArray.from_arrays(pa.array(range(100), pa.int8()), it) for it in values]
+    columns = {
+        "number": pa.chunked_array(parts),
+        "inner": pa.chunked_array(pa.StructArray.from_arrays([it], ["a"]) for it in parts),
+        "price": pa.array([Decimal("1.5")] * 300).dictionary_encode(),
+        "truth": pa.array([True] * 300).dictionary_encode(),
+    }
+    attach(parquet.written(pa.table(columns)))
+    sql = f"SELECT count(DISTINCT number), max(t.inner.a), sum(price) FROM {name} t WHERE truth"
+    assert client.run(sql).rows == [(300, 299, 450)]
+
+
+def test_a_type_that_only_polars_has(client, name, tmp_path):
+    polars.DataFrame({"v": polars.Series([5], dtype=polars.Int128)}).write_parquet(tmp_path / "it")
+    assert_fails(client, create(name, tmp_path), "0A000", f"{tmp_path}/it")
+
+
+@pytest.mark.parametrize(
+    "notes", [{"version": "2.4.8"}, {"version": "3.5.1", "legacyDateTime": "", "timeZone": "UTC"}]
+)
+def test_dates_in_sparks_legacy_calendar(client, name, attach, notes):
+    """The days since 1970 are those that Spark wrote for these dates."""
+    days = {"0001-01-01": -719_164, "1500-03-01": -171_595, "1582-10-04": -141_428, "1970-01-02": 1}
+    dates = pa.array(days.values(), pa.int32()).cast(pa.date32())
+    instants = pa.array([it * 86_400 * 10**6 for it in days.values()], pa.timestamp("us", "UTC"))
+    table = pa.table({"d": dates, "s": pa.StructArray.from_arrays([dates], ["d"]), "at": instants})
+    sink = pa.BufferOutputStream()
+    with pq.ParquetWriter(sink, table.schema, store_schema=False) as writer:
+        writer.write_table(table, row_group_size=1)
+        writer.add_key_value_metadata({f"org.apache.spark.{it}": notes[it] for it in notes})
+    attach(sink.getvalue().to_pybytes())
+    for day in days:
+        assert client.run(f"SELECT (s).d::text FROM {name} WHERE d = '{day}'").rows == [(day,)]
+    sql = f"SELECT count(*) FROM {name} t WHERE t.at::date = d"
+    if "timeZone" in notes:
+        assert client.run(sql).rows == [(len(days),)]
+    else:
+        assert_fails(client, sql, "0A000", "it.parquet", "legacy calendar")

@@ -2,6 +2,7 @@
 //!
 //! Bounds that may be false are dropped here, so that nothing is ever ruled out by them.
 
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 
 use arrow::datatypes::{DataType, Field, FieldRef, IntervalUnit, Schema, SchemaRef, TimeUnit};
@@ -17,6 +18,8 @@ use parquet::file::page_index::column_index::ColumnIndexMetaData;
 use parquet::file::statistics::Statistics;
 use parquet::schema::types::{ColumnDescPtr, SchemaDescriptor, Type as Node, TypePtr};
 
+use crate::scan::Calendar;
+
 pub const INTERVAL_BYTES: i32 = 12;
 
 /// The schema of the result has the types in which the library is to decode. See [`meant`].
@@ -26,10 +29,14 @@ pub fn interpret(footer: ParquetMetaData) -> Result<ArrowReaderMetadata> {
     let is_from_arrow = notes.any(|note| note.key == ARROW_SCHEMA_META_KEY);
     let footer = if is_from_arrow { footer } else { with_raw_intervals(footer)? };
     let footer = Arc::new(without_doubtful_bounds(footer)?);
-    let plain = ArrowReaderMetadata::try_new(footer.clone(), ArrowReaderOptions::new())?;
+    let load = |options| ArrowReaderMetadata::try_new(footer.clone(), options);
     if is_from_arrow {
-        return Ok(plain);
+        // The library panics on a type that only the writer's own Arrow has.
+        let noted = catch_unwind(AssertUnwindSafe(|| load(ArrowReaderOptions::new())));
+        return noted
+            .unwrap_or_else(|_| Err(ParquetError::NYI("an Arrow type that is noted".into())));
     }
+    let plain = load(ArrowReaderOptions::new())?;
     // Spark and Hive write INT96. As nanoseconds, a year before 1678 or after 2262 would wrap around.
     match Int96Coercer::new(plain.parquet_schema(), plain.schema(), &TimeUnit::Microsecond).coerce()
     {
@@ -167,7 +174,18 @@ fn is_doubtful(file: &FileMetaData, leaf: usize, chunk: &ColumnChunkMetaData) ->
     if is_old_decimal || order == Some(&ColumnOrder::UNKNOWN) {
         return true;
     }
+    let is_shifted = |least: i64| !Calendar::of(column, file).spares(least, column);
     match chunk.statistics() {
+        Some(Statistics::Int32(bounds))
+            if bounds.min_opt().is_some_and(|&it| it < 0 && is_shifted(it.into())) =>
+        {
+            true
+        }
+        Some(Statistics::Int64(bounds))
+            if bounds.min_opt().is_some_and(|&it| it < 0 && is_shifted(it)) =>
+        {
+            true
+        }
         Some(Statistics::Float(bounds)) => bounds.min_opt().is_some_and(|it| it.is_nan()),
         Some(Statistics::Double(bounds)) => bounds.min_opt().is_some_and(|it| it.is_nan()),
         // The first bounds that the format had compare numbers and bytes as signed, whatever they are.

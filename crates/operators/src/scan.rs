@@ -23,6 +23,7 @@ mod files;
 mod flat;
 mod handle;
 mod hybrid;
+mod julian;
 mod kept;
 mod page_reader;
 mod pages;
@@ -59,9 +60,10 @@ use pivotwell_protocol::{Csv, FileRows, TableSample};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use self::ahead::Ahead;
-pub use self::binding::{MAPPED_NAMES, Stored};
+pub use self::binding::{Cast, MAPPED_NAMES, Stored};
 pub use self::files::Files;
 use self::files::OpenFile;
+pub use self::julian::Calendar;
 pub use self::kept::Kept;
 pub use self::page_reader::verify_pages;
 use self::prune::{Pruner, Wanted};
@@ -102,7 +104,7 @@ pub enum Source {
     /// early to fetch their bytes end one after another, and not all together.
     Parquet { files: Arc<Files>, stored: Arc<Stored>, decoders: Arc<Semaphore> },
     /// Each record has all of `columns`, and the scan's are at `positions` among them.
-    Csv { files: Arc<Files>, csv: Csv, columns: SchemaRef, positions: Vec<usize> },
+    Csv { files: Arc<Files>, csv: Csv, columns: SchemaRef, positions: Vec<usize>, cast: Cast },
     /// Makes the fields of any range of rows, or of the first few of them.
     Computed(Box<dyn Fn(Range<u64>) -> Result<RecordBatch> + Send + Sync>),
 }
@@ -194,8 +196,9 @@ impl Cursor {
                 );
                 Input::Files(Box::new(ahead), decoders.clone())
             }
-            Source::Csv { files, csv, columns, positions } => {
-                let decoder = Decoder::new(csv.clone(), columns, positions).map_err(files::fail)?;
+            Source::Csv { files, csv, columns, positions, cast } => {
+                let decoder =
+                    Decoder::new(csv.clone(), columns, positions, *cast).map_err(files::fail)?;
                 let (files, csv) = (files.clone(), csv.clone());
                 Input::Text(Box::new(Text { files, csv, decoder, pieces, reading: None }))
             }

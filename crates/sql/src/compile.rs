@@ -176,7 +176,11 @@ impl Compiler<'_> {
                 let columns = Arc::new(schema.project(&stored)?);
                 scan::Source::Parquet {
                     files: self.surroundings.files.clone(),
-                    stored: Arc::new(scan::Stored { columns, fits: crate::tables::fits }),
+                    stored: Arc::new(scan::Stored {
+                        columns,
+                        fits: crate::tables::fits,
+                        cast: crate::tables::cast,
+                    }),
                     decoders: self.surroundings.decoders.clone(),
                 }
             }
@@ -185,6 +189,7 @@ impl Compiler<'_> {
                 csv: csv.clone(),
                 columns: schema.clone(),
                 positions: stored,
+                cast: crate::tables::cast,
             },
             table => {
                 let table = table.clone();

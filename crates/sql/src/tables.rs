@@ -5,6 +5,7 @@
 //! statement: it is never taken for a smaller one.
 
 mod access;
+mod cast;
 mod create;
 mod creation;
 mod csv;
@@ -51,6 +52,7 @@ use pivotwell_operators::storage::Tails;
 use pivotwell_protocol::{Error, Format, Result, SqlState};
 
 use access::Places;
+pub(crate) use cast::cast;
 pub use creation::{Creation, Source};
 pub use export::{Outlet, Staging};
 pub(crate) use health::rows_in;

@@ -2,10 +2,7 @@
 
 use std::sync::Arc;
 
-use arrow::array::{
-    Array, ArrayRef, BinaryViewArray, RecordBatch, StringViewArray, StringViewBuilder,
-};
-use arrow::compute::cast;
+use arrow::array::{ArrayRef, BinaryViewArray, RecordBatch, StringViewArray, StringViewBuilder};
 use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
 use memchr::memchr2;
 use pivotwell_protocol::{Csv, Error, File, Result, SqlState};
@@ -13,11 +10,13 @@ use pivotwell_protocol::{Csv, Error, File, Result, SqlState};
 use super::infer::keeps;
 use super::{Record, bad_line, closing_quote, is_escape};
 use crate::batch::batch_of;
+use crate::scan::Cast;
 
 const SHOWN_CHARS: usize = 60;
 
 pub struct Decoder {
     csv: Csv,
+    cast: Cast,
     output: SchemaRef,
     positions: Vec<usize>,
     /// For each field of a record of the current file, its place in the output if it has one.
@@ -32,13 +31,13 @@ pub struct Decoder {
 
 impl Decoder {
     /// Records have all of `columns`, and batches those at `positions`.
-    pub fn new(csv: Csv, columns: &Schema, positions: &[usize]) -> Result<Self> {
+    pub fn new(csv: Csv, columns: &Schema, positions: &[usize], cast: Cast) -> Result<Self> {
         let output = Arc::new(columns.project(positions).map_err(Error::internal)?);
         let width = columns.fields().len();
         let places = (0..width).map(|field| positions.iter().position(|&at| at == field)).collect();
         let texts = positions.iter().map(|_| StringViewBuilder::new()).collect();
         let (positions, (absent, lines, unquoted)) = (positions.to_vec(), Default::default());
-        Ok(Self { csv, output, positions, places, absent, texts, lines, unquoted })
+        Ok(Self { csv, cast, output, positions, places, absent, texts, lines, unquoted })
     }
 
     /// The records that follow are of a file with this header. A part that begins with it need not say.
@@ -95,18 +94,17 @@ impl Decoder {
         let lines = std::mem::take(&mut self.lines);
         let columns = self.texts.iter_mut().zip(self.output.fields()).map(|(texts, column)| {
             let texts = texts.finish();
-            let values = convert(&texts, column)?;
             let is_changed = |text: Option<&str>| text.is_some_and(|it| !keeps(column.data_type(), it));
             if self.csv.is_inferred && let Some(row) = texts.iter().position(is_changed) {
                 return Err(unfit(texts.value(row), column, file, lines[row]).with_hint(
                     "The type was inferred from other rows. Declare the columns in CREATE EXTERNAL TABLE.",
                 ));
             }
-            let lost = |row: &usize| values.is_null(*row) && texts.is_valid(*row);
-            match (values.null_count() > texts.null_count()).then(|| (0..lines.len()).find(lost)) {
-                Some(Some(row)) => Err(unfit(texts.value(row), column, file, lines[row])),
-                _ => Ok(values),
-            }
+            convert(&texts, column, self.cast).map_err(|cause| {
+                let fails = |row: &usize| convert(&texts.slice(*row, 1), column, self.cast).is_err();
+                let row = (0..lines.len()).find(fails);
+                row.map_or(cause, |row| unfit(texts.value(row), column, file, lines[row]))
+            })
         });
         let columns = columns.collect::<Result<_>>()?;
         batch_of(self.output.clone(), columns, lines.len()).map_err(Error::internal)
@@ -194,13 +192,14 @@ fn unescape(mut quoted: &[u8], csv: &Csv, into: &mut Vec<u8>) {
     into.extend_from_slice(quoted);
 }
 
-/// A text that is no value of the column's type becomes NULL.
-fn convert(texts: &StringViewArray, column: &Field) -> Result<ArrayRef> {
+fn convert(texts: &StringViewArray, column: &Field, cast: Cast) -> Result<ArrayRef> {
     if *column.data_type() == DataType::BinaryView {
-        let values = texts.iter().map(|text| text.and_then(from_hex));
-        return Ok(Arc::new(values.collect::<BinaryViewArray>()));
+        let values =
+            texts.iter().map(|text| text.map_or(Some(None), |text| from_hex(text).map(Some)));
+        let values = values.collect::<Option<BinaryViewArray>>();
+        return Ok(Arc::new(values.ok_or_else(|| Error::internal("a text is not hexadecimal"))?));
     }
-    cast(texts, column.data_type()).map_err(Error::internal)
+    cast(&(Arc::new(texts.clone()) as ArrayRef), column.data_type()).map_err(Error::internal)
 }
 
 /// Bytes are written as `\x` and two digits for each. Any other text stands for itself.

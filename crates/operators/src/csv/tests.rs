@@ -10,7 +10,7 @@ async fn decode(text: Vec<u8>, csv: &Csv, schema: SchemaRef) -> Result<RecordBat
     let file = Arc::new(File { location: "f.csv".into(), size, ..File::default() });
     let mut records = Records::new(csv, file.clone(), Arc::new(Bytes::from(text)));
     let positions: Vec<_> = (0..schema.fields().len()).collect();
-    let mut decoder = Decoder::new(csv.clone(), &schema, &positions)?;
+    let mut decoder = Decoder::new(csv.clone(), &schema, &positions, |texts, _| Ok(texts.clone()))?;
     while records.fill().await.map_err(to_error)? {
         while let Some(record) = records.take() {
             decoder.push(&record, &file)?;

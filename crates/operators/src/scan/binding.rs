@@ -3,6 +3,9 @@
 //! A column is a constant if the file's listing says so. Otherwise it is found by its field id, if
 //! both the table and the file have ids, and else by its name. One that is not found is NULL.
 
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, StringViewArray};
 use arrow::datatypes::{DataType, Field, Fields, SchemaRef};
 use datafusion::common::{Result, ScalarValue};
 use parquet::arrow::PARQUET_FIELD_ID_META_KEY;
@@ -10,9 +13,13 @@ use parquet::arrow::arrow_reader::ArrowReaderMetadata;
 use pivotwell_protocol::{Error, File, SqlState};
 
 use super::files::fail;
+use super::julian::Calendar;
 
 /// In the metadata of a column that has an id: its names in files that have none, one a line.
 pub const MAPPED_NAMES: &str = "pivotwell:mapped_names";
+
+/// Gives values another type, as SQL does.
+pub type Cast = fn(&ArrayRef, &DataType) -> Result<ArrayRef>;
 
 /// The scan's fields as their table defines them.
 pub struct Stored {
@@ -20,20 +27,22 @@ pub struct Stored {
     /// Whether a column can be read from values of this type. It is asked only about files whose
     /// footers the coordinator has not seen.
     pub fits: fn(&Field, &DataType) -> bool,
+    pub cast: Cast,
 }
 
-/// Each has an entry for each of the scan's fields.
+/// Each list has an entry for each of the scan's fields.
 pub(super) struct Binding {
     /// Its position among the file's top-level columns, if it is read from there.
     pub roots: Vec<Option<usize>>,
     /// Its value in every row, if it is not.
     pub constants: Vec<ScalarValue>,
-    /// As the table defines it.
-    pub columns: SchemaRef,
+    /// The calendars of its leaves. None, if all are Gregorian.
+    pub calendars: Vec<Vec<Calendar>>,
+    pub stored: Arc<Stored>,
 }
 
 impl Binding {
-    pub fn new(stored: &Stored, file: &File, footer: &ArrowReaderMetadata) -> Result<Self> {
+    pub fn new(stored: &Arc<Stored>, file: &File, footer: &ArrowReaderMetadata) -> Result<Self> {
         let own = crate::footer::meant(footer);
         let (mut roots, mut constants) = (Vec::new(), Vec::new());
         for column in stored.columns.fields() {
@@ -49,14 +58,27 @@ impl Binding {
                 return Err(unfit(&cause));
             }
             let constant = match given.and_then(|(_, text)| text.clone()) {
-                Some(text) => ScalarValue::try_from_string(text, column.data_type()),
+                Some(text) => {
+                    let text: ArrayRef = Arc::new(StringViewArray::from(vec![text]));
+                    (stored.cast)(&text, column.data_type())
+                        .and_then(|it| ScalarValue::try_from_array(&it, 0))
+                }
                 None => ScalarValue::try_new_null(column.data_type()),
             };
             constants.push(constant.map_err(|cause| unfit(&cause.strip_backtrace()))?);
             roots.push(root);
         }
-        Ok(Self { roots, constants, columns: stored.columns.clone() })
+        let calendars = roots.iter().map(|&root| calendars(footer, root)).collect();
+        Ok(Self { roots, constants, calendars, stored: stored.clone() })
     }
+}
+
+fn calendars(footer: &ArrowReaderMetadata, root: Option<usize>) -> Vec<Calendar> {
+    let (file, schema) = (footer.metadata().file_metadata(), footer.parquet_schema());
+    let leaves =
+        (0..schema.num_columns()).filter(|&it| Some(schema.get_column_root_idx(it)) == root);
+    let all: Vec<_> = leaves.map(|leaf| Calendar::of(&schema.columns()[leaf], file)).collect();
+    if all.iter().all(|it| *it == Calendar::Gregorian) { Vec::new() } else { all }
 }
 
 /// The position of a column, or of a field inside one, among the file's `own`.

@@ -11,13 +11,13 @@ use parquet::arrow::arrow_reader::{ParquetRecordBatchReader, RowSelection, RowSe
 use parquet::arrow::{ProjectionMask, parquet_to_arrow_field_levels};
 use pivotwell_protocol::Error;
 
-use super::binding;
+use super::binding::{self, Stored};
 use super::conform::conform;
 use super::files::{OpenFile, fail};
 use super::flat::FlatColumn;
 use super::splitter::SplitRowGroup;
 use super::stored_form::expand;
-use super::{LARGEST_VALUES_IN_POOL, Shape};
+use super::{LARGEST_VALUES_IN_POOL, Shape, julian};
 
 /// Decodes some of the scan's fields for some rows of a row group. All batches but the last are
 /// full, so two of these over the same rows stay in step.
@@ -96,7 +96,9 @@ impl Columns {
                 Origin::Library(position) => conform(stored[*position].clone())?,
                 Origin::Flat(flat) => {
                     let column = file.handle.decode(|| flat.read(&runs, rows))?;
-                    match flat.data_type() == data_type && !data_type.is_floating() {
+                    let is_as_written =
+                        !data_type.is_floating() && file.binding.calendars[*field].is_empty();
+                    match flat.data_type() == data_type && is_as_written {
                         true => column,
                         false => conform(expand(&column, flat.data_type())?)?,
                     }
@@ -127,12 +129,23 @@ fn in_type(column: ArrayRef, to: &DataType, file: &OpenFile, field: usize) -> Re
     if let Some(intervals) = crate::intervals::from_stored(&column, to) {
         return Ok(intervals);
     }
-    let stored = file.binding.columns.field(field).data_type();
+    let Stored { columns, cast, .. } = &*file.binding.stored;
+    let stored = columns.field(field).data_type();
+    let column = match &file.binding.calendars[field][..] {
+        [] => column,
+        leaves => julian::to_gregorian(&column, leaves).ok_or_else(|| {
+            let what = format!(
+                "a time before 1900 in Spark's legacy calendar in {}",
+                file.handle.file().location
+            );
+            fail(Error::unsupported(what))
+        })?,
+    };
     let column =
         match column.data_type() == to && (stored == to || file.binding.roots[field].is_none()) {
             true => column,
-            false => conform(&column, stored, to)
-                .map_err(|cause| fail(mismatch(file, field, &cause.to_string())))?,
+            false => conform(&column, stored, to, *cast)
+                .map_err(|cause| fail(mismatch(file, field, &cause.strip_backtrace())))?,
         };
     Ok(match to {
         DataType::Float32 => with_one_nan::<Float32Type>(column, f32::is_nan, f32::NAN),

@@ -9,44 +9,39 @@ use arrow::array::{
     Array, ArrayRef, AsArray, FixedSizeBinaryArray, IntervalMonthDayNanoArray, ListArray, MapArray,
     StructArray, new_null_array,
 };
-use arrow::datatypes::{DataType, Field, Fields, IntervalMonthDayNano};
-use arrow::error::ArrowError;
+use arrow::datatypes::{DataType, Fields, IntervalMonthDayNano};
 use bytes::Buf;
+use datafusion::common::{Result, exec_datafusion_err, exec_err};
 
-use super::binding::find;
+use super::binding::{Cast, find};
 use crate::batch::cast_strictly;
 use crate::footer::INTERVAL_BYTES;
 
-type Result<T> = std::result::Result<T, ArrowError>;
-
 /// `stored` is `to` as the table defines it, with the ids of its fields if they have any.
-pub(super) fn conform(values: &ArrayRef, stored: &DataType, to: &DataType) -> Result<ArrayRef> {
+pub(super) fn conform(
+    values: &ArrayRef,
+    stored: &DataType,
+    to: &DataType,
+    cast: Cast,
+) -> Result<ArrayRef> {
     use DataType::*;
     Ok(match (values.data_type(), stored, to) {
         (Struct(_), Struct(stored), Struct(to)) => {
-            Arc::new(conform_struct(values.as_struct(), stored, to)?)
+            Arc::new(conform_struct(values.as_struct(), stored, to, cast)?)
         }
         (List(_), List(stored), List(to)) => {
             let (_, offsets, items, nulls) = values.as_list::<i32>().clone().into_parts();
-            let items = conform(&items, stored.data_type(), to.data_type())?;
+            let items = conform(&items, stored.data_type(), to.data_type(), cast)?;
             Arc::new(ListArray::try_new(to.clone(), offsets, items, nulls)?)
-        }
-        (
-            LargeList(item) | FixedSizeList(item, _) | ListView(item) | LargeListView(item),
-            _,
-            List(_),
-        ) => {
-            let item = Field::clone(item).with_nullable(true);
-            conform(&cast_strictly(values, &List(item.into()))?, stored, to)?
         }
         (Map(..), Map(stored, _), Map(to, is_sorted)) => {
             let (_, offsets, entries, nulls, _) = values.as_map().clone().into_parts();
             let (Struct(stored), Struct(pair)) = (stored.data_type(), to.data_type()) else {
-                return Err(ArrowError::CastError("a map has no keys and values".into()));
+                return exec_err!("a map has no keys and values");
             };
             let parts = entries.columns().iter().zip(stored).zip(pair);
-            let parts =
-                parts.map(|((it, stored), to)| conform(it, stored.data_type(), to.data_type()));
+            let parts = parts
+                .map(|((it, stored), to)| conform(it, stored.data_type(), to.data_type(), cast));
             let entries = StructArray::try_new(pair.clone(), parts.collect::<Result<_>>()?, None)?;
             Arc::new(MapArray::try_new(to.clone(), offsets, entries, nulls, *is_sorted)?)
         }
@@ -54,19 +49,24 @@ pub(super) fn conform(values: &ArrayRef, stored: &DataType, to: &DataType) -> Re
             cast_strictly(&intervals(values.as_fixed_size_binary()), to)?
         }
         (Null, ..) => new_null_array(to, values.len()),
-        _ => cast_strictly(values, to)?,
+        _ => cast(values, to)?,
     })
 }
 
-fn conform_struct(values: &StructArray, stored: &Fields, to: &Fields) -> Result<StructArray> {
+fn conform_struct(
+    values: &StructArray,
+    stored: &Fields,
+    to: &Fields,
+    cast: Cast,
+) -> Result<StructArray> {
     let columns = stored.iter().zip(to).map(|(stored, to)| {
-        match find(stored, values.fields()).map_err(|cause| ArrowError::CastError(cause.into()))? {
-            Some(at) => conform(values.column(at), stored.data_type(), to.data_type()),
+        match find(stored, values.fields()).map_err(|cause| exec_datafusion_err!("{cause}"))? {
+            Some(at) => conform(values.column(at), stored.data_type(), to.data_type(), cast),
             None => Ok(new_null_array(to.data_type(), values.len())),
         }
     });
     let (columns, nulls) = (columns.collect::<Result<_>>()?, values.nulls().cloned());
-    StructArray::try_new_with_length(to.clone(), columns, nulls, values.len())
+    Ok(StructArray::try_new_with_length(to.clone(), columns, nulls, values.len())?)
 }
 
 /// Months, days and milliseconds.

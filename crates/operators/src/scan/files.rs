@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use arrow::datatypes::{DataType, Schema};
+use arrow::datatypes::{DataType, Field, FieldRef, Schema};
 use bytes::Bytes;
 use datafusion::common::{DataFusionError, Result};
 use datafusion::execution::cache::lru_queue::LruQueue;
@@ -69,7 +69,7 @@ impl Files {
     }
 
     /// Reads the footer, and finds the `stored` columns in it. A near file is not waited for.
-    pub(super) async fn open(&self, mut handle: Handle, stored: &Stored) -> Result<OpenFile> {
+    pub(super) async fn open(&self, mut handle: Handle, stored: &Arc<Stored>) -> Result<OpenFile> {
         let identity = Arc::new(handle.file().identity());
         let cached = self.footers.lock().recent.get(&identity).cloned();
         let footer = match cached.unwrap_or(Known::Tail(Bytes::new())) {
@@ -133,20 +133,35 @@ impl Footers {
 /// The footer, set up to decode strings straight into views.
 pub(super) fn with_views(metadata: ParquetMetaData) -> Result<ArrowReaderMetadata, ParquetError> {
     let plain = crate::footer::interpret(metadata)?;
-    let fields = plain.schema().fields().iter().map(|field| {
-        let values = match field.data_type() {
-            DataType::Dictionary(_, values) => values.as_ref(),
-            other => other,
-        };
-        field.as_ref().clone().with_data_type(match values {
-            DataType::Utf8 | DataType::LargeUtf8 => DataType::Utf8View,
-            DataType::Binary | DataType::LargeBinary => DataType::BinaryView,
-            _ => field.data_type().clone(),
-        })
+    let fields = plain.schema().fields().iter().map(plainly).map(|field| match field.data_type() {
+        DataType::Utf8 | DataType::LargeUtf8 => {
+            Field::clone(&field).with_data_type(DataType::Utf8View)
+        }
+        DataType::Binary | DataType::LargeBinary => {
+            Field::clone(&field).with_data_type(DataType::BinaryView)
+        }
+        _ => Field::clone(&field),
     });
     let views = Arc::new(Schema::new(fields.collect::<Vec<_>>()));
     let options = ArrowReaderOptions::new().with_schema(views);
     Ok(ArrowReaderMetadata::try_new(plain.metadata().clone(), options).unwrap_or(plain))
+}
+
+/// Without the forms that a writer may have noted for Arrow. The library cannot make every kind of
+/// dictionary, nor one with more values than its keys can count, and it trusts a list's fixed size.
+fn plainly(field: &FieldRef) -> FieldRef {
+    use DataType::*;
+    Arc::new(Field::clone(field).with_data_type(match field.data_type() {
+        Dictionary(_, values) => DataType::clone(values),
+        Struct(fields) => Struct(fields.iter().map(plainly).collect()),
+        Map(entries, is_sorted) => Map(plainly(entries), *is_sorted),
+        List(item)
+        | LargeList(item)
+        | FixedSizeList(item, _)
+        | ListView(item)
+        | LargeListView(item) => List(plainly(item)),
+        other => other.clone(),
+    }))
 }
 
 #[derive(Clone)]

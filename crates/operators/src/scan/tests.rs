@@ -75,7 +75,11 @@ impl Table {
         Scan {
             source: Source::Parquet {
                 files: files(Folders::new(&[self.dir.path().into()])),
-                stored: Arc::new(Stored { columns: fields.clone(), fits: |_, _| true }),
+                stored: Arc::new(Stored {
+                    columns: fields.clone(),
+                    fits: |_, _| true,
+                    cast: |values, to| Ok(crate::batch::cast_strictly(values, to)?),
+                }),
                 decoders: Arc::new(Semaphore::new(1)),
             },
             fields,

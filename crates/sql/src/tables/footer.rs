@@ -10,6 +10,7 @@ use arrow::datatypes::SchemaRef;
 use futures::{FutureExt, StreamExt, TryStreamExt};
 use itertools::Itertools;
 use parking_lot::Mutex;
+use parquet::errors::ParquetError;
 use parquet::file::metadata::{PageIndexPolicy, ParquetMetaData};
 use pivotwell_operators::storage::{self, FooterError, is_in_bucket};
 use pivotwell_operators::write::value_bytes;
@@ -152,7 +153,10 @@ impl Footer {
     }
 
     fn digest(file: Arc<File>, metadata: ParquetMetaData) -> Result<Self> {
-        let loaded = footer::interpret(metadata).map_err(|cause| corrupt(&file, &cause))?;
+        let loaded = footer::interpret(metadata).map_err(|cause| match cause {
+            ParquetError::NYI(what) => Error::unsupported(format!("{what} in {}", file.location)),
+            other => corrupt(&file, &other),
+        })?;
         Ok(Self {
             row_groups: row_groups(loaded.metadata())
                 .ok_or_else(|| corrupt(&file, &"its footer has a negative count"))?,

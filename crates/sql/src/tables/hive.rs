@@ -5,10 +5,9 @@
 
 use std::sync::Arc;
 
-use arrow::array::{Array, AsArray, RecordBatch};
+use arrow::array::{Array, ArrayRef, AsArray, RecordBatch, StringViewArray};
 use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
 use chrono::NaiveDate;
-use datafusion::common::ScalarValue;
 use datafusion::logical_expr::Expr;
 use datafusion::logical_expr::expr_rewriter::unnormalize_col;
 use datafusion::logical_expr::utils::split_conjunction;
@@ -100,11 +99,9 @@ impl Condition {
     /// `None` if a value is not known yet. So too on an error, which is for the scan to report.
     fn verdict(&self, known: &Constants) -> Option<bool> {
         let values = self.columns.fields().iter().map(|column| {
-            let value = match &known.iter().find(|(name, _)| name == column.name())?.1 {
-                Some(text) => ScalarValue::try_from_string(text.clone(), column.data_type()),
-                None => ScalarValue::try_new_null(column.data_type()),
-            };
-            value.ok()?.to_array().ok()
+            let text = known.iter().find(|(name, _)| name == column.name())?.1.as_deref();
+            let text: ArrayRef = Arc::new(StringViewArray::from(vec![text]));
+            super::cast(&text, column.data_type()).ok()
         });
         let row =
             RecordBatch::try_new(self.columns.clone(), values.collect::<Option<_>>()?).ok()?;

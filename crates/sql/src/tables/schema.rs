@@ -180,8 +180,13 @@ fn holds(wanted: &DataType, stored: &DataType, declared: bool) -> bool {
         };
         return combine_nested(&wanted, &found, inner).is_some();
     }
-    merge(&wanted, &found).as_ref() == Some(&wanted)
-        || (declared && can_cast_types(&found, &wanted))
+    widens(&found, &wanted) || (declared && (found.is_string() || can_cast_types(&found, &wanted)))
+}
+
+/// Whether every value of the one type is also one of the other.
+pub fn widens(from: &DataType, to: &DataType) -> bool {
+    let to = column_type(to);
+    merge(&to, &column_type(from)) == Some(to)
 }
 
 fn check_names(footer: &Footer) -> Result<()> {

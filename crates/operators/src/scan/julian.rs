@@ -1,0 +1,115 @@
+//! Reads the dates of files that Spark wrote in its legacy calendar, which is Julian before 1582.
+//!
+//! Spark did so until version 3, and still does when told to. Read as they are, such files would
+//! show the popular `0001-01-01` as a day of 1 BC.
+
+use std::slice;
+
+use arrow::array::{Array, ArrayData, ArrayRef, AsArray, make_array};
+use arrow::compute::cast;
+use arrow::datatypes::{DataType, Date32Type, Int64Type, TimeUnit};
+use parquet::basic::{ConvertedType, LogicalType, Type};
+use parquet::file::metadata::FileMetaData;
+use parquet::schema::types::ColumnDescriptor;
+
+/// 1582-10-15 and 1900-01-01, in days since 1970.
+const FIRST_GREGORIAN_DAY: i64 = -141_427;
+const FIRST_DAY_OF_STANDARD_ZONES: i64 = -25_567;
+
+/// How the values of one leaf of a file's schema were written.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Calendar {
+    Gregorian,
+    Julian,
+    /// Before 1900, an instant was also shifted by Java's history of the writer's time zone.
+    JulianInSomeZone,
+}
+
+impl Calendar {
+    pub fn of(leaf: &ColumnDescriptor, file: &FileMetaData) -> Self {
+        let note = |key: &str| {
+            let mut notes = file.key_value_metadata().into_iter().flatten();
+            let note = notes.find(|it| it.key.strip_prefix("org.apache.spark.") == Some(key))?;
+            Some(note.value.as_deref().unwrap_or_default())
+        };
+        let is_legacy =
+            |until: &str, key| note("version").is_some_and(|it| it < until) || note(key).is_some();
+        let is_local = matches!(leaf.logical_type_ref(), Some(LogicalType::Timestamp(it)) if !it.is_adjusted_to_u_t_c);
+        let has_legacy_instants = match (leaf.physical_type(), leaf.converted_type()) {
+            (_, ConvertedType::DATE) if is_legacy("3.0", "legacyDateTime") => return Self::Julian,
+            (Type::INT96, _) => is_legacy("3.1", "legacyINT96"),
+            (_, ConvertedType::TIMESTAMP_MILLIS | ConvertedType::TIMESTAMP_MICROS) => {
+                !is_local && is_legacy("3.0", "legacyDateTime")
+            }
+            _ => false,
+        };
+        match has_legacy_instants.then(|| note("timeZone")) {
+            None => Self::Gregorian,
+            Some(Some("UTC" | "Etc/UTC" | "GMT" | "Z")) => Self::Julian,
+            Some(_) => Self::JulianInSomeZone,
+        }
+    }
+
+    /// Whether values from `least` on mean what they say. It is in days or in finer units.
+    pub fn spares(self, least: i64, leaf: &ColumnDescriptor) -> bool {
+        let day = match leaf.converted_type() {
+            ConvertedType::TIMESTAMP_MILLIS => least.div_euclid(in_a_day(TimeUnit::Millisecond)),
+            ConvertedType::TIMESTAMP_MICROS => least.div_euclid(in_a_day(TimeUnit::Microsecond)),
+            _ => least,
+        };
+        self.shift(day) == Some(0)
+    }
+
+    /// The days to add, if that is known.
+    fn shift(self, day: i64) -> Option<i64> {
+        // Years begin in March here, and are counted from 4801 BC.
+        let year = (4 * (day + 2_472_670) + 3).div_euclid(1461);
+        match self {
+            Self::JulianInSomeZone if day < FIRST_DAY_OF_STANDARD_ZONES => None,
+            Self::Julian if day < FIRST_GREGORIAN_DAY => {
+                Some(year.div_euclid(400) - year.div_euclid(100) + 38)
+            }
+            _ => Some(0),
+        }
+    }
+}
+
+/// `leaves` has the calendar of each leaf of the column. `None` if a value cannot be told.
+pub(super) fn to_gregorian(column: &ArrayRef, leaves: &[Calendar]) -> Option<ArrayRef> {
+    rebase(column.to_data(), &mut leaves.iter()).map(make_array)
+}
+
+fn rebase(data: ArrayData, leaves: &mut slice::Iter<Calendar>) -> Option<ArrayData> {
+    if data.data_type().is_nested() {
+        let parts = data.child_data().iter().map(|part| rebase(part.clone(), leaves));
+        let parts = parts.collect::<Option<_>>()?;
+        return data.into_builder().child_data(parts).build().ok();
+    }
+    let (calendar, values) = (*leaves.next()?, make_array(data));
+    Some(match values.data_type() {
+        _ if calendar == Calendar::Gregorian => values.to_data(),
+        DataType::Timestamp(unit, _) => {
+            let (day, ticks) = (in_a_day(*unit), cast(&values, &DataType::Int64).ok()?);
+            let shifted =
+                |at: i64| calendar.shift(at.div_euclid(day)).map(|days| at + days * day).ok_or(());
+            let ticks =
+                ticks.as_primitive::<Int64Type>().try_unary::<_, Int64Type, ()>(shifted).ok()?;
+            ticks.into_data().into_builder().data_type(values.data_type().clone()).build().ok()?
+        }
+        _ => {
+            let shifted =
+                |day: i32| day.wrapping_add(calendar.shift(day.into()).unwrap_or(0) as i32);
+            values.as_primitive_opt::<Date32Type>()?.unary::<_, Date32Type>(shifted).into_data()
+        }
+    })
+}
+
+fn in_a_day(unit: TimeUnit) -> i64 {
+    86_400
+        * 1000i64.pow(match unit {
+            TimeUnit::Second => 0,
+            TimeUnit::Millisecond => 1,
+            TimeUnit::Microsecond => 2,
+            TimeUnit::Nanosecond => 3,
+        })
+}

@@ -1,0 +1,62 @@
+//! Casts a file's values to their column's declared type, exactly as `CAST` would in a query.
+//!
+//! To be sure of that, the cast is planned as a query, once for each pair of types.
+
+use std::collections::HashMap;
+use std::sync::{Arc, LazyLock};
+
+use arrow::array::{ArrayRef, RecordBatch};
+use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
+use datafusion::common::{Result, internal_err};
+use datafusion::logical_expr::expr_rewriter::unnormalize_col;
+use datafusion::logical_expr::{self, LogicalPlan, col, table_scan};
+use datafusion::physical_expr::PhysicalExpr;
+use parking_lot::Mutex;
+use pivotwell_dialect::{UUID, optimize, raise, session_state};
+use pivotwell_operators::batch::cast_strictly;
+
+use super::schema::widens;
+use crate::program::bind;
+
+type Planned = (SchemaRef, Arc<dyn PhysicalExpr>);
+
+/// All are forgotten when there are more. Decimals alone make too many pairs to keep.
+const MOST_PLANNED: usize = 1024;
+static PLANNED: LazyLock<Mutex<HashMap<(DataType, DataType), Planned>>> =
+    LazyLock::new(Mutex::default);
+
+pub fn cast(values: &ArrayRef, to: &DataType) -> Result<ArrayRef> {
+    let from = values.data_type();
+    // Some writers do not mark their text as text. A cast would spell its bytes in hexadecimal.
+    let is_relabelling = to.is_binary() && *to != UUID || from.is_binary() && *from != UUID;
+    if widens(from, to) || is_relabelling {
+        return Ok(cast_strictly(values, to)?);
+    }
+    let pair = (from.clone(), to.clone());
+    let known = PLANNED.lock().get(&pair).cloned();
+    let (schema, cast) = match known {
+        Some(planned) => planned,
+        None => {
+            let (planned, mut all) = (plan(from, to)?, PLANNED.lock());
+            if all.len() == MOST_PLANNED {
+                all.clear();
+            }
+            all.entry(pair).or_insert(planned).clone()
+        }
+    };
+    let cast = cast.evaluate(&RecordBatch::try_new(schema, vec![values.clone()])?)?;
+    Ok(cast_strictly(&cast.into_array(values.len())?, to)?)
+}
+
+fn plan(from: &DataType, to: &DataType) -> Result<Planned> {
+    let schema = Arc::new(Schema::new(vec![Field::new("value", from.clone(), true)]));
+    let cast = logical_expr::cast(col("value"), to.clone()).alias("cast");
+    let query = table_scan(Some("file"), &schema, None)?.project([cast])?.build()?;
+    let cast = match optimize(&session_state(), query).map_err(raise)? {
+        LogicalPlan::Projection(it) if matches!(*it.input, LogicalPlan::TableScan(_)) => {
+            it.expr[0].clone()
+        }
+        other => return internal_err!("a cast was planned as {other}"),
+    };
+    Ok((schema.clone(), bind(&unnormalize_col(cast.unalias()), &schema)?))
+}
