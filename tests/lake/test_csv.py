@@ -51,6 +51,13 @@ def test_one_file_is_loaded_by_position_as_in_postgresql(client, name, write, tm
     assert client.run(f"SELECT a, b FROM {name}").rows == [(1, 2)]
 
 
+def test_a_load_is_in_the_time_zone_of_its_session(client, name, write, tmp_path):
+    write(only="2026-01-02 01:00:00\n2026-01-02 00:00:00+00\n")
+    client.execute(f"CREATE TABLE {name} (at TIMESTAMPTZ); SET TIME ZONE 'Europe/Oslo'")
+    client.execute(f"COPY {name} FROM '{tmp_path}/only.csv'")
+    assert client.run(f"SELECT at FROM {name}").rows == [(MIDNIGHT.replace(tzinfo=UTC),)] * 2
+
+
 MIDNIGHT, UTC = datetime.datetime(2026, 1, 2), datetime.timezone.utc
 INFERRED = [
     (["1234", "01234"], str),

@@ -61,7 +61,8 @@ impl Session {
     /// `COPY table FROM`. Returns PostgreSQL's tag.
     pub(super) async fn load(&mut self, statement: &Statement, load: Load) -> Result<String> {
         let writer = self.writer(statement).await?;
-        let planned = self.off_thread(plan_load(self.engine.tables.clone(), load)).await;
+        let (tables, zone) = (self.engine.tables.clone(), self.variables.time_zone());
+        let planned = self.off_thread(plan_load(tables, load, zone)).await;
         let rows = writer.run(planned.map(Some)).await?;
         Ok(format!("COPY {rows}"))
     }
@@ -79,10 +80,12 @@ impl Session {
 
 /// It is planned here, since its only expressions are the columns' defaults, which a sandbox
 /// planned when the table was made.
-async fn plan_load(tables: Tables, load: Load) -> Result<Writing> {
+async fn plan_load(tables: Tables, load: Load, zone: pivotwell_calendar::Zone) -> Result<Writing> {
     let Load { table, columns, location, format } = load;
     tables.catalog().refresh()?;
-    let (insertion, state, files) = tables.load(&table, &columns, &location, format).await?;
+    let (insertion, mut state, files) =
+        tables.load(&table, &columns, &location, format, zone.is_utc()).await?;
+    pivotwell_dialect::set_time_zone(&mut state, zone);
     let plan = pivotwell_dialect::optimize(&state, insertion.assign(files, &state).await?)?;
     let (Insertion { table, layout, .. }, rows) = (insertion, Some(lower(&plan, &state).await?));
     Ok(Writing { change: Change::Append(table), layout, rows, if_not_exists: false })

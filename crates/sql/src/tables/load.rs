@@ -23,6 +23,7 @@ impl Tables {
         columns: &[String],
         location: &str,
         format: Format,
+        is_in_utc: bool,
     ) -> Result<(Insertion, SessionState, LogicalPlan)> {
         let insertion = Insertion::new(self.stored_table(&parse_name(table)?)?, columns)?;
         let TableDefinition { name, schema, .. } = &insertion.table.definition;
@@ -33,7 +34,7 @@ impl Tables {
                 Arc::new(Schema::new(fields.cloned().collect::<Vec<_>>()))
             }
         };
-        let schema = as_written(&schema, matches!(format, Format::Csv(_)));
+        let schema = as_written(&schema, matches!(format, Format::Csv(_)), is_in_utc);
         let lister = self.lister_with(Arc::default());
         let location = lister.places.locate(location)?.to_string();
         let name = format!("the files for {name}");
@@ -47,9 +48,12 @@ impl Tables {
 }
 
 /// What only a cast can check or read is left as the text that the files have.
-fn as_written(schema: &Schema, is_csv: bool) -> Arc<Schema> {
+fn as_written(schema: &Schema, is_csv: bool, is_in_utc: bool) -> Arc<Schema> {
+    let needs_zone = |own: &DataType| !is_in_utc && matches!(own, DataType::Timestamp(_, Some(_)));
     let fields = schema.fields().iter().map(|field| match field.data_type() {
-        own if Json::of(own).is_some() || is_csv && (own.is_nested() || *own == UUID) => {
+        own if Json::of(own).is_some()
+            || is_csv && (own.is_nested() || *own == UUID || needs_zone(own)) =>
+        {
             Arc::new(field.as_ref().clone().with_data_type(DataType::Utf8View))
         }
         _ => field.clone(),
