@@ -58,6 +58,8 @@ what holds now, and [the benchmarks](../benchmarks/README.md) have the latest fi
 | [How is a stored table written once, and kept?](stored-tables.md) | A write is a query whose result is its files, and a keeper with no memory repairs them. |
 | [How are an object store's delays hidden?](far-files.md) | By fetching ahead for the same decoder, keeping short slices' bytes, and handing over footers. |
 | [What do other programs' files get wrong, or we about them?](other-writers.md) | Three wrong answers and two unreadable encodings, found by writing the same rows ten ways. |
+| [What stands between a damaged file and a worker?](damaged-files.md) | One page reader under every decoder, which verifies checksums and counts. |
+| [Who plans an Iceberg table?](iceberg-by-ids.md) | Its library still, which is shown a table whose names and types never changed. |
 | [How is a table of 100,000 files planned?](many-files.md) | An unread file gets a nominal count of rows, which the worker scales. |
 | [How do rows get in and out?](copy-and-deletes.md) | Through a staging folder. The coordinator cuts CSV, and reads Iceberg's deletes once. |
 
