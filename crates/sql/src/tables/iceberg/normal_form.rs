@@ -18,7 +18,9 @@ use std::collections::{BTreeMap, HashMap};
 use apache_avro::types::Value as Avro;
 use arrow::datatypes::DECIMAL128_MAX_PRECISION;
 use bytes::Bytes;
-use iceberg::spec::{PrimitiveType, Schema, Snapshot, TableMetadata, Transform, Type};
+use iceberg::spec::{
+    FormatVersion, PrimitiveType, Schema, Snapshot, TableMetadata, Transform, Type,
+};
 use itertools::Itertools;
 use serde_json::{Value, json};
 
@@ -67,8 +69,12 @@ impl NormalForm {
             });
             specs.push(json!({ "spec-id": spec.spec_id(), "fields": fields.collect_vec() }));
         }
+        // A snapshot may be older than version 3, which is needed only for its types.
+        let is_new =
+            |own: &_| matches!(own, PrimitiveType::TimestampNs | PrimitiveType::TimestamptzNs);
+        let most = if columns.values().any(is_new) { FormatVersion::V3 } else { FormatVersion::V2 };
         Ok(serde_json::from_value(json!({
-            "format-version": table.format_version(),
+            "format-version": table.format_version().min(most),
             "table-uuid": table.uuid(),
             "location": table.location(),
             "last-sequence-number": table.last_sequence_number(),
@@ -147,7 +153,8 @@ impl NormalForm {
 ///
 /// The first version of the format never removes a partition field, and the crate insists that the
 /// column of each still exists. It does so only for the partitioning of new files, which a reader can
-/// do without. The answer is to be had only from the text of the error.
+/// do without. It also wants sequence numbers of snapshots that are older than those. The answer is
+/// to be had only from the text of the error.
 pub fn rejected_metadata(cause: &iceberg::Error) -> Option<serde_json::Result<TableMetadata>> {
     let text = cause.to_string();
     let mut answers = serde_json::Deserializer::from_str(text.split_once("json: ")?.1).into_iter();
@@ -156,6 +163,10 @@ pub fn rejected_metadata(cause: &iceberg::Error) -> Option<serde_json::Result<Ta
     metadata.insert("default-spec-id".into(), FIRST_SPARE_ID.into());
     let unpartitioned = json!({ "spec-id": FIRST_SPARE_ID, "fields": [] });
     metadata.get_mut("partition-specs")?.as_array_mut()?.push(unpartitioned);
+    let snapshots = metadata.get_mut("snapshots").and_then(Value::as_array_mut);
+    for snapshot in snapshots.into_iter().flatten().filter_map(Value::as_object_mut) {
+        snapshot.entry("sequence-number").or_insert(0.into());
+    }
     Some(serde_json::from_value(std::mem::take(metadata).into()))
 }
 
