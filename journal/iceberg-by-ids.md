@@ -26,6 +26,8 @@ code than the check that refused it.
   the catalog's answer from the text of the crate's error, which is ugly, and a test holds it in place.
 - Two partition fields of one decimal type failed in 5 of 360 histories, since Avro wants each named type
   defined once. Our first rewriting had left that alone.
+- A table that was upgraded from version 1 to 3 has snapshots with no sequence number, which the crate
+  rejects. Only Spark can write one, so only the long run tests it.
 
 A wrong guess: we expected the crate's transforms to be off before 1970, and drew nearly half of all dates
 from there. They never were.
