@@ -13,8 +13,6 @@ use datafusion::logical_expr::{
     Aggregate, EmptyRelation, Expr, Filter, Join, LogicalPlan, Projection, SortExpr, Union, Window,
 };
 
-use crate::limits::go_on;
-
 pub fn take(plan: Arc<LogicalPlan>) -> LogicalPlan {
     Arc::unwrap_or_clone(plan)
 }
@@ -126,7 +124,6 @@ pub fn map_inputs(
     plan: LogicalPlan,
     mut rewrite: impl FnMut(LogicalPlan) -> Result<LogicalPlan>,
 ) -> Result<LogicalPlan> {
-    go_on()?;
     Ok(plan.map_children(|input| rewrite(input).map(Transformed::yes))?.data)
 }
 
@@ -138,7 +135,6 @@ pub fn map_exprs(
     let names = (!matches!(plan, LogicalPlan::Sort(_) | LogicalPlan::Values(_)))
         .then(|| NamePreserver::new(&plan));
     let mut keeping_name = |expr: Expr| {
-        go_on()?;
         let name = names.as_ref().map(|names| names.save(&expr));
         let expr = rewrite(expr.unalias())?;
         Ok(Transformed::yes(match name {
@@ -157,7 +153,6 @@ pub fn map_exprs(
 pub fn replace(expr: Expr, mut replacement: impl FnMut(&Expr) -> Option<Expr>) -> Result<Expr> {
     use datafusion::common::tree_node::TreeNodeRecursion::Jump;
     let replaced = expr.transform_down(|part| {
-        go_on()?;
         Ok(match replacement(&part) {
             Some(new) => Transformed::new(new, true, Jump),
             None => Transformed::no(part),

@@ -46,7 +46,7 @@ pub use functions::{
     Json, UNCONSTRAINED, UUID, array_items, as_cast, is_row, operator_of, print, quote_name,
     read_bytea,
 };
-pub use limits::{check_length, supervised};
+pub use limits::check_length;
 pub use local_time::{in_time_zone, set_time_zone};
 pub use names::{column_names, folded, of_item as item_name, quote_identifier};
 pub use optimize::optimize;

@@ -2,7 +2,6 @@
 
 mod plan;
 
-use std::cell::RefCell;
 use std::collections::HashMap;
 use std::ops::ControlFlow;
 
@@ -27,39 +26,6 @@ const MOST_BYTES: usize = 4 << 20;
 const STACK_BYTES: usize = 64 << 20;
 /// A longer chain of operators than this holds overflows it, and ends the process that parses it.
 const LARGEST_STACK_BYTES: usize = 256 << 20;
-
-type Supervisor = Box<dyn FnMut() -> Result<()>>;
-
-thread_local! {
-    static SUPERVISOR: RefCell<Option<Supervisor>> = const { RefCell::new(None) };
-}
-
-/// Runs `work`, during which every pass on this thread asks `supervisor` often whether it may go
-/// on. A statement within all the limits can still double at each level of its nesting.
-pub fn supervised<T>(
-    supervisor: impl FnMut() -> Result<()> + 'static,
-    work: impl FnOnce() -> T,
-) -> T {
-    struct Restore(Option<Supervisor>);
-
-    impl Drop for Restore {
-        fn drop(&mut self) {
-            SUPERVISOR.set(self.0.take());
-        }
-    }
-
-    let _restore = Restore(SUPERVISOR.replace(Some(Box::new(supervisor))));
-    work()
-}
-
-pub fn checkpoint() -> Result<()> {
-    SUPERVISOR.with_borrow_mut(|supervisor| supervisor.as_mut().map_or(Ok(()), |ask| ask()))
-}
-
-/// A [`checkpoint`], for the passes that fail with DataFusion's errors.
-pub fn go_on() -> datafusion::common::Result<()> {
-    checkpoint().map_err(crate::error::raise)
-}
 
 pub fn check_length(bytes: usize) -> Result<()> {
     if bytes <= MOST_BYTES {

@@ -44,7 +44,6 @@ impl Simplifier {
     /// only one operand at a time.
     #[recursive::recursive]
     pub fn expr(&self, expr: Expr, schema: &DFSchemaRef) -> Result<Expr> {
-        crate::limits::go_on()?;
         match expr {
             Expr::BinaryExpr(pair) if pair.op.is_logic_operator() => Ok(connect(
                 self.expr(*pair.left, schema)?,

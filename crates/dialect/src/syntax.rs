@@ -123,7 +123,6 @@ impl VisitorMut for Rewriter {
     }
 
     fn post_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<Error> {
-        flow(crate::limits::checkpoint())?;
         flow(exprs::respell(expr))?;
         if self.naming == Naming::Numbered {
             exprs::show_cast(expr);

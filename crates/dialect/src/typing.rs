@@ -209,7 +209,6 @@ impl Typing<'_> {
 
     /// Types one node of an expression, whose operands are done.
     fn part(&mut self, expr: Expr, schema: &DFSchemaRef) -> Result<Expr> {
-        crate::limits::go_on()?;
         let scope = Some(schema);
         Ok(match expr {
             Expr::Alias(alias) => *alias.expr,

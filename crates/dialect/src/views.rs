@@ -9,7 +9,7 @@ use datafusion::sql::sqlparser::ast::{
 use pivotwell_protocol::{Error, Result, SqlState};
 
 use crate::barrier;
-use crate::limits::{self, checkpoint};
+use crate::limits;
 use crate::names::folded;
 use crate::parse::parse_unlocated;
 use crate::syntax::{all_of, name_with_queries_in};
@@ -97,7 +97,6 @@ impl Expander<'_> {
     }
 
     fn query_of(&mut self, name: &str, sql: String) -> Result<Box<Query>> {
-        checkpoint()?;
         if self.enclosing.contains(&sql) {
             let message = format!("view \"{name}\" is defined in terms of itself");
             return Err(Error::new(SqlState::INVALID_OBJECT_DEFINITION, message));

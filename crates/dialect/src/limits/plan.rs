@@ -1,7 +1,7 @@
 //! Bounds on a plan, for what its text does not show: `NOT IN` reads its subquery twice, and
 //! `coalesce` and `BETWEEN` repeat their operands, at each level of nesting.
 //!
-//! What comes after the dialect has no checkpoints, and a query's joins are planned again on the
+//! A query's joins are ordered outside its sandbox, and are planned again on the
 //! thread that serves all queries.
 
 use datafusion::common::Result;

@@ -19,7 +19,6 @@ use super::{arrays, scopes, select_list, using};
 use crate::algebra::contains;
 use crate::functions::time::{self, INTERVAL};
 use crate::functions::{Json, MOST_DIGITS, MULTIPLY, UNTYPED, UUID};
-use crate::limits::go_on;
 use crate::names::folded;
 use crate::subquery::is_subquery;
 
@@ -62,7 +61,6 @@ impl RelationPlanner for Hooks {
         mut relation: TableFactor,
         context: &mut dyn RelationPlannerContext,
     ) -> Result<RelationPlanning> {
-        go_on()?;
         if let TableFactor::NestedJoin { table_with_joins, alias } = &relation
             && let Some(plan) = using::plan(table_with_joins, context)?
         {
@@ -118,7 +116,6 @@ impl ExprPlanner for Hooks {
         schema: &DFSchema,
     ) -> Result<PlannerResult<RawBinaryExpr>> {
         use BinaryOperator::{Custom, Eq, Gt, GtEq, Lt, LtEq, NotEq};
-        go_on()?;
         let scale = |operand: &Expr| match operand.get_type(schema) {
             Ok(DataType::Decimal128(_, scale)) => i32::from(scale),
             _ => 0,

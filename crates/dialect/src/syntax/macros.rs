@@ -15,7 +15,6 @@ use pivotwell_protocol::{Error, Result};
 
 use super::exprs::{binary, call, cast, unnamed};
 use crate::functions::read_items;
-use crate::limits::checkpoint;
 use crate::names::{folded, of_item};
 use crate::parse::take;
 
@@ -68,7 +67,6 @@ pub fn macro_names() -> impl Iterator<Item = &'static str> {
 }
 
 pub fn expand(expr: &mut Expr) -> Result<()> {
-    checkpoint()?;
     let expanded = match expr {
         Expr::Function(function) => function_call(function)?,
         Expr::BinaryOp { left, op: BinaryOperator::StringConcat, right } => {
@@ -134,16 +132,15 @@ fn as_json(name: &str) -> String {
 fn fill(body: &str, args: &[Expr]) -> Result<Expr> {
     let parser = Parser::new(&GenericDialect).try_with_sql(&format!("({body})"));
     let mut expr = parser.and_then(|mut parser| parser.parse_expr()).map_err(Error::internal)?;
-    let filled = visit_expressions_mut(&mut expr, |part| {
+    let _ = visit_expressions_mut(&mut expr, |part| {
         if let Expr::Value(constant) = part
             && let Value::Placeholder(name) = &constant.value
             && let Some(arg) = name[1..].parse().ok().and_then(|at: usize| args.get(at - 1))
         {
             *part = arg.clone();
         }
-        super::flow(checkpoint())
+        ControlFlow::<std::convert::Infallible>::Continue(())
     });
-    filled.break_value().map_or(Ok(()), Err)?;
     let Expr::Nested(mut inner) = expr else { return Ok(expr) };
     // The planner finds `unnest` only where it is not in brackets, and a tree needs none.
     Ok(take(&mut inner))
@@ -194,9 +191,9 @@ fn each_fraction(function: &Function) -> Result<Option<Expr>> {
     let each = fractions.elem.into_iter().map(|own| {
         let mut one = one.clone();
         fraction(&mut one).into_iter().for_each(|place| *place = own.clone());
-        checkpoint().map(|()| Expr::Function(one))
+        Expr::Function(one)
     });
-    Ok(Some(call("make_array", each.collect::<Result<_>>()?)))
+    Ok(Some(call("make_array", each.collect())))
 }
 
 /// An operator of JSON, or `^@`, has been spelled as a name between two `||`.
