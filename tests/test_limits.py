@@ -120,6 +120,13 @@ def test_prepared_statements_are_bounded_in_number_and_in_bytes(cluster, connect
     assert failure(bob, "PREPARE r AS SELECT 1") == "53400"
 
 
+def test_savepoints_are_bounded_in_bytes(connect):
+    bob = connect("bob")
+    bob.execute("ALTER USER ALL SET pivotwell.max_prepared_size = '1MiB'")
+    bob.execute(f"BEGIN; SAVEPOINT {'x' * 600_000}")
+    assert failure(bob, f"SAVEPOINT {'y' * 600_000}") == "53400"
+
+
 def test_an_administrator_sets_a_default_timeout_and_one_that_cannot_be_lifted(connect):
     admin = connect("admin")
     admin.execute("ALTER USER ALL SET statement_timeout = '5min'")

@@ -13,6 +13,7 @@ use pivotwell_protocol::{Error, Result, SqlState};
 
 pub use self::modes::{Control, Isolation, Modes};
 pub use self::snapshot::Snapshot;
+use super::Charge;
 use super::pg_catalog::Assignment;
 use super::statement::Command;
 use super::variables::Variables;
@@ -41,6 +42,7 @@ struct Savepoint {
     on_commit: Variables,
     cursors: Vec<String>,
     changes: u64,
+    _charge: Arc<Charge>,
 }
 
 impl Command {
@@ -214,6 +216,9 @@ impl Session {
     }
 
     fn save(&mut self, name: String) -> Result<()> {
+        let values = self.variables.all().map(|(_, value)| 2 * value.len());
+        let names = self.cursors.keys().chain([&name]).map(String::len);
+        let _charge = Arc::new(self.charge_prepared(values.chain(names).sum())?);
         let transaction = self.transaction.as_mut().ok_or_else(|| no_transaction("SAVEPOINT"))?;
         if transaction.savepoints.len() >= MOST_SAVEPOINTS {
             let message = format!("a transaction has at most {MOST_SAVEPOINTS} savepoints");
@@ -225,6 +230,7 @@ impl Session {
             on_commit: transaction.on_commit.clone(),
             cursors: self.cursors.keys().cloned().collect(),
             changes: transaction.changes,
+            _charge,
         });
         Ok(())
     }
