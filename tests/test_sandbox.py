@@ -141,6 +141,19 @@ def test_a_sandbox_that_is_killed_from_outside_costs_no_statement(cluster, conne
         assert connection.execute("SELECT count(*) FROM parts").fetchone() == (36,)
 
 
+def test_a_query_that_has_sent_no_row_outlives_its_sandbox(cluster, connection):
+    with cluster.connect() as other, ThreadPoolExecutor() as pool:
+        ending = pool.submit(failure, other, ENDLESS)
+        wait_until(lambda: running(connection), "the query")
+        killed = cluster.coordinator.sandboxes
+        for pid in killed:
+            os.kill(pid, signal.SIGKILL)
+        wait_until(lambda: set(cluster.coordinator.sandboxes) - set(killed), "another sandbox")
+        assert running(connection)
+        other.cancel()
+        assert ending.result() == "57014"
+
+
 def test_a_small_result_that_is_huge_in_the_clients_format_fails_alone(own_cluster):
     text = "arrow_cast(repeat('x', 1000000), 'Utf8View')"
     sql = f"SELECT array_agg(s) FROM (SELECT {text} AS s) t, unnest(range(1000))"

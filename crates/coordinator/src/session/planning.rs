@@ -58,6 +58,7 @@ struct RowSink {
     batches: mpsc::UnboundedSender<(RecordBatch, OwnedSemaphorePermit)>,
     /// One permit for each of [`ROWS_AHEAD_BYTES`].
     room: Arc<Semaphore>,
+    has_sent: bool,
 }
 
 enum Wanted {
@@ -149,7 +150,7 @@ impl Planning {
         let room = Arc::new(Semaphore::new(ROWS_AHEAD_BYTES as usize));
         let (inputs, text) = (self.inputs.clone(), text.to_owned());
         let mut conversation = self.into_conversation();
-        conversation.rows = Some(RowSink { schema: Some(schema), batches, room });
+        conversation.rows = Some(RowSink { schema: Some(schema), batches, room, has_sent: false });
         let running = conversation.hold_in_sight(inputs, text, late.clone());
         let running = AbortOnDropHandle::new(tokio::spawn(running));
         let ending = async { running.await.map_err(Error::internal)? };
@@ -252,7 +253,7 @@ impl Conversation {
             }
             match lease.cause_of_death() {
                 Death::Own(error) => return Err(error),
-                Death::FromOutside if self.occupant.executes() => break,
+                Death::FromOutside if self.rows.as_ref().is_some_and(|it| it.has_sent) => break,
                 Death::FromOutside => {}
             }
         }
@@ -324,7 +325,8 @@ impl Conversation {
 }
 
 impl RowSink {
-    async fn push(&self, batch: RecordBatch, size: usize) -> Result<()> {
+    async fn push(&mut self, batch: RecordBatch, size: usize) -> Result<()> {
+        self.has_sent = true;
         let take = |bytes| self.room.clone().acquire_many_owned(bytes);
         let bytes = size.min(ROWS_AHEAD_BYTES as usize) as u32;
         let room = take(bytes).await.map_err(Error::internal)?;
