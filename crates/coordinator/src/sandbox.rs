@@ -110,9 +110,15 @@ impl Sandboxes {
         })
     }
 
-    /// It may wait for a process to start.
-    pub fn lease(self: &Arc<Self>, occupant: &Arc<Occupant>, _: &Turn) -> Result<Lease> {
-        let idle = self.idle.lock().pop();
+    /// It may wait for a process to start. Whoever has killed one may have killed the idle ones too, so
+    /// a statement that tries again asks for a `fresh` one.
+    pub fn lease(
+        self: &Arc<Self>,
+        occupant: &Arc<Occupant>,
+        _: &Turn,
+        fresh: bool,
+    ) -> Result<Lease> {
+        let idle = self.idle.lock().pop_if(|_| !fresh);
         let process = idle.map_or_else(|| Process::start(self.memory), |(it, _)| Ok(it))?;
         let mut state = occupant.state.lock();
         if let Some(reason) = state.reason.clone() {

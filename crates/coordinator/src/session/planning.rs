@@ -239,8 +239,8 @@ impl Conversation {
     }
 
     async fn until_answered(&mut self, wanted: &Wanted, turn: Turn) -> Result<bytes::Bytes> {
-        for _ in 0..MOST_TRIES {
-            let mut lease = self.engine.sandboxes.lease(&self.occupant, &turn)?;
+        for tried in 0..MOST_TRIES {
+            let mut lease = self.engine.sandboxes.lease(&self.occupant, &turn, tried > 0)?;
             let error = match self.converse(wanted, &mut lease).await {
                 Ok(outcome) => {
                     lease.give_back();
