@@ -184,7 +184,8 @@ impl AggregateUDFImpl for Exactly {
                 vec![Float64; types.len()]
             }
             (Kind::Least | Kind::Greatest, [float]) if float.is_floating() => types.to_vec(),
-            (Kind::Of(_) | Kind::Least | Kind::Greatest, _) => {
+            (Kind::SumReal, [float]) if float.is_floating() => vec![Float64],
+            (Kind::Of(_) | Kind::Least | Kind::Greatest | Kind::SumReal, _) => {
                 return plan_err!("no function matches the arguments of {}", self.name);
             }
             (_, [Interval(_) | Duration(_)]) => vec![INTERVAL],
