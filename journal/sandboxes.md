@@ -55,6 +55,13 @@ coordinator and its children together. Context switches are from `perf stat`.
 
 The aim is 1 ms of elapsed time on a quiet machine. The same command gives that.
 
+## Under attack
+
+`scripts/python -m tests.fuzz.calls --statements 12000 --on-coordinator 1 --seed 7`, at `7c65e51`, called 495
+functions with no table. It had no finding. The client beside it ran 1,676 statements with no error. The
+coordinator itself peaked at 1,438 MiB. We take that for three clients' rows being converted, at up to
+512 MiB each, and the pages that the allocator then keeps. Nothing sums those yet.
+
 ## What a client may send again
 
 A broken connection does not say who broke it, and a query must still outlive a coordinator that was
