@@ -1,5 +1,6 @@
 """What is accepted is obeyed: each clause, option and setting is carried out or refused."""
 
+import concurrent.futures
 import json
 import urllib.error
 import urllib.request
@@ -88,6 +89,8 @@ REFUSED = {
         "INSERT INTO t VALUES (2) ON CONFLICT DO NOTHING",
         "INSERT LOW_PRIORITY INTO t VALUES (2)",
         "INSERT INTO t VALUES (2) RETURNING x",
+        "CREATE TABLE u (x int REFERENCES t)",
+        "CREATE TABLE u (x int, UNIQUE NULLS NOT DISTINCT (x))",
         "CREATE OR REPLACE TABLE IF NOT EXISTS t (x int)",
         "CREATE EXTERNAL TABLE e (x int PRIMARY KEY) STORED AS PARQUET LOCATION '/e'",
         "CREATE EXTERNAL TABLE e (x int, CHECK (x > 0)) STORED AS PARQUET LOCATION '/e'",
@@ -161,6 +164,7 @@ OBEYED = {
     "SELECT 'a'\n'b' -- and\n 'c'": [("abc",)],
     "SELECT 1 /*! + 1 */": [(1,)],
     "SELECT 'abc'::character(2), x'1F'": [("ab", b"\x1f")],
+    "SELECT varchar(2) 'abc'": [("ab",)],
     "SELECT * REPLACE (x + 1 AS X) FROM t": [(2,)],
     "SELECT u.* REPLACE (u.x + 1 AS x) FROM t, t AS u": [(2,)],
     "SELECT count(*) FROM t TABLESAMPLE BERNOULLI (0)": [(0,)],
@@ -201,6 +205,45 @@ def test_cascade_drops_the_views_that_read_a_table(db):
     views = "SELECT viewname FROM pg_views WHERE schemaname = 'public'"
     assert db.execute(views).fetchall() == [("apart",)]
     db.execute("DROP VIEW apart RESTRICT")
+
+
+def test_keys_and_lengths_are_kept(db, tmp_path):
+    db.execute("""
+        CREATE OR REPLACE TABLE k (id int PRIMARY KEY, a int, b varchar(3), UNIQUE (a, b),
+                                   c int UNIQUE NOT ENFORCED REFERENCES t NOT ENFORCED);
+        INSERT INTO k VALUES (1, 1, 'é€x  ', 1), (2, 1, NULL, 1), (3, 1, NULL, 1);
+        INSERT INTO k SELECT n, n, 'n' FROM generate_series(4, 50000) g(n)
+    """)
+    (tmp_path / "k.csv").write_text("2,9,x,1\n")
+    db.execute("SET pivotwell.pivot_chaos = 1")
+    for sql, state in {
+        "INSERT INTO k VALUES (0), (0)": "23505",
+        "INSERT INTO k VALUES (0), (49999)": "23505",
+        "INSERT INTO k VALUES (0, 1, 'é€x')": "23505",
+        "INSERT INTO k SELECT least(id, 49999) + 50000 FROM k": "23505",
+        f"COPY k FROM '{tmp_path}/k.csv'": "23505",
+        "CREATE TABLE u (x int PRIMARY KEY) AS VALUES (1), (1)": "23505",
+        "INSERT INTO k VALUES (NULL)": "23502",
+        "INSERT INTO k VALUES (0, 0, 'four')": "22001",
+        "INSERT INTO k SELECT id + 50000 FROM k": None,
+    }.items():
+        assert state_of(db, sql) == state, sql
+    summary = "SELECT count(*), count(DISTINCT id), max(b) FROM k"
+    assert db.execute(summary).fetchall() == [(100_000, 100_000, "é€x")]
+
+
+def test_of_concurrent_writers_one_gets_each_key(cluster, db):
+    def insert(_) -> list[str | None]:
+        with cluster.connect() as connection:
+            return [state_of(connection, f"INSERT INTO raced VALUES ({id})") for id in range(8)]
+
+    db.execute("CREATE TABLE raced (id int PRIMARY KEY)")
+    with concurrent.futures.ThreadPoolExecutor(4) as pool:
+        outcomes = sum(pool.map(insert, range(4)), [])
+    assert (outcomes.count(None), outcomes.count("23505")) == (8, 24)
+    assert value(db, "SELECT count(*) FROM raced") == 8
+    raced = "SELECT count(*) FROM system.queries WHERE sql LIKE '%raced%' AND sqlstate = '40001'"
+    assert value(db, raced), "no two writes overlapped"
 
 
 def writes(folder) -> list[str]:

@@ -38,7 +38,10 @@ pub use database::{SCRIBE_COMMAND, patiently, serve_as_scribe};
 pub use history::{
     AdaptationRecord, QueryFilter, QueryRecord, QueryState, Retention, SavedPicture, Shown,
 };
-pub use manifests::{Change, ColumnRule, Entry, Layout, Manifest, Manifests, Relisting};
+pub use manifests::{
+    Change, ColumnRule, Constraints, Entry, Layout, Manifest, Manifests, Relisting,
+    concurrent_append,
+};
 pub use ownership::{Coordinator, LEASE, Member, Roll, Unfinished};
 pub use recorder::QueryChange;
 pub use statistics::{ColumnStatistics, Statistics};

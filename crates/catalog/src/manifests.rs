@@ -17,7 +17,7 @@ use pivotwell_protocol::{Bytes, DiskId, Error, FileId, Holder, Result, Rows, Zon
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-pub use self::changes::{Change, Relisting};
+pub use self::changes::{Change, Relisting, concurrent_append};
 use crate::{Catalog, Row, Transaction, values};
 
 pub(crate) const REVISION: &str = "storage";
@@ -48,6 +48,15 @@ pub struct Layout {
     pub copies: usize,
     /// One for each column.
     pub rules: Vec<ColumnRule>,
+    pub constraints: Constraints,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Constraints {
+    /// Each has the positions of columns in which no two rows agree, unless one has a NULL.
+    pub keys: Vec<Vec<usize>>,
+    /// The most characters of each column's values.
+    pub lengths: Vec<Option<u32>>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -127,7 +136,8 @@ fn catch_up(db: &Transaction, old: &Manifests) -> Result<Manifests> {
             &values![id, since],
             read_entry,
         )?);
-        let layout = Layout { copies: row.get(4)?, rules: decode(&row, 5)? };
+        let layout =
+            read_layout(row.get(4)?, &row.get::<bytes::Bytes>(5)?).map_err(Error::internal)?;
         tables.insert(id, Arc::new(Manifest { layout, changed, dropped: row.get(3)?, entries }));
     }
     let disks = db.map("SELECT id, name, address, retiring FROM disks", &[], |row| {
@@ -136,6 +146,14 @@ fn catch_up(db: &Transaction, old: &Manifests) -> Result<Manifests> {
         Ok((disk, KnownDisk { holder, retiring: row.get(3)? }))
     })?;
     Ok(Manifests { revision: db.counter(REVISION)?, tables, disks: disks.into_iter().collect() })
+}
+
+/// The constraints follow the rules, unless the table is older than they are.
+fn read_layout(copies: usize, encoded: &[u8]) -> postcard::Result<Layout> {
+    let (rules, rest) = postcard::take_from_bytes(encoded)?;
+    let constraints =
+        if rest.is_empty() { Constraints::default() } else { postcard::from_bytes(rest)? };
+    Ok(Layout { copies, rules, constraints })
 }
 
 fn read_entry(row: &Row) -> Result<((u64, u64), Arc<Entry>)> {

@@ -27,6 +27,7 @@ const MIGRATIONS: &[(&str, &str)] = &[
     migration!("users"),
     migration!("concealed"),
     migration!("user-settings"),
+    migration!("appended"),
 ];
 
 /// The tables that the scripts make, in their order.

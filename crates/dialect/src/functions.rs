@@ -5,6 +5,7 @@ mod arguments;
 mod arrays;
 mod bytes;
 mod casts;
+mod constraints;
 mod conversion;
 mod decimal;
 mod json;
@@ -42,6 +43,7 @@ pub use self::casts::{
     NARROW, TO_NUMBER, TO_NUMERIC, TRY_NUMBER, as_cast, float_digits, numeric_type, read_decimal,
     to_number,
 };
+pub use self::constraints::{CHECK_UNIQUE, FIT_LENGTH};
 pub use self::conversion::{TO_TEXT, prints_differently};
 pub use self::decimal::{Computed, Decimal, Fault, MOST_DIGITS, QUOTIENT_SCALE, UNCONSTRAINED};
 pub use self::json::{JSON_SCALAR, Json, TO_JSON};
@@ -64,7 +66,7 @@ pub fn all() -> Vec<Arc<ScalarUDF>> {
     let own = [&SINGLE_VALUE, &ROW, &NAMED_CAST, &MOST_FREQUENT, &BY_TEMPLATE].into_iter();
     let all = own.chain(numeric::ALL).chain(conversion::ALL);
     let all = all.chain(text::ALL).chain(json::ALL).chain(picture::ALL).chain(pattern::ALL);
-    let all = all.chain(sorting::ALL).chain(casts::ALL);
+    let all = all.chain(sorting::ALL).chain(casts::ALL).chain(constraints::ALL);
     let all = all.chain(arrays::ALL).chain(bytes::ALL).chain(order::ALL).chain(printing::ALL);
     let all = all.chain(regex::ALL).chain(strings::ALL).chain([&UNTYPED]);
     all.map(|function| Arc::clone(function)).chain(time::all()).chain(math::all()).collect()

@@ -6,6 +6,7 @@
 
 mod access;
 mod cast;
+mod constraints;
 mod create;
 mod creation;
 mod csv;

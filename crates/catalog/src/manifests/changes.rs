@@ -17,6 +17,11 @@ pub enum Change {
         replace: bool,
     },
     Append(Arc<Table>),
+    /// Their keys were checked against the table as of `revision`, or later.
+    AppendChecked {
+        table: Arc<Table>,
+        revision: u64,
+    },
     /// The files have the rows of `merged`, and take their place.
     Merge {
         table: Arc<Table>,
@@ -32,11 +37,21 @@ pub struct Relisting {
     pub holders: Vec<DiskId>,
 }
 
+pub fn concurrent_append() -> Error {
+    Error::new(
+        SqlState::SERIALIZATION_FAILURE,
+        "another write added rows while the keys were checked",
+    )
+    .with_hint("Nothing has changed. Run the statement again.")
+}
+
 impl Change {
     pub fn definition(&self) -> &TableDefinition {
         match self {
             Self::Create { definition, .. } => definition,
-            Self::Append(table) | Self::Merge { table, .. } => &table.definition,
+            Self::Append(table) | Self::AppendChecked { table, .. } | Self::Merge { table, .. } => {
+                &table.definition
+            }
         }
     }
 }
@@ -59,12 +74,12 @@ impl Catalog {
                     let statistics = grown(&Statistics::default());
                     let id = tables::insert(db, version, definition, &statistics, *replace)?;
                     db.execute(
-                        "INSERT INTO stored_tables VALUES ($1, $2, $3, 0, 0, NULL)",
-                        &values![id, layout.copies, encode(&layout.rules)?],
+                        "INSERT INTO stored_tables VALUES ($1, $2, $3, 0, 0, NULL, 0)",
+                        &values![id, layout.copies, encode(&(&layout.rules, &layout.constraints))?],
                     )?;
                     id
                 }
-                Change::Append(table) => {
+                Change::Append(table) | Change::AppendChecked { table, .. } => {
                     let grow =
                         |now: &Table| Table { statistics: grown(&now.statistics), ..now.clone() };
                     tables::update(db, version, table, grow).map(|()| table.id)?
@@ -73,6 +88,12 @@ impl Catalog {
                     replace(db, stamp.revision, merged).map(|()| table.id)?
                 }
             };
+            if let Change::AppendChecked { revision, .. } = change {
+                let sql = "UPDATE stored_tables SET appended = $1 WHERE id = $2 AND appended <= $3";
+                if db.execute(sql, &values![stamp.revision, table, revision])? == 0 {
+                    return Err(concurrent_append());
+                }
+            }
             add(db, table, stamp.revision, files)?;
             touch(db, [table], stamp.revision).map(|()| stamp)
         })

@@ -30,7 +30,7 @@ fn with_table(location: &str) -> (Catalog, Arc<crate::Table>) {
     catalog.open_epoch(EPOCH).unwrap();
     let schema = Arc::new(Schema::new(vec![Field::new("x", DataType::Int32, true)]));
     let definition = TableDefinition::stored("t".into(), schema);
-    let layout = Layout { copies: 1, rules: vec![ColumnRule::default()] };
+    let layout = Layout { copies: 1, rules: vec![ColumnRule::default()], ..Layout::default() };
     commit(&catalog, Change::Create { definition, layout, replace: false }, &[1, 2]).unwrap();
     let table = catalog.existing_table("t").unwrap();
     (catalog, table)

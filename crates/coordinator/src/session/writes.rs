@@ -5,9 +5,11 @@
 //! changed, unless it says that the catalog's answer was lost.
 
 use std::sync::Arc;
+use std::time::Instant;
 
-use futures::TryStreamExt;
-use pivotwell_catalog::{Change, Layout};
+use futures::future::BoxFuture;
+use futures::{FutureExt, TryFutureExt, TryStreamExt};
+use pivotwell_catalog::{Change, Layout, concurrent_append};
 use pivotwell_operators::write::written_files;
 use pivotwell_protocol::{Result, Rows, Settings, SqlState, Totals, WrittenFile, Zone};
 use pivotwell_sql::lower::{Lowered, lower};
@@ -15,12 +17,16 @@ use pivotwell_sql::tables::{Insertion, Tables, file_schema};
 
 use super::copy_files::Load;
 use super::history::Record;
+use super::statement::as_statement;
 use super::{Engine, Interrupt, Parameter, Session, Statement};
 use crate::driver::RunningQuery;
 
 /// Every coordinator holds every zone. So beyond this many, a write's files have one each, and not
 /// one for each row group.
 const FILES_WITH_FINE_ZONES: usize = 64;
+
+/// Of a write to a table with keys.
+const MOST_TRIES: u32 = 100;
 
 /// A write that has been planned.
 pub struct Writing {
@@ -30,6 +36,25 @@ pub struct Writing {
     pub rows: Option<Lowered>,
     /// It is no error if another statement creates the table first.
     pub if_not_exists: bool,
+}
+
+impl Writing {
+    /// It was planned on the tables as of `revision`, or later.
+    fn checked_at(self, revision: u64) -> Self {
+        match self.change {
+            Change::Append(table) if !self.layout.constraints.keys.is_empty() => {
+                Self { change: Change::AppendChecked { table, revision }, ..self }
+            }
+            _ => self,
+        }
+    }
+
+    fn verb(&self) -> Option<&'static str> {
+        match self.change {
+            Change::Create { .. } => self.rows.as_ref().map(|_| "SELECT"),
+            _ => Some("INSERT 0"),
+        }
+    }
 }
 
 /// On whose behalf a write runs.
@@ -48,23 +73,50 @@ impl Session {
         statement: &Statement,
         parameters: Vec<Parameter>,
     ) -> Result<String> {
-        let writer = self.writer(statement).await?;
-        let planned = writer.plan(self.request(statement, parameters).plan_write()).await;
-        let verb = planned.as_ref().ok().and_then(Option::as_ref).and_then(|it| match it.change {
-            Change::Create { .. } => it.rows.as_ref().map(|_| "SELECT"),
-            _ => Some("INSERT 0"),
-        });
-        let rows = writer.run(planned).await?;
+        let plan = || self.request(statement, parameters.clone()).plan_write().boxed();
+        let (verb, rows) = self.write_until_alone(statement, plan).await?;
         Ok(verb.map_or("CREATE TABLE".into(), |verb| format!("{verb} {rows}")))
     }
 
     /// `COPY table FROM`. Returns PostgreSQL's tag.
     pub(super) async fn load(&mut self, statement: &Statement, load: Load) -> Result<String> {
-        let writer = self.writer(statement).await?;
-        let (tables, zone) = (self.engine.tables.clone(), self.variables.time_zone());
-        let planned = self.off_thread(plan_load(tables, load, zone)).await;
-        let rows = writer.run(planned.map(Some)).await?;
-        Ok(format!("COPY {rows}"))
+        let plan = || {
+            self.off_thread(plan_load(
+                self.engine.tables.clone(),
+                load.clone(),
+                self.variables.time_zone(),
+            ))
+            .map_ok(Some)
+            .boxed()
+        };
+        self.write_until_alone(statement, plan).await.map(|(_, rows)| format!("COPY {rows}"))
+    }
+
+    /// Runs a write again for as long as others add rows while it checks its keys. Returns the verb
+    /// of its tag, and how many rows it wrote.
+    async fn write_until_alone<'a>(
+        &self,
+        statement: &Statement,
+        plan: impl Fn() -> BoxFuture<'a, Result<Option<Writing>>>,
+    ) -> Result<(Option<&'static str>, Rows)> {
+        for tries in 1..=MOST_TRIES {
+            let (began, catalog) = (Instant::now(), self.engine.catalog().clone());
+            let writer = self.writer(statement).await?;
+            let planning = async {
+                let revision =
+                    self.engine.threads.run(async move { catalog.manifests() }).await?.revision;
+                Ok(plan().await?.map(|writing| writing.checked_at(revision)))
+            };
+            let planned = writer.plan(planning).await;
+            let verb = planned.as_ref().ok().and_then(Option::as_ref).and_then(Writing::verb);
+            match writer.run(planned).await {
+                Err(error) if error == concurrent_append() => {}
+                outcome => return outcome.map(|rows| (verb, rows)),
+            }
+            let pause = began.elapsed().mul_f64(rand::random::<f64>() * f64::from(tries.min(8)));
+            self.interrupt.guard(tokio::time::sleep(pause).map(Ok)).await?;
+        }
+        Err(concurrent_append())
     }
 
     pub(super) async fn writer(&self, statement: &Statement) -> Result<Writer> {
@@ -86,7 +138,13 @@ async fn plan_load(tables: Tables, load: Load, zone: pivotwell_calendar::Zone) -
     let (insertion, mut state, files) =
         tables.load(&table, &columns, &location, format, zone.is_utc()).await?;
     pivotwell_dialect::set_time_zone(&mut state, zone);
-    let plan = pivotwell_dialect::optimize(&state, insertion.assign(files, &state).await?)?;
+    let mut existing = None;
+    if let Some(query) = insertion.existing_rows()? {
+        let query = as_statement(query);
+        existing = Some(pivotwell_dialect::plan(&tables.state_for(&query).await?, query).await?);
+    }
+    let plan =
+        pivotwell_dialect::optimize(&state, insertion.assign(files, existing, &state).await?)?;
     let (Insertion { table, layout, .. }, rows) = (insertion, Some(lower(&plan, &state).await?));
     Ok(Writing { change: Change::Append(table), layout, rows, if_not_exists: false })
 }

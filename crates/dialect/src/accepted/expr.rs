@@ -21,7 +21,7 @@ pub fn expr(expr: &Expr) -> Result<()> {
             data_type(to, lengths)
         }
         E::TypedString(TypedString { data_type: to, value: _, uses_odbc_syntax: _ }) => {
-            data_type(to, Lengths::Nowhere)
+            data_type(to, Lengths::Outermost)
         }
         E::Like { negated: _, any, expr: _, pattern: _, escape_char: _ }
         | E::ILike { negated: _, any, expr: _, pattern: _, escape_char: _ } => {

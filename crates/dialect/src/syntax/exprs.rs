@@ -82,7 +82,14 @@ pub fn respell(expr: &mut Expr) -> Result<()> {
             array: false,
         } => convert(*value, data_type),
         Expr::TypedString(TypedString {
-            data_type: data_type @ (DataType::Numeric(_) | DataType::Decimal(_)),
+            data_type:
+                data_type @ (DataType::Numeric(_)
+                | DataType::Decimal(_)
+                | DataType::Char(Some(_))
+                | DataType::Character(Some(_))
+                | DataType::Varchar(Some(_))
+                | DataType::CharVarying(Some(_))
+                | DataType::CharacterVarying(Some(_))),
             value,
             ..
         }) => convert(Expr::Value(value), data_type),

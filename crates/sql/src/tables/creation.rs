@@ -8,10 +8,8 @@ use datafusion::sql::parser::Statement;
 use datafusion::sql::sqlparser::ast::helpers::stmt_create_table::CreateTableBuilder;
 use datafusion::sql::sqlparser::ast::{
     self, ColumnDef, ColumnOption, CreateTable, CreateTableOptions, Expr, SqlOption,
-    TableConstraint,
 };
-use itertools::Itertools;
-use pivotwell_catalog::{ColumnRule, Layout, TableDefinition};
+use pivotwell_catalog::{ColumnRule, Constraints, Layout, TableDefinition};
 use pivotwell_dialect::folded;
 use pivotwell_protocol::{Error, Result, SqlState};
 
@@ -27,6 +25,7 @@ pub struct Creation {
     pub copies: usize,
     /// Those that the statement lists, if it does.
     columns: Vec<(String, ColumnRule)>,
+    constraints: Constraints,
 }
 
 /// Where a new table's columns and rows come from.
@@ -42,10 +41,10 @@ pub enum Source {
 impl Creation {
     pub fn of(mut create: CreateTable) -> Result<(Self, Source)> {
         check_clauses(&create)?;
-        let keys: Vec<_> = create.constraints.iter().map(required_by).flatten_ok().try_collect()?;
-        let columns = create.columns.iter().map(|column| {
+        let (constraints, primary_key) = super::constraints::of(&create)?;
+        let columns = create.columns.iter().enumerate().map(|(position, column)| {
             let (name, mut rule) = (folded(&column.name), rule(column)?);
-            rule.required |= keys.contains(&name);
+            rule.required |= primary_key.contains(&position);
             Ok((name, rule))
         });
         let creation = Self {
@@ -54,6 +53,7 @@ impl Creation {
             replace: create.or_replace,
             copies: copies(&create.table_options)?,
             columns: columns.collect::<Result<_>>()?,
+            constraints,
         };
         let listed = Some(&create.columns).filter(|columns| !columns.is_empty());
         let source = match (listed.map(|it| no_rows(it)).transpose()?, create.query.take()) {
@@ -77,7 +77,10 @@ impl Creation {
             rules.push(rule);
         }
         let definition = TableDefinition::stored(self.name.clone(), Arc::new(Schema::new(fields)));
-        Ok((definition, Layout { copies: self.copies, rules }))
+        Ok((
+            definition,
+            Layout { copies: self.copies, rules, constraints: self.constraints.clone() },
+        ))
     }
 }
 
@@ -123,32 +126,21 @@ fn copies(options: &CreateTableOptions) -> Result<usize> {
     })
 }
 
-/// Keys are taken as documentation, as in other warehouses. Only their `NOT NULL` is enforced.
+/// Its keys are among the [constraints](super::constraints).
 fn rule(column: &ColumnDef) -> Result<ColumnRule> {
     let mut rule = ColumnRule::default();
     for option in column.options.iter().map(|definition| &definition.option) {
         match option {
-            ColumnOption::NotNull | ColumnOption::PrimaryKey(_) => rule.required = true,
+            ColumnOption::NotNull => rule.required = true,
             ColumnOption::Default(value) => rule.default = Some(default(value)?),
-            ColumnOption::Null | ColumnOption::Unique(_) | ColumnOption::ForeignKey(_) => {}
+            ColumnOption::Null
+            | ColumnOption::PrimaryKey(_)
+            | ColumnOption::Unique(_)
+            | ColumnOption::ForeignKey(_) => {}
             other => return Err(Error::unsupported(format!("the column option {other}"))),
         }
     }
     Ok(rule)
-}
-
-fn required_by(constraint: &TableConstraint) -> Result<Vec<String>> {
-    match constraint {
-        TableConstraint::PrimaryKey(key) => {
-            let names = key.columns.iter().filter_map(|key| match &key.column.expr {
-                Expr::Identifier(name) => Some(folded(name)),
-                _ => None,
-            });
-            Ok(names.collect())
-        }
-        TableConstraint::Unique(_) | TableConstraint::ForeignKey(_) => Ok(Vec::new()),
-        other => Err(Error::unsupported(format!("the constraint {other}"))),
-    }
 }
 
 fn default(value: &Expr) -> Result<String> {

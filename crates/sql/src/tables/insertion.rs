@@ -15,13 +15,16 @@ use datafusion::sql::sqlparser::parser::Parser;
 use itertools::Itertools;
 use pivotwell_catalog::{Layout, Table, TableDefinition};
 use pivotwell_dialect::Json;
-use pivotwell_dialect::{folded, to_error};
+use pivotwell_dialect::{FIT_LENGTH, SCHEMA, folded, quote_identifier, to_error};
 use pivotwell_protocol::{Error, Result, SqlState};
 
-use super::Tables;
 use super::creation::query;
 use super::ddl::parse_name;
 use super::remote::RemoteTables;
+use super::{Tables, constraints};
+
+/// The id of a table that is being created.
+const UNSAVED: i64 = 0;
 
 pub struct Insertion {
     pub table: Arc<Table>,
@@ -80,7 +83,8 @@ impl Insertion {
     /// Into all columns of a table that is being created.
     pub fn into_new(definition: TableDefinition, layout: Layout) -> Self {
         let positions = (0..definition.schema.fields().len()).collect();
-        let table = Table { id: 0, definition, statistics: Default::default(), analyzed_at: None };
+        let table =
+            Table { id: UNSAVED, definition, statistics: Default::default(), analyzed_at: None };
         Self { table: Arc::new(table), layout, positions, are_listed: true }
     }
 
@@ -116,8 +120,21 @@ impl Insertion {
         Ok(())
     }
 
-    /// `source` is a plan as written. So is the result, which has all of the table's columns.
-    pub async fn assign(&self, source: LogicalPlan, state: &SessionState) -> Result<LogicalPlan> {
+    /// A query for the table's rows, if new ones must not have their keys.
+    pub fn existing_rows(&self) -> Result<Option<Box<ast::Query>>> {
+        let is_needed = self.table.id != UNSAVED && !self.layout.constraints.keys.is_empty();
+        let name = quote_identifier(&self.table.definition.name);
+        is_needed.then(|| query(&format!("SELECT * FROM {SCHEMA}.{name}"))).transpose()
+    }
+
+    /// `source` and the [`existing`](Self::existing_rows) rows are plans as written. So is the result,
+    /// which has all of the table's columns.
+    pub async fn assign(
+        &self,
+        source: LogicalPlan,
+        existing: Option<LogicalPlan>,
+        state: &SessionState,
+    ) -> Result<LogicalPlan> {
         let (given, wanted) = (source.schema().fields().len(), self.positions.len());
         if given > wanted || given < wanted && self.are_listed {
             let message = match given > wanted {
@@ -137,9 +154,18 @@ impl Insertion {
                 None => default_value(self.default_of(position), state).await?,
             };
             let converted = Expr::Cast(Cast::new(Box::new(value), field.data_type().clone()));
+            let converted = match self.layout.constraints.lengths.get(position) {
+                Some(&Some(most)) => FIT_LENGTH.call(vec![converted, lit(i64::from(most))]),
+                _ => converted,
+            };
             values.push(converted.alias(format!("assigned {position}")));
         }
-        Projection::try_new(values, Arc::new(source)).map(LogicalPlan::Projection).map_err(to_error)
+        let mut rows = Projection::try_new(values, Arc::new(source)).map(LogicalPlan::Projection);
+        for key in &self.layout.constraints.keys {
+            let names = key.iter().map(|&at| self.field(at).name()).join(", ");
+            rows = rows.and_then(|rows| constraints::unique(rows, existing.as_ref(), key, names));
+        }
+        rows.map_err(to_error)
     }
 }
 

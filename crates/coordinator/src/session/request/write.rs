@@ -11,6 +11,7 @@ use pivotwell_sql::tables::{Creation, Insertion, Source};
 
 use super::{Planned, Request};
 use crate::session::jobs::SentWrite;
+use crate::session::statement::as_statement;
 
 enum Kind {
     Create(Creation, Source),
@@ -73,7 +74,13 @@ impl Request {
     async fn assigned(&mut self, insertion: &Insertion, query: Box<ast::Query>) -> Result<Lowered> {
         let pinned = self.pin_query(query).await?;
         let (state, plan) = self.bind(pinned).await?;
-        let plan = insertion.assign(plan, &state).await?;
+        let mut existing = None;
+        if let Some(query) = insertion.existing_rows()? {
+            let query = as_statement(query);
+            existing =
+                Some(pivotwell_dialect::plan(&self.host.tables.state_for(&query)?, query).await?);
+        }
+        let plan = insertion.assign(plan, existing, &state).await?;
         let Planned { state, plan, .. } = self.optimize(state, plan)?;
         lower(&plan, &state).await
     }
