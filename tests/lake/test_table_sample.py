@@ -63,11 +63,13 @@ def test_a_sample_is_the_same_under_every_plan(client, table):
         ]:
             filtered = ids(client, f"SELECT id, s FROM {sample} WHERE {condition}")
             assert filtered == list(filter(holds, taken))
-        for seed in (1, 2):
+        # Chaos pivots only by chance. A broadcast that outgrows its limit always does.
+        doomed = {"join_strategy": "broadcast", "broadcast_limit": 1}
+        for seed, settings in itertools.product((1, 2), ({}, doomed)):
             joined = f"SELECT t.id FROM {sample} JOIN {table} whole USING (id, s)"
-            result = client.run(joined, pivot_chaos=seed)
+            result = client.run(joined, pivot_chaos=seed, **settings)
             assert sorted(id for (id,) in result.rows) == taken
-            assert result.adaptations, "nothing pivoted"
+            assert result.adaptations or not settings, "nothing pivoted"
 
 
 def test_samples_without_a_seed_differ_but_one_that_is_read_twice_does_not(client, name, tmp_path):
