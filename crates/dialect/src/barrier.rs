@@ -13,6 +13,7 @@ use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
 use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan, Operator};
 
 use crate::algebra::{any_node, contains, mentions};
+use crate::functions::{as_cast, numeric_type};
 use crate::typing::input_schema;
 
 pub const MARK: &str = "__barrier_";
@@ -24,7 +25,7 @@ const TOTAL_FUNCTIONS: [&str; 8] = [
     "coalesce",
     "ends_with",
     "lower",
-    "one_nan",
+    "order_key",
     "starts_with",
     "upper",
 ];
@@ -45,6 +46,9 @@ pub fn is_leakproof(expr: &Expr, input: &DFSchema) -> bool {
 
 fn is_total(part: &Expr, input: &DFSchema) -> bool {
     use Operator as Op;
+    if let Some((value, to)) = as_cast(part) {
+        return value.get_type(input).is_ok_and(|from| widens(&from, &to));
+    }
     match part {
         Expr::Column(_) | Expr::Literal(..) | Expr::Alias(_) | Expr::Not(_) => true,
         Expr::IsNull(_) | Expr::IsTrue(_) | Expr::IsFalse(_) | Expr::IsUnknown(_) => true,
@@ -85,6 +89,7 @@ fn widens(from: &DataType, to: &DataType) -> bool {
             finer >= scale
                 && i16::from(*more) - i16::from(*finer) >= i16::from(*digits) - i16::from(*scale)
         }
+        (_, DataType::Decimal128(..)) if from.is_integer() => widens(&numeric_type(from), to),
         (_, DataType::Float64) => from.is_integer() || from.is_floating(),
         _ if to.is_signed_integer() => {
             from.is_integer() && from.primitive_width() < to.primitive_width()
