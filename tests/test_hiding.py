@@ -7,6 +7,7 @@ import subprocess
 import urllib.request
 
 import adbc_driver_flightsql.dbapi as adbc
+import duckdb
 import psycopg
 import pytest
 
@@ -42,7 +43,8 @@ PROBES = [
 
 @pytest.fixture(scope="module")
 def cluster(tmp_path_factory):
-    with Cluster(tmp_path_factory.mktemp("hiding"), workers=2, coordinators=2) as cluster:
+    folder, allow = tmp_path_factory.mktemp("hiding"), [tmp_path_factory.getbasetemp()]
+    with Cluster(folder, allow, workers=2, coordinators=2) as cluster:
         with cluster.connect() as admin:
             admin.execute(f"""
                 CREATE TABLE staff AS SELECT i id, 'person ' || i name, i * 10 salary,
@@ -118,6 +120,21 @@ def test_an_error_quotes_no_hidden_value(cluster, ada):
     said = f"{raised.value} {rows(ada, 'SELECT error FROM system.queries')}"
     assert "classified" not in said
     assert "classified" in cluster.log_of(cluster.coordinator)
+
+
+def test_an_error_names_no_hidden_partition(ada, root, tmp_path):
+    partitioned = "(FORMAT parquet, PARTITION_BY (client), OVERWRITE_OR_IGNORE)"
+    duckdb.sql(f"COPY (SELECT 1 n, 'classified' client) TO '{tmp_path}' {partitioned}")
+    root.execute(f"""
+        CREATE EXTERNAL TABLE deals STORED AS PARQUET LOCATION '{tmp_path}';
+        CREATE VIEW sizes AS SELECT n FROM deals; GRANT SELECT ON sizes TO ada
+    """)
+    (tmp_path / "client=classified" / "more.parquet").write_text("This is no Parquet.")
+    for reader, is_told in [(root, True), (ada, False)]:
+        with pytest.raises(psycopg.errors.DataCorrupted) as raised:
+            reader.execute("SELECT * FROM sizes")
+        assert ("classified" in str(raised.value)) == is_told
+    root.execute("DROP TABLE deals CASCADE")
 
 
 def test_a_marked_name_cannot_be_forged(ada):

@@ -16,7 +16,7 @@ use futures::{Stream, StreamExt};
 use parking_lot::Mutex;
 use pivotwell_operators::exchange::retyped;
 use pivotwell_planner::Planner;
-use pivotwell_protocol::{Error, Result, Rows, SqlState, Tenure, Totals};
+use pivotwell_protocol::{Error, Result, Rows, Tenure, Totals};
 use pivotwell_scheduler::Event;
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 
@@ -183,34 +183,11 @@ impl RunningQuery {
         text
     }
 
-    /// A worker's error may quote a hidden row, a hidden column or a count. Only its SQLSTATE is kept,
-    /// and the rest goes to the log.
     fn concealed(&self, error: Error) -> Error {
-        // These tell of the cluster's state, and clients act on their words.
-        let is_of_cluster =
-            ["08", "40", "55", "57"].iter().any(|it| error.state.as_str().starts_with(it));
-        if self.outline.is_none() || is_of_cluster {
-            return error;
+        match self.outline {
+            Some(_) => pivotwell_sql::lower::conceal(error, Some(self.owned.tenure.query)),
+            None => error,
         }
-        let (query, sqlstate) = (self.owned.tenure.query, error.state.as_str());
-        tracing::info!(%query, sqlstate, error = error.message, detail = error.detail, "concealed an error");
-        let what = match error.state {
-            SqlState::DIVISION_BY_ZERO => "division by zero",
-            SqlState::NUMERIC_VALUE_OUT_OF_RANGE => "a number is out of range",
-            SqlState::INVALID_TEXT_REPRESENTATION => "invalid input syntax for a type",
-            SqlState::CARDINALITY_VIOLATION => {
-                "more than one row returned by a subquery used as an expression"
-            }
-            SqlState::OUT_OF_MEMORY => "out of memory",
-            _ if sqlstate.starts_with("22") => "a value is invalid",
-            _ => "the query failed",
-        };
-        Error::new(error.state, what)
-            .with_detail("The rest is withheld, since it could tell of rows that a view hides.")
-            .with_hint(format!(
-                "An administrator finds it in the coordinator's log, under query {}.",
-                query.0
-            ))
     }
 
     fn poll_batch(&mut self, cx: &mut Context<'_>) -> Poll<Result<Option<RecordBatch>>> {
