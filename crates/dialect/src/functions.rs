@@ -86,7 +86,15 @@ pub fn operator_of(function: &ScalarUDF) -> Option<Operator> {
 }
 
 pub fn is_division(expr: &Expr) -> bool {
-    matches!(expr, Expr::ScalarFunction(call) if call.func == *DIVIDE || call.func == *REMAINDER)
+    match expr {
+        Expr::BinaryExpr(pair) => matches!(pair.op, Operator::Divide | Operator::Modulo),
+        Expr::ScalarFunction(call) => {
+            call.func == *DIVIDE
+                || call.func == *REMAINDER
+                || matches!(call.name(), "div" | "numeric_mod")
+        }
+        _ => false,
+    }
 }
 
 /// `single_value(value, rows, …)` is the value of a scalar subquery that found so many rows.

@@ -4,12 +4,17 @@
 //! guarded where they are evaluated, in `pivotwell_operators::kernels`.
 
 use datafusion::arrow::datatypes::DataType;
-use datafusion::common::tree_node::Transformed;
+use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::common::{DFSchema, Result};
-use datafusion::logical_expr::{Case, Expr, ExprSchemable, LogicalPlan, lit, when};
+use datafusion::logical_expr::{Case, Expr, ExprSchemable, LogicalPlan, Operator, lit, when};
 
-use crate::algebra::{map_exprs, map_inputs, mentions};
+use crate::algebra::{
+    any_node, balanced, contains, map_exprs, map_inputs, mentions, refresh, replace, take,
+};
+use crate::functions::{ROW, is_division};
 use crate::pushdown::cannot_fail;
+use crate::subquery::{is_outer, is_subquery};
+use crate::typing::input_schema;
 
 /// An aggregate's arguments are evaluated for all rows, and only then filtered.
 #[recursive::recursive]
@@ -54,6 +59,153 @@ fn can_fail_on_a_row(operand: &Expr) -> bool {
         }
         other => !cannot_fail(other),
     }
+}
+
+/// A subquery becomes a join, which is computed for every outer row. So the conditions under which
+/// it was written are repeated around whatever it computes from an outer row, and could fail on.
+pub fn guard_subqueries(plan: LogicalPlan) -> Result<LogicalPlan> {
+    if !any_node(&plan, |node| mentions(node, is_subquery)) {
+        return Ok(plan);
+    }
+    let guarded = plan.transform_up_with_subqueries(|node| {
+        if !mentions(&node, is_subquery) {
+            return Ok(Transformed::no(node));
+        }
+        // A `WHERE` tests its other conjuncts before any subquery.
+        let is_where = matches!(node, LogicalPlan::Filter(_));
+        let schema = input_schema(&node)?;
+        let mut guards = Guards { schema: &schema, conditions: vec![] };
+        map_exprs(node, |expr| guards.apply(expr, is_where)).map(Transformed::yes)
+    });
+    Ok(guarded?.data)
+}
+
+struct Guards<'a> {
+    schema: &'a DFSchema,
+    /// All are true wherever the expression at hand is evaluated.
+    conditions: Vec<Expr>,
+}
+
+impl Guards<'_> {
+    /// A condition with a subquery of its own would repeat that, and a volatile one could change.
+    fn assume(&mut self, condition: Expr) {
+        if !contains(&condition, is_subquery) && !condition.is_volatile() {
+            self.conditions.push(condition);
+        }
+    }
+
+    fn within(&mut self, operand: &mut Expr) -> Result<()> {
+        *operand = self.apply(std::mem::take(operand), false)?;
+        Ok(())
+    }
+
+    #[recursive::recursive]
+    fn apply(&mut self, mut expr: Expr, is_conjunct: bool) -> Result<Expr> {
+        if !contains(&expr, is_subquery) {
+            return Ok(expr);
+        }
+        let enclosing = self.conditions.len();
+        match &mut expr {
+            Expr::Case(case) => {
+                case.expr.iter_mut().try_for_each(|operand| self.within(operand))?;
+                for (test, result) in &mut case.when_then_expr {
+                    self.within(test)?;
+                    let taken = match &case.expr {
+                        Some(operand) => operand.as_ref().clone().eq(test.as_ref().clone()),
+                        None => test.as_ref().clone(),
+                    };
+                    let earlier = self.conditions.len();
+                    self.assume(taken.clone());
+                    self.within(result)?;
+                    self.conditions.truncate(earlier);
+                    self.assume(taken.is_not_true());
+                }
+                case.else_expr.iter_mut().try_for_each(|result| self.within(result))?;
+            }
+            Expr::ScalarFunction(call) if call.name() == "coalesce" => {
+                for operand in &mut call.args {
+                    self.within(operand)?;
+                    self.assume(operand.clone().is_null());
+                }
+            }
+            Expr::BinaryExpr(pair) if pair.op == Operator::And && is_conjunct => {
+                for side in [&mut pair.left, &mut pair.right] {
+                    **side = self.apply(std::mem::take(side), true)?;
+                }
+            }
+            Expr::BinaryExpr(pair) if pair.op.is_logic_operator() => {
+                self.within(&mut pair.left)?;
+                let left = pair.left.as_ref().clone();
+                self.assume(if pair.op == Operator::And {
+                    left.is_not_false()
+                } else {
+                    left.is_not_true()
+                });
+                self.within(&mut pair.right)?;
+            }
+            _ => {
+                if let Expr::AggregateFunction(call) = &expr {
+                    call.params
+                        .filter
+                        .iter()
+                        .for_each(|filter| self.assume(filter.as_ref().clone()));
+                }
+                expr = expr.map_children(|it| self.apply(it, false).map(Transformed::yes))?.data;
+                expr = self.protect_subquery(expr)?;
+            }
+        }
+        self.conditions.truncate(enclosing);
+        Ok(expr)
+    }
+
+    fn protect_subquery(&self, mut expr: Expr) -> Result<Expr> {
+        let (operand, subquery) = match &mut expr {
+            Expr::ScalarSubquery(subquery) => (None, subquery),
+            Expr::Exists(test) => (None, &mut test.subquery),
+            Expr::InSubquery(test) => (Some(&mut test.expr), &mut test.subquery),
+            Expr::SetComparison(test) => (Some(&mut test.expr), &mut test.subquery),
+            _ => return Ok(expr),
+        };
+        let Some(guard) = balanced(self.conditions.clone(), Expr::and) else { return Ok(expr) };
+        if let Some(operand) = operand {
+            **operand = protected(std::mem::take(operand), &guard, Expr::any_column_refs)?;
+        }
+        let from_within = replace(guard, |part| {
+            let column = part.try_as_col()?;
+            let field = self.schema.qualified_field_from_column(column).ok()?.1.as_ref().clone();
+            Some(Expr::OuterReferenceColumn(field.with_nullable(true).into(), column.clone()))
+        })?;
+        let plan = take(std::mem::take(&mut subquery.subquery)).transform_up(|node| {
+            if !mentions(&node, is_outer) {
+                return Ok(Transformed::no(node));
+            }
+            let protect = |expr| protected(expr, &from_within, |it| contains(it, is_outer));
+            refresh(map_exprs(node, protect)?).map(Transformed::yes)
+        });
+        subquery.subquery = plan?.data.into();
+        Ok(expr)
+    }
+}
+
+/// Puts each outermost division or call that `is_exposed` under the guard.
+fn protected(expr: Expr, guard: &Expr, is_exposed: impl Fn(&Expr) -> bool) -> Result<Expr> {
+    let is_opaque = |part: &Expr| {
+        is_subquery(part) || matches!(part, Expr::AggregateFunction(_) | Expr::WindowFunction(_))
+    };
+    let protected = expr.transform_down(|part| {
+        let can_fail = match &part {
+            Expr::Cast(cast) => !cast.field.data_type().is_numeric(),
+            Expr::ScalarFunction(call) => call.func != *ROW,
+            other => is_division(other),
+        };
+        Ok(match can_fail && is_exposed(&part) && !contains(&part, is_opaque) {
+            true => {
+                Transformed::new(when(guard.clone(), part).end()?, true, TreeNodeRecursion::Jump)
+            }
+            false => Transformed::no(part),
+        })
+    });
+    Ok(protected?.data)
 }
 
 /// DataFusion's simplifier turns a boolean `CASE` into `AND` and `OR`, with each result before the

@@ -17,6 +17,7 @@ pub fn optimize(state: &SessionState, plan: LogicalPlan) -> Result<LogicalPlan> 
     let simplifier = Simplifier::new(state.config_options().clone(), zone_of(state));
     let plan = with_deep_stack(|| {
         typing::resolve(plan, &simplifier)
+            .and_then(guards::guard_subqueries)
             .and_then(subquery::unnest)
             .and_then(|plan| check_plan(&plan).map(|()| plan))
             .and_then(|plan| simplifier.plan(plan))

@@ -142,10 +142,16 @@ impl Unnester {
 
     /// `expr` without subqueries, over the columns that this joins to `outer`.
     fn value(&mut self, outer: &mut Outer, expr: Expr) -> Result<Expr> {
+        let is_choice = |part: &Expr| match part {
+            Expr::Case(_) => contains(part, is_subquery),
+            Expr::ScalarFunction(call) => call.name() == "coalesce" && contains(part, is_subquery),
+            _ => false,
+        };
+        let is_guarded = contains(&expr, is_choice);
         let replaced = expr.transform_up(|part| match part {
             Expr::ScalarSubquery(subquery) => {
                 let inner = self.subquery(subquery)?;
-                self.scalar(outer, inner).map(Transformed::yes)
+                self.scalar(outer, inner, is_guarded).map(Transformed::yes)
             }
             _ if is_subquery(&part) => {
                 let test = self.test(outer, part)?;

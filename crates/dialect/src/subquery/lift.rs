@@ -410,11 +410,7 @@ fn select(input: Lifted, mut exprs: Vec<Expr>) -> Result<Lifted> {
 /// Computing an operand below the join makes `f(inner) = outer` a key. One that can fail stays
 /// above, where only the rows that match reach it.
 fn is_worth_exporting(expr: &Expr) -> bool {
-    let divides = |part: &Expr| match part {
-        Expr::BinaryExpr(pair) => matches!(pair.op, Operator::Divide | Operator::Modulo),
-        other => crate::functions::is_division(other),
-    };
-    expr.any_column_refs() && !contains(expr, divides)
+    expr.any_column_refs() && !contains(expr, crate::functions::is_division)
 }
 
 fn same_values(left: &[Expr], right: &[Expr]) -> Vec<Expr> {

@@ -10,8 +10,8 @@ use datafusion::logical_expr::{Aggregate, Expr, ExprSchemable, FetchType, Logica
 
 use super::lift::{Lifted, export};
 use super::{Outer, Unnester, reference_to, refers_to};
-use crate::algebra::{aggregate, any_node, columns, inline, mentions, named};
-use crate::functions::SINGLE_VALUE;
+use crate::algebra::{aggregate, any_node, columns, contains, inline, mentions, named};
+use crate::functions::{SINGLE_VALUE, is_division};
 use crate::typing::has_order;
 use crate::with::computed_once;
 
@@ -58,14 +58,21 @@ impl<'a> Row<'a> {
 }
 
 impl Unnester {
-    pub(super) fn scalar(&mut self, outer: &mut Outer, inner: LogicalPlan) -> Result<Expr> {
+    /// If it `is_guarded` by a `CASE`, a division of its totals is left for the rows that ask for it.
+    pub(super) fn scalar(
+        &mut self,
+        outer: &mut Outer,
+        inner: LogicalPlan,
+        is_guarded: bool,
+    ) -> Result<Expr> {
         let Ok([value]) = <[Expr; 1]>::try_from(columns(inner.schema())) else {
             return plan_err!("subquery must return only one column");
         };
         let correlated = refers_to(&inner, outer.source.schema());
         let row = Row::of(&inner)?;
         let always_a_row = row.as_ref().is_some_and(|row| row.having.is_none());
-        if let Some(row) = row.filter(|row| correlated || row.totals.is_none()) {
+        let waits = |row: &Row| is_guarded && row.values.iter().any(|it| contains(it, is_division));
+        if let Some(row) = row.filter(|row| correlated || row.totals.is_none() || waits(row)) {
             return Ok(self.join_row(outer, row)?.swap_remove(0));
         }
         if !has_at_most_one_row(&inner) {
