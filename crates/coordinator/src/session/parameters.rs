@@ -233,7 +233,7 @@ fn decimal(text: &str) -> (String, String) {
     (plain, name)
 }
 
-/// The widest type of the same kind, so that binding never narrows a value.
+/// The type as SQL spells it, or a wider one of the same kind. Binding never narrows a value.
 fn sql_type(data_type: &DataType) -> Option<String> {
     use DataType::*;
     let name = match data_type {
@@ -250,6 +250,8 @@ fn sql_type(data_type: &DataType) -> Option<String> {
         other if *other == pivotwell_dialect::UUID => "UUID",
         other if Json::of(other) == Some(Json::Text) => "JSON",
         other if Json::of(other) == Some(Json::Binary) => "JSONB",
+        Int16 => "SMALLINT",
+        Int32 => "INTEGER",
         other if other.is_integer() => "BIGINT",
         other if other.is_decimal() => "DECIMAL(38, 10)",
         other if other.is_string() => "TEXT",
