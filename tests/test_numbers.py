@@ -2,10 +2,12 @@
 
 from collections import Counter
 from collections.abc import Iterator
+from decimal import Decimal
 from pathlib import Path
 
 import psycopg
 import pytest
+from psycopg.types.numeric import Int4, Int8
 
 from harness.answers import canonical
 from harness.cluster import Cluster
@@ -61,3 +63,20 @@ def test_as_in_postgresql(engines, sql):
     else:
         assert ours[0] == expected[0], sql
         assert (list(ours[1] - expected[1])[:2], list(expected[1] - ours[1])[:2]) == ([], []), sql
+
+
+def test_a_bound_integer_has_the_type_that_was_sent(engines):
+    for connection in engines:
+        sql = "SELECT sum(k + %s) / 7, sum(k + %s) / 7 FROM loads"
+        assert connection.execute(sql, [Int4(1), Int8(7)]).fetchone() == (
+            85,
+            Decimal("257.1428571428571429"),
+        )
+
+
+def test_a_numeric_column_of_no_scale_keeps_a_quotient_whole(engines):
+    for connection in engines:
+        connection.execute("CREATE TABLE shares (share numeric)")
+        connection.execute("INSERT INTO shares VALUES (1.5), (1 / 3.0)")
+        texts = connection.execute("SELECT share::text FROM shares ORDER BY share").fetchall()
+        assert texts == [("0.33333333333333333333",), ("1.5",)]

@@ -176,7 +176,7 @@ impl AggregateUDFImpl for Exactly {
                     && matches!(numeric_type(exact), Decimal128(..))
                     && (exact.is_integer() || exact.is_decimal()) =>
             {
-                vec![numeric_type(exact)]
+                vec![if exact.is_signed_integer() { Int64 } else { numeric_type(exact) }]
             }
             (Kind::Of(statistic), _)
                 if types.len() == statistic.arguments() && types.iter().all(is_number) =>

@@ -19,12 +19,13 @@ use crate::typing::input_schema;
 pub const MARK: &str = "__barrier_";
 
 /// They have a result for all arguments, of about the arguments' size.
-const TOTAL_FUNCTIONS: [&str; 8] = [
+const TOTAL_FUNCTIONS: [&str; 9] = [
     "btrim",
     "character_length",
     "coalesce",
     "ends_with",
     "lower",
+    "negate_float",
     "order_key",
     "starts_with",
     "upper",

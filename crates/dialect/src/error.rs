@@ -25,6 +25,7 @@ const OPENINGS: &[(SqlState, &[&str])] = &[
             "failed to coerce arguments",
         ],
     ),
+    (SqlState::INVALID_PARAMETER_VALUE, &["step can't be 0"]),
     (SqlState::INVALID_TEXT_REPRESENTATION, &["cannot cast string", "error parsing"]),
     (
         SqlState::NUMERIC_VALUE_OUT_OF_RANGE,

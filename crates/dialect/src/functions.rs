@@ -44,7 +44,7 @@ pub use self::casts::{
     to_number,
 };
 pub use self::constraints::{CHECK_UNIQUE, FIT_LENGTH};
-pub use self::conversion::{TO_TEXT, prints_differently};
+pub use self::conversion::{TO_TEXT, float_text, prints_differently};
 pub use self::decimal::{Computed, Decimal, Fault, MOST_DIGITS, QUOTIENT_SCALE, UNCONSTRAINED};
 pub use self::json::{JSON_SCALAR, Json, TO_JSON};
 pub use self::math::{of_decimals, of_double, rounded_type};

@@ -2,10 +2,12 @@
 docs/dialect.md, and excuses no more than that entry says.
 """
 
+import math
 import re
 from collections.abc import Callable
 from dataclasses import dataclass
 from decimal import Decimal
+from fractions import Fraction
 
 from tests.fuzz.expressions.engines import Answer
 from tests.fuzz.expressions.forms import Form
@@ -39,15 +41,82 @@ def _trailing_zeros(case: Case) -> bool:
     return case.each_row("numeric", lambda a, b: trimmed(a) == trimmed(b))
 
 
+_INEXACT = r" / |\b(numeric_)?(avg|stddev|var|sqrt|exp|ln|log|pow|to_number)\w*\(| \^ "
+_OF_NO_SCALE = r"(\)|col\([^()]*')::numeric(?!\()"
+
+
 def _last_decimal(case: Case) -> bool:
+    """Past the 20th decimal, or past the 16th digit if an operand had no stated scale."""
+    has_lost_scale = len(re.findall(_INEXACT, case.sql)) > 1 or re.search(_OF_NO_SCALE, case.sql)
+
     def rounds_alike(*texts: str) -> bool:
         if not all(re.fullmatch(r"-?[\d.]+", text) for text in texts):
             return False
-        places = min(len(text.partition(".")[2]) for text in texts)
-        return abs(Decimal(texts[0]) - Decimal(texts[1])) <= Decimal(1).scaleb(-places)
+        ours, theirs = map(Fraction, texts)
+        digits = 15 if has_lost_scale else 28
+        return abs(ours - theirs) <= max(Fraction(1, 10**20), abs(theirs) / 10**digits)
 
-    is_inexact = re.search(r" / |^(avg|stddev|var|sqrt|exp|ln|log|pow)| \^ ", case.form.sql)
-    return bool(is_inexact) and case.each_row("numeric", rounds_alike)
+    can_round = re.search(f"{_INEXACT}| \\* |::numeric$", case.form.sql)
+    return bool(can_round) and case.each_row("numeric", rounds_alike)
+
+
+def _exact_sums(case: Case) -> bool:
+    """PostgreSQL rounds at each row. That shows in the last digits, unless huge values cancel."""
+    if not re.match(r"(sum|avg|stddev|var|covar|corr|regr_)", case.form.sql):
+        return False
+    if case.theirs.message == "value out of range: overflow":
+        return not case.ours.state
+    can_cancel = re.search(r"e\+?\d\d|\d{10}", case.sql)
+    tolerance = {"float4": 1e-5, "float8": 1e-9}.get(case.ours.type)
+
+    def is_near(*texts: str) -> bool:
+        ours, theirs = map(float, texts)
+        return math.isfinite(ours) and (
+            bool(can_cancel) or math.isclose(ours, theirs, rel_tol=tolerance, abs_tol=tolerance)
+        )
+
+    return bool(tolerance) and case.each_row(case.ours.type, is_near)
+
+
+def _cube_root(case: Case) -> bool:
+    def is_next(a: str, b: str) -> bool:
+        return math.isclose(float(a), float(b), rel_tol=1e-15)
+
+    return case.form.sql.startswith("cbrt(") and case.each_row("float8", is_next)
+
+
+def _equal_zeros(case: Case) -> bool:
+    picks_one = re.match(r"(greatest|least|nullif|min|max|mode|sum)\(|SELECT", case.form.sql)
+    return bool(picks_one) and any(
+        case.each_row(name, lambda *zeros: set(zeros) == {"0", "-0"})
+        for name in ("float4", "float8")
+    )
+
+
+def _overflow_within(case: Case) -> bool:
+    is_formula = len(re.findall(r" [-+*/%] |\(- |abs\(", case.sql)) > (" " in case.form.sql)
+    overflows = re.fullmatch("(integer|smallint) out of range", case.theirs.message)
+    return bool(is_formula and overflows) and not case.ours.state
+
+
+def _harmless_extension(case: Case) -> bool:
+    is_extreme = re.match(
+        r"function (min|max)\((boolean|bytea|uuid)\) does not", case.theirs.message
+    )
+    is_plus = case.theirs.message.startswith("operator does not exist: + timestamp")
+    return (
+        bool(is_extreme)
+        or is_plus
+        or ("SELECT NULL AS" in case.sql and case.theirs.state == "42804")
+    )
+
+
+def _size_of_numeric(case: Case) -> bool:
+    def is_same(*texts: str) -> bool:
+        ours, theirs = (text.removesuffix(" bytes") for text in texts)
+        return " " not in ours + theirs and math.isclose(float(ours), float(theirs), rel_tol=1e-15)
+
+    return case.form.sql.startswith("pg_size_pretty(") and case.each_row("text", is_same)
 
 
 def _text_types(case: Case) -> bool:
@@ -93,6 +162,12 @@ EXCUSES: dict[str, Callable[[Case], bool]] = {
     "one scale for a whole column": _trailing_zeros,
     "Of equal intervals": _equal_intervals,
     "has room for 20 decimals": _last_decimal,
+    "trailing zeros can differ": _size_of_numeric,
+    "overflows only inside a formula": _overflow_within,
+    "PostgreSQL rounds at each row": _exact_sums,
+    "`cbrt` is correctly rounded": _cube_root,
+    "also take booleans, bytes and UUIDs": _harmless_extension,
+    "Of two zeros": _equal_zeros,
     "`varchar` and `char(n)` are `text`": _text_types,
     "An array of arrays is a list of lists": _lists_of_lists,
     "A quoted constant that meets no type is text": _untyped_constant,

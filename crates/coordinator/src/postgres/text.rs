@@ -1,7 +1,5 @@
 //! PostgreSQL's text forms of single values, with its default styles.
 
-use std::io::Write;
-
 pub fn integer(value: impl itoa::Integer, out: &mut Vec<u8>) {
     out.extend_from_slice(itoa::Buffer::new().format(value).as_bytes());
 }
@@ -22,9 +20,7 @@ where
         let digits = buffer.format_finite(value);
         out.extend_from_slice(digits.strip_suffix(".0").unwrap_or(digits).as_bytes());
     } else {
-        let scientific = format!("{value:e}");
-        let (digits, exponent) = scientific.split_once('e').unwrap_or((&scientific, "0"));
-        let _ = write!(out, "{digits}e{:+03}", exponent.parse::<i32>().unwrap_or(0));
+        out.extend_from_slice(pivotwell_dialect::float_text(value, 0).as_bytes());
     }
 }
 

@@ -34,15 +34,18 @@ impl Term {
         Self { mantissa: self.mantissa * other.mantissa, exponent: self.exponent + other.exponent }
     }
 
-    /// Terms that add up to the square of an integer of any size.
-    pub fn square(whole: i128) -> impl Iterator<Item = Self> {
+    /// Gives `add` terms that sum to the square of an integer of any size.
+    #[inline]
+    pub fn square(whole: i128, mut add: impl FnMut(Self)) {
         const BITS: i32 = 43;
-        let part = |at: i32| Self {
+        if let Ok(narrow) = i64::try_from(whole) {
+            return add(Self { mantissa: i128::from(narrow).pow(2), exponent: 0 });
+        }
+        let parts = [0, 1, 2].map(|at| Self {
             mantissa: (whole.unsigned_abs() >> (BITS * at) & ((1 << BITS) - 1)) as i128,
             exponent: BITS * at,
-        };
-        let parts = [0, 1, 2].map(part).into_iter().filter(|part| part.mantissa != 0);
-        parts.clone().flat_map(move |one| parts.clone().map(move |other| one.times(other)))
+        });
+        parts.iter().for_each(|one| parts.iter().for_each(|other| add(one.times(*other))));
     }
 
     pub fn negated_if(self, negate: bool) -> Self {

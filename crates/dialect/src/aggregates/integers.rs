@@ -115,7 +115,7 @@ impl Total for IntegerSum {
             DataType::Decimal128(_, scale) if call.kind == Kind::Average => {
                 results::<Decimal128Type>(totals, &call.output, |sum, count| {
                     let sum = Decimal::stored(sum, &call.input);
-                    let average = sum.over(Decimal::whole(count), scale.into()).ok()?;
+                    let average = sum.over_at(Decimal::whole(count), scale.into()).ok()?;
                     average.digits_at(scale.into()).ok()
                 })
             }

@@ -5,7 +5,7 @@
 use std::sync::Arc;
 
 use datafusion::arrow::array::{ArrayRef, AsArray, Decimal128Array, Float64Array};
-use datafusion::arrow::datatypes::{DataType, Decimal128Type, Float64Type};
+use datafusion::arrow::datatypes::{DataType, Decimal128Type, Float64Type, Int64Type};
 use datafusion::common::{Result, internal_err};
 use num_bigint::BigInt;
 
@@ -13,7 +13,7 @@ use super::Kind;
 use super::accumulate::{Call, Total};
 use super::exact::{Exact, Fraction, Term, read_count, write_count};
 use super::floats::written;
-use crate::functions::{Computed, Decimal, Fault, UNCONSTRAINED, lost_float};
+use crate::functions::{Computed, Decimal, UNCONSTRAINED, lost_float};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Statistic {
@@ -45,8 +45,8 @@ impl Statistic {
 #[derive(Clone, Debug, Default)]
 pub struct Moments {
     count: u64,
-    /// The rows with an infinity or NaN, which make the result NaN.
-    not_finite: u64,
+    /// For y and for x, how many values were infinite upwards, and downwards. NaN counts as both.
+    infinite: [[u64; 2]; 2],
     /// Of y, y², x, x² and xy.
     sums: [Exact; 5],
 }
@@ -61,11 +61,11 @@ impl Moments {
 
     /// The variance or the deviation of decimals, whose digits were summed. PostgreSQL rounds the
     /// variance as any quotient, and takes the root of that, to as many decimals.
-    fn spread(&self, statistic: Statistic, freedom: u64, input: &DataType) -> Computed {
+    fn spread(&self, statistic: Statistic, freedom: u64, input: &DataType) -> Decimal {
         let [sum, squares] = [0, 1].map(|at| self.sums[at].value().integer());
         let above: BigInt = squares * self.count - &sum * &sum;
         let below = BigInt::from(self.count) * freedom;
-        let &DataType::Decimal128(_, own) = input else { return Err(Fault::Overflow) };
+        let own = if let DataType::Decimal128(_, scale) = *input { scale } else { 0 };
         let (squared, ten) = (2 * i32::from(own), BigInt::from(10));
         // Only the first digits of each decide the scale.
         let leading = |mut digits: BigInt, mut scale: i32| loop {
@@ -86,15 +86,18 @@ impl Moments {
         if matches!(statistic, Statistic::Deviation | Statistic::SampleDeviation) {
             result = halved(BigInt::sqrt(&(result * 4 * power(scale))));
         }
-        Ok(leading(result, scale))
+        leading(result, scale)
     }
 
     fn result(&self, statistic: Statistic) -> Option<f64> {
         use Statistic::*;
         let freedom = self.freedom(statistic)?;
-        if self.not_finite > 0 {
-            return Some(f64::NAN);
-        }
+        let [odd_y, odd_x] = self.infinite.map(|counts| match counts.map(|count| count > 0) {
+            [false, false] => None,
+            [true, false] => Some(f64::INFINITY),
+            [false, true] => Some(f64::NEG_INFINITY),
+            [true, true] => Some(f64::NAN),
+        });
         let n = Fraction::whole(self.count);
         let [y, yy, x, xx, xy] = self.sums.each_ref().map(Exact::value);
         // Each is n times the sum of the products of the deviations from the means.
@@ -104,20 +107,23 @@ impl Moments {
         let per_row = |sum: Fraction| sum.over(&n.times(&Fraction::whole(freedom)));
         let determination = || sxy.times(&sxy).over(&sxx.times(&syy));
         Some(match statistic {
+            Correlation | Slope | Intercept | Determination if odd_x.is_none() && sxx.is_zero() => {
+                return None;
+            }
+            Correlation if odd_y.is_none() && syy.is_zero() => return None,
+            Determination if odd_y.is_none() && syy.is_zero() => 1.0,
+            MeanOfX => odd_x.unwrap_or_else(|| x.over(&n)),
+            MeanOfY => odd_y.unwrap_or_else(|| y.over(&n)),
+            SquaresOfX => odd_x.map_or_else(|| sxx.over(&n), |_| f64::NAN),
+            SquaresOfY => odd_y.map_or_else(|| syy.over(&n), |_| f64::NAN),
+            _ if odd_x.is_some() || odd_y.is_some() => f64::NAN,
             Variance | SampleVariance => per_row(syy),
             Deviation | SampleDeviation => per_row(syy).sqrt(),
             Covariance | SampleCovariance => per_row(sxy),
-            Correlation | Slope | Intercept | Determination if sxx.is_zero() => return None,
-            Correlation if syy.is_zero() => return None,
             Correlation => determination().sqrt() * if sxy.is_negative() { -1.0 } else { 1.0 },
-            Determination if syy.is_zero() => 1.0,
             Determination => determination(),
             Slope => sxy.over(&sxx),
             Intercept => y.times(&xx).minus(&x.times(&xy)).over(&sxx),
-            MeanOfX => x.over(&n),
-            MeanOfY => y.over(&n),
-            SquaresOfX => sxx.over(&n),
-            SquaresOfY => syy.over(&n),
             Products => sxy.over(&n),
         })
     }
@@ -135,14 +141,20 @@ impl Total for Moments {
     ) -> Result<usize> {
         let step = if RETRACT { u64::MAX } else { 1 };
         let mut allocated = 0;
-        if let Some(decimals) = values[0].as_primitive_opt::<Decimal128Type>() {
+        let (integers, decimals) = (
+            values[0].as_primitive_opt::<Int64Type>(),
+            values[0].as_primitive_opt::<Decimal128Type>(),
+        );
+        if integers.is_some() || decimals.is_some() {
             for (row, group) in rows {
-                let (total, mantissa) = (&mut totals[group], decimals.value(row));
+                let whole = integers.map(|integers| integers.value(row).into());
+                let mantissa = whole.or_else(|| Some(decimals?.value(row))).unwrap_or_default();
+                let total = &mut totals[group];
                 total.count = total.count.wrapping_add(step);
                 allocated += total.sums[0].add(Term { mantissa, exponent: 0 }.negated_if(RETRACT));
-                for term in Term::square(mantissa) {
-                    allocated += total.sums[1].add(term.negated_if(RETRACT));
-                }
+                Term::square(mantissa, |term| {
+                    allocated += total.sums[1].add(term.negated_if(RETRACT))
+                });
             }
             return Ok(allocated);
         }
@@ -151,12 +163,17 @@ impl Total for Moments {
         for (row, group) in rows {
             let total = &mut totals[group];
             total.count = total.count.wrapping_add(step);
-            let Some((y, x)) =
-                Term::of(ys.value(row)).zip(Term::of(xs.map_or(0.0, |xs| xs.value(row))))
-            else {
-                total.not_finite = total.not_finite.wrapping_add(step);
-                continue;
+            let mut finite = |at: usize, value: f64| {
+                Term::of(value).unwrap_or_else(|| {
+                    for (count, opposite) in
+                        total.infinite[at].iter_mut().zip([f64::NEG_INFINITY, f64::INFINITY])
+                    {
+                        *count = count.wrapping_add(step * u64::from(value != opposite));
+                    }
+                    Term { mantissa: 0, exponent: 0 }
+                })
             };
+            let (y, x) = (finite(0, ys.value(row)), finite(1, xs.map_or(0.0, |xs| xs.value(row))));
             let terms = [y, y.times(y), x, x.times(x), x.times(y)];
             for (sum, term) in
                 total.sums.iter_mut().zip(terms).take(if xs.is_some() { 5 } else { 2 })
@@ -177,7 +194,9 @@ impl Total for Moments {
         for (row, group) in rows {
             let (total, state) = (&mut totals[group], &mut states.value(row));
             total.count += read_count(state)?;
-            total.not_finite += read_count(state)?;
+            for count in total.infinite.as_flattened_mut() {
+                *count += read_count(state)?;
+            }
             for sum in &mut total.sums {
                 allocated += sum.add_written(state)?;
             }
@@ -188,7 +207,7 @@ impl Total for Moments {
     fn state(totals: &[Self], _: &Call) -> Vec<ArrayRef> {
         written(totals, |total, out| {
             write_count(total.count, out);
-            write_count(total.not_finite, out);
+            total.infinite.as_flattened().iter().for_each(|count| write_count(*count, out));
             total.sums.iter().for_each(|sum| sum.write(out));
         })
     }
@@ -200,13 +219,15 @@ impl Total for Moments {
         if let DataType::Decimal128(_, scale) = call.output {
             let spread = |total: &Self| {
                 let spread = |freedom| total.spread(statistic, freedom, &call.input);
-                total.freedom(statistic).map(|it| spread(it)?.digits_at(scale.into())).transpose()
+                total.freedom(statistic).map(|it| spread(it).digits_at(scale.into())).transpose()
             };
             let spreads = totals.iter().map(spread).collect::<Computed<Decimal128Array>>()?;
             return Ok(Arc::new(spreads.with_data_type(call.output.clone())));
         }
         let result = |total: &Self| match total.result(statistic) {
-            Some(huge) if huge.is_infinite() => Err(lost_float(huge)),
+            Some(huge) if huge.is_infinite() && total.infinite == [[0; 2]; 2] => {
+                Err(lost_float(huge))
+            }
             result => Ok(result),
         };
         Ok(Arc::new(totals.iter().map(result).collect::<Result<Float64Array>>()?))

@@ -66,7 +66,7 @@ pub fn numeric_type(of: &DataType) -> DataType {
         Decimal32(digits, scale) | Decimal64(digits, scale) => Decimal128(digits, scale),
         Decimal128(..) | Decimal256(..) => of.clone(),
         Int8 | UInt8 | Int16 | UInt16 => Decimal128(5, 0),
-        Int32 | UInt32 | Null => Decimal128(10, 0),
+        Int32 | UInt32 => Decimal128(10, 0),
         Int64 => Decimal128(19, 0),
         UInt64 => Decimal128(20, 0),
         _ => UNCONSTRAINED,

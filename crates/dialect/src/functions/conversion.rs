@@ -1,6 +1,6 @@
 //! Casts that round or print differently in PostgreSQL than in Arrow.
 
-use std::fmt::{Display, LowerExp};
+use std::fmt::LowerExp;
 use std::sync::{Arc, LazyLock};
 
 use datafusion::arrow::array::{ArrayRef, AsArray, StringViewArray};
@@ -57,15 +57,35 @@ pub static TO_TEXT: Function = LazyLock::new(|| {
     )
 });
 
-/// The shortest digits that read back exactly, with an exponent from `10^digits` up.
-fn float_text<F: Copy + Display + LowerExp>(value: F, digits: i32) -> String {
-    let scientific = format!("{value:e}");
-    match scientific
-        .split_once('e')
-        .and_then(|(mantissa, exponent)| Some((mantissa, exponent.parse::<i32>().ok()?)))
-    {
-        Some((_, exponent)) if (-4..digits).contains(&exponent) => value.to_string(),
-        Some((mantissa, exponent)) => format!("{mantissa}e{exponent:+03}"),
-        None => scientific.replace("inf", "Infinity"),
+/// The shortest digits that read back exactly, with an exponent from `10^plain` up.
+pub fn float_text<F: ryu::Float + LowerExp + Into<f64>>(value: F, plain: i32) -> String {
+    let sign = if value.into().is_sign_negative() { "-" } else { "" };
+    let Some(mut shortest) = shortest(value) else {
+        return if value.into().is_nan() { "NaN".into() } else { format!("{sign}Infinity") };
+    };
+    shortest.digits = shortest.digits.abs();
+    let exponent = shortest.length() - 1 - shortest.scale;
+    if shortest.digits == 0 || (-4..plain).contains(&exponent) {
+        let zeros = "0".repeat(shortest.scale.min(0).unsigned_abs() as usize);
+        return format!("{sign}{}{zeros}", shortest.trimmed());
     }
+    let mantissa = Decimal { scale: shortest.length() - 1, ..shortest }.trimmed();
+    format!("{sign}{mantissa}e{exponent:+03}")
+}
+
+/// Digits that lie just halfway to the next float read back right only by a tie, so PostgreSQL
+/// prints more. Only a float that skips integers has such digits.
+fn shortest<F: ryu::Float + LowerExp + Into<f64>>(value: F) -> Option<Decimal> {
+    let read = |text: &str| Decimal::parse(text).map(|read| read.value);
+    let shortest = read(ryu::Buffer::new().format(value))?;
+    let bits = if size_of::<F>() == 4 { f32::MANTISSA_DIGITS } else { f64::MANTISSA_DIGITS };
+    let exact = value.into().abs() as u128;
+    let half_gap = (1_u128 << (u128::BITS - exact.leading_zeros()).saturating_sub(bits)) / 2;
+    let is_halfway = |digits: &Decimal| {
+        half_gap > 0
+            && digits.digits_at(0).is_ok_and(|it| it.unsigned_abs().abs_diff(exact) >= half_gap)
+    };
+    let longer =
+        (1..=f64::DIGITS as usize + 1).filter_map(|places| read(&format!("{value:.places$e}")));
+    std::iter::once(shortest).chain(longer).find(|digits| !is_halfway(digits)).or(Some(shortest))
 }

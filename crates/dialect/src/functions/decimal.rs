@@ -109,7 +109,7 @@ impl Decimal {
         let kept = |scale| {
             let (kept, rest) =
                 divide(digits.unsigned_abs(), POWERS_OF_TEN[(value.scale - scale) as usize]);
-            (rest == 0).then_some(Self { digits: kept as i128 * digits.signum(), scale })
+            (rest == 0).then_some(Self { digits: signed(kept, digits < 0), scale })
         };
         scales.find_map(kept).unwrap_or(value)
     }
@@ -158,11 +158,12 @@ impl Decimal {
     }
 
     /// How many digits it has, after its leading zeros.
+    #[inline]
     pub fn length(self) -> i32 {
+        // 1233 / 4096 is just below the logarithm of 2, so the guess is right or one too low.
         let magnitude = self.digits.unsigned_abs();
-        let highest = u64::try_from(magnitude)
-            .map_or_else(|_| magnitude.checked_ilog10(), u64::checked_ilog10);
-        highest.map_or(0, |highest| highest as i32 + 1)
+        let guess = ((u128::BITS - magnitude.leading_zeros()) * 1233) >> 12;
+        guess as i32 + i32::from(magnitude >= POWERS_OF_TEN[guess as usize])
     }
 
     /// Without trailing zeros after the point.
@@ -188,18 +189,17 @@ impl Decimal {
             Rounding::Down => rest > 0 && self.digits < 0,
             Rounding::Up => rest > 0 && self.digits > 0,
         };
-        Self { digits: (kept + u128::from(grows)) as i128 * self.digits.signum(), scale }
+        Self { digits: signed(kept + u128::from(grows), self.digits < 0), scale }
     }
 
     /// Its digits in a column of this scale.
     #[inline]
     pub fn digits_at(self, scale: i32) -> Computed<i128> {
         let value = self.rounded(scale, Rounding::HalfAwayFromZero);
-        let power = POWERS_OF_TEN.get((scale - value.scale) as usize);
-        match power.and_then(|power| value.digits.unsigned_abs().checked_mul(*power)) {
-            Some(magnitude @ ..=LARGEST) => Ok(magnitude as i128 * value.digits.signum()),
-            _ if value.digits == 0 => Ok(0),
-            _ => Err(Fault::Overflow),
+        match shifted(value.digits.unsigned_abs(), scale - value.scale) {
+            Some(magnitude) => Ok(signed(magnitude, value.digits < 0)),
+            None if value.digits == 0 => Ok(0),
+            None => Err(Fault::Overflow),
         }
     }
 
@@ -246,6 +246,7 @@ impl Decimal {
     }
 
     /// The scale of an inexact result whose first digit is about so many places before the point.
+    #[inline]
     fn result_scale(magnitude: i32, operands: &[Self]) -> i32 {
         let given = operands.iter().map(|operand| operand.scale);
         given.fold((SIGNIFICANT_DIGITS - magnitude).max(0), i32::max)
@@ -265,6 +266,22 @@ impl Decimal {
         let scale = self.quotient_scale(divisor).min(most);
         let shift = scale - self.scale + divisor.scale;
         Ok(Self { digits: scaled_quotient(self.digits, shift, divisor.digits)?, scale })
+    }
+
+    /// The same, as a column of this scale holds it. The scale is no less than either operand's.
+    #[inline(always)]
+    pub fn over_at(self, divisor: Self, scale: i32) -> Computed {
+        let short = |value: Self| u64::try_from(value.digits.unsigned_abs()).ok();
+        let magnitudes = short(self).zip(short(divisor));
+        match magnitudes
+            .and_then(|it| short_quotient(it.into(), [self.scale, divisor.scale], scale))
+        {
+            Some(magnitude) => Ok(Self {
+                digits: signed(magnitude, (self.digits < 0) != (divisor.digits < 0)),
+                scale,
+            }),
+            None => self.over(divisor, scale),
+        }
     }
 
     /// The product, with no more than `most` decimals.
@@ -302,6 +319,41 @@ pub struct Parsed {
     pub is_exact: bool,
 }
 
+/// [`Decimal::over`] and then [`Decimal::digits_at`] in half the time, for two magnitudes of 64 bits
+/// that are not zero. `None` leaves the case to those.
+#[inline(always)]
+fn short_quotient([dividend, divisor]: [u64; 2], scales: [i32; 2], most: i32) -> Option<u128> {
+    let power = |exponent: i32| POWERS_OF_TEN[exponent.max(0) as usize];
+    // The digits below the first group, or if negative the zeros that fill it.
+    let below = |digits: u64, scale: i32| {
+        let highest = digits.checked_ilog10()? as i32;
+        Some(highest - (highest - scale).rem_euclid(GROUP))
+    };
+    let (own, other) = (below(dividend, scales[0])?, below(divisor, scales[1])?);
+    let first = match other {
+        ..=0 => divisor * power(-other) as u64,
+        _ => divisor / power(other) as u64,
+    };
+    let is_less = u128::from(dividend * power(-own) as u64)
+        < u128::from(first + 1) * u128::from(power(own) as u64);
+    let magnitude = (own - scales[0]) - (other - scales[1]) - GROUP * i32::from(is_less);
+    let scale = (SIGNIFICANT_DIGITS - magnitude).max(scales[0]).max(scales[1]).min(most);
+    let scaled = shifted(dividend.into(), scale - scales[0] + scales[1])?;
+    shifted((scaled + u128::from(divisor / 2)) / u128::from(divisor), most - scale)
+}
+
+#[inline]
+fn signed(magnitude: u128, is_negative: bool) -> i128 {
+    if is_negative { -(magnitude as i128) } else { magnitude as i128 }
+}
+
+/// With so many zeros appended, if it then has no more than 38 digits.
+#[inline]
+fn shifted(magnitude: u128, zeros: i32) -> Option<u128> {
+    let power = POWERS_OF_TEN.get(usize::try_from(zeros).ok()?)?;
+    (magnitude < POWERS_OF_TEN[(MOST_DIGITS - zeros) as usize]).then(|| magnitude * power)
+}
+
 /// A processor divides 64 bits itself, and most values have no more.
 #[inline]
 fn divide(dividend: u128, divisor: u128) -> (u128, u128) {
@@ -317,13 +369,12 @@ pub fn scaled_quotient(dividend: i128, shift: i32, divisor: i128) -> Computed<i1
     if divisor == 0 {
         return Err(Fault::DivisionByZero);
     }
-    let power = usize::try_from(shift).ok().and_then(|shift| POWERS_OF_TEN.get(shift));
-    match power.and_then(|power| dividend.unsigned_abs().checked_mul(*power)) {
-        Some(scaled @ ..=LARGEST) => {
+    match shifted(dividend.unsigned_abs(), shift) {
+        Some(scaled) => {
             let magnitude = (scaled + divisor.unsigned_abs() / 2) / divisor.unsigned_abs();
-            Ok(magnitude as i128 * dividend.signum() * divisor.signum())
+            Ok(signed(magnitude, (dividend < 0) != (divisor < 0)))
         }
-        _ => {
+        None => {
             let scaled = |digits: i128, by| power_of_ten(by).ok()?.checked_mul(digits.into());
             let both = scaled(dividend, shift).zip(scaled(divisor, -shift));
             both.map_or(Err(Fault::Overflow), |(above, below)| wide_quotient(above, below))
@@ -354,11 +405,23 @@ mod tests {
 
     proptest! {
         #[test]
+        fn a_short_quotient_is_the_same_as_any(
+            digits in any::<[i64; 2]>(), dropped in [0..64_u32, 0..64], scales in [0..=20, 0..=20],
+        ) {
+            let [a, b] = [0_usize, 1]
+                .map(|at| Decimal { digits: i128::from(digits[at]) >> dropped[at], scale: scales[at] });
+            let stored = |quotient: Computed| quotient?.digits_at(20);
+            prop_assert_eq!(stored(a.over_at(b, 20)), stored(a.over(b, 20)));
+        }
+
+        #[test]
         fn a_decimal_becomes_the_float_that_its_text_does(
             digits in -(LARGEST as i128)..=LARGEST as i128, dropped in 0..127, scale in 0..=38,
         ) {
             let value = Decimal { digits: digits >> dropped, scale };
             prop_assert_eq!(Ok(value.to_f64()), value.to_string().parse());
+            let highest = value.digits.unsigned_abs().checked_ilog10();
+            prop_assert_eq!(value.length(), highest.map_or(0, |it| it as i32 + 1));
             prop_assert_eq!(Ok(value.to_f32()), value.to_string().parse());
             prop_assert_eq!(Decimal::parse(&value.to_string()).map(|it| it.value), Some(value));
         }

@@ -52,7 +52,7 @@ pub static MULTIPLY: Function = LazyLock::new(|| {
 
 pub static DIVIDE: Function = LazyLock::new(|| {
     operator("checked_div", |args, to| match to {
-        DataType::Decimal128(..) => decimals(args, to, |[a, b], most| a.over(b, most)),
+        DataType::Decimal128(..) => decimals(args, to, |[a, b], most| a.over_at(b, most)),
         DataType::Float32 => floats::<Float32Type>(args, Operator::Divide, |a, b| a / b),
         _ => floats::<Float64Type>(args, Operator::Divide, |a, b| a / b),
     })

@@ -3,12 +3,12 @@
 use std::sync::{Arc, LazyLock};
 
 use datafusion::arrow::array::{ArrayRef, AsArray, StringViewArray};
-use datafusion::arrow::datatypes::{DataType, Decimal128Type};
+use datafusion::arrow::datatypes::{DataType, Decimal128Type, Float64Type};
 use datafusion::common::{Result, not_impl_err};
 
 use super::casts::{numeric_type, to_number};
 use super::conversion::cast;
-use super::decimal::{QUOTIENT_SCALE, scaled_quotient};
+use super::decimal::{Decimal, QUOTIENT_SCALE, scaled_quotient};
 use super::text::{texts, two_texts};
 use super::{Function, define};
 
@@ -70,7 +70,7 @@ impl Picture {
         let digits = rounded.unsigned_abs().to_string() + &"0".repeat(fraction.len() - kept);
         let digits = digits.trim_start_matches('0');
         let count = whole.len() + fraction.len();
-        let Some(zeros) = count.checked_sub(digits.len()) else {
+        let Some(zeros) = count.checked_sub(digits.len()).filter(|_| !whole.is_empty()) else {
             return Ok((vec![Some('#'); count], rounded < 0));
         };
         let padded: Vec<char> = std::iter::repeat_n('0', zeros).chain(digits.chars()).collect();
@@ -87,8 +87,9 @@ impl Picture {
     }
 
     /// A sign that comes before the digits, or has no place, moves up to the first of them.
-    fn print(&self, unscaled: i128, scale: i8) -> Result<String> {
+    fn print(&self, unscaled: i128, scale: i8, has_sign: bool) -> Result<String> {
         let (digits, is_negative) = self.fill(unscaled, scale)?;
+        let is_negative = is_negative || has_sign;
         let floats = match self.places.iter().position(|place| matches!(place, Place::Sign(_))) {
             None => Some(' '),
             Some(0) if self.places[0] == Place::Sign('+') => Some('+'),
@@ -116,22 +117,60 @@ impl Picture {
         Ok(text)
     }
 
-    /// The number in plain digits. Those that have no place are left out.
-    fn read(&self, text: &str) -> String {
-        let mut parts = text.splitn(2, '.');
-        let [whole, fraction] = self.digits().map(|places| {
-            let part = parts.next().unwrap_or_default().chars().filter(char::is_ascii_digit);
-            part.take(places.len()).collect::<String>()
-        });
-        match whole.is_empty() && fraction.is_empty() {
-            true => text.into(),
-            false => format!("{}0{whole}.{fraction}0", if text.contains('-') { "-" } else { "" }),
+    /// A float is rounded by its exact value, and shows no more digits than it can be trusted for.
+    fn print_float(mut self, value: f64, trusted: u32) -> Result<String> {
+        let room = (trusted as usize).saturating_sub(format!("{:.0}", value.abs()).len());
+        let places = self.digits()[1].len().min(room);
+        for _ in places..self.digits()[1].len() {
+            let last = self.places.iter().rposition(|place| matches!(place, Place::Digit(_)));
+            self.places.remove(last.unwrap_or_default());
         }
+        match Decimal::parse(&format!("{value:.places$}")).filter(|read| read.value.scale >= 0) {
+            Some(read) if room > 0 || !self.places.contains(&Place::Point) => {
+                self.print(read.value.digits, read.value.scale as i8, value.is_sign_negative())
+            }
+            _ => not_impl_err!("{value} has too many digits for a template; cast it to numeric"),
+        }
+    }
+
+    /// The number in plain digits, less the decimals that have no place. PostgreSQL makes some
+    /// number of any text, and only what agrees with the template is read here.
+    fn read(&self, text: &str) -> Result<String> {
+        let is_mark = |it: char| match it {
+            ',' => self.places.contains(&Place::Group),
+            '+' | '-' | ' ' => true,
+            other => self.places.contains(&Place::Text(other)),
+        };
+        let plain: String = text.chars().filter(|it| !is_mark(*it)).collect();
+        let (whole, fraction) = plain.split_once('.').unwrap_or((&plain, ""));
+        let [before, after] = self.digits().map(|places| places.len());
+        let agrees = whole.len() <= before
+            && (self.places.contains(&Place::Point) || whole == plain)
+            && whole.chars().chain(fraction.chars()).all(|it| it.is_ascii_digit())
+            && !text.trim().trim_matches(['+', '-']).contains(['+', '-']);
+        if !agrees && text.contains(|it: char| it.is_ascii_digit()) {
+            return not_impl_err!("to_number reads only text that agrees with its template");
+        }
+        let sign = if text.contains('-') { "-" } else { "" };
+        Ok(if agrees {
+            format!("{sign}{whole}.{}", &fraction[..fraction.len().min(after)])
+        } else {
+            String::new()
+        })
     }
 }
 
 /// `to_char` of a number.
 pub fn print(args: &[ArrayRef]) -> Result<ArrayRef> {
+    if args[0].data_type().is_floating() {
+        let trusted =
+            if *args[0].data_type() == DataType::Float64 { f64::DIGITS } else { f32::DIGITS };
+        let doubles = cast(&args[0], &DataType::Float64)?;
+        let rows = doubles.as_primitive::<Float64Type>().iter().zip(args[1].as_string_view());
+        let print = |(value, template)| Picture::parse(template)?.print_float(value, trusted);
+        let texts = rows.map(|(value, template)| value.zip(template).map(print).transpose());
+        return Ok(Arc::new(texts.collect::<Result<StringViewArray>>()?));
+    }
     let numbers = to_number(&args[0], &numeric_type(args[0].data_type()))?;
     let numbers = match numbers.data_type() {
         DataType::Decimal128(_, 0..) => numbers,
@@ -139,7 +178,8 @@ pub fn print(args: &[ArrayRef]) -> Result<ArrayRef> {
     };
     let numbers = numbers.as_primitive::<Decimal128Type>();
     let rows = numbers.iter().zip(args[1].as_string_view()).map(|(number, template)| {
-        let print = |(number, template)| Picture::parse(template)?.print(number, numbers.scale());
+        let print =
+            |(number, template)| Picture::parse(template)?.print(number, numbers.scale(), false);
         number.zip(template).map(print).transpose()
     });
     Ok(Arc::new(rows.collect::<Result<StringViewArray>>()?))
@@ -153,10 +193,10 @@ static TO_NUMBER: Function = LazyLock::new(|| {
         |args, to| {
             let rows =
                 (0..args[0].len()).map(|row| match texts(args, row).collect::<Vec<_>>()[..] {
-                    [Some(text), Some(template)] => Ok(Some(Picture::parse(template)?.read(text))),
+                    [Some(text), Some(template)] => Picture::parse(template)?.read(text).map(Some),
                     _ => Ok(None),
                 });
-            cast(&(Arc::new(rows.collect::<Result<StringViewArray>>()?) as ArrayRef), to)
+            to_number(&(Arc::new(rows.collect::<Result<StringViewArray>>()?) as ArrayRef), to)
         },
     )
 });

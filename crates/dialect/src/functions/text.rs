@@ -154,5 +154,5 @@ fn pretty_size(bytes: f64) -> String {
     let scaled = |power: usize| (bytes / 1024_f64.powi(power as i32)).round();
     let power =
         (0..UNITS.len()).find(|power| scaled(*power).abs() < 10_240.0).unwrap_or(UNITS.len() - 1);
-    format!("{} {}", scaled(power), UNITS[power])
+    format!("{} {}", if power == 0 { bytes } else { scaled(power) }, UNITS[power])
 }

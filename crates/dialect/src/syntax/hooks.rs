@@ -18,7 +18,7 @@ use datafusion::sql::sqlparser::ast::{
 use super::{arrays, scopes, select_list, using};
 use crate::algebra::contains;
 use crate::functions::time::{self, INTERVAL};
-use crate::functions::{Json, MOST_DIGITS, MULTIPLY, UNTYPED, UUID};
+use crate::functions::{Json, MOST_DIGITS, MULTIPLY, UNCONSTRAINED, UNTYPED, UUID};
 use crate::names::folded;
 use crate::subquery::is_subquery;
 
@@ -31,6 +31,9 @@ impl TypePlanner for Hooks {
         let data_type = match written {
             Sql::Float(ExactNumberInfo::Precision(..=24)) => DataType::Float32,
             Sql::Float(_) => DataType::Float64,
+            Sql::Numeric(ExactNumberInfo::None) | Sql::Decimal(ExactNumberInfo::None) => {
+                UNCONSTRAINED
+            }
             Sql::CharacterVarying(_) | Sql::Character(_) => DataType::Utf8View,
             Sql::JSON => Json::Text.data_type(),
             Sql::JSONB => Json::Binary.data_type(),

@@ -1,6 +1,6 @@
 //! Floats that are equal in SQL, and not to Arrow, which orders them by their bits.
 //!
-//! No NaN has its sign bit set: scans clear it, and so does whatever can make a NaN. Zero keeps its
+//! No NaN has its sign bit set: scans clear it, and our arithmetic makes no such. Zero keeps its
 //! sign, and loses it in the keys that DataFusion would tell apart by it.
 
 use datafusion::common::{DFSchema, Result, ScalarValue};

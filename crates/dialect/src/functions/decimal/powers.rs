@@ -8,8 +8,8 @@ use num_bigint::BigInt;
 use super::wide::Wide;
 use super::{Computed, Decimal, Fault, GROUP, POWERS_OF_TEN};
 
-/// A whole power up to this one is computed exactly.
-const LARGEST_EXACT_POWER: i128 = 64;
+/// A whole power is computed exactly, unless that takes more digits than these.
+const MOST_EXACT_DIGITS: u128 = 2_000;
 /// `e` to this power is beyond every `numeric`, and to its negative rounds to zero.
 const LARGEST_EXPONENT: f64 = 100.0;
 
@@ -83,8 +83,9 @@ pub fn power(base: Decimal, exponent: Decimal, most: i32) -> Computed {
         return Err(Fault::Power);
     }
     let scale = Decimal::result_scale(0, &[base]).min(most);
-    if let Some(whole) = whole.filter(|whole| whole.abs() <= LARGEST_EXACT_POWER) {
-        return whole_power(base, whole as i32, scale);
+    let length = base.trimmed().length().max(base.trimmed().scale).max(1) as u128;
+    if let Some(whole) = whole.filter(|whole| whole.unsigned_abs() <= MOST_EXACT_DIGITS / length) {
+        return whole_power(base.trimmed(), whole as i32, scale);
     }
     if base.digits == 0 {
         return Ok(Decimal { digits: 0, scale });

@@ -46,10 +46,14 @@ impl Wide {
         const TERMS: u8 = 10;
         let twos = (self.0 / LN_2.0).round();
         let rest = (self + -(LN_2 * twos.into())) * 0.5_f64.powi(HALVINGS).into();
-        let mut excess = Self::from(0.0);
-        for term in (1..=TERMS).rev() {
-            excess = (excess + 1.0.into()) * rest / f64::from(term).into();
+        // The terms after the fifth are so small that a double holds all that matters of them.
+        let tail =
+            (6..=TERMS).rev().fold(0.0, |tail, term| (tail + 1.0) * rest.0 / f64::from(term));
+        let mut excess = Self::from(tail);
+        for coefficient in [1.0, 5.0, 20.0, 60.0, 120.0] {
+            excess = (excess + coefficient.into()) * rest;
         }
+        excess = excess / 120.0.into();
         for _ in 0..HALVINGS {
             excess = excess * (excess + 2.0.into());
         }
