@@ -162,7 +162,8 @@ async fn float_sums_are_exact_in_groups_totals_and_windows() {
     let sliding = "SELECT sum(CASE v WHEN 1 THEN 'inf'::float WHEN 2 THEN '-inf' ELSE x / x END) \
                    OVER (ORDER BY v ROWS 1 PRECEDING) FROM a ORDER BY v";
     assert_eq!(run(sliding).await.unwrap(), ["inf", "NaN", "-inf", "2.0"]);
-    assert_eq!(run("SELECT var_pop(1e15 + v), corr(-v, v) FROM a").await.unwrap(), ["1.25,-1.0"]);
+    let spread = "SELECT var_pop(1e15::float + v), corr(-v, v) FROM a";
+    assert_eq!(run(spread).await.unwrap(), ["1.25,-1.0"]);
 }
 
 #[tokio::test]
