@@ -57,6 +57,7 @@ what holds now, and [the benchmarks](../benchmarks/README.md) have the latest fi
 |---|---|
 | [What does the catalog cost a query?](catalog.md) | Two commits that are synced 0.2 s later, in 35 µs together. |
 | [How is a stored table written once, and kept?](stored-tables.md) | A write is a query whose result is its files, and a keeper with no memory repairs them. |
+| [Where do a file's copies go?](zones.md) | To near neighbours in other zones, on a ring of disk ids. |
 | [How are an object store's delays hidden?](far-files.md) | By fetching ahead for the same decoder, keeping short slices' bytes, and handing over footers. |
 | [What do other programs' files get wrong, or we about them?](other-writers.md) | Three wrong answers and two unreadable encodings, found by writing the same rows ten ways. |
 | [What stands between a damaged file and a worker?](damaged-files.md) | One page reader under every decoder, which verifies checksums and counts. |

@@ -177,6 +177,23 @@ def test_a_write_that_loses_all_its_random_rows_starts_over(cluster):
     assert run(cluster, "SELECT max(attempts_retried) > 0 FROM system.queries") == [(True,)]
 
 
+def test_copies_go_to_different_zones_and_a_whole_zone_may_be_lost(loaded):
+    """The table was loaded before the workers had zones, so its copies must also move apart."""
+    racks = [loaded.workers[:2], loaded.workers[2:]]
+    for number, rack in enumerate(racks):
+        for worker in rack:
+            worker.command += ["--zone", f"rack-{number}"]
+            revive(loaded, worker)
+    zones = run(loaded, "SELECT zone FROM system.workers ORDER BY name")
+    assert zones == [("rack-0",)] * 2 + [("rack-1",)] * 2
+    disks.wait_until_whole(loaded)
+    run(loaded, "INSERT INTO t SELECT * FROM t")
+    assert set(disks.copy_counts(racks[0])) == set(disks.copy_counts(racks[1]))
+    for worker in racks[0]:
+        worker.kill()
+    check(loaded, times=2)
+
+
 def test_a_scan_and_a_write_go_round_a_paused_holder(loaded):
     worker = fullest(loaded)
     worker.pause()

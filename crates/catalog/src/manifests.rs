@@ -142,7 +142,7 @@ fn catch_up(db: &Transaction, old: &Manifests) -> Result<Manifests> {
     }
     let disks = db.map("SELECT id, name, address, retiring FROM disks", &[], |row| {
         let disk = DiskId(row.get::<i64>(0)? as u64);
-        let holder = Arc::new(Holder { disk, name: row.get(1)?, address: row.get(2)? });
+        let holder = Arc::new(Holder { disk, name: row.get(1)?, address: row.get(2)?, zone: None });
         Ok((disk, KnownDisk { holder, retiring: row.get(3)? }))
     })?;
     Ok(Manifests { revision: db.counter(REVISION)?, tables, disks: disks.into_iter().collect() })

@@ -248,6 +248,7 @@ impl Driver {
         let rows = scheduler.workers().map(|worker| WorkerRow {
             name: worker.hello.name.clone(),
             address: worker.hello.address.clone(),
+            zone: worker.hello.zone.clone(),
             state: match worker.liveness {
                 Liveness::Active if worker.draining => WorkerState::Draining,
                 Liveness::Active if worker.cut_off => WorkerState::CutOff,

@@ -1,7 +1,7 @@
 //! Where a write to a stored table puts its files: on this disk, and on a few others.
 //!
-//! A file is reported only when all of its copies are synced. The others go to the disks that follow
-//! this one in the order of ids. That keeps the sets of disks that share a file few, so that in a
+//! A file is reported only when all of its copies are synced. The others go to the disks of other
+//! zones that follow this one in the order of ids. That keeps the sets of disks that share a file few, so that in a
 //! large cluster most pairs of failures lose nothing.
 
 use std::io::{self, Write};
@@ -14,16 +14,15 @@ use pivotwell_operators::failure::raise;
 use pivotwell_operators::write::{Destination, Draft};
 use pivotwell_protocol::{
     Bytes, Error, Failure, File, FileId, FileRequest, Holder, Result, SqlState, Stored,
-    TableTarget, Urgency,
+    TableTarget, Urgency, around, take_apart,
 };
-use rand::seq::SliceRandom;
 
 use crate::folder::Incoming;
 use crate::seal::seal;
 use crate::{FileStore, write_error};
 
-/// How many of the following disks a file's other copies are spread over.
-const NEIGHBOURS: usize = 8;
+/// So many disks may refuse a copy before the attempt fails.
+const MOST_REFUSALS: usize = 16;
 
 #[derive(Clone)]
 struct Table {
@@ -96,23 +95,28 @@ impl Table {
         };
         let keeps_own = self.target.disks.iter().any(|holder| holder.disk == self.own.disk);
         let syncing = self.store.on_disk(move |folder| folder.vouch_for(id, &admitted));
-        let wanted = self.target.copies - usize::from(keeps_own);
-        let copying = self.copy(held_by(vec![self.own.clone()]).into(), wanted);
-        let ((), mut holders) = futures::try_join!(syncing.map_err(write_error), copying)?;
+        let copying = self.copy(held_by(vec![self.own.clone()]).into(), keeps_own);
+        let ((), holders) = futures::try_join!(syncing.map_err(write_error), copying)?;
         if keeps_own {
-            holders.insert(0, self.own.clone());
             provisional.id = None;
         }
         Ok(held_by(holders))
     }
 
-    /// Has `wanted` other disks keep the file. For one that will not, it asks the next.
-    async fn copy(&self, file: Arc<File>, wanted: usize) -> Result<Vec<Arc<Holder>>> {
-        let mut candidates = self.candidates().into_iter();
+    /// Has other disks keep the file, and returns all of its holders. For one that will not, it asks
+    /// the next. Two copies share a zone only if no other zone takes one.
+    async fn copy(&self, file: Arc<File>, keeps_own: bool) -> Result<Vec<Arc<Holder>>> {
+        let turn = rand::random::<u32>() as usize;
+        let mut candidates = self.store.others(around(&self.own, &self.target.disks, turn));
         let (mut holders, mut refusals) = (Vec::new(), Vec::new());
-        while holders.len() < wanted {
-            let asked: Vec<_> = candidates.by_ref().take(wanted - holders.len()).collect();
-            if asked.is_empty() {
+        holders.extend(keeps_own.then(|| self.own.clone()));
+        while holders.len() < self.target.copies {
+            let mut chosen = holders.clone();
+            for _ in holders.len()..self.target.copies {
+                chosen.extend(take_apart(&mut candidates, &chosen));
+            }
+            let asked = chosen.split_off(holders.len());
+            if asked.is_empty() || refusals.len() > MOST_REFUSALS {
                 return Err(too_few_copies(&self.target, &refusals));
             }
             let request = FileRequest::Keep { file: file.clone(), urgency: Urgency::Statement };
@@ -128,16 +132,6 @@ impl Table {
             }
         }
         Ok(holders)
-    }
-
-    fn candidates(&self) -> Vec<Arc<Holder>> {
-        let disks = &self.target.disks;
-        let (before, after) = disks.split_at(disks.partition_point(|it| it.disk <= self.own.disk));
-        let mut ring: Vec<_> = after.iter().chain(before).cloned().collect();
-        ring.truncate(2 * NEIGHBOURS + self.target.copies);
-        let neighbours = NEIGHBOURS.min(ring.len());
-        ring[..neighbours].shuffle(&mut rand::rng());
-        self.store.others(ring)
     }
 }
 

@@ -6,10 +6,12 @@
 //!
 //! - A copy is deleted only if this very survey saw enough good, listed copies on other disks.
 //! - Files that have fewest copies are copied first, and moves come after all repairs.
+//! - A new copy goes to a neighbour of one that stays, and to another zone than those, if any other
+//!   has room. Copies that have had to share a zone are moved apart as soon as they can be.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
-use pivotwell_protocol::{Bytes, DiskId, FileId, Health, Inventory};
+use pivotwell_protocol::{Bytes, DiskId, FileId, Health, Inventory, NEIGHBOURS};
 
 /// Of one disk, as source and as target each.
 const TRANSFERS_AT_ONCE: usize = 6;
@@ -28,6 +30,8 @@ pub struct DiskState {
     pub retiring: bool,
     /// A transfer to it has failed lately.
     pub failing: bool,
+    /// A disk without one is in a zone of its own.
+    pub zone: Option<String>,
 }
 
 /// A disk that the survey does not name is gone.
@@ -121,6 +125,10 @@ struct Round<'a> {
     loads: BTreeMap<DiskId, Load>,
     /// The disks that may be given another copy now, the emptiest first.
     targets: BTreeSet<(u64, DiskId)>,
+    /// The disks that are meant to hold copies, in the order of their ids.
+    ring: Vec<DiskId>,
+    /// How many zones those are in.
+    zones: usize,
     mean_bytes: u64,
     plan: Plan,
 }
@@ -145,8 +153,8 @@ impl<'a> Round<'a> {
                 found.entry(id).or_default().push(Found { disk, size, health });
             }
         }
-        let (targets, plan) = Default::default();
-        let mut round = Self { survey, found, loads, targets, mean_bytes: 0, plan };
+        let (targets, ring, plan) = Default::default();
+        let mut round = Self { survey, found, loads, targets, ring, zones: 0, mean_bytes: 0, plan };
         let mut all_bytes = 0;
         for file in survey.files.iter().filter(|file| file.tended) {
             all_bytes += file.size.0 * file.copies as u64;
@@ -158,14 +166,27 @@ impl<'a> Round<'a> {
         for file in survey.files.iter().filter(|_| !survey.underway.is_empty()) {
             round.underway(file.id).for_each(|transfer| round.book(file, transfer));
         }
-        let staying = survey.disks.keys().filter(|&&disk| round.stays(disk));
-        round.mean_bytes = all_bytes / staying.count().max(1) as u64;
+        round.ring = survey.disks.keys().copied().filter(|&disk| round.stays(disk)).collect();
+        round.zones = round.count_zones(round.ring.iter().copied());
+        round.mean_bytes = all_bytes / round.ring.len().max(1) as u64;
         round
     }
 
     /// Whether the disk is present, and meant to hold copies.
     fn stays(&self, disk: DiskId) -> bool {
         self.loads.contains_key(&disk) && !self.survey.disks[&disk].retiring
+    }
+
+    fn zone(&self, disk: DiskId) -> Result<&'a str, DiskId> {
+        self.survey.disks.get(&disk).and_then(|state| state.zone.as_deref()).ok_or(disk)
+    }
+
+    fn count_zones(&self, disks: impl Iterator<Item = DiskId>) -> usize {
+        disks.map(|disk| self.zone(disk)).collect::<BTreeSet<_>>().len()
+    }
+
+    fn is_apart(&self, disk: DiskId, from: &[DiskId]) -> bool {
+        from.iter().all(|&other| self.zone(other) != self.zone(disk))
     }
 
     fn bytes(&self, disk: DiskId) -> u64 {
@@ -208,8 +229,10 @@ impl<'a> Round<'a> {
         for Found { disk, .. } in good {
             let fullest = self.firm(&copies).map(|holder| self.bytes(holder)).max().unwrap_or(0);
             let evens_out = self.bytes(disk) + file.size.0 < fullest;
-            let is_short = self.firm(&copies).count() < file.copies;
-            if is_short || self.stays(disk) && evens_out {
+            let firm: Vec<_> = self.firm(&copies).collect();
+            let adds_a_zone =
+                self.is_apart(disk, &firm) && self.count_zones(firm.iter().copied()) < file.copies;
+            if firm.len() < file.copies || self.stays(disk) && (evens_out || adds_a_zone) {
                 copies.listed.push(disk);
             }
         }
@@ -217,7 +240,13 @@ impl<'a> Round<'a> {
         best.sort_by_key(|&disk| {
             self.bytes(disk) + file.size.0 * u64::from(!file.holders.contains(&disk))
         });
-        best.truncate(file.copies);
+        if best.len() > file.copies {
+            let mut seen = BTreeSet::new();
+            let (apart, doubled): (Vec<_>, _) =
+                best.iter().partition(|&&it| seen.insert(self.zone(it)));
+            best = [apart, doubled].concat();
+            best.truncate(file.copies);
+        }
         if best.iter().filter(|&&disk| copies.health(disk) == Some(Health::Good)).count()
             == file.copies
         {
@@ -248,7 +277,15 @@ impl<'a> Round<'a> {
             let mut at_hand = at_hand.map(|found| found.disk).filter(|disk| !taken.contains(disk));
             let route = match at_hand.next() {
                 Some(disk) => Some((disk, disk)),
-                None => self.source(copies).zip(self.emptiest(copies, &taken)),
+                None => {
+                    let staying =
+                        self.firm(copies).chain(copies.listed.iter().filter(expected).copied());
+                    let staying: Vec<_> = staying.chain(taken.iter().copied()).collect();
+                    let near =
+                        Some(self.neighbours(copies, &staying, true)).filter(|it| !it.is_empty());
+                    let near = near.unwrap_or_else(|| self.neighbours(copies, &staying, false));
+                    self.source(copies).zip(self.emptiest(near))
+                }
             };
             let Some((source, target)) = route else { return };
             taken.push(target);
@@ -276,16 +313,28 @@ impl<'a> Round<'a> {
     }
 
     fn rebalance(&mut self, copies: &Copies) {
-        let size = self.survey.files[copies.position].size.0;
-        let fullest = self.firm(copies).max_by_key(|&disk| self.bytes(disk));
-        let Some(source) = fullest.filter(|&disk| self.bytes(disk) > self.mean_bytes) else {
+        let FileState { size: Bytes(size), copies: wanted, .. } =
+            self.survey.files[copies.position];
+        let others =
+            |disk| copies.listed.iter().copied().filter(|&it| it != disk).collect::<Vec<_>>();
+        let is_doubled = |&disk: &DiskId| !self.is_apart(disk, &others(disk));
+        let is_crowded = self.zones < self.ring.len()
+            && self.count_zones(self.firm(copies)) < wanted.min(self.zones);
+        let movable = self.firm(copies).filter(|disk| !is_crowded || is_doubled(disk));
+        let fullest = movable.max_by_key(|&disk| self.bytes(disk));
+        // A new disk can be filled only by its neighbours, who may all have less than the mean.
+        let margin = self.mean_bytes * IMBALANCE_PERCENT / 100;
+        let least = self.targets.first().map_or(u64::MAX, |&(bytes, _)| bytes);
+        let can_give =
+            |disk| self.bytes(disk) > self.mean_bytes.min(least.saturating_add(2 * margin));
+        let Some(source) = fullest.filter(|&disk| is_crowded || can_give(disk)) else { return };
+        let apart = is_crowded || !is_doubled(&source);
+        let Some(target) = self.emptiest(self.neighbours(copies, &others(source), apart)) else {
             return;
         };
-        let Some(target) = self.emptiest(copies, &[]) else { return };
         let (from, to) = (self.bytes(source), self.bytes(target));
-        let margin = self.mean_bytes * IMBALANCE_PERCENT / 100;
         let uneven = from > self.mean_bytes + margin || to + margin < self.mean_bytes;
-        if uneven && to + 2 * size <= from {
+        if is_crowded || uneven && to + 2 * size <= from {
             self.begin(copies.position, source, target);
         }
     }
@@ -295,12 +344,27 @@ impl<'a> Round<'a> {
         present.map(|(load, disk)| (load.sending, disk)).min().map(|(_, disk)| disk)
     }
 
-    fn emptiest(&self, copies: &Copies, taken: &[DiskId]) -> Option<DiskId> {
+    /// The disks that could take a copy, nearest on either side to the first of those that are
+    /// `staying`, and `apart` from all of them. A file's only copy may go anywhere.
+    fn neighbours(&self, copies: &Copies, staying: &[DiskId], apart: bool) -> Vec<DiskId> {
         let size = self.survey.files[copies.position].size.0;
-        let mut disks = self.targets.iter().map(|&(_, disk)| disk);
-        disks.find(|it| {
-            !copies.listed.contains(it) && !taken.contains(it) && self.loads[it].room >= size
-        })
+        let fits = |disk: &DiskId| {
+            let is_new = !copies.listed.contains(disk) && !staying.contains(disk);
+            let has_room = self.loads[disk].room >= size && !self.survey.disks[disk].failing;
+            is_new && has_room && (!apart || self.is_apart(*disk, staying))
+        };
+        let Some(first) = staying.first() else {
+            return self.targets.iter().map(|&(_, disk)| disk).find(fits).into_iter().collect();
+        };
+        let (before, after) = self.ring.split_at(self.ring.partition_point(|disk| disk < first));
+        let round_the_ring = || after.iter().chain(before).copied().filter(fits);
+        round_the_ring().take(NEIGHBOURS).chain(round_the_ring().rev().take(NEIGHBOURS)).collect()
+    }
+
+    /// Of those that may be given another copy now.
+    fn emptiest(&self, disks: Vec<DiskId>) -> Option<DiskId> {
+        let loaded = disks.into_iter().map(|disk| (self.bytes(disk), disk));
+        loaded.filter(|it| self.targets.contains(it)).min().map(|(_, disk)| disk)
     }
 
     /// Does nothing if either disk has its hands full.

@@ -25,6 +25,7 @@ struct FakeDisk {
     absent: Option<Presence>,
     retiring: bool,
     full: bool,
+    zone: Option<u64>,
 }
 
 fn file(number: usize) -> FileId {
@@ -55,7 +56,12 @@ impl World {
             let room = Bytes(if disk.full { 0 } else { u64::MAX });
             let present = Presence::Present(Inventory { room, copies, ..Inventory::default() });
             let presence = disk.absent.clone().unwrap_or(present);
-            DiskState { presence, retiring: disk.retiring, failing: false }
+            DiskState {
+                presence,
+                retiring: disk.retiring,
+                failing: false,
+                zone: disk.zone.map(|it| it.to_string()),
+            }
         };
         let disks = self.disks.iter().map(|(&id, disk)| (id, state(disk))).collect();
         let files = self.holders.iter().enumerate().map(|(number, holders)| {
@@ -221,6 +227,59 @@ fn any_faults_that_leave_a_copy_end_whole() {
         world.settle();
         world.assert_whole();
     }
+}
+
+impl World {
+    fn in_zones(disks: u64, files: usize, zone_of: impl Fn(u64) -> u64) -> Self {
+        let mut world = Self::new(disks, files);
+        (0..disks).for_each(|disk| world.disk(disk).zone = Some(zone_of(disk)));
+        world
+    }
+
+    fn files_in_one_zone(&self) -> usize {
+        self.holders.iter().filter(|it| self.disks[&it[0]].zone == self.disks[&it[1]].zone).count()
+    }
+}
+
+#[test]
+fn copies_share_a_zone_only_for_as_long_as_there_is_no_other() {
+    let mut world = World::in_zones(8, 80, |disk| disk / 4);
+    world.settle();
+    assert_eq!(world.files_in_one_zone(), 0);
+
+    (0..4).for_each(|disk| world.disk(disk).absent = Some(Presence::Gone));
+    world.settle();
+    world.assert_whole();
+    (0..4).for_each(|disk| world.disk(disk).absent = None);
+    world.settle();
+    world.assert_whole();
+    assert_eq!(world.files_in_one_zone(), 0);
+}
+
+#[test]
+fn few_pairs_of_disks_share_a_file_after_years_of_repairs() {
+    let mut dice = ChaCha8Rng::seed_from_u64(0);
+    let mut world = World::new(240, 240 * 20);
+    // Ids are drawn at random, so a new disk falls anywhere among the others.
+    let spread = |disk: &DiskId| DiskId(disk.0 << 32);
+    world.disks = world.disks.iter().map(|(id, disk)| (spread(id), disk.clone())).collect();
+    world.holders.iter_mut().flatten().for_each(|disk| *disk = spread(disk));
+    world.disks.values_mut().for_each(|disk| disk.zone = Some(dice.random_range(0..30)));
+    for _ in 0..60 {
+        let present = world.disks.iter().filter(|(_, disk)| disk.absent.is_none());
+        let lost = present.map(|(id, _)| id.0).nth(dice.random_range(0..240)).unwrap();
+        world.disk(lost).absent = Some(Presence::Gone);
+        world.disk(dice.random_range(0..240 << 32)).zone = world.disk(lost).zone;
+        world.settle();
+    }
+    world.assert_whole();
+    assert_eq!(world.files_in_one_zone(), 0);
+    let pairs: BTreeSet<_> =
+        world.holders.iter().map(|it| (it[0].min(it[1]), it[0].max(it[1]))).collect();
+    let held = || world.present().map(|disk| disk.copies.len());
+    println!("{} pairs, and {:?} to {:?} copies a disk", pairs.len(), held().min(), held().max());
+    assert!(pairs.len() * 30 < 240 * 239 / 2, "{} pairs share a file", pairs.len());
+    assert!(held().all(|copies| (24..=56).contains(&copies)));
 }
 
 fn epochs(epoch: Epoch) -> Epochs {

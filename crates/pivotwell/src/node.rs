@@ -79,6 +79,10 @@ pub struct WorkerFlags {
     /// Its name in system.workers, unique in the cluster. [default: the host's name and the port]
     #[arg(long, env = "PIVOTWELL_NAME")]
     name: Option<String>,
+    /// Its rack or its machine. The copies of a stored file go to different zones. [default: a zone
+    /// of its own]
+    #[arg(long, env = "PIVOTWELL_ZONE", value_name = "NAME")]
+    zone: Option<String>,
     /// Where to serve other nodes.
     #[arg(long, env = "PIVOTWELL_LISTEN", value_name = "HOST:PORT")]
     #[arg(default_value = "127.0.0.1:7001")]
@@ -198,6 +202,7 @@ pub async fn run_worker(flags: WorkerFlags) -> Result<()> {
         repair_rate: flags.repair_rate,
         dir,
         name,
+        zone: flags.zone.filter(|zone| !zone.is_empty()),
         listen: flags.listen,
         advertise: flags.advertise,
         http: flags.http,

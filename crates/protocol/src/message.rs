@@ -162,6 +162,8 @@ pub struct Hello {
     pub slots: u32,
     pub memory_budget: Bytes,
     pub disk: crate::Mount,
+    /// The rack or the machine that it would fail with.
+    pub zone: Option<String>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

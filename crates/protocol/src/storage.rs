@@ -66,6 +66,45 @@ pub struct Holder {
     pub disk: DiskId,
     pub name: String,
     pub address: String,
+    /// The failure domain. A disk without one is in a zone of its own.
+    pub zone: Option<String>,
+}
+
+/// A file's copies lie on disks that are this close to each other, in the order of their ids and
+/// leaving out those of the same zone. So few pairs of disks share a file, however many there are.
+pub const NEIGHBOURS: usize = 3;
+
+impl Holder {
+    pub fn shares_a_zone_with(&self, other: &Self) -> bool {
+        self.disk == other.disk || self.zone.is_some() && self.zone == other.zone
+    }
+}
+
+/// In how many zones these disks are.
+pub fn count_zones<'a>(disks: impl IntoIterator<Item = &'a Holder>) -> usize {
+    let zones = disks.into_iter().map(|it| it.zone.as_ref().ok_or(it.disk));
+    zones.collect::<std::collections::BTreeSet<_>>().len()
+}
+
+/// All of `disks`, which are in the order of their ids, in the order in which to ask them for a copy
+/// of a file of `holder`. `turn` picks one of its neighbours to come first.
+pub fn around(holder: &Holder, disks: &[Arc<Holder>], turn: usize) -> Vec<Arc<Holder>> {
+    let (before, after) = disks.split_at(disks.partition_point(|it| it.disk <= holder.disk));
+    let others = after.iter().chain(before).filter(|it| it.disk != holder.disk).cloned();
+    let (same_zone, mut ring): (Vec<_>, Vec<_>) =
+        others.partition(|it| it.shares_a_zone_with(holder));
+    let neighbours = NEIGHBOURS.min(ring.len());
+    ring[..neighbours].rotate_left(turn % neighbours.max(1));
+    [ring, same_zone].concat()
+}
+
+/// Takes the first of `candidates` that is in the zone of none of `holders`, or else the first.
+pub fn take_apart(
+    candidates: &mut Vec<Arc<Holder>>,
+    holders: &[Arc<Holder>],
+) -> Option<Arc<Holder>> {
+    let apart = candidates.iter().position(|it| !holders.iter().any(|h| h.shares_a_zone_with(it)));
+    (!candidates.is_empty()).then(|| candidates.remove(apart.unwrap_or(0)))
 }
 
 /// What a stored file must hold, and where to look for it. Two are equal wherever they lie.

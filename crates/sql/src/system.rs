@@ -46,6 +46,7 @@ pub trait Live: Send + Sync + 'static {
 pub struct WorkerRow {
     pub name: String,
     pub address: String,
+    pub zone: Option<String>,
     pub state: WorkerState,
     pub slots: u32,
     pub memory_budget: Bytes,

@@ -272,6 +272,7 @@ mod tests {
 
     fn hello(version: &str) -> Hello {
         Hello {
+            zone: None,
             name: "worker-0".into(),
             address: "127.0.0.1:1".into(),
             version: version.into(),

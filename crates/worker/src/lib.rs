@@ -42,6 +42,8 @@ use crate::node::{Node, Threads};
 #[derive(Clone, Debug)]
 pub struct Config {
     pub name: String,
+    /// The rack or the machine that it would fail with.
+    pub zone: Option<String>,
     /// The `host:port` on which to serve outputs.
     pub listen: String,
     /// Where other nodes reach `listen`, if not at the address that it binds.

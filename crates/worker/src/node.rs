@@ -108,6 +108,7 @@ impl Node {
                 slots: config.slots as u32,
                 memory_budget: config.memory,
                 disk: stored.mount(),
+                zone: config.zone.clone(),
             },
             stored,
             state,
@@ -196,8 +197,12 @@ fn destinations(
     network: &Threads,
 ) -> Arc<Destinations> {
     let network = network.handle.clone();
-    let own =
-        Holder { disk: stored.mount().id, name: config.name.clone(), address: address.into() };
+    let own = Holder {
+        disk: stored.mount().id,
+        name: config.name.clone(),
+        address: address.into(),
+        zone: config.zone.clone(),
+    };
     Arc::new(move |target| match target {
         Target::Table(table) => Ok(stored.destination(table, own.clone())),
         Target::Folder(folder) => {

@@ -32,6 +32,7 @@ impl Coordinator {
         let listener = socket::listen("127.0.0.1:0").await.unwrap();
         let dir = TempDir::new().unwrap();
         let config = Config {
+            zone: None,
             name: "worker-0".into(),
             listen: "127.0.0.1:0".into(),
             advertise: None,

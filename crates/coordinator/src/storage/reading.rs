@@ -11,7 +11,7 @@ use futures::FutureExt;
 use futures::future::BoxFuture;
 use pivotwell_catalog::{Entry, Manifest, Manifests, Table};
 use pivotwell_planner::query::ListedFile;
-use pivotwell_protocol::{DiskId, Error, File, Holder, Result, SqlState, Stored};
+use pivotwell_protocol::{DiskId, Error, File, Holder, Result, SqlState, Stored, count_zones};
 use pivotwell_sql::tables::{FileCounts, StoredFiles};
 
 use super::Storage;
@@ -55,8 +55,13 @@ impl StoredFiles for Storage {
         let manifests = self.0.catalog.manifests()?;
         let manifest = manifest_of(&manifests, table)?;
         let (copies, roster) = (manifest.layout.copies, self.0.roster.borrow());
-        let short =
-            |it: &&Entry| it.holders.iter().filter(|&&disk| roster.serves(disk)).count() < copies;
+        let zones = copies.min(count_zones(roster.writable().iter().map(Arc::as_ref)));
+        let has_zones = roster.members.values().any(|member| member.holder.zone.is_some());
+        let short = |entry: &&Entry| {
+            let members = entry.holders.iter().filter_map(|disk| roster.members.get(disk));
+            let serving = members.filter(|it| it.serves()).map(|it| &*it.holder);
+            serving.clone().count() < copies || has_zones && count_zones(serving) < zones
+        };
         Ok(FileCounts {
             files: manifest.files().count() as u64,
             under_replicated: manifest.files().filter(short).count() as u64,

@@ -73,10 +73,10 @@ impl Roster {
                 }
             }
         }
-        for (disk, WorkerRow { name, address, disk: mount, .. }) in live {
+        for (disk, WorkerRow { name, address, zone, disk: mount, .. }) in live {
             let earlier = self.members.get(&disk);
             let member = Member {
-                holder: Arc::new(Holder { disk, name, address }),
+                holder: Arc::new(Holder { disk, name, address, zone }),
                 run: mount.run,
                 live: true,
                 draining: false,

@@ -216,7 +216,8 @@ impl Storage {
             let failed =
                 member.and_then(|it| it.failed_at).is_some_and(|at| at.elapsed() < SHUNNED);
             let failing = failed || member.is_some_and(|it| it.draining);
-            (*disk, DiskState { presence, retiring, failing })
+            let zone = member.and_then(|it| it.holder.zone.clone());
+            (*disk, DiskState { presence, retiring, failing, zone })
         });
         states.collect()
     }
@@ -229,8 +230,10 @@ impl Storage {
         all: &Manifests,
     ) -> Result<()> {
         let answered = asked.inventories.keys().map(|disk| asked.members[disk].holder.clone());
-        let is_news =
-            |it: &Arc<Holder>| all.disks.get(&it.disk).is_none_or(|known| known.holder != *it);
+        let is_news = |it: &Arc<Holder>| {
+            let known = all.disks.get(&it.disk).map(|known| &known.holder);
+            known.is_none_or(|known| known.name != it.name || known.address != it.address)
+        };
         let seen: Vec<_> = answered.filter(is_news).collect();
         let listed: BTreeSet<_> = entries.iter().flat_map(|(_, entry)| &entry.holders).collect();
         let is_spent = |disk: &&DiskId| {

@@ -16,9 +16,8 @@ use futures::{StreamExt, TryStreamExt, stream};
 use pivotwell_catalog::Change;
 use pivotwell_protocol::{
     DiskId, Error, File, FileId, FileReply, FileRequest, Holder, Result, SqlState, Stored,
-    TableTarget, Target, Tenure, Urgency, WriteId, WrittenFile,
+    TableTarget, Target, Tenure, Urgency, WriteId, WrittenFile, around, take_apart,
 };
-use rand::seq::IndexedRandom;
 
 use super::Storage;
 use super::roster::{Member, Roster};
@@ -125,8 +124,12 @@ impl Write {
         let mut disks = self.storage.0.roster.borrow().writable();
         let mut failure = too_few_workers(table, *copies, disks.len());
         disks.retain(|disk| stored.holders.iter().all(|holder| holder.disk != disk.disk));
-        let tried: Vec<_> = disks.sample(&mut rand::rng(), DISKS_TRIED + copies).cloned().collect();
-        for disk in tried {
+        let mut candidates = match stored.holders.first() {
+            Some(holder) => around(holder, &disks, stored.id.part as usize),
+            None => disks,
+        };
+        for _ in 0..DISKS_TRIED + copies {
+            let Some(disk) = take_apart(&mut candidates, &stored.holders) else { break };
             let request = FileRequest::Keep { file: file.clone(), urgency: Urgency::Statement };
             match self.ask(&disk, request).await {
                 Ok(_) => stored.holders.push(disk),

@@ -141,6 +141,7 @@ impl Story {
             address,
             version: String::new(),
             slots: 1,
+            zone: None,
             memory_budget,
             disk: Mount { id: DiskId(at.0.into()), run: 0 },
         });

@@ -101,7 +101,7 @@ impl Machine {
     pub fn hello(&self) -> Hello {
         let (name, disk) = (self.id.to_string(), Mount { id: DiskId(self.id.into()), run: 0 });
         let (address, version, memory_budget) = (name.clone(), String::new(), Bytes::mib(2900));
-        Hello { name, address, version, slots: 1, memory_budget, disk }
+        Hello { name, address, version, slots: 1, memory_budget, disk, zone: None }
     }
 
     pub fn obey(&mut self, order: Order) {

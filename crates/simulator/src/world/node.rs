@@ -106,7 +106,8 @@ impl World {
         state.streams.insert(worker, Stream { orders_at: time, reports_at: time });
         let (name, address) = (format!("worker-{node}"), node.to_string());
         let (version, disk) = Default::default();
-        let hello = Hello { name, address, version, slots, memory_budget: MEMORY, disk };
+        let hello =
+            Hello { name, address, version, slots, memory_budget: MEMORY, disk, zone: None };
         self.report(worker, Report::Hello(hello));
         self.at(self.now + HEARTBEAT, Happening::Heartbeat { worker });
     }

@@ -87,6 +87,7 @@ pub fn workers(rows: &[WorkerRow]) -> Result<RecordBatch> {
         .text("disk", |it| Some(it.disk.id.to_string()))
         .count("stored_files", |it| it.stored_files)
         .count("stored_bytes", |it| it.stored_bytes.0)
+        .text("zone", |it| it.zone.clone())
         .count("broken_links", |it| u64::from(it.broken_links))
         .finish()
 }
