@@ -32,3 +32,20 @@ since gone to disk is cut into other frames, and a mistake there would be a wron
   readmitted when all others have failed a query.
 - **Sparing readers let second attempts start without their inputs.** A task that had built its broadcast
   went on after the holder's loss, was raced, and its rivals failed twelve times.
+
+## A slow holder
+
+A worker that is slow in everything already gets few slices, and so holds little. One that is slow only in
+bandwidth computes its full share and then keeps every reader waiting. On 16 workers of the test bed, with
+one at an eighth of its bandwidth, the join took 2.6 and 2.3 times as long.
+
+| Option | |
+|---|---|
+| The holder reports its own backlog | Short replies vanish into socket buffers, so it sees none. Not built. |
+| Copy its outputs to another worker | The copy comes through the same slow card. Not built. |
+| **Readers compare their holders, and its outputs are computed again** | A reader asks all holders for the same buckets, so it has the comparison for nothing. The readers start again, which the first query pays for. |
+
+A holder with more rows is allowed more time, or a skewed one would be relieved and its successor after it.
+It can still be wrong: on a busy machine a healthy worker was called slow in a cluster's very first query, and
+rested for 30 s. We guess that it was late with its handshakes, which no longer count. The damage is bounded,
+since a query relieves at most one worker in sixteen, and no more than that rest.

@@ -252,6 +252,7 @@ impl Driver {
             state: match worker.liveness {
                 Liveness::Active if worker.draining => WorkerState::Draining,
                 Liveness::Active if worker.cut_off => WorkerState::CutOff,
+                Liveness::Active if worker.resting => WorkerState::Slow,
                 Liveness::Active => WorkerState::Active,
                 Liveness::Silent => WorkerState::Silent,
             },

@@ -20,6 +20,7 @@ mod disk;
 mod flat;
 mod frame;
 mod keys;
+mod laggards;
 mod merge;
 mod numbers;
 mod packed;

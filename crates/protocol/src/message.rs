@@ -183,6 +183,8 @@ pub struct Heartbeat {
     pub pinned: bool,
     /// What it has found of its links since the last heartbeat, by the address of the other end.
     pub links: Vec<(String, LinkHealth)>,
+    /// The holders, by address, for which a query's readers are waiting far longer than for others.
+    pub laggards: Vec<(QueryId, String)>,
 }
 
 /// What attempts that crashed or would not stop have left behind. Only a restart frees it.

@@ -23,6 +23,7 @@ mod restarts;
 mod run;
 mod scheduler;
 mod shares;
+mod slow_holders;
 mod stragglers;
 mod takeover;
 mod trace;

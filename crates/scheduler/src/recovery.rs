@@ -48,11 +48,17 @@ impl Suspicions {
         !self.shunned.contains(&worker) && self.slow.get(&worker).is_none_or(|&until| until <= now)
     }
 
+    /// For the rest of the query, unless no other worker is left.
+    pub fn avoid(&mut self, worker: WorkerId) {
+        self.slow.insert(worker, Duration::MAX);
+    }
+
     /// Two attempts had the same slice, so their times compare the workers and nothing else.
     pub fn compare(&mut self, winner: &Attempt, loser: &Attempt, now: Duration) {
         let (won_in, lost_in) = (now - winner.started_at, now - loser.started_at);
         if lost_in > won_in * SLOW_FACTOR {
-            self.slow.insert(loser.worker, now + lost_in * SLOW_FACTOR.pow(2));
+            let until = self.slow.entry(loser.worker).or_default();
+            *until = (now + lost_in * SLOW_FACTOR.pow(2)).max(*until);
         }
     }
 }
@@ -188,11 +194,12 @@ impl Run {
         }
     }
 
-    /// The worker has gone, fallen silent or been cut off.
+    /// The worker has gone, fallen silent, been cut off or been found slow to serve.
     pub fn do_without(&mut self, cx: &mut Context<'_>, worker: WorkerId) {
         let what = match cx.workers.get(worker) {
-            Some(it) if it.liveness == Liveness::Active => "was cut off from its peers",
-            Some(_) => "fell silent",
+            Some(it) if it.liveness == Liveness::Silent => "fell silent",
+            Some(it) if it.cut_off => "was cut off from its peers",
+            Some(_) => "was slow to serve its outputs",
             None => "left",
         };
         self.trace.fault(cx.now, Some(worker), what);
@@ -200,7 +207,7 @@ impl Run {
         self.lose_outputs(cx, worker);
     }
 
-    /// What a holder that is only cut off has, and nobody could compute again, is still read from it.
+    /// What a holder that still answers has, and nobody could compute again, is still read from it.
     pub fn lose_outputs(&mut self, cx: &mut Context<'_>, holder: WorkerId) {
         let answers =
             is(cx, holder, Liveness::Active) && !self.suspicions.shunned.contains(&holder);

@@ -20,6 +20,7 @@ use crate::poison::Poison;
 use crate::recovery::Suspicions;
 use crate::release::{Custody, Page, Releases};
 use crate::shares::Shares;
+use crate::slow_holders::Complaints;
 use crate::takeover::Takeover;
 use crate::trace::Trace;
 use crate::workers::Workers;
@@ -55,6 +56,7 @@ pub struct Run {
     pub suspicions: Suspicions,
     pub poison: Poison,
     pub files: MissingFiles,
+    pub complaints: Complaints,
     pub totals: Totals,
     pub trace: Box<Trace>,
     /// The workers that have been sent the program.
@@ -94,6 +96,7 @@ impl Run {
             suspicions: Suspicions::default(),
             poison: Poison::default(),
             files: MissingFiles::default(),
+            complaints: Complaints::default(),
             totals: Totals { plan_version: PlanVersion(1), ..Totals::default() },
             trace: Box::default(),
             opened: BTreeSet::new(),

@@ -217,6 +217,9 @@ impl Scheduler {
                 for (query, error) in heartbeat.evicted {
                     self.with_run(query, actions, |run, _| run.fail(error));
                 }
+                for (query, holder) in &heartbeat.laggards {
+                    self.with_run(*query, actions, |run, cx| run.complain(cx, worker, holder));
+                }
                 for (query, attempt, counts) in &heartbeat.running {
                     self.with_run(*query, actions, |run, cx| run.progress(cx, *attempt, counts));
                 }
@@ -290,6 +293,7 @@ impl Scheduler {
         dead.into_iter().for_each(|worker| self.remove_worker(worker, actions));
         self.restart_worn(actions);
         self.dismiss_drained(actions);
+        self.workers.end_rests(self.now);
         self.review_links(actions);
         for (worker, pace) in self.workers.out_of_pace() {
             actions.push(Action::Send { worker, order: Order::Pace(pace) });

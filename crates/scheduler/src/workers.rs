@@ -12,6 +12,7 @@ use pivotwell_protocol::{
 use crate::links::{Links, choose_detours};
 use crate::patience::{self, Patience};
 use crate::shares::Dearness;
+use crate::slow_holders::Rests;
 use crate::stragglers::Slowness;
 
 /// After this long a worker's stream is ended, and what it holds is given up for good.
@@ -36,6 +37,8 @@ pub struct Worker {
     pub stalled: BTreeSet<QueryId>,
     /// Many of its peers reach it only through the coordinator. It gets no tasks.
     pub cut_off: bool,
+    /// It has lately kept many readers waiting. It gets no tasks.
+    pub resting: bool,
     /// How many peers it does not reach directly.
     pub broken_links: u32,
     /// The workers that it was last told to try as detours.
@@ -74,6 +77,7 @@ pub struct Workers {
     patience: Patience,
     by_address: BTreeMap<String, WorkerId>,
     links: Links,
+    rests: Rests,
     /// Since when a change of workers or of links has waited for a review.
     unreviewed_since: Option<Duration>,
     is_changed: bool,
@@ -109,7 +113,7 @@ impl Worker {
     }
 
     fn is_willing(&self) -> bool {
-        self.liveness == Liveness::Active && !self.draining
+        self.liveness == Liveness::Active && !self.draining && !self.resting
     }
 
     /// Whether it can take a task of a query that has not stalled. Those that have can keep their
@@ -183,6 +187,7 @@ impl Workers {
                 pinned: false,
                 stalled: BTreeSet::new(),
                 cut_off: false,
+                resting: false,
                 broken_links: 0,
                 detours: Vec::new(),
                 memory_peak,
@@ -319,6 +324,27 @@ impl Workers {
             self.update(id, |it| (it.cut_off, it.broken_links, it.detours) = now);
         }
         Some(Review { before, cut_off, detours })
+    }
+
+    pub fn at(&self, address: &str) -> Option<WorkerId> {
+        self.by_address.get(address).copied()
+    }
+
+    pub fn count(&self) -> usize {
+        self.all.len()
+    }
+
+    /// Gives a slow holder no tasks for a while, if the cluster can spare it.
+    pub fn rest(&mut self, id: WorkerId, now: Duration) {
+        if self.rests.begin(id, self.by_load.len(), now) {
+            self.update(id, |worker| worker.resting = true);
+        }
+    }
+
+    pub fn end_rests(&mut self, now: Duration) {
+        for id in self.rests.rested(now) {
+            self.update(id, |worker| worker.resting = false);
+        }
     }
 
     pub fn pace(&self) -> Pace {

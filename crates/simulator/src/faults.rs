@@ -13,9 +13,7 @@ use crate::Random;
 pub enum Fault {
     /// The process dies, and is started again with nothing. If its machine went with it, the
     /// coordinator sees no end of the stream.
-    Crash {
-        noticed: bool,
-    },
+    Crash { noticed: bool },
     /// It neither works nor answers, and then goes on as if nothing had happened.
     Pause,
     /// It works and serves its peers, but its stream to the coordinator stands still.
@@ -27,13 +25,12 @@ pub enum Fault {
     /// No node can call it, though its stream to the coordinator is well.
     Firewalled,
     /// So many in a hundred of all pairs of workers cannot reach each other.
-    CutLinks {
-        percent: u64,
-    },
+    CutLinks { percent: u64 },
     /// It and the workers before it reach each other and the coordinator, and no other worker.
     CutOffGroup,
     /// Some of what it holds is damaged.
     Corrupt,
+    /// It computes and serves slowly.
     Slow,
     /// It refuses every broadcast.
     Full,

@@ -38,6 +38,7 @@ fn the_promises_hold_and_the_rare_branches_are_reached() {
         "a draining worker was let go",
         "a drain ran out of time",
         "a relay ran",
+        "a reader waited for a slow holder",
         "a read went through a third worker",
         "a read went through the coordinator",
         "runs in which a worker was cut off",

@@ -74,6 +74,8 @@ pub enum WorkerState {
     /// Many of its peers reach it only through the coordinator, so it is given no tasks.
     #[display("cut off")]
     CutOff,
+    /// It has lately kept many readers waiting, so it is given no tasks for a while.
+    Slow,
     /// Its copies are moving to other workers.
     Retiring,
     Retired,
@@ -82,12 +84,13 @@ pub enum WorkerState {
 }
 
 impl WorkerState {
-    pub const ALL: [Self; 8] = [
+    pub const ALL: [Self; 9] = [
         Self::Joining,
         Self::Active,
         Self::Draining,
         Self::Silent,
         Self::CutOff,
+        Self::Slow,
         Self::Retiring,
         Self::Retired,
         Self::Ahead,

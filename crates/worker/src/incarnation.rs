@@ -280,6 +280,7 @@ impl Incarnation {
             running: running.collect(),
             links,
             evicted: self.node.disk.evicted(),
+            laggards: self.node.peers.laggards(),
         }))
     }
 

@@ -16,6 +16,7 @@ use std::pin::Pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 use std::task::{Context, Poll};
+use std::time::Instant;
 
 use arrow::array::RecordBatch;
 use arrow::datatypes::SchemaRef;
@@ -31,6 +32,7 @@ use pivotwell_protocol::{Blocks, ExchangeId, Failure, Manifest, QueryId, Rows};
 use super::cursor::{Cursor, conform};
 use super::flat;
 use super::frame::Frame;
+use super::laggards::Laggards;
 use super::merge::{BATCH, Merger, PAGE};
 use super::size::compact_bytes;
 use super::store::OutputStore;
@@ -60,6 +62,9 @@ pub trait Remote: Send + Sync {
 
     /// These holders are about to be asked, in this order. A transport may connect ahead.
     fn expect(&self, _holders: Vec<String>) {}
+
+    /// This holder is taking far longer than the others. It is said again for as long as it is so.
+    fn lags(&self, _query: QueryId, _holder: &str) {}
 }
 
 /// One worker's way to all outputs. Cheap to clone.
@@ -156,6 +161,7 @@ impl ExchangeReadExec {
             local: Box::new(local),
             waiting,
             fetching: SelectAll::new(),
+            laggards: Laggards::default(),
             buffers: MemoryConsumer::new("exchange reader").register(store.pool()),
             buffered_bytes: 0,
             max_buffered_bytes: if many { MAX_BUFFERED_BYTES_OF_MANY } else { MAX_BUFFERED_BYTES },
@@ -174,6 +180,7 @@ struct Reading {
     local: Box<dyn Iterator<Item = Result<RecordBatch, Failure>> + Send>,
     waiting: VecDeque<Request>,
     fetching: SelectAll<BoxStream<'static, Result<Arrival, Failure>>>,
+    laggards: Laggards,
     /// What the holders in `fetching` could send ahead, and as much of it as the pool granted.
     buffered_bytes: usize,
     max_buffered_bytes: usize,
@@ -186,7 +193,7 @@ struct Reading {
 
 enum Arrival {
     Rows(RecordBatch),
-    Ended { buffer_bytes: usize },
+    Ended { holder: String, buffer_bytes: usize },
 }
 
 impl Reading {
@@ -207,6 +214,7 @@ impl Reading {
                 return;
             }
             self.buffered_bytes = total;
+            self.laggards.asked(request);
             let frames = self.remote.fetch(request);
             let receiver = self.waiting.pop_front().map(Receiver::new);
             self.fetching.extend(receiver.map(|receiver| arrivals(receiver, frames, buffer_bytes)));
@@ -226,7 +234,8 @@ impl Reading {
             }
             let rows = match self.fetching.poll_next_unpin(cx)? {
                 Poll::Ready(Some(Arrival::Rows(rows))) => rows,
-                Poll::Ready(Some(Arrival::Ended { buffer_bytes })) => {
+                Poll::Ready(Some(Arrival::Ended { holder, buffer_bytes })) => {
+                    self.laggards.ended(&holder);
                     self.buffered_bytes -= buffer_bytes;
                     self.buffers.resize(self.buffered_bytes.min(self.buffers.size()));
                     self.ask_more_holders();
@@ -250,7 +259,10 @@ impl Stream for Reading {
         if let Some(failure) = &self.failure {
             return Poll::Ready(Some(Err(raise(failure.clone()))));
         }
-        let batch = ready!(self.poll_group(cx)).and_then(|group| {
+        self.laggards.advance(Instant::now());
+        let group = self.poll_group(cx);
+        self.laggards.iter().for_each(|(query, holder)| self.remote.lags(query, holder));
+        let batch = ready!(group).and_then(|group| {
             group.map(|group| flat::restore(&group, &self.schema)).transpose().map_err(broken)
         });
         match &batch {
@@ -278,7 +290,8 @@ fn arrivals(
                 return Ok(Some((Arrival::Rows(rows), Some((receiver, frames)))));
             }
         }
-        Ok(Some((Arrival::Ended { buffer_bytes }, None)))
+        let holder = receiver.request().holder.clone();
+        Ok(Some((Arrival::Ended { holder, buffer_bytes }, None)))
     })
     .boxed()
 }

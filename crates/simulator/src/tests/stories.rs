@@ -250,6 +250,23 @@ fn a_lost_broadcast_stops_only_the_workers_that_may_not_have_built_it() {
     assert_eq!(story.released, [first.attempt, built.attempt]);
 }
 
+#[test]
+fn what_a_slow_holder_has_is_computed_again_by_another() {
+    let (mut story, holder) = Story::in_mid_probe_of(false);
+    let (probing, readers) =
+        (story.running[0].1.stage, WORKERS.into_iter().filter(|&it| it != holder));
+    for worker in readers {
+        let laggards = vec![(QUERY, holder.to_string())];
+        let report = Report::Heartbeat(Heartbeat { laggards, ..Heartbeat::default() });
+        story.step(Event::Reported { worker, report });
+    }
+    for (worker, task) in std::mem::take(&mut story.running) {
+        story.end(worker, &task, Err(Failure::Cancelled));
+    }
+    let [(worker, again)] = &story.running[..] else { panic!("{:?}", story.running) };
+    assert!(*worker != holder && again.stage < probing);
+}
+
 /// The first task of a stored scan fails with `state`, for want of its file.
 fn missing_a_file(state: SqlState) -> (Story, FileId) {
     let mut story = Story::in_stored_scan();

@@ -21,6 +21,7 @@ use crate::faults::{Fault, Strike};
 pub const READ_DEADLINE: Duration = Duration::from_secs(2);
 const LONGEST_RESTART: Duration = Duration::from_secs(25);
 const TIME_TO_FIND_A_DETOUR: Duration = Duration::from_millis(500);
+const TIME_OF_A_SLOW_REPLY: Duration = Duration::from_secs(1);
 const HEARTBEAT: Duration = Duration::from_millis(200);
 
 type OutputKey = (QueryId, AttemptId, ExchangeId);
@@ -42,6 +43,8 @@ pub struct Node {
     pub detours: Vec<usize>,
     /// The peers whose links it reports on, until they have healed.
     doubted: BTreeSet<usize>,
+    /// The slow holders that attempts wait for.
+    laggards: BTreeSet<(QueryId, AttemptId, usize)>,
     slow_until: Duration,
     full_until: Duration,
     wear: Wear,
@@ -195,7 +198,13 @@ impl World {
             self.nodes[node].doubted.retain(|&peer| !healed(peer));
         }
         let links = links.iter().map(|(to, health)| (to.to_string(), *health)).collect();
-        let beat = Heartbeat { running, links, wear, pinned, ..Heartbeat::default() };
+        let Node { laggards, running: attempts, .. } = &mut self.nodes[node];
+        laggards.retain(|it| attempts.contains_key(&(it.0, it.1)));
+        let laggards: Vec<_> = laggards.iter().map(|it| (it.0, it.2.to_string())).collect();
+        if !laggards.is_empty() {
+            self.coverage.note("a reader waited for a slow holder");
+        }
+        let beat = Heartbeat { running, links, laggards, wear, pinned, ..Heartbeat::default() };
         let arrival = self.report(worker, Report::Heartbeat(beat)).unwrap_or_default();
         self.at(arrival.max(self.now + HEARTBEAT), Happening::Heartbeat { worker });
     }
@@ -284,7 +293,7 @@ impl World {
             .fragment
             .joins()
             .find(|join| join.build.broadcast.is_some() && self.now < self.nodes[node].full_until);
-        let mut broken = BTreeSet::new();
+        let mut holders = BTreeSet::new();
         let mut outcome = match refused {
             Some(join) => Err(Failure::Refused {
                 join: join.id,
@@ -292,8 +301,9 @@ impl World {
                 available: Bytes(0),
             }),
             None => {
-                let fetch =
-                    &mut |blocks: &Blocks| self.fetch_blocks(node, task.query, blocks, &mut broken);
+                let fetch = &mut |blocks: &Blocks| {
+                    self.fetch_blocks(node, task.query, blocks, &mut holders)
+                };
                 Execution {
                     case: &self.witnesses[task.query.index()].case,
                     task,
@@ -305,6 +315,14 @@ impl World {
         };
         if let Ok((finished, _)) = &outcome {
             self.witnesses[task.query.index()].note_work(task, &finished.counts);
+        }
+        let (whole, broken): (BTreeSet<usize>, _) =
+            holders.iter().partition(|&&it| self.calls(Some(node), it));
+        for holder in whole {
+            if self.now < self.nodes[holder].slow_until {
+                took += TIME_OF_A_SLOW_REPLY;
+                self.nodes[node].laggards.insert((task.query, task.attempt, holder));
+            }
         }
         if !broken.is_subset(&self.nodes[node].doubted) {
             took += TIME_TO_FIND_A_DETOUR;
@@ -395,14 +413,14 @@ impl World {
         reader: usize,
         query: QueryId,
         blocks: &Blocks,
-        broken: &mut BTreeSet<usize>,
+        called: &mut BTreeSet<usize>,
     ) -> Result<Vec<Rc<Stored>>, Failure> {
         let manifest = &self.nodes[reader].manifests[&(query, blocks.exchange)];
         let outputs = manifest.locate(&blocks.outputs).expect("the manifest lists what is read");
         let held = outputs.iter().filter(|output| output.rows.0 > 0);
         held.map(|output| {
             let holder = &manifest.holders[output.holder as usize];
-            broken.extend(holder.parse().ok().filter(|&it| !self.calls(Some(reader), it)));
+            called.extend(holder.parse().ok().filter(|&it: &usize| it != reader));
             self.fetch(Some(reader), holder, (query, output.attempt, blocks.exchange))
         })
         .collect()

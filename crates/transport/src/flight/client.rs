@@ -17,7 +17,7 @@ use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt};
 use http_body_util::BodyExt;
 use parking_lot::Mutex;
 use pivotwell_operators::exchange::{Frame, Remote, Request};
-use pivotwell_protocol::{Error, Failure, SqlState};
+use pivotwell_protocol::{Error, Failure, QueryId, SqlState};
 use tokio::runtime::Handle;
 use tonic::body::Body;
 use tonic::codegen::{Service, http};
@@ -53,19 +53,30 @@ pub struct Client {
     pub(super) links: Arc<Mutex<Links>>,
     /// The bytes that it has fetched for other nodes.
     pub(super) forwarded: Arc<AtomicU64>,
+    /// The holders that readers have found to lag, with when they last said so.
+    laggards: Arc<Mutex<HashMap<(QueryId, String), Instant>>>,
 }
 
 impl Client {
     /// Connections and deadlines run on `sockets`, which should never be kept busy for long.
     pub fn new(sockets: Handle) -> Self {
-        let (connections, links, forwarded): (Arc<Connections>, _, _) = Default::default();
+        let (connections, links, forwarded, laggards): (Arc<Connections>, _, _, _) =
+            Default::default();
         sockets.spawn(close_idle(Arc::downgrade(&connections)));
-        Self { sockets, connections, most_connections: usize::MAX, links, forwarded }
+        Self { sockets, connections, most_connections: usize::MAX, links, forwarded, laggards }
     }
 
     /// Beyond this many, a new connection closes the one that has been idle for longest.
     pub fn keeping(self, most_connections: usize) -> Self {
         Self { most_connections, ..self }
+    }
+
+    /// The holders that readers are now waiting for, unless a broken link or a handshake explains it.
+    pub fn laggards(&self) -> Vec<(QueryId, String)> {
+        let mut laggards = self.laggards.lock();
+        laggards.retain(|_, said_at| said_at.elapsed() < 3 * INTERVAL);
+        let is_excused = |holder: &str| self.is_broken(holder) || self.is_shaking_hands(holder);
+        laggards.keys().filter(|(_, holder)| !is_excused(holder)).cloned().collect()
     }
 
     pub fn forwarded_bytes(&self) -> u64 {
@@ -192,6 +203,10 @@ impl Remote for Client {
             ),
         };
         self.call(&request.holder, &Wanted::Outputs(Cow::Borrowed(request))).map_err(blame).boxed()
+    }
+
+    fn lags(&self, query: QueryId, holder: &str) {
+        self.laggards.lock().insert((query, holder.to_owned()), Instant::now());
     }
 
     fn expect(&self, mut holders: Vec<String>) {

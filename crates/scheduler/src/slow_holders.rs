@@ -1,0 +1,112 @@
+//! Keeps a shuffle from going at the pace of its slowest holder.
+//!
+//! A worker may compute as fast as any and still serve slowly. Racing a reader is then no use, since
+//! the second attempt calls the same holder. So once many readers of a query are waiting for one
+//! holder, its outputs are computed again elsewhere. A cluster that can spare it also gives it no tasks
+//! for a while, and for longer each time that it proves still slow.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use pivotwell_protocol::WorkerId;
+
+use crate::run::{Context, Run};
+
+/// Many readers are a quarter of the workers, within these bounds. Fewer may have slow links.
+const MANY_READERS: (usize, usize) = (2, 12);
+/// Complaints count together if they come within this time.
+const AT_ONCE: Duration = Duration::from_secs(1);
+/// At most one worker in this many is done without.
+const SPARED_DIVISOR: usize = 16;
+const FIRST_REST: Duration = Duration::from_secs(30);
+const LONGEST_REST: Duration = Duration::from_secs(480);
+
+/// What one query's readers have said.
+#[derive(Debug, Default)]
+pub struct Complaints {
+    /// For each holder, when each reader last waited for it.
+    waiting: BTreeMap<WorkerId, BTreeMap<WorkerId, Duration>>,
+    relieved: BTreeSet<WorkerId>,
+}
+
+/// The workers that have been found slow, each with the length and the end of its latest rest.
+#[derive(Debug, Default)]
+pub struct Rests(BTreeMap<WorkerId, (Duration, Duration)>);
+
+impl Rests {
+    /// Says whether `worker`, one of `workers`, can be spared.
+    pub fn begin(&mut self, worker: WorkerId, workers: usize, now: Duration) -> bool {
+        self.0.retain(|_, (_, end)| now < *end + LONGEST_REST);
+        let resting = self.0.values().filter(|(_, end)| now < *end).count();
+        let can_be_spared = !self.is_resting(worker, now) && resting < workers / SPARED_DIVISOR;
+        if can_be_spared {
+            let length = self.0.get(&worker).map_or(FIRST_REST, |it| LONGEST_REST.min(it.0 * 2));
+            self.0.insert(worker, (length, now + length));
+        }
+        can_be_spared
+    }
+
+    pub fn is_resting(&self, worker: WorkerId, now: Duration) -> bool {
+        self.0.get(&worker).is_some_and(|&(_, end)| now < end)
+    }
+
+    pub fn rested(&self, now: Duration) -> Vec<WorkerId> {
+        self.0.keys().copied().filter(|&worker| !self.is_resting(worker, now)).collect()
+    }
+}
+
+impl Complaints {
+    /// Says whether this is the complaint that relieves the holder.
+    fn add(&mut self, reader: WorkerId, holder: WorkerId, workers: usize, now: Duration) -> bool {
+        let readers = self.waiting.entry(holder).or_default();
+        readers.insert(reader, now);
+        readers.retain(|_, at| now < *at + AT_ONCE);
+        readers.len() >= (workers / 4).clamp(MANY_READERS.0, MANY_READERS.1)
+            && self.relieved.len() < (workers / SPARED_DIVISOR).max(1)
+            && self.relieved.insert(holder)
+    }
+}
+
+impl Run {
+    /// `reader` is waiting far longer for the holder at `address` than for others.
+    pub fn complain(&mut self, cx: &mut Context<'_>, reader: WorkerId, address: &str) {
+        let Some(holder) = cx.workers.at(address) else { return };
+        if self.complaints.add(reader, holder, cx.workers.count(), cx.now) {
+            cx.workers.rest(holder, cx.now);
+            self.suspicions.avoid(holder);
+            self.do_without(cx, holder);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_worker_that_stays_slow_is_tried_ever_more_rarely() {
+        let mut rests = Rests::default();
+        let tries = (0..500).filter(|&now| rests.begin(WorkerId(7), 240, Duration::from_secs(now)));
+        assert_eq!(tries.collect::<Vec<_>>(), [0, 30, 90, 210, 450]);
+    }
+
+    #[test]
+    fn only_a_small_share_of_a_large_cluster_rests() {
+        for (workers, resting) in [(6, 0), (64, 4)] {
+            let mut rests = Rests::default();
+            let begun = (0..6).filter(|&it| rests.begin(WorkerId(it), workers, Duration::ZERO));
+            assert_eq!(begun.count(), resting);
+        }
+    }
+
+    #[test]
+    fn a_holder_is_relieved_once_and_only_when_many_wait_at_once() {
+        let relieved_by = |seconds_apart: u32| {
+            let mut complaints = Complaints::default();
+            let at = |reader: u32| Duration::from_secs((reader * seconds_apart).into());
+            let mut add = |reader| complaints.add(WorkerId(reader), WorkerId(99), 16, at(reader));
+            (0..15).filter(|&reader| add(reader)).collect::<Vec<_>>()
+        };
+        assert_eq!([relieved_by(0), relieved_by(1)], [vec![3], vec![]]);
+    }
+}
