@@ -40,7 +40,7 @@ const ROUNDS_FOR_A_DETOUR: u32 = 8;
 /// A peer that seems dead, and that nobody has called for this long, is forgotten.
 const FORGOTTEN_AFTER: Duration = Duration::from_secs(60);
 /// Links seldom break alone, so a broken one has all others checked, at most this often.
-const TIME_BETWEEN_SURVEYS: Duration = Duration::from_secs(10);
+const TIME_BETWEEN_SURVEYS: Duration = Duration::from_secs(5);
 
 /// How a peer can be reached.
 #[derive(Clone, Debug, PartialEq)]
@@ -63,7 +63,8 @@ pub(super) struct Links {
     /// What the coordinators are to be told, and when it was last found true.
     news: HashMap<String, (LinkHealth, Instant)>,
     searches: usize,
-    surveyed_at: Option<Instant>,
+    /// Of the last survey, or of the next if one is planned.
+    survey_at: Option<Instant>,
 }
 
 #[derive(Default)]
@@ -207,7 +208,7 @@ impl Client {
                     if way.via().is_none() {
                         ping_ends_as(false).await;
                     }
-                    self.publish(&peer, &link, &way);
+                    self.publish(&link, &way);
                 }
                 self.links.lock().note(&peer, &way);
                 let seems_dead = way == Way::None { isolated: false };
@@ -236,17 +237,24 @@ impl Client {
         }
     }
 
-    fn publish(&self, peer: &str, link: &Link, way: &Way) {
+    fn publish(&self, link: &Link, way: &Way) {
         let is_new = link.way.send_replace(Some((way.clone(), Instant::now()))).is_none();
         let mut links = self.links.lock();
-        let is_due = links.surveyed_at.is_none_or(|at| at.elapsed() > TIME_BETWEEN_SURVEYS);
-        if is_new && is_due && *way != (Way::None { isolated: false }) {
-            links.surveyed_at = Some(Instant::now());
-            let mut others: BTreeSet<_> = links.workers.iter().cloned().collect();
-            others.extend(self.connected());
-            others.retain(|it| it != peer && !links.coordinators.contains(it));
-            self.probe(others.into_iter().collect());
+        let now = Instant::now();
+        let is_planned = links.survey_at.is_some_and(|at| at > now);
+        if is_new && !is_planned && *way != (Way::None { isolated: false }) {
+            let at = links.survey_at.map_or(now, |last| now.max(last + TIME_BETWEEN_SURVEYS));
+            links.survey_at = Some(at);
+            self.sockets.spawn(self.clone().survey(at));
         }
+    }
+
+    async fn survey(self, at: Instant) {
+        tokio::time::sleep_until(at.into()).await;
+        let mut peers = BTreeSet::from_iter(self.connected());
+        let links = self.links.lock();
+        peers.extend(links.workers.iter().cloned());
+        self.probe(peers.difference(&links.coordinators).cloned().collect());
     }
 
     /// The first node, other than those to `avoid`, to say that `peer` answers it.
