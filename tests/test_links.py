@@ -12,6 +12,7 @@ from harness.cluster import Cluster, wait_until
 from tests.checker import network
 
 ROWS = 4_000_000
+SERIES = f"SELECT value AS n, 1 + value * 7919 % {ROWS} AS m FROM generate_series(1::int8, {ROWS})"
 JOIN = "SELECT count(*), sum(a.n) FROM t a JOIN t b ON a.n = b.m"
 ANSWER = [(ROWS, ROWS * (ROWS + 1) // 2)]
 
@@ -28,10 +29,7 @@ def whole(tmp_path_factory):
         with cluster.connect() as connection:
             for worker in cluster.workers[2:]:
                 connection.execute(f"ALTER WORKER '{worker.name}' RETIRE")
-            columns = f"value AS n, 1 + value * 7919 % {ROWS} AS m"
-            connection.execute(
-                f"CREATE TABLE t AS SELECT {columns} FROM generate_series(1, {ROWS})"
-            )
+            connection.execute(f"CREATE TABLE t AS {SERIES}")
         yield cluster
 
 
@@ -57,16 +55,15 @@ def join(cluster: Cluster, strategy: str = "shuffle") -> int:
         return result.record.attempts_retried
 
 
-def await_cut_off(cluster: Cluster, count: int) -> None:
-    wanted = ["cut off"] * count + ["active"] * (6 - count)
-    wait_until(lambda: [state for state, _ in workers(cluster)] == wanted, "them to be cut off")
+def join_until(cluster: Cluster, known: list[tuple[str, int]]) -> None:
+    """One join may be over before it has waited for a cut link, since its stragglers are raced."""
+    wait_until(lambda: (join(cluster), workers(cluster))[1] == known, "all cuts to be known")
 
 
 def test_joins_go_round_cut_links_with_all_their_workers(cluster):
     ring = zip(cluster.workers, cluster.workers[1:] + cluster.workers[:1], strict=True)
     with network.cut(ring):
-        join(cluster)
-        wait_until(lambda: workers(cluster) == [("active", 2)] * 6, "all cuts to be known")
+        join_until(cluster, [("active", 2)] * 6)
         before = {worker.name: worker.processor_seconds for worker in cluster.workers}
         assert [join(cluster, strategy) for strategy in ("shuffle", "broadcast")] == [0, 0]
         assert all(worker.processor_seconds > before[worker.name] for worker in cluster.workers)
@@ -75,8 +72,7 @@ def test_joins_go_round_cut_links_with_all_their_workers(cluster):
 def test_a_group_that_reaches_only_the_coordinator_is_left_out_and_serves_its_files(cluster):
     group, others = cluster.workers[:2], cluster.workers[2:]
     with cluster.connect() as connection, network.cut(itertools.product(group, others)):
-        join(cluster)
-        await_cut_off(cluster, 2)
+        join_until(cluster, [("cut off", 4)] * 2 + [("active", 2)] * 4)
         join(cluster)
         connection.execute("CREATE TABLE theirs AS SELECT * FROM t WHERE n <= 1000")
         assert connection.execute("SELECT sum(n) FROM theirs").fetchall() == [(500500,)]
