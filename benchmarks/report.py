@@ -1,7 +1,8 @@
 """Results as text: a table with a line for each query, then a short summary."""
 
 from collections import Counter
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
+from functools import partial
 from statistics import geometric_mean, median, quantiles
 from textwrap import indent
 
@@ -37,6 +38,8 @@ def _row(results: Results, query: str) -> dict[str, str]:
         row["on/forced"] = str(results.over_forced(query))
     if "static" in parts:
         row["regret off"] = str(max(results.regrets(query, "off")))
+    if "unsampled" in parts:
+        row["unsampled"] = str(max(results.unsampled_regrets(query)))
     if "regret" in parts:
         worst = max(results.regrets(query, "on"))
         row |= {"regret": str(worst), "under": str(worst.variant)}
@@ -51,8 +54,13 @@ def summary(results: Results) -> str:
     ]
     sections = {
         "speed": _speed,
-        "regret": lambda results: _regret(results, "on"),
-        "static": lambda results: _regret(results, "off"),
+        "regret": lambda results: _regret(
+            results, "adaptive on", partial(results.regrets, adaptive="on")
+        ),
+        "static": lambda results: _regret(
+            results, "adaptive off", partial(results.regrets, adaptive="off")
+        ),
+        "unsampled": lambda results: _regret(results, "sampling off", results.unsampled_regrets),
         "overhead": _overhead,
         "forced": _forced,
         "latency": _latency,
@@ -128,14 +136,14 @@ def _totals(seconds_by_query: Iterable[list[float]]) -> str:
     return f"({', '.join(f'{sum(repeat):.1f}' for repeat in zip(*seconds_by_query, strict=False))})"
 
 
-def _regret(results: Results, adaptive: str) -> str:
-    ratios = [ratio for query in results.queries for ratio in results.regrets(query, adaptive)]
+def _regret(results: Results, title: str, regrets: Callable[[str], list[Ratio]]) -> str:
+    ratios = [ratio for query in results.queries for ratio in regrets(query)]
     lines = []
     for files in dict.fromkeys(ratio.variant.file_statistics for ratio in ratios):
         some = [ratio for ratio in ratios if ratio.variant.file_statistics == files]
         worst = max(some)
         lines.append(
-            f"regret, adaptive {adaptive}, file statistics {files}: worst {worst} "
+            f"regret, {title}, file statistics {files}: worst {worst} "
             f"({worst.query}, {worst.variant.statistics}), {_spread(results, some)}"
         )
     return "\n".join(lines)

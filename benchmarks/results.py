@@ -114,6 +114,10 @@ class Results:
         variants = misled(self.setup["lies"], adaptive)
         return [self._over_best(query, variant, [ADAPTIVE, STATIC]) for variant in variants]
 
+    def unsampled_regrets(self, query: str) -> list[Ratio]:
+        variants = misled(self.setup["lies"], "on", sampling="off")
+        return [self._over_best(query, variant, [ADAPTIVE]) for variant in variants]
+
     def spark_regrets(self, query: str) -> list[Ratio]:
         variants = [SPARK._replace(statistics=lie) for lie in self.setup["lies"]]
         return [self._over_best(query, variant, [SPARK]) for variant in variants]

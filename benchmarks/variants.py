@@ -8,6 +8,7 @@ PARTS = (
     "speed",
     "regret",
     "static",
+    "unsampled",
     "overhead",
     "forced",
     "latency",
@@ -25,10 +26,13 @@ class Variant(NamedTuple):
     join_strategy: str = "auto"
     join_order: str = "auto"
     engine: str = "pivotwell"
+    sampling: str = "on"
 
     @property
     def settings(self) -> dict[str, str]:
-        return {k: v for k, v in self._asdict().items() if k not in ("statistics", "engine")}
+        """Only those that differ from the default, since a baseline may not know the others."""
+        _, *rest = self._asdict().items()
+        return {k: v for k, v in rest if k != "engine" and v != self._field_defaults[k]}
 
     def __str__(self) -> str:
         _, *rest = self._asdict().items()
@@ -51,10 +55,12 @@ FORCED = [
 ]
 
 
-def misled(lies: list[str], adaptive: str) -> list[Variant]:
+def misled(lies: list[str], adaptive: str, sampling: str = "on") -> list[Variant]:
     """A plan that does not adapt never looks at the files' statistics."""
     choices = ("on", "off") if adaptive == "on" else ("on",)
-    return [Variant(lie, adaptive, files) for lie, files in product(lies, choices)]
+    return [
+        Variant(lie, adaptive, files, sampling=sampling) for lie, files in product(lies, choices)
+    ]
 
 
 def needed(parts: list[str], lies: list[str]) -> list[Variant]:
@@ -62,6 +68,7 @@ def needed(parts: list[str], lies: list[str]) -> list[Variant]:
         "speed": [ADAPTIVE],
         "regret": [ADAPTIVE, STATIC, *misled(lies, "on")],
         "static": [ADAPTIVE, STATIC, *misled(lies, "off")],
+        "unsampled": [ADAPTIVE, *misled(lies, "on", sampling="off")],
         "overhead": [ADAPTIVE, STATIC],
         "forced": [ADAPTIVE, *FORCED],
         "latency": [],

@@ -7,6 +7,7 @@ import statistics
 import sys
 import tempfile
 from collections import defaultdict
+from collections.abc import Iterable, Iterator
 from dataclasses import asdict, dataclass
 from pathlib import Path
 from random import Random
@@ -16,7 +17,6 @@ import psycopg
 from benchmarks import faults, hostile, local
 from benchmarks.hostile.cases import Case, draw
 from harness import paths
-from harness.answers import Expected
 from harness.client import Client, Result
 from harness.cluster import Cluster
 from harness.datasets import DataSet
@@ -35,10 +35,15 @@ class Measured:
     seed: int
     family: str
     catalog: str
-    program: str
-    best_seconds: float
+    variant: str
+    #: Of the best order, and of the variant, in turns.
+    static_seconds: list[float]
     seconds: list[float]
     pivots: list[str]
+
+    @property
+    def best_seconds(self) -> float:
+        return statistics.median(self.static_seconds)
 
     @property
     def regret(self) -> float:
@@ -77,11 +82,11 @@ def best_order(engine: Engine, case: Case) -> str:
     return min(close, key=lambda sql: min(times[sql], engine.client.run(sql, **STATIC).seconds))
 
 
-def measure(seed: int, options: argparse.Namespace) -> list[Measured]:
+def measure(seed: int, options: argparse.Namespace) -> Iterator[Measured]:
     family, case = draw(seed, options.scale)
     rng = Random(seed)
     sql, lie = case.sql(rng.choice(case.trees())), rng.choice(list(LIES))
-    settings = dict(setting.split("=") for setting in options.set)
+    variants = {name: parse_variant(name) for name in options.variants}
     threads = options.workers * options.slots
     with contextlib.ExitStack() as stack:
         folder = Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="pivotwell-hostile-")))
@@ -91,50 +96,59 @@ def measure(seed: int, options: argparse.Namespace) -> list[Measured]:
             cluster = local.cluster(folder, options, program=program, disk="2GiB")
             return Engine(stack.enter_context(cluster), data)
 
-        reference, engines = start(options.programs[0]), list(map(start, options.programs))
+        reference = start(str(paths.PROGRAM))
+        engines = {program: start(program) for program in {it[0] for it in variants.values()}}
         Statistics(reference.client, reference.tables)
         best = best_order(reference, case)
         with contextlib.closing(Oracle(data.tables, threads)) as oracle:
             oracle.db.execute("SET disabled_optimizers = 'join_order,build_side_probe_side'")
-            expected: Expected = oracle.expect(best)
-        measured = []
-        for catalog in ("missing", "true", lie):
-            if catalog == "true":
-                catalogs = [Statistics(engine.client, engine.tables) for engine in engines]
-            for known in catalogs if catalog == lie else []:
-                known.set(LIES[lie])
-            static, rows = (
-                [],
-                [Measured(seed, family, catalog, p, 0, [], []) for p in options.programs],
-            )
+            expected = oracle.expect(best)
+
+        def take_turns(catalog: str) -> Iterable[Measured]:
+            static: list[float] = []
+            rows = {
+                name: Measured(seed, family, catalog, name, static, [], []) for name in variants
+            }
             for _ in range(options.repeats):
                 result = reference.client.run(best, **STATIC)
                 expected.check(result.rows)
                 static.append(result.seconds)
-                for engine, row in zip(engines, rows, strict=True):
-                    limit = _WORST_REGRET * static[0]
-                    given_up = limit in row.seconds
-                    if result := None if given_up else engine.run(sql, limit, **settings):
+                limit = _WORST_REGRET * static[0]
+                for name, (program, settings) in variants.items():
+                    row = rows[name]
+                    if result := limit not in row.seconds and engines[program].run(
+                        sql, limit, **settings
+                    ):
                         expected.check(result.rows)
                         row.pivots = [f"{it.kind}@{it.slices_kept}" for it in result.adaptations]
                     row.seconds.append(result.seconds if result else limit)
-            for row in rows:
-                row.best_seconds = statistics.median(static)
-            measured += rows
-        return measured
+            return rows.values()
+
+        yield from take_turns("missing")
+        catalogs = [Statistics(engine.client, engine.tables) for engine in engines.values()]
+        yield from take_turns("true")
+        for known in catalogs:
+            known.set(LIES[lie])
+        yield from take_turns(lie)
+
+
+def parse_variant(text: str) -> tuple[str, dict[str, str]]:
+    """A program and its settings, from `default` or from `NAME=VALUE,…`."""
+    settings = dict(pair.split("=") for pair in text.split(",") if pair != "default")
+    return settings.pop("program", str(paths.PROGRAM)), settings
 
 
 def summary(rows: list[Measured], least_seconds: float) -> str:
     groups = defaultdict(list)
     for row in rows:
         if row.best_seconds >= least_seconds:
-            groups[row.program, row.family].append(row.regret)
-            groups[row.program, "~ all"].append(row.regret)
+            groups[row.variant, row.family].append(row.regret)
+            groups[row.variant, "~ all"].append(row.regret)
     lines = [f"Cases whose best order takes {least_seconds:g} s: count, median, worst, above 1.5"]
-    for (program, family), regrets in sorted(groups.items()):
+    for (variant, family), regrets in sorted(groups.items()):
         figures = f"{len(regrets):4} {statistics.median(regrets):5.2f} {max(regrets):5.2f}"
         above = sum(regret > 1.5 for regret in regrets)
-        lines.append(f"{Path(program).name:16} {family:12} {figures} {above:3}")
+        lines.append(f"{variant[-24:]:24} {family:12} {figures} {above:3}")
     return "\n".join(lines)
 
 
@@ -144,8 +158,13 @@ def main() -> None:
     add("--seeds", type=int, nargs="+", default=[0, 7], metavar="N", help="FIRST END [STEP]")
     add("--scale", type=float, default=1)
     add("--repeats", type=int, default=3)
-    add("--set", nargs="+", default=[], metavar="NAME=VALUE", help="of the adaptive runs")
-    add("--programs", nargs="+", default=[str(paths.PROGRAM)], help="the first runs the orders")
+    add(
+        "--variants",
+        nargs="+",
+        default=["default"],
+        metavar="NAME=VALUE,…",
+        help="settings, or a `program`",
+    )
     add("--least-seconds", type=float, default=1, help="shorter cases stay out of the summary")
     add("--json", type=Path, help="where to add a line for each case")
     add("--show", type=Path, nargs="+", metavar="JSON", help="sum up earlier runs, and run none")
@@ -156,7 +175,7 @@ def main() -> None:
     for seed in [] if options.show else range(*options.seeds):
         for row in measure(seed, options):
             rows.append(row)
-            figures = f"{row.best_seconds:5.2f} s  regret {row.regret:5.2f}"
+            figures = f"{row.best_seconds:5.2f} s  regret {row.regret:5.2f} {row.variant[-24:]}"
             print(
                 f"{seed} {row.family:12} {row.catalog:10} {figures}", *row.pivots, file=sys.stderr
             )

@@ -104,7 +104,7 @@ def _star(events: str, tariffs: str, accounts: int, rng: Random) -> Case:
 
 def narrow_band(rng: Random, scale: float) -> Case:
     """In one short run of rows, a key matches hundreds. Elsewhere it matches next to none."""
-    rows, accounts = int(100e6 * scale), int(_spread(rng, 2e5, 2e6))
+    rows, accounts = int(220e6 * scale), int(_spread(rng, 2e5, 2e6))
     fan_out, keys, salt = int(_spread(rng, 100, 1000)), rng.randrange(100, 2000), rng.randrange(99)
     band = _band(rng, rows, _spread(rng, 0.003, 0.03))
     k = f"if({band}, pick(i, {salt}, {keys}), {keys} + pick(i, {salt}, 5000000))"
@@ -117,7 +117,7 @@ def narrow_band(rng: Random, scale: float) -> Case:
 
 def late_skew(rng: Random, scale: float) -> Case:
     """A key that is new in the last rows takes most of them, and has many partners."""
-    rows, accounts = int(80e6 * scale), int(_spread(rng, 2e5, 2e6))
+    rows, accounts = int(220e6 * scale), int(_spread(rng, 2e5, 2e6))
     keys, fan_out = int(_spread(rng, 1e5, 4e6)), int(_spread(rng, 50, 1000))
     late, salt = int(rows * (1 - _spread(rng, 0.01, 0.05))), rng.randrange(99)
     domain = int(keys * _spread(rng, 1, 300))
@@ -131,8 +131,8 @@ def late_skew(rng: Random, scale: float) -> Case:
 
 def halves(rng: Random, scale: float) -> Case:
     """In each half of a table, one join multiplies the rows and the other drops nearly all."""
-    rows, keys = int(80e6 * scale), int(_spread(rng, 1e3, 5e4))
-    fan_out, middle = rng.randrange(4, 30), int(rows * rng.uniform(0.2, 0.8))
+    rows, keys = int(120e6 * scale), int(_spread(rng, 1e3, 5e4))
+    fan_out, middle = rng.randrange(5, 16), int(rows * rng.uniform(0.2, 0.8))
     rare, salt = int(keys * _spread(rng, 200, 2000)), rng.randrange(99)
     side = f"SELECT (i % {keys})::int k, pick(i, {{}}, 100) v FROM range({keys * fan_out}) t(i)"
     events = _events(
@@ -150,7 +150,7 @@ def halves(rng: Random, scale: float) -> Case:
 
 def rare_keys(rng: Random, scale: float) -> Case:
     """A few rare keys have a vast number of partners, nearly all of which the next join drops."""
-    rows, keys = int(100e6 * scale), int(_spread(rng, 2e4, 1e6))
+    rows, keys = int(360e6 * scale), int(_spread(rng, 2e4, 1e6))
     hubs, giants = int(_spread(rng, 1e3, 2e6)), rng.randrange(1, 30)
     fan_out, salt = int(_spread(rng, 2e5, 2e6)) // giants, rng.randrange(99)
     rate = _spread(rng, 5, 30) / fan_out
@@ -174,7 +174,7 @@ def rare_keys(rng: Random, scale: float) -> Case:
 
 def hidden_rows(rng: Random, scale: float) -> Case:
     """Two conditions that look independent and selective pass a whole band together."""
-    rows, orders = int(60e6 * scale), int(_spread(rng, 20e6, 60e6) * scale)
+    rows, orders = int(300e6 * scale), int(_spread(rng, 60e6, 150e6) * scale)
     band, salt = _band(rng, orders, rng.uniform(0.03, 0.1)), rng.randrange(99)
     customers = int(_spread(rng, 1e5, 2e6))
     table = _events(
@@ -207,7 +207,7 @@ def _edges(edges: int, nodes: int, power: float, salt: int) -> str:
 
 
 def triangle(rng: Random, scale: float) -> Case:
-    edges = int(_spread(rng, 2e6, 4e6) * scale)
+    edges = int(_spread(rng, 1.6e6, 3e6) * scale)
     nodes, power = edges // rng.randrange(8, 30), rng.uniform(1.8, 2.3)
     tables = ("calls", "mails", "visits")
     return Case(
@@ -220,7 +220,7 @@ def triangle(rng: Random, scale: float) -> Case:
 
 def clique(rng: Random, scale: float) -> Case:
     """Four nodes that all know each other. The orders are those that add one node at a time."""
-    edges = int(_spread(rng, 8e5, 1.6e6) * scale)
+    edges = int(_spread(rng, 9e5, 1.3e6) * scale)
     nodes, power = edges // rng.randrange(6, 14), rng.uniform(2.0, 2.4)
     pairs = ["".join(pair) for pair in itertools.combinations("pqrs", 2)]
     ends = [(pair, *end) for pair in pairs for end in zip(pair, ("src", "dst"), strict=True)]
