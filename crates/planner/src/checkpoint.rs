@@ -76,8 +76,7 @@ impl Planner {
     pub(crate) fn observe_listing(&mut self) {
         for table in (0..self.facts.tables.len() as u32).map(TableId) {
             let rows = self.facts.listed_rows(table);
-            let believed =
-                std::mem::replace(&mut self.facts.table_rows[table.index()], rows.0 as f64);
+            let believed = self.facts.count_table(table);
             let columns = self.facts.columns_of(table);
             let (estimated, observed) =
                 (self.facts.size(believed, &columns), self.facts.size(rows.0 as f64, &columns));
@@ -105,10 +104,11 @@ impl Planner {
             self.observe_scout(id);
             return false;
         }
-        let telling = self.stages[id.index()].is_telling();
+        // The first rows of a table say nothing of what its filters do to the others.
+        let telling = self.stages[id.index()].is_telling() && !self.first_slices.contains(&id);
         let outgrown = self.observe_table(id);
         let diverged = telling && self.observe_source(id) | self.extrapolate(id);
-        outgrown | diverged | self.watch_joins(id)
+        outgrown | diverged | self.watch_joins(id) | self.begin_waiting_scans(id, outgrown)
     }
 
     /// One slice tells the size of its table, since it is a known share of it.
@@ -117,7 +117,7 @@ impl Planner {
         let Some(scan) = stage.scan else { return false };
         let (table, read) = (self.facts.scans[scan.0].table, stage.committed_input_rows);
         let rows = self.facts.listed_rows(table).0 as f64;
-        let believed = std::mem::replace(&mut self.facts.table_rows[table.index()], rows);
+        let believed = self.facts.count_table(table);
         let columns = self.facts.columns_of(table);
         self.compare(self.facts.size(believed, &columns), self.facts.size(rows, &columns), |planner| {
             let (name, percent) = (&planner.facts.tables[table.index()].name, 100.0 * read / rows.max(1.0));

@@ -44,7 +44,8 @@ const CACHED: f64 = 4e6;
 pub struct Costs {
     pub capacity: Capacity,
     pub broadcast_limit: Bytes,
-    /// Whether workers may take a run of broadcast joins in any order. The reference run may not.
+    /// Unset in the reference run, whose workers also take all joins in their planned order.
+    pub adaptive: bool,
     pub multiway: bool,
 }
 
@@ -66,7 +67,12 @@ impl Costs {
         // A hash table takes up to twice its rows' size, and several are in use at once.
         let from_budget = Bytes(capacity.worker_memory.0 / 16);
         let broadcast_limit = settings.broadcast_limit.unwrap_or(from_budget);
-        Self { capacity, broadcast_limit, multiway: settings.adaptive }
+        Self {
+            capacity,
+            broadcast_limit,
+            adaptive: settings.adaptive,
+            multiway: settings.adaptive && settings.multiway,
+        }
     }
 
     pub fn slots(&self) -> usize {

@@ -107,7 +107,7 @@ impl Planner {
                 return pipelines;
             }
             Plan::Join(_) => return self.prepare_join(plan, demand),
-            Plan::Filling(filling) => self.fill(filling),
+            Plan::Filling(filling) => self.fill(filling, demand.held_back),
             Plan::Recursive(recursive) => {
                 let needed = &recursive.columns.iter().copied().collect();
                 let storage = Storage {
@@ -245,7 +245,7 @@ impl Planner {
             let mut filling = self.new_filling(input, storage.layout.clone(), columns);
             self.facts.exchange_mut(filling.exchange).enough = storage.enough;
             filling.sketched = demand.keys.clone();
-            self.fill(&mut filling);
+            self.fill(&mut filling, false);
             kept.push(Plan::Filling(Box::new(filling)));
         }
         *plan = Plan::union(kept);
@@ -266,7 +266,7 @@ impl Planner {
         Filling { exchange, input: Some(input), whole, columns, sketched: Columns::new() }
     }
 
-    fn fill(&mut self, filling: &mut Filling) {
+    pub(crate) fn fill(&mut self, filling: &mut Filling, held_back: bool) {
         let Some(input) = &mut filling.input else { return };
         let needed = &filling.columns.iter().copied().collect();
         let layout = self.facts.exchange(filling.exchange).layout.clone();
@@ -282,6 +282,9 @@ impl Planner {
         for mut pipeline in
             self.prepare(input, Demand { keys: &filling.sketched, ..Demand::of(needed) })
         {
+            if held_back && pipeline.input_rows * pipeline.work > CHEAP_WORK {
+                continue;
+            }
             let mut fragment = pipeline.fragment(sink.clone());
             if self.costs.multiway {
                 fragment.multiways = multiway::runs(&fragment.steps, &self.facts);

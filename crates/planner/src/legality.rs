@@ -41,39 +41,33 @@ pub fn has_no_marks(plan: &Plan) -> bool {
 
 /// Whether `plan` describes all of its rows and none of its progress, and so could be begun again.
 pub fn may_begin_again(plan: &Plan) -> bool {
-    let mut idle = true;
-    plan.visit(&mut |node| {
-        idle &= match node {
-            Plan::Source(source) => source.stage.is_none(),
-            Plan::Filling(_) | Plan::Awaited(Awaited::Marks(_), _) | Plan::Recursive(_) => false,
-            Plan::Apply(_) | Plan::Join(_) | Plan::Union(_) | Plan::Awaited(..) => true,
-        }
-    });
-    idle && has_no_marks(plan)
+    let has_progress = |node: &Plan| match node {
+        Plan::Source(source) => source.stage.is_some(),
+        Plan::Filling(_) | Plan::Awaited(Awaited::Marks(_), _) | Plan::Recursive(_) => true,
+        Plan::Apply(_) | Plan::Join(_) | Plan::Union(_) | Plan::Awaited(..) => false,
+    };
+    !plan.any(&has_progress) && has_no_marks(plan)
 }
 
 /// Whether two copies of `plan` could run side by side, and would yield the same rows.
 pub fn may_repeat(plan: &Plan, facts: &Facts) -> bool {
     let steady = |exprs: &[ExprId]| exprs.iter().all(|&expr| !facts.expr(expr).volatile);
-    let mut repeats = true;
-    plan.visit(&mut |node| {
-        repeats &= match node {
-            Plan::Source(source) => match &source.origin {
-                Origin::Table(scan) => steady(&scan.filters),
-                Origin::Sealed { .. } => true,
-            },
-            Plan::Apply(apply) => match &apply.operator {
-                Operator::Filter(expr) => steady(&[*expr]),
-                Operator::Project(columns) => columns
-                    .iter()
-                    .all(|column| !matches!(column.1, Value::Expr(expr) if !steady(&[expr]))),
-                _ => false,
-            },
-            Plan::Join(join) => join.role == Role::Written && steady(&join.residual),
-            _ => true,
-        }
-    });
-    repeats && may_begin_again(plan)
+    let repeats = |node: &Plan| match node {
+        Plan::Source(source) => match &source.origin {
+            Origin::Table(scan) => steady(&scan.filters),
+            Origin::Sealed { .. } => true,
+        },
+        Plan::Apply(apply) => match &apply.operator {
+            Operator::Filter(expr) => steady(&[*expr]),
+            Operator::Project(columns) => columns
+                .iter()
+                .all(|column| !matches!(column.1, Value::Expr(expr) if !steady(&[expr]))),
+            _ => false,
+        },
+        Plan::Join(join) => join.role == Role::Written && steady(&join.residual),
+        _ => true,
+    };
+    !plan.any(&|node| !repeats(node)) && may_begin_again(plan)
 }
 
 /// Whether a projection only drops columns, which any plan does by itself.

@@ -13,6 +13,7 @@ mod cost;
 mod estimate;
 mod explain;
 mod facts;
+mod first_slices;
 mod forecast;
 mod graph;
 mod launch;

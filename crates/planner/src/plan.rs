@@ -128,6 +128,8 @@ pub struct History {
     pub probe_ruled_out: bool,
     pub filtered: bool,
     pub swapped: bool,
+    /// Its sides have changed places an odd number of times.
+    pub mirrored: bool,
     pub resized: bool,
 }
 
@@ -285,6 +287,10 @@ impl Plan {
         self.children().into_iter().for_each(|child| child.visit(visitor));
     }
 
+    pub fn any(&self, test: &impl Fn(&Plan) -> bool) -> bool {
+        test(self) || self.children().into_iter().any(|child| child.any(test))
+    }
+
     /// Visits every node, children first.
     pub fn rewrite(&mut self, visitor: &mut impl FnMut(&mut Plan)) {
         self.children_mut().into_iter().for_each(|child| child.rewrite(visitor));
@@ -440,6 +446,7 @@ impl History {
         Self {
             weighed: false,
             offered: false,
+            mirrored: !self.mirrored,
             cleared: false,
             filtered: false,
             build_ruled_out: self.probe_ruled_out,

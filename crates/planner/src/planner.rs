@@ -50,6 +50,8 @@ pub struct Planner {
     /// By [`StageId`].
     pub(crate) stages: Vec<Launched>,
     pub(crate) samples: Vec<StageId>,
+    /// The stages that only begin a scan, to learn the size of its table.
+    pub(crate) first_slices: Vec<StageId>,
     pub(crate) allowance: Allowance,
     /// Where the last launch stopped.
     pub(crate) gates: BTreeMap<JoinId, Gate>,
@@ -92,6 +94,7 @@ impl Planner {
             version: PlanVersion(1),
             stages: Vec::new(),
             samples: Vec::new(),
+            first_slices: Vec::new(),
             allowance: Allowance::default(),
             gates: BTreeMap::new(),
             surprise: None,

@@ -33,9 +33,10 @@ const STORED_OVER_SCANNED: f64 = 4.0;
 const FAR_ROUND: f64 = 8.0;
 
 impl Planner {
-    /// Whether the first scouts are still out. Nothing else starts until they are back.
+    /// Whether the first samples or the first slices are still out. Nothing else starts until they are back.
     pub(crate) fn is_opening(&self) -> bool {
         self.running_scouts().any(|scout| scout.fragment.runtime_filters().is_empty())
+            || self.first_slices.iter().any(|id| self.stages[id.index()].running)
     }
 
     fn running_scouts(&self) -> impl Iterator<Item = &Launched> {
@@ -97,10 +98,13 @@ impl Planner {
             return;
         }
         for scan in scans {
-            let known = self.facts.scans[scan.id.0].exact && !self.facts.doubts(scan.table);
+            let columns = scan.fields.iter().map(|field| field.1);
+            let keys: Vec<_> = columns.filter(|column| join_keys.contains(column)).collect();
+            let analyzed =
+                keys.iter().all(|key| self.facts.columns[key.index()].distinct.is_some());
+            let known =
+                self.facts.scans[scan.id.0].exact && analyzed && !self.facts.doubts(scan.table);
             if !known && !scan.extents.is_empty() {
-                let columns = scan.fields.iter().map(|field| field.1);
-                let keys = columns.filter(|column| join_keys.contains(column)).collect();
                 self.launch_scout(scan, keys);
             }
         }
@@ -148,7 +152,7 @@ impl Planner {
             passed => passed as f64 / read,
         };
         let is_trial = !stage.fragment.runtime_filters().is_empty();
-        self.facts.table_rows[table.index()] = read / share_read;
+        self.facts.count_table(table);
         let facts = &mut self.facts.scans[scan.0];
         if is_trial {
             facts.observe_narrowed(passing);

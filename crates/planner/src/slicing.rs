@@ -37,7 +37,7 @@ const RESULT_WORK_FACTOR: f64 = 4.0;
 /// Small files are slow to write and to scan, so slices that become files are this much larger.
 const FILE_WORK: Range<f64> = 20.0 * SMALLEST_TASK..8.0 * LARGEST_TASK;
 const FILE_WAVES: usize = 2;
-const FIRST_ROWS: u64 = 16_384;
+pub const FIRST_ROWS: u64 = 16_384;
 pub const MOST_SLICES_FOR_FAN_OUT: usize = 50_000;
 /// Up to this many workers each get a slice for what they hold, however little that is.
 const MOST_SLICES_FOR_LOCALITY: usize = 16;
@@ -115,7 +115,11 @@ impl Slicer<'_> {
                     _ => spread(self.by_rows(&wanted)),
                 };
                 skipping::deal(&mut portions, skipped);
-                if self.fragment.sink.layout == Layout::Result && self.facts.filing.is_none() {
+                let awaited = match self.fragment.sink.layout {
+                    Layout::Result => self.facts.filing.is_none(),
+                    _ => self.costs.adaptive && !self.facts.is_counted(scan.table),
+                };
+                if awaited {
                     hasten_first_rows(&mut portions);
                 }
                 portions
@@ -301,7 +305,8 @@ pub fn rows_of<'a>(extents: impl IntoIterator<Item = &'a Extent>) -> u64 {
     extents.into_iter().map(Extent::len).sum()
 }
 
-/// Cuts a small slice off the front of a long result, for the client to begin with.
+/// Cuts a small slice off the front of a long scan, for a client to begin with, or for the planner
+/// to learn the size of the table from.
 fn hasten_first_rows(portions: &mut Vec<Portion>) {
     let [first, _, ..] = &mut portions[..] else { return };
     if rows_of(&first.extents) < 4 * FIRST_ROWS {

@@ -10,7 +10,7 @@
 //!
 //! The other pivots come free, but only once for each build side, of which a join has one at first
 //! and at most one more after each paid change: its strategy is settled, a broadcast of it is ruled
-//! out, and it becomes a filter. With one split and one prune, `n` paid changes allow `4n + 5` pivots.
+//! out, it becomes a filter, and its skew is split. With one prune, `n` paid changes allow `5n + 5` pivots.
 
 use std::collections::BTreeMap;
 

@@ -1,8 +1,6 @@
 //! The one place where a pivot takes effect, and the record that it leaves.
 
-use std::collections::BTreeSet;
-
-use pivotwell_protocol::{Adaptation, JoinId, Rows, StageId, Strategy};
+use pivotwell_protocol::{Adaptation, JoinId, PivotKind, Rows, Strategy};
 
 use super::Pivot;
 use crate::plan::{Join, Origin, Plan};
@@ -26,7 +24,7 @@ impl Planner {
         }
         let joins = old.joins();
         let logged = pivot.logged.iter().filter_map(|&id| joins.iter().find(|join| join.id == id));
-        let logged: Vec<_> = logged.map(|join| self.before(join, &halts)).collect();
+        let logged: Vec<_> = logged.map(|join| self.before(join, pivot.kind)).collect();
 
         // Halting also reaches the joins above, whose build sides may have had part of their verdict.
         self.halt_all(halts);
@@ -58,14 +56,15 @@ impl Planner {
     }
 
     /// A join's slices are those that run through it, those that shuffle its probe side, and those
-    /// of its build side if the pivot halts the writing of that.
-    fn before(&self, join: &Join, halts: &BTreeSet<StageId>) -> Before {
+    /// of its build side if the pivot moves that while it is being written.
+    fn before(&self, join: &Join, kind: PivotKind) -> Before {
         let kept = |exchange| !self.facts.exchange(exchange).given_up;
         let through = self.stages.iter().filter(|stage| stage.runs_through(join.id));
         let joined = through.filter(|stage| kept(stage.fragment.sink.exchange));
         let joined: usize = joined.map(|stage| stage.slices_committed()).sum();
         let (mut written, mut remaining) = self.slices_of(&join.probe);
-        if !join.build.stages().is_disjoint(halts) {
+        let moves = matches!(kind, PivotKind::SwapSides | PivotKind::ReorderJoins);
+        if moves && join.build.any(&|node| matches!(node, Plan::Filling(_))) {
             let build = self.slices_of(&join.build);
             (written, remaining) = (written + build.0, remaining + build.1);
         }

@@ -34,6 +34,7 @@ pub use reorder::cheapest_order;
 pub use resize::{fewest_slices, is_straggler};
 use runtime_filter::Narrowing;
 pub use runtime_filter::{FEWEST_ROWS_SCANNED, may_yet_filter};
+pub use skew::rejoined;
 pub use strategy::{cheaper_strategy, refuse};
 
 use crate::checkpoint::Trigger;

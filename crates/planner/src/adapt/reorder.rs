@@ -16,7 +16,7 @@
 
 use pivotwell_protocol::{ExchangeId, JoinId, PivotKind};
 
-use super::{Pivot, Site, Situation};
+use super::{Pivot, Site, Situation, rejoined};
 use crate::checkpoint::Trigger;
 use crate::cost::{self, WORTHWHILE};
 use crate::graph::{Graph, Set};
@@ -245,7 +245,8 @@ fn order(
     if !legality::may_flip(root) {
         return None;
     }
-    let graph = Graph::new(root, situation.facts);
+    let whole = Join { probe: rejoined(&root.probe), build: rejoined(&root.build), ..root.clone() };
+    let graph = Graph::new(&whole, situation.facts);
     let search = Search::new(&graph, situation.costs, needed);
     let (current, tree) = (search.current(), search.best(bias)?);
     let changed = graph.placed.iter().filter_map(|old| {

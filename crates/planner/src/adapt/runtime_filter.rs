@@ -9,7 +9,7 @@ use super::{Pivot, Site, Situation};
 use crate::cost::{self, Costs, MOST_PASSING};
 use crate::facts::{Domain, Facts};
 use crate::legality;
-use crate::plan::{Join, Origin, Plan, Scan, ScanId, Source, other};
+use crate::plan::{Filling, Join, Origin, Plan, Scan, ScanId, Source, other};
 use crate::slicing::rows_of;
 
 /// Keys that fill a range may rule out whole row groups, so such a filter pays sooner.
@@ -64,7 +64,7 @@ pub enum Narrowing {
         column: ColumnId,
         distinct: f64,
     },
-    /// It has reached joins below an aggregate, whose order was chosen without it.
+    /// It has reached joins or an exchange whose place in the plan was chosen without it.
     Order,
 }
 
@@ -129,7 +129,8 @@ pub fn runtime_filter(situation: &Situation<'_>, site: &Site<'_>) -> Option<Pivo
     };
     let mut courier = Courier {
         situation,
-        insists: situation.chaos.is_some_and(|chaos| chaos.insists(join.id)),
+        insists: situation.settings.reduce_first
+            || situation.chaos.is_some_and(|chaos| chaos.insists(join.id)),
         next_broadcast: situation.next_broadcast,
         narrowings: Vec::new(),
     };
@@ -181,7 +182,7 @@ fn filter_on<'a>(facts: &Facts, key: ColumnId, side: &'a [Blocks]) -> Offer<'a> 
 }
 
 impl Courier<'_> {
-    /// Whether a scan in `plan` took the filter. Nothing that has started is touched.
+    /// Whether a scan in `plan` took the filter.
     fn offer(
         &mut self,
         offer: &mut Offer<'_>,
@@ -216,10 +217,37 @@ impl Courier<'_> {
                     > 0
             }
             Plan::Join(join) => self.offer_through_join(offer, join, column, fate),
+            Plan::Filling(filling) => self.offer_to_the_rest(offer, filling, column),
             _ => false,
         };
         if taken {
             offer.narrowed.push(column);
+        }
+        taken
+    }
+
+    /// An exchange that has much left to write is halted, and goes on with the filter.
+    fn offer_to_the_rest(
+        &mut self,
+        offer: &mut Offer<'_>,
+        filling: &mut Filling,
+        column: ColumnId,
+    ) -> bool {
+        let (situation, Some(input)) = (self.situation, &mut filling.input) else { return false };
+        let writers = input.driving_stages();
+        let left = writers
+            .iter()
+            .map(|&id| situation.stage(id))
+            .map(|it| it.expected_work * (1.0 - it.share_done()));
+        let price = situation.price_of_halting(writers.iter().copied());
+        if !self.insists && left.sum::<f64>() * (1.0 - MOST_PASSING) < price {
+            return false;
+        }
+        let mut rest = situation.halted(input);
+        let taken = self.offer(offer, &mut rest, column, Fate::Stored);
+        if taken {
+            *input = rest;
+            self.narrowings.push(Narrowing::Order);
         }
         taken
     }

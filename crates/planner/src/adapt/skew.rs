@@ -6,7 +6,7 @@
 
 use std::ops::Range;
 
-use pivotwell_protocol::{BUCKETS, Blocks, Bytes, PivotKind, Rows, Side, Size};
+use pivotwell_protocol::{BUCKETS, Blocks, Bytes, JoinKind, PivotKind, Rows, Side, Size};
 
 use super::{Pivot, Site, Situation};
 use crate::checkpoint::Trigger;
@@ -144,4 +144,44 @@ fn divided(join: &Join, mut hot: Vec<Bucket>, probe: &[Blocks], build: &[Blocks]
 
 fn work(size: Size) -> f64 {
     20.0 * size.rows.0 as f64 + size.bytes.0 as f64
+}
+
+/// `plan` with the parts of each split inner join put together again, so that it can take another
+/// place in the order. The parts cover disjoint buckets, so what remains of them is the join of what
+/// remains of their sides. No stage may run through them.
+pub fn rejoined(plan: &Plan) -> Plan {
+    let is_part =
+        |join: &Join| join.kind == JoinKind::Inner && matches!(join.role, Role::Hot | Role::Cold);
+    let branches =
+        if let Plan::Union(inputs) = plan { &inputs[..] } else { std::slice::from_ref(plan) };
+    let (mut wholes, mut others) = (Vec::<Join>::new(), Vec::new());
+    for branch in branches {
+        match branch {
+            Plan::Join(part) if is_part(part) && branch.stages().is_empty() => {
+                let mut part = Join { role: Role::Written, ..(**part).clone() };
+                part.history.cleared = false;
+                match wholes.iter_mut().find(|whole| whole.id == part.id) {
+                    Some(whole) => absorb(whole, part),
+                    None => wholes.push(part),
+                }
+            }
+            Plan::Join(_) | Plan::Apply(_) => {
+                let mut branch = branch.clone();
+                branch.children_mut().into_iter().for_each(|child| *child = rejoined(child));
+                others.push(branch);
+            }
+            other => others.push(other.clone()),
+        }
+    }
+    Plan::union(wholes.into_iter().map(Plan::from).chain(others))
+}
+
+fn absorb(whole: &mut Join, mut part: Join) {
+    if part.history.mirrored != whole.history.mirrored {
+        part.flip();
+    }
+    for (all, more) in [(&mut whole.probe, part.probe), (&mut whole.build, part.build)] {
+        let parts = [all.sealed_parts(), more.sealed_parts()].into_iter().flatten().flatten();
+        *all = Plan::sealed(parts.collect(), more.columns().into_iter().collect());
+    }
 }

@@ -6,8 +6,9 @@
 use pivotwell_protocol::{JoinKind, Layout, Rows, Size, StageId};
 
 use super::Trigger;
-use crate::adapt::Review;
+use crate::adapt::{Review, rejoined};
 use crate::cost::RESTART;
+use crate::legality;
 use crate::plan::{Join, Plan};
 use crate::planner::Planner;
 use crate::stage::Launched;
@@ -99,9 +100,12 @@ impl Planner {
 
     /// All below `node` has been calibrated.
     fn calibrate(&mut self, node: &Plan) {
+        if !matches!(node, Plan::Union(_)) {
+            node.children().into_iter().for_each(|child| self.calibrate_split(child));
+        }
         match node {
             Plan::Source(source) => source.stage.into_iter().for_each(|id| self.calibrate_scan(id)),
-            Plan::Join(join) => self.calibrate_join(join),
+            Plan::Join(join) if legality::may_change_strategy(join) => self.calibrate_join(join),
             Plan::Filling(filling) => {
                 let exchange = self.facts.exchange(filling.exchange);
                 let Some(input) = &filling.input else { return };
@@ -148,6 +152,32 @@ impl Planner {
         if believed == 0.0 || multiway && fanout < believed {
             return;
         }
+        self.correct(join, fanout / believed);
+    }
+
+    /// The parts of a join whose skew was split are estimated as one.
+    fn calibrate_split(&mut self, node: &Plan) {
+        let branches =
+            if let Plan::Union(inputs) = node { &inputs[..] } else { std::slice::from_ref(node) };
+        let parts = branches
+            .iter()
+            .filter(|it| matches!(it, Plan::Join(join) if !legality::may_change_strategy(join)));
+        let parts = Plan::union(parts.cloned());
+        let Plan::Join(whole) = rejoined(&self.situation().halted(&parts)) else { return };
+        let yields = parts.driving_stages().into_iter().filter_map(|id| {
+            let stage = &self.stages[id.index()];
+            let step = stage.joins().position(|step| step.id == whole.id)?;
+            Some(
+                fanouts(stage).get(step).copied()?? * stage.forecast.remainder().joins[step].probed,
+            )
+        });
+        let (projected, believed) = (yields.sum::<f64>(), self.facts.join_rows(&whole));
+        if projected > believed && legality::may_flip(&whole) {
+            self.correct(&whole, projected / believed);
+        }
+    }
+
+    fn correct(&mut self, join: &Join, factor: f64) {
         let correction = match join.keys.first().filter(|_| join.kind == JoinKind::Inner) {
             Some(key) => {
                 let pair = (key.probe.min(key.build), key.probe.max(key.build));
@@ -155,6 +185,6 @@ impl Planner {
             }
             None => self.facts.join_corrections.entry(join.id).or_insert(1.0),
         };
-        *correction *= fanout / believed;
+        *correction *= factor;
     }
 }

@@ -7,7 +7,7 @@ mod domain;
 mod exchange;
 mod guards;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 pub use domain::Domain;
 use domain::Sampled;
@@ -44,6 +44,8 @@ pub struct Facts {
     pub shared_rows: Vec<f64>,
     /// By [`TableId`].
     listed_rows: Vec<Rows>,
+    /// The tables whose rows no longer rest on the catalog.
+    counted: BTreeSet<TableId>,
     lineage: BTreeMap<ColumnId, Lineage>,
     seen: BTreeMap<ColumnId, Seen>,
     sampled: BTreeMap<ColumnId, Sampled>,
@@ -178,6 +180,17 @@ impl Facts {
         self.listed_rows[table.index()]
     }
 
+    /// Learns how many rows a table has, and returns how many it was believed to have.
+    pub fn count_table(&mut self, table: TableId) -> f64 {
+        self.counted.insert(table);
+        let rows = self.listed_rows(table).0 as f64;
+        std::mem::replace(&mut self.table_rows[table.index()], rows)
+    }
+
+    pub fn is_counted(&self, table: TableId) -> bool {
+        self.counted.contains(&table)
+    }
+
     /// The columns that the query reads from a table.
     pub fn columns_of(&self, table: TableId) -> Vec<ColumnId> {
         let scan = self.scans.iter().find(|scan| scan.table == table);
@@ -204,7 +217,7 @@ impl Facts {
 
     /// A measured size that these blocks cannot exceed.
     pub fn parts_bound(&self, parts: &[Blocks]) -> Size {
-        let outputs: std::collections::BTreeSet<_> = parts
+        let outputs: BTreeSet<_> = parts
             .iter()
             .flat_map(|part| part.outputs.clone().map(|output| (part.exchange, output as usize)))
             .collect();

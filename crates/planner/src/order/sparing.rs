@@ -58,9 +58,7 @@ pub fn inlets(graph: &Graph<'_>) -> Vec<Inlet> {
 /// The work on the way up from the scans that a filter on `column` would reach, if there are any.
 fn stored_below(facts: &Facts, plan: &Plan, column: ColumnId) -> Option<f64> {
     match plan {
-        Plan::Source(source) => {
-            (matches!(source.origin, Origin::Table(_)) && source.stage.is_none()).then_some(0.0)
-        }
+        Plan::Source(source) => matches!(source.origin, Origin::Table(_)).then_some(0.0),
         Plan::Apply(apply) => {
             let column = legality::filter_column_below(&apply.operator, column)?;
             let below = stored_below(facts, &apply.input, column)?;
@@ -76,6 +74,7 @@ fn stored_below(facts: &Facts, plan: &Plan, column: ColumnId) -> Option<f64> {
             let side = legality::side_to_filter(join, column)?;
             stored_below(facts, join.side(side), column)
         }
-        Plan::Filling(_) | Plan::Awaited(..) | Plan::Recursive(_) => None,
+        Plan::Filling(filling) => stored_below(facts, filling.input.as_ref()?, column),
+        Plan::Awaited(..) | Plan::Recursive(_) => None,
     }
 }
