@@ -31,7 +31,9 @@ Constants get exactly PostgreSQL's scale.
 
 Choosing the scale costs time too. Alone in a loop, on a busy machine, the general routine took three
 times as long as a division at a fixed scale, and one for 64-bit operands 1.6 times. The second is
-tried first, and a property test holds it against the first.
+tried first, and a property test holds it against the first. In a whole query on a lightly optimized
+build that gain did not show: `sum(p / q)` over 10 million rows went from 0.19 s of the workers'
+processor time to 0.58 s. It has not been timed on a release build.
 
 Roots, logarithms and powers of decimals are decimals, as in PostgreSQL. A double has too few digits
 for them, so they use pairs of doubles, or big integers. `ln` of a decimal now costs about ten times
