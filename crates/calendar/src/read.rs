@@ -61,7 +61,8 @@ type Read<T> = std::result::Result<T, Failure>;
 pub fn read_timestamp(text: &str, type_name: &str) -> Result<Written> {
     let read = || {
         let mut parts = Parts::default();
-        parts.read(text)?;
+        let is_epoch = text.trim().eq_ignore_ascii_case("epoch");
+        parts.read(if is_epoch { "1970-01-01 00:00+00" } else { text })?;
         let (time, days) = (parts.time()?.unwrap_or(0), parts.days()?);
         let Parts { nanoseconds, offset, zone, .. } = parts;
         Ok(Written { days, time, nanoseconds, offset, zone })
@@ -185,7 +186,7 @@ impl Parts {
         if is("t") && next.is_ascii_digit() && (self.has_date() || self.wants_time) {
             return Ok(rest);
         }
-        if is("am") || is("pm") {
+        if (is("am") || is("pm")) && next != b'-' {
             once(&mut self.is_pm, is("pm"))?;
         } else if is("ad") || is("bc") {
             once(&mut self.is_bc, is("bc"))?;
@@ -196,11 +197,9 @@ impl Parts {
                 return self.date(date, next).map(|()| rest);
             }
             self.named_month(month + 1)?;
-        } else if is("epoch") && !self.wants_time {
-            self.date("1970-01-01", b'-')?;
-            self.set_offset(0)?;
         } else if is("allballs") {
             self.set_clock(0, 0, 0, "")?;
+            self.set_offset(0)?;
         } else if is("infinity") {
             return Err(infinite());
         } else if !(is("at") || is("on") || position_in(&WEEKDAYS, word).is_some()) {

@@ -41,7 +41,8 @@ fn in_words(text: &str, qualifier: Option<Qualifier>) -> Read<Total> {
         let sign = if word.starts_with('-') { -1 } else { 1 };
         let is_name = word.starts_with(|it: char| it.is_ascii_alphabetic());
         if word == "ago" {
-            is_past = true;
+            // It is no unit, so a bare amount cannot stand before it.
+            (is_past, unit) = (true, Field::Epoch);
             continue;
         } else if is_name && !awaits_amount {
             unit = Field::named(word).map_err(|_| Failure::Syntax)?;

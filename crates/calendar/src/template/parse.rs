@@ -78,7 +78,7 @@ impl Template {
                     reader.follows_minus =
                         skipped > 0 && text[..text.len() - reader.rest.len()].ends_with('-');
                     fields.read(pattern.name, &mut reader)?;
-                    if pattern.ordinal.is_some() && piece.is_digits() {
+                    if pattern.ordinal.is_some() && piece.is_digits() && pattern.name != "TZM" {
                         reader.skip(2);
                     }
                     skipped = if is_exact { skipped } else { reader.skip_spaces() };

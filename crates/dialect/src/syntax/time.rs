@@ -42,9 +42,18 @@ pub fn interval(written: ast::Interval) -> Result<Expr> {
     };
     let field = |field: &Option<_>| field.as_ref().map(|it| Field::named(&name_of(it))).transpose();
     let (first, last) = (field(&written.leading_field)?, field(&written.last_field)?);
+    use DateTimeField::{Day, Hour, Minute, Month, Second, Year};
+    let is_standard =
+        matches!(written.leading_field, Some(Year | Month | Day | Hour | Minute | Second));
+    let is_quoted = super::macros::quoted(&written.value).is_some();
     let Interval { months, days, micros } = match first {
-        // The standard has no such qualifier, so it can only be meant as the unit.
-        Some(Field::Week | Field::Millisecond | Field::Microsecond | Field::Decade) => {
+        Some(_) if !is_standard && is_quoted => {
+            let unit = written.leading_field.as_ref().map(name_of).unwrap_or_default();
+            return Err(Error::unsupported(&written).with_hint(format!(
+                "To PostgreSQL that word would name the column. Write INTERVAL '{constant} {unit}'."
+            )));
+        }
+        Some(_) if !is_standard => {
             let unit = written.leading_field.as_ref().map(name_of).unwrap_or_default();
             read_interval(&format!("{constant} {unit}"), None)?
         }
@@ -88,7 +97,9 @@ pub fn function(name: &str, args: &mut [&mut Expr]) -> Option<Expr> {
 fn is_template(format: &Expr) -> bool {
     let is_field =
         |after: &str| after.starts_with(|it: char| it.is_ascii_alphabetic() || "-.:_".contains(it));
-    !format.to_string().split('%').skip(1).any(is_field)
+    let format = format.to_string();
+    ["YY", "DD", "HH"].iter().any(|it| format.contains(it))
+        || !format.split('%').skip(1).any(is_field)
 }
 
 /// Puts named arguments in their places, and 0 in the others.
