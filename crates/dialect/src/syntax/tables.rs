@@ -11,7 +11,7 @@ use datafusion::logical_expr::planner::{PlannedRelation, RelationPlannerContext}
 use datafusion::logical_expr::{self, LogicalPlan, LogicalPlanBuilder, try_cast};
 use datafusion::sql::parser::Statement;
 use datafusion::sql::sqlparser::ast::{
-    DataType, Expr, FunctionArg, Ident, Interval, ObjectName, Query, Select, SelectItem,
+    Expr, FunctionArg, Ident, Interval, ObjectName, Query, Select, SelectItem,
     SelectItemQualifiedWildcardKind, SetExpr, TableAlias, TableAliasColumnDef, TableFactor, Value,
     Visit, VisitMut, VisitorMut, visit_expressions,
 };
@@ -83,19 +83,26 @@ pub fn as_unnest(table: &mut TableFactor) {
     }
 }
 
-/// Whether the step of a series is written as an interval, or is computed from one.
+/// Whether a series may be of timestamps. DataFusion's table of those knows nothing of the zone.
 fn is_over_time(args: &[Expr]) -> bool {
     let [_, _, step] = args else { return false };
-    let search = visit_expressions(step, |part| match part {
-        Expr::Interval(_) | Expr::Cast { data_type: DataType::Interval { .. }, .. } => {
-            ControlFlow::Break(())
-        }
-        Expr::Function(call) if last_part(&call.name).is_some_and(|it| it == "make_interval") => {
+    let is_whole = match step {
+        Expr::UnaryOp { expr, .. } => matches!(**expr, Expr::Value(_)),
+        Expr::Value(_) => quoted(step).is_none_or(|text| text.trim().parse::<f64>().is_ok()),
+        _ => false,
+    };
+    let search = visit_expressions(&args.to_vec(), |part| match part {
+        Expr::Interval(_) | Expr::TypedString(_) | Expr::Function(_) => ControlFlow::Break(()),
+        Expr::Cast { data_type, .. }
+            if ["INTERVAL", "TIME", "DATE"]
+                .iter()
+                .any(|it| data_type.to_string().starts_with(it)) =>
+        {
             ControlFlow::Break(())
         }
         _ => ControlFlow::Continue(()),
     });
-    search.is_break() || quoted(step).is_some_and(|text| text.trim().parse::<f64>().is_err())
+    !is_whole && (search.is_break() || quoted(step).is_some())
 }
 
 /// A series between `integer`s is of `integer`s. DataFusion's is always of `bigint`s.

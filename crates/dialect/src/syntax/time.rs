@@ -78,7 +78,13 @@ pub fn function(name: &str, args: &mut [&mut Expr]) -> Option<Expr> {
         ("localtimestamp", []) => now(DataType::Timestamp(None, TimezoneInfo::None)),
         ("generate_series", [_, _, step]) => {
             super::tables::read_step(step);
-            return None;
+            if !matches!(
+                step,
+                Expr::Interval(_) | Expr::Cast { data_type: DataType::Interval { .. }, .. }
+            ) {
+                return None;
+            }
+            own("time_generate_series", args)
         }
         ("date", [value]) => cast(take(value), DataType::Date),
         ("age", [since]) => {
