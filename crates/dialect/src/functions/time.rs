@@ -10,7 +10,7 @@ mod fields;
 mod order;
 mod overloads;
 
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 
 use datafusion::arrow::array::{ArrayRef, new_null_array};
 use datafusion::arrow::datatypes::{DataType, Field, FieldRef, IntervalUnit, TimeUnit};
@@ -30,6 +30,7 @@ pub use self::order::{
     SHORTEST, comparable, holds_interval,
 };
 use self::overloads::OVERLOADS;
+use super::{Function, as_given, define};
 use crate::error::raise;
 use crate::session::UTC;
 
@@ -48,10 +49,26 @@ pub const OPERATORS: [(&str, Operator); 4] = [
     ("time_divide", Operator::Divide),
 ];
 
+/// `__period_end(start, end or length)`. It is in no finished plan.
+pub static PERIOD_END: Function = LazyLock::new(|| {
+    define(
+        "__period_end",
+        as_given,
+        |_| Ok(DataType::Null),
+        |_, _| plan_err!("a period has no type"),
+    )
+});
+
 pub fn all() -> impl Iterator<Item = Arc<ScalarUDF>> {
     let named =
         OVERLOADS.chunk_by(|one, next| one.name == next.name).map(|it| function(it[0].name));
-    named.chain(casts::ALL.into_iter().chain(order::ALL).map(|function| Arc::clone(function)))
+    named.chain(
+        casts::ALL
+            .into_iter()
+            .chain(order::ALL)
+            .chain([&PERIOD_END])
+            .map(|function| Arc::clone(function)),
+    )
 }
 
 pub fn function(name: &'static str) -> Arc<ScalarUDF> {

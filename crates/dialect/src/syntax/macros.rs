@@ -129,7 +129,7 @@ fn as_json(name: &str) -> String {
 }
 
 /// `body`, with the arguments in the places of `$1` and so on.
-fn fill(body: &str, args: &[Expr]) -> Result<Expr> {
+pub fn fill(body: &str, args: &[Expr]) -> Result<Expr> {
     let parser = Parser::new(&GenericDialect).try_with_sql(&format!("({body})"));
     let mut expr = parser.and_then(|mut parser| parser.parse_expr()).map_err(Error::internal)?;
     let _ = visit_expressions_mut(&mut expr, |part| {

@@ -48,6 +48,9 @@ fn unequal_rows() -> Error {
 /// Rows compare field by field, with three-valued logic.
 pub fn compare_rows(left: Vec<Expr>, op: &BinaryOperator, right: Vec<Expr>) -> Result<Expr> {
     use BinaryOperator::{And, Eq, Gt, GtEq, Lt, LtEq, NotEq, Or};
+    if *op == BinaryOperator::Overlaps {
+        return super::time::overlaps(&left, &right);
+    }
     if left.len() != right.len() {
         return Err(unequal_rows());
     }

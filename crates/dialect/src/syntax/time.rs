@@ -7,6 +7,8 @@ use pivotwell_calendar::{Field, Interval, read_interval};
 use pivotwell_protocol::{Error, Result, SqlState};
 
 use super::exprs::{call, cast};
+use super::macros::fill;
+use crate::functions::time::PERIOD_END;
 use crate::names::folded;
 use crate::parse::take;
 
@@ -76,6 +78,10 @@ pub fn function(name: &str, args: &mut [&mut Expr]) -> Option<Expr> {
         ("current_date" | "today", []) => now(DataType::Date),
         ("current_time" | "localtime", []) => now(DataType::Time(None, TimezoneInfo::None)),
         ("localtimestamp", []) => now(DataType::Timestamp(None, TimezoneInfo::None)),
+        ("current_timestamp" | "localtimestamp", [Expr::Value(digits)]) => {
+            let zone = if name == "localtimestamp" { TimezoneInfo::None } else { TimezoneInfo::Tz };
+            now(DataType::Timestamp(Some(digits.to_string().parse().ok()?), zone))
+        }
         ("generate_series", [_, _, step]) => {
             super::tables::read_step(step);
             if !matches!(
@@ -97,6 +103,22 @@ pub fn function(name: &str, args: &mut [&mut Expr]) -> Option<Expr> {
         ("to_timestamp", [_]) => own("time_to_timestamp", args),
         _ => return None,
     })
+}
+
+/// `(start, end) OVERLAPS (start, end)`. An end can be a length, or come before its start. A period
+/// that lacks one of the two still overlaps another that holds the one it has.
+pub fn overlaps(left: &[Expr], right: &[Expr]) -> Result<Expr> {
+    let bounds = |period: &[Expr]| {
+        if period.len() != 2 {
+            return Err(Error::new(SqlState::SYNTAX_ERROR, "a period has a start and an end"));
+        }
+        let ends = [period[0].clone(), call(PERIOD_END.name(), period.to_vec())];
+        let last = "CASE WHEN $1 IS NOT NULL AND $2 IS NOT NULL THEN greatest($1, $2) END";
+        Ok([fill("least($1, $2)", &ends)?, fill(last, &ends)?])
+    };
+    let test = "CASE WHEN $1 > $3 AND $1 < $4 OR $3 > $1 AND $3 < $2 THEN true \
+                WHEN $2 IS NOT NULL AND $4 IS NOT NULL THEN $1 = $3 END";
+    fill(test, &[bounds(left)?, bounds(right)?].concat())
 }
 
 /// Whether a format is one of PostgreSQL's templates, and not for `strftime`.

@@ -17,8 +17,8 @@ use super::expr::convert;
 use crate::algebra::{named, project};
 use crate::error::raise;
 use crate::functions::time::{
-    INTERVAL, INTERVAL_SPAN, Overload, TIME, TIMESTAMP, cast_time, function, is_overloaded,
-    timestamptz,
+    INTERVAL, INTERVAL_SPAN, Overload, PERIOD_END, TIME, TIMESTAMP, cast_time, function,
+    is_overloaded, timestamptz,
 };
 use crate::local_time::{innermost, is_instant};
 
@@ -39,6 +39,10 @@ pub fn of_time(written: ScalarFunction, schema: &DFSchema) -> Result<Result<Expr
     let own = match written.name() {
         _ if is_overloaded(&written.func) => written.func.clone(),
         "now" => return Ok(Ok(cast(Expr::ScalarFunction(written), timestamptz()))),
+        _ if written.func == *PERIOD_END => match written.args[1].get_type(schema)? {
+            INTERVAL => function("time_add"),
+            _ => return Ok(Ok(written.args[1].clone())),
+        },
         "by_template" if !first(DataType::is_numeric) => function("time_to_char"),
         "generate_series" if first(DataType::is_temporal) => function("time_generate_series"),
         _ => return Ok(Err(written)),
