@@ -182,6 +182,7 @@ impl Field {
             _ if self < Self::Day => return Some(instant - clock.rem_euclid(self.micros()?)),
             Self::Day => days,
             Self::Week => monday_of(days),
+            Self::Month => days - Civil::of(days).day + 1,
             _ => {
                 let Civil { year, month, .. } = Civil::of(days);
                 // Centuries and millennia begin with a year 1.

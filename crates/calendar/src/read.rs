@@ -59,6 +59,9 @@ type Read<T> = std::result::Result<T, Failure>;
 
 /// `type_name` is for the error.
 pub fn read_timestamp(text: &str, type_name: &str) -> Result<Written> {
+    if let Some((days, time)) = in_usual_form(text.as_bytes()) {
+        return Ok(Written { days, time, nanoseconds: 0, offset: None, zone: None });
+    }
     let read = || {
         let mut parts = Parts::default();
         let is_epoch = text.trim().eq_ignore_ascii_case("epoch");
@@ -68,6 +71,26 @@ pub fn read_timestamp(text: &str, type_name: &str) -> Result<Written> {
         Ok(Written { days, time, nanoseconds, offset, zone })
     };
     read().map_err(|failure: Failure| failure.into_error(type_name, text))
+}
+
+/// `2025-01-31` or `2025-01-31 12:00:00`, which nearly all text in a column is.
+fn in_usual_form(text: &[u8]) -> Option<(i64, i64)> {
+    let pair = |at: usize| match (text[at], text[at + 1]) {
+        (tens @ b'0'..=b'9', ones @ b'0'..=b'9') => {
+            Some(i64::from(10 * (tens - b'0') + (ones - b'0')))
+        }
+        _ => None,
+    };
+    let [_, _, _, _, b'-', _, _, b'-', _, _, clock @ ..] = text else { return None };
+    let time = match clock {
+        [] => 0,
+        [b' ' | b'T', _, _, b':', _, _, b':', b'0'..=b'5', _] => {
+            time_of_day(pair(11)?, pair(14)?, pair(17)? * SECOND)?
+        }
+        _ => return None,
+    };
+    let date = Civil { year: 100 * pair(0)? + pair(2)?, month: pair(5)?, day: pair(8)? };
+    Some((date.checked_days().filter(|_| date.year > 0)?, time))
 }
 
 pub fn read_time(text: &str) -> Result<i64> {
