@@ -83,26 +83,32 @@ pub fn as_unnest(table: &mut TableFactor) {
     }
 }
 
-/// Whether a series may be of timestamps. DataFusion's table of those knows nothing of the zone.
+/// Whether a series is of timestamps, or its bounds are computed from dates or times. DataFusion's
+/// table would evaluate them with Arrow's casts, and in UTC.
 fn is_over_time(args: &[Expr]) -> bool {
-    let [_, _, step] = args else { return false };
-    let is_whole = match step {
-        Expr::UnaryOp { expr, .. } => matches!(**expr, Expr::Value(_)),
-        Expr::Value(_) => quoted(step).is_none_or(|text| text.trim().parse::<f64>().is_ok()),
-        _ => false,
+    let is_of_time = |name: String| {
+        let words = ["date", "time", "interval"];
+        words.iter().any(|it| name.contains(it)) || matches!(&*name, "now" | "today" | "age")
     };
-    let search = visit_expressions(&args.to_vec(), |part| match part {
-        Expr::Interval(_) | Expr::TypedString(_) | Expr::Function(_) => ControlFlow::Break(()),
-        Expr::Cast { data_type, .. }
-            if ["INTERVAL", "TIME", "DATE"]
-                .iter()
-                .any(|it| data_type.to_string().starts_with(it)) =>
-        {
+    let search = visit_expressions(&args.to_vec(), |part| {
+        let name = match part {
+            Expr::Interval(_) | Expr::Extract { .. } => return ControlFlow::Break(()),
+            Expr::TypedString(constant) => constant.data_type.to_string(),
+            Expr::Cast { data_type, .. } => data_type.to_string(),
+            Expr::Function(call) => call.name.to_string(),
+            _ => return ControlFlow::Continue(()),
+        };
+        if is_of_time(name.to_lowercase()) {
             ControlFlow::Break(())
+        } else {
+            ControlFlow::Continue(())
         }
-        _ => ControlFlow::Continue(()),
     });
-    !is_whole && (search.is_break() || quoted(step).is_some())
+    search.is_break() || args.get(2).is_some_and(is_quoted_interval)
+}
+
+fn is_quoted_interval(step: &Expr) -> bool {
+    quoted(step).is_some_and(|text| text.trim().parse::<f64>().is_err())
 }
 
 /// A series between `integer`s is of `integer`s. DataFusion's is always of `bigint`s.
@@ -135,7 +141,7 @@ pub fn integer_series(
 
 /// A quoted step is an interval, unless it is a number.
 pub fn read_step(step: &mut Expr) {
-    if quoted(step).is_some_and(|text| text.trim().parse::<f64>().is_err()) {
+    if is_quoted_interval(step) {
         *step = Expr::Interval(Interval {
             value: Box::new(take(step)),
             leading_field: None,
