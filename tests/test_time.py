@@ -168,6 +168,16 @@ def test_a_stored_instant_is_the_same_in_every_zone(cluster):
         assert answer(connection, "SELECT at FROM kept")[1] == [[b"2025-01-01 00:00:00+00"]] * 3
 
 
+def test_a_loaded_file_is_read_by_the_same_casts(cluster, folder):
+    (folder / "loaded.csv").write_text("2025-01-02 23:30-05,2025-01-01 09:00,1 day 02:00\n,,\n")
+    with cluster.connect(options="-c timezone=Asia/Tokyo") as connection:
+        connection.execute("CREATE TABLE loaded (day date, at timestamptz, took interval)")
+        connection.execute(f"COPY loaded FROM '{folder}/loaded.csv' (FORMAT csv)")
+        connection.execute("ANALYZE loaded")
+        first = [b"2025-01-02", b"2025-01-01 09:00:00+09", b"1 day 02:00:00"]
+        assert answer(connection, "SELECT * FROM loaded ORDER BY 1")[1] == [first, [None] * 3]
+
+
 def test_intervals_leave_and_come_back_in_files(cluster, folder):
     elapsed = "SELECT gone - arrived AS took FROM stops WHERE id = 14"
     with cluster.connect() as connection:

@@ -49,10 +49,14 @@ impl Tables {
 
 /// What only a cast can check or read is left as the text that the files have.
 fn as_written(schema: &Schema, is_csv: bool, is_in_utc: bool) -> Arc<Schema> {
-    let needs_zone = |own: &DataType| !is_in_utc && matches!(own, DataType::Timestamp(_, Some(_)));
+    // The reader moves a time with an offset to UTC, which is right only for an instant.
+    let needs_cast = |own: &DataType| match own {
+        DataType::Timestamp(_, Some(_)) => !is_in_utc,
+        other => other.is_temporal(),
+    };
     let fields = schema.fields().iter().map(|field| match field.data_type() {
         own if Json::of(own).is_some()
-            || is_csv && (own.is_nested() || *own == UUID || needs_zone(own)) =>
+            || is_csv && (own.is_nested() || *own == UUID || needs_cast(own)) =>
         {
             Arc::new(field.as_ref().clone().with_data_type(DataType::Utf8View))
         }
