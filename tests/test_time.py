@@ -148,6 +148,9 @@ def test_a_zone_over_flight_and_http(cluster):
     with flight.connect(cluster, **header) as connection, connection.cursor() as cursor:
         cursor.execute(LATE)
         table = cursor.fetch_arrow_table()
+        given = pyarrow.record_batch([pyarrow.array([pyarrow.MonthDayNano([1, 2, 3_500])])], ["a"])
+        cursor.execute("SELECT CAST($1 AS interval)::text", given)
+        assert cursor.fetchall() == [("1 mon 2 days 00:00:00.000003",)]
     assert table.column(0).to_pylist() == ["2025-03-07"]
     assert table.schema.field(1).type == pyarrow.timestamp("us", "America/Los_Angeles")
     script, shown = f"SET TIME ZONE -8; {LATE}", ["2025-03-07", "2025-03-07 16:47:00-08"]

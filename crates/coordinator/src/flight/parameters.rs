@@ -114,6 +114,13 @@ fn value(one: &ArrayRef, room: &mut Room) -> Result<Value> {
             let bytes = bytes.as_binary_view().value(0);
             return room.take(bytes.len()).map(|()| Value::Bytes(bytes.into()));
         }
+        // Its nanoseconds are a client's, and do not count blocks of days as ours do.
+        Interval(arrow::datatypes::IntervalUnit::MonthDayNano) => {
+            let given = one.as_primitive::<arrow::datatypes::IntervalMonthDayNanoType>().value(0);
+            let micros = given.nanoseconds / 1_000;
+            let text = format!("{} mons {} days {micros} us", given.months, given.days);
+            return room.take(text.len()).map(|()| Value::Text(text));
+        }
         _ => {
             let mut text = Vec::new();
             TextColumn::new(one)?.write(0, &mut text);
