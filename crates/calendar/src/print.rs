@@ -106,18 +106,20 @@ fn padded(value: u64, width: usize, out: &mut Vec<u8>) {
 mod tests {
     use super::*;
 
-    fn written(write: impl FnOnce(&mut Vec<u8>)) -> String {
-        let mut out = Vec::new();
-        write(&mut out);
-        String::from_utf8(out).unwrap()
+    macro_rules! written {
+        ($print:ident($($arg:expr),*)) => {{
+            let mut out = Vec::new();
+            $print($($arg),*, &mut out);
+            String::from_utf8(out).unwrap()
+        }};
     }
 
     #[test]
     fn times_before_the_epoch_and_the_era() {
-        let early = written(|out| timestamp(-500, Some(&Zone::UTC), out));
+        let early = written!(timestamp(-500, Some(&Zone::UTC)));
         assert_eq!(early, "1969-12-31 23:59:59.9995+00");
-        assert_eq!(written(|out| date(-719_163, out)), "0001-12-31 BC");
-        assert_eq!(written(|out| date(11_016, out)), "2000-02-29");
+        assert_eq!(written!(date(-719_163)), "0001-12-31 BC");
+        assert_eq!(written!(date(11_016)), "2000-02-29");
     }
 
     #[test]
@@ -128,7 +130,7 @@ mod tests {
             ((0, -1, 3_600_000_000), "-1 days +01:00:00"),
             ((0, 2, -1_500_000), "2 days -00:00:01.5"),
         ] {
-            assert_eq!(written(|out| interval(Interval { months, days, micros }, out)), text);
+            assert_eq!(written!(interval(Interval { months, days, micros })), text);
         }
     }
 }

@@ -311,6 +311,9 @@ impl Parts {
     }
 
     fn days(&self) -> Read<i64> {
+        if self.month.is_some_and(|month| !(1..=12).contains(&month)) {
+            return Err(Failure::Overflow);
+        }
         let year = match self.year.filter(|_| self.has_date()).ok_or(Failure::Syntax)? {
             year @ 1.. if self.is_bc == Some(true) => 1 - year,
             year if self.has_short_year && self.is_bc != Some(true) => {
