@@ -191,8 +191,10 @@ impl Estimator {
         let unit = call.args[0].as_literal().and_then(|unit| unit.try_as_str().flatten());
         let unit = unit.unwrap_or_default().to_lowercase();
         match (call.name(), cycle(&unit), unit_days(&unit).zip(input.range)) {
-            ("date_part", Some(cycle), _) => Profile { grain: 1.0, ..mapped }.within(Some(cycle)),
-            ("date_part", _, Some((YEAR_DAYS, (min, max)))) => {
+            ("date_part" | "extract", Some(cycle), _) => {
+                Profile { grain: 1.0, ..mapped }.within(Some(cycle))
+            }
+            ("date_part" | "extract", _, Some((YEAR_DAYS, (min, max)))) => {
                 let year = |days: f64| (1970.0 + (days + 0.5) / YEAR_DAYS).floor();
                 Profile { grain: 1.0, ..mapped }.within(Some((year(min), year(max))))
             }
