@@ -153,7 +153,7 @@ async fn a_series_is_counted_and_not_read() {
 
 #[tokio::test]
 async fn small_tables_travel_in_the_program() {
-    let days = "generate_series(DATE '2024-01-01', DATE '2024-01-31', INTERVAL '1 day')";
+    let days = "range(DATE '2024-01-01', DATE '2024-02-01', INTERVAL '1 day')";
     for (sql, rows) in [
         ("SELECT 1", 1),
         ("VALUES (1, 'a' || 'b'), (NULL, 'c')", 2),
@@ -163,8 +163,7 @@ async fn small_tables_travel_in_the_program() {
         let table = lowered(sql).await.program.table(TableId(0)).unwrap().clone();
         assert!(table.rows(0..rows).is_ok() && table.rows(0..rows + 1).is_err(), "{sql}");
     }
-    let endless =
-        "SELECT * FROM generate_series(DATE '2000-01-01', DATE '2200-01-01', INTERVAL '1 second')";
+    let endless = "SELECT * FROM range(DATE '2000-01-01', DATE '2200-01-01', INTERVAL '1 second')";
     assert_eq!(try_lowered(endless).await.unwrap_err().state, SqlState::PROGRAM_LIMIT_EXCEEDED);
 }
 
