@@ -12,6 +12,7 @@ use datafusion::common::tree_node::Transformed;
 use datafusion::datasource::{provider_as_source, source_as_provider};
 use datafusion::logical_expr::{LogicalPlan, LogicalPlanBuilder, RecursiveQuery};
 
+use super::implicit::Meeting;
 use super::sets::{conform, widen, without_planners_cast};
 use crate::algebra::{map_exprs, take};
 use crate::functions::{MOST_DIGITS, QUOTIENT_SCALE};
@@ -53,6 +54,11 @@ fn holding(own: &DataType, next: &DataType) -> Result<DataType> {
             let had = if let DataType::Decimal128(_, had) = *own { had } else { 0 };
             let scale = if scale == had { had } else { had.max(QUOTIENT_SCALE) };
             DataType::Decimal128(MOST_DIGITS as u8, scale)
+        }
+        // The step's values would be cut down to the seed's type.
+        (DataType::Date32, DataType::Timestamp(..))
+        | (DataType::Timestamp(_, None), DataType::Timestamp(_, Some(_))) => {
+            return Err(Meeting::Choice("recursive query").mismatch(own, next));
         }
         (_, common) if own.is_null() || common.is_numeric() => common,
         (DataType::List(item), common) if item.data_type().is_numeric() => common,

@@ -116,10 +116,10 @@ pub fn select_each(node: Values) -> Result<LogicalPlan> {
     if rows.len() == 1 { Ok(take(rows.remove(0))) } else { union(rows, &names) }
 }
 
-/// The planner has cast numbers and text to a type of its own choice, which would round quotients
-/// and floats, and make text of numbers. A written cast has been doubled, so one is left.
+/// The planner has cast numbers, text and times to a type of its own choice, which would round
+/// quotients, make text of numbers, and lose a zone. A written cast has been doubled, so one is left.
 pub fn without_planners_cast(value: Expr) -> Expr {
-    let is_chosen = |data_type: &DataType| data_type.is_numeric() || data_type.is_string();
+    let is_chosen = |it: &DataType| it.is_numeric() || it.is_string() || it.is_temporal();
     match value {
         Expr::Cast(node) if is_chosen(node.field.data_type()) => *node.expr,
         Expr::Literal(null, _) if null.is_null() && is_chosen(&null.data_type()) => {
