@@ -24,6 +24,7 @@ what holds now, and [the benchmarks](../benchmarks/README.md) have the latest fi
 | [How do we know that an expression is right?](referee.md) | PostgreSQL judges every function in its catalog that we share. The first run found 14,998 differences in 65,423 cases. |
 | [Where does a coordinator run users' SQL?](sandboxes.md) | In child processes that the kernel bounds, and that ask it for tables. A crash of its own is announced, so that nothing is sent again. |
 | [How do PostgreSQL's numbers fit Arrow's columns?](numbers.md) | Each quotient is rounded where PostgreSQL rounds it. With 18 fixed decimals, 34,167 of 40,000 differed. |
+| [Where do intervals get their order, and a session its zone?](time.md) | Both while planning: no operator has an interval as its key, and the zone is written into the plan. |
 | [How do we find wrong answers that we cannot think of?](second-judge.md) | With other engines' tests and random conditions, judged by PostgreSQL. All were where we had trusted a library. |
 | [How do we know that nothing is parsed and then ignored?](obeyed.md) | Each field of the tree has a verdict that the compiler asks for, and each keyword must survive printing. |
 | [How does a view hide rows from a planner that reorders everything?](hiding-views.md) | What cannot fail goes in, a computed column keeps the rest out, and plans and counts are withheld whole. |
