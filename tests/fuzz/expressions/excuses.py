@@ -158,8 +158,22 @@ def _combining_mark(case: Case) -> bool:
     return "\u0301" in case.sql and bool(re.search(r"\\[mMyY]|\[:<:\]", case.sql))
 
 
+def _julian_decimals(case: Case) -> bool:
+    def is_rounded(ours: str, theirs: str) -> bool:
+        return abs(Decimal(ours) - Decimal(theirs)) <= Decimal("0.5e-20")
+
+    return case.form.sql.startswith("extract(julian") and case.each_row("numeric", is_rounded)
+
+
+def _time_of_a_timestamp(case: Case) -> bool:
+    has_t = re.search(r"'\d{4}-\d\d-\d\dT\d", case.sql)
+    return bool(has_t) and case.ours.type == "time" and case.theirs.state == "22007"
+
+
 EXCUSES: dict[str, Callable[[Case], bool]] = {
     "one scale for a whole column": _trailing_zeros,
+    "tell every microsecond apart": _julian_decimals,
+    "read from the text of any timestamp": _time_of_a_timestamp,
     "Of equal intervals": _equal_intervals,
     "has room for 20 decimals": _last_decimal,
     "trailing zeros can differ": _size_of_numeric,
