@@ -35,6 +35,7 @@ what holds now, and [the benchmarks](../benchmarks/README.md) have the latest fi
 | [Whose hash join?](join-table.md) | Ours, which spills, and chooses among four layouts by the spread of its keys. |
 | [Whose exchange?](exchange.md) | Ours, verified and in memory while it is small. Scattering and LZ4 were built and taken out. |
 | [What keeps a worker within its memory?](memory-governor.md) | Reservations that never wait, backed by a look at the real process. |
+| [How is an attempt ended, and not its worker?](enforced-budget.md) | By an allocator that refuses, and threads that can be given up. Workers restart later, in turn. |
 | [Which options for the allocator?](allocator.md) | Four arenas that keep pages for 60 s: half the page faults, for 15% more memory. |
 
 ## Sharing, surviving and scaling

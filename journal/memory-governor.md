@@ -11,7 +11,7 @@ None of these alternatives was built. They were decided by what each cannot do.
 
 | Question | Chosen | Rejected, and why |
 |---|---|---|
-| What backs the reservations? | Each thread reads `/proc/self/statm` after a stride of allocations, and asks jemalloc for a large one. | A watchdog thread: on a busy machine it is not scheduled when it is needed. A failing allocator: Rust aborts, and unwinding from it is undefined. |
+| What backs the reservations? | Each thread reads `/proc/self/statm` after a stride of allocations, and asks jemalloc for a large one. | A watchdog thread: on a busy machine it is not scheduled when it is needed. A failing allocator: Rust aborts, and unwinding from it is undefined. [That was half wrong.](enforced-budget.md) |
 | What happens to a request that cannot be met? | It is refused at once. An attempt that cannot spill gives up all it has and waits to run alone. | Waiting for memory: two holders can wait for each other, and DataFusion's `try_grow` cannot yield. |
 | Who stops when the process is past the stop line? | Whoever sees it. The guilty one then fails again alone. | The largest: the growth is what reservations missed, so they do not say who that is. |
 | How are wide rows kept out of operators that count rows? | The attempt starts again with smaller batches, and its stage remembers. | Our own sort, filter, aggregate and unnest. |
