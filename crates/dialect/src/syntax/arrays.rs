@@ -2,12 +2,15 @@
 
 use datafusion::arrow::datatypes::DataType;
 use datafusion::common::{DFSchema, Result, ScalarValue};
+use datafusion::functions_nested::expr_fn::array_concat;
 use datafusion::logical_expr::planner::{PlannerResult, RawBinaryExpr, RawFieldAccessExpr};
 use datafusion::logical_expr::{self as planned, ExprSchemable, GetFieldAccess, Operator};
 use datafusion::sql::sqlparser::ast::{AccessExpr, BinaryOperator, Expr, Subscript, Value};
 
 use super::exprs::call;
-use crate::functions::{ANY_ITEM, INCLUDES, ITEM, Json, SLICE, TEXT, is_printed, item_type};
+use crate::functions::{
+    ANY_ITEM, INCLUDES, ITEM, Json, SLICE, TEXT, UNTYPED, is_printed, item_type,
+};
 use crate::parse::take;
 
 /// All items pass a test if none passes its opposite.
@@ -60,12 +63,6 @@ pub fn subscript(
     Ok(match &access.field_access {
         GetFieldAccess::NamedStructField { .. } => PlannerResult::Original(access),
         _ if item_type(&list.get_type(schema)?).is_none() => PlannerResult::Original(access),
-        // It takes one item of `array_agg` without collecting the others.
-        GetFieldAccess::ListIndex { key }
-            if number(key) > Some(0) && matches!(list, planned::Expr::AggregateFunction(_)) =>
-        {
-            PlannerResult::Original(access)
-        }
         GetFieldAccess::ListIndex { key } => {
             PlannerResult::Planned(ITEM.call(vec![list, *key.clone()]))
         }
@@ -86,8 +83,7 @@ pub fn operator(pair: RawBinaryExpr, schema: &DFSchema) -> Result<PlannerResult<
     let adopt = |operand: &mut planned::Expr, own: &mut DataType, other: &DataType| {
         let is_open = operand.as_literal().is_some() && (own.is_string() || own.is_null());
         if is_open && (item_type(other).is_some() || Json::of(other) == Some(Json::Binary)) {
-            (*operand, *own) =
-                (planned::cast(std::mem::take(operand), other.clone()), other.clone());
+            (*operand, *own) = (UNTYPED.call(vec![std::mem::take(operand)]), other.clone());
         }
     };
     adopt(&mut left, &mut left_type, &right_type);
@@ -97,6 +93,9 @@ pub fn operator(pair: RawBinaryExpr, schema: &DFSchema) -> Result<PlannerResult<
     Ok(PlannerResult::Planned(match op {
         BinaryOperator::AtArrow if has_list => INCLUDES.call(vec![left, right]),
         BinaryOperator::ArrowAt if has_list => INCLUDES.call(vec![right, left]),
+        BinaryOperator::StringConcat if has_list && left_type == right_type => {
+            array_concat(vec![left, right])
+        }
         BinaryOperator::StringConcat
             if !has_list
                 && types.iter().any(|it| it.is_string())

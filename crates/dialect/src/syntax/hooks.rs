@@ -200,7 +200,7 @@ fn read_as(operand: Expr, other: &Expr, schema: &DFSchema) -> Expr {
     }
     match other.get_type(schema) {
         Ok(DataType::Boolean) => cast(operand, DataType::Boolean),
-        Ok(other) if other.is_nested() || other.is_binary() => cast(operand, other),
+        Ok(other) if other.is_nested() || other.is_binary() => UNTYPED.call(vec![operand]),
         Ok(DataType::Duration(_) | DataType::Interval(_)) => cast(operand, INTERVAL),
         _ => operand,
     }

@@ -13,8 +13,8 @@ use super::implicit::is_quoted;
 use super::unify::common_type;
 use crate::algebra::balanced;
 use crate::functions::{
-    CAST_ITEMS, JSON_SCALAR, Json, PRINT, READ_ARRAY, TEXT, TO_JSON, TO_UUID, UUID, failure,
-    is_printed, is_row, item_type,
+    CAST_ITEMS, JSON_SCALAR, Json, PRINT, QUOTIENT_SCALE, READ_ARRAY, TEXT, TO_JSON, TO_UUID, UUID,
+    failure, is_printed, is_row, item_type,
 };
 use crate::local_time::casts_time;
 
@@ -90,6 +90,15 @@ fn list_of(item: &DataType) -> DataType {
     DataType::new_list(item.clone(), true)
 }
 
+/// The type that a quoted constant takes beside this one. It may have more decimals.
+pub fn for_quoted(beside: &DataType) -> DataType {
+    match item_type(beside) {
+        Some(item) => list_of(&for_quoted(item)),
+        None if beside.is_decimal() => DataType::Decimal128(38, QUOTIENT_SCALE),
+        None => beside.clone(),
+    }
+}
+
 /// Which arguments of a function are lists (`L`) and items (`i`) of one item type.
 fn lists_and_items(function: &str) -> &'static str {
     match function {
@@ -138,7 +147,11 @@ pub fn function(call: &mut ScalarFunction, schema: &DFSchema) -> Result<Option<E
             })?;
         operands.push((operand, own, role));
     }
-    let common = if common.is_null() { TEXT } else { common };
+    let common = match common {
+        DataType::Null => TEXT,
+        _ if operands.iter().any(|(operand, ..)| is_quoted(operand)) => for_quoted(&common),
+        _ => common,
+    };
     // DataFusion would take the items that lie hidden under a NULL list, and a cast drops them.
     let sees_hidden = matches!(call.func.name(), "array_append" | "array_concat" | "array_prepend");
     for (operand, own, role) in operands {

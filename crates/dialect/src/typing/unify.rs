@@ -8,6 +8,7 @@ use datafusion::common::{DFSchema, Result};
 use datafusion::logical_expr::binary::type_union_coercion;
 use datafusion::logical_expr::{Expr, ExprSchemable};
 
+use super::composite::for_quoted;
 use super::expr::convert;
 use super::implicit::{Meeting, is_quoted, is_untyped};
 use super::numbers;
@@ -50,7 +51,11 @@ pub fn unify_typed(operands: Vec<&mut Expr>, types: &[DataType]) {
         || first.is_binary()
         || first.is_nested()
         || *first == DataType::Boolean;
-    let target = if uniform && takes_quoted { Some(first.clone()) } else { preferred(&known) };
+    let target = match uniform && takes_quoted {
+        true if operands.iter().any(|it| is_quoted(it)) => Some(for_quoted(first)),
+        true => Some(first.clone()),
+        false => preferred(&known),
+    };
     let Some(target) = target.map(|it| holding_constants(it, &operands, types)) else { return };
     for (operand, from) in operands.into_iter().zip(types) {
         *operand = convert(std::mem::take(operand), from, &target);
