@@ -40,6 +40,7 @@ const COUNTS: &[&str] =
 /// Respells one node, whose operands are done.
 pub fn respell(expr: &mut Expr) -> Result<()> {
     rows::without_keyword(expr);
+    rows::with_keyword(expr);
     super::arrays::close_slices(expr);
     leave_untyped(expr);
     *expr = match take(expr) {
