@@ -18,7 +18,7 @@ use crate::functions::time::{
     DISTINCT_INTERVALS, INTERVAL, INTERVAL_KEY, INTERVAL_OF_KEY, INTERVAL_PERCENTILE,
     INTERVAL_SPAN, LONGEST, SHORTEST, holds_interval,
 };
-use crate::functions::{KEYED, OF_KEYED, ORDER_KEY, is_equal_by_key, is_ordered_by_key};
+use crate::functions::{Json, KEYED, OF_KEYED, ORDER_KEY, is_equal_by_key, is_ordered_by_key};
 
 fn has_interval(value: &Expr, schema: &DFSchema) -> bool {
     value.get_type(schema).is_ok_and(|data_type| holds_interval(&data_type))
@@ -26,6 +26,10 @@ fn has_interval(value: &Expr, schema: &DFSchema) -> bool {
 
 fn is_composite(value: &Expr, schema: &DFSchema) -> bool {
     value.get_type(schema).is_ok_and(|data_type| is_ordered_by_key(&data_type))
+}
+
+fn is_json(value: &Expr, schema: &DFSchema) -> bool {
+    value.get_type(schema).is_ok_and(|data_type| Json::of(&data_type).is_some())
 }
 
 /// Whether two values that are equal can have different bytes.
@@ -176,6 +180,9 @@ fn arguments(
             return reversibly(&mut args[0], schema).map(Some);
         }
         "count" | "approx_distinct" if is_distinct || name != "count" => equate(args, schema),
+        _ if is_distinct && args.iter().any(|arg| is_json(arg, schema)) => {
+            return refuse(&format!("{name}(DISTINCT …)"));
+        }
         _ if !args.iter().any(|arg| has_interval(arg, schema)) => {}
         "percentile_cont" | "median" => return refuse(&format!("this use of {name}")),
         _ if is_distinct => return refuse(&format!("{name}(DISTINCT …)")),
