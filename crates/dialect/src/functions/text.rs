@@ -5,8 +5,6 @@ use std::sync::{Arc, LazyLock};
 use datafusion::arrow::array::{ArrayRef, AsArray, StringViewArray};
 use datafusion::arrow::datatypes::{DataType, Float64Type};
 use datafusion::common::{DataFusionError, Result};
-use datafusion::sql::sqlparser::keywords::{RESERVED_FOR_COLUMN_ALIAS, RESERVED_FOR_TABLE_ALIAS};
-use datafusion::sql::sqlparser::tokenizer::Token;
 use pivotwell_protocol::{Error, SqlState};
 
 use super::arguments::failure;
@@ -128,13 +126,28 @@ fn quote_literal(value: &str) -> String {
     format!("{escapes}'{}'", value.replace('\\', "\\\\").replace('\'', "''"))
 }
 
+/// The words that PostgreSQL quotes: all that `pg_get_keywords()` does not call unreserved.
+const RESERVED: &str = "
+    all analyse analyze and any array as asc asymmetric authorization between bigint binary bit
+    boolean both case cast char character check coalesce collate collation column concurrently
+    constraint create cross current_catalog current_date current_role current_schema current_time
+    current_timestamp current_user dec decimal default deferrable desc distinct do else end except
+    exists extract false fetch float for foreign freeze from full grant greatest group grouping
+    having ilike in initially inner inout int integer intersect interval into is isnull join
+    lateral leading least left like limit localtime localtimestamp national natural nchar none
+    normalize not notnull null nullif numeric offset on only or order out outer overlaps overlay
+    placing position precision primary real references returning right row select session_user
+    setof similar smallint some substring symmetric table tablesample then time timestamp to
+    trailing treat trim true union unique user using values varchar variadic verbose when where
+    window with xmlattributes xmlconcat xmlelement xmlexists xmlforest xmlnamespaces xmlparse
+    xmlpi xmlroot xmlserialize xmltable";
+
 /// The name in double quotes, if it needs them.
 pub fn quote_name(name: &str) -> String {
-    let is_reserved = matches!(Token::make_keyword(name), Token::Word(word)
-        if RESERVED_FOR_TABLE_ALIAS.iter().chain(RESERVED_FOR_COLUMN_ALIAS).any(|it| *it == word.keyword));
     let is_plain = name.starts_with(|first: char| !first.is_ascii_digit())
         && name.bytes().all(|it| it.is_ascii_lowercase() || it.is_ascii_digit() || it == b'_');
-    if is_plain && !is_reserved { name.into() } else { crate::names::quote_identifier(name) }
+    let is_reserved = || RESERVED.split_whitespace().any(|word| word == name);
+    if is_plain && !is_reserved() { name.into() } else { crate::names::quote_identifier(name) }
 }
 
 static PRETTY_SIZE: Function = LazyLock::new(|| {
