@@ -403,6 +403,12 @@ static REPLACE: Function = LazyLock::new(|| {
     })
 });
 
+/// `||` of two arrays, until typing has given each its type. It is in no finished plan.
+pub static CONCATENATION: Function = LazyLock::new(|| {
+    let returns = |types: &[DataType]| Ok(types[usize::from(types[0].is_null())].clone());
+    lenient("array_concat", returns, |_, _| plan_err!("arrays have not been typed"))
+});
+
 /// `@>`. No array includes NULL.
 pub static INCLUDES: Function = LazyLock::new(|| {
     define(

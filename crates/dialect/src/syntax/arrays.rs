@@ -2,14 +2,13 @@
 
 use datafusion::arrow::datatypes::DataType;
 use datafusion::common::{DFSchema, Result, ScalarValue};
-use datafusion::functions_nested::expr_fn::array_concat;
 use datafusion::logical_expr::planner::{PlannerResult, RawBinaryExpr, RawFieldAccessExpr};
 use datafusion::logical_expr::{self as planned, ExprSchemable, GetFieldAccess, Operator};
 use datafusion::sql::sqlparser::ast::{AccessExpr, BinaryOperator, Expr, Subscript, Value};
 
 use super::exprs::call;
 use crate::functions::{
-    ANY_ITEM, INCLUDES, ITEM, Json, SLICE, TEXT, UNTYPED, is_printed, item_type,
+    ANY_ITEM, CONCATENATION, INCLUDES, ITEM, Json, SLICE, TEXT, UNTYPED, is_printed, item_type,
 };
 use crate::parse::take;
 
@@ -94,7 +93,7 @@ pub fn operator(pair: RawBinaryExpr, schema: &DFSchema) -> Result<PlannerResult<
         BinaryOperator::AtArrow if has_list => INCLUDES.call(vec![left, right]),
         BinaryOperator::ArrowAt if has_list => INCLUDES.call(vec![right, left]),
         BinaryOperator::StringConcat if has_list && left_type == right_type => {
-            array_concat(vec![left, right])
+            CONCATENATION.call(vec![left, right])
         }
         BinaryOperator::StringConcat
             if !has_list

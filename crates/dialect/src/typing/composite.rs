@@ -3,6 +3,7 @@
 use datafusion::arrow::datatypes::DataType;
 use datafusion::common::{DFSchema, Result, ScalarValue};
 use datafusion::functions::core::expr_fn::get_field;
+use datafusion::functions_nested::concat::array_concat_udf;
 use datafusion::functions_nested::expr_fn::make_array;
 use datafusion::logical_expr::expr::ScalarFunction;
 use datafusion::logical_expr::{Expr, ExprSchemable, Operator, cast, lit};
@@ -13,8 +14,8 @@ use super::implicit::is_quoted;
 use super::unify::common_type;
 use crate::algebra::balanced;
 use crate::functions::{
-    CAST_ITEMS, JSON_SCALAR, Json, PRINT, QUOTIENT_SCALE, READ_ARRAY, TEXT, TO_JSON, TO_UUID, UUID,
-    failure, is_printed, is_row, item_type,
+    CAST_ITEMS, CONCATENATION, JSON_SCALAR, Json, PRINT, QUOTIENT_SCALE, READ_ARRAY, TEXT, TO_JSON,
+    TO_UUID, UUID, failure, is_printed, is_row, item_type,
 };
 use crate::local_time::casts_time;
 
@@ -125,6 +126,9 @@ pub fn function(call: &mut ScalarFunction, schema: &DFSchema) -> Result<Option<E
     {
         check_cast(&value.get_type(schema)?, &DataType::Float64)?;
         *value = json_scalar(std::mem::take(value), false);
+    }
+    if call.func == *CONCATENATION {
+        call.func = array_concat_udf();
     }
     let roles = lists_and_items(call.func.name());
     let (mut operands, mut common) = (vec![], DataType::Null);
