@@ -202,7 +202,11 @@ impl Estimator {
                 Profile { grain, ..mapped }.within(Some(range))
             }
             ("lower" | "upper" | "btrim" | "ltrim" | "rtrim" | "coalesce" | "nullif", ..) => {
-                mapped.width = input.width;
+                mapped.width = match only {
+                    // Text is cast to the one layout that the function takes.
+                    Expr::Cast(cast) if result.is_string() => self.derive(&cast.expr, result).width,
+                    _ => input.width,
+                };
                 mapped
             }
             _ => mapped,
