@@ -1,5 +1,6 @@
 """Expressions whose values, types and SQLSTATEs must be those of a real PostgreSQL."""
 
+import zlib
 from pathlib import Path
 from uuid import UUID
 
@@ -8,7 +9,8 @@ import pytest
 from psycopg.types.json import Jsonb
 
 from tests.fuzz.expressions import run
-from tests.fuzz.expressions.rounds import verdict
+from tests.fuzz.expressions.excuses import EXCUSES
+from tests.fuzz.expressions.rounds import ALLOWED, VERDICTS, verdict
 
 _TESTS = Path(__file__).parent
 
@@ -29,6 +31,19 @@ def test_refereed_queries(both):
             if verdict(answer, expected) != "same":
                 wrong.append(f"{sql}  is  {answer}  but should be  {expected}")
     assert not wrong, "\n".join(wrong)
+
+
+def test_random_expressions(both):
+    """Of a third of the forms. `python -m tests.fuzz.expressions` makes a long run of all."""
+    forms, _ = run.shared_forms(both, lambda form: zlib.crc32(form.sql.encode()) % 3 == 0)
+    tally = run.fuzz(both, forms, seed=1, expressions=8_000, processes=1)
+    assert not tally.differences, tally.report([v for v in VERDICTS if v not in ALLOWED], 1)
+    assert len(forms) > 700 and tally.counts["same"] > 16_000
+
+
+def test_each_excuse_is_a_listed_difference():
+    listed = " ".join((_TESTS.parent / "docs" / "dialect.md").read_text().split())
+    assert [words for words in EXCUSES if words not in listed] == []
 
 
 def test_json_and_uuids_are_stored_loaded_and_exported(connection, tmp_path):

@@ -2,6 +2,7 @@
 docs/dialect.md, and excuses no more than that entry says.
 """
 
+import json
 import math
 import re
 from collections.abc import Callable
@@ -151,7 +152,12 @@ def _equal_intervals(case: Case) -> bool:
 
 
 def _untyped_constant(case: Case) -> bool:
-    return case.theirs.state == "42725" or "has type unknown" in case.theirs.message
+    is_text_there = re.match(r"CASE ('|NULL)|.*SELECT ('[^']*'|NULL) (AS k )?FROM", case.sql, re.S)
+    return (
+        case.theirs.state == "42725"
+        or "has type unknown" in case.theirs.message
+        or (bool(is_text_there) and case.theirs.state in ("42883", "42804"))
+    )
 
 
 def _combining_mark(case: Case) -> bool:
@@ -170,6 +176,32 @@ def _time_of_a_timestamp(case: Case) -> bool:
     return bool(has_t) and case.ours.type == "time" and case.theirs.state == "22007"
 
 
+def _equal_documents(case: Case) -> bool:
+    picks_one = re.match(r"(min|max|mode|greatest|least|percentile_disc)\(", case.form.sql)
+    return bool(picks_one) and case.each_row("jsonb", lambda a, b: json.loads(a) == json.loads(b))
+
+
+def _more_overloads(case: Case) -> bool:
+    lacking = [
+        r"function (min|max)\(jsonb\)",
+        r"function jsonb?_\w+\((json|text|character)",
+        r"operator does not exist: (text|character varying) [-#]>",
+        r"operator does not exist: [\w ]+\[\] \S+ [\w ]+\[\]",
+    ]
+    return any(re.match(pattern, case.theirs.message) for pattern in lacking)
+
+
+def _unread_nul(case: Case) -> bool:
+    return case.theirs.state == "22P05" and bool(re.search(r"<json>", case.form.sql))
+
+
+def _two_faults(case: Case) -> bool:
+    states = (case.ours.state, case.theirs.state)
+    if case.form.sql.startswith("make_timestamptz(") and states == ("22023", "22008"):
+        return case.ours.message.startswith("time zone")
+    return set(states) == {"22007", "22008"}
+
+
 EXCUSES: dict[str, Callable[[Case], bool]] = {
     "one scale for a whole column": _trailing_zeros,
     "tell every microsecond apart": _julian_decimals,
@@ -183,6 +215,10 @@ EXCUSES: dict[str, Callable[[Case], bool]] = {
     "also take booleans, bytes and UUIDs": _harmless_extension,
     "Of two zeros": _equal_zeros,
     "`varchar` and `char(n)` are `text`": _text_types,
+    "`1` and `1.0` in `jsonb`": _equal_documents,
+    "Some calls work that PostgreSQL lacks": _more_overloads,
+    "only where that string is read": _unread_nul,
+    "wrong in two ways": _two_faults,
     "An array of arrays is a list of lists": _lists_of_lists,
     "A quoted constant that meets no type is text": _untyped_constant,
     "a combining mark is part of its word": _combining_mark,
