@@ -47,5 +47,5 @@ one at an eighth of its bandwidth, the join took 2.6 and 2.3 times as long.
 
 A holder with more rows is allowed more time, or a skewed one would be relieved and its successor after it.
 It can still be wrong: on a busy machine a healthy worker was called slow in a cluster's very first query, and
-rested for 30 s. We guess that it was late with its handshakes, which no longer count. The damage is bounded,
-since a query relieves at most one worker in sixteen, and no more than that rest.
+rested for 30 s. We guess that it had only stalled, so a holder from which no byte arrives no longer counts. The
+damage is bounded, since a query relieves at most one worker in sixteen, and no more than that rest.

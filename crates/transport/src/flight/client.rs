@@ -71,12 +71,12 @@ impl Client {
         Self { most_connections, ..self }
     }
 
-    /// The holders that readers are now waiting for, unless a broken link or a handshake explains it.
+    /// The holders that readers are now waiting for, though bytes arrive from them. One that is silent
+    /// has a broken link, or has stalled, and either may well be over soon.
     pub fn laggards(&self) -> Vec<(QueryId, String)> {
         let mut laggards = self.laggards.lock();
         laggards.retain(|_, said_at| said_at.elapsed() < 3 * INTERVAL);
-        let is_excused = |holder: &str| self.is_broken(holder) || self.is_shaking_hands(holder);
-        laggards.keys().filter(|(_, holder)| !is_excused(holder)).cloned().collect()
+        laggards.keys().filter(|(_, holder)| !self.is_doubted(holder)).cloned().collect()
     }
 
     pub fn forwarded_bytes(&self) -> u64 {

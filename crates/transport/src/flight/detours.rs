@@ -144,6 +144,11 @@ impl Client {
         self.links.lock().way_to(peer).is_some()
     }
 
+    /// Whether `peer` has been silent for too long, and has not answered directly since.
+    pub(super) fn is_doubted(&self, peer: &str) -> bool {
+        self.links.lock().doubted.contains_key(peer)
+    }
+
     /// The node that calls to `peer` should go through.
     pub(super) fn detour_to(&self, peer: &str) -> Option<String> {
         self.links.lock().way_to(peer)?.via().map(str::to_owned)

@@ -1,5 +1,6 @@
 //! The same pair, with third nodes whose own links to the holder are good.
 
+use pivotwell_operators::exchange::Remote;
 use pivotwell_protocol::LinkHealth;
 
 use super::*;
@@ -61,6 +62,16 @@ async fn a_silent_link_costs_a_detour_until_it_heals() {
     let forwarded = third.client.forwarded_bytes();
     assert_eq!(pair.read().await, Ok(()));
     assert!(forwarded > 0 && third.client.forwarded_bytes() == forwarded);
+}
+
+#[tokio::test]
+async fn a_holder_that_is_silent_is_not_called_slow() {
+    let (pair, _third) = Pair::with_detour(10, LARGE).await;
+    let holder = &pair.manifest.holders[0];
+    pair.link.send_replace(Link::Paused);
+    pair.client.doubt(holder);
+    pair.client.lags(QUERY, holder);
+    assert_eq!(pair.client.laggards(), []);
 }
 
 #[tokio::test]
