@@ -22,6 +22,10 @@ copies of a dropped table under an open cursor, where no later word from the cat
 **A wrong guess.** The first version forgot a missing file as soon as its slice ran again. A second
 attempt of a straggler counts as running, so the error came after 36 s and not within 10.
 
+**And a second.** Only workers that the coordinator could hear were asked. The checker then failed a read
+1.3 s after its one holder's partition had healed: a stream that has lost packets for 10 s waits seconds
+more before it tries again. Silent workers are now asked too.
+
 ## `40001` for an `INSERT` with `random()`, after one kill
 
 **The problem.** It happened once, and the logs were gone. The simulator had not found it in two

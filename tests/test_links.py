@@ -88,6 +88,25 @@ def test_a_copy_is_repaired_over_a_detour(cluster):
         disks.wait_until_whole(cluster)
 
 
+def test_a_file_is_found_on_a_worker_that_the_coordinator_does_not_hear(cluster):
+    """As after a partition, when a worker's stream takes far longer to revive than a new call."""
+    late = """SELECT repeat(value::text, 20) FROM generate_series(1, 2000000)
+              UNION ALL SELECT x FROM u"""
+    holders, silent = cluster.workers[:2], cluster.workers[2]
+    port = int(cluster.coordinator.address.rpartition(":")[2])
+    with cluster.connect() as connection, cluster.connect() as reader:
+        before = set(disks.copy_counts(holders))
+        connection.execute("CREATE TABLE u AS SELECT 'x' AS x")
+        (name,) = set(disks.copy_counts(holders)) - before
+        reader.execute(f"BEGIN; DECLARE c CURSOR FOR {late}; FETCH 1 FROM c")
+        connection.execute("DROP TABLE u")
+        with network.cut_from_port(silent, port):
+            wait_until(lambda: workers(cluster)[2][0] == "silent", "it to be missed")
+            for holder in holders:
+                (holder.dir / "tables" / name).rename(silent.dir / "tables" / name)
+            assert reader.execute("MOVE ALL FROM c").statusmessage == "MOVE 2000000"
+
+
 def test_a_file_that_no_node_can_reach_is_named(cluster):
     first, second = cluster.workers[:2]
     with network.isolated(first), network.isolated(second), cluster.connect() as connection:

@@ -18,8 +18,9 @@ impl Storage {
     pub(super) async fn locate(self, files: Vec<FileId>) -> Vec<(FileId, Location)> {
         let members = self.0.roster.borrow().members.clone();
         let (workers, request) = (&self.0.workers, &FileRequest::Lacks(files.clone()));
-        let live = members.into_values().filter(|member| member.live);
-        let mut answers: FuturesUnordered<_> = live
+        // After a partition, a new connection gets through long before a worker's stream does.
+        let mut answers: FuturesUnordered<_> = members
+            .into_values()
             .map(|it| async move { (workers.ask(&it.holder, request.clone()).await, it.holder) })
             .collect();
         let (mut found, mut answered) = (BTreeMap::<_, Vec<_>>::new(), BTreeSet::new());
