@@ -404,7 +404,9 @@ impl World {
             }
             self.report(worker, Report::Ended { query, attempt, outcome: Err(failure) });
         }
-        self.witnesses.iter_mut().for_each(|witness| witness.strikes += 1);
+        // With the only worker go all copies, as they would with two.
+        let strikes = if self.nodes.len() == 1 { 2 } else { 1 };
+        self.witnesses.iter_mut().for_each(|witness| witness.strikes += strikes);
         self.strike(node, Strike { fault: Fault::Crash { noticed: true }, lasting: HEARTBEAT });
     }
 
