@@ -47,5 +47,15 @@ one at an eighth of its bandwidth, the join took 2.6 and 2.3 times as long.
 
 A holder with more rows is allowed more time, or a skewed one would be relieved and its successor after it.
 It can still be wrong: on a busy machine a healthy worker was called slow in a cluster's very first query, and
-rested for 30 s. We guess that it had only stalled, so a holder from which no byte arrives no longer counts. The
-damage is bounded, since a query relieves at most one worker in sixteen, and no more than that rest.
+rested for 30 s. We guess that it had only stalled. In a large cluster some worker always has, and each mistake
+stops every reader. So we tried both:
+
+| A reader complains of | The first query, over healthy |
+|---|---|
+| Any late holder whose link is not known to be broken (`cfd6ae0`) | 1.10 and 1.24 |
+| **Only a late holder from which bytes are arriving** | 1.33, 1.63 and 1.67 |
+
+Those are single runs on a busy machine. A congested holder is often silent to one reader for a moment, so the
+second finds it later. We kept it, because it costs one query once, and the first could cost healthy queries all
+day. How often it would has not been measured. Either way a query relieves at most one worker in sixteen, and no
+more than that rest.
