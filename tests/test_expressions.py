@@ -61,3 +61,10 @@ def test_json_and_uuids_are_stored_loaded_and_exported(connection, tmp_path):
         rows = connection.execute(sql, [UUID(key), Jsonb({"b": 10.0})], binary=binary).fetchall()
         assert rows == [(UUID(key), {"b": 10}, [1], False)] * 4
     connection.execute("DROP TABLE documents")
+
+
+def test_a_quoted_constant_beside_stored_and_written_bytes(connection):
+    connection.execute("CREATE TABLE blobs AS SELECT '\\x80'::bytea AS b")
+    sql = "SELECT b IN ('\\x61'::bytea, '\\x80'), greatest(b, '\\x81', '\\x61'::bytea) FROM blobs"
+    assert connection.execute(sql).fetchall() == [(True, b"\x81")]
+    connection.execute("DROP TABLE blobs")

@@ -81,7 +81,7 @@ pub fn is_equal_by_key(data_type: &DataType) -> bool {
 pub fn for_sorting(values: &ArrayRef) -> Result<ArrayRef> {
     match is_ordered_by_key(values.data_type()) {
         true => Ok(Arc::new(order_keys(values)?)),
-        false => time::comparable(values),
+        false => comparable(values),
     }
 }
 

@@ -84,6 +84,9 @@ fn holding_constants(target: DataType, operands: &[&mut Expr], types: &[DataType
 
 /// Of two timestamps' zones the first wins, so that a column can stay as it is.
 fn preferred(types: &[&DataType]) -> Option<DataType> {
+    if types.iter().all(|t| crate::functions::is_bytea(t)) {
+        return Some(DataType::BinaryView);
+    }
     if types.iter().all(|t| matches!(t, DataType::Time32(_) | DataType::Time64(_))) {
         return Some(DataType::Time64(TimeUnit::Nanosecond));
     }
