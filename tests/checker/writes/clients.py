@@ -28,7 +28,7 @@ _JOINS = [
 _CASES = {"insert": 9, "own": 3, "read_ledgers": 5, "read_own": 3}
 
 
-def create_tables(doors: Doors, clients: int) -> None:
+def create_tables(doors: Doors, clients: int, keys: str = "") -> None:
     """Only SQL is used, so the cluster may be anywhere."""
     with doors.connect() as connection:
         for lie, rows in _LIES.items():
@@ -39,13 +39,16 @@ def create_tables(doors: Doors, clients: int) -> None:
             )
             connection.execute(f"ALTER TABLE numbers_{lie} SET (row_count = {rows})")
         for table in LEDGERS:
-            connection.execute(f"CREATE OR REPLACE TABLE {table} (batch BIGINT, n BIGINT)")
+            connection.execute(f"CREATE OR REPLACE TABLE {table} (batch BIGINT, n BIGINT{keys})")
         for client in range(clients):
             connection.execute(f"DROP TABLE IF EXISTS own_{client}")
 
 
 class Clients:
     """Each thread that calls `work` is one client."""
+
+    #: Further columns of the shared tables.
+    KEYS = ""
 
     def __init__(self, doors: Doors, record: Record, seed: int):
         self.doors, self.stop = doors, threading.Event()

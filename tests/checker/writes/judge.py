@@ -9,7 +9,7 @@ from tests.checker import judge as first
 from tests.checker.record import Query
 from tests.checker.several import lost_its_coordinator
 from tests.checker.writes.clients import LEDGERS
-from tests.checker.writes.record import UNDEFINED_TABLE, Read, Record, Write
+from tests.checker.writes.record import KEY_REPEATED, UNDEFINED_TABLE, Read, Record, Write
 
 COPIES = 2
 
@@ -163,7 +163,19 @@ def _possible_states(read: Read, writes: list[Write]) -> list[set[int] | None]:
     ]
 
 
+def _key_is_taken(write: Write, record: Record) -> bool:
+    return write.claim.is_repeated or any(
+        other is not write
+        and other.claim == write.claim
+        and other.sent_at < write.ended_at
+        and other.adds.batch in record.batches_seen
+        for other in record.writes
+    )
+
+
 def _excused(query: Query, record: Record) -> bool:
+    if query.error.sqlstate == KEY_REPEATED and isinstance(query, Write) and query.claim:
+        return _key_is_taken(query, record)
     if query.error.sqlstate == _UNREACHABLE:
         names_a_file = re.search(r"\w+/[\w-]+\.parquet", query.error.message)
         return bool(names_a_file) and record.workers_struck_during(query) >= COPIES

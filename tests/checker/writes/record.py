@@ -1,12 +1,14 @@
 """What was seen in a run that writes, beyond what any run records."""
 
 from dataclasses import dataclass, field
+from functools import cached_property
 from typing import NamedTuple
 
 from tests.checker import record
 from tests.checker.record import Error, Query
 
 UNDEFINED_TABLE = "42P01"
+KEY_REPEATED = "23505"
 
 
 class Digest(NamedTuple):
@@ -22,6 +24,15 @@ class Digest(NamedTuple):
         return cls(batch, size, size * (size + 1) // 2, size * (size + 1) * (2 * size + 1) // 6)
 
 
+class Claim(NamedTuple):
+    """A key that other writes may have too."""
+
+    table: str
+    key: int
+    #: Whether the write itself has it twice.
+    is_repeated: bool = False
+
+
 @dataclass
 class Write(Query):
     """`case` is `insert`, `create`, `replace` or `drop`."""
@@ -29,6 +40,7 @@ class Write(Query):
     table: str = ""
     #: What it adds, or with `replace` what it leaves.
     adds: Digest | None = None
+    claim: Claim | None = None
 
     @property
     def confirmed(self) -> bool:
@@ -75,3 +87,8 @@ class Record(record.Record):
     @property
     def reads(self) -> list[Read]:
         return [query for query in self.queries if isinstance(query, Read)]
+
+    @cached_property
+    def batches_seen(self) -> set[int]:
+        """Ask once the run is over."""
+        return {row[1] for read in self.reads for row in read.rows}

@@ -34,15 +34,15 @@ class Plan(first.Plan):
     repair_after_seconds: int = 2
 
 
-def run(plan: Plan, folder: Path) -> Record:
+def run(plan: Plan, folder: Path, clients_type=Clients) -> Record:
     record = Record({}, plan.memory_mib << 20)
     environment = {"PIVOTWELL_REPAIR_AFTER_SECONDS": str(plan.repair_after_seconds)}
     options = {"coordinators": plan.coordinators, "catalog": plan.catalog}
     with first.stage(plan, KINDS, folder, environment=environment, **options) as cluster:
         own_files = first.files(cluster)
         keep_old_disks(cluster)
-        clients = Clients(Doors.of(cluster), record, plan.seed)
-        create_tables(clients.doors, plan.clients)
+        clients = clients_type(Doors.of(cluster), record, plan.seed)
+        create_tables(clients.doors, plan.clients, clients.KEYS)
         first.play(plan, cluster, record, clients, Nemesis)
         await_every_end(cluster)
         _await_repair(cluster, record)
@@ -109,7 +109,7 @@ def summary_of_rows(record: Record) -> str:
     def outcome(write) -> str:
         return "confirmed" if write.confirmed else "refused" if write.refused else "unknown"
 
-    seen = {row[1] for read in record.reads for row in read.rows}
+    seen = record.batches_seen
     writes = Counter(f"{write.case} {outcome(write)}" for write in record.writes)
     unknown = [write for write in record.writes if write.adds and outcome(write) == "unknown"]
     errors = Counter(query.error.sqlstate or "lost" for query in record.queries if query.error)

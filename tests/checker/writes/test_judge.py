@@ -4,13 +4,15 @@ import pytest
 
 from tests.checker.judge import judge
 from tests.checker.record import Entry, Error, Fault, Pivot
+from tests.checker.writes import keys
 from tests.checker.writes.judge import CHECKS
-from tests.checker.writes.record import Digest, Loss, Read, Record, Write
+from tests.checker.writes.record import Claim, Digest, Loss, Read, Record, Write
 
 LOST = Error(None, "server closed the connection unexpectedly")
 STOPPED = Error("57P01", "the coordinator is shutting down")
 ABSENT = Error("42P01", "there is no such table")
 UNREACHABLE = Error("58030", "no copy of ledger_a/00417.parquet can be reached")
+REPEATED = Error("23505", "duplicate key value")
 SIZE = 3
 
 
@@ -169,3 +171,27 @@ def test_a_flaw_on_the_disks(record, name, value, check):
 def test_a_run_whose_faults_met_no_write_has_shown_nothing(record):
     del record.faults[0]
     assert found(record) == ["faults_hit"]
+
+
+@pytest.mark.parametrize(
+    ("claims", "right"),
+    [({1: (7,), 2: (8,)}, True), ({1: (7,), 2: (7,)}, False), ({1: (7, True)}, False)],
+    ids=["two keys", "one key from two writes", "one key twice in a write"],
+)
+def test_a_key_is_there_once(record, claims, right):
+    for made in record.writes:
+        if claim := claims.get(made.adds.batch):
+            made.claim = Claim(made.table, *claim)
+    assert right != bool(list(keys.unique_keys(record)))
+
+
+@pytest.mark.parametrize(
+    ("rival", "at", "right"), [(1, 30, True), (1, 5, False), (4, 30, False), (None, 30, False)]
+)
+def test_a_write_is_refused_only_for_a_key_that_is_there(record, rival, at, right):
+    write(record, 4, 20, LOST)
+    write(record, 5, at, REPEATED)
+    for made in record.writes:
+        if made.adds.batch in (5, rival):
+            made.claim = Claim(made.table, 7)
+    assert found(record) == ([] if right else ["no_needless_failure"])
