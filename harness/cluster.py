@@ -58,6 +58,8 @@ class Node:
     group: int | None = None
     #: Of a coordinator: its `sql`, `flight` and `http` addresses.
     doors: dict[str, str] = field(default_factory=dict)
+    #: How many processes it has been started as. A restart of its own keeps the process.
+    starts: int = 0
 
     def __post_init__(self) -> None:
         self.runs_as(self.pid)
@@ -65,6 +67,7 @@ class Node:
     def runs_as(self, pid: int) -> None:
         """Once it has ended, its pid may go to a stranger's thread, which began later."""
         self.pid, self._started = pid, _start_of(pid)
+        self.starts += 1
 
     @property
     def _has_its_pid(self) -> bool:

@@ -13,8 +13,9 @@ run       puts these together
 command   gives a scenario its command line
 several   what changes with several coordinators
 
-Three more scenarios stand on these: `writes` for stored tables, `takeover` for coordinators, and
-`operators` for grouping and sorting. `everything` runs all four at length.
+More scenarios stand on these: `writes` for stored tables and `writes.keys` for their keys,
+`takeover` for coordinators, `operators` for grouping and sorting, `surprises` for pivots that
+counts cause, and `hostile` for statements that attack the workers. `everything` runs them all.
 
 A seed fixes the queries and the faults, but not how they interleave.
 """

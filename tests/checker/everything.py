@@ -21,6 +21,9 @@ RUNS = [
     ["tests.checker.takeover"],
     ["tests.checker.takeover", "--catalog", "postgres"],
     ["tests.checker.operators"],
+    ["tests.checker.surprises"],
+    ["tests.checker.hostile"],
+    ["tests.checker.writes.keys"],
     ["tests.checker.takeover", "--queries", "200", "--faults", "100", "--kinds", *_OF_PAGES],
     ["tests.checker.writes", "--queries", "1000", "--faults", "30", "--kinds", *_OF_RACES],
 ]

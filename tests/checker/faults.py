@@ -102,7 +102,7 @@ def _damage(blow: Blow, spoil: Callable[[Path, random.Random], None]) -> None:
     """Spoils each exchange file that the worker has or writes, once. It waits for a first one."""
     spoiled, began = set(), time.monotonic()
     while time.monotonic() - began < (blow.seconds if spoiled else _FIRST_FILE_SECONDS):
-        for file in set((blow.node.dir / "outputs").iterdir()) - spoiled:
+        for file in set((blow.node.dir / "outputs").glob("*")) - spoiled:
             with contextlib.suppress(FileNotFoundError):
                 if file.stat().st_size:
                     spoil(file, blow.rng)

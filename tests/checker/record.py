@@ -134,6 +134,9 @@ class Record:
     incidents: list[str] = field(default_factory=list)
     #: The files and tasks that remained once the cluster had been idle for a while.
     leftovers: list[str] = field(default_factory=list)
+    #: Statements that were meant to fail, and how often workers restarted themselves.
+    hostile: list[Query] = field(default_factory=list)
+    own_restarts: int = 0
 
     def faults_during(self, query: Query) -> list[Fault]:
         return [fault for fault in self.faults if fault.overlaps(query)]

@@ -53,7 +53,7 @@ def timeline(record: Record) -> str:
     events = [(fault.began_at, f"FAULT {fault}, aimed at {fault.aim}") for fault in record.faults]
     for worker, at in record.memory_peak_at.items():
         events.append((at, f"PEAK of {worker}: {record.memory_peak_bytes[worker] >> 20} MiB"))
-    for query in record.queries:
+    for query in record.queries + record.hostile:
         ids = [entry.query_id for entry in query.entries]
         retried = sum(entry.attempts_retried for entry in query.entries)
         outcome = f"{len(query.rows)} rows in {query.ended_at - query.sent_at:.2f} s"

@@ -37,12 +37,13 @@ class Plan:
     memory_mib: int = 192
 
 
-def run(plan: Plan, folder: Path, workload: Workload = JOINS, clients_type=Clients) -> Record:
+def run(
+    plan: Plan, folder: Path, workload: Workload = JOINS, clients_type=Clients, **options
+) -> Record:
     data = workload.data()
-    record = Record(workload.answers(data), plan.memory_mib << 20)
-    with stage(plan, KINDS, folder, allow=[data.folder]) as cluster:
+    with stage(plan, KINDS, folder, allow=[data.folder], **options) as cluster:
         with contextlib.closing(Client(cluster)) as client:
-            workload.create_tables(client, data)
+            record = Record(workload.prepare(client, data), plan.memory_mib << 20)
         own_files = files(cluster)
         clients = clients_type(cluster, record, plan.seed, workload)
         play(plan, cluster, record, clients, Nemesis)

@@ -4,6 +4,7 @@ import copy
 
 import pytest
 
+from tests.checker.hostile import attacks_end_as_documented
 from tests.checker.judge import errors_follow_rows, judge
 from tests.checker.record import Answer, Entry, Error, Fault, Pivot, Query, Record
 
@@ -171,3 +172,11 @@ def test_a_flaw_outside_the_queries(record, check):
 def test_a_run_without_retries_has_shown_nothing(record):
     record.queries[0].entries[0].attempts_retried = 0
     assert list(judge(record)) == ["faults_hit"]
+
+
+@pytest.mark.parametrize(
+    ("error", "right"), [(Error("53200", ""), 1), (Error("XX000", ""), 0), (LOST, 0), (None, 0)]
+)
+def test_an_attack_ends_in_its_own_error(record, error, right):
+    record.hostile = [Query("hostile-0", "huge_text", "", sent_at=9, ended_at=21, error=error)]
+    assert right != bool(list(attacks_end_as_documented(record)))

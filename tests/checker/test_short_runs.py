@@ -4,11 +4,12 @@ import pytest
 
 from harness import namespaces, paths
 from harness.cluster import Cluster, wait_until
-from tests.checker import history, network, report
+from tests.checker import history, hostile, network, report, surprises
 from tests.checker.faults import KINDS
 from tests.checker.judge import judge
 from tests.checker.run import Plan, run
 from tests.checker.takeover import run as takeover
+from tests.checker.writes import keys
 from tests.checker.writes import run as writes
 
 PARTITIONS = [name for name, kind in KINDS.items() if kind.partition]
@@ -39,6 +40,17 @@ def test_the_promises_hold_while_nodes_are_cut_off(tmp_path, may_partition):
 def test_writes_are_whole_and_kept_while_nodes_and_disks_fail(tmp_path):
     plan = writes.Plan(200, len(writes.USUAL_KINDS), longest_fault_seconds=6)
     held, text = writes.SCENARIO.check(plan, tmp_path)
+    assert held, f"{text}\nin {tmp_path}"
+
+
+@pytest.mark.parametrize(
+    ("module", "statements"),
+    [(surprises, 40), (hostile, 30), (keys, 100)],
+    ids=["surprises", "hostile", "keys"],
+)
+def test_a_sample_of_a_scenario_under_kills_and_pauses(tmp_path, module, statements):
+    plan = module.Plan(statements, 6, kinds=["kill", "pause"], longest_fault_seconds=2)
+    held, text = module.SCENARIO.check(plan, tmp_path)
     assert held, f"{text}\nin {tmp_path}"
 
 

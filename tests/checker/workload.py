@@ -113,8 +113,17 @@ class Workload:
             "join_strategy": rng.choice(["auto", "auto", "broadcast", "shuffle"]),
             "pivot_chaos": rng.choice([0, rng.randrange(1, 10**6), rng.randrange(1, 10**6)]),
         }
-        sql = case.sql.format(**tables, limit=f"LIMIT {case.limit}")
+        sql = case.sql.format(**self.spell(tables), limit=f"LIMIT {case.limit}")
         return Query(f"query-{number}", name, sql, settings, case.unrepeatable)
+
+    def spell(self, tables: dict[str, str]) -> dict[str, str]:
+        """What stands for each name in a case's text."""
+        return tables
+
+    def prepare(self, client: Client, data: DataSet) -> dict[str, Answer]:
+        """Creates the tables, and returns the right answers."""
+        self.create_tables(client, data)
+        return self.answers(data)
 
     def answers(self, data: DataSet) -> dict[str, Answer]:
         """What DuckDB answers to each case."""
