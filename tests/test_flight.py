@@ -160,7 +160,7 @@ def test_errors_have_their_code_and_hint(arrow):
     with pytest.raises(adbc.ProgrammingError, match=r"(?s)42P01.*\"missing\".*HINT"):
         fetch(arrow, "SELECT * FROM missing")
     with pytest.raises(Exception, match="22012: division by zero"):
-        fetch(arrow, "SELECT 1 / (5000000 - value) FROM generate_series(1, 5000000)")
+        fetch(arrow, "SELECT 1 / (5000000 - value) FROM generate_series(1::int8, 5000000)")
     with pytest.raises(Exception, match="statement timeout"):
         fetch(arrow, f"SET statement_timeout = 200; {SILENT}")
 
@@ -168,7 +168,7 @@ def test_errors_have_their_code_and_hint(arrow):
 def test_two_answers_are_read_at_once_and_one_is_closed(small, arrow):
     with arrow.cursor() as endless, arrow.cursor() as finite:
         endless.execute(sql := tagged(ENDLESS))
-        finite.execute("SELECT value FROM generate_series(1, 3000000)")
+        finite.execute("SELECT value FROM generate_series(1::int8, 3000000)")
         assert endless.fetchone()
         endless.close()
         record(small, sql, "cancelled")

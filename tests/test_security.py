@@ -26,7 +26,7 @@ TLS_ALERT = b"\x15\x03"
 
 SHUFFLE = """
     SELECT count(*)
-    FROM generate_series(1, 300000) a JOIN generate_series(1, 300000) b USING (value)
+    FROM generate_series(1::int8, 300000) a JOIN generate_series(1::int8, 300000) b USING (value)
 """
 
 

@@ -156,7 +156,7 @@ def test_integers_of_any_spread_are_found_again(db):
     scattered = "(value * 2654435761 % 4294967296 - 2147483648)"
     made = f"""(SELECT value AS n, {scattered}::int AS small, nullif(value / 5000, 7) AS steps,
                        {scattered} * 4294967296 + value % 2 * 4294967295 AS large
-                FROM generate_series(1, 300000))"""
+                FROM generate_series(1::int8, 300000))"""
     db.execute(f"CREATE TABLE t AS SELECT * FROM {made}")
     for condition in ["true", "n % 997 = 0", "n BETWEEN 123456 AND 123460", "small > 2147000000"]:
         assert not differences(db, *(f"SELECT * FROM {it} WHERE {condition}" for it in ("t", made)))
@@ -196,7 +196,7 @@ def test_stored_files_are_plain_parquet_on_two_disks(cluster, db):
 def test_files_are_skipped_by_their_bounds_and_no_row_with_them(db):
     columns = """value AS n, 'PW' || lpad(value::text, 7, '0') AS code, value / 100.0 AS price,
         DATE '2024-01-01' + (value / 1000)::int AS day, nullif(value % 3, 0) AS few"""
-    rows_from = f"SELECT {columns} FROM generate_series({{}}, {{}})"
+    rows_from = f"SELECT {columns} FROM generate_series({{}}::int8, {{}})"
     everything = f"({rows_from.format(1, 210_000)})"
     db.execute(f"CREATE TABLE t AS {rows_from.format(1, 70_000)}")
     for start in (70_001, 140_001):

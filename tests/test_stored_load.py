@@ -41,7 +41,7 @@ class Load:
 
     def write(self, dice: random.Random) -> None:
         batch, size = next(self.batches), dice.choice(SIZES)
-        series = f"generate_series(1, {size})"
+        series = f"generate_series(1::int8, {size})"
         try:
             with self.connect(dice) as connection:
                 connection.execute(f"SET pivotwell.pivot_chaos = {dice.choice([0, 0, batch])}")

@@ -154,7 +154,7 @@ def test_an_answer_outlives_its_coordinator_and_every_worker_at_once(tmp_path, o
 
 @pytest.mark.parametrize("worker_lost", [False, True])
 def test_a_half_read_page_goes_on_at_its_next_row_or_fails_without_delay(tmp_path, worker_lost):
-    sql = "SELECT n FROM generate_series(1, 100000) t(n)"
+    sql = "SELECT n FROM generate_series(1::int8, 100000) t(n)"
     with Cluster(tmp_path, workers=1, coordinators=2) as cluster:
         with cluster.connect() as connection:
             first = flight.bare(cluster)
@@ -313,7 +313,7 @@ def test_a_shell_whose_reader_dawdles_keeps_its_query(tmp_path, how):
 
 
 def test_a_plain_flight_client_redeems_its_ticket_at_another_location(tmp_path):
-    sql = "SELECT n FROM generate_series(1, 100000) t(n)"
+    sql = "SELECT n FROM generate_series(1::int8, 100000) t(n)"
     with Cluster(tmp_path, workers=2, coordinators=2) as cluster:
         (endpoint,) = flight.bare(cluster).get_flight_info(flight.query(sql)).endpoints
         cluster.coordinator.kill()

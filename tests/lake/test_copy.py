@@ -22,7 +22,7 @@ ODD_VALUES = r"""
            value / 7.0::float8 AS ratio, (value * 0.25)::decimal(12, 2) AS price,
            DATE '2026-01-01' + (value % 90)::int AS day, value % 2 = 0 AS even,
            TIMESTAMPTZ '2026-01-01 10:00:00.123456+02' AS moment, 'a,b'::bytea AS code
-    FROM generate_series(1, {rows})
+    FROM generate_series(1::int8, {rows})
 """
 
 
