@@ -53,7 +53,7 @@ def test_every_part_runs(tmp_path):
     little = ["--scale", "0.1", "--queries", "03", "--repeats", "1", "--lies", "inverted"]
     ours = [part for part in PARTS if not part.startswith("spark")]
     printed = bench("tpch", *little, "--parts", *ours, "--json", json)
-    assert "pivotwell answers: 10 right" in printed
+    assert "pivotwell answers: 12 right" in printed
     assert "baseline answers: 1 right" in printed
     assert bench("--show", json, "--plot", svg) == printed
     assert "<svg" in svg.read_text()
