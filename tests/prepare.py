@@ -1,0 +1,20 @@
+"""Makes the tests' data sets ahead of time, which `scripts/test` does while the program is built.
+
+Otherwise the first test to need one makes it, and every other test that needs it waits.
+"""
+
+from harness import datasets
+from tests.conftest import TABLES
+from tests.test_suites import SCALES
+
+
+def main() -> None:
+    for suite, scale in SCALES.items():
+        if suite != "freight":  # The program itself makes that one.
+            datasets.dataset(suite, scale)
+    for script in sorted(TABLES.glob("*.sql")):
+        datasets.from_script(script)
+
+
+if __name__ == "__main__":
+    main()
