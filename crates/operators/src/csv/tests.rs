@@ -3,6 +3,8 @@ use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
 use rand::{RngExt, SeedableRng};
 
 use super::*;
+use crate::batch::cast_strictly;
+use crate::scan::Cast;
 use crate::storage::to_error;
 
 async fn decode(text: Vec<u8>, csv: &Csv, schema: SchemaRef) -> Result<RecordBatch, Error> {
@@ -10,7 +12,8 @@ async fn decode(text: Vec<u8>, csv: &Csv, schema: SchemaRef) -> Result<RecordBat
     let file = Arc::new(File { location: "f.csv".into(), size, ..File::default() });
     let mut records = Records::new(csv, file.clone(), Arc::new(Bytes::from(text)));
     let positions: Vec<_> = (0..schema.fields().len()).collect();
-    let mut decoder = Decoder::new(csv.clone(), &schema, &positions, |texts, _| Ok(texts.clone()))?;
+    let cast: Cast = |texts, to| Ok(cast_strictly(texts, to)?);
+    let mut decoder = Decoder::new(csv.clone(), &schema, &positions, cast)?;
     while records.fill().await.map_err(to_error)? {
         while let Some(record) = records.take() {
             decoder.push(&record, &file)?;
