@@ -167,13 +167,29 @@ pub fn rejoined(plan: &Plan) -> Plan {
             }
             Plan::Join(_) | Plan::Apply(_) => {
                 let mut branch = branch.clone();
-                branch.children_mut().into_iter().for_each(|child| *child = rejoined(child));
+                rejoin_below(&mut branch);
                 others.push(branch);
             }
             other => others.push(other.clone()),
         }
     }
     Plan::union(wholes.into_iter().map(Plan::from).chain(others))
+}
+
+/// Copies only what changes. A copy at each level would take the square of a chain's length.
+fn rejoin_below(plan: &mut Plan) {
+    let is_part =
+        |it: &Plan| matches!(it, Plan::Join(join) if matches!(join.role, Role::Hot | Role::Cold));
+    for child in plan.children_mut() {
+        match child {
+            Plan::Union(inputs) if inputs.iter().any(|it| is_part(it) || it.is_empty()) => {
+                *child = rejoined(child)
+            }
+            _ if is_part(child) => *child = rejoined(child),
+            Plan::Join(_) | Plan::Apply(_) | Plan::Union(_) => rejoin_below(child),
+            _ => {}
+        }
+    }
 }
 
 fn absorb(whole: &mut Join, mut part: Join) {
