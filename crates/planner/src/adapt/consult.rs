@@ -40,11 +40,24 @@ pub struct Place<'a> {
 impl Review {
     pub fn new(trigger: Trigger, plans: &[Plan], facts: &Facts) -> Self {
         let joins = plans.iter().flat_map(Plan::joins).map(|join| join.id).collect();
+        Self::of(joins, trigger, plans, facts)
+    }
+
+    /// Only of the joins within the [`HORIZON`].
+    pub fn of_near_joins(trigger: Trigger, plans: &[Plan], facts: &Facts) -> Self {
+        let mut joins = BTreeSet::new();
+        for plan in plans {
+            add_near_joins(plan, &mut joins);
+        }
+        Self::of(joins, trigger, plans, facts)
+    }
+
+    fn of(joins: BTreeSet<JoinId>, trigger: Trigger, plans: &[Plan], facts: &Facts) -> Self {
         let mut heads = BTreeSet::new();
         let mut pending: Vec<_> = plans.iter().collect();
         while let Some(plan) = pending.pop() {
             match plan {
-                Plan::Join(join) => {
+                Plan::Join(join) if joins.contains(&join.id) => {
                     heads.insert(join.id);
                     pending.extend(Graph::new(join, facts).inputs.iter().map(|input| input.plan));
                 }
@@ -62,6 +75,21 @@ impl Review {
         self.joins.remove(&join);
         self.heads.remove(&join);
     }
+}
+
+/// A join that waits for a longer chain of aggregations and sorts is left to a later review. Weighing
+/// a join copies all that is below it, so a tall plan would cost the square of its height each time.
+const HORIZON: usize = 16;
+
+/// Returns the longest such chain in `plan`.
+fn add_near_joins(plan: &Plan, joins: &mut BTreeSet<JoinId>) -> usize {
+    let below = plan.children().into_iter().map(|it| add_near_joins(it, joins)).max().unwrap_or(0);
+    if let Plan::Join(join) = plan
+        && below <= HORIZON
+    {
+        joins.insert(join.id);
+    }
+    below + usize::from(matches!(plan, Plan::Apply(apply) if apply.needs.is_some()))
 }
 
 impl Planner {

@@ -95,7 +95,7 @@ impl Planner {
         }
         self.estimate_shared();
         self.considered = self.join_estimates();
-        Some(Review::new(trigger, &self.plans, &self.facts))
+        Some(Review::of_near_joins(trigger, &self.plans, &self.facts))
     }
 
     /// All below `node` has been calibrated.
