@@ -414,8 +414,11 @@ def test_a_wrong_catalog_serves_nothing_and_deletes_nothing(loaded, tmp_path, ca
     catalog_command(loaded, "backup", "--to", tmp_path / "backup.db")
     run(loaded, f"INSERT INTO t SELECT * FROM t; CREATE TABLE later AS {SERIES}")
     disks.wait_until_whole(loaded)
-    files = disks.copy_counts(loaded.workers)
+    names = set(disks.copy_counts(loaded.workers))
     loaded.stop()
+    # Until the cluster has stopped, the right catalog may still move a copy to an emptier disk.
+    files = disks.copy_counts(loaded.workers)
+    assert set(files) == names and min(files.values()) >= 2
     move_catalog(loaded.folder, tmp_path / "latest")
     if catalog == "old":
         catalog_command(loaded, "restore", "--from", tmp_path / "backup.db")
