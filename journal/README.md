@@ -48,7 +48,7 @@ what holds now, and [the benchmarks](../benchmarks/README.md) have the latest fi
 | [Why did stages end late?](stragglers.md) | They waited for slow workers, which are now remembered, relieved of their files and raced early. |
 | [How long to wait for a silent worker?](recovery.md) | Hardly at all, since a second attempt is harmless. With what the simulator found. |
 | [What does a broken link cost?](detours.md) | A detour through a third worker, or at last through the coordinator. Only a worker that many cannot reach is left out. |
-| [Why did two statements fail for no reason?](needless-failures.md) | A worker was believed that a file was lost, and a write was not allowed to start over. |
+| [Why did statements fail for no reason?](needless-failures.md) | A worker was believed that a file was lost, a write was not allowed to start over, and a last holder was not waited for. |
 | [How does a query outlive its coordinator?](takeover.md) | A journal of the state machines' inputs is replayed, and the workers say what still exists. |
 | [Who is a member, and how does one leave?](membership.md) | Whoever has the one certificate. A drain is one report. |
 | [What grows with the square of the workers?](many-workers.md) | Calls and connections. Small stages get few workers, and wide exchanges get relays. With what failed on 1,000 machines. |

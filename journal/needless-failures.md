@@ -1,6 +1,6 @@
-# Two failures that had no need to happen
+# Failures that had no need to happen
 
-The outside checker left two findings. Neither lost a row, and both ended a statement that could have
+The outside checker left three findings. None lost a row, and each ended a statement that could have
 gone on.
 
 ## `XX001` for a table that was whole
@@ -44,3 +44,27 @@ all the ways in which one loss could end so gave four, and each is closed:
 | A write's rows are the list of its files, and once one had been released it could not start over. | It can, since nothing counts before its commit. So no loss of random rows ends a write before its eighth start. |
 
 The last is the one that matters to a user. Its test kills every worker in the middle of such a write.
+
+## `58030` just after a cut had healed
+
+**The problem.** We had cut the time to give up on a file from about 15 s to under 10, so that a query says
+soon when its data cannot be reached. The checker, with seed 1, then failed one statement of 7,559. One
+holder had been rolled back, and the other was cut off for 10.3 s. The read failed after 8.8 s, which was 0.6 s
+after the cut had healed. We had written that limit into the docs as a price. It broke the promise that a fault costs only time.
+
+| Option | |
+|---|---|
+| Go back to 15 s for all | Data that is really out of reach is no longer named within 10 s. Not built. |
+| Only look once more before the error | It might have saved this read, and not one under the checker's cuts of 12.5 s. Not enough alone. |
+| **Count the silent holders** | One is one fault, and gets 20 s. Two at once are more than two copies promise to survive, and none leaves nobody to wait for. Both keep the 10 s. |
+
+The price is that a query whose last holder is dead for good learns so after about 20 s, and not 10.
+
+**The last lookup** begins half a second before the error, beside any that is under way, and on new
+connections. One that began during the cut waits for TCP to send again, which takes a second or more.
+
+**A wrong guess.** We took the rolled-back worker to answer that it lacked the file. The log shows that it
+answered "it has another disk now", so its listed disk counted as one that does not answer. Counting those
+would have given two, and the same failure. A disk whose worker answers with another is therefore not waited for.
+
+`tests/test_links.py` empties one holder and cuts the other off for 13 s.

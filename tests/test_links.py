@@ -1,5 +1,6 @@
 """A broken link costs a detour, and not a worker. The cuts are real dropped packets."""
 
+import concurrent.futures
 import contextlib
 import itertools
 
@@ -105,6 +106,18 @@ def test_a_file_is_found_on_a_worker_that_the_coordinator_does_not_hear(cluster)
             for holder in holders:
                 (holder.dir / "tables" / name).rename(silent.dir / "tables" / name)
             assert reader.execute("MOVE ALL FROM c").statusmessage == "MOVE 2000000"
+
+
+def test_a_read_sits_out_the_partition_of_a_last_holder(cluster):
+    last, emptied = cluster.workers[:2]
+    with concurrent.futures.ThreadPoolExecutor() as pool, cluster.connect() as connection:
+        with network.isolated(last):
+            cluster.restart(emptied, empty_disk=True)
+            read = pool.submit(connection.execute, "SELECT sum(n) FROM t")
+            with pytest.raises(concurrent.futures.TimeoutError):
+                read.result(timeout=13)
+        assert read.result().fetchall() == [(ANSWER[0][1],)]
+    disks.wait_until_whole(cluster)
 
 
 def test_a_file_that_no_node_can_reach_is_named(cluster):

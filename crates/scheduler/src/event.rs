@@ -46,8 +46,12 @@ pub enum Event {
 pub enum Location {
     /// These disks have just said that they have a good copy.
     On(Vec<Arc<Holder>>),
-    /// On a disk that does not answer, as the error says.
-    Away(Error),
+    /// On disks that do not answer, as the error says.
+    Away {
+        error: Error,
+        /// How many of them may yet. The others' workers have come back with another disk.
+        silent: usize,
+    },
     Nowhere,
 }
 

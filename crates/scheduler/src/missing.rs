@@ -3,6 +3,8 @@
 //! A task names the holders that its query knows of, and repair may have made copies since. So a
 //! worker's word never ends a query. The coordinator asks all disks, and the query fails only if none
 //! has the file, or none that answers in time. Meanwhile it starts no task.
+//!
+//! One silent holder is one fault, which should cost only time, so it is waited for longer.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -16,6 +18,10 @@ use crate::run::{Context, Run};
 
 /// From the first read that meets silence to the query's error.
 const TIME_TO_FAIL: Duration = Duration::from_secs(10);
+/// From the first failed read, while a single holder is silent and no other can have the file.
+const TIME_FOR_ONE_HOLDER: Duration = Duration::from_secs(20);
+/// A lookup begins this long before the error, since one under way may miss that a cut has healed.
+const TIME_FOR_LAST_LOOKUP: Duration = Duration::from_millis(500);
 /// What a read takes to fail beyond its timeout, since it also tries detours.
 const TIME_FOR_DETOURS: Duration = Duration::from_millis(750);
 /// However slowly reads fail, the disks have this long to answer.
@@ -27,8 +33,8 @@ pub struct MissingFiles {
     missing: BTreeMap<FileId, Missing>,
     /// The disks that have since said that they have a good copy.
     found: BTreeMap<FileId, Vec<Arc<Holder>>>,
-    /// Whether an [`Action::Locate`] is unanswered.
-    locating: bool,
+    /// How many of its [`Action::Locate`] are unanswered.
+    lookups: usize,
 }
 
 #[derive(Debug)]
@@ -40,9 +46,30 @@ struct Missing {
     /// Until then the slice is also just tried again, since its worker may reach a disk that the
     /// coordinator does not.
     retry_until: Duration,
+    missed_at: Duration,
+    /// Unless it waits for one holder.
     fail_at: Duration,
+    /// `None` until a lookup has ended.
+    awaits_one_holder: Option<bool>,
+    /// All its holders have answered, and none has it.
+    is_lost: bool,
+    /// When the lookup before the error began.
+    last_lookup_at: Option<Duration>,
     /// `None` while the slice is being tried again.
     locate_at: Option<Duration>,
+}
+
+impl Missing {
+    fn deadline(&self) -> Duration {
+        match self.awaits_one_holder {
+            Some(true) => self.missed_at + TIME_FOR_ONE_HOLDER + TIME_FOR_LAST_LOOKUP,
+            Some(false) | None => self.fail_at,
+        }
+    }
+
+    fn is_given_up(&self, now: Duration) -> bool {
+        self.is_lost || self.last_lookup_at.is_some_and(|at| at + TIME_FOR_LAST_LOOKUP <= now)
+    }
 }
 
 impl MissingFiles {
@@ -72,23 +99,31 @@ impl Run {
     pub fn miss(&mut self, cx: &mut Context<'_>, attempt: &Attempt, file: FileId, error: Error) {
         let failing = cx.workers.pace().patience + TIME_FOR_DETOURS;
         let left = TIME_TO_FAIL.saturating_sub(failing);
-        let earlier = self.files.missing.get(&file).filter(|it| cx.now < it.fail_at + failing);
-        let (retry_until, fail_at) = match earlier {
-            Some(earlier) => (earlier.retry_until, earlier.fail_at),
-            None => {
-                let to_locate = LEAST_TIME_TO_LOCATE.max(left - left / 8);
-                (cx.now + left.saturating_sub(failing + TIME_BETWEEN_LOOKUPS), cx.now + to_locate)
-            }
-        };
+        let earlier =
+            self.files.missing.remove(&file).filter(|it| cx.now < it.deadline() + failing);
         let (Attempt { stage, slice, .. }, locate_at) = (*attempt, Some(cx.now));
-        let missing = Missing { error, stage, slice, retry_until, fail_at, locate_at };
+        let missing = match earlier {
+            Some(earlier) => Missing { error, stage, slice, locate_at, is_lost: false, ..earlier },
+            None => Missing {
+                error,
+                stage,
+                slice,
+                retry_until: cx.now + left.saturating_sub(failing + TIME_BETWEEN_LOOKUPS),
+                missed_at: cx.now,
+                fail_at: cx.now + LEAST_TIME_TO_LOCATE.max(left - left / 8),
+                awaits_one_holder: None,
+                is_lost: false,
+                last_lookup_at: None,
+                locate_at,
+            },
+        };
         self.files.missing.insert(file, missing);
         self.look_for_files(cx);
     }
 
     /// Asks where the missing files are, or gives them up, if it is time to.
     pub fn look_for_files(&mut self, cx: &mut Context<'_>) {
-        let MissingFiles { missing, locating, .. } = &mut self.files;
+        let MissingFiles { missing, lookups, .. } = &mut self.files;
         missing.retain(|_, missing| {
             let stage = self.ledger.stages.get(&missing.stage);
             match stage.map(|stage| &stage.slices[missing.slice].state) {
@@ -102,25 +137,36 @@ impl Run {
                 _ => false,
             }
         });
+        let mut is_last = false;
+        for it in missing.values_mut().filter(|it| it.last_lookup_at.is_none()) {
+            // In a large cluster the first lookup outlasts the time to fail.
+            let may_await_one = || it.awaits_one_holder.is_none() && cx.workers.count_silent() == 1;
+            if it.deadline() <= cx.now + TIME_FOR_LAST_LOOKUP && !may_await_one() {
+                (it.last_lookup_at, is_last) = (Some(cx.now), true);
+            }
+        }
         let sought = || missing.iter().filter(|(_, it)| it.locate_at.is_some());
         // A second attempt that is still running may be on a worker that has the file.
         let waits = |it: &Missing| self.ledger.slice(it.stage, it.slice).state == Slice::Waiting;
-        if let Some((_, lost)) = sought().find(|(_, it)| it.fail_at <= cx.now && waits(it)) {
+        if let Some((_, lost)) = sought().find(|(_, it)| it.is_given_up(cx.now) && waits(it)) {
             let error = lost.error.clone();
             return self.fail(error);
         }
-        if !*locating && sought().any(|(_, it)| it.locate_at <= Some(cx.now)) {
-            *locating = true;
-            let files = sought().map(|(&file, _)| file).collect();
+        if is_last || *lookups == 0 && sought().any(|(_, it)| it.locate_at <= Some(cx.now)) {
+            *lookups += 1;
+            let wanted = missing.iter().filter(|(_, it)| is_last || it.locate_at.is_some());
+            let files = wanted.map(|(&file, _)| file).collect();
             cx.actions.push(Action::Locate { query: self.id, files });
         }
     }
 
     pub fn located(&mut self, cx: &mut Context<'_>, locations: Vec<(FileId, Location)>) {
-        self.files.locating = false;
+        self.files.lookups = self.files.lookups.saturating_sub(1);
+        for missing in self.files.missing.values_mut() {
+            missing.awaits_one_holder.get_or_insert(false);
+        }
         for (file, location) in locations {
-            let sought = self.files.missing.get_mut(&file).filter(|it| it.locate_at.is_some());
-            let Some(missing) = sought else { continue };
+            let Some(missing) = self.files.missing.get_mut(&file) else { continue };
             let is_final = missing.error.state == SqlState::DATA_CORRUPTED;
             match location {
                 Location::On(holders) => {
@@ -128,9 +174,21 @@ impl Run {
                     self.files.found.insert(file, holders);
                     continue;
                 }
-                Location::Nowhere if is_final => missing.fail_at = cx.now,
-                Location::Away(error) if is_final => missing.error = error,
-                Location::Nowhere | Location::Away(_) => {}
+                _ if missing.locate_at.is_none() => continue,
+                Location::Nowhere if is_final => {
+                    (missing.fail_at, missing.is_lost) = (cx.now, true)
+                }
+                Location::Nowhere => missing.awaits_one_holder = Some(false),
+                Location::Away { error, silent } => {
+                    if is_final {
+                        missing.error = error;
+                    }
+                    // A holder that has said that it lacks the file may fall silent, to no effect.
+                    if silent < 2 && missing.awaits_one_holder != Some(silent == 1) {
+                        (missing.awaits_one_holder, missing.last_lookup_at) =
+                            (Some(silent == 1), None);
+                    }
+                }
             }
             let waits = cx.now >= missing.retry_until.min(missing.fail_at);
             missing.locate_at = waits.then_some(cx.now + TIME_BETWEEN_LOOKUPS);

@@ -347,6 +347,10 @@ impl Workers {
         }
     }
 
+    pub fn count_silent(&self) -> usize {
+        self.iter().filter(|(_, worker)| worker.liveness == Liveness::Silent).count()
+    }
+
     pub fn pace(&self) -> Pace {
         patience::pace(self.all.len())
     }

@@ -300,14 +300,14 @@ fn a_file_is_called_lost_only_when_no_disk_has_it() {
     assert_eq!(story.outcome, Some(Err(SqlState::DATA_CORRUPTED)));
 }
 
-#[test]
-fn a_file_on_silent_disks_is_an_error_within_ten_seconds() {
+/// Until the query fails. Each lookup says that so many holders are `silent`.
+fn time_to_give_up(silent: usize) -> Duration {
     const TIME_TO_FAIL: u32 = 3;
     let (mut story, file) = missing_a_file(SqlState::IO_ERROR);
     let error = Error::new(SqlState::IO_ERROR, "no copy");
     let earlier = story.running.len();
     while story.outcome.is_none() {
-        let files = vec![(file, Location::Away(error.clone()))];
+        let files = vec![(file, Location::Away { error: error.clone(), silent })];
         story.step(Event::Located { query: QUERY, files });
         let retry = story.running.extract_if(earlier.., |it| file_of(&it.1).id == file).next();
         for _ in 0..if retry.is_some() { TIME_TO_FAIL } else { 1 } {
@@ -318,7 +318,33 @@ fn a_file_on_silent_disks_is_an_error_within_ten_seconds() {
         }
     }
     assert_eq!(story.outcome, Some(Err(SqlState::IO_ERROR)));
-    assert!((5..=7).contains(&story.now.as_secs()), "{:?} after the first failure", story.now);
+    story.now
+}
+
+#[test]
+fn a_file_on_silent_disks_is_an_error_within_ten_seconds() {
+    for time in [2, 0].map(time_to_give_up) {
+        assert!((5..=7).contains(&time.as_secs()), "{time:?} after the first failure");
+    }
+}
+
+#[test]
+fn one_silent_holder_is_waited_for() {
+    let time = time_to_give_up(1);
+    assert!((20..=21).contains(&time.as_secs()), "{time:?} after the first failure");
+}
+
+#[test]
+fn a_last_lookup_does_not_wait_for_one_that_hangs() {
+    let (mut story, file) = missing_a_file(SqlState::IO_ERROR);
+    while story.sought.is_empty() {
+        assert_eq!(story.outcome, None);
+        story.hear_only(&WORKERS);
+    }
+    let holders = vec![Arc::new(Holder::default())];
+    story.step(Event::Located { query: QUERY, files: vec![(file, Location::On(holders))] });
+    (0..3).for_each(|_| story.hear_only(&WORKERS));
+    assert_eq!(story.outcome, None);
 }
 
 fn is_at_home(worker: WorkerId, task: &Task) -> bool {

@@ -163,9 +163,19 @@ impl Client {
         let _runtime = self.sockets.enter();
         let (accepted, arrivals): (Arc<AtomicBool>, _) = Default::default();
         let channel = socket::connect_noting(holder, accepted.clone()).map_err(|it| it.message)?;
-        let connection = Connection { channel, accepted, arrivals };
+        let connection = Connection { channel, accepted, arrivals, made_at: Instant::now() };
         connections.insert(holder.to_owned(), (connection.clone(), Instant::now()));
         Ok(connection)
+    }
+
+    /// If `peer` has been silent, the next request does not wait for TCP to try again.
+    pub fn renew(&self, peer: &str) {
+        if self.is_doubted(peer) {
+            let mut connections = self.connections.lock();
+            if connections.get(peer).is_some_and(|(it, _)| it.made_at.elapsed() > DOUBT_AFTER) {
+                connections.remove(peer);
+            }
+        }
     }
 
     /// Makes the next request connect afresh. TCP may take long to revive a stalled connection.
@@ -356,6 +366,7 @@ struct Connection {
     channel: Channel,
     accepted: Arc<AtomicBool>,
     arrivals: Arc<AtomicU64>,
+    made_at: Instant,
 }
 
 impl Service<http::Request<Body>> for Connection {
