@@ -10,7 +10,8 @@ from dataclasses import dataclass
 from decimal import Decimal
 from fractions import Fraction
 
-from tests.fuzz.expressions.engines import Answer
+from tests.fuzz.expressions import exact
+from tests.fuzz.expressions.engines import Answer, Referee
 from tests.fuzz.expressions.forms import Form
 
 
@@ -20,6 +21,14 @@ class Case:
     sql: str
     ours: Answer
     theirs: Answer
+    referee: Referee
+    #: Of an aggregate or a window: for each argument, a query of its values.
+    operands: list[str]
+
+    def is_as(self, other: str) -> bool:
+        """Whether our rows are PostgreSQL's for this other expression."""
+        [answer] = self.referee.answers([f"SELECT {other.replace('col(', '(')}"])
+        return not (answer.state or self.ours.state) and answer.rows == self.ours.rows
 
     def each_row(self, type_name: str, alike: Callable[[str, str], bool]) -> bool:
         """Whether both are of this type, and each pair of rows is equal or alike."""
@@ -50,33 +59,49 @@ def _last_decimal(case: Case) -> bool:
     """Past the 20th decimal, or past the 16th digit if an operand had no stated scale."""
     has_lost_scale = len(re.findall(_INEXACT, case.sql)) > 1 or re.search(_OF_NO_SCALE, case.sql)
 
+    is_power = re.search(r"(exp|pow|power)\(| \^ ", case.form.sql)
+
     def rounds_alike(*texts: str) -> bool:
         if not all(re.fullmatch(r"-?[\d.]+", text) for text in texts):
             return False
         ours, theirs = map(Fraction, texts)
-        digits = 15 if has_lost_scale else 28
-        return abs(ours - theirs) <= max(Fraction(1, 10**20), abs(theirs) / 10**digits)
+        share = (
+            10**-15
+            if has_lost_scale and re.search(_INEXACT, case.form.sql)
+            else 10**-28
+            if is_power
+            else 0
+        )
+        return abs(ours - theirs) <= max(Fraction(1, 10**20), abs(theirs) * Fraction(share))
 
     can_round = re.search(f"{_INEXACT}| \\* |::numeric$", case.form.sql)
     return bool(can_round) and case.each_row("numeric", rounds_alike)
 
 
 def _exact_sums(case: Case) -> bool:
-    """PostgreSQL rounds at each row. That shows in the last digits, unless huge values cancel."""
-    if not re.match(r"(sum|avg|stddev|var|covar|corr|regr_)", case.form.sql):
+    """Ours must be the exact result."""
+    name = re.match(r"(sum|avg|stddev|var|covar|corr|regr_)\w*", case.form.sql)
+    overflows = case.theirs.message == "value out of range: overflow"
+    if not name or case.ours.type not in ("float4", "float8"):
         return False
-    if case.theirs.message == "value out of range: overflow":
-        return not case.ours.state
-    can_cancel = re.search(r"e\+?\d\d|\d{10}", case.sql)
-    tolerance = {"float4": 1e-5, "float8": 1e-9}.get(case.ours.type)
+    if case.ours.type != case.theirs.type and not overflows:
+        return False
+    casts = ["::int::float8" if kind == "bool" else "::float8" for kind in case.form.kinds]
+    queries = [f"SELECT v{to} FROM ({of}) a" for to, of in zip(casts, case.operands, strict=True)]
+    rows = list(zip(*(answer.rows for answer in case.referee.answers(queries)), strict=True))
+    if "FILTER" in case.form.sql:
+        rows = [row[:1] for row in rows if row[1] == "1"]
+    frames = [rows]
+    if "DISTINCT" in case.form.sql:
+        frames = [list(set(rows))]
+    elif "2 PRECEDING" in case.form.sql:
+        frames = [rows[max(0, end - 2) : end + 1] for end in range(len(rows))]
 
-    def is_near(*texts: str) -> bool:
-        ours, theirs = map(float, texts)
-        return math.isfinite(ours) and (
-            bool(can_cancel) or math.isclose(ours, theirs, rel_tol=tolerance, abs_tol=tolerance)
-        )
+    def is_exact(ours: str | None, frame: list[tuple]) -> bool:
+        known = [tuple(map(float, row)) for row in frame if None not in row]
+        return exact.is_rounded(ours, exact.aggregate(name[0], known), case.ours.type)
 
-    return bool(tolerance) and case.each_row(case.ours.type, is_near)
+    return len(frames) == len(case.ours.rows) and all(map(is_exact, case.ours.rows, frames))
 
 
 def _cube_root(case: Case) -> bool:
@@ -87,7 +112,7 @@ def _cube_root(case: Case) -> bool:
 
 
 def _equal_zeros(case: Case) -> bool:
-    picks_one = re.match(r"(greatest|least|nullif|min|max|mode|sum)\(|SELECT", case.form.sql)
+    picks_one = re.match(r"(greatest|least|nullif|min|max|mode)\(", case.form.sql)
     return bool(picks_one) and any(
         case.each_row(name, lambda *zeros: set(zeros) == {"0", "-0"})
         for name in ("float4", "float8")
@@ -95,9 +120,9 @@ def _equal_zeros(case: Case) -> bool:
 
 
 def _overflow_within(case: Case) -> bool:
-    is_formula = len(re.findall(r" [-+*/%] |\(- |abs\(", case.sql)) > (" " in case.form.sql)
+    """Ours must be the value of the formula in 64 bits."""
     overflows = re.fullmatch("(integer|smallint) out of range", case.theirs.message)
-    return bool(is_formula and overflows) and not case.ours.state
+    return bool(overflows) and case.is_as(re.sub(r"::int[24]\b(?!\[)", "::int8", case.sql))
 
 
 def _harmless_extension(case: Case) -> bool:
@@ -129,9 +154,11 @@ def _text_types(case: Case) -> bool:
 
 
 def _lists_of_lists(case: Case) -> bool:
+    """PostgreSQL has no array of lists that are NULL, empty or of different lengths."""
     is_nesting = re.match(r"(ARRAY\[|array_agg\()<\w+\[\]>", case.form.sql)
-    return bool(is_nesting) and (
-        case.theirs.state in ("2202E", "22004") or "{}" in case.theirs.rows
+    has_no_items = all(re.fullmatch(r"([{},]|NULL)+", row or "") for row in case.ours.rows)
+    return bool(is_nesting and not case.ours.state) and (
+        case.theirs.state in ("2202E", "22004") or (case.theirs.rows == ("{}",) and has_no_items)
     )
 
 
@@ -161,7 +188,14 @@ def _untyped_constant(case: Case) -> bool:
 
 
 def _combining_mark(case: Case) -> bool:
-    return "\u0301" in case.sql and bool(re.search(r"\\[mMyY]|\[:<:\]", case.sql))
+    """Ours must be the answer for a letter in the mark's place."""
+    if "\u0301" not in case.sql or not re.search(r"\\[mMyY]|\[:[<>]:\]", case.sql):
+        return False
+    [answer] = case.referee.answers(
+        [f"SELECT {case.sql.replace('col(', '(')}".replace("\u0301", "語")]
+    )
+    rows = tuple(row and row.replace("\u0301", "語") for row in case.ours.rows)
+    return not (answer.state or case.ours.state) and answer.rows == rows
 
 
 def _julian_decimals(case: Case) -> bool:
@@ -172,13 +206,20 @@ def _julian_decimals(case: Case) -> bool:
 
 
 def _time_of_a_timestamp(case: Case) -> bool:
-    has_t = re.search(r"'\d{4}-\d\d-\d\dT\d", case.sql)
-    return bool(has_t) and case.ours.type == "time" and case.theirs.state == "22007"
+    spaced = re.sub(r"('\d{4}-\d\d-\d\d)T(?=\d)", r"\1 ", case.sql)
+    return case.ours.type == "time" and case.theirs.state == "22007" and case.is_as(spaced)
 
 
 def _equal_documents(case: Case) -> bool:
+    def read(text: str) -> object:
+        """To Python, a bare 1 would equal `true`."""
+        return json.loads(text, parse_int=number, parse_float=number)
+
+    def number(digits: str) -> tuple[Decimal]:
+        return (Decimal(digits),)
+
     picks_one = re.match(r"(min|max|mode|greatest|least|percentile_disc)\(", case.form.sql)
-    return bool(picks_one) and case.each_row("jsonb", lambda a, b: json.loads(a) == json.loads(b))
+    return bool(picks_one) and case.each_row("jsonb", lambda a, b: read(a) == read(b))
 
 
 def _more_overloads(case: Case) -> bool:
@@ -225,6 +266,5 @@ EXCUSES: dict[str, Callable[[Case], bool]] = {
 }
 
 
-def excuse(form: Form, sql: str, ours: Answer, theirs: Answer) -> str | None:
-    case = Case(form, sql, ours, theirs)
+def excuse(case: Case) -> str | None:
     return next((words for words, applies in EXCUSES.items() if applies(case)), None)

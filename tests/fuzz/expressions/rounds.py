@@ -14,7 +14,7 @@ from random import Random
 
 from tests.fuzz.expressions import values
 from tests.fuzz.expressions.engines import Answer, Pivotwell, Referee, in_batches
-from tests.fuzz.expressions.excuses import excuse
+from tests.fuzz.expressions.excuses import Case, excuse
 from tests.fuzz.expressions.forms import HOLE, Form
 from tests.fuzz.expressions.values import KINDS, TYPES
 
@@ -181,7 +181,7 @@ class Round:
             self._try_query(form, sql, rows - failing)
             return
         if form.role in ("aggregate", "window"):
-            self._try_groups(form, sql, rows - failing)
+            self._try_groups(form, arguments, rows - failing)
             return
         expected, differing = self._try_rows(form, sql, sorted(rows), failing)
         answered = [answer.type for answer in expected.values() if not answer.state]
@@ -230,16 +230,18 @@ class Round:
             differing = set(rows)
         return expected, differing
 
-    def _try_groups(self, form: Form, sql: str, rows: frozenset[int]) -> None:
+    def _try_groups(self, form: Form, arguments: list[Term], rows: frozenset[int]) -> None:
+        sql = _filled(form, [argument.sql for argument in arguments])
         members = defaultdict(list)
         for row in sorted(rows):
             members[row // _GROUP_ROWS].append(row)
         if form.role == "window":
             members = dict(list(members.items())[:2])
 
-        def query(items: str, parts: list[int]) -> str:
+        last_clause = "GROUP BY part" if form.role == "aggregate" else "ORDER BY id"
+
+        def query(items: str, parts: list[int], ending: str = last_clause) -> str:
             ids = ", ".join(str(row) for part in parts for row in members[part])
-            ending = "GROUP BY part" if form.role == "aggregate" else "ORDER BY id"
             return f"SELECT {items} FROM {self._table} WHERE id IN ({ids}) {ending}"
 
         def ask(parts: list[int]) -> list[Answer]:
@@ -249,7 +251,11 @@ class Round:
 
         expected = self._expected({part: query(f"{sql} AS v", [part]) for part in members})
         texts = {part: self._shown(sql, rows) for part, rows in members.items()}
-        self._compare(form, "columns", ask, expected, texts)
+        operands = {
+            part: [query(f"{it.sql} AS v", [part], "ORDER BY id") for it in arguments]
+            for part in members
+        }
+        self._compare(form, "columns", ask, expected, texts, operands)
 
     def _try_query(self, form: Form, sql: str, rows: frozenset[int]) -> None:
         sample = sorted(rows)[:8]
@@ -281,6 +287,7 @@ class Round:
         ask: Callable[[list[int]], list[Answer]],
         expected: dict[int, Answer],
         texts: dict[int, str],
+        operands: dict[int, list[str]] | None = None,
     ) -> set[int]:
         """Counts each verdict, and returns the cases that nothing should be built on."""
         answers = in_batches(ask, expected)
@@ -291,7 +298,9 @@ class Round:
             self.tally.counts[mode] += 1
             if found != "same":
                 unsound.add(case)
-                if found not in ALLOWED and (why := excuse(form, texts[case], ours, theirs)):
+                asked = (operands or {}).get(case, [])
+                differing = Case(form, texts[case], ours, theirs, self._referee, asked)
+                if found not in ALLOWED and (why := excuse(differing)):
                     self.tally.excused[why] += 1
                     continue
                 self.tally.found[found, form.name] += 1
