@@ -51,3 +51,26 @@ A UUID is 16 fixed bytes, as in Parquet. None of these options was built and mea
 
 DataFusion and Arrow tell most errors apart only by their words, and we searched the whole message, values included. So
 `CAST('table function' AS int)` was 42883. Now only the words that open a message decide, and our own functions raise their states directly.
+
+## Auditing the excuses
+
+An excuse is a function that lets a listed difference pass. Someone who had written none of them read each beside its entry.
+
+| Excuse | What it let pass | Now |
+|---|---|---|
+| Exact sums of floats | Any finite number, if an input had an exponent or ten digits. Any value where PostgreSQL overflows. | Ours must be the exact result, computed in fractions. This at once found `regr_sxx` giving `Infinity` for an overflow. |
+| Overflow inside a formula | Any value. | It must be PostgreSQL's for the same formula in 64 bits. |
+| A combining mark at a word's edge | Anything, errors too. | It must be PostgreSQL's for a letter in the mark's place. |
+| A `time` read from a timestamp | Any time. | It must be PostgreSQL's without the `T`. |
+| 20 decimals | An error in the 15th digit of a product, and in the 28th of anything. | Only of the functions that the entry names. The entry had promised 28 digits of a power of a quotient, which was untrue, and is corrected. |
+| Equal `jsonb`, two zeros, lists of lists | `true` for `1`. The sign of a zero sum. Any value for `{}`. | None of these. |
+
+The excuse for a date that is wrong in two ways still passes any 22007 for 22008. It changes no value.
+
+`char(n)` was listed and changed answers: `'a'::char(3) = 'a  '` was false, and a stored `'a  '` was not `'a'`.
+
+| Option | |
+|---|---|
+| Refuse the type | Too many schemas have it. |
+| A struct, as for JSON | Every function of text, every scan and every skip would have to learn it. |
+| Store it without padding, and note its width on the field | **Chosen.** Sorting, grouping and joining need nothing. Where `CASE` or an aggregate drops the note, the value is plain text, as it always was, and that is listed. |

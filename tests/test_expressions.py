@@ -6,6 +6,7 @@ from uuid import UUID
 
 import pyarrow.parquet as pq
 import pytest
+from psycopg.errors import FeatureNotSupported
 from psycopg.types.json import Jsonb
 
 from tests.fuzz.expressions import run
@@ -68,3 +69,36 @@ def test_a_quoted_constant_beside_stored_and_written_bytes(connection):
     sql = "SELECT b IN ('\\x61'::bytea, '\\x80'), greatest(b, '\\x81', '\\x61'::bytea) FROM blobs"
     assert connection.execute(sql).fetchall() == [(True, b"\x81")]
     connection.execute("DROP TABLE blobs")
+
+
+def test_stored_characters_are_padded(both):
+    tests = [
+        "c = 'a'",
+        "c = 'a  '",
+        "c IN ('ab ', 'x')",
+        "c LIKE 'a'",
+        "c LIKE 'a_ '",
+        "c LIKE 'a%'",
+    ]
+    queries = [f"SELECT count(*) FROM codes WHERE {test}" for test in [*tests, "c::text = 'a '"]]
+    queries += [
+        "SELECT concat(c, length(c)) FROM codes ORDER BY c",
+        "SELECT count(*) FROM codes GROUP BY c ORDER BY c",
+        "SELECT count(*) FROM codes a JOIN codes b USING (c) WHERE c = 'a '",
+        "SELECT count(*) FROM (SELECT c FROM codes UNION SELECT 'a') u",
+        "SELECT max(c) || min(c) FROM (SELECT lag(c) OVER (ORDER BY c) AS c FROM codes) w",
+    ]
+    with both.connect() as (ours, referee):
+        for engine in (ours, referee):
+            engine.connection.execute("CREATE TABLE codes (c char(3))")
+            engine.connection.execute("INSERT INTO codes VALUES ('a'), ('a  '), ('ab   '), (NULL)")
+            engine.connection.execute("INSERT INTO codes SELECT c FROM codes")
+        assert [ours.columns(sql)[0] for sql in queries] == referee.answers(queries)
+
+
+def test_a_slice_of_several_dimensions_is_refused(connection):
+    square = "(ARRAY[ARRAY[1, 2], ARRAY[3, 4]])"
+    for subscripts in ("[1:1][1:1]", "[1:2][2]", "[1][1:2]"):
+        with pytest.raises(FeatureNotSupported):
+            connection.execute(f"SELECT {square}{subscripts}")
+    assert connection.execute(f"SELECT ({square}[2])[1:1]").fetchall() == [([3],)]

@@ -228,9 +228,10 @@ impl Parts {
         } else if !(is("at") || is("on") || position_in(&WEEKDAYS, word).is_some()) {
             let (name, rest) =
                 split_while(text, |it| it.is_ascii_alphanumeric() || b"+-/_:".contains(it));
-            let zone = Zone::find(name).map_err(|unknown| match name == word {
-                true => Failure::Syntax,
-                false => Failure::Other(unknown.into()),
+            let must_be_zone = name != word && (self.has_date() || self.wants_time);
+            let zone = Zone::find(name).map_err(|unknown| match must_be_zone {
+                true => Failure::Other(unknown.into()),
+                false => Failure::Syntax,
             })?;
             let is_free = self.offset.is_none();
             return if is_free {

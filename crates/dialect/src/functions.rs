@@ -12,6 +12,7 @@ mod json;
 mod math;
 mod numeric;
 mod order;
+mod padded;
 mod pattern;
 mod picture;
 mod printing;
@@ -26,11 +27,11 @@ use std::sync::{Arc, LazyLock};
 
 use datafusion::arrow::array::{Array, ArrayRef, AsArray, RecordBatch, UInt64Array};
 use datafusion::arrow::compute::{max, partition, take};
-use datafusion::arrow::datatypes::{DataType, Int64Type};
+use datafusion::arrow::datatypes::{DataType, Field, FieldRef, Int64Type};
 use datafusion::common::{DFSchema, Result, ScalarValue, plan_err};
 use datafusion::logical_expr::{
-    ColumnarValue, Expr, Operator, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature,
-    TypeSignature, Volatility, col,
+    ColumnarValue, Expr, Operator, ReturnFieldArgs, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl,
+    Signature, TypeSignature, Volatility, col,
 };
 use pivotwell_protocol::{Error, SqlState};
 
@@ -53,6 +54,7 @@ pub use self::numeric::{
     ADD, DIVIDE, MAGNITUDE, MULTIPLY, NEGATE, REMAINDER, SUBTRACT, inexact_type, lost_float,
 };
 pub use self::order::{KEYED, OF_KEYED, ORDER_KEY, is_equal_by_key, is_ordered_by_key};
+pub use self::padded::{TO_CHARACTER, padded, padded_width};
 pub use self::pattern::{LIKE_PATTERN, SIMILAR_PATTERN};
 pub use self::printing::{PRINT, is_printed, is_row, print};
 pub use self::regex::RESPELL_REGEX;
@@ -69,7 +71,7 @@ pub fn all() -> Vec<Arc<ScalarUDF>> {
     let all = all.chain(text::ALL).chain(json::ALL).chain(picture::ALL).chain(pattern::ALL);
     let all = all.chain(sorting::ALL).chain(casts::ALL).chain(constraints::ALL);
     let all = all.chain(arrays::ALL).chain(bytes::ALL).chain(order::ALL).chain(printing::ALL);
-    let all = all.chain(regex::ALL).chain(strings::ALL).chain([&UNTYPED]);
+    let all = all.chain(regex::ALL).chain(strings::ALL).chain([&UNTYPED, &TO_CHARACTER]);
     all.map(|function| Arc::clone(function)).chain(time::all()).chain(math::all()).collect()
 }
 
@@ -265,6 +267,16 @@ impl ScalarUDFImpl for Definition {
 
     fn return_type(&self, types: &[DataType]) -> Result<DataType> {
         (self.returns)(types)
+    }
+
+    fn return_field_from_args(&self, call: ReturnFieldArgs) -> Result<FieldRef> {
+        let types: Vec<_> = call.arg_fields.iter().map(|it| it.data_type().clone()).collect();
+        let field = Field::new(self.name, self.return_type(&types)?, true);
+        let width = match call.scalar_arguments {
+            [_, Some(width)] if self.name == TO_CHARACTER.name() => width.to_string().parse().ok(),
+            _ => None,
+        };
+        Ok(Arc::new(width.into_iter().fold(field, padded)))
     }
 
     fn is_strict(&self) -> bool {

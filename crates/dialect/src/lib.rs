@@ -43,8 +43,8 @@ pub use aggregates::is_exact_aggregate;
 pub use empty::assume_empty;
 pub use error::{raise, to_error};
 pub use functions::{
-    CHECK_UNIQUE, FIT_LENGTH, Json, UNCONSTRAINED, UUID, array_items, as_cast, float_text, is_row,
-    operator_of, print, quote_name, read_bytea,
+    CHECK_UNIQUE, FIT_LENGTH, Json, TO_CHARACTER, UNCONSTRAINED, UUID, array_items, as_cast,
+    float_text, is_row, operator_of, padded, padded_width, print, quote_name, read_bytea,
 };
 pub use limits::check_length;
 pub use local_time::{in_time_zone, set_time_zone};

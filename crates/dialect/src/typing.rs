@@ -100,6 +100,9 @@ impl Typing<'_> {
             LogicalPlan::Union(node) => sets::union_all(node),
             LogicalPlan::Distinct(Distinct::All(input)) => sets::distinct(take(input)),
             LogicalPlan::Limit(node) => self.limit(node),
+            LogicalPlan::Unnest(ref node) => {
+                composite::check_unnest(node).and_then(|()| self.exprs(plan))
+            }
             LogicalPlan::Values(node) => {
                 sets::values(node, |value| self.expr(value, &Arc::new(DFSchema::empty())))
             }

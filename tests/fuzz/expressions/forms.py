@@ -99,6 +99,8 @@ _SCALAR_SYNTAX = """<T> IS NULL; <T> IS NOT NULL; <T> IS DISTINCT FROM <T>;
     overlay(<text> PLACING <text> FROM <small>); trim(<text>); trim(BOTH <text> FROM <text>);
     overlay(<text> PLACING <text> FROM <small> FOR <small>); trim(LEADING <text> FROM <text>);
     trim(TRAILING FROM <text>); trim(<text>, <text>); <text>::char(3) = <text>::char(5);
+    <text>::char(3) = 'a  '; <text>::char(3) IN ('ab ', ' '); <text>::char(3) LIKE <like>;
+    <text>::char(3) ~ <regex>; concat(<text>::char(3), <text>); octet_length(<text>::char(3));
     <E> = ANY (<A>); <E> <> ALL (<A>); <E> < ANY (<A>); <E> >= ALL (<A>); (<A>)[<small>];
     (<A>)[<small>:<small>]; (<A>)[:<small>]; (<A>)[<small>:]; <int4[]>::text[]; <int4[]>::float8[];
     ROW(<T>, <int4>) IS NULL; ROW(<T>, <text>) IS NOT NULL; ROW(<bool>, <T>) = ROW(<bool>, <T>);

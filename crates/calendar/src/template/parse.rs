@@ -259,15 +259,20 @@ impl Fields {
 
     fn days(&self) -> Read<i64> {
         let (year, is_iso) = (self.year(), self.is_iso == Some(true));
+        let start = match self.julian {
+            0 => Civil { year, month: 1, day: 1 },
+            julian => Civil::of(julian - JULIAN_EPOCH),
+        };
         let mut date = match self.week {
             week if is_iso && week != 0 => {
                 let from_monday = if self.weekday == 0 { 0 } else { (self.weekday + 5) % 7 };
                 Civil::of(
-                    iso_new_year(year) + 7 * (week.clamp(-1 << 28, 1 << 28) - 1) + from_monday,
+                    iso_new_year(start.year)
+                        + 7 * (week.clamp(-1 << 28, 1 << 28) - 1)
+                        + from_monday,
                 )
             }
-            _ if self.julian != 0 => Civil::of(self.julian - JULIAN_EPOCH),
-            _ => Civil { year, month: 1, day: 1 },
+            _ => start,
         };
         let first_of = |week: i64, or: i64| if week != 0 && !is_iso { 7 * week - 6 } else { or };
         let day = first_of(self.week_of_month, self.day);

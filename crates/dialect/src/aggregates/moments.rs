@@ -224,10 +224,10 @@ impl Total for Moments {
             let spreads = totals.iter().map(spread).collect::<Computed<Decimal128Array>>()?;
             return Ok(Arc::new(spreads.with_data_type(call.output.clone())));
         }
+        // An infinite value makes a mean infinite, and any other statistic NaN.
+        let is_mean = matches!(statistic, Statistic::MeanOfX | Statistic::MeanOfY);
         let result = |total: &Self| match total.result(statistic) {
-            Some(huge) if huge.is_infinite() && total.infinite == [[0; 2]; 2] => {
-                Err(lost_float(huge))
-            }
+            Some(huge) if huge.is_infinite() && !is_mean => Err(lost_float(huge)),
             result => Ok(result),
         };
         Ok(Arc::new(totals.iter().map(result).collect::<Result<Float64Array>>()?))

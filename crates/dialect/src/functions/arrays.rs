@@ -68,6 +68,20 @@ pub fn as_list(lists: &ArrayRef) -> Result<ListArray> {
     gather(lists.values(), item, (0..lists.len()).map(|at| Ok(known(lists, at))))
 }
 
+/// Each row's items in one list, however deep they were nested.
+fn flattened(lists: &ArrayRef) -> Result<ArrayRef> {
+    let outer = as_list(lists)?;
+    if item_type(outer.values().data_type()).is_none() {
+        return Ok(lists.clone());
+    }
+    let inner = as_list(outer.values())?;
+    let offsets = outer.offsets().iter().map(|at| inner.offsets()[*at as usize]).collect();
+    let (item, _, items, _) = inner.into_parts();
+    let joined =
+        ListArray::try_new(item, OffsetBuffer::new(offsets), items, outer.nulls().cloned());
+    flattened(&(Arc::new(joined?) as ArrayRef))
+}
+
 /// Where a row's items are among the values.
 pub fn positions(lists: &ListArray, row: usize) -> Range<usize> {
     lists.offsets()[row] as usize..lists.offsets()[row + 1] as usize
@@ -409,14 +423,15 @@ pub static CONCATENATION: Function = LazyLock::new(|| {
     lenient("array_concat", returns, |_, _| plan_err!("arrays have not been typed"))
 });
 
-/// `@>`. No array includes NULL.
+/// `@>`, which takes no notice of dimensions. No array includes NULL.
 pub static INCLUDES: Function = LazyLock::new(|| {
     define(
         "array_includes",
         as_given,
         |_| Ok(DataType::Boolean),
         |args, _| {
-            let (lists, wanted) = (Keyed::new(&args[0])?, Keyed::new(&args[1])?);
+            let lists = Keyed::new(&flattened(&args[0])?)?;
+            let wanted = Keyed::new(&flattened(&args[1])?)?;
             let each = (0..args[0].len()).map(|row| {
                 let items: HashSet<_> = lists.row(row)?.flatten().collect();
                 Some(wanted.row(row)?.all(|item| item.is_some_and(|it| items.contains(it))))

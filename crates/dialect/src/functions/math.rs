@@ -311,13 +311,14 @@ static WIDTH_BUCKET: super::Function = LazyLock::new(|| {
         |args, _| {
             let buckets: Int32Array = for_each_row(args, |row| {
                 let [value, start, end, count] = doubles_at(args, row);
-                let has_width = start != end && (end - start).is_finite();
+                let has_width = start != end && start.is_finite() && end.is_finite();
                 fail_if(count < 1.0 || !has_width || value.is_nan(), Fault::Buckets)?;
                 let (from, to, at) =
                     if start < end { (start, end, value) } else { (-start, -end, -value) };
                 let bucket = match at {
                     _ if at < from => 0.0,
                     _ if at >= to => count + 1.0,
+                    _ if (to - from).is_infinite() => return Err(super::lost_float(to - from)),
                     _ => count * (at - from) / (to - from) + 1.0,
                 };
                 i32::try_from(bucket as i64).map_err(|_| raise(out_of_range("integer")))

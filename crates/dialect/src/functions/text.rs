@@ -56,6 +56,9 @@ static FORMAT: Function = LazyLock::new(|| {
     Definition { is_strict: false, ..definition }.build()
 });
 
+/// No text of PostgreSQL's is this long.
+const LONGEST_FIELD: usize = (1 << 30) - 1;
+
 /// Each field is `%[position$][-][width]kind`, and its width may be `*` or `*position$`. `grow` is
 /// told of its size before it is written.
 fn format(
@@ -85,7 +88,8 @@ fn format(
             None => leading_digits(options),
         };
         let width = match width.parse::<i128>() {
-            Ok(width) => i32::try_from(width).map_err(|_| raise(out_of_range("integer")))?,
+            Ok(width) if width.unsigned_abs() <= i32::MAX as u128 => width,
+            Ok(_) => return Err(raise(out_of_range("integer"))),
             Err(_) if options.starts_with('*') => return Err(super::bytes::misspelled("integer")),
             Err(_) => 0,
         };
@@ -104,6 +108,10 @@ fn format(
         };
         let (pads_right, width) =
             (width < 0 || field.starts_with('-'), width.unsigned_abs() as usize);
+        if width >= LONGEST_FIELD {
+            let message = format!("a field of format() cannot be {width} characters wide");
+            return Err(super::failure(SqlState::PROGRAM_LIMIT_EXCEEDED, message));
+        }
         grow(width.max(value.len()))?;
         let padding = " ".repeat(width.saturating_sub(value.chars().count()));
         text.extend(if pads_right { [value, padding] } else { [padding, value] });

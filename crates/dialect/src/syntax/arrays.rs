@@ -5,6 +5,7 @@ use datafusion::common::{DFSchema, Result, ScalarValue};
 use datafusion::logical_expr::planner::{PlannerResult, RawBinaryExpr, RawFieldAccessExpr};
 use datafusion::logical_expr::{self as planned, ExprSchemable, GetFieldAccess, Operator};
 use datafusion::sql::sqlparser::ast::{AccessExpr, BinaryOperator, Expr, Subscript, Value};
+use pivotwell_protocol::Error;
 
 use super::exprs::call;
 use crate::functions::{
@@ -37,9 +38,16 @@ pub fn quantified(mut test: Expr) -> Expr {
     )
 }
 
-/// The planner takes no slice that lacks a bound.
-pub fn close_slices(expr: &mut Expr) {
-    let Expr::CompoundFieldAccess { access_chain, .. } = expr else { return };
+/// The planner takes no slice that lacks a bound. It would also apply each subscript to the result
+/// of the last, while in PostgreSQL's `a[1:2][1]` each slices a dimension of its own.
+pub fn close_slices(expr: &mut Expr) -> pivotwell_protocol::Result<()> {
+    let Expr::CompoundFieldAccess { access_chain, .. } = expr else { return Ok(()) };
+    let is_slice = |it: &AccessExpr| matches!(it, AccessExpr::Subscript(Subscript::Slice { .. }));
+    let mut runs = access_chain.split(|it| matches!(it, AccessExpr::Dot(_)));
+    if runs.any(|subscripts| subscripts.len() > 1 && subscripts.iter().any(is_slice)) {
+        return Err(Error::unsupported("a slice of several dimensions")
+            .with_hint("To take a part of a part, put the first in parentheses: (a[1])[2:3]."));
+    }
     let number = |value: i32| Expr::value(Value::Number(value.to_string(), false));
     for access in access_chain {
         if let AccessExpr::Subscript(Subscript::Slice { lower_bound, upper_bound, .. }) = access {
@@ -47,6 +55,7 @@ pub fn close_slices(expr: &mut Expr) {
             upper_bound.get_or_insert_with(|| number(i32::MAX));
         }
     }
+    Ok(())
 }
 
 /// DataFusion counts a negative subscript from the end.

@@ -12,7 +12,7 @@ use pivotwell_protocol::{Error, Result, SqlState};
 
 use super::macros::quoted;
 use super::rows::{self, compare_rows, in_subquery, is_written_out, membership, row_in_list};
-use crate::functions::{NAMED_CAST, SORT_LIST, TO_NUMERIC, UNTYPED};
+use crate::functions::{NAMED_CAST, SORT_LIST, TO_CHARACTER, TO_NUMERIC, UNTYPED};
 use crate::names::folded;
 use crate::parse::take;
 
@@ -41,7 +41,7 @@ const COUNTS: &[&str] =
 pub fn respell(expr: &mut Expr) -> Result<()> {
     rows::without_keyword(expr);
     rows::with_keyword(expr);
-    super::arrays::close_slices(expr);
+    super::arrays::close_slices(expr)?;
     leave_untyped(expr);
     *expr = match take(expr) {
         Expr::BinaryOp { left, op: BinaryOperator::BitwiseXor, right } => {
@@ -249,22 +249,26 @@ fn convert(value: Expr, data_type: DataType) -> Expr {
         DataType::Varchar(Some(CharacterLength::IntegerLength { length, .. }))
         | DataType::CharVarying(Some(CharacterLength::IntegerLength { length, .. }))
         | DataType::CharacterVarying(Some(CharacterLength::IntegerLength { length, .. })) => {
-            cut_short(value, length)
+            cut_short("left", value, length)
         }
-        // The spaces that pad it count for nothing, so it is kept without them.
         DataType::Char(length) | DataType::Character(length) => match length {
             Some(CharacterLength::IntegerLength { length, .. }) => {
-                call("rtrim", vec![cut_short(value, length)])
+                cut_short(TO_CHARACTER.name(), value, length)
             }
-            _ => call("rtrim", vec![cut_short(value, 1)]),
+            _ => cut_short(TO_CHARACTER.name(), value, 1),
         },
+        DataType::Custom(name, length)
+            if length.is_empty() && name.to_string().eq_ignore_ascii_case("bpchar") =>
+        {
+            call("rtrim", vec![cast(value, DataType::Text)])
+        }
         other => cast(value, other),
     }
 }
 
-fn cut_short(value: Expr, length: u64) -> Expr {
+fn cut_short(function: &str, value: Expr, length: u64) -> Expr {
     let length = Expr::value(Value::Number(length.to_string(), false));
-    call("left", vec![cast(value, DataType::Text), length])
+    call(function, vec![cast(value, DataType::Text), length])
 }
 
 fn is_beyond_numeric(value: &Value) -> bool {

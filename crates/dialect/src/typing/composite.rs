@@ -6,7 +6,7 @@ use datafusion::functions::core::expr_fn::get_field;
 use datafusion::functions_nested::concat::array_concat_udf;
 use datafusion::functions_nested::expr_fn::make_array;
 use datafusion::logical_expr::expr::ScalarFunction;
-use datafusion::logical_expr::{Expr, ExprSchemable, Operator, cast, lit};
+use datafusion::logical_expr::{Expr, ExprSchemable, Operator, Unnest, cast, lit};
 use pivotwell_protocol::SqlState;
 
 use super::expr::{self, binary, typed};
@@ -32,6 +32,16 @@ pub fn check_cast(from: &DataType, to: &DataType) -> Result<()> {
         return Ok(());
     }
     Err(failure(SqlState::CANNOT_COERCE, format!("cannot cast type {from} to {to}")))
+}
+
+/// A document is held in a struct, which DataFusion would take apart.
+pub fn check_unnest(node: &Unnest) -> Result<()> {
+    let is_json = |at: &usize| Json::of(node.input.schema().field(*at).data_type()).is_some();
+    if node.struct_type_columns.iter().any(is_json) {
+        let message = "unnest takes an array. For JSON there is jsonb_array_elements";
+        return Err(failure(SqlState::UNDEFINED_FUNCTION, message));
+    }
+    Ok(())
 }
 
 fn can_cast(from: &DataType, to: &DataType) -> bool {
@@ -71,7 +81,7 @@ pub fn convert(value: Expr, from: &DataType, to: &DataType) -> Expr {
             Expr::ScalarFunction(call) if is_written_out(&call) && *to == list_of(wanted) => {
                 make_array(call.args.into_iter().map(|it| expr::convert(it, own, wanted)).collect())
             }
-            other if casts_time(from, to) => cast(other, to.clone()),
+            other if from != to && casts_time(from, to) => cast(other, to.clone()),
             other => CAST_ITEMS.call(vec![other, like()]),
         },
         _ => cast(value, to.clone()),

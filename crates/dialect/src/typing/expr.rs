@@ -35,7 +35,11 @@ pub fn typed(expr: Expr, schema: &DFSchema) -> Result<Expr> {
         Expr::Negative(operand) => return negation(*operand, schema),
         Expr::Cast(node) => {
             let from = node.expr.get_type(schema)?;
-            return written_cast(*node.expr, &from, node.field.data_type());
+            let value = match from.is_string() {
+                true => text::without_padding(*node.expr, schema)?,
+                false => *node.expr,
+            };
+            return written_cast(value, &from, node.field.data_type());
         }
         Expr::ScalarFunction(mut call) if call.func == *MULTIPLY && call.args.len() == 2 => {
             let (right, left) = (call.args.swap_remove(1), call.args.swap_remove(0));
@@ -60,6 +64,7 @@ pub fn typed(expr: Expr, schema: &DFSchema) -> Result<Expr> {
             unify([&mut *test.expr].into_iter().chain(&mut test.list).collect(), schema, meeting)?
         }
         Expr::Like(test) => {
+            *test.expr = text::like_subject(std::mem::take(&mut test.expr), &test.pattern, schema)?;
             *test.pattern = text::like_pattern(std::mem::take(&mut test.pattern), schema)?
         }
         Expr::Case(case) => unify_case(case, schema)?,
@@ -293,11 +298,14 @@ fn is_comparison(op: Operator) -> bool {
     matches!(op, Eq | NotEq | Lt | LtEq | Gt | GtEq | IsDistinctFrom | IsNotDistinctFrom)
 }
 
-pub fn binary(left: Expr, op: Operator, right: Expr, schema: &DFSchema) -> Result<Expr> {
+pub fn binary(mut left: Expr, op: Operator, mut right: Expr, schema: &DFSchema) -> Result<Expr> {
     let (left, right) = match op {
         _ if op.is_logic_operator() => (boolean(left, schema)?, boolean(right, schema)?),
         _ if op.is_numerical_operators() => return arithmetic(left, op, right, schema),
-        _ if is_comparison(op) => compare(left, schema, op, right, schema)?,
+        _ if is_comparison(op) => {
+            text::unpad_constants(&mut [&mut left, &mut right], schema);
+            compare(left, schema, op, right, schema)?
+        }
         Operator::BitwiseAnd
         | Operator::BitwiseOr
         | Operator::BitwiseXor
@@ -308,6 +316,7 @@ pub fn binary(left: Expr, op: Operator, right: Expr, schema: &DFSchema) -> Resul
         | Operator::ILikeMatch
         | Operator::NotLikeMatch
         | Operator::NotILikeMatch => {
+            let left = text::like_subject(left, &right, schema)?;
             return coerce(binary_expr(left, op, text::like_pattern(right, schema)?), schema);
         }
         Operator::RegexMatch

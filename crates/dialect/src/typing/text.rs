@@ -2,6 +2,8 @@
 
 use datafusion::arrow::datatypes::DataType;
 use datafusion::common::{DFSchema, Result, ScalarValue};
+use datafusion::functions::string::expr_fn::rtrim;
+use datafusion::functions::unicode::expr_fn::rpad;
 use datafusion::logical_expr::expr::ScalarFunction;
 use datafusion::logical_expr::{Expr, ExprSchemable, Operator, binary_expr, lit};
 use pivotwell_protocol::SqlState;
@@ -10,10 +12,59 @@ use super::expr::{coerce, convert};
 use super::implicit::is_quoted;
 use crate::functions::{
     BYTE_LENGTH, BYTES, LIKE_PATTERN, OVERLAY, PRINT, RESPELL_REGEX, TEXT, failure, is_bytea,
+    padded_width,
 };
 
 fn text(constant: &str) -> Expr {
     lit(ScalarValue::Utf8View(Some(constant.into())))
+}
+
+/// The `n` of a `char(n)`.
+fn width(value: &Expr, schema: &DFSchema) -> Result<Option<u32>> {
+    Ok(match value {
+        Expr::Literal(..) | Expr::BinaryExpr(_) | Expr::Case(_) => None,
+        _ => padded_width(&value.to_field(schema)?.1),
+    })
+}
+
+/// A quoted constant beside a `char(n)` is one too, so the spaces at its end do not count.
+pub fn unpad_constants(operands: &mut [&mut Expr], schema: &DFSchema) {
+    fn ending_in_space(operand: &mut Expr) -> Option<&mut String> {
+        let Expr::Literal(ScalarValue::Utf8(text), _) = operand else { return None };
+        text.as_mut().filter(|text| text.ends_with(' '))
+    }
+    if operands.iter_mut().any(|operand| ending_in_space(operand).is_some())
+        && operands.iter().any(|operand| matches!(width(operand, schema), Ok(Some(_))))
+    {
+        for text in operands.iter_mut().filter_map(|operand| ending_in_space(operand)) {
+            text.truncate(text.trim_end_matches(' ').len());
+        }
+    }
+}
+
+/// A `char(n)` with its spaces, as patterns and printing see it.
+fn with_padding(value: Expr, schema: &DFSchema) -> Result<Expr> {
+    match width(&value, schema)? {
+        Some(width) => coerce(rpad(vec![value, lit(i64::from(width))]), schema),
+        None => Ok(value),
+    }
+}
+
+/// A `char(n)` as plain text. The value stays, and its field no longer has a width.
+pub fn without_padding(value: Expr, schema: &DFSchema) -> Result<Expr> {
+    match width(&value, schema)? {
+        Some(_) => coerce(rtrim(vec![value]), schema),
+        None => Ok(value),
+    }
+}
+
+/// What `LIKE` matches. It stays a plain column, by which a scan can skip, if the pattern cannot
+/// tell whether there is padding.
+pub fn like_subject(value: Expr, pattern: &Expr, schema: &DFSchema) -> Result<Expr> {
+    match pattern.as_literal().and_then(|it| it.try_as_str().flatten()) {
+        Some(text) if text.ends_with('%') && !text.contains([' ', '_', '\\']) => Ok(value),
+        _ => with_padding(value, schema),
+    }
 }
 
 /// `~` and its like. The case of letters is a matter of the pattern, which can overrule the operator.
@@ -22,7 +73,7 @@ pub fn regex_match(value: Expr, op: Operator, pattern: Expr, schema: &DFSchema) 
     let flags = if matches!(op, RegexIMatch | RegexNotIMatch) { "i" } else { "" };
     let op = if matches!(op, RegexMatch | RegexIMatch) { RegexMatch } else { RegexNotMatch };
     let pattern = coerce(RESPELL_REGEX.call(vec![pattern, text(flags)]), schema)?;
-    coerce(binary_expr(value, op, pattern), schema)
+    coerce(binary_expr(with_padding(value, schema)?, op, pattern), schema)
 }
 
 /// A pattern of `LIKE` that might end in a lone backslash, checked.
@@ -83,6 +134,15 @@ pub fn function(call: &mut ScalarFunction, schema: &DFSchema) -> Result<()> {
             call.args[0] = convert(first.clone(), &DataType::Utf8, &BYTES);
             return Ok(());
         }
+        // Its bytes and the bytes that it spells have different digests, if it has a backslash.
+        name @ ("sha224" | "sha256" | "sha384" | "sha512") if is_text(&first.get_type(schema)?) => {
+            let message = format!("{name} takes bytea, not text");
+            return Err(failure(SqlState::UNDEFINED_FUNCTION, message));
+        }
+        "octet_length" => {
+            call.args[0] = with_padding(first.clone(), schema)?;
+            return Ok(());
+        }
         // The planner puts DataFusion's in the place of `OVERLAY`, without asking for it by name.
         "overlay" => {
             call.func = OVERLAY.clone();
@@ -93,6 +153,9 @@ pub fn function(call: &mut ScalarFunction, schema: &DFSchema) -> Result<()> {
     for value in &mut call.args[printed_from..] {
         *value = match value.get_type(schema)? {
             DataType::Boolean => PRINT.call(vec![std::mem::take(value)]),
+            own if own.is_string() => {
+                convert(with_padding(std::mem::take(value), schema)?, &own, &TEXT)
+            }
             own => convert(std::mem::take(value), &own, &TEXT),
         };
     }

@@ -24,7 +24,8 @@ pub fn common_type(left: &DataType, right: &DataType) -> Option<DataType> {
 }
 
 /// Converts the operands that DataFusion would convert otherwise.
-pub fn unify(operands: Vec<&mut Expr>, schema: &DFSchema, meeting: Meeting) -> Result<()> {
+pub fn unify(mut operands: Vec<&mut Expr>, schema: &DFSchema, meeting: Meeting) -> Result<()> {
+    super::text::unpad_constants(&mut operands, schema);
     let types =
         operands.iter().map(|operand| operand.get_type(schema)).collect::<Result<Vec<_>>>()?;
     meet(operands, &types, meeting)

@@ -90,6 +90,12 @@ fn is_enforced(characteristics: &Option<ConstraintCharacteristics>) -> bool {
     characteristics.is_none_or(|it| it.enforced != Some(false))
 }
 
+/// The `n` of a `char(n)`.
+pub fn padded_width(data_type: &ast::DataType) -> Option<u32> {
+    length(data_type)
+        .filter(|_| matches!(data_type, ast::DataType::Char(_) | ast::DataType::Character(_)))
+}
+
 fn length(data_type: &ast::DataType) -> Option<u32> {
     use ast::DataType::{Char, CharVarying, Character, CharacterVarying, Varchar};
     match data_type {

@@ -13,6 +13,7 @@ use pivotwell_catalog::{ColumnRule, Constraints, Layout, TableDefinition};
 use pivotwell_dialect::folded;
 use pivotwell_protocol::{Error, Result, SqlState};
 
+use super::constraints::padded_width;
 use super::ddl::{count, parse_name};
 use super::schema::column_type;
 
@@ -25,6 +26,8 @@ pub struct Creation {
     pub copies: usize,
     /// Those that the statement lists, if it does.
     columns: Vec<(String, ColumnRule)>,
+    /// For each of them that is a `char(n)`, its `n`.
+    padded_widths: Vec<Option<u32>>,
     constraints: Constraints,
 }
 
@@ -53,6 +56,7 @@ impl Creation {
             replace: create.or_replace,
             copies: copies(&create.table_options)?,
             columns: columns.collect::<Result<_>>()?,
+            padded_widths: create.columns.iter().map(|it| padded_width(&it.data_type)).collect(),
             constraints,
         };
         let listed = Some(&create.columns).filter(|columns| !columns.is_empty());
@@ -73,7 +77,9 @@ impl Creation {
             if fields.iter().any(|earlier: &Field| *earlier.name() == name) {
                 return Err(Error::duplicate_column(&name));
             }
-            fields.push(Field::new(&name, stored_type(&name, field.data_type())?, true));
+            let stored = Field::new(&name, stored_type(&name, field.data_type())?, true);
+            let width = self.padded_widths.get(position).copied().flatten();
+            fields.push(width.into_iter().fold(stored, pivotwell_dialect::padded));
             rules.push(rule);
         }
         let definition = TableDefinition::stored(self.name.clone(), Arc::new(Schema::new(fields)));

@@ -15,7 +15,9 @@ use datafusion::sql::sqlparser::parser::Parser;
 use itertools::Itertools;
 use pivotwell_catalog::{Layout, Table, TableDefinition};
 use pivotwell_dialect::Json;
-use pivotwell_dialect::{FIT_LENGTH, SCHEMA, folded, quote_identifier, to_error};
+use pivotwell_dialect::{
+    FIT_LENGTH, SCHEMA, TO_CHARACTER, folded, padded_width, quote_identifier, to_error,
+};
 use pivotwell_protocol::{Error, Result, SqlState};
 
 use super::creation::query;
@@ -157,6 +159,10 @@ impl Insertion {
             let converted = match self.layout.constraints.lengths.get(position) {
                 Some(&Some(most)) => FIT_LENGTH.call(vec![converted, lit(i64::from(most))]),
                 _ => converted,
+            };
+            let converted = match padded_width(field) {
+                Some(width) => TO_CHARACTER.call(vec![converted, lit(i64::from(width))]),
+                None => converted,
             };
             values.push(converted.alias(format!("assigned {position}")));
         }
