@@ -18,7 +18,7 @@ from pathlib import Path
 
 import psycopg
 
-from harness.cluster import Cluster, Node, wait_until
+from harness.cluster import Cluster, Node, parent_of, wait_until
 
 MIB = 1 << 20
 _PAGE_BYTES = os.sysconf("SC_PAGE_SIZE")
@@ -56,30 +56,51 @@ class _Repeating:
         raise NotImplementedError
 
 
-def _family(pid: int) -> Iterator[int]:
-    yield pid
-    for children in Path(f"/proc/{pid}/task").glob("*/children"):
-        with contextlib.suppress(OSError):
-            for child in children.read_text().split():
-                yield from _family(int(child))
+class _Families:
+    """Who descends from whom. Not every kernel lists a process's children, so all are asked."""
+
+    def __init__(self) -> None:
+        self._parents: dict[int, int] = {}
+
+    def refresh(self) -> None:
+        known, self._parents = self._parents, {}
+        for pid in map(int, filter(str.isdigit, os.listdir("/proc"))):
+            with contextlib.suppress(OSError):
+                self._parents[pid] = known[pid] if pid in known else parent_of(pid)
+
+    def of(self, pid: int) -> Iterator[int]:
+        yield pid
+        for child in [child for child, parent in self._parents.items() if parent == pid]:
+            yield from self.of(child)
+
+
+def _resident_bytes(pid: int, with_shared: bool) -> int:
+    """A process that has ended has none."""
+    try:
+        _, resident, shared, *_ = map(int, Path(f"/proc/{pid}/statm").read_text().split())
+    except OSError:
+        return 0
+    return (resident - (0 if with_shared else shared)) * _PAGE_BYTES
 
 
 class MemoryWatch(_Repeating):
     """The most that each node has had resident, with its descendants and across its restarts.
 
+    A descendant runs the same program, so the pages of its code are not counted again.
     It keeps the kernel's high-water mark, which misses nothing but the moments before a restart.
     """
 
     def __init__(self, nodes: list[Node]):
-        self._nodes = nodes
+        self._nodes, self._families = nodes, _Families()
         self.peaks = {node.name: 0 for node in nodes}
 
     def _step(self) -> None:
+        self._families.refresh()
         for node in self._nodes:
             # A process that is ending or restarting has no counts.
             with contextlib.suppress(OSError, KeyError):
-                counts = (Path(f"/proc/{pid}/statm").read_text() for pid in _family(node.pid))
-                resident = sum(int(count.split()[1]) for count in counts) * _PAGE_BYTES
+                family = self._families.of(node.pid)
+                resident = sum(_resident_bytes(pid, pid == node.pid) for pid in family)
                 self.peaks[node.name] = max(self.peaks[node.name], resident, node.peak_memory_bytes)
 
 

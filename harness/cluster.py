@@ -44,6 +44,10 @@ def _start_of(pid: int) -> str | None:
         return None
 
 
+def parent_of(pid: int) -> int:
+    return int(Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[1])
+
+
 @dataclass
 class Node:
     """One entry of `cluster.json`."""
@@ -128,7 +132,7 @@ class Node:
         found = []
         for process in Path("/proc").glob("[0-9]*"):
             with contextlib.suppress(OSError):
-                parent = int((process / "stat").read_text().rpartition(")")[2].split()[1])
+                parent = parent_of(int(process.name))
                 if parent == self.pid and b"sandbox" in (process / "cmdline").read_bytes():
                     found.append(int(process.name))
         return found
