@@ -20,7 +20,7 @@ pub struct Error {
 
 impl Error {
     pub fn new(state: SqlState, message: impl Into<String>) -> Self {
-        Self { state, message: message.into(), detail: None, hint: None, position: None }
+        Self { state, message: abridged(message.into()), detail: None, hint: None, position: None }
     }
 
     /// A broken invariant. It fails its query, and never the process.
@@ -53,12 +53,12 @@ impl Error {
 
     #[must_use]
     pub fn with_detail(self, detail: impl Into<String>) -> Self {
-        Self { detail: Some(detail.into()), ..self }
+        Self { detail: Some(abridged(detail.into())), ..self }
     }
 
     #[must_use]
     pub fn with_hint(self, hint: impl Into<String>) -> Self {
-        Self { hint: Some(hint.into()), ..self }
+        Self { hint: Some(abridged(hint.into())), ..self }
     }
 
     /// The same error, for a text that the client did not write.
@@ -72,6 +72,18 @@ impl Error {
     pub fn shifted(self, characters: u32) -> Self {
         Self { position: self.position.map(|at| at.saturating_add(characters)), ..self }
     }
+}
+
+/// An error may quote a value of any size, and is copied into reports, logs and the history, which no
+/// budget covers. Its end is kept too, since that often says what is wrong.
+fn abridged(text: String) -> String {
+    const HEAD_BYTES: usize = 6 << 10;
+    const TAIL_BYTES: usize = 1 << 10;
+    if text.len() <= HEAD_BYTES + 2 * TAIL_BYTES {
+        return text;
+    }
+    let head = &text[..text.floor_char_boundary(HEAD_BYTES)];
+    format!("{head}…{}", &text[text.ceil_char_boundary(text.len() - TAIL_BYTES)..])
 }
 
 /// A five-character code from PostgreSQL's list.
