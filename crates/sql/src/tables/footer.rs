@@ -5,6 +5,7 @@
 
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
+use std::task::Poll;
 
 use arrow::datatypes::SchemaRef;
 use futures::{FutureExt, StreamExt, TryStreamExt};
@@ -12,6 +13,7 @@ use itertools::Itertools;
 use parking_lot::Mutex;
 use parquet::errors::ParquetError;
 use parquet::file::metadata::{PageIndexPolicy, ParquetMetaData};
+use pivotwell_containment::{Breach, Sandbox};
 use pivotwell_operators::storage::{self, FooterError, is_in_bucket};
 use pivotwell_operators::write::value_bytes;
 use pivotwell_operators::{footer, zones};
@@ -28,6 +30,12 @@ const MOST_FAR: usize = 256;
 const SAMPLE: usize = 32;
 /// Such a file is cut into several slices, which should end where its row groups do.
 const LARGE_FILE: Bytes = Bytes::mib(16);
+/// Decoding a footer may take the first, and so much more for each byte of its file, up to the last.
+const LEAST_MEMORY: Bytes = Bytes::mib(64);
+const MEMORY_A_BYTE: u64 = 64;
+const MOST_MEMORY: Bytes = Bytes::mib(512);
+/// As many as PostgreSQL's protocol can count. Columns are looked up by name, one by one.
+const MOST_COLUMNS: usize = i16::MAX as usize;
 
 pub struct Footer {
     pub file: Arc<File>,
@@ -134,7 +142,26 @@ pub async fn read_all(files: Vec<File>, places: &Arc<Places>) -> Result<Vec<Arc<
 }
 
 impl Footer {
+    /// A few bytes of a footer can stand for very many: each column has a copy of its groups' names.
     async fn read(file: File, places: Arc<Places>) -> Result<Self> {
+        let memory = file.size.0.saturating_mul(MEMORY_A_BYTE).saturating_add(LEAST_MEMORY.0);
+        let (memory, location) = (Bytes(memory).min(MOST_MEMORY), file.location.clone());
+        let sandbox = Sandbox::new(Some(memory.0 as usize));
+        let mut decoding = Self::decode(file, places).boxed();
+        let poll = |context: &mut std::task::Context<'_>| match sandbox
+            .enter(|| decoding.poll_unpin(context))
+        {
+            // The refusal may have been caught, and taken for damage.
+            Ok(polled) => polled.map(|footer| sandbox.take_breach().map_or(Ok(footer), Err)),
+            Err(breach) => Poll::Ready(Err(breach)),
+        };
+        std::future::poll_fn(poll).await.map_err(|breach| match breach {
+            Breach::Memory { .. } => too_large(&location, &format!("It would take over {memory}.")),
+            other => other.to_error(),
+        })?
+    }
+
+    async fn decode(file: File, places: Arc<Places>) -> Result<Self> {
         let file = Arc::new(File { nominal_rows: None, ..file });
         let ranges = places.open(&file)?;
         let read =
@@ -153,6 +180,9 @@ impl Footer {
     }
 
     fn digest(file: Arc<File>, metadata: ParquetMetaData) -> Result<Self> {
+        if metadata.file_metadata().schema_descr().root_schema().get_fields().len() > MOST_COLUMNS {
+            return Err(too_large(&file.location, &format!("It has over {MOST_COLUMNS} columns.")));
+        }
         let loaded = footer::interpret(metadata).map_err(|cause| match cause {
             ParquetError::NYI(what) => Error::unsupported(format!("{what} in {}", file.location)),
             other => corrupt(&file, &other),
@@ -216,6 +246,11 @@ fn row_groups(metadata: &ParquetMetaData) -> Option<Vec<(Rows, Bytes)>> {
         Some((Rows(group.num_rows().try_into().ok()?), Bytes(bytes.try_into().ok()?)))
     });
     sizes.collect()
+}
+
+fn too_large(location: &str, detail: &str) -> Error {
+    let message = format!("the footer of {location} is too large");
+    Error::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message).with_detail(detail)
 }
 
 fn corrupt(file: &File, cause: &dyn std::fmt::Display) -> Error {
