@@ -21,7 +21,8 @@ thread_local! {
 
 #[derive(Default)]
 pub struct Sandbox {
-    limit: Option<usize>,
+    /// Says whether it may hold so many bytes.
+    meter: Option<Box<dyn Fn(usize) -> bool + Send + Sync>>,
     /// What its finished turns have allocated, less what they have freed.
     held: AtomicIsize,
     pub(crate) told_to_stop: AtomicBool,
@@ -96,9 +97,22 @@ impl Breach {
 impl Sandbox {
     /// `limit` bounds the bytes that it allocates and has not freed. The process's budget holds too.
     pub fn new(limit: Option<usize>) -> Arc<Self> {
+        match limit {
+            Some(limit) => Self::metered(move |bytes| bytes <= limit),
+            None => Self::default().hooked(),
+        }
+    }
+
+    /// Whenever the allocator checks, `may_hold` is told what the sandbox would hold with the
+    /// allocation at hand, and can refuse it. It must neither allocate nor panic.
+    pub fn metered(may_hold: impl Fn(usize) -> bool + Send + Sync + 'static) -> Arc<Self> {
+        Self { meter: Some(Box::new(may_hold)), ..Self::default() }.hooked()
+    }
+
+    fn hooked(self) -> Arc<Self> {
         static HOOK: Once = Once::new();
         HOOK.call_once(|| alloc_error_hook::set(allocator::unwind));
-        Arc::new(Self { limit, ..Self::default() })
+        Arc::new(self)
     }
 
     /// Runs one turn on this thread. After a breach, whatever `work` was changing may be half done.
@@ -174,7 +188,10 @@ impl Turn {
 
     pub fn exceeds_limit(self, bytes: usize) -> bool {
         let held = || (self.sandbox().held.load(Relaxed) + self.net()).max(0) as usize;
-        self.sandbox().limit.is_some_and(|limit| held().saturating_add(bytes) > limit)
+        self.sandbox()
+            .meter
+            .as_ref()
+            .is_some_and(|may_hold| !may_hold(held().saturating_add(bytes)))
     }
 
     pub fn must_stop(self) -> bool {

@@ -12,6 +12,7 @@
 mod actor;
 mod album;
 mod eviction;
+mod ordering;
 mod origin;
 mod running;
 mod tenures;
@@ -44,6 +45,8 @@ use crate::spool::Spool;
 use actor::{Actor, Message};
 use album::Album;
 pub use eviction::start_eviction;
+pub use ordering::Ordering;
+use ordering::allowance;
 use origin::Origin;
 pub use running::{Receipts, RunningQuery};
 pub use tenures::{Owned, Tenures};
@@ -115,6 +118,7 @@ impl Driver {
         user: String,
         lowered: Lowered,
         settings: Settings,
+        ordering: &Ordering,
     ) -> Result<RunningQuery> {
         let owned = self.tenures.get(query).ok_or_else(Error::cancelled)?;
         let (capacity, program) = (self.capacity(), lowered.program.encode());
@@ -131,7 +135,7 @@ impl Driver {
             let save = QueryChange::Save(Save { journal, ..Save::default() });
             self.catalog.record(owned.tenure, save, move |outcome| drop(saved.send(outcome)));
         }
-        let ((planner, program), lasting) = (origin.plan(), owned.lasting);
+        let ((planner, program), lasting) = (origin.plan(ordering)?, owned.lasting);
         let (running, deliveries) = RunningQuery::new(
             self.clone(),
             owned.clone(),
@@ -161,7 +165,7 @@ impl Driver {
         let (origin, saves) = journal.split_first().ok_or_else(|| Error::internal("no journal"))?;
         let (origin, schema) = Origin::decode(origin)?;
         let outline = origin.outline.clone();
-        let (planner, program) = origin.plan();
+        let (planner, program) = origin.plan(&Ordering::default())?;
         let replayed =
             Replayed::new(owned.tenure, Box::new(planner.clone()), program, saves, client)?;
         let from = client.unwrap_or_default();
@@ -217,8 +221,9 @@ impl Driver {
         parked
     }
 
-    pub fn explain(&self, query: &Query, settings: &Settings) -> String {
-        Planner::new(query.clone(), settings.clone(), self.capacity()).explain()
+    pub fn explain(&self, query: Query, settings: Settings, ordering: &Ordering) -> Result<String> {
+        let capacity = self.capacity();
+        ordering.run(allowance(&query), || Planner::new(query, settings, capacity).explain())
     }
 
     fn capacity(&self) -> Capacity {

@@ -14,6 +14,7 @@ mod healing;
 mod housekeeping;
 mod http;
 mod logins;
+mod memory;
 mod metrics;
 mod peers;
 mod postgres;

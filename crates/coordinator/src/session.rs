@@ -67,11 +67,14 @@ use transaction::Transaction;
 use variables::Variables;
 pub use variables::is_variable;
 
+use crate::memory::Meter;
+
 pub struct Session {
     engine: Arc<Engine>,
     identity: Identity,
     activity: Arc<Activity>,
     account: Arc<Account>,
+    _connection: Charge,
     interrupt: Interrupt,
     latest_query: LatestQuery,
     /// A statement has changed something beyond the session, or may have.
@@ -120,6 +123,9 @@ impl Session {
         settings: Vec<(String, String)>,
     ) -> Result<Self> {
         engine.logins.latest().inspect(|users| engine.quotas.catch_up(users));
+        let account = engine.quotas.account(&identity.name);
+        let _connection =
+            account.charge_connection(&identity.name, &engine.quotas.limits(&identity.name))?;
         let settings = [engine.quotas.variables(&identity.name), settings].concat();
         let at_startup = Variables::at_startup(identity.admin, settings)?;
         let (interrupt, latest_query, transaction, cursors, resumable, prepared, assignments) =
@@ -129,7 +135,8 @@ impl Session {
         activity.note_session(variables.application_name(), false);
         Ok(Self {
             activity,
-            account: engine.quotas.account(&identity.name),
+            account,
+            _connection,
             engine,
             identity,
             interrupt,
@@ -155,6 +162,10 @@ impl Session {
 
     pub fn account(&self) -> &Arc<Account> {
         &self.account
+    }
+
+    pub fn meter(&self) -> &Meter {
+        &self.account.meter
     }
 
     /// `bytes` are those that it holds besides its rows.

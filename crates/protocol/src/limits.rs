@@ -9,6 +9,7 @@ use crate::Bytes;
 /// All but the disk's are counted by each coordinator, over all of the user's sessions there.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct UserLimits {
+    pub connections: u64,
     /// More queries wait for their turn.
     pub running: usize,
     pub cursors: u64,
@@ -25,6 +26,7 @@ pub struct UserLimits {
 impl Default for UserLimits {
     fn default() -> Self {
         Self {
+            connections: 2000,
             running: 100,
             cursors: 1000,
             prepared: 100_000,

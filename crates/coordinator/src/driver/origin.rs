@@ -15,6 +15,8 @@ use pivotwell_protocol::{Error, Result, Settings, SqlState};
 use pivotwell_transport::control::VERSION;
 use serde::{Deserialize, Serialize};
 
+use super::ordering::{Ordering, allowance};
+
 #[derive(Serialize, Deserialize)]
 pub struct Origin {
     pub query: Query,
@@ -47,7 +49,8 @@ impl Origin {
     }
 
     /// Plan version 1, and the program.
-    pub fn plan(self) -> (Planner, bytes::Bytes) {
-        (Planner::new(self.query, self.settings, self.capacity), self.program)
+    pub fn plan(self, ordering: &Ordering) -> Result<(Planner, bytes::Bytes)> {
+        let Self { query, settings, capacity, program, .. } = self;
+        Ok((ordering.run(allowance(&query), || Planner::new(query, settings, capacity))?, program))
     }
 }

@@ -21,7 +21,7 @@ use pivotwell_scheduler::Event;
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 
 use super::{Driver, Owned};
-use crate::blocking::bounded;
+use crate::memory::bounded;
 use crate::spool::Collected;
 
 pub enum Delivery {

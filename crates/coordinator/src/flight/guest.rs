@@ -14,12 +14,14 @@ use super::Server;
 use super::contract::{Progress, malformed};
 use super::results::Delivery;
 use crate::door::Seat;
+use crate::memory::Meter;
 use crate::session::{Activity, Done, Interrupt, LatestQuery, Outcome, Parameter, Session};
 
 pub struct Guest {
     /// As it was at the login.
     pub identity: Identity,
     pub activity: Arc<Activity>,
+    pub meter: Meter,
     server: Server,
     session: Arc<tokio::sync::Mutex<Session>>,
     /// What other calls ask of the session while a statement holds it.
@@ -48,11 +50,13 @@ impl Guest {
             session.set(&name, Some(value), false)?;
         }
         let settings = Mutex::new(session.changed_variables());
+        let meter = session.meter().clone();
         let (activity, session) = (session.activity().clone(), Arc::new(session.into()));
         engine.metrics.connections.inc();
         Ok(Self {
             identity,
             activity,
+            meter,
             server: server.clone(),
             session,
             latest: Mutex::default(),
@@ -192,7 +196,9 @@ impl Guest {
         let resuming = tokio::spawn(async move {
             let (interrupt, _) = session.begin_apart();
             let answer = session.resume(query, Rows(rows)).await?;
-            Ok(results.add(session.identity(), answer, interrupt, rows).await)
+            Ok(results
+                .add(session.identity(), session.meter().clone(), answer, interrupt, rows)
+                .await)
         });
         resuming.await.map_err(Error::internal)?
     }

@@ -18,7 +18,8 @@ use pivotwell_operators::batch::is_json;
 use pivotwell_operators::exchange::retyped;
 use pivotwell_protocol::{Error, Result};
 
-use crate::blocking::{blocking, bounded};
+use crate::blocking::blocking;
+use crate::memory::{Held, Meter};
 
 /// gRPC clients take 4 MiB unless they are told otherwise.
 const MAX_PAGE_BYTES: usize = 3 << 20;
@@ -34,6 +35,8 @@ type OfSlice = (Option<u64>, RecordBatch);
 pub struct Page {
     pub message: FlightData,
     pub rows: u64,
+    /// Shared by the pages that were made together.
+    pub _held: Option<Arc<Held>>,
 }
 
 impl Page {
@@ -76,7 +79,7 @@ fn plain(data_type: &DataType) -> DataType {
 }
 
 /// The rows of `batches`, in order, with the columns of `schema`. Several calls may run at once.
-pub async fn paginate(batches: Vec<OfSlice>, schema: SchemaRef) -> Result<Vec<Page>> {
+pub async fn paginate(batches: Vec<OfSlice>, schema: SchemaRef, meter: Meter) -> Result<Vec<Page>> {
     let bytes: usize = batches.iter().map(|(_, batch)| batch.get_array_memory_size()).sum();
     let encode = move || {
         let mut pages = Vec::new();
@@ -85,10 +88,12 @@ pub async fn paginate(batches: Vec<OfSlice>, schema: SchemaRef) -> Result<Vec<Pa
         }
         Ok(pages)
     };
-    match bytes < SMALL_BYTES {
-        true => bounded(encode),
-        false => blocking(|| bounded(encode)).await,
-    }
+    let (pages, held) =
+        match (bytes < SMALL_BYTES).then(|| meter.convert_if_small(&encode)).flatten() {
+            Some(encoded) => encoded?,
+            None => blocking(move || meter.convert(encode)).await?,
+        };
+    Ok(pages.into_iter().map(|page| Page { _held: Some(held.clone()), ..page }).collect())
 }
 
 /// Joins neighbours that fit in one page, since a client pays for each page and not for its size.
@@ -117,7 +122,7 @@ fn page_bytes(batch: &RecordBatch) -> Result<usize, ArrowError> {
 fn halve(batch: &RecordBatch, pages: &mut Vec<Page>) -> Result<()> {
     let (rows, half) = (batch.num_rows(), batch.num_rows() / 2);
     if page_bytes(batch).map_err(Error::internal)? <= MAX_PAGE_BYTES || rows == 1 {
-        pages.push(Page { message: message(batch)?, rows: rows as u64 });
+        pages.push(Page { message: message(batch)?, rows: rows as u64, _held: None });
         return Ok(());
     }
     halve(&batch.slice(0, half), pages)?;
@@ -177,7 +182,9 @@ mod tests {
         let texts = Arc::new(StringViewArray::from_iter_values(["a", "b"]));
         let batch = RecordBatch::try_from_iter([("a", texts as ArrayRef)]).unwrap();
         let batches = [4, 4, 6].map(|end| (Some(end), batch.clone()));
-        let pages = paginate(batches.into(), client_schema(&batch.schema())).await.unwrap();
+        let pages = paginate(batches.into(), client_schema(&batch.schema()), Meter::default())
+            .await
+            .unwrap();
         assert_eq!(pages.iter().map(|page| page.rows).collect::<Vec<_>>(), [4, 2]);
     }
 
@@ -189,7 +196,7 @@ mod tests {
             ListArray::new(element, OffsetBuffer::from_lengths([2; 5000]), Arc::new(texts), None);
         let batch = RecordBatch::try_from_iter([("a", Arc::new(lists) as ArrayRef)]).unwrap();
         let schema = client_schema(&batch.schema());
-        let pages = paginate(vec![(None, batch)], schema).await.unwrap();
+        let pages = paginate(vec![(None, batch)], schema, Meter::default()).await.unwrap();
         assert_eq!(pages.iter().map(|page| page.rows).collect::<Vec<_>>(), [1250; 4]);
         assert!(pages.iter().all(|page| page.message.data_body.len() < MAX_PAGE_BYTES));
     }

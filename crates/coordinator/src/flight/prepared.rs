@@ -15,7 +15,8 @@ use super::contract::malformed;
 use super::guest::Guest;
 use super::pages::{client_schema, schema_bytes};
 use super::parameters;
-use crate::blocking::{blocking, bounded};
+use crate::blocking::blocking;
+use crate::memory::bounded;
 use crate::session::{Description, Parameter, Session};
 
 #[derive(Message)]

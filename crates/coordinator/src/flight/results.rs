@@ -24,6 +24,7 @@ use tokio_util::task::TaskTracker;
 use super::contract::ResultId;
 use super::pages::{Page, client_schema, paginate};
 use crate::driver::Receipts;
+use crate::memory::Meter;
 use crate::session::{Answer, Interrupt};
 use reading::Backlog;
 pub use reading::Confirmations;
@@ -76,6 +77,7 @@ impl Results {
     pub async fn add(
         &self,
         owner: &Identity,
+        meter: Meter,
         mut answer: Answer,
         interrupt: Interrupt,
         rows: u64,
@@ -95,7 +97,7 @@ impl Results {
             reminded: AtomicBool::new(false),
             receipts: answer.receipts().await,
         });
-        self.tasks.spawn(delivery.pump(answer, pages, self.shutdown.clone()));
+        self.tasks.spawn(delivery.pump(answer, meter, pages, self.shutdown.clone()));
         self.open.lock().insert(delivery.id, delivery.clone());
         self.renew(&delivery);
         delivery
@@ -176,6 +178,7 @@ impl Delivery {
     fn pump(
         &self,
         mut answer: Answer,
+        meter: Meter,
         pages: mpsc::Sender<Next>,
         shutdown: CancellationToken,
     ) -> impl Future<Output = ()> + use<> {
@@ -192,12 +195,13 @@ impl Delivery {
                     }))
                 });
                 let groups = batches.boxed().try_ready_chunks(BATCHES_A_TASK).map_err(|it| it.1);
-                let encoding = groups.map_ok(|group| paginate(group, schema.clone()));
+                let encoding =
+                    groups.map_ok(|group| paginate(group, schema.clone(), meter.clone()));
                 let mut encoded = pin!(encoding.try_buffered(TASKS_AT_ONCE));
                 while let Some(group) = encoded.try_next().await? {
                     begun.cancel();
                     for page in group {
-                        let room = async { Ok(pages.reserve().await) };
+                        let room = meter.unless_hoarding(async { Ok(pages.reserve().await) });
                         interrupt.guard(room).await?.map_err(|_| unread())?.send(Ok(Some(page)));
                     }
                 }

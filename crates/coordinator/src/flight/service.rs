@@ -66,7 +66,9 @@ impl Service {
         match self.guest.run(prepared.sql, values).await? {
             (Outcome::Rows(answer), interrupt) => {
                 let (results, identity) = (&self.server.results, &self.guest.identity);
-                Ok(Started::Rows(results.add(identity, answer, interrupt, 0).await))
+                Ok(Started::Rows(
+                    results.add(identity, self.guest.meter.clone(), answer, interrupt, 0).await,
+                ))
             }
             (Outcome::Done(_), _) => complete(schema_bytes(&no_columns())?, Vec::new()),
         }

@@ -4,9 +4,10 @@
 //! cancels the statement. Only the first rows of an answer are sent, and its query is then stopped.
 
 use std::convert::Infallible;
+use std::sync::Arc;
 
 use axum::Json;
-use axum::body::Body;
+use axum::body::{Body, Bytes};
 use axum::extract::State;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
@@ -18,7 +19,7 @@ use tokio::sync::mpsc;
 use super::Site;
 use super::problem::{Problem, Reply};
 use super::visitor::Visitor;
-use crate::blocking::bounded;
+use crate::memory::{Held, Meter};
 use crate::postgres::{as_text, postgres_type};
 use crate::session::{Answer, Interrupt, Outcome, Session};
 
@@ -34,9 +35,28 @@ pub struct Script {
     limit: u64,
 }
 
+/// It counts against its user until the socket has taken it.
+struct Line {
+    text: String,
+    _held: Option<Arc<Held>>,
+}
+
+impl From<Value> for Line {
+    fn from(event: Value) -> Self {
+        Self { text: format!("{event}\n"), _held: None }
+    }
+}
+
+impl AsRef<[u8]> for Line {
+    fn as_ref(&self) -> &[u8] {
+        self.text.as_bytes()
+    }
+}
+
 struct Events {
-    lines: mpsc::Sender<String>,
+    lines: mpsc::Sender<Line>,
     interrupt: Interrupt,
+    meter: Meter,
 }
 
 pub async fn run(
@@ -49,7 +69,8 @@ pub async fn run(
     let mut session = Session::new(site.engine, identity, settings)?;
     let (lines, mut unsent) = mpsc::channel(2);
     tokio::spawn(async move {
-        let events = Events { lines, interrupt: session.interrupt().clone() };
+        let (interrupt, meter) = (session.interrupt().clone(), session.meter().clone());
+        let events = Events { lines, interrupt, meter };
         let outcome = tokio::select! {
             outcome = execute(&mut session, &script, &events) => outcome,
             never = events.close_when_unread() => match never {},
@@ -59,11 +80,13 @@ pub async fn run(
             Ok(()) => json!({ "event": "end" }),
             Err(error) => json!({ "event": "error", "problem": Problem::from(error) }),
         };
-        let _ = events.lines.send(format!("{last}\n")).await;
+        let _ = events.lines.send(last.into()).await;
         drop(seat);
     });
     let body = futures::stream::poll_fn(move |cx| {
-        unsent.poll_recv(cx).map(|line| line.map(Ok::<_, Infallible>))
+        unsent
+            .poll_recv(cx)
+            .map(|line| line.map(|line| Ok::<_, Infallible>(Bytes::from_owner(line))))
     });
     Ok(([(CONTENT_TYPE, "application/x-ndjson")], Body::from_stream(body)))
 }
@@ -103,19 +126,22 @@ async fn send_rows(answer: &mut Answer, limit: u64, events: &Events) -> Result<(
             return Ok((answer.tag(rows), true));
         }
         rows += batch.num_rows() as u64;
-        bytes +=
-            events.send(json!({ "event": "rows", "rows": bounded(|| as_text(&batch))? })).await?;
+        let as_line = || Ok(format!("{}\n", json!({ "event": "rows", "rows": as_text(&batch)? })));
+        let (line, held) = events.meter.convert(as_line)?;
+        bytes += line.len();
+        events.send_line(Line { text: line, _held: Some(held) }).await?;
     }
     Ok((answer.tag(rows), false))
 }
 
 impl Events {
-    /// Returns how many bytes it has sent.
-    async fn send(&self, event: Value) -> Result<usize> {
-        let line = format!("{event}\n");
-        let length = line.len();
-        self.interrupt.guard(async { self.lines.send(line).await.map_err(|_| gone()) }).await?;
-        Ok(length)
+    async fn send(&self, event: Value) -> Result<()> {
+        self.send_line(event.into()).await
+    }
+
+    async fn send_line(&self, line: Line) -> Result<()> {
+        let sending = async { self.lines.send(line).await.map_err(|_| gone()) };
+        self.interrupt.guard(self.meter.unless_hoarding(sending)).await
     }
 
     async fn close_when_unread(&self) -> Infallible {

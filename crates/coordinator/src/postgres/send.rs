@@ -10,13 +10,14 @@ use arrow::datatypes::SchemaRef;
 use futures::stream::BoxStream;
 use futures::{StreamExt, stream};
 use pgwire::messages::copy::{CopyDone, CopyOutResponse};
-use pivotwell_protocol::Result;
+use pivotwell_protocol::{Result, SqlState};
 
 use super::connection::Connection;
 use super::copy::CopyWriter;
 use super::rows::RowEncoder;
 use super::types::Format;
-use crate::blocking::{blocking, bounded};
+use crate::blocking::blocking;
+use crate::memory::{Held, Meter, ORDINARY_BYTES};
 use crate::session::{Answer, CopyFormat, CopyOptions};
 
 const BATCHES_AHEAD: usize = 4;
@@ -104,19 +105,21 @@ impl Connection {
 
     async fn send(&mut self, answer: &mut Answer, layout: Arc<Layout>, most: u64) -> Result<u64> {
         let (interrupt, outbox) = (self.session.interrupt(), &mut self.outbox);
+        let meter = self.session.meter();
         let sending = async {
-            let (mut encodings, mut sent) = (encodings(answer, layout, most), 0);
-            while let Some(mut encoding) = encodings.next().await.transpose()? {
+            let (mut encodings, mut sent) = (encodings(answer, layout, meter, most), 0);
+            while let Some((mut encoding, _held)) = encodings.next().await.transpose()? {
                 sent += encoding.rows.end as u64;
+                let mut _held_since = None;
                 while !encoding.bytes.is_empty() {
                     outbox.append(std::mem::take(&mut encoding.bytes));
-                    interrupt.guard(outbox.flush()).await?;
+                    interrupt.guard(meter.unless_hoarding(outbox.flush())).await?;
                     // Serving a fast client would otherwise keep this thread to itself.
                     tokio::task::yield_now().await;
-                    bounded(|| {
+                    _held_since = Some(meter.convert(|| {
                         encoding.go_on();
                         Ok(())
-                    })?;
+                    })?);
                 }
             }
             Ok(sent)
@@ -124,16 +127,22 @@ impl Connection {
         let sent: Result<u64> = sending.await;
         if let Err(error) = &sent {
             answer.fail(error).await;
+            // Half a message cannot be taken back, and only closing the connection frees it.
+            if self.outbox.buffer().len() > ORDINARY_BYTES && error.state == SqlState::OUT_OF_MEMORY
+            {
+                self.session.activity().terminate(error);
+            }
         }
         sent
     }
 }
 
-fn encodings(
-    answer: &mut Answer,
+fn encodings<'a>(
+    answer: &'a mut Answer,
     layout: Arc<Layout>,
+    meter: &'a Meter,
     most: u64,
-) -> BoxStream<'_, Result<Encoding>> {
+) -> BoxStream<'a, Result<(Encoding, Arc<Held>)>> {
     let batches = stream::try_unfold((answer, 0), move |(answer, taken)| async move {
         let Some(batch) = answer.next((most - taken).min(BATCH_ROWS)).await? else {
             return Ok(None);
@@ -141,12 +150,23 @@ fn encodings(
         let rows = batch.num_rows() as u64;
         Ok(Some(((batch, taken == 0), (answer, taken + rows))))
     });
-    batches.map(move |batch| encode(layout.clone(), batch)).buffered(BATCHES_AHEAD).boxed()
+    batches
+        .map(move |batch| encode(layout.clone(), meter.clone(), batch))
+        .buffered(BATCHES_AHEAD)
+        .boxed()
 }
 
-async fn encode(layout: Arc<Layout>, batch: Result<(RecordBatch, bool)>) -> Result<Encoding> {
+async fn encode(
+    layout: Arc<Layout>,
+    meter: Meter,
+    batch: Result<(RecordBatch, bool)>,
+) -> Result<(Encoding, Arc<Held>)> {
     let (batch, opens_answer) = batch?;
     let is_small = batch.num_rows() * batch.num_columns() < FEW_VALUES;
-    let begin = move || bounded(|| Encoding::begin(layout, &batch, opens_answer));
-    if is_small { begin() } else { blocking(begin).await }
+    let begin = move || Encoding::begin(layout.clone(), &batch, opens_answer);
+    // A few values may still be huge, and must then not keep this thread from its sockets.
+    if is_small && let Some(encoded) = meter.convert_if_small(&begin) {
+        return encoded;
+    }
+    blocking(move || meter.convert(begin)).await
 }

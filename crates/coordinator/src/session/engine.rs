@@ -7,12 +7,13 @@ use pivotwell_catalog::{Catalog, Coordinator};
 use pivotwell_protocol::{QueryId, Result, Totals};
 use pivotwell_sql::system::{self, WorkerRow};
 use pivotwell_sql::tables::Tables;
+use tokio_util::sync::{CancellationToken, DropGuard};
 
 use super::activity::Sessions;
 use super::quotas::Quotas;
 use super::threads::Threads;
 use crate::door::Doors;
-use crate::driver::Driver;
+use crate::driver::{Driver, Ordering};
 use crate::logins::Logins;
 use crate::metrics::Metrics;
 use crate::peers::Peers;
@@ -38,6 +39,12 @@ pub struct Engine {
 }
 
 impl Engine {
+    /// For a plan that is wanted until the guard is dropped.
+    pub(super) fn ordering(&self, user: &str) -> (Ordering, DropGuard) {
+        let (meter, unwanted) = (self.quotas.account(user).meter.clone(), CancellationToken::new());
+        (Ordering { meter, unwanted: unwanted.clone() }, unwanted.drop_guard())
+    }
+
     pub fn new(
         tables: Tables,
         driver: Driver,

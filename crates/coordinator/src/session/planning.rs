@@ -94,8 +94,9 @@ impl Planning {
             return self.run(Task::Explain, |text, _| Ok(text)).await;
         }
         let (driver, settings) = (self.engine.driver.clone(), self.settings());
+        let (ordering, _wanted) = self.engine.ordering(&self.inputs.viewer.identity.name);
         self.lower_then(move |lowered, _| {
-            Ok(lowered.outline.unwrap_or_else(|| driver.explain(&lowered.query, &settings)))
+            lowered.outline.map_or_else(|| driver.explain(lowered.query, settings, &ordering), Ok)
         })
         .await
     }
@@ -104,11 +105,11 @@ impl Planning {
     pub async fn submit(self, id: QueryId) -> Result<(SchemaRef, Source)> {
         let (engine, settings) = (self.engine.clone(), self.settings());
         let user = self.inputs.viewer.identity.name.clone();
-        let snapshot = self.snapshot.clone();
+        let (snapshot, (ordering, _wanted)) = (self.snapshot.clone(), engine.ordering(&user));
         let submit = move |lowered: Lowered, schema| {
             snapshot.iter().try_for_each(|snapshot| snapshot.check(&lowered.counted))?;
             engine.tables.note_counts(id, &lowered.counted);
-            let running = engine.driver.submit(id, user, lowered, settings)?;
+            let running = engine.driver.submit(id, user, lowered, settings, &ordering)?;
             Ok((schema, Source::Cluster(Box::new(running))))
         };
         self.lower_then(submit).await

@@ -13,6 +13,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use super::variables::duration;
 use crate::driver::Driver;
+use crate::memory::Meter;
 
 /// What a prepared statement or a portal takes besides its text and its values.
 const OVERHEAD_BYTES: u64 = 256;
@@ -22,7 +23,8 @@ const INCOMING_BYTES: usize = 128 << 20;
 type Setter = fn(&mut UserLimits, &str) -> Option<()>;
 
 /// Each with what it takes.
-const LIMITS: [(&str, &str, Setter); 7] = [
+const LIMITS: [(&str, &str, Setter); 8] = [
+    ("pivotwell.max_connections", COUNT, |all, text| count(text).map(|to| all.connections = to)),
     ("pivotwell.max_running", COUNT, |all, text| count(text).map(|to| all.running = to as usize)),
     ("pivotwell.max_cursors", COUNT, |all, text| count(text).map(|to| all.cursors = to)),
     ("pivotwell.max_prepared", COUNT, |all, text| count(text).map(|to| all.prepared = to)),
@@ -62,12 +64,14 @@ struct Profile {
 
 /// What one user's sessions hold.
 pub struct Account {
+    pub meter: Meter,
     held: Mutex<Amounts>,
     incoming: Arc<Semaphore>,
 }
 
 #[derive(Clone, Copy, Default, derive_more::Add, derive_more::Sub)]
 struct Amounts {
+    connections: u64,
     cursors: u64,
     prepared: u64,
     bytes: u64,
@@ -123,7 +127,8 @@ impl Quotas {
         accounts.get(user).and_then(Weak::upgrade).unwrap_or_else(|| {
             accounts.retain(|_, account| account.strong_count() > 0);
             let incoming = Arc::new(Semaphore::new(INCOMING_BYTES));
-            let account = Arc::new(Account { held: Mutex::default(), incoming });
+            let account =
+                Arc::new(Account { meter: Meter::default(), held: Mutex::default(), incoming });
             accounts.insert(user.into(), Arc::downgrade(&account));
             account
         })
@@ -137,14 +142,21 @@ impl Settings {
 }
 
 impl Account {
+    pub fn charge_connection(self: &Arc<Self>, user: &str, limits: &UserLimits) -> Result<Charge> {
+        self.charge(Amounts { connections: 1, ..Amounts::default() }, limits).map_err(|error| {
+            let message = format!("too many connections for role \"{user}\"");
+            Error { state: SqlState::TOO_MANY_CONNECTIONS, message, ..error }
+        })
+    }
+
     /// `bytes` are those of its statement and its parameters.
     pub fn charge_cursor(self: &Arc<Self>, bytes: usize, limits: &UserLimits) -> Result<Charge> {
-        self.charge(Amounts { cursors: 1, prepared: 0, bytes: bytes as u64 }, limits)
+        self.charge(Amounts { cursors: 1, bytes: bytes as u64, ..Amounts::default() }, limits)
     }
 
     pub fn charge_prepared(self: &Arc<Self>, bytes: usize, limits: &UserLimits) -> Result<Charge> {
         self.charge(
-            Amounts { cursors: 0, prepared: 1, bytes: bytes as u64 + OVERHEAD_BYTES },
+            Amounts { prepared: 1, bytes: bytes as u64 + OVERHEAD_BYTES, ..Amounts::default() },
             limits,
         )
     }
@@ -156,8 +168,10 @@ impl Account {
 
     fn charge(self: &Arc<Self>, amounts: Amounts, limits: &UserLimits) -> Result<Charge> {
         let mut held = self.held.lock();
-        let Amounts { cursors, prepared, bytes } = *held + amounts;
-        if amounts.cursors > 0 && cursors > limits.cursors {
+        let Amounts { connections, cursors, prepared, bytes } = *held + amounts;
+        if amounts.connections > 0 && connections > limits.connections {
+            return Err(exceeded("too many connections", limits.connections, "max_connections"));
+        } else if amounts.cursors > 0 && cursors > limits.cursors {
             return Err(exceeded("too many open cursors", limits.cursors, "max_cursors"));
         } else if amounts.prepared > 0 && prepared > limits.prepared {
             return Err(exceeded("too many prepared statements", limits.prepared, "max_prepared"));

@@ -191,7 +191,8 @@ impl Writer {
     pub async fn submit(&self, rows: Lowered) -> Result<RunningQuery> {
         let (engine, id) = (self.engine.clone(), self.record.id);
         let (user, settings) = (self.user.clone(), self.settings.clone());
-        let submitting = async move { engine.driver.submit(id, user, rows, settings) };
+        let (ordering, _wanted) = engine.ordering(&user);
+        let submitting = async move { engine.driver.submit(id, user, rows, settings, &ordering) };
         self.interrupt.guard(self.engine.threads.run(submitting)).await
     }
 

@@ -171,7 +171,11 @@ mod tests {
     #[test]
     fn a_half_confirmed_page_is_kept_and_goes_on_at_its_next_row() {
         let mut backlog = Backlog::new(mpsc::channel(1).1, 100);
-        backlog.kept.extend([10, 20].map(|rows| Page { message: FlightData::default(), rows }));
+        backlog.kept.extend([10, 20].map(|rows| Page {
+            message: FlightData::default(),
+            rows,
+            _held: None,
+        }));
         backlog.forget(117);
         let found = |sent| backlog.page_after(sent).map(|(page, skip)| (page.rows, skip));
         assert_eq!([109, 117, 130].map(found), [None, Some((20, 7)), None]);
