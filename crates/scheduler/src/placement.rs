@@ -140,7 +140,7 @@ impl Run {
         let has_room = |worker: &Worker| {
             let extra = extra.max(ahead * worker.hello.slots as usize);
             worker.has_room(extra, |query| query != self.id && rank(query) > own)
-                || worker.has_room_beside_stalled() && !worker.stalled.contains(&self.id)
+                || worker.lets_in(self.id, cx.shares)
         };
         let wanted = |id, worker: &Worker| {
             self.suspicions.favours(id, cx.now) && entry.suits(worker, cx.workers.slots())

@@ -351,20 +351,26 @@ impl Scheduler {
         let slots = self.workers.slots();
         let rank = |&query: &QueryId| Reverse(self.shares.rank(query, slots));
         let mut order: BinaryHeap<_> = self.wanting.iter().map(rank).collect();
+        let mut users = self.wanting.iter().map(|&query| self.shares.user(query));
+        let several_users = users.next().is_some_and(|first| users.any(|user| user != first));
         while offers > 0
             && let Some(Reverse(own)) = order.pop()
         {
-            // Where one query finds no room, none that is due later does.
             let gives_way = |query| self.shares.rank(query, slots) > own;
-            let has_room = |extra| {
-                let mut considered = self.workers.by_load().take(WORKERS_CONSIDERED);
-                slots == 0
-                    || considered.any(|(_, worker)| {
-                        worker.has_room(extra, gives_way) || worker.has_room_beside_stalled()
-                    })
-            };
-            if !has_room(1) {
-                break;
+            let considered = || self.workers.by_load().take(WORKERS_CONSIDERED).map(|(_, it)| it);
+            let has_room =
+                |extra| slots == 0 || considered().any(|it| it.has_room(extra, gives_way));
+            // Where one query finds no room, none that is due later does, but for the places that are
+            // kept for other users.
+            if !has_room(1) && !considered().any(|it| it.lets_in(own.1, &self.shares)) {
+                let keeps_a_place = |worker: &Worker| {
+                    worker.has_room_beside_stalled()
+                        || several_users && worker.sole_user(&self.shares).is_some()
+                };
+                match considered().any(keeps_a_place) {
+                    true => continue,
+                    false => break,
+                }
             }
             // Few queries can use the room beside full slots.
             if !has_room(0) {

@@ -104,6 +104,11 @@ impl Shares {
         self.accounts.insert(query, Account { user, ..Account::default() });
     }
 
+    /// A number that stands for its user, while the query is open.
+    pub fn user(&self, query: QueryId) -> Option<usize> {
+        self.accounts.get(&query).map(|account| account.user)
+    }
+
     /// `used` is all the slot time that it has had.
     pub fn close(&mut self, query: QueryId, used: Duration) {
         self.revise(query, Need { used, ..Need::default() });

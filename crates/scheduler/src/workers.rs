@@ -12,6 +12,7 @@ use pivotwell_protocol::{
 use crate::links::{Links, choose_detours};
 use crate::patience::{self, Patience};
 use crate::shares::Dearness;
+use crate::shares::Shares;
 use crate::slow_holders::Rests;
 use crate::stragglers::Slowness;
 
@@ -19,6 +20,9 @@ use crate::stragglers::Slowness;
 const DEAD_AFTER: Duration = Duration::from_secs(60);
 /// A worker is sent tasks far beyond its slots only if it has this much memory for each.
 const MEMORY_FOR_A_TASK: Bytes = Bytes::mib(256);
+/// A user with so many queries in very long calls on a worker gets no room beside them. Each further
+/// one might stall too, until the worker had no memory left for anybody's attempts.
+const MOST_STALLED_QUERIES: usize = 3;
 const READMITTED_FOR: Duration = Duration::from_secs(30);
 /// News of links comes in bursts, and a part of a burst may point at the wrong workers.
 const TIME_BETWEEN_REVIEWS: Duration = Duration::from_millis(150);
@@ -123,6 +127,24 @@ impl Worker {
         !self.stalled.is_empty()
             && self.takes_work()
             && moving.nth(self.hello.slots.max(1) as usize - 1).is_none()
+    }
+
+    /// Whether `query` may have a place here although the slots are full.
+    pub(crate) fn lets_in(&self, query: QueryId, shares: &Shares) -> bool {
+        let user = shares.user(query);
+        let own_stalled = self.stalled.iter().filter(|&&other| shares.user(other) == user);
+        self.has_room_beside_stalled()
+            && !self.stalled.contains(&query)
+            && own_stalled.count() < MOST_STALLED_QUERIES
+            || self.sole_user(shares).is_some_and(|sole| Some(sole) != user)
+    }
+
+    /// The user who has all of its tasks, if they fill its slots. Those may run for hours, so there is
+    /// always one more place, for anybody else.
+    pub(crate) fn sole_user(&self, shares: &Shares) -> Option<usize> {
+        let is_full = self.takes_work() && self.running.len() >= self.hello.slots as usize;
+        let mut users = self.running.iter().filter_map(|(query, _)| shares.user(*query));
+        users.next().filter(|&first| is_full && users.all(|user| user == first))
     }
 
     /// Whether it can take a task, if `extra` tasks may wait for a slot, and those of the queries
