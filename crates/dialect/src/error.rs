@@ -88,9 +88,22 @@ fn translate(error: &DataFusionError) -> Error {
                 Error::new(SqlState::UNDEFINED_FUNCTION, message)
                     .with_hint("Check their number, or add casts.")
             }
-            _ => Error::internal(message),
+            _ => from_internal(message),
         },
         other => Error::internal(other),
+    }
+}
+
+/// DataFusion's functions report some bad arguments as bugs of their own.
+fn from_internal(message: &str) -> Error {
+    if let Some(cast) = message.strip_prefix("could not cast array of type List(") {
+        let given = cast.split_once(" to arrow_array").map_or(cast, |(given, _)| given);
+        Error::new(SqlState::DATATYPE_MISMATCH, "the function takes no array of arrays")
+            .with_detail(format!("Its elements are of the type List({given}."))
+    } else if message.starts_with("array_resize: failed to convert size") {
+        Error::new(SqlState::INVALID_PARAMETER_VALUE, "the size of an array cannot be negative")
+    } else {
+        Error::internal(message)
     }
 }
 

@@ -12,7 +12,7 @@ use datafusion::arrow::array::{Array, ArrayRef, AsArray};
 use datafusion::arrow::compute::cast;
 use datafusion::arrow::compute::kernels::length::length;
 use datafusion::arrow::datatypes::{
-    DataType, FieldRef, Float64Type, IntervalMonthDayNanoType, IntervalUnit, TimeUnit,
+    DataType, FieldRef, Float64Type, Int64Type, IntervalMonthDayNanoType, IntervalUnit, TimeUnit,
 };
 use datafusion::common::{DataFusionError, Result};
 use datafusion::logical_expr::{
@@ -73,6 +73,8 @@ type Growth = fn(&[f64]) -> f64;
 /// What an element of a list is taken to weigh, besides the bytes of a string.
 const ELEMENT_BYTES: f64 = 16.0;
 
+const SLICE: &str = "array_slice";
+
 fn growth(function: &str) -> Option<Growth> {
     Some(match function {
         "repeat" => |args| args[0] * args[1],
@@ -91,9 +93,9 @@ fn growth(function: &str) -> Option<Growth> {
 
 /// `function`, made to check the size of its result first if it can outgrow its arguments.
 pub(crate) fn guard(function: &Arc<ScalarUDF>) -> Arc<ScalarUDF> {
-    match growth(function.name()) {
-        Some(_) => Arc::new(ScalarUDF::new_from_impl(Guarded(function.clone()))),
-        None => function.clone(),
+    match growth(function.name()).is_some() || function.name() == SLICE {
+        true => Arc::new(ScalarUDF::new_from_impl(Guarded(function.clone()))),
+        false => function.clone(),
     }
 }
 
@@ -129,7 +131,10 @@ impl ScalarUDFImpl for Guarded {
         self.0.inner().is_strict()
     }
 
-    fn invoke_with_args(&self, call: ScalarFunctionArgs) -> Result<ColumnarValue> {
+    fn invoke_with_args(&self, mut call: ScalarFunctionArgs) -> Result<ColumnarValue> {
+        if let Some(stride) = call.args.get_mut(3).filter(|_| self.name() == SLICE) {
+            *stride = shortened(&stride.to_array(call.number_rows)?)?;
+        }
         if let Some(growth) = growth(self.name()) {
             let arguments = call.args.iter().enumerate().map(|(position, argument)| {
                 let values = match argument {
@@ -151,6 +156,17 @@ impl ScalarUDFImpl for Guarded {
         }
         self.0.invoke_with_args(call)
     }
+}
+
+/// DataFusion adds a slice's stride to a 32-bit position, which overflows. No list is half as long as
+/// that can count, so a longer stride takes the same elements as one of that length.
+fn shortened(strides: &ArrayRef) -> Result<ColumnarValue> {
+    const LONGEST: i64 = 1 << 30;
+    let strides = cast(strides, &DataType::Int64)?;
+    let strides = strides.as_primitive::<Int64Type>();
+    Ok(ColumnarValue::Array(Arc::new(
+        strides.unary::<_, Int64Type>(|it| it.clamp(-LONGEST, LONGEST)),
+    )))
 }
 
 /// The bytes of each string or nested value, and the value of each number unless it is only
