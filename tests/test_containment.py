@@ -5,7 +5,6 @@ import os
 import resource
 import signal
 import socket
-import subprocess
 import time
 import urllib.error
 import urllib.request
@@ -19,11 +18,16 @@ import pytest
 from harness.bystander import Bystander, MemoryWatch
 from harness.client import Client
 from harness.cluster import Cluster, wait_until
+from harness.preload import preloading
 from tests.fuzz import calls
 
 #: Each is one call that takes minutes and allocates next to nothing. Every worker gets some.
 LONG_CALLS = """SELECT min(levenshtein(repeat('ab', 200000 + v::int % 2), repeat('b', 400000)))
     FROM generate_series(1, 100000000) g(v)"""
+
+#: Each of its tasks takes hours, in short turns.
+LONG_TASKS = """SELECT max(md5((v + w)::text))
+    FROM generate_series(1, 100000000) g(v), generate_series(1, 10000) h(w)"""
 
 #: Its rows cannot be computed again, and are far more than a coordinator holds for its client.
 UNREPEATABLE = """SELECT d.v, r, repeat('x', 100)
@@ -34,10 +38,7 @@ UNREPEATABLE = """SELECT d.v, r, repeat('x', 100)
 @pytest.fixture(scope="session")
 def broken_library(tmp_path_factory) -> dict[str, str]:
     """The environment in which `sinh` is a function that nobody has looked at."""
-    library = tmp_path_factory.mktemp("library") / "broken.so"
-    source = Path(__file__).parent / "broken_sinh.c"
-    subprocess.run(["cc", "-shared", "-fPIC", "-O0", "-o", library, source], check=True)
-    return {"LD_PRELOAD": str(library)}
+    return preloading(Path(__file__).parent / "broken_sinh.c", tmp_path_factory.mktemp("library"))
 
 
 def poison(how: int) -> str:
@@ -144,6 +145,18 @@ def test_long_calls_keep_nobody_waiting_and_end_when_they_are_cancelled(tmp_path
         wait_for_restarts(cluster)
         go_on(bystander)
         assert pids == [worker.pid for worker in cluster.workers if worker.alive]
+
+
+@pytest.mark.parametrize("sql", [LONG_CALLS, LONG_TASKS], ids=["calls", "tasks"])
+def test_many_long_queries_of_one_user_leave_room_for_another(tmp_path, sql):
+    with watched(tmp_path, workers=2) as (cluster, bystander), contextlib.ExitStack() as stack:
+        worker = cluster.workers[0]
+        hostile = stack.enter_context(cluster.connect(user="eve"))
+        before = worker.processor_seconds
+        for number in range(20):
+            hostile.execute(f"DECLARE c{number} CURSOR WITH HOLD FOR {sql}")
+        wait_until(lambda: worker.processor_seconds > before + 8, "long queries")
+        go_on(bystander)
 
 
 @pytest.mark.parametrize(("how", "state"), [(1, "XX000"), (2, "54001")], ids=["abort", "overflow"])

@@ -4,12 +4,14 @@ import contextlib
 import socket
 import struct
 from collections.abc import Callable, Iterator
+from pathlib import Path
 
 import psycopg
 import pytest
 
 from harness import flight as wire
 from harness.cluster import Cluster, wait_until
+from harness.preload import preloading
 
 MIB = 1 << 20
 #: Far more than waits for a client.
@@ -106,6 +108,21 @@ def test_cursors_are_counted_over_all_of_a_users_sessions(cluster, connect):
     hoard(second, 1, "SELECT 1")
 
 
+def test_one_user_cannot_take_every_connection(cluster, connect):
+    ann = connect("ann")
+    ann.execute("ALTER USER ALL SET pivotwell.max_connections = 2")
+    first, _ = connect("pivotwell"), connect("pivotwell")
+    with pytest.raises(psycopg.OperationalError, match='too many connections for role "pivotwell"'):
+        connect("pivotwell")
+    with pytest.raises(Exception, match="too many connections"):
+        wire.bare(cluster).get_flight_info(wire.query("SELECT 1"))
+    connect("ann")
+    first.close()
+    sessions = "SELECT count(*) FROM pg_stat_activity WHERE usename = 'pivotwell'"
+    wait_until(lambda: ann.execute(sessions).fetchone() == (1,), "the session to end")
+    connect("pivotwell")
+
+
 def test_prepared_statements_are_bounded_in_number_and_in_bytes(cluster, connect):
     bob, ann = connect("bob"), connect("ann")
     text = f"SELECT 1 -- {'x' * 3 * MIB}".encode()
@@ -182,3 +199,24 @@ def test_a_full_disk_ends_the_cursors_that_filled_it_and_not_a_larger_query(tmp_
         ann.execute("SET pivotwell.join_strategy = shuffle")
         assert ann.execute(large).fetchone() == (1_300_000,)
         assert len(states(ann, "user_name = 'bob' AND sqlstate = '53100'")) > before
+
+
+def test_a_coordinators_full_disk_ends_the_results_of_the_user_who_has_most(tmp_path):
+    rows = "SELECT concat({}) FROM generate_series(1, 20000)"
+    noise = [f"md5((value + {number} * 20000)::text)" for number in range(64)]
+    small, large = (rows.format(", ".join(noise[:count])) for count in (24, 64))
+    environment = preloading(Path(__file__).parent / "full_spool.c", tmp_path)
+    with (
+        Cluster(tmp_path / "cluster", workers=2, environment=environment) as cluster,
+        cluster.connect(user="bob") as bob,
+        cluster.connect(user="ann") as ann,
+    ):
+        ended = "user_name = 'bob' AND sqlstate = '53100' AND error LIKE 'the coordinator%'"
+        for number in range(40):
+            with contextlib.suppress(psycopg.errors.DiskFull):
+                bob.execute(f"DECLARE c{number} CURSOR WITH HOLD FOR {small}; FETCH 1 c{number}")
+            if before := len(states(ann, ended)):
+                break
+        assert before, "the disk never filled"
+        assert len(ann.execute(large).fetchall()) == 20_000
+        wait_until(lambda: len(states(ann, ended)) > before, "another of Bob's to end")

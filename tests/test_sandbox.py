@@ -2,7 +2,10 @@
 
 import contextlib
 import os
+import resource
+import select
 import signal
+import struct
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -13,6 +16,7 @@ import pyarrow.parquet as pq
 import pytest
 
 from harness import flight as wire
+from harness.bystander import MemoryWatch
 from harness.cluster import Cluster, wait_until
 
 MIB = 1 << 20
@@ -152,6 +156,91 @@ def test_a_query_that_has_sent_no_row_outlives_its_sandbox(cluster, connection):
         assert running(connection)
         other.cancel()
         assert ending.result() == "57014"
+
+
+def test_a_nodes_memory_is_measured_with_its_children(own_cluster):
+    coordinator = own_cluster.coordinator
+    with MemoryWatch([coordinator]) as memory, own_cluster.connect() as connection:
+        connection.execute(f"SELECT {huge('1000000')}")
+    assert memory.peaks[coordinator.name] > coordinator.peak_memory_bytes + 50 * MIB
+
+
+def test_an_error_quotes_only_the_ends_of_a_long_value(cluster, connection):
+    assert failure(connection, "SELECT repeat('x', 1000000 + n::int)::int FROM parts") == "22P02"
+    (longest,) = connection.execute("SELECT max(length(error)) FROM system.queries").fetchone()
+    assert longest < 10_000 and "x" * 10_000 not in cluster.log_of(cluster.coordinator)
+
+
+@pytest.mark.parametrize(
+    ("call", "state"),
+    [("list_sum([[1, n]])", "42804"), ("array_resize([1], -1 - n)", "22023")],
+)
+def test_a_bad_argument_is_no_internal_error(connection, call, state):
+    assert failure(connection, f"SELECT {call} FROM parts") == state
+
+
+@pytest.mark.parametrize(
+    ("call", "value"),
+    [
+        ("list_slice([7, 8, 9], 2, 3, 2147483647 + n)", [8]),
+        ("list_slice([7, 8, 9], 2 + n * 0, 3, 2147483647)", [8]),
+    ],
+)
+def test_an_odd_argument_gives_a_value(connection, call, value):
+    assert connection.execute(f"SELECT {call} FROM parts").fetchall() == [(value,)] * 36
+
+
+def file_of_one_group(name: bytes, columns: int) -> bytes:
+    """A Parquet file with no rows. With no name, the columns are not in a group."""
+
+    def number(value: int) -> bytes:
+        return bytes([value]) if value < 128 else bytes([value & 127 | 128]) + number(value >> 7)
+
+    def named(text: bytes, children: int = 0) -> bytes:
+        return number(len(text)) + text + (b"\x15" + number(2 * children)) * bool(children) + b"\0"
+
+    schema = [b"\x48" + named(b"root", 1 if name else columns)]
+    schema += [b"\x35\x00\x18" + named(name, columns)] * bool(name)
+    schema += [b"\x15\x02\x25\x00\x18" + named(b"c%d" % at) for at in range(columns)]
+    footer = b"\x15\x02\x19\xfc" + number(len(schema)) + b"".join(schema) + b"\x16\0\x19\x0c\0"
+    return b"PAR1" + footer + struct.pack("<I", len(footer)) + b"PAR1"
+
+
+@pytest.mark.parametrize(
+    ("name", "columns"), [(b"g" * 500_000, 3000), (b"", 40_000)], ids=["long_paths", "wide"]
+)
+def test_a_small_footer_that_is_huge_once_decoded_fails_alone(cluster, connection, name, columns):
+    hostile = cluster.folder.parent / "parts/part=0/1.parquet"
+    hostile.write_bytes(file_of_one_group(name, columns))
+    try:
+        assert failure(connection, "SELECT count(*) FROM parts") == "54000"
+    finally:
+        hostile.unlink()
+
+
+def test_rows_for_clients_who_do_not_read_are_bounded_over_all_of_a_users_connections(own_cluster):
+    text = "arrow_cast(repeat('x', 1000000), 'Utf8View')"
+    sql = f"SELECT array_agg(s) FROM (SELECT {text} AS s) t, unnest(range(120))"
+    with contextlib.ExitStack() as stack, own_cluster.connect() as other:
+        for _ in range(20):
+            hostile = stack.enter_context(contextlib.closing(own_cluster.connect(user="eve")))
+            hostile.pgconn.send_query(sql.encode())
+            select.select([hostile.pgconn.socket], [], [], 60)
+        assert len(other.pgconn.exec_(sql.encode()).get_value(0, 0)) > 120_000_000
+    assert own_cluster.coordinator.peak_memory_bytes < 1800 * MIB
+
+
+def test_a_join_that_is_too_costly_to_order_fails_alone(own_cluster):
+    keys = " AND ".join(f"v + {number} = w + {number}" for number in range(2500))
+    sql = (
+        f"SELECT count(*) FROM generate_series(1, 9) a(v), generate_series(1, 9) b(w) WHERE {keys}"
+    )
+    resource.prlimit(own_cluster.coordinator.pid, resource.RLIMIT_DATA, (8 << 30, 8 << 30))
+    with own_cluster.connect() as connection:
+        with pytest.raises(psycopg.errors.StatementTooComplex, match="Ordering its joins"):
+            connection.execute(sql)
+        assert connection.execute("SELECT 1").fetchone() == (1,)
+    assert own_cluster.coordinator.peak_memory_bytes < 1024 * MIB
 
 
 def test_a_small_result_that_is_huge_in_the_clients_format_fails_alone(own_cluster):
