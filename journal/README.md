@@ -44,6 +44,7 @@ what holds now, and [the benchmarks](../benchmarks/README.md) have the latest fi
 |---|---|
 | [Whose task runs next?](fair-shares.md) | That of the query which would finish first under even shares, in turns of a core. |
 | [Who fails when something runs out?](user-limits.md) | The user who has the most. An unread query gives up its place. |
+| [What was left to break, once statements were contained?](breaking-containment.md) | Plans, footers, rows for clients, and a worker full of one user's tasks. |
 | [Why did lookups wait for 23 seconds?](overdue-queries.md) | Underestimated queries were all overdue, and were served as they came. Now the shortest go first. |
 | [Why did stages end late?](stragglers.md) | They waited for slow workers, which are now remembered, relieved of their files and raced early. |
 | [How long to wait for a silent worker?](recovery.md) | Hardly at all, since a second attempt is harmless. With what the simulator found. |
