@@ -86,11 +86,10 @@ async fn load(analyst: &Analyst, data: &Path) -> Result<()> {
 
 async fn mislead(analyst: &Analyst) -> Result<()> {
     chapter("2. The statistics go stale");
-    say(
-        "Say that scans was last analyzed on its first day, and that file sizes give nothing away.",
-    );
+    say("Say that scans was last analyzed on its first day, and that no footer or sample tells.");
     analyst.show("ALTER TABLE scans SET (row_count = 50)").await?;
     analyst.show("SET pivotwell.file_statistics = off").await?;
+    analyst.show("SET pivotwell.sampling = off").await?;
     say("Believing in 50 scans, the planner means to copy all of them to every worker.");
     analyst.show(&format!("EXPLAIN\n{JOIN}")).await.map(drop)
 }
@@ -101,9 +100,11 @@ async fn pivot(analyst: &Analyst) -> Result<Answer> {
     answer.print();
     say(&format!("That took {:.1?}. Each pivot on the way is in the adaptation log:", answer.took));
     let log = format!(
-        "SELECT plan_version, kind, reason FROM system.adaptations\nWHERE query_id = {LAST_QUERY}"
+        "SELECT plan_version, kind, slices_kept, slices_remaining, reason\n\
+         FROM system.adaptations WHERE query_id = {LAST_QUERY}"
     );
     analyst.show(&log).await?;
+    say("The slices that had committed were kept. Only the remaining ones took the new plan.");
     Ok(answer)
 }
 
@@ -145,13 +146,13 @@ async fn survive(cluster: &mut Cluster, analyst: &Analyst, expected: &Answer) ->
     analyst.show(&history).await.map(drop)
 }
 
-/// Waits until the running join changes its strategy or its sides. Returns that pivot, and the
+/// Waits until the running join changes its strategy, its sides or its order. Returns that pivot, and the
 /// worker that has the most tasks at that moment.
 async fn pivot_and_busy_worker(watcher: &Analyst) -> Result<(String, String)> {
     let question = "\
         SELECT a.kind, w.name
         FROM system.adaptations a JOIN system.queries q USING (query_id), system.workers w
-        WHERE q.state = 'running' AND a.kind IN ('broadcast_to_shuffle', 'swap_sides')
+        WHERE q.state = 'running' AND a.kind IN ('broadcast_to_shuffle', 'swap_sides', 'reorder_joins')
         ORDER BY w.running_tasks DESC LIMIT 1";
     loop {
         let found = watcher.ask(question).await?.rows.into_iter().flatten().flatten();

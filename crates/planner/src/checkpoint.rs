@@ -14,6 +14,9 @@ use crate::legality;
 use crate::plan::Plan;
 use crate::planner::Planner;
 
+/// So many rows say something of a stage, even before its slices are a fair sample of it.
+pub const ROWS_TO_JUDGE: f64 = 100_000.0;
+
 /// Why the plan is reconsidered.
 #[derive(Clone, Debug, Default)]
 pub struct Trigger {
@@ -107,7 +110,7 @@ impl Planner {
         // The first rows of a table say nothing of what its filters do to the others.
         let telling = self.stages[id.index()].is_telling() && !self.first_slices.contains(&id);
         let outgrown = self.observe_table(id);
-        let diverged = telling && self.observe_source(id) | self.extrapolate(id);
+        let diverged = (telling && self.observe_source(id)) | self.extrapolate(id);
         outgrown | diverged | self.watch_joins(id) | self.begin_waiting_scans(id, outgrown)
     }
 
@@ -149,7 +152,12 @@ impl Planner {
     }
 
     /// Projects the size of an exchange from the stages that are writing it.
-    fn extrapolate(&mut self, id: StageId) -> bool {
+    pub(crate) fn extrapolate(&mut self, id: StageId) -> bool {
+        let stage = &self.stages[id.index()];
+        let (telling, so_far) = (stage.is_telling(), stage.forecast.so_far().written);
+        if !telling && so_far < ROWS_TO_JUDGE || self.first_slices.contains(&id) {
+            return false;
+        }
         let sink = &self.stages[id.index()].fragment.sink;
         let (target, columns) = (sink.exchange, sink.columns.clone());
         let exchange = self.facts.exchange(target);
@@ -162,9 +170,12 @@ impl Planner {
         let to_come =
             writers.iter().map(|(_, stage)| stage.projected_rows() - stage.counts.written.0 as f64);
         let rows = committed.rows.0 as f64 + to_come.sum::<f64>();
-        // One of several writers can show that an estimate is too low, but not that it is too high.
+        // The first slices, or one of several writers, can show that an estimate is too low, but
+        // not that it is too high.
         let marks = self.stages[id.index()].joins().any(|join| join.marks.is_some());
-        if rows < expected.rows.0 as f64 && (writers.len() > 1 || marks || !exchange.intact) {
+        if rows < expected.rows.0 as f64
+            && (!telling || writers.len() > 1 || marks || !exchange.intact)
+        {
             return false;
         }
         self.facts.observe_width(&columns, committed);
@@ -173,7 +184,7 @@ impl Planner {
             format!(
                 "{} has {} rows so far, on course for {rows:.0} and not {}",
                 planner.describe_exchange(target),
-                committed.rows,
+                (committed.rows.0 as f64).max(so_far),
                 expected.rows
             )
         });

@@ -60,6 +60,8 @@ pub struct Input {
     pub in_place: bool,
     /// The workers hold a table of it.
     pub is_broadcast: bool,
+    /// What a broadcast of it has been measured to need.
+    pub least_bytes: f64,
 }
 
 impl Costs {
@@ -116,12 +118,15 @@ impl Costs {
         }
     }
 
+    pub fn may_broadcast(&self, build: Input) -> bool {
+        (build.rows * build.width).max(build.least_bytes) <= self.broadcast_limit.0 as f64
+    }
+
     /// The cheaper strategy, and its cost.
     pub fn best(&self, probe: Input, build: Input, keyed: bool, marked: bool) -> (Strategy, f64) {
         let broadcast = self.join(Strategy::Broadcast, probe, build, marked);
         let shuffle = self.join(Strategy::Shuffle, probe, build, marked);
-        let fits = build.rows * build.width <= self.broadcast_limit.0 as f64;
-        if fits && (broadcast <= shuffle + SMALLEST_TASK || !keyed) {
+        if self.may_broadcast(build) && (broadcast <= shuffle + SMALLEST_TASK || !keyed) {
             (Strategy::Broadcast, broadcast)
         } else {
             (Strategy::Shuffle, shuffle)

@@ -1,6 +1,6 @@
 //! Estimates for a plan.
 
-use pivotwell_protocol::{Aggregate, ColumnId, Layout, Operator, Side, Size, Value};
+use pivotwell_protocol::{Aggregate, ColumnId, ExprId, Layout, Operator, Side, Size, Value};
 
 use crate::cost::Input;
 use crate::facts::Facts;
@@ -36,6 +36,8 @@ pub struct Stored<'a> {
     /// If all of that has the same.
     pub layout: Option<&'a Layout>,
     pub is_broadcast: bool,
+    /// The bytes that a broadcast of it is known to need. There is no limit to one that was refused.
+    pub least_bytes: f64,
 }
 
 impl Facts {
@@ -69,6 +71,10 @@ impl Facts {
         graph.rows(graph.all())
     }
 
+    pub fn kept_share(&self, filter: ExprId) -> f64 {
+        self.kept_shares.get(&filter).copied().unwrap_or(self.expr(filter).selectivity)
+    }
+
     fn largest_source(&self, plan: &Plan) -> f64 {
         match plan {
             Plan::Apply(apply) => self.largest_source(&apply.input),
@@ -98,7 +104,7 @@ impl Facts {
             Operator::Filter(predicate) if apply.input.is_aggregated() => {
                 rows * self.expr(*predicate).selectivity.powi(3)
             }
-            Operator::Filter(predicate) => rows * self.expr(*predicate).selectivity,
+            Operator::Filter(predicate) => rows * self.kept_share(*predicate),
             Operator::Project(_) | Operator::Window(_) | Operator::Shortlist(_) => rows,
             Operator::PartialAggregate(aggregate) => {
                 let sets = aggregate.sets.as_ref().map_or(1, |sets| sets.nulled.len()) as f64;
@@ -154,6 +160,10 @@ impl Facts {
                 (self.committed(plan).rows.0 as f64 / rows.max(1.0)).min(1.0)
             },
             layout: self.parts_layout(&parts),
+            least_bytes: match parts.iter().any(|it| self.exchange(it.exchange).is_refused) {
+                true => f64::INFINITY,
+                false => self.parts_bound(&parts).bytes.0 as f64,
+            },
             is_broadcast: sealed && parts.iter().all(|it| self.exchange(it.exchange).is_broadcast),
         }
     }
@@ -162,13 +172,14 @@ impl Facts {
     pub fn input(&self, join: &Join, side: Side, needed: &Columns) -> Input {
         let plan = join.side(side);
         let rows = self.rows(plan);
-        let Stored { share, layout, is_broadcast } = self.stored(plan, rows);
+        let Stored { share, layout, is_broadcast, least_bytes } = self.stored(plan, rows);
         Input {
             rows,
             width: self.width(plan.columns().intersection(&self.needed_of(join, side, needed))),
             stored: share,
             in_place: layout == Some(&Layout::Hashed(join.key_columns(side))),
             is_broadcast,
+            least_bytes,
         }
     }
 

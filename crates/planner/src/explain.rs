@@ -153,7 +153,11 @@ impl Planner {
                     .as_ref()
                     .map(|marks| format!(", marking matches in {}", marks.exchange))
                     .unwrap_or_default();
-                let order = if stage.fragment.is_multiway(join.id) { ", in any order" } else { "" };
+                let order = if stage.fragment.multiway_of(join.id).is_some() {
+                    ", in any order"
+                } else {
+                    ""
+                };
                 text.line(
                     depth,
                     format_args!(

@@ -110,7 +110,7 @@ impl Forecast {
     pub fn report(&mut self, slice: usize, counts: &Counts) -> f64 {
         let (now, rows) = (Flow::counted(counts), self.rows[slice].max(1.0));
         let read = (now.read / rows).min(1.0);
-        let probed = now.joins.first().map_or(now.source, |join| join.probed);
+        let probed = counts.joins.first().map_or(now.source, |join| join.taken().0 as f64);
         let joined = probed.max(now.source - BATCH_ROWS) / now.source.max(1.0);
         let progress = if now.source == 0.0 { read } else { read * joined.min(1.0) };
         let earlier = self.withdraw(slice);
@@ -126,9 +126,6 @@ impl Forecast {
             whole = if lately.work() > whole.work() { lately } else { whole };
         }
         (whole.read, whole.source) = (rows, now.source / read);
-        if let Some(first) = whole.joins.first_mut() {
-            first.probed = first.probed.min(whole.source);
-        }
         self.unbegun_rows -= self.rows[slice];
         self.counted = std::mem::take(&mut self.counted).plus(1.0, &now);
         self.projected = std::mem::take(&mut self.projected).plus(1.0, &whole);

@@ -112,6 +112,14 @@ impl<'a> Graph<'a> {
         graph
     }
 
+    /// Takes in conditions that stand above the top join, which must be one that may move.
+    pub fn with_filters(mut self, filters: &[ExprId]) -> Self {
+        for &expr in filters {
+            self.predicates.push(Predicate { expr, needs: self.needs(&[expr], &[], self.all()) });
+        }
+        self
+    }
+
     pub fn all(&self) -> Set {
         Set::MAX >> (Set::BITS as usize - self.inputs.len())
     }

@@ -133,15 +133,8 @@ impl<'a> Search<'a> {
             let &(probe, build) = tree.get(&set).filter(|sides| sides.1.is_power_of_two())?;
             let even = |set| Joined { rows: self.graph.rows_if_even(set), ..self.describe(set) };
             let (whole, probing, built) = (even(set), even(probe), even(build));
-            let refused = self
-                .graph
-                .placed
-                .iter()
-                .any(|old| old.build == build && old.join.history.build_ruled_out);
-            if refused || built.rows * built.width > self.costs.broadcast_limit.0 as f64 {
-                return None;
-            }
-            let table = self.input(&built, &probing);
+            let table =
+                Some(self.input(&built, &probing)).filter(|&it| self.costs.may_broadcast(it))?;
             let table =
                 cost::Input { rows: INDEXES_IN_A_CYCLE * table.rows, in_place: true, ..table };
             cost +=
@@ -265,11 +258,14 @@ impl<'a> Search<'a> {
     fn describe(&self, set: Set) -> Joined {
         const KEY_WIDTH: f64 = 8.0;
         let crossing = |inputs: Set| inputs & set != 0 && !within(inputs, set);
-        let open = self.graph.classes.iter().filter(|class| crossing(class.inputs)).count()
-            + self.graph.predicates.iter().filter(|predicate| crossing(predicate.needs)).count()
-            + members(self.attached)
-                .filter(|&index| crossing(self.neighbours[index] | 1 << index))
-                .count();
+        let keys = self.graph.classes.iter().filter(|class| crossing(class.inputs));
+        let keys =
+            keys.map(|class| self.graph.facts.width([&class.members[0].column]).max(KEY_WIDTH));
+        let open =
+            self.graph.predicates.iter().filter(|predicate| crossing(predicate.needs)).count()
+                + members(self.attached)
+                    .filter(|&index| crossing(self.neighbours[index] | 1 << index))
+                    .count();
         let inlets = self.inlets.iter().filter(|inlet| inlet.input == set);
         let sparable = inlets.map(|inlet| inlet.work).fold(0.0, f64::max);
         let is_open = (set & self.cycle).count_ones() > 1 && !within(self.cycle, set);
@@ -277,6 +273,7 @@ impl<'a> Search<'a> {
             set,
             rows: self.graph.rows(set) * if is_open { OPEN_CYCLE_RISK } else { 1.0 },
             width: members(set).map(|index| self.payloads[index]).sum::<f64>()
+                + keys.sum::<f64>()
                 + KEY_WIDTH * open as f64,
             neighbours: members(set).fold(0, |all, index| all | self.neighbours[index]),
             references: members(set).fold(0, |all, index| all | self.references[index]),
@@ -302,9 +299,15 @@ impl<'a> Search<'a> {
         if !side.set.is_power_of_two() {
             return unwritten;
         }
-        let (Stored { share, is_broadcast, .. }, meets) =
+        let (Stored { share, is_broadcast, least_bytes, .. }, meets) =
             self.written[side.set.trailing_zeros() as usize];
-        cost::Input { stored: share, in_place: meets & other.set != 0, is_broadcast, ..unwritten }
+        cost::Input {
+            stored: share,
+            in_place: meets & other.set != 0,
+            is_broadcast,
+            least_bytes,
+            ..unwritten
+        }
     }
 
     /// The better strategy for a join, and the join with the cost of all below it.

@@ -131,6 +131,8 @@ pub struct History {
     /// Its sides have changed places an odd number of times.
     pub mirrored: bool,
     pub resized: bool,
+    /// The input rows of the slice for which it was last resized.
+    pub straggler_rows: Option<f64>,
 }
 
 /// An exchange that is being written. It stands for its committed outputs together with `input`.
@@ -381,6 +383,13 @@ impl Join {
         match side {
             Side::Probe => &self.probe,
             Side::Build => &self.build,
+        }
+    }
+
+    pub fn side_mut(&mut self, side: Side) -> &mut Plan {
+        match side {
+            Side::Probe => &mut self.probe,
+            Side::Build => &mut self.build,
         }
     }
 

@@ -10,7 +10,7 @@ use pivotwell_protocol::{
 };
 
 use crate::adapt::{self, Allowance, Chaos, Gate, Review};
-use crate::checkpoint::Trigger;
+use crate::checkpoint::{ROWS_TO_JUDGE, Trigger};
 use crate::cost::{Capacity, Costs};
 use crate::facts::Facts;
 use crate::legality;
@@ -132,8 +132,8 @@ impl Planner {
             let mut heads = self.places().into_iter().filter(|it| review.heads_graph(it.join.id));
             let Some(head) = heads.next() else { break };
             review.pass(head.join.id);
-            if let Some(plan) = adapt::cheapest_order(&self.situation(), head.join, &head.needed) {
-                *self.node_mut(&head.path.clone()) = plan;
+            if let Some(plan) = adapt::cheapest_order(&self.situation(), head.join, head.scope()) {
+                *self.node_mut(head.address.clone().path(true)) = plan;
             }
         }
     }
@@ -232,20 +232,35 @@ impl Planner {
         if decisive | self.cause_chaos() { self.advance() } else { take(&mut self.commands) }
     }
 
+    /// Whether [`Self::progress`] has a use for these counts: those of joins, and those of a slice
+    /// that has written far more than it was expected to in all.
+    pub fn is_news(&self, id: StageId, slice: usize, counts: &Counts) -> bool {
+        let stage = &self.stages[id.index()];
+        let exchange = self.facts.exchange(stage.fragment.sink.exchange);
+        let share = stage.portions[slice].rows / stage.input_rows.max(1.0);
+        let expected = exchange.expected.rows.0 as f64 * share * self.settings.divergence_threshold;
+        let overflows = matches!(exchange.layout, Layout::Hashed(_))
+            && counts.written.0 as f64 > expected.max(ROWS_TO_JUDGE);
+        self.settings.adaptive
+            && stage.running
+            && !stage.committed[slice]
+            && (overflows || !counts.joins.is_empty())
+    }
+
     /// An attempt that has not committed, and perhaps never will, has counted this much.
     pub fn progress(&mut self, id: StageId, slice: usize, counts: &Counts) -> Vec<Command> {
-        let stage = &mut self.stages[id.index()];
-        if !self.settings.adaptive
-            || !stage.running
-            || stage.committed[slice]
-            || counts.joins.is_empty()
-        {
+        if !self.is_news(id, slice, counts) {
             return Vec::new();
         }
+        let stage = &mut self.stages[id.index()];
         self.allowance.earn(stage.forecast.report(slice, counts));
         let straggles = adapt::is_straggler(stage, slice, &self.costs).is_some();
         stage.straggler = straggles.then_some(slice);
-        if self.watch_joins(id) | straggles { self.advance() } else { Vec::new() }
+        if self.watch_joins(id) | self.extrapolate(id) | straggles {
+            self.advance()
+        } else {
+            Vec::new()
+        }
     }
 
     /// A worker has refused the memory for a running join's broadcast.
@@ -256,8 +271,12 @@ impl Planner {
             it.id == join && it.strategy == Strategy::Broadcast && legality::may_change_strategy(it)
         };
         if let Some(place) = self.places().into_iter().find(|place| is_refused(place.join)) {
-            let (pivot, path) = (adapt::refuse(&self.situation(), place.join, reason), place.path);
-            self.apply(&path, pivot);
+            let (pivot, address) =
+                (adapt::refuse(&self.situation(), place.join, reason), place.address);
+            for part in place.join.build.sealed_parts().unwrap_or_default() {
+                self.facts.exchange_mut(part.exchange).is_refused = true;
+            }
+            self.apply(&address, pivot);
         }
         self.advance()
     }

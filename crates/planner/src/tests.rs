@@ -21,7 +21,7 @@ const ROW_GROUP: u64 = 100_000;
 const ROW_BYTES: u64 = 16;
 
 /// A table's name, its rows in the catalog, and its true rows.
-type Declared = (&'static str, u64, u64);
+pub type Declared = (&'static str, u64, u64);
 
 /// Joins the first table to each of the others, in the order given, on their unique keys.
 fn star(tables: &[Declared]) -> Query {
@@ -61,20 +61,20 @@ fn star(tables: &[Declared]) -> Query {
 }
 
 /// Plays the scheduler for a planner, with workers whose every probe row matches once.
-struct Story {
-    planner: Planner,
+pub struct Story {
+    pub planner: Planner,
     names: Vec<&'static str>,
-    stages: Vec<Stage>,
+    pub stages: Vec<Stage>,
     /// The stages and slices that may still commit, oldest first.
-    pending: Vec<(usize, usize)>,
-    pivots: Vec<Adaptation>,
+    pub pending: Vec<(usize, usize)>,
+    pub pivots: Vec<Adaptation>,
     versions: Versions,
     /// If set, the workers sketch their keys, and find them here.
     keys_lie_in: Option<Span>,
 }
 
 impl Story {
-    fn new(tables: &[Declared], settings: Settings) -> Self {
+    pub fn new(tables: &[Declared], settings: Settings) -> Self {
         Self::of(star(tables), tables, settings)
     }
 
@@ -90,7 +90,7 @@ impl Story {
         story
     }
 
-    fn obey(&mut self, commands: Vec<Command>) {
+    pub fn obey(&mut self, commands: Vec<Command>) {
         self.versions.observe(&self.planner, &commands);
         for command in commands {
             match command {
@@ -114,42 +114,46 @@ impl Story {
     }
 
     /// Commits slices, oldest first, until `done` holds or none is left.
-    fn run_until(&mut self, done: impl Fn(&Self) -> bool) {
-        while !done(self) && !self.pending.is_empty() {
-            let (stage, slice) = self.pending.remove(0);
-            let (id, fragment) = (self.stages[stage].id, self.stages[stage].fragment.clone());
-            let rows = Rows(self.planner.stages[stage].portions[slice].rows as u64);
-            let joins = fragment.joins().map(|join| JoinCounts {
-                join: join.id,
-                probed: rows,
-                yielded: rows,
-                ..JoinCounts::default()
-            });
-            let counts =
-                Counts { source: rows, joins: joins.collect(), written: rows, ..Counts::default() };
-            let size = Size { rows, bytes: Bytes(rows.0 * ROW_BYTES) };
-            let sketches = fragment.sink.sketch.iter().filter_map(|&column| {
-                let (nulls, distinct, heavy) = Default::default();
-                Some(Sketch { column, nulls, distinct, span: self.keys_lie_in?, heavy })
-            });
-            let (exchange, sketches) = (fragment.sink.exchange, sketches.collect());
-            let outputs = vec![Output { exchange, size, sketches, ..Output::default() }];
-            let commands = self.planner.commit(
-                id,
-                slice,
-                WorkerId(0),
-                &Finished { counts, outputs, inline_result: None },
-            );
-            self.obey(commands);
-        }
+    pub fn run_until(&mut self, done: impl Fn(&Self) -> bool) {
+        while !done(self) && self.commit_next().is_some() {}
     }
 
-    fn finish(mut self) -> Self {
+    /// Returns the rows of the slice, if one was left.
+    pub fn commit_next(&mut self) -> Option<u64> {
+        let (stage, slice) = (!self.pending.is_empty()).then(|| self.pending.remove(0))?;
+        let (id, fragment) = (self.stages[stage].id, self.stages[stage].fragment.clone());
+        let rows = Rows(self.planner.stages[stage].portions[slice].rows as u64);
+        let joins = fragment.joins().map(|join| JoinCounts {
+            join: join.id,
+            probed: rows,
+            yielded: rows,
+            ..JoinCounts::default()
+        });
+        let counts =
+            Counts { source: rows, joins: joins.collect(), written: rows, ..Counts::default() };
+        let size = Size { rows, bytes: Bytes(rows.0 * ROW_BYTES) };
+        let sketches = fragment.sink.sketch.iter().filter_map(|&column| {
+            let (nulls, distinct, heavy) = Default::default();
+            Some(Sketch { column, nulls, distinct, span: self.keys_lie_in?, heavy })
+        });
+        let (exchange, sketches) = (fragment.sink.exchange, sketches.collect());
+        let outputs = vec![Output { exchange, size, sketches, ..Output::default() }];
+        let commands = self.planner.commit(
+            id,
+            slice,
+            WorkerId(0),
+            &Finished { counts, outputs, inline_result: None },
+        );
+        self.obey(commands);
+        Some(rows.0)
+    }
+
+    pub fn finish(mut self) -> Self {
         self.run_until(|_| false);
         self
     }
 
-    fn kinds(&self) -> Vec<PivotKind> {
+    pub fn kinds(&self) -> Vec<PivotKind> {
         self.pivots
             .iter()
             .map(|pivot| pivot.kind)

@@ -1,5 +1,7 @@
 //! Turns a [`Relation`] into a [`Plan`] with its joins in the written order.
 
+mod projections;
+
 use pivotwell_protocol::{
     Aggregate, ColumnId, ExprId, FileRows, JoinId, JoinKey, JoinKind, Layout, Operator, Side,
     Strategy, TableId, Value,
@@ -66,7 +68,7 @@ impl Translator<'_> {
                 let mut join =
                     new_join(self.next_join.advance(), kind_of(kind), probe, build, keys.collect());
                 join.residual = residual;
-                Plan::Join(Box::new(join))
+                projections::cleared(join, self.facts)
             }
             Relation::Aggregate { input, aggregate } => {
                 for (&output, &key) in aggregate.group().iter().zip(&aggregate.keys) {

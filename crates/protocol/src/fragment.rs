@@ -30,11 +30,12 @@ impl Fragment {
         })
     }
 
-    /// Whether workers may take `join` out of its turn.
-    pub fn is_multiway(&self, join: JoinId) -> bool {
-        let mut steps =
-            self.multiways.iter().flat_map(|it| &self.steps[it.first..][..it.needs.len()]);
-        steps.any(|step| matches!(step, Step::Join(member) if member.id == join))
+    /// The run in which workers may take `join` out of its turn.
+    pub fn multiway_of(&self, join: JoinId) -> Option<&Multiway> {
+        self.multiways.iter().find(|it| {
+            let mut steps = self.steps.iter().skip(it.first).take(it.needs.len());
+            steps.any(|step| matches!(step, Step::Join(member) if member.id == join))
+        })
     }
 
     pub fn runtime_filters(&self) -> &[RuntimeFilter] {
@@ -230,6 +231,8 @@ pub struct Multiway {
     pub reads: Vec<Vec<ColumnId>>,
     /// The keys of the inner joins, as sets of columns that are all equal. No input has two in one.
     pub classes: Vec<Vec<ColumnId>>,
+    /// Some join has keys from two inputs, and so can be met by either alone.
+    pub is_cyclic: bool,
     /// The residuals of the inner joins, in the order in which they must be tested.
     pub conditions: Vec<Condition>,
 }

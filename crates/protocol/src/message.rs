@@ -237,6 +237,8 @@ pub struct JoinCounts {
     /// Probe rows that have been taken up.
     pub probed: Rows,
     pub yielded: Rows,
+    /// Of the first join of a multiway run: the rows that the run has taken up, by any of its joins.
+    pub entered: Rows,
     /// Pairs with equal keys that have been put to its residual.
     pub tested: Rows,
     /// Not zero if the build side did not fit, and the task went on partitioned on disk.
@@ -244,6 +246,11 @@ pub struct JoinCounts {
 }
 
 impl JoinCounts {
+    /// How many of the rows that come to its place in the fragment have had their turn.
+    pub fn taken(&self) -> Rows {
+        if self.entered.0 > 0 { self.entered } else { self.probed }
+    }
+
     /// The pairs that it has put together, whether or not they passed.
     pub fn made(&self) -> Rows {
         self.yielded.max(self.tested)

@@ -198,7 +198,8 @@ impl Run {
         let Some(&Attempt { stage, slice, .. }) = self.ledger.attempts.get(&id) else { return };
         let Some(entry) = self.ledger.stages.get_mut(&stage) else { return };
         entry.slices[slice].shuffled = counts.shuffled;
-        if entry.is_planned() && self.ending.is_none() && !counts.joins.is_empty() {
+        if entry.is_planned() && self.ending.is_none() && self.planner.is_news(stage, slice, counts)
+        {
             self.enter(cx, &Entry::Counted { stage, slice, counts: Cow::Borrowed(counts) });
         }
     }

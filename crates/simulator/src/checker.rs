@@ -3,7 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use pivotwell_protocol::{
-    Adaptation, Counts, JoinId, Piece, PivotKind, PlanVersion, Result, Rows, SqlState, Task, Totals,
+    Adaptation, Counts, JoinId, Piece, PivotKind, PlanVersion, Result, Rows, Size, SqlState, Task,
+    Totals,
 };
 
 use crate::queries::Case;
@@ -47,7 +48,10 @@ pub struct Witness {
     pivots_after: Vec<Rows>,
     version: PlanVersion,
     pivots: BTreeMap<JoinId, Vec<PivotKind>>,
-    swaps: BTreeSet<(Option<JoinId>, String, Rows)>,
+    /// For each join: its changes that work must pay for, and those of strategy on its present sides.
+    paid: BTreeMap<Option<JoinId>, usize>,
+    strategies: BTreeMap<Option<JoinId>, usize>,
+    last_swaps: BTreeMap<Option<JoinId>, (Option<Size>, Size)>,
     rows_handled: u64,
 }
 
@@ -72,7 +76,9 @@ impl Witness {
             pivots_after: Vec::new(),
             version: PlanVersion(1),
             pivots: BTreeMap::new(),
-            swaps: BTreeSet::new(),
+            paid: BTreeMap::new(),
+            strategies: BTreeMap::new(),
+            last_swaps: BTreeMap::new(),
             rows_handled: 0,
         }
     }
@@ -128,19 +134,35 @@ impl Witness {
 
         let history = self.pivots.entry(pivot.join.unwrap_or_default()).or_default();
         history.push(pivot.kind);
-        let is_paid = |kind: &&PivotKind| {
-            matches!(kind, PivotKind::SwapSides | PivotKind::ReorderJoins | PivotKind::Resize)
-        };
+        let paid = self.paid.entry(pivot.join).or_default();
+        match pivot.kind {
+            // For each build side, a strategy is settled and a broadcast ruled out once for nothing.
+            PivotKind::BroadcastToShuffle | PivotKind::ShuffleToBroadcast => {
+                let changes = self.strategies.entry(pivot.join).or_default();
+                *changes += 1;
+                *paid += usize::from(*changes > 2);
+            }
+            PivotKind::SwapSides | PivotKind::ReorderJoins | PivotKind::Resize => *paid += 1,
+            _ => {}
+        }
+        // A reorder names only one of the joins that it gives another build side.
+        self.strategies.retain(|&join, _| match pivot.kind {
+            PivotKind::SwapSides => join != pivot.join,
+            kind => kind != PivotKind::ReorderJoins,
+        });
         // Four for nothing, and two for each doubling of the work, from 8 ms at 16 ns a row.
         let earned = 4 + (2.0 * (1.0 + self.rows_handled as f64 / 500_000.0).log2()) as usize;
-        let paid = history.iter().filter(is_paid).count();
-        require(history.len() <= MOST_PIVOTS_OF_A_JOIN && paid <= earned, || {
+        require(history.len() <= MOST_PIVOTS_OF_A_JOIN && *paid <= earned, || {
             format!("a join thrashed: {history:?}")
         })?;
-        let has_news = pivot.kind != PivotKind::SwapSides
-            || self.swaps.insert((pivot.join, pivot.reason.clone(), pivot.observed.rows))
-            || self.case.settings.pivot_chaos != 0;
-        require(has_news, || format!("a join changed sides again, on the same count: {pivot:?}"))
+        if pivot.kind != PivotKind::SwapSides {
+            return Ok(());
+        }
+        let last = self.last_swaps.insert(pivot.join, (pivot.estimated, pivot.observed));
+        let has_news = last.is_none_or(|last| {
+            last != (pivot.estimated, pivot.observed) && !pivot.reason.contains("pivot_chaos")
+        });
+        require(has_news, || format!("a join changed sides again for no new count: {pivot:?}"))
     }
 
     /// A worker has run a task, which may or may not commit.

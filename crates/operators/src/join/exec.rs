@@ -47,6 +47,7 @@ pub struct JoinCounters {
     join: JoinId,
     pub(super) probed: AtomicU64,
     pub(super) yielded: AtomicU64,
+    pub(super) entered: AtomicU64,
     pub(super) tested: AtomicU64,
     pub(super) spilled: AtomicU64,
 }
@@ -61,6 +62,7 @@ impl JoinCounters {
             join: self.join,
             yielded: Rows(self.yielded.load(Relaxed)),
             probed: Rows(self.probed.load(Relaxed)),
+            entered: Rows(self.entered.load(Relaxed)),
             tested: Rows(self.tested.load(Relaxed)),
             spilled: Bytes(self.spilled.load(Relaxed)),
         }

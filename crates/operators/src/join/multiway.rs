@@ -52,7 +52,7 @@ impl MultiwayExec {
         Ok(Self { input, chain: Arc::new(chain), schema, counters })
     }
 
-    /// One for each join, of the rows that came to it. The first counts as probed all that came in.
+    /// One for each join, of the rows that came to it.
     pub fn counters(&self) -> &[Arc<JoinCounters>] {
         &self.counters
     }
@@ -244,13 +244,10 @@ impl Router {
     }
 }
 
-/// The planner reads from the first join's count how far a slice has got.
 fn count_probed(counters: &[Arc<JoinCounters>], route: &Route, rows: u64) {
+    counters[route.member].probed.fetch_add(rows, Relaxed);
     if route.from == 0 {
-        counters[0].probed.fetch_add(rows, Relaxed);
-    }
-    if route.member != 0 {
-        counters[route.member].probed.fetch_add(rows, Relaxed);
+        counters[0].entered.fetch_add(rows, Relaxed);
     }
 }
 

@@ -12,7 +12,7 @@
 //! and at most one more after each paid change: its strategy is settled, a broadcast of it is ruled
 //! out, it becomes a filter, and its skew is split. With one prune, `n` paid changes allow `5n + 5` pivots.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use pivotwell_protocol::JoinId;
 
@@ -28,6 +28,8 @@ pub struct Allowance {
     /// In nanoseconds of one core, by the rows that were counted, whether they committed or not.
     work: f64,
     spent: BTreeMap<JoinId, u32>,
+    /// Kept here, since work that is given up takes its plan's history with it.
+    swapped: BTreeSet<JoinId>,
 }
 
 impl Allowance {
@@ -41,6 +43,14 @@ impl Allowance {
 
     pub fn affords(&self, account: JoinId) -> bool {
         self.spent(account) < changes_earned(self.work)
+    }
+
+    pub fn has_swapped(&self, join: JoinId) -> bool {
+        self.swapped.contains(&join)
+    }
+
+    pub fn note_swap(&mut self, join: JoinId) {
+        self.swapped.insert(join);
     }
 
     pub fn spend(&mut self, account: JoinId) {

@@ -3,6 +3,7 @@
 use pivotwell_protocol::{Adaptation, JoinId, PivotKind, Rows, Strategy};
 
 use super::Pivot;
+use super::consult::Address;
 use crate::plan::{Join, Origin, Plan};
 use crate::planner::{Command, Planner};
 
@@ -15,8 +16,9 @@ struct Before {
 }
 
 impl Planner {
-    /// Puts the pivot's replacement at `path`. The record goes out before any work can start under it.
-    pub(crate) fn apply(&mut self, path: &[usize], pivot: Pivot) {
+    /// Puts the pivot's replacement at `address`. The record goes out before any work can start under it.
+    pub(crate) fn apply(&mut self, address: &Address, pivot: Pivot) {
+        let path = address.path(pivot.takes_filters);
         let old = self.node_mut(path).clone();
         let halts = &old.stages() - &pivot.replacement.stages();
         for &exchange in &pivot.gives_up {
@@ -30,6 +32,9 @@ impl Planner {
         self.halt_all(halts);
         self.commands.extend(pivot.gives_up.iter().copied().map(Command::Discard));
         pivot.payers.iter().for_each(|&account| self.allowance.spend(account));
+        if pivot.kind == PivotKind::SwapSides {
+            pivot.logged.iter().for_each(|&join| self.allowance.note_swap(join));
+        }
         pivot.narrowings.iter().for_each(|narrowing| narrowing.note(&mut self.facts));
         if pivot.narrowings.iter().any(|narrowing| narrowing.upsets_order()) {
             self.surprise.get_or_insert(pivot.trigger.clone());

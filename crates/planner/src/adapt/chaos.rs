@@ -106,7 +106,7 @@ impl Planner {
         let choices: Vec<_> = choices.collect();
         let Some(&(place, choice)) = choices.choose(&mut random) else { return true };
         let (join, trigger) = (place.join, situation.about_build(place.join, REASON.into()));
-        let (mut path, seed) = (place.path.clone(), random.random());
+        let (mut address, seed) = (place.address.clone(), random.random());
         let pivot = match choice {
             Choice::Strategy(Strategy::Shuffle) => {
                 Some(strategy::refuse(&situation, join, trigger.reason))
@@ -117,13 +117,15 @@ impl Planner {
             Choice::Swap => Some(swap::swap(&situation, join, trigger.reason)),
             Choice::Reorder => {
                 let review = Review::new(trigger.clone(), &self.plans, &self.facts);
-                let above = places.iter().filter(|it| place.path.starts_with(&it.path));
+                let above = places
+                    .iter()
+                    .filter(|it| place.address.path(false).starts_with(it.address.path(false)));
                 let heads: Vec<_> = above.filter(|it| review.heads_graph(it.join.id)).collect();
                 let bias =
                     |probe: Set, build: Set| 1.0 + 2.0 * draw(seed, probe ^ build.rotate_left(64));
                 heads.choose(&mut random).and_then(|head| {
-                    path = head.path.clone();
-                    reorder::at_any_cost(&situation, head.join, &head.needed, &bias, seed, trigger)
+                    address = head.address.clone();
+                    reorder::at_any_cost(&situation, head.join, head.scope(), &bias, seed, trigger)
                 })
             }
             Choice::Resize => join.probe.driving_stages().first().map(|&stage| {
@@ -135,7 +137,7 @@ impl Planner {
         let is_free =
             |pivot: &Pivot| pivot.payers.iter().all(|&it| self.allowance.spent(it) < FREE_CHANGES);
         if let Some(pivot) = pivot.filter(is_free) {
-            self.apply(&path, pivot);
+            self.apply(&address, pivot);
         }
         true
     }

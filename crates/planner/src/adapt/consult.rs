@@ -2,12 +2,13 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use pivotwell_protocol::JoinId;
+use pivotwell_protocol::{ExprId, JoinId, Operator, PivotKind};
 
-use super::{RULES, Site, Situation};
+use super::{RULES, Scope, Site, Situation};
 use crate::checkpoint::Trigger;
 use crate::facts::Facts;
 use crate::graph::Graph;
+use crate::legality;
 use crate::plan::{Columns, Join, Plan};
 use crate::planner::Planner;
 
@@ -28,13 +29,31 @@ pub struct Review {
     heads: BTreeSet<JoinId>,
 }
 
-/// Which of the plans a node is in, and then which child to take at each level.
-pub type Path = Vec<usize>;
+/// Where a join is: in which of the plans, and then which child to take at each level.
+#[derive(Clone, Default)]
+pub struct Address {
+    path: Vec<usize>,
+    /// How many of the last levels are those of the filters above it.
+    filter_levels: usize,
+}
+
+impl Address {
+    pub fn path(&self, with_filters: bool) -> &[usize] {
+        &self.path[..self.path.len() - if with_filters { self.filter_levels } else { 0 }]
+    }
+}
 
 pub struct Place<'a> {
-    pub path: Path,
+    pub address: Address,
     pub join: &'a Join,
     pub needed: Columns,
+    pub filters: Vec<ExprId>,
+}
+
+impl Place<'_> {
+    pub fn scope(&self) -> Scope<'_> {
+        Scope { needed: &self.needed, filters: &self.filters }
+    }
 }
 
 impl Review {
@@ -110,15 +129,37 @@ impl Planner {
     /// Every join, each before those below it. The result's come before the shared subplans'.
     pub(crate) fn places(&self) -> Vec<Place<'_>> {
         let roots = self.plans.iter().zip(self.needed_of_roots()).enumerate();
-        let mut pending: Vec<_> = roots.map(|(index, root)| (vec![index], root)).collect();
+        let at = |index| Address { path: vec![index], filter_levels: 0 };
+        let mut pending: Vec<_> =
+            roots.map(|(index, root)| (at(index), Vec::new(), root)).collect();
         let mut places = Vec::new();
-        while let Some((path, (plan, needed))) = pending.pop() {
+        while let Some((mut address, mut filters, (plan, needed))) = pending.pop() {
             let below =
                 plan.children().into_iter().zip(self.facts.needed_of_children(plan, &needed));
-            pending
-                .extend(below.enumerate().map(|(at, child)| ([&path[..], &[at]].concat(), child)));
+            let passed = match plan {
+                Plan::Apply(apply) => match &apply.operator {
+                    Operator::Filter(expr) if !self.facts.expr(*expr).volatile => {
+                        Some([&[*expr], &filters[..]].concat())
+                    }
+                    Operator::Project(columns)
+                        if legality::only_selects(columns) && !filters.is_empty() =>
+                    {
+                        Some(filters.clone())
+                    }
+                    _ => None,
+                },
+                _ => None,
+            };
+            pending.extend(below.enumerate().map(|(at, child)| {
+                let path = [&address.path[..], &[at]].concat();
+                let filter_levels = passed.as_ref().map_or(0, |_| address.filter_levels + 1);
+                (Address { path, filter_levels }, passed.clone().unwrap_or_default(), child)
+            }));
             if let Plan::Join(join) = plan {
-                places.push(Place { path, join, needed });
+                if !legality::may_move(join, &self.facts) {
+                    (address.filter_levels, filters) = Default::default();
+                }
+                places.push(Place { address, join, needed, filters });
             }
         }
         places
@@ -151,27 +192,28 @@ impl Planner {
         gates: &mut BTreeMap<JoinId, Gate>,
     ) -> bool {
         let (situation, mut passed, mut proposal) = (self.situation(), Vec::new(), None);
-        for Place { path, join, needed } in self.places() {
+        for Place { address, join, needed, filters } in self.places() {
             let gate = gates.get(&join.id).copied();
             let review = review.as_deref();
             let undecided = !join.history.weighed && join.build.sealed_parts().is_some();
             let site = Site {
                 join,
                 needed: &needed,
+                filters: &filters,
                 review: review.filter(|it| it.joins.contains(&join.id)).map(|it| &it.trigger),
                 heads_graph: review.is_some_and(|it| it.heads_graph(join.id)),
                 decides: undecided && (gate.is_some() || !self.awaits_probe_side(join, &needed)),
                 starts: gate == Some(Gate::Start),
             };
             if let Some(pivot) = RULES.iter().find_map(|rule| rule(&situation, &site)) {
-                proposal = Some((path, join.id, pivot));
+                proposal = Some((address, join.id, pivot));
                 break;
             }
             let expected = join.expected_build.or_else(|| Some(self.expected_build(join, &needed)));
-            passed.push((path, site.decides, site.starts, expected));
+            passed.push((address, site.decides, site.starts, expected));
         }
-        for (path, decided, started, expected) in passed {
-            let Plan::Join(join) = self.node_mut(&path) else { continue };
+        for (address, decided, started, expected) in passed {
+            let Plan::Join(join) = self.node_mut(&address.path) else { continue };
             join.expected_build = expected;
             join.history.weighed |= decided;
             join.history.cleared |= started;
@@ -180,13 +222,17 @@ impl Planner {
                 review.pass(join.id);
             }
         }
-        let Some((path, join, pivot)) = proposal else { return false };
+        let Some((address, join, pivot)) = proposal else { return false };
         // What was asked at a gate was asked of the join as it stood.
         gates.remove(&join);
         if let Some(review) = review {
             review.heads.remove(&join);
+            // No count has come since, so nothing could justify changing back.
+            if matches!(pivot.kind, PivotKind::ShuffleToBroadcast | PivotKind::BroadcastToShuffle) {
+                review.joins.remove(&join);
+            }
         }
-        self.apply(&path, pivot);
+        self.apply(&address, pivot);
         true
     }
 }

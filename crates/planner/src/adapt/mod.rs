@@ -25,11 +25,14 @@ mod skew;
 mod spill;
 mod strategy;
 mod swap;
+#[cfg(test)]
+mod tests;
 
 pub use allowance::Allowance;
 pub use chaos::Chaos;
 pub use consult::{Gate, Review};
-use pivotwell_protocol::{BroadcastId, ExchangeId, JoinId, PivotKind, Settings, StageId};
+use pivotwell_protocol::{BroadcastId, ExchangeId, ExprId, JoinId, PivotKind, Settings, StageId};
+use reorder::Scope;
 pub use reorder::cheapest_order;
 pub use resize::{fewest_slices, is_straggler};
 use runtime_filter::Narrowing;
@@ -81,6 +84,8 @@ pub struct Site<'a> {
     pub join: &'a Join,
     /// The columns that are wanted of it.
     pub needed: &'a Columns,
+    /// The conditions right above it that could be tested further down.
+    pub filters: &'a [ExprId],
     /// Set if the estimates have changed since it was last weighed.
     pub review: Option<&'a Trigger>,
     /// It is the top of a join graph, whose order is under review.
@@ -91,6 +96,12 @@ pub struct Site<'a> {
     pub starts: bool,
 }
 
+impl Site<'_> {
+    fn scope(&self) -> Scope<'_> {
+        Scope { needed: self.needed, filters: self.filters }
+    }
+}
+
 /// A proposed change of plan.
 #[derive(Clone, Debug)]
 pub struct Pivot {
@@ -98,6 +109,8 @@ pub struct Pivot {
     pub trigger: Trigger,
     /// It yields the rows that the join has yet to commit.
     pub replacement: Plan,
+    /// It also stands in the place of the [`Site::filters`].
+    pub takes_filters: bool,
     /// The joins that get a row in the adaptation log.
     pub logged: Vec<JoinId>,
     /// The joins whose allowance it draws on.
@@ -114,6 +127,7 @@ impl Pivot {
             kind,
             trigger,
             replacement: replacement.into(),
+            takes_filters: false,
             logged: vec![join.id],
             payers: Vec::new(),
             gives_up: Vec::new(),
@@ -129,6 +143,10 @@ impl Pivot {
 impl Situation<'_> {
     fn stage(&self, id: StageId) -> &Launched {
         &self.stages[id.index()]
+    }
+
+    fn has_swapped(&self, join: &Join) -> bool {
+        join.history.swapped || self.allowance.has_swapped(join.id)
     }
 
     /// What would remain of `plan` if the stages that run through its top were halted.

@@ -14,7 +14,7 @@
 //!
 //! The split is right because a join graph is linear in each input that is not attached.
 
-use pivotwell_protocol::{ExchangeId, JoinId, PivotKind};
+use pivotwell_protocol::{ExchangeId, ExprId, JoinId, Operator, PivotKind};
 
 use super::{Pivot, Site, Situation, rejoined};
 use crate::checkpoint::Trigger;
@@ -31,6 +31,22 @@ const WORTHWHILE_TO_SWAP_BACK: f64 = 0.7;
 
 /// Scales the cost of each candidate join.
 type Bias<'a> = &'a dyn Fn(Set, Set) -> f64;
+
+/// What the plan above a join graph has to say about it.
+#[derive(Clone, Copy)]
+pub struct Scope<'a> {
+    pub needed: &'a Columns,
+    /// Conditions on its rows, the first to be tested first. A new order tests them where it likes.
+    pub filters: &'a [ExprId],
+}
+
+impl Scope<'_> {
+    fn filtered(&self, root: &Join) -> Plan {
+        self.filters
+            .iter()
+            .fold(root.clone().into(), |plan: Plan, &expr| plan.apply(Operator::Filter(expr)))
+    }
+}
 
 /// One join graph, in its cheapest order.
 struct Ordered {
@@ -62,8 +78,8 @@ struct Candidate {
 }
 
 /// The graph under `root` in its cheapest order, for plan version 1.
-pub fn cheapest_order(situation: &Situation<'_>, root: &Join, needed: &Columns) -> Option<Plan> {
-    order(situation, root, needed, &|_, _| 1.0).map(|ordered| ordered.plan)
+pub fn cheapest_order(situation: &Situation<'_>, root: &Join, scope: Scope<'_>) -> Option<Plan> {
+    order(situation, root, scope, &|_, _| 1.0).map(|ordered| ordered.plan)
 }
 
 pub fn reorder(situation: &Situation<'_>, site: &Site<'_>) -> Option<Pivot> {
@@ -78,7 +94,7 @@ pub fn reorder(situation: &Situation<'_>, site: &Site<'_>) -> Option<Pivot> {
         };
         candidate.saving - price - noise - (1.0 - worthwhile) * candidate.stake
     };
-    let candidates = candidates(situation, site.join, site.needed, &|_, _| 1.0).into_iter();
+    let candidates = candidates(situation, site.join, site.scope(), &|_, _| 1.0).into_iter();
     let (gain, best) = candidates.map(|it| (gain(&it), it)).max_by(|a, b| a.0.total_cmp(&b.0))?;
     (gain > 0.0).then(|| pivot(site.join, best, trigger.clone()))
 }
@@ -87,12 +103,12 @@ pub fn reorder(situation: &Situation<'_>, site: &Site<'_>) -> Option<Pivot> {
 pub fn at_any_cost(
     situation: &Situation<'_>,
     root: &Join,
-    needed: &Columns,
+    scope: Scope<'_>,
     bias: Bias<'_>,
     choice: u64,
     trigger: Trigger,
 ) -> Option<Pivot> {
-    let mut candidates = candidates(situation, root, needed, bias);
+    let mut candidates = candidates(situation, root, scope, bias);
     candidates.retain(|candidate| candidate.changed.iter().all(|it| !it.flips_back));
     let chosen = choice.checked_rem(candidates.len() as u64)? as usize;
     Some(pivot(root, candidates.swap_remove(chosen), trigger))
@@ -110,17 +126,17 @@ fn pivot(root: &Join, candidate: Candidate, trigger: Trigger) -> Pivot {
         let named = changed.iter().find(|it| it.running).or(changed.first());
         (PivotKind::ReorderJoins, vec![named.map_or(root.id, |it| it.id)])
     };
-    Pivot { logged, payers, gives_up, ..Pivot::new(kind, root, trigger, plan) }
+    Pivot { logged, payers, gives_up, takes_filters: true, ..Pivot::new(kind, root, trigger, plan) }
 }
 
 /// The ways to change the graph under `root` that the allowance affords.
 fn candidates(
     situation: &Situation<'_>,
     root: &Join,
-    needed: &Columns,
+    scope: Scope<'_>,
     bias: Bias<'_>,
 ) -> Vec<Candidate> {
-    let around = order(situation, &situation.halted_join(root), needed, bias).map(|ordered| {
+    let around = order(situation, &situation.halted_join(root), scope, bias).map(|ordered| {
         let Ordered { plan, before, after, changed } = ordered;
         Candidate { plan, changed, gives_up: Vec::new(), stake: before, saving: before - after }
     });
@@ -130,7 +146,7 @@ fn candidates(
         Plan::Filling(filling) if legality::may_move(root, situation.facts) => Some(filling),
         _ => None,
     });
-    let through = fillings.flat_map(|filling| through(situation, root, filling, needed, bias));
+    let through = fillings.flat_map(|filling| through(situation, root, filling, scope, bias));
     let mut candidates: Vec<_> = around.into_iter().chain(through.flatten()).collect();
     let joins = Plan::from(root.clone());
     let joins = joins.joins();
@@ -148,7 +164,7 @@ fn through(
     situation: &Situation<'_>,
     root: &Join,
     filling: &Filling,
-    needed: &Columns,
+    scope: Scope<'_>,
     bias: Bias<'_>,
 ) -> Option<Vec<Candidate>> {
     let (facts, whole) = (situation.facts, filling.whole.as_deref()?);
@@ -156,7 +172,7 @@ fn through(
     let with = |input: &Plan| replacing(root, filling.exchange, input);
     // An order that still makes the filling's rows is better reached without stopping it.
     let opened = |input: &Plan| {
-        let ordered = order(situation, &with(input), needed, bias)?;
+        let ordered = order(situation, &with(input), scope, bias)?;
         let top = input.joins().first()?.id;
         let moves = ordered.changed.iter().any(|it| it.id == top && !it.flipped);
         Some((ordered, moves))
@@ -164,8 +180,8 @@ fn through(
     let (of_rest, rest_moves) = opened(&rest).map_or((None, false), |it| (Some(it.0), it.1));
     let stake = of_rest
         .as_ref()
-        .map_or_else(|| joins_cost(situation, &with(&rest), needed), |it| it.before);
-    let inputs = |join: &Join| inputs_cost(situation, join, needed);
+        .map_or_else(|| joins_cost(situation, &with(&rest), scope.needed), |it| it.before);
+    let inputs = |join: &Join| inputs_cost(situation, join, scope.needed);
     let kept = facts.exchange(filling.exchange).size;
     let joining_kept = cost::moved(kept.rows.0 as f64, facts.width(&filling.columns));
     let finishing = stake + inputs(&with(&rest)) + joining_kept;
@@ -190,7 +206,7 @@ fn through(
         let mut saving = stake - after;
         let mut branches = vec![plan];
         if !written.is_empty() {
-            let again = order(situation, &done, needed, bias)?;
+            let again = order(situation, &done, scope, bias)?;
             saving += joining_kept - again.after - inputs(&done);
             branches.push(without_filters(again.plan));
         }
@@ -239,27 +255,27 @@ fn without_filters(mut plan: Plan) -> Plan {
 fn order(
     situation: &Situation<'_>,
     root: &Join,
-    needed: &Columns,
+    scope: Scope<'_>,
     bias: Bias<'_>,
 ) -> Option<Ordered> {
     if !legality::may_flip(root) {
         return None;
     }
     let whole = Join { probe: rejoined(&root.probe), build: rejoined(&root.build), ..root.clone() };
-    let graph = Graph::new(&whole, situation.facts);
-    let search = Search::new(&graph, situation.costs, needed);
+    let graph = Graph::new(&whole, situation.facts).with_filters(scope.filters);
+    let search = Search::new(&graph, situation.costs, scope.needed);
     let (current, tree) = (search.current(), search.best(bias)?);
     let changed = graph.placed.iter().filter_map(|old| {
         let sides = tree.get(&(old.probe | old.build)).copied();
         let flipped = sides == Some((old.build, old.probe));
-        let Join { id, account, history, .. } = *old.join;
-        let flips_back = flipped && history.swapped;
+        let Join { id, account, .. } = *old.join;
+        let flips_back = flipped && situation.has_swapped(old.join);
         let moved = Changed { id, account, flipped, flips_back, running: false };
         (sides != Some((old.probe, old.build))).then_some(moved)
     });
     let changed: Vec<_> = changed.collect();
     let cost = |tree: &Tree| search.cost(tree) - search.unavoidable();
-    let mut plan = if changed.is_empty() { root.clone().into() } else { search.plan(&tree) };
+    let mut plan = if changed.is_empty() { scope.filtered(root) } else { search.plan(&tree) };
     // A side that was being written as a build side, and now drives, need not be.
     plan.rewrite(&mut |node| match node {
         Plan::Join(join) if changed.iter().any(|it| it.id == join.id) => {

@@ -36,7 +36,7 @@ pub fn fewest_slices(source: &Source, costs: &Costs) -> usize {
 pub fn is_straggler(stage: &Launched, slice: usize, costs: &Costs) -> Option<usize> {
     let (counts, whole) = stage.forecast.of_slice(slice)?;
     let (step, join) = counts.joins.iter().enumerate().max_by_key(|(_, join)| join.made())?;
-    let explodes = join.made().0 > MANY_ROWS.max(FAN_OUT * counts.joins[0].probed.0);
+    let explodes = join.made().0 > MANY_ROWS.max(FAN_OUT * counts.joins[0].taken().0);
     let divisible =
         stage.cut != Cut::Whole && stage.portions[slice].rows >= 2.0 && stage.slices_left < FINEST;
     let alone = whole.work() - stage.forecast.counted_in(slice);
@@ -56,10 +56,14 @@ pub fn resize(situation: &Situation<'_>, site: &Site<'_>) -> Option<Pivot> {
         let step = is_straggler(stage, slice, situation.costs)?;
         (stage.joins().nth(step)?.id == join.id).then_some((id, slice, step))
     })?;
-    if !situation.allowance.affords(join.account) {
+    let stage = situation.stage(id);
+    // The last cut did not divide this slice, as it cannot one bucket, and neither would another.
+    let rows = stage.portions[slice].rows;
+    let is_undivided =
+        join.history.straggler_rows.is_some_and(|last| (last / 2.0..=last).contains(&rows));
+    if is_undivided || !situation.allowance.affords(join.account) {
         return None;
     }
-    let stage = situation.stage(id);
     let (counts, columns) =
         (stage.forecast.of_slice(slice)?.0.joins[step], &stage.joins().nth(step)?.output);
     let size = |rows: f64| situation.facts.size(rows, columns);
@@ -73,7 +77,8 @@ pub fn resize(situation: &Situation<'_>, site: &Site<'_>) -> Option<Pivot> {
         estimated: Some(size(counts.probed.0 as f64 * stage.planned_fanouts[step])),
         observed: size(counts.made().0 as f64),
     };
-    let rest = cut_again(situation, join, id, true);
+    let mut rest = cut_again(situation, join, id, true);
+    rest.history.straggler_rows = Some(rows);
     let pivot = if is_better_broadcast(situation, site, stage) {
         strategy::change(situation, rest, Strategy::Broadcast, trigger)
     } else {

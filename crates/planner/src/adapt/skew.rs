@@ -6,7 +6,7 @@
 
 use std::ops::Range;
 
-use pivotwell_protocol::{BUCKETS, Blocks, Bytes, JoinKind, PivotKind, Rows, Side, Size};
+use pivotwell_protocol::{BUCKETS, Blocks, Bytes, PivotKind, Rows, Side, Size};
 
 use super::{Pivot, Site, Situation};
 use crate::checkpoint::Trigger;
@@ -26,6 +26,7 @@ struct Bucket {
     probe: Size,
     build: Size,
     work: f64,
+    multiplies: bool,
 }
 
 pub fn split_skew(
@@ -96,7 +97,13 @@ fn outstanding_buckets(
             } else {
                 0.0
             };
-            Bucket { number, probe, build, work: work(probe + build) + 4.0 * pairs }
+            Bucket {
+                number,
+                probe,
+                build,
+                work: work(probe + build) + 4.0 * pairs,
+                multiplies: pairs > 0.0,
+            }
         })
         .collect();
     buckets.retain(|bucket| bucket.work > 0.0);
@@ -125,7 +132,9 @@ fn divided(join: &Join, mut hot: Vec<Bucket>, probe: &[Blocks], build: &[Blocks]
     let mut parts = Vec::new();
     for flip in [false, true] {
         let chosen = hot.iter().filter(|bucket| {
-            flip == (legality::may_flip(join) && work(bucket.build) > work(bucket.probe))
+            // Marks would fix the place of a join that multiplies, which may yet need a better one.
+            let stays = bucket.multiplies && join.kind.preserves(Side::Probe);
+            flip == (legality::may_flip(join) && !stays && work(bucket.build) > work(bucket.probe))
         });
         let buckets: Vec<_> = chosen.map(|bucket| bucket.number..bucket.number + 1).collect();
         if !buckets.is_empty() {
@@ -146,18 +155,21 @@ fn work(size: Size) -> f64 {
     20.0 * size.rows.0 as f64 + size.bytes.0 as f64
 }
 
-/// `plan` with the parts of each split inner join put together again, so that it can take another
+/// `plan` with the parts of each split join put together again, so that it can take another
 /// place in the order. The parts cover disjoint buckets, so what remains of them is the join of what
 /// remains of their sides. No stage may run through them.
 pub fn rejoined(plan: &Plan) -> Plan {
-    let is_part =
-        |join: &Join| join.kind == JoinKind::Inner && matches!(join.role, Role::Hot | Role::Cold);
     let branches =
         if let Plan::Union(inputs) = plan { &inputs[..] } else { std::slice::from_ref(plan) };
+    // Marks tie a part to the join that reads them, and so keep its siblings apart too.
+    let is_tied = |id| {
+        branches.iter().any(|it| matches!(it, Plan::Join(part) if part.id == id && (part.marks.is_some() || !it.stages().is_empty())))
+    };
+    let is_part = |join: &Join| matches!(join.role, Role::Hot | Role::Cold) && !is_tied(join.id);
     let (mut wholes, mut others) = (Vec::<Join>::new(), Vec::new());
     for branch in branches {
         match branch {
-            Plan::Join(part) if is_part(part) && branch.stages().is_empty() => {
+            Plan::Join(part) if is_part(part) => {
                 let mut part = Join { role: Role::Written, ..(**part).clone() };
                 part.history.cleared = false;
                 match wholes.iter_mut().find(|whole| whole.id == part.id) {

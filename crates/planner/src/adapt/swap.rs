@@ -28,7 +28,9 @@ pub fn swap_sealed_sides(situation: &Situation<'_>, site: &Site<'_>) -> Option<P
 }
 
 pub fn may_swap(situation: &Situation<'_>, join: &Join) -> bool {
-    legality::may_flip(join) && !join.history.swapped && situation.allowance.affords(join.account)
+    legality::may_flip(join)
+        && !situation.has_swapped(join)
+        && situation.allowance.affords(join.account)
 }
 
 /// The uncommitted probe rows become the build side.

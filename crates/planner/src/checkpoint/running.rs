@@ -3,9 +3,9 @@
 //! What matters to a decision is the work that remains, so that is what a running join's estimate
 //! comes to describe: its [`Forecast`](crate::forecast::Forecast), and not its average so far.
 
-use pivotwell_protocol::{JoinKind, Layout, Rows, Size, StageId};
+use pivotwell_protocol::{JoinKind, Layout, Operator, Rows, Size, StageId};
 
-use super::Trigger;
+use super::{ROWS_TO_JUDGE, Trigger};
 use crate::adapt::{Review, rejoined};
 use crate::cost::RESTART;
 use crate::legality;
@@ -13,16 +13,17 @@ use crate::plan::{Join, Plan};
 use crate::planner::Planner;
 use crate::stage::Launched;
 
-/// A join's fan-out is believed once it has taken in or yielded this many rows.
-const ROWS_TO_JUDGE_A_JOIN: f64 = 100_000.0;
-
 /// Each join step's rows out for each row in, over the rest of the stage, where the counts tell.
 fn fanouts(stage: &Launched) -> Vec<Option<f64>> {
     let (so_far, rest) = (stage.forecast.so_far(), stage.forecast.remainder());
-    let judged = so_far.joins.iter().zip(&rest.joins).zip(&stage.fanouts);
-    let fanout = judged.map(|((so_far, rest), &believed)| {
+    let judged = so_far.joins.iter().zip(&rest.joins).zip(stage.joins().zip(&stage.fanouts));
+    let fanout = judged.map(|((so_far, rest), (join, &believed))| {
+        // In a cycle, rows come to a join with other keys than it was estimated for.
+        if stage.fragment.multiway_of(join.id).is_some_and(|it| it.is_cyclic) {
+            return None;
+        }
         let fanout = rest.yielded.max(1.0) / rest.probed;
-        let enough = so_far.probed.max(so_far.yielded) >= ROWS_TO_JUDGE_A_JOIN && rest.probed > 0.0;
+        let enough = so_far.probed.max(so_far.yielded) >= ROWS_TO_JUDGE && rest.probed > 0.0;
         // The rows that match may lie together, in slices that are still to come.
         (enough && believed > 0.0 && (fanout > believed || stage.is_telling())).then_some(fanout)
     });
@@ -114,18 +115,43 @@ impl Planner {
                 }
                 let writers: Vec<_> =
                     input.driving_stages().iter().map(|id| &self.stages[id.index()]).collect();
-                let counted =
-                    writers.iter().map(|it| it.projected_rows() - it.counts.written.0 as f64);
+                let counted: f64 =
+                    writers.iter().map(|it| it.projected_rows() - it.counts.written.0 as f64).sum();
+                let believed = self.facts.rows(&self.situation().halted(input));
                 let told = writers.len() == input.drivers().len() && !writers.is_empty();
                 let to_come = match told && writers.iter().all(|it| it.is_telling()) {
-                    true => counted.sum(),
-                    false => self.facts.rows(&self.situation().halted(input)).max(counted.sum()),
+                    true => counted,
+                    false => believed.max(counted),
                 };
                 let expected =
                     self.facts.size(exchange.size.rows.0 as f64 + to_come, &filling.columns);
                 self.facts.exchange_mut(filling.exchange).expected = expected;
+                self.calibrate_filters(input, counted / believed.max(1.0));
             }
             _ => {}
+        }
+    }
+
+    /// If `plan` only filters a source, and keeps `excess` times what was believed, the filters must
+    /// remember it. The exchange that counted it may be dissolved by the next pivot.
+    fn calibrate_filters(&mut self, mut plan: &Plan, mut excess: f64) {
+        let mut filters = Vec::new();
+        while let Plan::Apply(apply) = plan {
+            match apply.operator {
+                Operator::Filter(filter) => filters.push(filter),
+                Operator::Project(_) => {}
+                _ => return,
+            }
+            plan = &apply.input;
+        }
+        if excess <= 1.0 || !matches!(plan, Plan::Source(_)) {
+            return;
+        }
+        for filter in filters {
+            let believed = self.facts.kept_share(filter).max(f64::MIN_POSITIVE);
+            let kept = (believed * excess).min(1.0);
+            excess /= kept / believed;
+            self.facts.kept_shares.insert(filter, kept);
         }
     }
 
@@ -144,12 +170,16 @@ impl Planner {
         let counted = join.probe.driving_stages().into_iter().find_map(|id| {
             let stage = &self.stages[id.index()];
             let step = stage.joins().position(|step| step.id == join.id)?;
-            Some((fanouts(stage).get(step).copied()??, stage.fragment.is_multiway(join.id)))
+            Some((
+                fanouts(stage).get(step).copied()??,
+                stage.fragment.multiway_of(join.id).is_some(),
+            ))
         });
         let Some((fanout, multiway)) = counted else { return };
         let believed = self.facts.join_rows(join) / self.facts.rows(&join.probe).max(1.0);
         // Workers that choose their own order steer round a fan-out, and so hide it.
-        if believed == 0.0 || multiway && fanout < believed {
+        let is_part = !legality::may_change_strategy(join);
+        if believed == 0.0 || (multiway || is_part) && fanout < believed {
             return;
         }
         self.correct(join, fanout / believed);
@@ -163,7 +193,10 @@ impl Planner {
             .iter()
             .filter(|it| matches!(it, Plan::Join(join) if !legality::may_change_strategy(join)));
         let parts = Plan::union(parts.cloned());
-        let Plan::Join(whole) = rejoined(&self.situation().halted(&parts)) else { return };
+        let whole = match rejoined(&self.situation().halted(&parts)) {
+            Plan::Join(whole) if legality::may_change_strategy(&whole) => whole,
+            _ => return parts.joins().into_iter().for_each(|part| self.calibrate_join(part)),
+        };
         let yields = parts.driving_stages().into_iter().filter_map(|id| {
             let stage = &self.stages[id.index()];
             let step = stage.joins().position(|step| step.id == whole.id)?;

@@ -35,6 +35,8 @@ pub struct Exchange {
     pub given_up: bool,
     /// The workers have been told to keep a table of it.
     pub is_broadcast: bool,
+    /// A worker has had no room for one.
+    pub is_refused: bool,
     /// The scans that its rows come from.
     pub scans: Scans,
     /// An output that is lost before anyone has read it comes back with the same values.
@@ -64,6 +66,7 @@ impl Exchange {
             intact: true,
             given_up: false,
             is_broadcast: false,
+            is_refused: false,
             scans: None,
             repeatable: true,
         }

@@ -40,6 +40,8 @@ pub struct Facts {
     pub corrections: BTreeMap<(ColumnId, ColumnId), f64>,
     /// The same for a join of any other kind.
     pub join_corrections: BTreeMap<JoinId, f64>,
+    /// The shares that filters outside scans have been seen to keep, where that was more than guessed.
+    pub kept_shares: BTreeMap<ExprId, f64>,
     /// The estimated rows of each shared subplan.
     pub shared_rows: Vec<f64>,
     /// By [`TableId`].

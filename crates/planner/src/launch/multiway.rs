@@ -54,6 +54,8 @@ impl<'a> Run<'a> {
                     self.joins.pop();
                     return false;
                 }
+                let owners: Vec<_> = join.keys.iter().map(|key| self.owner(key.probe)).collect();
+                self.multiway.is_cyclic |= owners.iter().any(|&owner| owner != owners[0]);
                 self.multiway.classes = classes;
                 self.multiway.needs.push(0);
                 self.multiway.conditions.extend(conditions);
