@@ -41,6 +41,11 @@ def random_join(rng: Random) -> str:
         else:
             sql += f" {rng.choice(['JOIN'] * 7 + ['LEFT JOIN'])} {table} {alias} ON {condition}"
             joined.append(alias)
+        if not filters and rng.random() < 0.2:
+            ids = " + ".join(f"coalesce({it}.id, 0)" for it in joined)
+            a, b, s = (rng.choice(joined) for _ in range(3))
+            computed = f"({ids})::int AS id, coalesce({a}.a, 3) AS a, {b}.b, {s}.s, -{a}.f AS f"
+            sql, joined = f"(SELECT {computed} FROM {sql}) d{number}", [f"d{number}"]
     mixed = " + ".join(f"coalesce({alias}.id, 0) * {31**at}" for at, alias in enumerate(joined))
     return (
         f"SELECT count(*), sum(({mixed}) % 1009) FROM {sql} WHERE {' AND '.join(filters) or 'true'}"

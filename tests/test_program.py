@@ -5,6 +5,7 @@ import contextlib
 import json
 import os
 import pty
+import re
 import signal
 import subprocess
 from pathlib import Path
@@ -168,6 +169,7 @@ def test_the_demo_pivots_survives_and_cleans_up(tmp_path):
         timeout=600,
     )
     assert demo.returncode == 0, demo.stderr
-    assert "broadcast_to_shuffle" in demo.stdout or "swap_sides" in demo.stdout
+    pivot_that_kept_slices = r"(broadcast_to_shuffle|swap_sides|reorder_joins)\W+[1-9]\d*\W+[1-9]"
+    assert re.search(pivot_that_kept_slices, demo.stdout)
     assert "SIGKILL" in demo.stdout and demo.stdout.count("The answer is the same") == 2
     assert not list(tmp_path.iterdir())

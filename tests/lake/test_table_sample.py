@@ -70,6 +70,13 @@ def test_a_sample_is_the_same_under_every_plan(client, table):
             result = client.run(joined, pivot_chaos=seed, **settings)
             assert sorted(id for (id,) in result.rows) == taken
             assert result.adaptations or not settings, "nothing pivoted"
+        for seed in range(3, 61):
+            result = client.run(joined, pivot_chaos=seed)
+            assert sorted(id for (id,) in result.rows) == taken
+            if any(pivot.slices_kept for pivot in result.adaptations):
+                break
+        else:
+            pytest.fail("nothing pivoted after a slice had committed")
 
 
 def test_samples_without_a_seed_differ_but_one_that_is_read_twice_does_not(client, name, tmp_path):
