@@ -206,6 +206,22 @@ def test_equality_deletes_are_refused_by_name(client, name, table):
     assert_fails(client, f"SELECT count(*) FROM {name}", "0A000", name, "equality delete")
 
 
+def test_an_equality_delete_under_void_partitions_is_refused_too(lake, client, name):
+    """Version 1 drops a partition field by making it void, and an upgrade leaves it so."""
+    schema, old = parcels(0, 0).schema, {"format-version": "1"}
+    table = lake.catalog.tables.create_table(f"freight.{name}", schema, properties=old)
+    table.update_spec().add_identity("depot").commit()
+    table.append(parcels(0, 3))
+    table.update_spec().remove_field("depot").commit()
+    table.transaction().upgrade_table_version(2).commit_transaction()
+    table.append(parcels(3, 3))
+    attach(lake, client, name)
+    assert [str(field.transform) for field in table.spec().fields] == ["void"]
+    equality = {"content": DataFileContent.EQUALITY_DELETES, "equality_ids": [1]}
+    iceberg.add_delete_file(table, pa.table({"id": [1]}), partition=Record(None), **equality)
+    assert_fails(client, f"SELECT count(*) FROM {name}", "0A000", name, "equality delete")
+
+
 def test_a_query_keeps_its_snapshot(lake, client, name, table):
     first, once = table.current_snapshot().snapshot_id, threading.Lock()
 

@@ -28,6 +28,7 @@ use iceberg_catalog_rest::{RestCatalog, RestCatalogBuilder};
 use parking_lot::Mutex;
 use pivotwell_catalog::{Statistics, TableDefinition};
 use pivotwell_protocol::{Bytes, Error, File, Format, Iceberg, Result, Rows, SqlState, causes};
+use tokio::sync::OnceCell;
 
 use self::normal_form::NormalForm;
 use super::access::{Place, Places};
@@ -63,6 +64,7 @@ struct Version {
     /// nothing has been written yet.
     snapshot: Option<(SnapshotRef, Table)>,
     deletes: deletes::Cache,
+    has_no_global_delete: OnceCell<()>,
 }
 
 impl Version {
@@ -91,7 +93,8 @@ impl Version {
             Ok((snapshot.clone(), restated.build().map_err(unreadable)?))
         };
         let snapshot = snapshot.map(in_normal_form).transpose()?;
-        Ok(Self { metadata, schema, form, snapshot, deletes: deletes::Cache::default() })
+        let (deletes, has_no_global_delete) = Default::default();
+        Ok(Self { metadata, schema, form, snapshot, deletes, has_no_global_delete })
     }
 }
 
@@ -185,6 +188,8 @@ impl Snapshot {
     /// The files that may have rows for which `predicate` holds, in the order of their names.
     async fn tasks(&self, predicate: Option<Predicate>) -> Result<Vec<FileScanTask>> {
         let Some((snapshot, table)) = &self.0.snapshot else { return Ok(Vec::new()) };
+        let check = || deletes::check_global(&self.0.metadata, snapshot, table);
+        self.0.has_no_global_delete.get_or_try_init(check).await?;
         let scan = table.scan().snapshot_id(snapshot.snapshot_id()).select_empty();
         let scan = predicate.into_iter().fold(scan, |scan, predicate| scan.with_filter(predicate));
         let scan = scan.with_concurrency_limit(MANIFESTS_AT_ONCE).build().map_err(unreadable)?;

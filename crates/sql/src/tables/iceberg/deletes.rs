@@ -8,7 +8,10 @@ use arrow::datatypes::Int64Type;
 use bytes::{Buf, Bytes};
 use futures::{FutureExt, StreamExt, TryStreamExt};
 use iceberg::scan::{FileScanTask, FileScanTaskDeleteFile};
-use iceberg::spec::{DataContentType, DataFileFormat};
+use iceberg::spec::{
+    DataContentType, DataFileFormat, ManifestContentType, SnapshotRef, TableMetadata,
+};
+use iceberg::table::Table;
 use itertools::Itertools;
 use parking_lot::Mutex;
 use parquet::arrow::ProjectionMask;
@@ -16,8 +19,10 @@ use parquet::arrow::arrow_reader::{ArrowReaderOptions, ParquetRecordBatchReaderB
 use pivotwell_protocol::{Error, Result, SqlState};
 use roaring::{MultiOps, RoaringTreemap};
 
+use super::unreadable;
 use crate::tables::access::Places;
 
+const EQUALITY_DELETE: &str = "an equality delete";
 const FILES_AT_ONCE: usize = 16;
 const VECTOR_MAGIC: &[u8] = b"\xd1\xd3\x39\x64";
 
@@ -43,11 +48,42 @@ pub fn check(file: &FileScanTaskDeleteFile) -> Result<()> {
             return Ok(());
         }
         (DataContentType::PositionDeletes, other) => format!("a delete file in the format {other}"),
-        _ => "an equality delete".into(),
+        _ => EQUALITY_DELETE.into(),
     };
-    Err(Error::unsupported(what)
-        .with_detail(format!("See {}.", file.file_path))
-        .with_hint("Compact the table, as with Spark's rewrite_data_files or Trino's optimize."))
+    Err(refusal(&what, &file.file_path))
+}
+
+/// An equality delete that was written with no partitioning applies to the files of every partitioning.
+/// The crate overlooks that where the fields were dropped by making them void, as version 1 does.
+pub async fn check_global(
+    metadata: &TableMetadata,
+    snapshot: &SnapshotRef,
+    table: &Table,
+) -> Result<()> {
+    let specs = metadata.partition_specs_iter();
+    let void = specs.filter(|spec| spec.is_unpartitioned() && !spec.fields().is_empty());
+    let void = void.map(|spec| spec.spec_id()).collect_vec();
+    if void.is_empty() {
+        return Ok(());
+    }
+    let list = table.manifest_list_reader(snapshot).load().await.map_err(unreadable)?;
+    for file in list.entries() {
+        if file.content != ManifestContentType::Deletes || !void.contains(&file.partition_spec_id) {
+            continue;
+        }
+        let manifest = table.manifest_reader().read(file).await.map_err(unreadable)?;
+        let mut live = manifest.entries().iter().filter(|entry| entry.is_alive());
+        if let Some(found) = live.find(|it| it.content_type() == DataContentType::EqualityDeletes) {
+            return Err(refusal(EQUALITY_DELETE, found.file_path()));
+        }
+    }
+    Ok(())
+}
+
+fn refusal(what: &str, location: &str) -> Error {
+    Error::unsupported(what)
+        .with_detail(format!("See {location}."))
+        .with_hint("Compact the table, as with Spark's rewrite_data_files or Trino's optimize.")
 }
 
 impl Cache {
