@@ -106,3 +106,19 @@ def test_a_later_value_that_its_inferred_type_would_change(
     client.execute(create(name, tmp_path, "CSV"))
     write(later=f"v\n{later}\n")
     assert_fails(client, f"SELECT v FROM {name}", "22P02", later, "later.csv", "Declare")
+
+
+@pytest.mark.parametrize("columns", ["", "(id INT, item TEXT)"])
+@pytest.mark.parametrize(
+    ("rows", "option", "items"),
+    [
+        ('1,5" pipe\n2,6" pipe\n', "'quote' '`'", ['5" pipe', '6" pipe']),
+        ('1,"a \\"big\\" box"\n', "'escape' '\\'", ['a "big" box']),
+    ],
+)
+def test_a_stray_quote_loses_nothing(client, name, write, tmp_path, columns, rows, option, items):
+    write(first=f"id,item\n{rows}")
+    client.execute(create(f"{name} {columns}", tmp_path, "CSV"))
+    assert_fails(client, f"SELECT count(*) FROM {name}", "22P04", "line 2", "quote")
+    client.execute(create(f"{name}_told {columns}", tmp_path, "CSV", f"OPTIONS ({option})"))
+    assert [row[1] for row in client.run(f"SELECT * FROM {name}_told ORDER BY id").rows] == items

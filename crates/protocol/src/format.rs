@@ -32,12 +32,15 @@ pub struct Csv {
     pub names: Vec<String>,
     /// Whether the columns' types were inferred. A value that one would change is then an error.
     pub is_inferred: bool,
+    /// Whether quotes must enclose a whole field. To `COPY` they may stand anywhere, as in PostgreSQL.
+    pub quotes_whole_fields: bool,
 }
 
 impl Default for Csv {
     fn default() -> Self {
-        let (null, names, is_inferred) = Default::default();
-        Self { header: false, delimiter: b',', quote: b'"', escape: b'"', null, names, is_inferred }
+        let (header, null, names, is_inferred, quotes_whole_fields) = Default::default();
+        let (delimiter, quote, escape) = (b',', b'"', b'"');
+        Self { header, delimiter, quote, escape, null, names, is_inferred, quotes_whole_fields }
     }
 }
 

@@ -68,7 +68,7 @@ impl Decoder {
         }
         absent.iter().for_each(|&place| texts[place].append_null());
         let (mut fields, mut is_text) = (0, true);
-        for_each_field(record.text, csv, unquoted, |value| {
+        let has_stray_quote = for_each_field(record.text, csv, unquoted, |value| {
             if let Some(&Some(place)) = places.get(fields) {
                 let keeps_spaces = *output.field(place).data_type() == DataType::Utf8View;
                 let value = value.map(|it| if keeps_spaces { it } else { it.trim_ascii() });
@@ -79,6 +79,14 @@ impl Decoder {
             fields += 1;
         });
         self.lines.push(record.line);
+        if has_stray_quote && self.csv.quotes_whole_fields {
+            let what = "a quote stands in the middle of a field";
+            return Err(bad_line(SqlState::BAD_COPY_FILE_FORMAT, file, record.line, what)
+                .with_hint(
+                    "If the file escapes quotes as Spark does, add OPTIONS ('escape' '\\'). \
+                 If it quotes nothing, give as 'quote' a character that it lacks.",
+                ));
+        }
         let what = match (fields, self.places.len()) {
             (found, wanted) if found != wanted => {
                 format!("expected {wanted} fields, found {found}")
@@ -150,12 +158,15 @@ pub fn places_in(header: &[String], names: &[String], file: &File) -> Result<Vec
 }
 
 /// Shows `visit` the value of each field of a whole `record`. `unquoted` is room to work in.
+///
+/// Returns whether any field is quoted only in part, apart from spaces around it.
 pub fn for_each_field(
     mut record: &[u8],
     csv: &Csv,
     unquoted: &mut Vec<u8>,
     mut visit: impl FnMut(Option<&[u8]>),
-) {
+) -> bool {
+    let mut has_stray_quote = false;
     loop {
         let mut was_quoted = false;
         unquoted.clear();
@@ -164,6 +175,7 @@ pub fn for_each_field(
             if record.get(end) != Some(&csv.quote) {
                 break end;
             }
+            has_stray_quote |= was_quoted || !record[..end].trim_ascii().is_empty();
             was_quoted = true;
             unquoted.extend_from_slice(&record[..end]);
             record = &record[end + 1..];
@@ -172,12 +184,13 @@ pub fn for_each_field(
             record = record.get(length + 1..).unwrap_or_default();
         };
         if was_quoted {
+            has_stray_quote |= !record[..end].trim_ascii().is_empty();
             unquoted.extend_from_slice(&record[..end]);
             visit(Some(unquoted));
         } else {
             visit(Some(&record[..end]).filter(|text| *text != csv.null.as_bytes()));
         }
-        let Some(rest) = record.get(end + 1..) else { return };
+        let Some(rest) = record.get(end + 1..) else { return has_stray_quote };
         record = rest;
     }
 }

@@ -41,6 +41,7 @@ pub async fn define(
     let files = find(table, Search::for_new_table(&table.format), lister).await?;
     let sample = Sample::of(&files, &csv, &lister.places).await?;
     csv.is_inferred = table.schema.fields().is_empty();
+    csv.quotes_whole_fields = !table.declared;
     let surveys = Survey::of_some(&files, &csv, &lister.places).await?;
     if csv.is_inferred {
         table.schema = infer(&surveys)?;
