@@ -17,10 +17,12 @@ use parquet::file::metadata::{
 use parquet::file::page_index::column_index::ColumnIndexMetaData;
 use parquet::file::statistics::Statistics;
 use parquet::schema::types::{ColumnDescPtr, SchemaDescriptor, Type as Node, TypePtr};
+use serde_json::Value;
 
 use crate::scan::Calendar;
 
 pub const INTERVAL_BYTES: i32 = 12;
+const SPARK_SCHEMA: &str = "org.apache.spark.sql.parquet.row.metadata";
 
 /// The schema of the result has the types in which the library is to decode. See [`meant`].
 pub fn interpret(footer: ParquetMetaData) -> Result<ArrowReaderMetadata> {
@@ -53,15 +55,20 @@ pub fn meant(footer: &ArrowReaderMetadata) -> SchemaRef {
     // A row group has the schema as it was written.
     let first = footer.metadata().row_groups().first();
     let leaves = first.map_or(footer.parquet_schema(), |group| group.schema_descr()).columns();
-    if leaves.iter().all(|leaf| meant_by(leaf).is_none()) {
+    let by_spark = noted_by_spark(footer.metadata().file_metadata());
+    let leaves: Vec<_> = match by_spark.filter(|noted| noted.len() == leaves.len()) {
+        Some(noted) => noted,
+        None => leaves.iter().map(meant_by).collect(),
+    };
+    if leaves.iter().all(Option::is_none) {
         return footer.schema().clone();
     }
-    let mut leaves = leaves.iter();
+    let mut leaves = leaves.into_iter();
     let fields = footer.schema().fields().iter().map(|field| meant_field(field, &mut leaves));
     Arc::new(Schema::new(fields.collect::<Vec<_>>()))
 }
 
-fn meant_field(field: &FieldRef, leaves: &mut std::slice::Iter<ColumnDescPtr>) -> FieldRef {
+fn meant_field(field: &FieldRef, leaves: &mut std::vec::IntoIter<Option<DataType>>) -> FieldRef {
     use DataType::*;
     let data_type = match field.data_type() {
         Struct(fields) => Struct(fields.iter().map(|it| meant_field(it, leaves)).collect()),
@@ -71,7 +78,7 @@ fn meant_field(field: &FieldRef, leaves: &mut std::slice::Iter<ColumnDescPtr>) -
         | FixedSizeList(item, _)
         | ListView(item)
         | LargeListView(item) => List(meant_field(item, leaves)),
-        other => leaves.next().and_then(meant_by).unwrap_or_else(|| other.clone()),
+        other => leaves.next().flatten().unwrap_or_else(|| other.clone()),
     };
     Arc::new(Field::clone(field).with_data_type(data_type))
 }
@@ -82,6 +89,27 @@ fn meant_by(leaf: &ColumnDescPtr) -> Option<DataType> {
         ConvertedType::INTERVAL => Some(DataType::Interval(IntervalUnit::MonthDayNano)),
         _ => None,
     }
+}
+
+/// Spark writes an interval as a plain count of microseconds or of months, and says so only in its own
+/// note of the schema. This has an entry for each leaf, if any of them may be an interval.
+fn noted_by_spark(file: &FileMetaData) -> Option<Vec<Option<DataType>>> {
+    fn leaves(own: &Value) -> Vec<Option<DataType>> {
+        if let Some(name) = own.as_str() {
+            return vec![name.strip_prefix("interval ").map(
+                |fields| match fields.starts_with("year") || fields.starts_with("month") {
+                    true => DataType::Interval(IntervalUnit::MonthDayNano),
+                    false => DataType::Duration(TimeUnit::Microsecond),
+                },
+            )];
+        }
+        let fields = own["fields"].as_array().into_iter().flatten().map(|field| &field["type"]);
+        let parts = ["elementType", "keyType", "valueType", "sqlType"].map(|part| own.get(part));
+        fields.chain(parts.into_iter().flatten()).flat_map(leaves).collect()
+    }
+    let note = file.key_value_metadata()?.iter().find(|note| note.key == SPARK_SCHEMA)?;
+    let schema = note.value.as_deref().filter(|schema| schema.contains("\"interval "))?;
+    Some(leaves(&serde_json::from_str(schema).ok()?))
 }
 
 /// The library drops the months of an interval, so it is told that they are plain bytes.

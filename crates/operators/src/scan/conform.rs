@@ -9,7 +9,7 @@ use arrow::array::{
     Array, ArrayRef, AsArray, FixedSizeBinaryArray, IntervalMonthDayNanoArray, ListArray, MapArray,
     StructArray, new_null_array,
 };
-use arrow::datatypes::{DataType, Fields, IntervalMonthDayNano};
+use arrow::datatypes::{DataType, Fields, IntervalMonthDayNano, IntervalUnit, TimeUnit};
 use bytes::Buf;
 use datafusion::common::{Result, exec_datafusion_err, exec_err};
 
@@ -47,6 +47,13 @@ pub(super) fn conform(
         }
         (FixedSizeBinary(INTERVAL_BYTES), _, Interval(_)) => {
             cast_strictly(&intervals(values.as_fixed_size_binary()), to)?
+        }
+        // Only in a file of Spark's does an integer fit an interval.
+        (Int32, _, Interval(_)) => {
+            cast_strictly(&cast_strictly(values, &Interval(IntervalUnit::YearMonth))?, to)?
+        }
+        (Int64, _, Interval(_) | Duration(_)) => {
+            cast(&cast_strictly(values, &Duration(TimeUnit::Microsecond))?, to)?
         }
         (Null, ..) => new_null_array(to, values.len()),
         _ => cast(values, to)?,

@@ -7,9 +7,9 @@ use std::sync::{Arc, LazyLock};
 
 use arrow::array::{ArrayRef, RecordBatch};
 use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
+use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{Result, internal_err};
-use datafusion::logical_expr::expr_rewriter::unnormalize_col;
-use datafusion::logical_expr::{self, LogicalPlan, col, table_scan};
+use datafusion::logical_expr::{self, Expr, LogicalPlan, col, table_scan};
 use datafusion::physical_expr::PhysicalExpr;
 use parking_lot::Mutex;
 use pivotwell_dialect::{UUID, optimize, raise, session_state};
@@ -52,11 +52,22 @@ fn plan(from: &DataType, to: &DataType) -> Result<Planned> {
     let schema = Arc::new(Schema::new(vec![Field::new("value", from.clone(), true)]));
     let cast = logical_expr::cast(col("value"), to.clone()).alias("cast");
     let query = table_scan(Some("file"), &schema, None)?.project([cast])?.build()?;
-    let cast = match optimize(&session_state(), query).map_err(raise)? {
-        LogicalPlan::Projection(it) if matches!(*it.input, LogicalPlan::TableScan(_)) => {
-            it.expr[0].clone()
+    let cast = computed_by(&optimize(&session_state(), query).map_err(raise)?)?;
+    Ok((schema.clone(), bind(&cast, &schema)?))
+}
+
+/// The only column of a plan, as one expression of the file's value.
+fn computed_by(plan: &LogicalPlan) -> Result<Expr> {
+    match plan {
+        LogicalPlan::TableScan(_) => Ok(col("value")),
+        LogicalPlan::Projection(node) => {
+            let below = computed_by(&node.input)?;
+            let inlined = node.expr[0].clone().unalias().transform_up(|part| match part {
+                Expr::Column(_) => Ok(Transformed::yes(below.clone())),
+                other => Ok(Transformed::no(other)),
+            });
+            Ok(inlined?.data)
         }
-        other => return internal_err!("a cast was planned as {other}"),
-    };
-    Ok((schema.clone(), bind(&unnormalize_col(cast.unalias()), &schema)?))
+        other => internal_err!("a cast was planned as {other}"),
+    }
 }
