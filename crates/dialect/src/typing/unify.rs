@@ -69,6 +69,9 @@ pub fn is_coarse(data_type: &DataType) -> bool {
 
 /// A constant can be too fine for milliseconds, or too far away for nanoseconds.
 fn holding_constants(target: DataType, operands: &[&mut Expr], types: &[DataType]) -> DataType {
+    if matches!(target, DataType::Time32(_)) && operands.iter().any(|operand| is_quoted(operand)) {
+        return DataType::Time64(TimeUnit::Nanosecond);
+    }
     let DataType::Timestamp(unit, zone) = &target else { return target };
     let may_not_fit = |operand: &Expr, from| match unit {
         TimeUnit::Nanosecond => {
