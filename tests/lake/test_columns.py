@@ -1,9 +1,11 @@
 """Files add columns over time, and a table takes them up unasked."""
 
 import concurrent.futures
+import json
 import os
 from decimal import Decimal
 
+import duckdb
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
@@ -127,3 +129,53 @@ def test_a_declared_type_is_reached_as_by_a_cast(client, name, tmp_path, value, 
     for table in tables:
         client.execute(f"DROP TABLE IF EXISTS {name}_as; {table}")
         assert client.run(f"SELECT v FROM {name}_as WHERE v IS NOT NULL").rows == expected, table
+
+
+@pytest.mark.parametrize("kind", ["PARQUET", "CSV"])
+def test_declared_limits_hold_for_what_is_read(client, name, tmp_path, kind):
+    def add(file: str, rows: str) -> None:
+        duckdb.sql(f"COPY (FROM (VALUES {rows}) AS t(id, port)) TO '{tmp_path}/{file}.{kind}'")
+
+    add("good", "(1, 'ÅES'), (2, NULL), (3, 'ÅES')")
+    client.execute(create(f"{name} (id INT NOT NULL, port VARCHAR(3))", tmp_path, kind))
+    client.execute(f"ANALYZE {name}")
+    both = f"SELECT count(*) FROM (SELECT * FROM {name} UNION SELECT 4, 'Oslo') AS both_sides"
+    assert client.run(both).rows == [(4,)]
+    add("bad", "(NULL, 'OSL'), (5, 'BGO')")
+    assert_fails(client, f"SELECT count(*) FROM {name} WHERE id IS NULL", "23502", "bad", '"id"')
+    add("bad", "(4, 'OSL'), (5, 'Bergen')")
+    assert_fails(client, f"SELECT max(port) FROM {name}", "22001", "bad", '"port"')
+
+
+def test_sparks_intervals_are_intervals(client, name, tmp_path):
+    def struct(**types) -> dict:
+        return {"type": "struct", "fields": [{"name": it, "type": types[it]} for it in types]}
+
+    hours = [25 * 3_600_000_000, -1, None]
+    lease = pa.array([14, -1, None], pa.int32())
+    rows = pa.table(
+        {"legs": [[{"n": 1, "wait": it}] for it in hours], "wait": hours, "lease": lease}
+    )
+    legs = {"type": "array", "elementType": struct(n="long", wait="interval hour")}
+    noted = struct(legs=legs, wait="interval day to second", lease="interval year to month")
+    with pq.ParquetWriter(tmp_path / "part-0.parquet", rows.schema, store_schema=False) as writer:
+        writer.write_table(rows)
+        writer.add_key_value_metadata(
+            {"org.apache.spark.sql.parquet.row.metadata": json.dumps(noted)}
+        )
+    client.execute(create(name, tmp_path))
+    client.execute(create(f"{name}_declared (wait INTERVAL, lease INTERVAL)", tmp_path))
+    for table in [name, f"{name}_declared"]:
+        sql = f"SELECT extract(epoch FROM wait), lease::text FROM {table} WHERE "
+        assert client.run(sql + "wait > '1 day'").rows == [(90_000, "1 year 2 mons")]
+        assert client.run(sql + "lease < '0'").rows == [(Decimal("-0.000001"), "-1 mons")]
+    nested = f"SELECT count(*) FROM {name} WHERE legs[1].wait = INTERVAL '25 hours'"
+    assert client.run(nested).rows == [(1,)]
+
+
+def test_a_time_in_milliseconds_meets_a_finer_constant(client, name, add):
+    add("a", id=[2], at=pa.array([1], pa.time32("ms")))
+    for test, rows in [("= {}", 0), (">= {}", 0), ("< {}", 1), ("IN ({}, '01:00')", 0)]:
+        for constant in ["'00:00:00.0015'", "TIME '00:00:00.0015'"]:
+            sql = f"SELECT count(*) FROM {name} WHERE at {test.format(constant)}"
+            assert client.run(sql).rows == [(rows,)], sql

@@ -92,3 +92,20 @@ def test_many_files_are_planned_without_their_footers(tmp_path):
                 assert everything == [(days * a_day[0], days * a_day[1])]
             os.link(tmp_path / "unfit.parquet", data / "t/day=19/unfit.parquet")
             assert_fails(client, "SELECT sum(n) FROM near", "42804", "unfit.parquet")
+
+
+@pytest.mark.parametrize(
+    ("first", "later", "declared"),
+    [("7", "007", "BIGINT"), ("7", "+7", "BIGINT"), ("2026-01-02", "20260102", "DATE")],
+)
+def test_an_inferred_type_changes_no_later_folder(client, name, tmp_path, first, later, declared):
+    def add(value: str) -> None:
+        (tmp_path / f"k={value}").mkdir()
+        duckdb.sql(f"COPY (SELECT 1 AS id) TO '{tmp_path}/k={value}/rows.parquet'")
+
+    add(first)
+    client.execute(create(name, tmp_path))
+    add(later)
+    assert_fails(client, f"SELECT k, count(*) FROM {name} GROUP BY k", "42804", f"k={later}")
+    client.execute(create(f"{name}_cast", tmp_path, clauses=f"PARTITIONED BY (k {declared})"))
+    assert client.run(f"SELECT count(*) FROM {name}_cast GROUP BY k").rows == [(2,)]

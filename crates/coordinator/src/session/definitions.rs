@@ -1,6 +1,5 @@
 //! The statements that change the catalog.
 
-use datafusion::logical_expr::{DdlStatement, LogicalPlan};
 use datafusion::sql::parser::Statement as Parsed;
 use datafusion::sql::sqlparser::ast;
 use pivotwell_protocol::{Error, Result};
@@ -64,11 +63,5 @@ async fn define(tables: &Tables, parsed: Parsed) -> Result<&'static str> {
             _ => Err(Error::internal("a statement defines no table")),
         };
     }
-    let state = tables.state_for(&parsed).await?;
-    match pivotwell_dialect::plan(&state, parsed).await? {
-        LogicalPlan::Ddl(DdlStatement::CreateExternalTable(create)) => {
-            tables.create_external(&create).await.map(|()| "CREATE TABLE")
-        }
-        _ => Err(Error::internal("a statement defines no table")),
-    }
+    tables.create_external(parsed).await.map(|()| "CREATE TABLE")
 }

@@ -200,7 +200,6 @@ fn external_table(create: &CreateExternalTable) -> Result<()> {
     for ColumnDef { name: _, data_type: written, options } in columns {
         data_type(written, Lengths::Outermost)?;
         for ColumnOptionDef { name: _, option } in options {
-            // As on PostgreSQL's foreign tables, `NOT NULL` is the writer's promise.
             if !matches!(option, ColumnOption::Null | ColumnOption::NotNull) {
                 return unsupported(format!("{option} in an external table"));
             }

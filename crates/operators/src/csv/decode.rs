@@ -10,7 +10,7 @@ use pivotwell_protocol::{Csv, Error, File, Result, SqlState};
 use super::infer::keeps;
 use super::{Record, bad_line, closing_quote, is_escape};
 use crate::batch::batch_of;
-use crate::scan::Cast;
+use crate::scan::{Cast, Rules};
 
 const SHOWN_CHARS: usize = 60;
 
@@ -18,6 +18,7 @@ pub struct Decoder {
     csv: Csv,
     cast: Cast,
     output: SchemaRef,
+    rules: Vec<Rules>,
     positions: Vec<usize>,
     /// For each field of a record of the current file, its place in the output if it has one.
     places: Vec<Option<usize>>,
@@ -33,11 +34,13 @@ impl Decoder {
     /// Records have all of `columns`, and batches those at `positions`.
     pub fn new(csv: Csv, columns: &Schema, positions: &[usize], cast: Cast) -> Result<Self> {
         let output = Arc::new(columns.project(positions).map_err(Error::internal)?);
+        let rules = output.fields().iter().map(|column| Rules::of(column)).collect();
+        let output = Rules::left_out(&output);
         let width = columns.fields().len();
         let places = (0..width).map(|field| positions.iter().position(|&at| at == field)).collect();
         let texts = positions.iter().map(|_| StringViewBuilder::new()).collect();
         let (positions, (absent, lines, unquoted)) = (positions.to_vec(), Default::default());
-        Ok(Self { csv, cast, output, positions, places, absent, texts, lines, unquoted })
+        Ok(Self { csv, cast, output, rules, positions, places, absent, texts, lines, unquoted })
     }
 
     /// The records that follow are of a file with this header. A part that begins with it need not say.
@@ -114,7 +117,10 @@ impl Decoder {
                 row.map_or(cause, |row| unfit(texts.value(row), column, file, lines[row]))
             })
         });
-        let columns = columns.collect::<Result<_>>()?;
+        let columns: Vec<_> = columns.collect::<Result<_>>()?;
+        for ((values, rules), column) in columns.iter().zip(&self.rules).zip(self.output.fields()) {
+            rules.check(values, column.name(), &file.location)?;
+        }
         batch_of(self.output.clone(), columns, lines.len()).map_err(Error::internal)
     }
 }

@@ -14,6 +14,7 @@ use pivotwell_protocol::{Error, File, SqlState};
 
 use super::files::fail;
 use super::julian::Calendar;
+use super::rules::Rules;
 
 /// In the metadata of a column that has an id: its names in files that have none, one a line.
 pub const MAPPED_NAMES: &str = "pivotwell:mapped_names";
@@ -38,6 +39,7 @@ pub(super) struct Binding {
     pub constants: Vec<ScalarValue>,
     /// The calendars of its leaves. None, if all are Gregorian.
     pub calendars: Vec<Vec<Calendar>>,
+    pub rules: Vec<Rules>,
     pub stored: Arc<Stored>,
 }
 
@@ -57,7 +59,8 @@ impl Binding {
                 let cause = format!("It is {found}, and the table has {}.", column.data_type());
                 return Err(unfit(&cause));
             }
-            let constant = match given.and_then(|(_, text)| text.clone()) {
+            let written = given.and_then(|(_, text)| text.as_deref());
+            let constant = match written {
                 Some(text) => {
                     let text: ArrayRef = Arc::new(StringViewArray::from(vec![text]));
                     (stored.cast)(&text, column.data_type())
@@ -65,11 +68,18 @@ impl Binding {
                 }
                 None => ScalarValue::try_new_null(column.data_type()),
             };
-            constants.push(constant.map_err(|cause| unfit(&cause.strip_backtrace()))?);
+            let constant = constant.map_err(|cause| unfit(&cause.strip_backtrace()))?;
+            if Rules::of(column).is_inferred_from_folders
+                && let Some(text) = written.filter(|text| *text != constant.to_string())
+            {
+                return Err(unfit(&format!("Its folder says {text}, which would be {constant}.")));
+            }
+            constants.push(constant);
             roots.push(root);
         }
         let calendars = roots.iter().map(|&root| calendars(footer, root)).collect();
-        Ok(Self { roots, constants, calendars, stored: stored.clone() })
+        let rules = stored.columns.fields().iter().map(|column| Rules::of(column)).collect();
+        Ok(Self { roots, constants, calendars, rules, stored: stored.clone() })
     }
 }
 

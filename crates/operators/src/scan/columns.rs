@@ -89,7 +89,7 @@ impl Columns {
         for (field, origin) in &mut self.fields {
             let data_type = shape.scan.fields.field(*field).data_type();
             let conform = |column| in_type(column, data_type, file, *field);
-            columns[*field] = Some(match origin {
+            let column = match origin {
                 Origin::Constant => {
                     conform(file.binding.constants[*field].to_array_of_size(rows)?)?
                 }
@@ -103,7 +103,11 @@ impl Columns {
                         false => conform(expand(&column, flat.data_type())?)?,
                     }
                 }
-            });
+            };
+            let name = file.binding.stored.columns.field(*field).name();
+            let location = &file.handle.file().location;
+            file.binding.rules[*field].check(&column, name, location).map_err(fail)?;
+            columns[*field] = Some(column);
         }
         Ok((columns, rows))
     }

@@ -96,7 +96,7 @@ pub fn padded_width(data_type: &ast::DataType) -> Option<u32> {
         .filter(|_| matches!(data_type, ast::DataType::Char(_) | ast::DataType::Character(_)))
 }
 
-fn length(data_type: &ast::DataType) -> Option<u32> {
+pub fn length(data_type: &ast::DataType) -> Option<u32> {
     use ast::DataType::{Char, CharVarying, Character, CharacterVarying, Varchar};
     match data_type {
         Char(None) | Character(None) => Some(1),

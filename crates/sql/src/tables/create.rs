@@ -3,10 +3,14 @@
 
 use std::sync::Arc;
 
-use arrow::datatypes::{Field, Schema};
-use datafusion::logical_expr::CreateExternalTable;
+use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
+use datafusion::logical_expr::{CreateExternalTable, DdlStatement, LogicalPlan};
+use datafusion::sql::parser::Statement;
+use datafusion::sql::sqlparser::ast::{ColumnDef, ColumnOption};
 use itertools::Itertools;
 use pivotwell_catalog::{Statistics, TableDefinition};
+use pivotwell_dialect::{folded, plan};
+use pivotwell_operators::scan::Rules;
 use pivotwell_protocol::{Bytes, Error, File, Format, Result, Rows, SqlState};
 
 use super::ddl::table_name;
@@ -14,14 +18,22 @@ use super::footer::{self, Density, Footer};
 use super::listing::Lister;
 use super::options::Options;
 use super::search::Search;
-use super::{Tables, csv, hive, iceberg, schema};
+use super::{Tables, constraints, csv, hive, iceberg, schema};
 use crate::statistics;
 
 /// Of a table with more files, the columns are those of the newest and of a sample of the rest.
 const MOST_FOOTERS: usize = 4096;
 
 impl Tables {
-    pub async fn create_external(&self, command: &CreateExternalTable) -> Result<()> {
+    pub async fn create_external(&self, statement: Statement) -> Result<()> {
+        let planned = plan(&self.state_for(&statement).await?, statement.clone()).await?;
+        let (
+            Statement::CreateExternalTable(written),
+            LogicalPlan::Ddl(DdlStatement::CreateExternalTable(command)),
+        ) = (&statement, &planned)
+        else {
+            return Err(Error::internal("a statement defines no table"));
+        };
         let name = table_name(&command.name)?;
         let (location, format) = (supported_location(command)?, format_of(command)?);
         if command.if_not_exists && self.0.catalog.table(&name).is_some() {
@@ -35,6 +47,7 @@ impl Tables {
         let schema = Arc::clone(command.schema.inner());
         let mut table = TableDefinition { name, location, schema, declared: false, format };
         let first = define(&mut table, &command.table_partition_cols, &lister).await?;
+        table.schema = with_rules(&table, &written.columns);
         let (or_replace, if_not_exists) = (command.or_replace, command.if_not_exists);
         self.off_the_runtime(move |shared| {
             let table = match shared.catalog.create_table(table, first, or_replace) {
@@ -47,6 +60,28 @@ impl Tables {
         })
         .await
     }
+}
+
+/// The table's columns, each with what its values are held to as they are read.
+fn with_rules(table: &TableDefinition, written: &[ColumnDef]) -> SchemaRef {
+    let is_partition =
+        |name| matches!(&table.format, Format::Parquet { partitions } if partitions.contains(name));
+    let fields = table.schema.fields().iter().map(|field| {
+        let rules = match written.iter().find(|it| folded(&it.name) == *field.name()) {
+            Some(column) => Rules {
+                is_required: column.options.iter().any(|it| it.option == ColumnOption::NotNull),
+                length: constraints::length(&column.data_type),
+                is_inferred_from_folders: false,
+            },
+            None => Rules {
+                is_inferred_from_folders: is_partition(field.name())
+                    && matches!(field.data_type(), DataType::Int64 | DataType::Date32),
+                ..Rules::default()
+            },
+        };
+        if rules == Rules::default() { Field::clone(field) } else { rules.on(field) }
+    });
+    Arc::new(Schema::new(fields.collect_vec()))
 }
 
 /// Completes `table`, which comes with the columns that the statement gave, if any.

@@ -14,6 +14,7 @@ use datafusion::physical_plan::ExecutionPlan;
 use parking_lot::RwLock;
 use pivotwell_catalog::{Catalog, Table};
 use pivotwell_dialect::{CATALOG, SCHEMA};
+use pivotwell_operators::scan::Rules;
 
 use super::PinnedTable;
 
@@ -100,7 +101,7 @@ impl SchemaProvider for Public {
 #[async_trait]
 impl TableProvider for Unlisted {
     fn schema(&self) -> SchemaRef {
-        Arc::clone(&self.0.definition.schema)
+        Rules::left_out(&self.0.definition.schema)
     }
 
     fn table_type(&self) -> TableType {

@@ -1,6 +1,5 @@
 //! A table of files, stored or external, as one query sees it.
 
-use std::collections::HashMap;
 use std::sync::Arc;
 
 use arrow::datatypes::{Field, Schema, SchemaRef};
@@ -11,6 +10,7 @@ use datafusion::logical_expr::{Expr, TableProviderFilterPushDown, TableType};
 use datafusion::physical_plan::ExecutionPlan;
 use futures::future::try_join_all;
 use pivotwell_catalog::{Statistics, Table};
+use pivotwell_operators::scan::Rules;
 use pivotwell_planner::query::ListedFile;
 use pivotwell_protocol::Format;
 
@@ -122,14 +122,16 @@ impl PinnedTable {
         }
         let definition = &self.table.definition;
         if let Format::Csv(csv) = &definition.format {
-            return Ok(program::Table::Csv { schema: self.schema(), csv: csv.clone() });
+            return Ok(program::Table::Csv { schema: definition.schema.clone(), csv: csv.clone() });
         }
         let schema = match &self.files {
             Files::InSnapshot(snapshot, _) => snapshot.columns_with_ids()?,
             _ if definition.declared => {
-                let declared = HashMap::from([(DECLARED.to_owned(), String::new())]);
-                let fields = definition.schema.fields().iter();
-                let fields = fields.map(|it| Field::clone(it).with_metadata(declared.clone()));
+                let fields = definition.schema.fields().iter().map(|field| {
+                    let mut field = Field::clone(field);
+                    field.metadata_mut().insert(DECLARED.to_owned(), String::new());
+                    field
+                });
                 Arc::new(Schema::new(fields.collect::<Vec<_>>()))
             }
             _ => Arc::clone(&definition.schema),
@@ -141,7 +143,7 @@ impl PinnedTable {
 #[async_trait]
 impl TableProvider for PinnedTable {
     fn schema(&self) -> SchemaRef {
-        Arc::clone(&self.table.definition.schema)
+        Rules::left_out(&self.table.definition.schema)
     }
 
     fn table_type(&self) -> TableType {

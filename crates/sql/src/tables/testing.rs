@@ -6,13 +6,12 @@ use std::sync::Arc;
 use arrow::array::{ArrayRef, RecordBatch};
 use datafusion::catalog::TableProvider;
 use datafusion::datasource::MemTable;
-use datafusion::logical_expr::{DdlStatement, LogicalPlan};
 use datafusion::prelude::SessionContext;
 use datafusion::sql::parser::Statement;
 use datafusion::sql::sqlparser::ast;
 use parquet::arrow::ArrowWriter;
 use pivotwell_catalog::Catalog;
-use pivotwell_dialect::{parse, plan, session_state, to_error};
+use pivotwell_dialect::{parse, session_state, to_error};
 use pivotwell_planner::query::ListedFile;
 use pivotwell_protocol::Result;
 
@@ -67,12 +66,7 @@ impl Site {
                 }
                 other => panic!("{other} defines nothing"),
             },
-            create => match plan(&self.tables.state_for(&create).await?, create).await? {
-                LogicalPlan::Ddl(DdlStatement::CreateExternalTable(create)) => {
-                    self.tables.create_external(&create).await
-                }
-                other => panic!("{other} defines nothing"),
-            },
+            create => self.tables.create_external(create).await,
         }
     }
 

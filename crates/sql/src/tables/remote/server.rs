@@ -12,6 +12,7 @@ use parking_lot::Mutex;
 use pivotwell_catalog::encoding::SentBatch;
 use pivotwell_catalog::{Statistics, Table, Users, Views};
 use pivotwell_dialect::to_error;
+use pivotwell_operators::scan::Rules;
 use pivotwell_planner::query::ListedFile;
 use pivotwell_protocol::{Error, File, Identity, Result};
 use serde::Serialize;
@@ -188,7 +189,7 @@ fn list_number(listed: &ListedFile) -> Option<usize> {
 }
 
 fn outline(table: &Arc<Table>) -> Outline {
-    let (name, schema) = (table.definition.name.clone(), table.definition.schema.clone());
+    let (name, schema) = (table.definition.name.clone(), Rules::left_out(&table.definition.schema));
     Outline { name, schema, rows: table.statistics.rows, bytes: table.statistics.bytes }
 }
 
