@@ -385,6 +385,16 @@ fn null_if(mut call: ScalarFunction, schema: &DFSchema) -> Result<Expr> {
         Some(first) if !is_quoted(first) => first.get_type(schema)?,
         _ => DataType::Null,
     };
+    // A moment that was widened to be compared cannot always be turned back.
+    if let [value, other] = &call.args[..]
+        && matches!(own, DataType::Date32 | DataType::Timestamp(..))
+        && !is_quoted(other)
+        && !value.is_volatile()
+        && other.get_type(schema)? != own
+    {
+        let is_equal = binary(value.clone(), Operator::Eq, other.clone(), schema)?;
+        return when(is_equal.is_not_true(), value.clone()).end();
+    }
     unify(call.args.iter_mut().collect(), schema, Meeting::Operator("="))?;
     call.args.iter_mut().try_for_each(|arg| unsign_zero(arg, schema))?;
     let result = coerce(Expr::ScalarFunction(call), schema)?;
