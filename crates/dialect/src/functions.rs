@@ -26,7 +26,8 @@ use std::hash::{Hash, Hasher};
 use std::sync::{Arc, LazyLock};
 
 use datafusion::arrow::array::{Array, ArrayRef, AsArray, RecordBatch, UInt64Array};
-use datafusion::arrow::compute::{max, partition, take};
+use datafusion::arrow::compute::kernels::zip::zip;
+use datafusion::arrow::compute::{is_not_null, max, partition, take};
 use datafusion::arrow::datatypes::{DataType, Field, FieldRef, Int64Type};
 use datafusion::common::{DFSchema, Result, ScalarValue, plan_err};
 use datafusion::logical_expr::{
@@ -66,7 +67,8 @@ use crate::error::raise;
 type Function = LazyLock<Arc<ScalarUDF>>;
 
 pub fn all() -> Vec<Arc<ScalarUDF>> {
-    let own = [&SINGLE_VALUE, &ROW, &NAMED_CAST, &MOST_FREQUENT, &BY_TEMPLATE].into_iter();
+    let own = [&SINGLE_VALUE, &ROW, &NAMED_CAST, &MOST_FREQUENT, &BY_TEMPLATE, &FIRST_PRESENT]
+        .into_iter();
     let all = own.chain(numeric::ALL).chain(conversion::ALL);
     let all = all.chain(text::ALL).chain(json::ALL).chain(picture::ALL).chain(pattern::ALL);
     let all = all.chain(sorting::ALL).chain(casts::ALL).chain(constraints::ALL);
@@ -113,6 +115,17 @@ pub static SINGLE_VALUE: Function = LazyLock::new(|| {
             }
             Ok(args[0].clone())
         },
+    );
+    Definition { is_strict: false, ..definition }.build()
+});
+
+/// `__first_present(a, b)` is `coalesce(a, b)`, and computes each of them exactly once.
+pub static FIRST_PRESENT: Function = LazyLock::new(|| {
+    let definition = Definition::new(
+        "__first_present",
+        |types| as_given(types).filter(|types| types.len() == 2),
+        |types| Ok(types[0].clone()),
+        |args, _| Ok(zip(&is_not_null(&args[0])?, &args[0], &args[1])?),
     );
     Definition { is_strict: false, ..definition }.build()
 });

@@ -41,14 +41,31 @@ pub fn guard_filtered(plan: LogicalPlan) -> Result<LogicalPlan> {
             }
             _ => (None, vec![]),
         };
-        // A volatile filter would choose other rows the second time.
-        if let Some(filter) = filter.filter(|filter| !filter.is_volatile()) {
+        if let Some(filter) = filter.and_then(repeatable) {
             for operand in operands.into_iter().filter(|it| can_fail_on_a_row(it)) {
                 *operand = when(filter.clone(), std::mem::take(operand)).end()?;
             }
         }
         Ok(call)
     })
+}
+
+/// What is true wherever `condition` is, and can be computed again. A volatile part would choose other
+/// rows the second time, and a subquery would run twice.
+#[recursive::recursive]
+fn repeatable(condition: &Expr) -> Option<Expr> {
+    match condition {
+        _ if !condition.is_volatile() && !contains(condition, is_subquery) => {
+            Some(condition.clone())
+        }
+        Expr::BinaryExpr(pair) if pair.op == Operator::And => {
+            repeatable(&pair.left).into_iter().chain(repeatable(&pair.right)).reduce(Expr::and)
+        }
+        Expr::BinaryExpr(pair) if pair.op == Operator::Or => {
+            Some(repeatable(&pair.left)?.or(repeatable(&pair.right)?))
+        }
+        _ => None,
+    }
 }
 
 /// Aggregates widen their arguments, which never fails.
@@ -87,11 +104,8 @@ struct Guards<'a> {
 }
 
 impl Guards<'_> {
-    /// A condition with a subquery of its own would repeat that, and a volatile one could change.
     fn assume(&mut self, condition: Expr) {
-        if !contains(&condition, is_subquery) && !condition.is_volatile() {
-            self.conditions.push(condition);
-        }
+        self.conditions.extend(repeatable(&condition));
     }
 
     fn within(&mut self, operand: &mut Expr) -> Result<()> {

@@ -22,7 +22,7 @@ use super::{composite, math, numbers, text, time};
 use crate::aggregates::{SUM_BIGINT, SUM_REAL};
 use crate::error::raise;
 use crate::functions::time::{INTERVAL, INTERVAL_SPAN};
-use crate::functions::{Decimal, MULTIPLY, ORDER_KEY, TO_BYTEA, TO_TEXT};
+use crate::functions::{Decimal, FIRST_PRESENT, MULTIPLY, ORDER_KEY, TO_BYTEA, TO_TEXT};
 use crate::local_time::casts_time;
 
 pub fn typed(expr: Expr, schema: &DFSchema) -> Result<Expr> {
@@ -434,5 +434,24 @@ fn function(mut call: ScalarFunction, schema: &DFSchema) -> Result<Expr> {
         }
         _ => {}
     }
-    coerce(Expr::ScalarFunction(call), schema)
+    coerce(Expr::ScalarFunction(call), schema).map(draw_once)
+}
+
+/// `coalesce` becomes a `CASE`, which tests an operand and then computes it again. A volatile one
+/// could be NULL the second time.
+fn draw_once(expr: Expr) -> Expr {
+    let mut call = match expr {
+        Expr::ScalarFunction(call) if matches!(call.name(), "coalesce" | "nvl") => call,
+        other => return other,
+    };
+    let any_of = |mut operands: Vec<Expr>| match operands.len() {
+        1 => operands.remove(0),
+        _ => datafusion::functions::core::coalesce().call(operands),
+    };
+    while let Some(at) = call.args.iter().rev().skip(1).position(Expr::is_volatile) {
+        let later = any_of(call.args.split_off(call.args.len() - 1 - at));
+        let volatile = call.args.remove(call.args.len() - 1);
+        call.args.push(FIRST_PRESENT.call(vec![volatile, later]));
+    }
+    any_of(call.args)
 }
