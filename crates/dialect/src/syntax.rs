@@ -139,7 +139,12 @@ fn name_operands(operation: &mut SetExpr) -> Result<()> {
     match operation {
         SetExpr::Select(select) => select_list::name(select, None, None)?,
         SetExpr::Values(values) => {
-            values.rows.iter_mut().flat_map(|row| row.iter_mut()).for_each(exprs::keep_cast)
+            values.rows.iter_mut().flat_map(|row| row.iter_mut()).for_each(exprs::keep_cast);
+            for at in 0..values.rows.first().map_or(0, |row| row.len()) {
+                exprs::hide_quoted(
+                    values.rows.iter_mut().filter_map(|row| row.get_mut(at)).collect(),
+                );
+            }
         }
         SetExpr::SetOperation { left, right, .. } => {
             name_operands(left)?;

@@ -143,7 +143,14 @@ fn leave_untyped(expr: &mut Expr) {
         }
         _ => return,
     };
-    if operands.iter().any(|operand| !matches!(operand, Expr::Value(_))) {
+    hide_quoted(operands)
+}
+
+/// Keeps the planner from taking the quoted constants among these for text, if others may have a type.
+pub fn hide_quoted(operands: Vec<&mut Expr>) {
+    let is_truth =
+        |it: &Expr| matches!(it, Expr::Value(it) if matches!(it.value, Value::Boolean(_)));
+    if operands.iter().any(|operand| !matches!(operand, Expr::Value(_)) || is_truth(operand)) {
         for constant in operands.into_iter().filter(|operand| quoted(operand).is_some()) {
             *constant = call(UNTYPED.name(), vec![take(constant)]);
         }
