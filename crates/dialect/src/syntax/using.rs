@@ -13,11 +13,12 @@ use std::mem;
 use std::ops::ControlFlow;
 use std::sync::Arc;
 
+use datafusion::arrow::datatypes::DataType;
 use datafusion::common::tree_node::Transformed;
 use datafusion::common::{self, Column, DFSchema, JoinType, NullEquality, Result};
 use datafusion::functions::expr_fn::coalesce;
 use datafusion::logical_expr::planner::RelationPlannerContext;
-use datafusion::logical_expr::{Expr, Join, LogicalPlan};
+use datafusion::logical_expr::{Expr, Join, LogicalPlan, lit, when};
 use datafusion::sql::sqlparser::ast::{
     self, JoinConstraint, JoinOperator, ObjectName, Query, Select, SetExpr, TableFactor,
     TableWithJoins, visit_expressions_mut,
@@ -224,7 +225,7 @@ fn join_using(
     let (mut first, mut same, mut rest) = (vec![], vec![], columns(joined.schema()));
     for (left, right) in keys {
         let namesakes = joined.schema().columns_with_unqualified_name(&left.name);
-        let (value, name) = merged(kind, left, right, &namesakes);
+        let (value, name) = merged(kind, left, right, &namesakes, joined.schema())?;
         rest.retain(|other| other.try_as_col().is_none_or(|other| *other != name));
         same.extend(namesakes.into_iter().map(|other| (name.clone().into(), other.into())));
         first.push(named(value, &name));
@@ -245,19 +246,45 @@ fn join_using(
 }
 
 /// The value of a shared column, and a name for it that sorts before its `namesakes`.
-fn merged(kind: JoinType, left: Column, right: Column, namesakes: &[Column]) -> (Expr, Column) {
+fn merged(
+    kind: JoinType,
+    left: Column,
+    right: Column,
+    namesakes: &[Column],
+    schema: &DFSchema,
+) -> Result<(Expr, Column)> {
+    let type_of = |key| schema.qualified_field_from_column(key).map(|(_, field)| field.data_type());
+    let must_widen = computes_otherwise(type_of(&left)?, type_of(&right)?);
+    // Typing gives it the type of both, and then only the first branch is left.
+    let widened = |own: Column, other: Column| when(lit(true), own.into()).otherwise(other.into());
     let least = namesakes.iter().min().unwrap_or(&left).clone();
     let value = match kind {
+        JoinType::Inner | JoinType::Left if must_widen => widened(left, right)?,
+        JoinType::Right if must_widen => widened(right, left)?,
         JoinType::Inner if least == right => right.into(),
         JoinType::Right => right.into(),
         JoinType::Full => coalesce(vec![left.into(), right.into()]),
         _ => Expr::Column(left),
     };
     if value.try_as_col() == Some(&least) {
-        return (value, least);
+        return Ok((value, least));
     }
     let table = least.relation.as_ref().map_or("", |table| table.table());
-    (value, Column::new(Some(common::TableReference::bare(format!(" {table}"))), least.name))
+    Ok((value, Column::new(Some(common::TableReference::bare(format!(" {table}"))), least.name)))
+}
+
+/// Whether equal values of these types give other results, as an integer and a decimal do when divided.
+fn computes_otherwise(a: &DataType, b: &DataType) -> bool {
+    let kind = |own: &DataType| match own {
+        _ if own.is_integer() => Some("integer"),
+        _ if own.is_decimal() => Some("numeric"),
+        _ if own.is_floating() => Some("float"),
+        DataType::Date32 => Some("date"),
+        DataType::Timestamp(_, None) => Some("timestamp"),
+        DataType::Timestamp(_, Some(_)) => Some("timestamptz"),
+        _ => None,
+    };
+    kind(a).zip(kind(b)).is_some_and(|(a, b)| a != b)
 }
 
 pub fn is_using_marker(join: &Join) -> bool {
