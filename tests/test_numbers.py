@@ -80,3 +80,12 @@ def test_a_numeric_column_of_no_scale_keeps_a_quotient_whole(engines):
         connection.execute("INSERT INTO shares VALUES (1.5), (1 / 3.0)")
         texts = connection.execute("SELECT share::text FROM shares ORDER BY share").fetchall()
         assert texts == [("0.33333333333333333333",), ("1.5",)]
+
+
+def test_a_column_may_be_called_key_or_index(engines):
+    for connection in engines:
+        connection.execute("CREATE TABLE pairs (key varchar(3), index numeric(4, 1))")
+        connection.execute("INSERT INTO pairs (key, index) VALUES ('a', 1.25)")
+        assert connection.execute("SELECT key, index FROM pairs").fetchall() == [
+            ("a", Decimal("1.3"))
+        ]

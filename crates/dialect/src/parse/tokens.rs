@@ -120,6 +120,13 @@ fn respell_end(tokens: &mut Vec<TokenWithSpan>) -> Result<()> {
             let span = tokens[count - 1].span;
             tokens.splice(count - 1.., words.into_iter().map(|it| TokenWithSpan { span, ..it }));
         }
+        // These begin a column, where the parser would read one of MySQL's indexes.
+        [_, Token::LParen | Token::Comma, Token::Word(name), Token::Word(_)]
+            if matches!(name.keyword, Keyword::INDEX | Keyword::KEY) =>
+        {
+            tokens[count - 2].token =
+                Token::Word(Word { keyword: Keyword::NoKeyword, ..name.clone() });
+        }
         // The parser would cast the whole test.
         [escape, constant, Token::DoubleColon, _]
             if is(escape, "escape")
