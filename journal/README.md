@@ -27,6 +27,7 @@ what holds now, and [the benchmarks](../benchmarks/README.md) have the latest fi
 | [Where do intervals get their order, and a session its zone?](time.md) | Both while planning: no operator has an interval as its key, and the zone is written into the plan. |
 | [How do we find wrong answers that we cannot think of?](second-judge.md) | With other engines' tests and random conditions, judged by PostgreSQL. All were where we had trusted a library. |
 | [How do we know that nothing is parsed and then ignored?](obeyed.md) | Each field of the tree has a verdict that the compiler asks for, and each keyword must survive printing. |
+| [What does a definition promise about files that others write?](declared-limits.md) | Limits are checked on the values that are read, and a line that readers disagree on is refused. |
 | [How does a view hide rows from a planner that reorders everything?](hiding-views.md) | What cannot fail goes in, a computed column keeps the rest out, and plans and counts are withheld whole. |
 | [Which subplans are computed once?](shared-subplans.md) | Volatile `WITH` queries by name, and equal aggregates by meaning. |
 | [What is a worker sent?](worker-loop.md) | Fragments of ids that it compiles itself, over one stream that is its incarnation. |

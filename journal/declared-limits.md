@@ -1,0 +1,47 @@
+# What does a definition promise about files that others write?
+
+## The problem
+
+About 600 whole statements were compared with PostgreSQL 15, and some 45 odd files with what their
+writers meant. Statements differed in few ways. Most of what was silently wrong lay where a table's
+definition meets a file:
+
+| File or definition | Gave |
+|---|---|
+| CSV lines `1,5" pipe` and `2,6" pipe` | One row |
+| Spark's CSV `"a \"big\" box"` | `a \big\ box` |
+| A later folder `k=007` beside `k=7` | One group |
+| `NOT NULL` and `VARCHAR(3)` on an external table | NULLs, and six characters |
+| Spark's `interval day to second` | A `bigint` of microseconds |
+| An Iceberg equality delete whose partition fields are all void | The deleted row |
+
+## Declared limits
+
+| Option | |
+|---|---|
+| Take them as the writer's promise, as PostgreSQL's foreign tables take `NOT NULL` | Accepted and not obeyed. |
+| Refuse them | Most published schemas have both, and could no longer be pasted in. |
+| **Check the values that are read** | Chosen. A count of NULLs a batch, and a look at the lengths of texts. |
+
+No plan relies on a limit, so rows that are skipped need no check. The limits travel in the metadata
+of a column's field, which the catalog and a query's program already carry, and plans never see them.
+The cost was not measured. A column with a length is expanded from its dictionary to be checked.
+
+## Quotes
+
+PostgreSQL lets a quote begin quoting anywhere, and `COPY` still does. Most other readers take a quote in
+the middle of a field for a plain character, and Spark escapes with a backslash. Nothing in a file says which
+its writer meant, so an external table refuses the line, and names the two options that settle it.
+
+## Wrong guesses
+
+- A filter on an interval's text, above a window that is partitioned by it, numbered rows otherwise than
+  PostgreSQL. That looked like our pushdown. It is PostgreSQL's, which moves the filter below the window
+  although `'1 day'` and `'24 hours'` are one partition.
+- A declared `INTERVAL` over a file's duration was thought to work, and failed with an internal error.
+  The test for Spark's intervals found that.
+
+## What stays
+
+A quotient has 20 decimals and must be below 10¹⁸, so `avg` of larger bigints is error 22003, and a quotient
+below 10⁻²⁰ is 0. A column has one scale, which is fixed before any value is seen.
