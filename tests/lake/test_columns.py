@@ -169,8 +169,9 @@ def test_sparks_intervals_are_intervals(client, name, tmp_path):
         sql = f"SELECT extract(epoch FROM wait), lease::text FROM {table} WHERE "
         assert client.run(sql + "wait > '1 day'").rows == [(90_000, "1 year 2 mons")]
         assert client.run(sql + "lease < '0'").rows == [(Decimal("-0.000001"), "-1 mons")]
-    nested = f"SELECT count(*) FROM {name} WHERE legs[1].wait = INTERVAL '25 hours'"
-    assert client.run(nested).rows == [(1,)]
+    for test in ["= INTERVAL '25 hours'", "= '25 hours'", "IN (INTERVAL '25 hours')"]:
+        nested = f"SELECT count(*) FROM {name} WHERE legs[1].wait {test}"
+        assert client.run(nested).rows == [(1,)], test
 
 
 def test_a_time_in_milliseconds_meets_a_finer_constant(client, name, add):

@@ -288,6 +288,8 @@ pub fn compare(
     };
     let key = |value: Expr| match wanted.0.is_nested() && has_order(&wanted.0) {
         true => ORDER_KEY.call(vec![value]),
+        // One of them is a duration from inside a list or a struct.
+        false if wanted.0 == INTERVAL => INTERVAL_SPAN.call(vec![value]),
         false => value,
     };
     Ok((key(convert(left, &types[0], &wanted.0)), key(convert(right, &types[1], &wanted.1))))
