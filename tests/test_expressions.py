@@ -96,9 +96,10 @@ def test_stored_characters_are_padded(both):
         assert [ours.columns(sql)[0] for sql in queries] == referee.answers(queries)
 
 
-def test_a_slice_of_several_dimensions_is_refused(connection):
+def test_what_would_mistake_the_dimensions_of_an_array_is_refused(connection):
     square = "(ARRAY[ARRAY[1, 2], ARRAY[3, 4]])"
-    for subscripts in ("[1:1][1:1]", "[1:2][2]", "[1][1:2]"):
+    items = [square + subscripts for subscripts in ("[1:1][1:1]", "[1:2][2]", "[1][1:2]", "[1]")]
+    for item in [*items, f"unnest({square})", f"* FROM unnest({square})"]:
         with pytest.raises(FeatureNotSupported):
-            connection.execute(f"SELECT {square}{subscripts}")
-    assert connection.execute(f"SELECT ({square}[2])[1:1]").fetchall() == [([3],)]
+            connection.execute(f"SELECT {item}")
+    assert connection.execute(f"SELECT {square}[2][1], (ARRAY[5])[1]").fetchall() == [(3, 5)]
