@@ -59,10 +59,7 @@ pub fn typed(expr: Expr, schema: &DFSchema) -> Result<Expr> {
             schema,
             Meeting::Operator("<="),
         )?,
-        Expr::InList(test) => {
-            let meeting = if test.list.len() > 1 { Meeting::List } else { Meeting::Operator("=") };
-            unify([&mut *test.expr].into_iter().chain(&mut test.list).collect(), schema, meeting)?
-        }
+        Expr::InList(test) => unify_list(test, schema)?,
         Expr::Like(test) => {
             *test.expr = text::like_subject(std::mem::take(&mut test.expr), &test.pattern, schema)?;
             *test.pattern = text::like_pattern(std::mem::take(&mut test.pattern), schema)?
@@ -351,6 +348,24 @@ fn one_by_one(test: InList, schema: &DFSchema) -> Result<Expr> {
     let tests = test.list.into_iter().map(equals).collect::<Result<_>>()?;
     let any = crate::algebra::balanced(tests, Expr::or).unwrap_or(lit(false));
     Ok(if test.negated { !any } else { any })
+}
+
+/// Items that meet as `real`s are compared with any other number as doubles, as by `=`.
+fn unify_list(test: &mut InList, schema: &DFSchema) -> Result<()> {
+    let own = test.expr.get_type(schema)?;
+    let exact = (own.is_integer() || own.is_decimal()).then(|| test.expr.as_ref().clone());
+    let meeting = if test.list.len() > 1 { Meeting::List } else { Meeting::Operator("=") };
+    unify([&mut *test.expr].into_iter().chain(&mut test.list).collect(), schema, meeting)?;
+    if let Some(exact) = exact
+        && test.expr.get_type(schema)? == DataType::Float32
+    {
+        *test.expr = convert(exact, &own, &DataType::Float64);
+        for item in &mut test.list {
+            let from = item.get_type(schema)?;
+            *item = convert(std::mem::take(item), &from, &DataType::Float64);
+        }
+    }
+    Ok(())
 }
 
 fn unify_case(case: &mut Case, schema: &DFSchema) -> Result<()> {
