@@ -46,7 +46,6 @@ pub struct Costs {
     pub broadcast_limit: Bytes,
     /// Unset in the reference run, whose workers also take all joins in their planned order.
     pub adaptive: bool,
-    pub multiway: bool,
 }
 
 /// One input of a join.
@@ -69,12 +68,7 @@ impl Costs {
         // A hash table takes up to twice its rows' size, and several are in use at once.
         let from_budget = Bytes(capacity.worker_memory.0 / 16);
         let broadcast_limit = settings.broadcast_limit.unwrap_or(from_budget);
-        Self {
-            capacity,
-            broadcast_limit,
-            adaptive: settings.adaptive,
-            multiway: settings.adaptive && settings.multiway,
-        }
+        Self { capacity, broadcast_limit, adaptive: settings.adaptive }
     }
 
     pub fn slots(&self) -> usize {

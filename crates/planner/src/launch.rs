@@ -286,7 +286,7 @@ impl Planner {
                 continue;
             }
             let mut fragment = pipeline.fragment(sink.clone());
-            if self.costs.multiway {
+            if self.costs.adaptive {
                 fragment.multiways = multiway::runs(&fragment.steps, &self.facts);
             }
             let at_least = match &mut self.chaos {

@@ -94,7 +94,7 @@ impl<'a> Search<'a> {
             neighbours,
             references,
             written: written.collect(),
-            cycle: if costs.multiway { cycles::cyclic_core(graph) } else { 0 },
+            cycle: if costs.adaptive { cycles::cyclic_core(graph) } else { 0 },
             attached,
             inlets: sparing::inlets(graph),
         }

@@ -13,9 +13,6 @@ pub struct Settings {
     pub file_statistics: bool,
     /// Off: no samples are taken, so the planner learns only from work that counts.
     pub sampling: bool,
-    /// Two rival ways to make the order of joins matter less, while they are compared.
-    pub multiway: bool,
-    pub reduce_first: bool,
     /// The factor between estimate and count that asks for a new plan.
     pub divergence_threshold: f64,
     /// The largest side that may be broadcast. `None` derives it from the workers' budget.
@@ -32,8 +29,6 @@ impl Default for Settings {
             adaptive: true,
             file_statistics: true,
             sampling: true,
-            multiway: true,
-            reduce_first: false,
             divergence_threshold: 4.0,
             broadcast_limit: None,
             join_strategy: JoinStrategy::Auto,

@@ -375,8 +375,6 @@ fn random_settings(random: &mut Random) -> Settings {
         adaptive: random.random_bool(0.9),
         file_statistics: random.random(),
         sampling: true,
-        multiway: true,
-        reduce_first: false,
         divergence_threshold: if random.random_bool(0.2) { 1.1 } else { 4.0 },
         broadcast_limit: random.random_bool(0.4).then(|| Bytes(1 << random.random_range(4..26))),
         join_strategy: [JoinStrategy::Auto, JoinStrategy::Broadcast, JoinStrategy::Shuffle]

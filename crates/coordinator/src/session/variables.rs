@@ -98,18 +98,6 @@ const VARIABLES: &[Variable] = &[
         |all| show_switch(all.settings.sampling),
     ),
     typed(
-        "pivotwell.multiway",
-        "on or off",
-        |all, text| switch(text).map(|on| all.settings.multiway = on),
-        |all| show_switch(all.settings.multiway),
-    ),
-    typed(
-        "pivotwell.reduce_first",
-        "on or off",
-        |all, text| switch(text).map(|on| all.settings.reduce_first = on),
-        |all| show_switch(all.settings.reduce_first),
-    ),
-    typed(
         "pivotwell.divergence_threshold",
         "a factor of at least 1",
         |all, text| {

@@ -129,8 +129,7 @@ pub fn runtime_filter(situation: &Situation<'_>, site: &Site<'_>) -> Option<Pivo
     };
     let mut courier = Courier {
         situation,
-        insists: situation.settings.reduce_first
-            || situation.chaos.is_some_and(|chaos| chaos.insists(join.id)),
+        insists: situation.chaos.is_some_and(|chaos| chaos.insists(join.id)),
         next_broadcast: situation.next_broadcast,
         narrowings: Vec::new(),
     };
