@@ -20,7 +20,7 @@ from harness import namespaces, paths
 from harness.cluster import Cluster, Node, wait_until
 from harness.namespaces import Namespace, run
 
-_COORDINATOR = "10.77.255.254"
+_COORDINATOR = "198.18.255.254"
 _WORKER_HTTP = "127.0.0.1:7002"
 #: Short, so that a worker that has used up its share is not taken for a silent one.
 _PERIOD_MICROSECONDS = 20_000
@@ -65,7 +65,7 @@ class Machine:
     """What one worker runs on."""
 
     def __init__(self, number: int, speed: float, shape: Shape, group: Path, hub: Namespace):
-        self.address = f"10.77.{number // 250}.{number % 250 + 1}"
+        self.address = f"198.18.{number // 250}.{number % 250 + 1}"
         self.zone = f"zone-{number // shape.workers_a_zone}"
         self.group = group / str(number)
         self._port, self._hub = f"port{number}", hub

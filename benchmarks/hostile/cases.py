@@ -31,7 +31,7 @@ class Case:
             db.execute("SET enable_progress_bar = false")
             # `pick` is even in [0, n), `chance` is even in [0, 1), and `skewed` favours low values.
             db.execute("""
-                CREATE MACRO pick(i, salt, n) AS (hash(i * 1009 + salt) % n)::int;
+                CREATE MACRO pick(i, salt, n) AS (hash(i * 1009 + salt) % n::ubigint)::int;
                 CREATE MACRO chance(i, salt) AS (hash(i * 1009 + salt) % 1000000007) / 1000000007;
                 CREATE MACRO skewed(i, salt, n, power) AS floor(n * chance(i, salt) ** power)::int
             """)
