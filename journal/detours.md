@@ -33,6 +33,10 @@ since gone to disk is cut into other frames, and a mistake there would be a wron
 - **Sparing readers let second attempts start without their inputs.** A task that had built its broadcast
   went on after the holder's loss, was raced, and its rivals failed twelve times.
 
+A worker whose attempts had waited for a cut link lost their races, was remembered as slow, and then got no task, though
+it was `active`. The test missed that for as long as it looked at processor time, which an idle worker uses too. It now counts
+attempts, and a newly broken link wipes a worker's slowness.
+
 ## A slow holder
 
 A worker that is slow in everything already gets few slices, and so holds little. One that is slow only in

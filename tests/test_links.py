@@ -3,13 +3,15 @@
 import concurrent.futures
 import contextlib
 import itertools
+import re
 
 import psycopg
 import pytest
 
 from harness import disks, namespaces
 from harness.client import Client
-from harness.cluster import Cluster, wait_until
+from harness.cluster import Cluster, Node, wait_until
+from harness.web import ask
 from tests.checker import network
 
 ROWS = 4_000_000
@@ -25,6 +27,8 @@ def whole(tmp_path_factory):
         pytest.skip(f"partitions cannot be made: {obstacle}")
     folder = tmp_path_factory.mktemp("cluster")
     with namespaces.private(), Cluster(folder, workers=6, slots=1) as cluster:
+        for port, worker in enumerate(cluster.workers, 9100):
+            worker.command = [*worker.command, "--http", f"127.0.0.1:{port}"]
         network.tell_apart(cluster)
         wait_until(lambda: cluster.active_workers() == 6, "the workers")
         with cluster.connect() as connection:
@@ -48,6 +52,11 @@ def workers(cluster: Cluster) -> list[tuple[str, int]]:
     return [("active" if state == "retired" else state, links) for state, links in rows]
 
 
+def attempts(worker: Node) -> int:
+    page = ask(worker.command[-1], "/metrics").text
+    return sum(map(int, re.findall(r"^pivotwell_worker_attempts_total\S* (\d+)$", page, re.M)))
+
+
 def join(cluster: Cluster, strategy: str = "shuffle") -> int:
     """Returns how many attempts were retried."""
     with contextlib.closing(Client(cluster)) as client:
@@ -65,9 +74,9 @@ def test_joins_go_round_cut_links_with_all_their_workers(cluster):
     ring = zip(cluster.workers, cluster.workers[1:] + cluster.workers[:1], strict=True)
     with network.cut(ring):
         join_until(cluster, [("active", 2)] * 6)
-        before = {worker.name: worker.processor_seconds for worker in cluster.workers}
+        before = {worker.name: attempts(worker) for worker in cluster.workers}
         assert [join(cluster, strategy) for strategy in ("shuffle", "broadcast")] == [0, 0]
-        assert all(worker.processor_seconds > before[worker.name] for worker in cluster.workers)
+        assert all(attempts(worker) > before[worker.name] for worker in cluster.workers)
 
 
 def test_a_group_that_reaches_only_the_coordinator_is_left_out_and_serves_its_files(cluster):

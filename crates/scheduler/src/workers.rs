@@ -343,7 +343,13 @@ impl Workers {
                 detours.push((id, addresses.collect()));
             }
             let now = (cut_off.contains(&id), self.links.broken_from(id) as u32, chosen);
-            self.update(id, |it| (it.cut_off, it.broken_links, it.detours) = now);
+            self.update(id, |it| {
+                // It has lost races while it waited for that link, which it now goes round.
+                if now.1 > it.broken_links {
+                    it.slowness = Slowness::default();
+                }
+                (it.cut_off, it.broken_links, it.detours) = now;
+            });
         }
         Some(Review { before, cut_off, detours })
     }
