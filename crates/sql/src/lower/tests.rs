@@ -133,7 +133,8 @@ async fn unnesting_leaves_the_list_for_those_who_read_it() {
     let lists = "(SELECT make_array(id, id + 1) AS l, struct(id, name) AS s FROM customers)";
     let plan = plan(&format!("SELECT l, unnest(l), unnest(s) FROM {lists}")).await;
     assert!(plan.contains("unnest"), "{plan}");
-    lowered("SELECT unnest(unnest([[1], [2, 3]])), unnest([[4]])").await;
+    let nested = "(SELECT [[1], [2, 3]] AS a, [[4]] AS b)";
+    lowered(&format!("SELECT unnest(unnest(a)), unnest(b) FROM {nested}")).await;
 }
 
 #[tokio::test]
