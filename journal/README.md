@@ -9,6 +9,8 @@ what holds now, and [the benchmarks](../benchmarks/README.md) have the latest fi
 | Question | Outcome |
 |---|---|
 | [How can a running join change its plan?](remaining-work.md) | The plan is rewritten to be only the work that remains, so a pivot has nothing to compensate. |
+| [What saves a query when the sample is wrong?](running-joins.md) | Each running slice is projected by itself, a half-written exchange can be split at, and changes are earned with work. |
+| [How can the order matter less?](order-matters-less.md) | Each row chooses its next join, which cures cycles. Reducing all inputs first was built and taken out. |
 | [What runs first?](what-runs-first.md) | Scouts, and then build sides. Under random lies TPC-H moved 3.3 GB, against 16.3 with all at once. |
 | [Which join order survives being wrong?](join-order.md) | An exhaustive search of bushy trees, on each key's domain. A rule for calendars was built and taken out. |
 | [Where did a lie outlive the counts?](regret.md) | In eight places, found by comparing plans on a new schema. A trial now counts what runtime filters leave. |

@@ -53,7 +53,8 @@ coordinator and its children together. Context switches are from `perf stat`.
 | In an external table | 5.02 ms | 6.12 ms | 45 | 56 |
 | A join of both | 5.68 ms | 6.65 ms | 50 | 72 |
 
-The aim is 1 ms of elapsed time on a quiet machine. The same command gives that.
+The aim is 1 ms of elapsed time on a quiet machine. There, fully optimized, `ff0ec84` added to `0e7f972` in three runs
+0.16 to 0.17 ms without a table, 0.43 to 0.61 on a stored one, 0.54 to 0.82 on an external one, and 0.75 to 0.91 for the join.
 
 ## Under attack
 

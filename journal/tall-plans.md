@@ -30,6 +30,9 @@ connection took meanwhile.
 
 The chain that we began with takes 0.6 s in all, from 12.7.
 
+Weighing running joins again brought the square back: 200 chained `EXCEPT ALL` took over 230 s. Copying the plan once,
+and not at each level, made that 36 s. Leaving joins that wait for more than 16 aggregations or sorts to a later review made it 2.
+
 ## Left
 
 Nothing bounds a step of the scheduler by the clock. The limits on a statement do, by these figures,
