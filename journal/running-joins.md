@@ -65,6 +65,9 @@ long or the catalog has been caught out.
 - The same again, for strategies. A filter outside a scan was counted only by the exchange above it. Going to a
   broadcast dissolved that exchange and the count with it, so the join went back, a dozen times. Filters now
   remember what they kept, and no strategy changes twice in one review.
+- One surprise made the next harder to see. The first of eight dense slices raised an estimate to 14 million rows, too
+  few for a change, and the other seven then had to quadruple *that*. The change came late, or never. A stage that has
+  overflowed now reports every count, and is weighed again at each growth by half.
 - We took a join graph to be what lies between joins. A filter above the top join, and any computed column in
   a view or a derived table, were walls that left the explosion where it was, at 3 to 12 times the cost. Filters are now
   taken in, and computed columns are lifted or sunk (`translate/projections.rs`).

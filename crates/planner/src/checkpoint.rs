@@ -17,6 +17,9 @@ use crate::planner::Planner;
 /// So many rows say something of a stage, even before its slices are a fair sample of it.
 pub const ROWS_TO_JUDGE: f64 = 100_000.0;
 
+/// An exchange that has once outgrown its estimate is weighed again each time it grows by this much.
+const FURTHER_GROWTH: f64 = 1.5;
+
 /// Why the plan is reconsidered.
 #[derive(Clone, Debug, Default)]
 pub struct Trigger {
@@ -180,15 +183,24 @@ impl Planner {
         }
         self.facts.observe_width(&columns, committed);
         let projected = self.facts.size(rows, &columns);
-        let diverged = self.compare(expected, projected, |planner| {
+        let reason = |planner: &Self| {
             format!(
                 "{} has {} rows so far, on course for {rows:.0} and not {}",
                 planner.describe_exchange(target),
                 (committed.rows.0 as f64).max(so_far),
                 expected.rows
             )
-        });
+        };
+        let growth = rows / (expected.rows.0 as f64).max(1.0);
+        let mut diverged = self.compare(expected, projected, reason);
+        if self.stages[id.index()].overflowed && growth > FURTHER_GROWTH && !diverged {
+            let trigger =
+                Trigger { reason: reason(self), estimated: Some(expected), observed: projected };
+            self.surprise.get_or_insert(trigger);
+            diverged = true;
+        }
         if diverged {
+            self.stages[id.index()].overflowed |= growth > 1.0 && rows > ROWS_TO_JUDGE;
             self.facts.exchange_mut(target).expected = projected;
         }
         diverged

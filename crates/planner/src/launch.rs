@@ -356,6 +356,7 @@ impl Planner {
             forecast: Forecast::new(rows),
             expected_work: expected.work(),
             straggler: None,
+            overflowed: false,
             scan: scan.map(|scan| scan.id),
             estimated_source_rows: pipeline.source_rows,
             planned_fanouts: pipeline.fanouts.clone(),

@@ -244,7 +244,7 @@ impl Planner {
         self.settings.adaptive
             && stage.running
             && !stage.committed[slice]
-            && (overflows || !counts.joins.is_empty())
+            && (overflows || stage.overflowed || !counts.joins.is_empty())
     }
 
     /// An attempt that has not committed, and perhaps never will, has counted this much.

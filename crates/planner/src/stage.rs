@@ -70,6 +70,8 @@ pub struct Launched {
     pub expected_work: f64,
     /// A slice whose last report showed it to hold the stage up.
     pub straggler: Option<usize>,
+    /// It was seen to write far more than expected. More such slices may follow, so it is watched closely.
+    pub overflowed: bool,
     pub scan: Option<ScanId>,
     pub estimated_source_rows: f64,
     /// For each join step, its estimated rows out for each probe row: at launch, and now.
