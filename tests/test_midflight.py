@@ -96,9 +96,10 @@ def shared(tmp_path_factory) -> Iterator[Database]:
 
 @pytest.fixture
 def damageable(shared) -> Iterator[Database]:
-    """Its first worker is as good as new after each test."""
+    """Its workers are as good as new after each test."""
     yield shared
-    shared.cluster.restart(shared.cluster.workers[0])
+    for worker in shared.cluster.workers:
+        shared.cluster.restart(worker)
     wait_for_workers(shared)
 
 
@@ -133,8 +134,9 @@ def test_the_order_changes_after_the_client_has_rows(damageable, fault):
     struck_at = []
 
     def strike() -> None:
-        if fault:
-            getattr(damageable.cluster.workers[0], fault)()
+        """Three of the four, since any one of them may hold nothing that is still needed."""
+        for worker in damageable.cluster.workers[:3] if fault else []:
+            getattr(worker, fault)()
         struck_at.append(datetime.now(UTC))
 
     sql = f"SELECT e.i, l.h, {PADDING} FROM {LEGS}"
@@ -144,6 +146,7 @@ def test_the_order_changes_after_the_client_has_rows(damageable, fault):
     assert 0 < pivot.rows_streamed < len(result.rows)
     assert pivot.slices_kept and pivot.slices_remaining
     assert pivot.occurred_at > struck_at[0]
+    assert result.record.attempts_retried or not fault
 
 
 @pytest.mark.parametrize("fault", [None, "kill", "pause"])

@@ -51,7 +51,8 @@ pub struct Witness {
     /// For each join: its changes that work must pay for, and those of strategy on its present sides.
     paid: BTreeMap<Option<JoinId>, usize>,
     strategies: BTreeMap<Option<JoinId>, usize>,
-    last_swaps: BTreeMap<Option<JoinId>, (Option<Size>, Size)>,
+    /// The counts on which each join has changed sides.
+    swaps: Vec<(Option<JoinId>, Option<Size>, Size)>,
     rows_handled: u64,
 }
 
@@ -78,7 +79,7 @@ impl Witness {
             pivots: BTreeMap::new(),
             paid: BTreeMap::new(),
             strategies: BTreeMap::new(),
-            last_swaps: BTreeMap::new(),
+            swaps: Vec::new(),
             rows_handled: 0,
         }
     }
@@ -158,10 +159,11 @@ impl Witness {
         if pivot.kind != PivotKind::SwapSides {
             return Ok(());
         }
-        let last = self.last_swaps.insert(pivot.join, (pivot.estimated, pivot.observed));
-        let has_news = last.is_none_or(|last| {
-            last != (pivot.estimated, pivot.observed) && !pivot.reason.contains("pivot_chaos")
-        });
+        let swap = (pivot.join, pivot.estimated, pivot.observed);
+        let is_first = self.swaps.iter().all(|it| it.0 != pivot.join);
+        let has_news =
+            is_first || !self.swaps.contains(&swap) && !pivot.reason.contains("pivot_chaos");
+        self.swaps.push(swap);
         require(has_news, || format!("a join changed sides again for no new count: {pivot:?}"))
     }
 
