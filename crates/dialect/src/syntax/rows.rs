@@ -1,8 +1,10 @@
 //! Comparisons of rows, such as `(a, b) < (1, 2)` and `(a, b) IN (SELECT …)`.
 
+use std::ops::ControlFlow;
+
 use datafusion::sql::sqlparser::ast::{
     BinaryOperator, Expr, FunctionArguments, Ident, Query, SelectItem, SetExpr, TableAlias,
-    TableFactor, UnaryOperator,
+    TableFactor, UnaryOperator, Value, visit_expressions,
 };
 use pivotwell_protocol::{Error, Result, SqlState};
 
@@ -127,10 +129,29 @@ pub fn row_in_list(row: &Expr, list: Vec<Expr>, negated: bool) -> Result<Expr> {
 
 pub fn is_written_out(operand: &Expr, set: &Expr) -> bool {
     match set {
-        Expr::Array(array) => !array.elem.is_empty(),
+        Expr::Array(array) => !array.elem.is_empty() && !is_of_numbers(operand, &array.elem),
         Expr::Subquery(_) => matches!(operand, Expr::Tuple(_)),
         _ => false,
     }
+}
+
+/// An array's numbers keep their own type, while beside a `real` those of `IN` become `real`s.
+fn is_of_numbers(operand: &Expr, items: &[Expr]) -> bool {
+    let has = |item: &Expr, test: fn(&Value) -> bool| {
+        let search = visit_expressions(item, |part| match part {
+            Expr::Value(constant) if test(&constant.value) => ControlFlow::Break(()),
+            _ => ControlFlow::Continue(()),
+        });
+        search.is_break()
+    };
+    let is_open = |it: &Expr| {
+        matches!(it, Expr::Tuple(_))
+            || super::macros::quoted(it).is_some()
+            || has(it, |value| matches!(value, Value::Placeholder(_)))
+    };
+    !is_open(operand)
+        && !items.iter().any(is_open)
+        && items.iter().any(|item| has(item, |value| matches!(value, Value::Number(..))))
 }
 
 /// `= ANY` and `<> ALL`, as `IN` and `NOT IN`.

@@ -133,6 +133,11 @@ fn lists_and_items(function: &str) -> &'static str {
 /// Gives a call's lists and items their types. Returns what it stands for, if that is another.
 pub fn function(call: &mut ScalarFunction, schema: &DFSchema) -> Result<Option<Expr>> {
     if call.name() == "any_item"
+        && let [list, value, _] = &mut call.args[..]
+    {
+        widen_beside_reals(list, value, schema)?;
+    }
+    if call.name() == "any_item"
         && let [Expr::ScalarFunction(list), value, Expr::Literal(symbol, _)] = &call.args[..]
         && is_written_out(list)
         && !value.is_volatile()
@@ -185,6 +190,22 @@ pub fn function(call: &mut ScalarFunction, schema: &DFSchema) -> Result<Option<E
         }
     }
     Ok(None)
+}
+
+/// A `real` and an exact number are compared as doubles.
+fn widen_beside_reals(list: &mut Expr, value: &mut Expr, schema: &DFSchema) -> Result<()> {
+    let (of_list, own) = (list.get_type(schema)?, value.get_type(schema)?);
+    let is_exact = |it: &DataType| it.is_integer() || it.is_decimal();
+    match (item_type(&of_list), &own) {
+        (Some(item), DataType::Float32) if is_exact(item) => {
+            *list = expr::convert(std::mem::take(list), &of_list, &list_of(&DataType::Float64));
+        }
+        (Some(DataType::Float32), own) if is_exact(own) => {
+            *value = expr::convert(std::mem::take(value), own, &DataType::Float64);
+        }
+        _ => {}
+    }
+    Ok(())
 }
 
 /// As plain comparisons, by which a scan can skip.
