@@ -12,6 +12,7 @@ from decimal import Decimal
 from pathlib import Path
 
 import duckdb
+import psycopg
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
@@ -250,3 +251,23 @@ def test_a_least_float_that_is_nan_or_the_wrong_zero(written, tmp_path, least, c
     pq.write_table(pa.table({"c": [math.nan, least, 3.0]}), file)
     forge(file, struct.pack("<d", least), struct.pack("<d", claimed))
     assert count(written, file, condition) == 1
+
+
+@pytest.mark.parametrize(
+    "value",
+    [
+        "'infinity'::date",
+        "'-infinity'::timestamp",
+        "'infinity'::timestamptz",
+        "['-infinity'::date]",
+    ],
+)
+@pytest.mark.parametrize("rows", [1, 1_000])
+def test_duckdbs_infinity_is_refused(written, tmp_path, value, rows):
+    file = tmp_path / "infinite.parquet"
+    duckdb.connect().execute(f"COPY (SELECT {value} AS c FROM range({rows})) TO '{file}'")
+    assert count(written, file, "true") == rows
+    with pytest.raises(
+        psycopg.errors.FeatureNotSupported, match='infinite date or timestamp in column "c"'
+    ):
+        written.client.run("SELECT c::text FROM forged")

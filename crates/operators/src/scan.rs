@@ -23,6 +23,7 @@ mod files;
 mod flat;
 mod handle;
 mod hybrid;
+mod infinity;
 mod julian;
 mod kept;
 mod page_reader;

@@ -17,7 +17,7 @@ use super::files::{OpenFile, fail};
 use super::flat::FlatColumn;
 use super::splitter::SplitRowGroup;
 use super::stored_form::expand;
-use super::{LARGEST_VALUES_IN_POOL, Shape, julian};
+use super::{LARGEST_VALUES_IN_POOL, Shape, infinity, julian};
 
 /// Decodes some of the scan's fields for some rows of a row group. All batches but the last are
 /// full, so two of these over the same rows stay in step.
@@ -88,14 +88,17 @@ impl Columns {
         let mut columns = vec![None; shape.scan.fields.fields().len()];
         for (field, origin) in &mut self.fields {
             let data_type = shape.scan.fields.field(*field).data_type();
+            let name = file.binding.stored.columns.field(*field).name();
+            let location = &file.handle.file().location;
+            let finite = |it| infinity::refuse(&it, name, location).map(|()| it).map_err(fail);
             let conform = |column| in_type(column, data_type, file, *field);
             let column = match origin {
                 Origin::Constant => {
                     conform(file.binding.constants[*field].to_array_of_size(rows)?)?
                 }
-                Origin::Library(position) => conform(stored[*position].clone())?,
+                Origin::Library(position) => conform(finite(stored[*position].clone())?)?,
                 Origin::Flat(flat) => {
-                    let column = file.handle.decode(|| flat.read(&runs, rows))?;
+                    let column = finite(file.handle.decode(|| flat.read(&runs, rows))?)?;
                     let is_as_written =
                         !data_type.is_floating() && file.binding.calendars[*field].is_empty();
                     match flat.data_type() == data_type && is_as_written {
@@ -104,8 +107,6 @@ impl Columns {
                     }
                 }
             };
-            let name = file.binding.stored.columns.field(*field).name();
-            let location = &file.handle.file().location;
             file.binding.rules[*field].check(&column, name, location).map_err(fail)?;
             columns[*field] = Some(column);
         }
