@@ -1,6 +1,7 @@
 //! Respells what DataFusion's SQL planner would refuse or misread, and hooks into that planner.
 
 mod arrays;
+mod draws;
 mod exprs;
 mod grouping_sets;
 mod hooks;

@@ -29,6 +29,10 @@ pub fn name(
     let names: Vec<Option<String>> = select.projection.iter().map(of_item).collect();
     let meant = sort_keys.iter().map(|key| item_meant(&key.expr, &select.projection, &names));
     let meant = meant.collect::<Result<Vec<_>>>()?;
+    if let Some(Distinct::On(keys)) = &mut select.distinct {
+        keys.iter_mut().for_each(|key| as_position(key, &select.projection));
+    }
+    super::draws::keep_apart(select)?;
     for (at, name) in names.iter().enumerate() {
         let Some(name) = name else { continue };
         let repeats = names[..at].iter().flatten().any(|earlier| earlier == name);
@@ -180,6 +184,17 @@ fn is_in_wildcard(select: &Select, at: usize, name: &str) -> bool {
         _ => false,
     };
     folded(column) == name && select.projection.iter().any(covers)
+}
+
+/// So that a key which repeats an item still does when the item has been respelled.
+fn as_position(key: &mut Expr, items: &[SelectItem]) {
+    let repeats = |item: &SelectItem| match item {
+        SelectItem::UnnamedExpr(expr) | SelectItem::ExprWithAlias { expr, .. } => expr == key,
+        _ => false,
+    };
+    if let Some(at) = items.iter().position(repeats).filter(|_| !matches!(key, Expr::Value(_))) {
+        *key = Expr::value(Value::Number((at + 1).to_string(), false));
+    }
 }
 
 pub fn resolve_position(key: &mut Expr, items: &[SelectItem]) {
