@@ -41,7 +41,21 @@ its writer meant, so an external table refuses the line, and names the two optio
 - A declared `INTERVAL` over a file's duration was thought to work, and failed with an internal error.
   The test for Spark's intervals found that.
 
+## Three more silent differences
+
+| Was | Now |
+|---|---|
+| `real = ANY(ARRAY[0.1, 2])` was respelled as `IN`, whose constants become reals | An array's numbers keep their type, and meet a real as doubles. So do those of a column of arrays. |
+| DuckDB's `infinity` in Parquet was a day of the year 5881580 | Error 0A000 when the value is read. It takes one more pass over dates and timestamps, whose cost was not measured. Nanoseconds are spared, since the same bits are pandas' last time. |
+| Two `sum(random())` were computed once | Each draw inside an aggregate or a window call is numbered before planning. |
+
+`USING` over `integer` and `bigint` still gives the former. We widened it, but then `LEFT JOIN b USING (k) GROUP BY a.k`
+became an error, which is worse, so that was not kept.
+
 ## What stays
+
+A `timestamptz` constant without a zone, in a view or a `DEFAULT`, takes the zone of whoever uses it. Both are
+kept as text, and which quoted constants are instants is known only once they are typed.
 
 A quotient has 20 decimals and must be below 10¹⁸, so `avg` of larger bigints is error 22003, and a quotient
 below 10⁻²⁰ is 0. A column has one scale, which is fixed before any value is seen.
