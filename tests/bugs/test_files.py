@@ -1,0 +1,488 @@
+"""Reading and writing files. Each test asserts what should hold, and"""
+
+import base64
+import contextlib
+import datetime as dt
+import itertools
+import json
+import os
+import re
+import struct
+import subprocess
+import threading
+import uuid
+import zlib
+from pathlib import Path
+
+import duckdb
+import psycopg
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+from pyiceberg import manifest, transforms
+
+from harness import iceberg, parquet, s3
+from harness.cluster import Cluster, wait_until
+from harness.postgres import Postgres
+from tests.bugs import known_issue
+
+
+@pytest.fixture(scope="module")
+def store():
+    with s3.Store() as store:
+        store.client.create_bucket(Bucket="lake")
+        yield store
+
+
+@pytest.fixture(scope="module")
+def catalog(store, tmp_path_factory):
+    with iceberg.Catalog(tmp_path_factory.mktemp("catalog"), store, "s3://lake/ice") as catalog:
+        catalog.tables.create_namespace("f")
+        yield catalog
+
+
+@pytest.fixture(scope="module")
+def new_cluster(store, catalog, tmp_path_factory):
+    allow = ["s3://lake", catalog.url, tmp_path_factory.getbasetemp()]
+    environment = s3.environment(store.url) | {"PIVOTWELL_ICEBERG_TOKEN": iceberg.TOKEN}
+    size = {"workers": 2, "slots": 1, "memory": "256MiB", "disk": "512MiB"}
+    return lambda: Cluster(tmp_path_factory.mktemp("c"), allow, environment=environment, **size)
+
+
+@pytest.fixture(scope="module")
+def cluster(new_cluster):
+    with new_cluster() as cluster:
+        yield cluster
+
+
+@pytest.fixture
+def db(cluster):
+    with cluster.connect(prepare_threshold=None) as connection:
+        yield connection
+        connection.execute("DROP TABLE IF EXISTS t, s")
+
+
+def rows(db, sql: str) -> list[tuple]:
+    return db.execute(sql).fetchall()
+
+
+@contextlib.contextmanager
+def may_refuse():
+    """A clear error ends the block, and is as good as the right answer."""
+    try:
+        yield
+    except psycopg.Error as error:
+        assert error.sqlstate not in (None, "XX000"), error
+
+
+def write(path: Path, **columns) -> None:
+    path.parent.mkdir(parents=True, exist_ok=True)
+    pq.write_table(pa.table(columns), path)
+
+
+def attach(db, location, columns: str = "", kind: str = "PARQUET", options: str = "") -> None:
+    db.execute(
+        f"CREATE EXTERNAL TABLE t {columns} STORED AS {kind} LOCATION '{location}' {options}"
+    )
+
+
+def attach_iceberg(db, catalog, name: str) -> None:
+    attach(db, catalog.url, kind="ICEBERG", options=f"OPTIONS ('table' 'f.{name}')")
+
+
+def with_last_commits_totals(catalog, table, folder: Path) -> None:
+    """Serves the table as iceberg-rust wrote it: `total-records` counts the last commit alone."""
+    metadata = json.loads(table.metadata.model_dump_json())
+    for snapshot in metadata["snapshots"]:
+        snapshot["summary"]["total-records"] = snapshot["summary"]["added-records"]
+    (folder / "metadata.json").write_text(json.dumps(metadata))
+    catalog.latest[table.name()] = str(folder / "metadata.json")
+
+
+@contextlib.contextmanager
+def half_published(cluster, store, folder: Path, target: str):
+    """`COPY` of 2,400,000 rows has published one file, and the store holds up the others."""
+    for at in range(6):
+        write(folder / f"{at}.parquet", id=range(at * 400_000, (at + 1) * 400_000))
+    copies, over = itertools.count(), threading.Event()
+
+    def weather(request):
+        if request.method == "PUT" and "/part-" in request.path and next(copies):
+            over.wait(90)
+            return "deny"
+
+    def copy():
+        with contextlib.suppress(psycopg.Error), cluster.connect() as db:
+            db.execute(f"CREATE OR REPLACE EXTERNAL TABLE s STORED AS PARQUET LOCATION '{folder}'")
+            db.execute(f"COPY s TO '{target}'")
+
+    copying = threading.Thread(target=copy)
+    with store.under(weather):
+        copying.start()
+        try:
+            wait_until(lambda: any("part-" in key for key in store.objects(target)), "one file")
+            yield
+        finally:
+            over.set()
+            copying.join()
+
+
+@known_issue("a confirmed export's folder is not synced into its parent")
+def test_f1_a_confirmed_folder_is_synced_into_its_parent(cluster, db, tmp_path):
+    trace, pids = tmp_path / "trace", [node.pid for node in cluster.nodes]
+    command = ["strace", "-f", "-y", "-e", "trace=fsync,fdatasync,syncfs", "-o", trace]
+    command += [f"-p{pid}" for pid in pids]
+
+    def has_been_synced(folder: Path) -> bool:
+        return bool(re.search(rf"syncfs|sync\(\d+<{re.escape(str(folder))}>", trace.read_text()))
+
+    def sees_a_plain_file() -> bool:
+        db.execute(f"COPY (SELECT 1 AS a) TO '{tmp_path}/one.csv'")
+        return trace.exists() and has_been_synced(tmp_path)
+
+    (tmp_path / "exports").mkdir()
+    with subprocess.Popen(command, stderr=subprocess.DEVNULL) as strace:
+        try:
+            wait_until(sees_a_plain_file, "strace")
+            db.execute(f"COPY (SELECT 1 AS a) TO '{tmp_path}/exports/march/late/'")
+        finally:
+            strace.terminate()
+    assert has_been_synced(tmp_path / "exports/march/late")
+    assert [it for it in ("exports", "exports/march") if not has_been_synced(tmp_path / it)] == []
+
+
+@known_issue("half an export is read as a whole table")
+def test_f2_an_export_whose_coordinator_died_is_no_whole_table(new_cluster, store, tmp_path):
+    with new_cluster() as cluster:
+        with half_published(cluster, store, tmp_path, "s3://lake/f2/"):
+            cluster.coordinator.kill()
+        cluster.stop()
+        cluster.start()
+        with cluster.connect() as db, may_refuse():
+            attach(db, "s3://lake/f2/")
+            assert rows(db, "SELECT count(*) FROM t") == [(2_400_000,)]
+
+
+@known_issue("a file that is replaced with the same size and mtime is read by its old footer")
+@pytest.mark.parametrize("how", ["renamed", "in place"])
+def test_f3_a_file_replaced_with_its_size_and_mtime_is_read_anew(db, tmp_path, how):
+    old, new = tmp_path / "t/a.parquet", tmp_path / "new.parquet"
+    write(old, id=[1, 2, 3])
+    write(new, id=[7, 8, 9])
+    os.utime(old, (1_700_000_000, 1_700_000_000))
+    attach(db, old.parent)
+    assert rows(db, "SELECT id FROM t WHERE id = 2") == [(2,)]
+    new.rename(old) if how == "renamed" else old.write_bytes(new.read_bytes())
+    os.utime(old, (1_700_000_000, 1_700_000_000))
+    assert rows(db, "SELECT id FROM t WHERE id = 8") == [(8,)]
+
+
+@pytest.fixture(scope="module")
+def postgres():
+    with (
+        contextlib.closing(Postgres()) as server,
+        psycopg.connect(server.url, autocommit=True) as db,
+    ):
+        yield db
+
+
+@known_issue("COPY … TO a CSV file writes Arrow's display text, which loses values")
+@pytest.mark.parametrize(
+    ("kind", "value"),
+    [
+        ("text[]", """{"a, b","",NULL}"""),
+        ("timestamptz", "1960-01-01 00:00:00+00"),
+        ("date", "0044-03-15 BC"),
+        ("text", "\\."),
+    ],
+)
+def test_f4_postgresql_reads_an_exported_csv_value_as_it_was(db, postgres, tmp_path, kind, value):
+    db.execute("SET TIME ZONE 'Africa/Monrovia'")
+    try:
+        db.execute(f"COPY (SELECT '{value}'::{kind}) TO '{tmp_path}/out.csv'")
+    except psycopg.errors.FeatureNotSupported:
+        return
+    postgres.execute(f"DROP TABLE IF EXISTS s; CREATE TABLE s (v {kind})")
+    with postgres.cursor().copy("COPY s FROM STDIN (FORMAT csv)") as copy:
+        copy.write((tmp_path / "out.csv").read_bytes())
+    assert rows(postgres, "SELECT v::text FROM s") == rows(
+        postgres, f"SELECT '{value}'::{kind}::text"
+    )
+
+
+@known_issue("a partition folder that comes later gives NULL")
+def test_f5_a_partition_folder_that_comes_later_gives_its_value(db, tmp_path):
+    write(tmp_path / "old.parquet", id=[1], year=[2025])
+    attach(db, tmp_path)
+    write(tmp_path / "year=2026/new.parquet", id=[2])
+    with may_refuse():
+        assert rows(db, "SELECT id, year FROM t ORDER BY id") == [(1, 2025), (2, 2026)]
+
+
+@known_issue("a folder that starts with _ is read, if its name has =")
+def test_f6_a_folder_that_starts_with_an_underscore_adds_no_rows(db, tmp_path):
+    write(tmp_path / "day=2026-03-01/a.parquet", id=[1])
+    attach(db, tmp_path)
+    write(tmp_path / "_new/a.parquet", id=[1])
+    assert rows(db, "SELECT count(*) FROM t") == [(1,)]
+    (tmp_path / "_new").rename(tmp_path / "_day=2026-03-01")
+    with may_refuse():
+        assert rows(db, "SELECT count(*) FROM t") == [(1,)]
+
+
+@known_issue("a table whose location is gone is empty, if the query filters on a partition")
+def test_f7_a_location_that_is_gone_fails_a_query_of_one_partition(db, store, tmp_path):
+    write(tmp_path / "day=1/a.parquet", id=[1])
+    store.upload(tmp_path, "s3://lake/f7")
+    attach(db, "s3://lake/f7/")
+    store.client.delete_object(Bucket="lake", Key="f7/day=1/a.parquet")
+    for condition in ("true", "day = 1"):
+        with pytest.raises(psycopg.errors.UndefinedFile):
+            db.execute(f"SELECT count(*) FROM t WHERE {condition}")
+
+
+@known_issue("a declared DATE or TEXT is cast in the zone that the file's writer noted")
+def test_f8_a_declared_date_is_that_in_utc_whatever_zone_a_file_notes(db, tmp_path):
+    for name, zone in [("a", "UTC"), ("b", "Asia/Tokyo")]:
+        at = pa.array(
+            [dt.datetime(2026, 3, 1, 23, tzinfo=dt.timezone.utc)], pa.timestamp("us", zone)
+        )
+        write(tmp_path / f"{name}.parquet", at=at)
+    attach(db, tmp_path, "(at DATE)")
+    assert rows(db, "SELECT at::text FROM t") == [("2026-03-01",)] * 2
+
+
+@known_issue("two scans of an Iceberg table read one scan's files, if its summary counts too few")
+def test_f9_scans_of_an_iceberg_table_do_not_depend_on_its_summary(db, catalog, tmp_path):
+    table = catalog.tables.create_table("f.f9", pa.schema([("id", pa.int64())]))
+    table.append(pa.table({"id": range(100)}))
+    table.append(pa.table({"id": range(100, 200)}))
+    attach_iceberg(db, catalog, "f9")
+    sql = "SELECT count(*) FROM t a JOIN t b ON b.id - a.id = 100 WHERE a.id < 100 AND b.id >= 100"
+    assert rows(db, sql) == [(100,)]
+    with_last_commits_totals(catalog, table, tmp_path)
+    assert rows(db, sql) == [(100,)]
+
+
+@known_issue("Iceberg's partition transforms rule out rows that pass")
+@pytest.mark.parametrize(
+    ("transform", "value", "condition"),
+    [
+        ("day", dt.datetime(1969, 12, 30, 23, 59, 59, 999_999), "v > '1969-12-30 23:59:59'"),
+        ("hour", dt.datetime(2026, 3, 1), "v < '290000-01-01'"),
+        ("year", dt.date(2026, 3, 1), "v < '300000-01-01'"),
+        ("truncate[10]", -(2**63), "v < 0"),
+    ],
+)
+def test_f10_icebergs_transforms_rule_out_no_row(db, catalog, transform, value, condition):
+    name, data = f"t{uuid.uuid4().hex}", pa.table({"v": [value]})
+    table = catalog.tables.create_table(f"f.{name}", data.schema)
+    table.update_spec().add_field("v", transforms.parse_transform(transform), "p").commit()
+    table.append(data)
+    attach_iceberg(db, catalog, name)
+    assert rows(db, f"SELECT {condition} FROM t") == [(True,)]
+    assert rows(db, f"SELECT count(*) FROM t WHERE {condition}") == [(1,)]
+
+
+@known_issue("an Iceberg column that only the partition has is NULL")
+def test_f11_an_identity_partition_gives_the_column_that_a_file_lacks(db, catalog, tmp_path):
+    schema = pa.schema([("id", pa.int64()), ("region", pa.string())])
+    table, path = catalog.tables.create_table("f.f11", schema), tmp_path / "a.parquet"
+    table.update_spec().add_identity("region").commit()
+    only_id = pa.schema([pa.field("id", pa.int64(), metadata={"PARQUET:field_id": "1"})])
+    pq.write_table(pa.table({"id": [1]}, only_id), path)
+    file = manifest.DataFile.from_args(
+        content=manifest.DataFileContent.DATA,
+        file_path=f"file://{path}",
+        file_format=manifest.FileFormat.PARQUET,
+        partition=manifest.Record("north"),
+        record_count=1,
+        file_size_in_bytes=path.stat().st_size,
+        spec_id=table.spec().spec_id,
+    )
+    with table.transaction() as change, change.update_snapshot().fast_append() as append:
+        append.append_data_file(file)
+    assert table.scan().to_arrow().to_pylist() == [{"id": 1, "region": "north"}]
+    with may_refuse():
+        attach_iceberg(db, catalog, "f11")
+        assert rows(db, "SELECT id, region FROM t") == [(1, "north")]
+
+
+@known_issue("a NaN inside a struct or a list is less than zero")
+@pytest.mark.parametrize("nested", ["(s).x", "l[1]"])
+def test_f12_a_nan_inside_a_struct_or_a_list_is_above_every_number(db, tmp_path, nested):
+    (nan,) = struct.unpack(">d", bytes.fromhex("fff8000000000000"))  # What 0.0 / 0.0 is on x86.
+    write(tmp_path / "a.parquet", x=[nan], s=[{"x": nan}], l=[[nan]])
+    attach(db, tmp_path)
+    for it in ("x", nested):
+        assert rows(db, f"SELECT {it} < 0, {it} > 0, {it} = 'NaN' FROM t") == [(False, True, True)]
+
+
+#: fastparquet.write(…, DataFrame({"v": Categorical([10, 20, 30], [30, 10, 20])}), stats=True)
+BY_FASTPARQUET = """
+eNptk8Fq20AQhkeOK0QLJYeukcAUsdDSgiMku4QSeumthx5CriWItTV2RFcrdbUyMcbQB+kL5S36KJ2V5MSiWSR25t9h
+/m8H6frrTcLGLGbxd+YyAHgL3XrZ72/6nYEtmlHROb0ewIhE1/HOnBEMFhsFs29uvbrDQrARUPPfDhv5zhYmbjANpu+9
+KRsH7+A8II2ROPnj0BN88V+rpkhXwuCm1DnWvrMA/xVp1S7NzK5Cf5wr85k0KZYoe+0FaZefYHJDfX3vSOt7x3tMAIIZ
+QYBlAYK3uNbShWDqu5VQmaj9v2d7viplU6g0VxneY82vwh97vs5RZqkSBVKuGilnIS/QiEwY8aQMzztiC0car43mJHY+
+j2qR32N2Qei4Qc0Pt1TR2T/ny7d8aLvnw0mRtKCKUmeoMaNsLWSNhyeyrsMQzM7yGbJj15WQPZdGYUrd2sp8qYXe2bq1
+qE0l9K8Gje2yRV3npbIn83h+GSVJFHNL0I4zHVzuJ2m2UAu1Qf7f/GojtKE0bmOsKEzasLThooXqoU9cF1ESzbv7aJMb
+Uk9Nbw/gRyfIF9XO3JUq7BuEj8zhh2WTyyyMP8IDfSnX9Hv8AwX/0jg=
+"""
+
+
+@known_issue("bounds that contradict themselves rule out rows")
+def test_f13_bounds_whose_least_is_above_their_most_rule_out_nothing(db, tmp_path):
+    (tmp_path / "a.parquet").write_bytes(zlib.decompress(base64.b64decode(BY_FASTPARQUET)))
+    attach(db, tmp_path)
+    assert rows(db, "SELECT v FROM t ORDER BY v") == [(10,), (20,), (30,)]
+    assert rows(db, "SELECT v FROM t WHERE v = 20") == [(20,)]
+
+
+@known_issue("text is loaded into bytea by rules of its own")
+@pytest.mark.parametrize(
+    ("kind", "text"), [("csv", r"a\\b\001"), ("csv", " a "), ("parquet", r"\x00ff")]
+)
+def test_f14_text_is_loaded_into_bytea_as_a_cast_reads_it(db, tmp_path, kind, text):
+    write(tmp_path / "in.parquet", b=[text])
+    (tmp_path / "in.csv").write_text(f"{text}\n")
+    db.execute("CREATE TABLE s (b bytea)")
+    expected = rows(db, f"SELECT '{text}'::bytea")
+    with may_refuse():
+        db.execute(f"COPY s FROM '{tmp_path}/in.{kind}'")
+        assert rows(db, "SELECT b FROM s") == expected
+
+
+@known_issue("a declared CHAR(n) keeps its padding, and does not equal its value")
+def test_f15_a_declared_char_column_equals_its_value_without_padding(db, tmp_path):
+    write(tmp_path / "a.parquet", code=["ab   "])
+    db.execute(f"CREATE TABLE s (code CHAR(5)); COPY s FROM '{tmp_path}/a.parquet'")
+    assert rows(db, "SELECT count(*) FROM s WHERE code = 'ab'") == [(1,)]
+    with may_refuse():
+        attach(db, tmp_path, "(code CHAR(5))")
+        assert rows(db, "SELECT count(*) FROM t WHERE code = 'ab'") == [(1,)]
+
+
+@known_issue("dates of early Sparks are read in the wrong calendar")
+def test_f16_dates_of_a_spark_that_noted_no_version_are_in_its_calendar(db, tmp_path):
+    table = pa.table({"d": pa.array([-719_164], pa.int32()).cast(pa.date32())})
+    note = {"type": "struct", "fields": [{"name": "d", "type": "date", "nullable": True}]}
+    with pq.ParquetWriter(tmp_path / "a.parquet", table.schema, store_schema=False) as writer:
+        writer.write_table(table)
+        writer.add_key_value_metadata(
+            {"org.apache.spark.sql.parquet.row.metadata": json.dumps(note)}
+        )
+    with may_refuse():
+        attach(db, tmp_path)
+        assert rows(db, "SELECT d::text FROM t") == [("0001-01-01",)]
+
+
+@known_issue("DuckDB's infinity in nanoseconds is a time of 2262")
+def test_f17_duckdbs_infinity_in_nanoseconds_is_no_time_of_2262(db, tmp_path):
+    duckdb.sql(f"COPY (SELECT 'infinity'::timestamp_ns AS v) TO '{tmp_path}/a.parquet'")
+    with may_refuse():
+        attach(db, tmp_path)
+        assert rows(db, "SELECT v::text FROM t") == [("infinity",)]
+
+
+@known_issue("a time outside the day is shown without its sign")
+def test_f18_a_negative_time_does_not_lose_its_sign(db, tmp_path):
+    """fastparquet writes a timedelta as a time."""
+    write(tmp_path / "a.parquet", v=pa.array([-5_000_000]).view(pa.time64("us")))
+    with may_refuse():
+        attach(db, tmp_path)
+        assert rows(db, "SELECT v::text FROM t") == [("-00:00:05",)]
+
+
+@known_issue("timestamp(0) is exported to Parquet as a plain integer")
+def test_f19_a_timestamp_in_seconds_is_exported_as_a_timestamp(db, tmp_path):
+    db.execute("CREATE TABLE s (at timestamp(0)); INSERT INTO s VALUES ('2026-03-01 10:00')")
+    db.execute(f"COPY s TO '{tmp_path}/out.parquet'")
+    assert duckdb.sql(f"FROM '{tmp_path}/out.parquet'").fetchall() == [
+        (dt.datetime(2026, 3, 1, 10),)
+    ]
+
+
+@known_issue("an interval comes back from Parquet as another")
+def test_f20_an_interval_comes_back_from_parquet_as_it_was(db, tmp_path):
+    db.execute("CREATE TABLE s (v interval)")
+    with may_refuse():
+        values = "VALUES (interval '36 hours'), (interval '1 day 12 hours')"
+        db.execute(f"COPY (SELECT * FROM ({values}) AS given (v)) TO '{tmp_path}/out.parquet'")
+        db.execute(f"COPY s FROM '{tmp_path}/out.parquet'")
+        assert rows(db, "SELECT v::text FROM s ORDER BY 1") == [("1 day 12:00:00",), ("36:00:00",)]
+
+
+@known_issue("with k=1/k=2/, k is 2, and WHERE k = 2 finds nothing")
+def test_f21_a_column_that_two_folders_name_has_one_value(db, tmp_path):
+    write(tmp_path / "k=1/k=2/a.parquet", id=[1])
+    with may_refuse():
+        attach(db, tmp_path)
+        ((k,),) = rows(db, "SELECT k FROM t")
+        assert rows(db, f"SELECT id FROM t WHERE k = {k}") == [(1,)]
+
+
+@known_issue("milliseconds match a finer constant")
+@pytest.mark.parametrize(
+    "test", ["at IS NOT DISTINCT FROM {}", "array_position(ARRAY[at], {}) = 1"]
+)
+def test_f22_milliseconds_do_not_match_a_finer_constant(db, tmp_path, test):
+    write(tmp_path / "a.parquet", at=pa.array([1], pa.timestamp("ms")))
+    attach(db, tmp_path)
+    for it in ("at = {}", test):
+        condition = it.format("'1970-01-01 00:00:00.0012'")
+        assert rows(db, f"SELECT count(*) FROM t WHERE {condition}") == [(0,)]
+
+
+@known_issue("a quoted carriage return in the first row of a CSV file is refused")
+def test_f23_a_quoted_carriage_return_in_the_first_row_is_loaded(db, tmp_path):
+    db.execute(f"COPY (SELECT E'a\\rb') TO '{tmp_path}/out.csv'")
+    db.execute(f"CREATE TABLE s (v text); COPY s FROM '{tmp_path}/out.csv'")
+    assert rows(db, "SELECT v FROM s") == [("a\rb",)]
+
+
+@known_issue("a folder's mark that is named like a file fails its table")
+def test_f24_the_mark_of_a_folder_named_like_a_file_is_no_file(db, store, tmp_path):
+    write(tmp_path / "march.parquet/part-0.parquet", id=[1])
+    store.upload(tmp_path, "s3://lake/f24")
+    attach(db, "s3://lake/f24/")
+    store.client.put_object(Bucket="lake", Key="f24/march.parquet/", Body=b"")
+    assert rows(db, "SELECT id FROM t") == [(1,)]
+
+
+@known_issue("files in two units of time are widened though their values do not fit")
+def test_f25_files_in_two_units_of_time_are_widened_only_if_they_fit(db, tmp_path):
+    write(tmp_path / "a.parquet", at=pa.array([dt.datetime(9999, 12, 31)], pa.timestamp("us")))
+    write(tmp_path / "b.parquet", at=pa.array([dt.datetime(2026, 3, 1)], pa.timestamp("ns")))
+    try:
+        attach(db, tmp_path)
+    except psycopg.errors.DatatypeMismatch:
+        return
+    assert rows(db, "SELECT at::date::text FROM t ORDER BY 1") == [("2026-03-01",), ("9999-12-31",)]
+
+
+@known_issue("a bucket location that ends in / reads the object of that name")
+def test_f26_a_location_that_ends_in_a_slash_is_the_folder(db):
+    db.execute("COPY (SELECT 'old' AS v) TO 's3://lake/f26/scans.parquet'")
+    with may_refuse():
+        db.execute("COPY (SELECT 'new' AS v) TO 's3://lake/f26/scans.parquet/'")
+        attach(db, "s3://lake/f26/scans.parquet/")
+        assert rows(db, "SELECT v FROM t") == [("new",)]
+
+
+@known_issue("strings' bounds from parquet-mr before 1.8 are trusted if they are equal")
+def test_f27_the_bounds_of_strings_from_parquet_mr_1_6_rule_out_nothing(db, tmp_path):
+    """It kept both bounds in a buffer that it reused, so both became the last value."""
+    file = parquet.written(pa.table({"v": ["AMS", "ZRH", "OSL"]}), store_schema=False)
+    start, footer = parquet.footer(file).start, file[parquet.footer(file).start : -8]
+    writer = pq.read_metadata(pa.BufferReader(file)).created_by.encode()
+    for true, forged in [
+        (b"\x36\0\x28\3ZRH\x18\3AMS\x11\x11", b"\x18\3OSL\x18\3OSL\x16\0"),
+        (bytes([len(writer)]) + writer, b"\x18parquet-mr version 1.6.0"),
+    ]:
+        assert footer.count(true) == 1
+        footer = footer.replace(true, forged)
+    path = tmp_path / "a.parquet"
+    path.write_bytes(file[:start] + footer + struct.pack("<I", len(footer)) + b"PAR1")
+    assert len(pq.read_table(path, filters=[("v", "=", "AMS")])) == 1
+    attach(db, path)
+    assert rows(db, "SELECT v FROM t WHERE v = 'AMS'") == [("AMS",)]

@@ -1,0 +1,265 @@
+"""Sorts, aggregates and windows at size and under memory pressure."""
+
+import contextlib
+import decimal
+import os
+import threading
+from pathlib import Path
+
+import psycopg
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+
+from harness.cluster import Cluster
+from tests.bugs import known_issue
+
+SMALLEST = "192MiB"
+NOT_SUPPORTED = "0A000"
+OUT_OF_RANGE = "22003"
+
+
+@contextlib.contextmanager
+def started(folder: Path, memory: str = SMALLEST, workers: int = 1):
+    with Cluster(folder / "cluster", [folder], workers, memory=memory, disk="1GiB") as cluster:
+        yield cluster
+
+
+@pytest.fixture
+def small(tmp_path):
+    with started(tmp_path) as cluster:
+        yield cluster
+
+
+@pytest.fixture(scope="module")
+def roomy(tmp_path_factory):
+    with started(tmp_path_factory.mktemp("roomy"), "2GiB") as cluster:
+        yield cluster
+
+
+def outcome(cluster: Cluster, sql: str):
+    """The rows, or the SQLSTATE."""
+    with cluster.connect() as connection:
+        connection.execute("SET statement_timeout = '90s'")
+        try:
+            return connection.execute(sql).fetchall()
+        except psycopg.Error as error:
+            return error.sqlstate
+
+
+ROWS = 4_000_000
+MARK = 0x1122334455667700
+MARKED = f"(SELECT i, {MARK} + i % 2 * 2 AS v FROM generate_series(1, {ROWS}) g(i))"
+SPILLING = {
+    "sort": f"SELECT v, row_number() OVER (ORDER BY i * 7919 % 1000003, i) AS w FROM {MARKED} t",
+    "window": f"SELECT v, count(*) OVER () AS w FROM {MARKED} t",
+    "join": f"SELECT (a.v + b.v) / 2 AS v, a.i AS w FROM {MARKED} a JOIN {MARKED} b ON a.i = b.i",
+}
+
+
+def flip_a_bit(file: Path) -> None:
+    content = file.read_bytes()
+    at = content.find(MARK.to_bytes(8, "little"))
+    at = at if at >= 0 else len(content) // 2
+    with file.open("r+b") as opened:
+        opened.seek(at)
+        opened.write(bytes([content[at] ^ 0x10]))
+
+
+def empty_it(file: Path) -> None:
+    os.truncate(file, 0)
+
+
+def outcome_with_damage(cluster: Cluster, sql: str, damage):
+    """Damages the oldest spill file once there is a second. Also says whether it got to."""
+    done, damaged = threading.Event(), threading.Event()
+
+    def watch() -> None:
+        while not done.wait(0.001) and not damaged.is_set():
+            with contextlib.suppress(FileNotFoundError):
+                files = (cluster.workers[0].dir / "spills").rglob("spill-*")
+                files = [file for file in files if file.stat().st_size > 100_000]
+                if len(files) > 1:
+                    damage(min(files, key=lambda file: file.stat().st_mtime_ns))
+                    damaged.set()
+
+    watcher = threading.Thread(target=watch)
+    watcher.start()
+    try:
+        return outcome(cluster, sql), damaged.is_set()
+    finally:
+        done.set()
+        watcher.join()
+
+
+@known_issue("a damaged spill file gives a wrong answer, with no error")
+@pytest.mark.parametrize(
+    ("operator", "damage"),
+    [
+        ("sort", flip_a_bit),
+        ("sort", empty_it),
+        ("window", flip_a_bit),
+        ("window", empty_it),
+        ("join", flip_a_bit),
+    ],
+)
+def test_o1_a_damaged_spill_file_gives_no_wrong_answer(small, operator, damage):
+    sql = f"SELECT count(*), sum(v - {MARK}), max(w) FROM ({SPILLING[operator]}) q"
+    right = [(ROWS, ROWS, ROWS)]
+    assert outcome(small, sql) == right
+    tries = [outcome_with_damage(small, sql, damage) for _ in range(3)]
+    assert any(damaged for _, damaged in tries), "nothing was spilled"
+    assert [got for got, _ in tries if isinstance(got, list) and got != right] == []
+
+
+@known_issue("a RANGE frame loses peers when its partition spills")
+@pytest.mark.parametrize(
+    "frame",
+    [
+        "ORDER BY k RANGE BETWEEN UNBOUNDED PRECEDING AND 1 PRECEDING",
+        "ORDER BY k RANGE BETWEEN 7 PRECEDING AND 1 PRECEDING",
+        "ORDER BY k DESC RANGE BETWEEN 1 FOLLOWING AND UNBOUNDED FOLLOWING",
+    ],
+)
+def test_o2_null_keys_share_one_range_in_a_partition_that_spills(small, roomy, frame):
+    """The frame of a row with a NULL key takes in all such rows, so they have one result."""
+    sql = f"""
+        SELECT min(c), max(c) FROM (
+            SELECT k, count(*) OVER ({frame}) AS c
+            FROM (SELECT CASE WHEN i % 20 > 0 THEN i END AS k FROM generate_series(1, 600000) g(i)) t
+        ) q WHERE k IS NULL"""
+    count = 600_000 if "UNBOUNDED" in frame else 30_000
+    assert outcome(roomy, sql) == [(count, count)]
+    assert outcome(small, sql) == [(count, count)]
+
+
+@known_issue("DISTINCT is ignored by some aggregates")
+@pytest.mark.parametrize(
+    ("calls", "grouping", "expected"),
+    [
+        ("bit_xor(DISTINCT x), avg(g)", "GROUP BY g", 3),
+        ("bit_xor(DISTINCT x) FILTER (WHERE x < 9)", "GROUP BY g", 3),
+        ("bit_xor(DISTINCT x)", "GROUP BY ROLLUP (g)", 3),
+        ("regr_count(DISTINCT x, x)", "", 2),
+        ("cardinality(array_agg(DISTINCT zero)), avg(g)", "", 1),
+    ],
+)
+def test_o3_distinct_is_obeyed_by_every_aggregate(roomy, calls, grouping, expected):
+    rows = "(VALUES (1, 1, 0::float8), (1, 1, '-0'), (1, 2, 0)) t(g, x, zero)"
+    got = outcome(roomy, f"SELECT {calls} FROM {rows} {grouping}")
+    assert got in (NOT_SUPPORTED, "42000") or got[0][0] == expected
+
+
+def over_wide_decimals(folder: Path, values: list[int], call: str):
+    column = pa.array([decimal.Decimal(value) for value in values], pa.decimal256(76, 0))
+    pq.write_table(pa.table({"x": column}), folder / "wide.parquet")
+    with started(folder) as cluster, cluster.connect() as connection:
+        connection.execute(
+            f"CREATE EXTERNAL TABLE wide STORED AS PARQUET LOCATION '{folder}/wide.parquet'"
+        )
+        return outcome(cluster, f"SELECT {call} FROM wide")
+
+
+@known_issue("sums of decimals of over 38 digits wrap, and their averages are cut")
+def test_o4_a_sum_of_wide_decimals_does_not_wrap(tmp_path):
+    got = over_wide_decimals(tmp_path, [9 * 10**75] * 8, "sum(x)")
+    assert got in (OUT_OF_RANGE, [(72 * 10**75,)])
+
+
+@known_issue("sums of decimals of over 38 digits wrap, and their averages are cut")
+def test_o4_an_average_of_wide_decimals_keeps_its_digits(tmp_path):
+    got = over_wide_decimals(tmp_path, [0, 1, 1], "avg(x)")
+    assert got == NOT_SUPPORTED or float(got[0][0]) == pytest.approx(2 / 3, rel=1e-12)
+
+
+@known_issue("median truncates decimals, and can make a negative NaN")
+@pytest.mark.parametrize(
+    "sql",
+    [
+        "SELECT median(x) = 1.5 FROM (VALUES (1::numeric(10,0)), (2)) t(x)",
+        "SELECT median(x) = 'NaN' AND median(x) > 0 FROM (VALUES ('inf'::float8), ('-inf')) t(x)",
+    ],
+)
+def test_o5_a_median_is_the_fiftieth_percentile(roomy, sql):
+    assert outcome(roomy, sql) == [(True,)]
+
+
+@known_issue("count(DISTINCT text) beside avg, or under ROLLUP, runs out of memory on small data")
+@pytest.mark.parametrize(
+    ("calls", "grouping", "groups"),
+    [
+        ("count(DISTINCT i::text) AS n, avg(i) AS a", "i % 100000", 100_000),
+        ("count(DISTINCT i::text) AS n, 0 AS a", "ROLLUP (i % 100000)", 100_001),
+    ],
+)
+def test_o6_many_small_groups_can_count_distinct_text(roomy, calls, grouping, groups):
+    rows = f"SELECT {calls} FROM generate_series(1, 1000000) g(i) GROUP BY {grouping}"
+    sql = f"SELECT count(*), min(n), min(a) >= 0 FROM ({rows}) q"
+    assert outcome(roomy, sql) == [(groups, 10, True)]
+
+
+@known_issue("percentile_cont runs out of memory with many small groups")
+def test_o7_many_small_groups_can_have_a_percentile(small):
+    call = "percentile_cont(0.5) WITHIN GROUP (ORDER BY i)"
+    rows = f"SELECT {call} AS p FROM generate_series(1, 200000) g(i) GROUP BY i % 100000"
+    assert outcome(small, f"SELECT count(*), min(p) FROM ({rows}) q") == [(100_000, 50_001)]
+
+
+@known_issue("some windows do not spill, though no frame has to be held")
+@pytest.mark.parametrize(
+    ("call", "greatest"),
+    [
+        ("first_value(i / 50000) OVER (ORDER BY i / 50000)", 0),
+        ("lead(nullif(i, 5)) IGNORE NULLS OVER (ORDER BY i)", 20_000),
+        ("regr_count(i, i) OVER (ORDER BY i ROWS BETWEEN 0 PRECEDING AND UNBOUNDED FOLLOWING)", 20_000),
+    ],
+)  # fmt: skip
+def test_o8_a_window_whose_frame_does_not_slide_spills(small, call, greatest):
+    def of(call: str):
+        wide = "SELECT i, repeat('x', 6000) || i::text AS pad FROM generate_series(1, 20000) g(i)"
+        rows = f"SELECT pad, {call} AS w FROM ({wide}) t"
+        return outcome(small, f"SELECT count(*), max(length(pad)), max(w) FROM ({rows}) q")
+
+    assert of("count(*) OVER (ORDER BY i / 50000)") == [(20_000, 6005, 20_000)]
+    assert of(call) == [(20_000, 6005, greatest)]
+
+
+@known_issue("a small worker that has been in use can no longer sort")
+def test_o9_a_worker_that_has_run_much_of_its_code_can_still_sort(small):
+    sql = "SELECT i FROM generate_series(1, 300000) g(i) ORDER BY repeat(md5(i::text), 10)"
+    assert len(outcome(small, sql)) == 300_000
+    worker = small.workers[0]
+    make_code_resident(worker.pid, 112 << 20)
+    got = outcome(small, sql)
+    assert isinstance(got, list) and len(got) == 300_000, got
+
+
+def make_code_resident(pid: int, wanted: int) -> None:
+    """Some hundred varied queries bring this much of the program in. Reading it is quicker."""
+
+    def resident() -> int:
+        status = Path(f"/proc/{pid}/status").read_text()
+        return int(status.split("RssFile:")[1].split()[0]) << 10
+
+    program = os.readlink(f"/proc/{pid}/exe")
+    with open(f"/proc/{pid}/mem", "rb", buffering=0) as memory:
+        for line in Path(f"/proc/{pid}/maps").read_text().splitlines():
+            if line.endswith(program):
+                start, end = (int(address, 16) for address in line.split()[0].split("-"))
+                for address in range(start, end, 1 << 20):
+                    if resident() < wanted:
+                        os.pread(memory.fileno(), min(1 << 20, end - address), address)
+
+
+@known_issue("grouping() fails beside more than 32 keys")
+def test_o10_grouping_works_beside_more_than_32_keys(roomy):
+    keys = ", ".join(f"i % {n}" for n in range(2, 35))
+    rows = f"SELECT grouping(i % 2, i % 34) AS g FROM generate_series(1, 1) s(i) GROUP BY ROLLUP ({keys})"
+    assert outcome(roomy, f"SELECT count(*), sum(g) FROM ({rows}) q") == [(34, 35)]
+
+
+@known_issue("a sum that fits can overflow on the way")
+def test_o11_a_sum_that_fits_does_not_overflow_on_the_way(roomy):
+    big = 9 * 10**37
+    rows = f"(VALUES ('{big}'), ('{big}'), ('-{big}')) t(x)"
+    assert outcome(roomy, f"SELECT sum(x::numeric(38,0)) FROM {rows}") == [(big,)]

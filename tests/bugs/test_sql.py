@@ -1,0 +1,515 @@
+"""Whole statements that differ from PostgreSQL 15, which referees each on the same rows."""
+
+import psycopg
+import pytest
+
+from harness.cluster import Cluster
+from harness.postgres import Postgres
+from tests.bugs import known_issue
+
+TABLES = """
+CREATE TABLE t (id int NOT NULL, a int, b int, c int, n numeric(10,2), ts timestamp, o boolean);
+INSERT INTO t VALUES
+    (1, 1, 30, 2, 1.50, '2025-03-09 01:30', true), (2, 2, 20, 3, 2.50, '2025-03-09 02:30', false),
+    (3, 10, 10, 4, -1.25, '2025-03-10 00:00', NULL), (4, NULL, 5, 5, NULL, NULL, true),
+    (5, 2, NULL, 2, 2.49, '2025-03-09 23:59', false), (6, 9, 7, NULL, 0, '2024-02-29 12:00', true);
+CREATE TABLE u (id int NOT NULL, a int, b int);
+INSERT INTO u VALUES (1, 1, 1), (2, 2, 20), (3, 2, NULL), (4, NULL, 4), (7, 7, 7);
+CREATE TABLE fine (x numeric(30,12), y int);
+INSERT INTO fine VALUES (0.000000000001, 7), (0.000000000002, 1000000000);
+CREATE TABLE codes (c char(4), v varchar(4));
+INSERT INTO codes VALUES ('a', 'a '), ('b', 'b')
+"""
+NOT_SUPPORTED = ("0A000",)
+
+
+def outcome(connection, script: str):
+    """The rows of the last statement, or the SQLSTATE of the first that fails."""
+    try:
+        cursor = [connection.execute(statement) for statement in script.split(";")][-1]
+        return cursor.fetchall() if cursor.description else []
+    except psycopg.Error as error:
+        return error.sqlstate
+
+
+@pytest.fixture(scope="module")
+def servers(tmp_path_factory):
+    postgres = Postgres(timezone="UTC")
+    try:
+        folder = tmp_path_factory.mktemp("cluster")
+        with Cluster(folder, workers=2, memory="512MiB", disk="1GiB") as cluster:
+            for url in (postgres.url, cluster.url):
+                with psycopg.connect(url, autocommit=True) as connection:
+                    assert outcome(connection, TABLES) == []
+            yield postgres.url, cluster.url
+    finally:
+        postgres.close()
+
+
+@pytest.fixture
+def ours(servers):
+    with psycopg.connect(servers[1], autocommit=True) as connection:
+        yield connection
+
+
+@pytest.fixture
+def referee(servers):
+    with psycopg.connect(servers[0], autocommit=True) as connection:
+        yield connection
+
+
+@pytest.fixture
+def agree(referee, ours):
+    """We give PostgreSQL's rows in its order, or fail with a SQLSTATE that is `or_refused`."""
+
+    def agree(script: str, or_refused: tuple[str, ...] = ()) -> None:
+        expected, got = outcome(referee, script), outcome(ours, script)
+        assert isinstance(expected, list), f"PostgreSQL fails with {expected}"
+        assert got in or_refused or got == expected
+
+    return agree
+
+
+@pytest.fixture
+def both_refuse(referee, ours):
+    def both_refuse(script: str) -> None:
+        expected, got = outcome(referee, script), outcome(ours, script)
+        assert isinstance(expected, str), "PostgreSQL answers"
+        assert got in (expected, *NOT_SUPPORTED)
+
+    return both_refuse
+
+
+def cases(**scripts: str):
+    return pytest.mark.parametrize("sql", scripts.values(), ids=scripts.keys())
+
+
+@known_issue("one row of an INSERT … VALUES changes what another stores")
+@cases(
+    bigint="""CREATE TABLE q1a (x bigint); INSERT INTO q1a VALUES (9007199254740993), (floor(7));
+        SELECT x FROM q1a ORDER BY x""",
+    numeric="""CREATE TABLE q1b (x numeric(12,2)); INSERT INTO q1b VALUES (1234567.89), (0.5::real);
+        SELECT x FROM q1b ORDER BY x""",
+    timestamp="""SET TIME ZONE 'Europe/Berlin'; CREATE TABLE q1c (x timestamp);
+        INSERT INTO q1c VALUES ('2025-03-30 02:30'), (now());
+        SELECT x FROM q1c WHERE x::date = '2025-03-30'""",
+)
+def test_q1_a_row_of_an_insert_is_not_changed_by_the_types_of_the_others(agree, sql):
+    agree(sql)
+
+
+@known_issue("VALUES that read a column or a subquery round to 6 decimals")
+@cases(
+    quotient="SELECT x FROM t, LATERAL (VALUES (n / 3), (0)) v (x) WHERE id = 2 ORDER BY x",
+    stored="""CREATE TABLE q43 (x numeric(20,10));
+        INSERT INTO q43 VALUES ((SELECT max(n) / 3 FROM t)), ((SELECT max(a) FROM t));
+        SELECT x FROM q43 ORDER BY x""",
+    integer="SELECT sum(x) / 5 FROM t, LATERAL (VALUES (a), (0)) v (x)",
+)
+def test_q43_values_that_are_not_constant_are_typed_as_constant_ones_are(agree, sql):
+    agree(sql)
+
+
+@known_issue("inside an expression of ORDER BY or HAVING, an alias hides the column")
+@cases(
+    order_by="SELECT id, b AS a FROM t ORDER BY coalesce(a, 0), id LIMIT 2",
+    nested="""WITH near AS (SELECT id, round(n) AS n FROM t ORDER BY abs(n - 2.49), id LIMIT 1)
+        SELECT * FROM near""",
+    aggregate="SELECT c, sum(b) AS a FROM t GROUP BY c ORDER BY sum(a), c",
+    having_using="""SELECT t.id, sum(t.b) AS a FROM t JOIN u USING (a) GROUP BY t.id, a
+        HAVING a < 2""",
+    having_outer="""SELECT id, (SELECT max(u.b) AS c FROM u HAVING max(u.b) > c * 5) FROM t
+        ORDER BY id""",
+)
+def test_q2_a_name_inside_order_by_or_having_is_the_column_and_not_an_alias(agree, sql):
+    agree(sql)
+
+
+@known_issue("DISTINCT ON loses its ORDER BY if the select list has a subquery")
+@cases(
+    order="""SELECT DISTINCT ON (c) c, id, (SELECT max(u.b) FROM u WHERE u.a = t.a) FROM t
+        ORDER BY c DESC, id""",
+    limit="SELECT DISTINCT ON (id) id, (SELECT max(b) FROM u) FROM t ORDER BY id DESC LIMIT 2",
+)
+def test_q3_distinct_on_keeps_its_order_beside_a_subquery(agree, sql):
+    agree(sql)
+
+
+@known_issue("a column that CREATE TABLE AS computed rounds all later rows")
+@cases(
+    constant="""CREATE TABLE q4a AS SELECT 0.0 AS x; INSERT INTO q4a VALUES (0.75);
+        SELECT x FROM q4a ORDER BY x""",
+    sum="""CREATE TABLE q4b AS SELECT sum(n) AS x FROM t; INSERT INTO q4b SELECT sum(n) * 0.19 FROM t;
+        SELECT x FROM q4b ORDER BY x""",
+)
+def test_q4_a_column_that_create_table_as_computed_does_not_round_later_rows(agree, sql):
+    agree(sql, or_refused=("22003", *NOT_SUPPORTED))
+
+
+@known_issue("a view changes its columns when its table is replaced")
+@pytest.mark.parametrize(
+    "name, view, new_columns",
+    [
+        ("swapped", "(k, p, q) AS SELECT * FROM {0}", "id, y, x"),
+        ("gained", "(k, p, q) AS SELECT * FROM {0}", "id, x, y, 7 AS z"),
+        ("united", "AS SELECT * FROM {0} UNION ALL SELECT 2, 20, 200", "id, y, x"),
+    ],
+    ids=["swapped", "gained", "united"],
+)
+def test_q5_a_view_keeps_its_columns_when_its_table_is_replaced(ours, name, view, new_columns):
+    table, read = f"q5_{name}", f"SELECT * FROM q5_{name}_view ORDER BY 1"
+    ours.execute(f"CREATE TABLE {table} AS SELECT 1 AS id, 10 AS x, 100 AS y")
+    ours.execute(f"CREATE VIEW {table}_view {view.format(table)}")
+    before = ours.execute(read).fetchall()
+    after = outcome(
+        ours, f"CREATE OR REPLACE TABLE {table} AS SELECT {new_columns} FROM {table};{read}"
+    )
+    assert after == before or isinstance(after, str) and after != "XX000"
+
+
+@known_issue("beside generate_series or unnest, a volatile call is made once")
+@cases(
+    series="""CREATE TABLE q6 AS SELECT generate_series(1, 100) AS id, gen_random_uuid() AS key;
+        SELECT count(DISTINCT key) FROM q6""",
+    unnest="SELECT count(DISTINCT r) FROM (SELECT random() AS r, unnest(ARRAY[1, 2, 3]) FROM t) z",
+)
+def test_q6_a_volatile_call_is_drawn_for_each_row_that_a_function_yields(agree, sql):
+    agree(sql)
+
+
+@known_issue("a correlated subquery draws once for equal outer values")
+@cases(
+    lateral="SELECT count(DISTINCT r) FROM t, LATERAL (SELECT gen_random_uuid() AS r, t.c) z",
+    scalar="""SELECT count(DISTINCT r)
+        FROM (SELECT (SELECT random() FROM u WHERE u.id = 1 AND t.id > 0) AS r FROM t) z""",
+)
+def test_q7_a_correlated_subquery_draws_anew_for_each_outer_row(agree, sql):
+    agree(sql, or_refused=NOT_SUPPORTED)
+
+
+@known_issue("expressions that differ only in a cast, brackets or a subquery are taken for one")
+@cases(
+    unnest_cast="SELECT unnest(ARRAY[n::int]) AS x, unnest(ARRAY[n]) AS y FROM t WHERE id = 1",
+    unnest_brackets="""SELECT unnest(ARRAY[(a + b) * c]) AS x, unnest(ARRAY[a + b * c]) AS y FROM t
+        WHERE id = 1""",
+    order_by="SELECT a::text AS x FROM t GROUP BY 1, a ORDER BY a",
+    aggregates="SELECT sum(b / (a * c)) AS x, sum(b / a * c) AS y FROM t",
+    groups="""SELECT EXISTS (SELECT 1 FROM u WHERE u.a = t.a) AS x,
+        EXISTS (SELECT 1 FROM u WHERE u.b = t.b) AS y, count(*) FROM t GROUP BY 1, 2 ORDER BY 1, 2""",
+)
+def test_q8_expressions_that_differ_in_a_cast_brackets_or_a_subquery_stay_apart(agree, sql):
+    agree(sql)
+
+
+@known_issue("queries of no table, or only of system tables, are sorted wrongly")
+@cases(
+    order="""SELECT k, hit FROM (VALUES (0), (3), (1)) v (k)
+        LEFT JOIN (SELECT 1 AS j, 5 AS hit) z ON j = k ORDER BY hit, k LIMIT 1""",
+    window="""SELECT g, array_agg(g) OVER (ORDER BY g), sum(g) OVER (ORDER BY g DESC)
+        FROM (VALUES (1), (2), (3)) v (g) ORDER BY g""",
+    failure="""SELECT (SELECT x FROM (VALUES (a), (b)) w (x) ORDER BY x DESC LIMIT 1)
+        FROM (VALUES (1, 5), (3, 2)) v (a, b) ORDER BY a""",
+)
+def test_q9_a_query_of_no_table_is_as_right_as_any_other(agree, sql):
+    agree(sql)
+
+
+@known_issue("generate_series inside an expression is an array")
+@cases(
+    cast="SELECT generate_series(1, 3)::text",
+    brackets="SELECT count(*) FROM (SELECT (generate_series(1, 3)) AS g) z",
+    argument="SELECT format('depot %s', generate_series(1, 2))",
+)
+def test_q10_generate_series_yields_rows_inside_an_expression(agree, sql):
+    agree(sql, or_refused=NOT_SUPPORTED)
+
+
+@known_issue("USING with LATERAL or unnest shows the wrong side's column")
+@cases(
+    value="""SELECT * FROM (SELECT a FROM t) z
+        LEFT JOIN LATERAL (SELECT a, b FROM u WHERE u.a = z.a) m USING (a) ORDER BY 1, 2""",
+    place="SELECT * FROM (SELECT b, a FROM t) z JOIN unnest(ARRAY[1, 77]) zz (a) USING (a)",
+)
+def test_q11_using_shares_its_column_with_a_lateral_table_as_with_any_other(agree, sql):
+    agree(sql, or_refused=NOT_SUPPORTED)
+
+
+@known_issue("positions are miscounted beside *")
+@cases(
+    distinct_on="SELECT count(*) FROM (SELECT DISTINCT ON (2) * FROM u) z",
+    after_star="SELECT count(*) FROM (SELECT DISTINCT ON (2) u.*, id + 1 AS next FROM u) z",
+    brackets="SELECT id FROM t ORDER BY (1) DESC LIMIT 1",
+)
+def test_q12_a_position_counts_the_columns_of_the_result(agree, sql):
+    agree(sql, or_refused=NOT_SUPPORTED)
+
+
+@known_issue("a DEFAULT stores another value than was written")
+@cases(
+    quotes="""CREATE TABLE q13a (id int, x text DEFAULT '5'''' pipe'); INSERT INTO q13a (id) VALUES (1);
+        SELECT x FROM q13a""",
+    power="""CREATE TABLE q13b (x float8 DEFAULT 2 * 3 ^ 2); INSERT INTO q13b VALUES (DEFAULT);
+        SELECT x FROM q13b""",
+)
+def test_q13_a_default_stores_the_value_that_was_written(agree, sql):
+    agree(sql)
+
+
+@known_issue("an ambiguous name is answered by a guess")
+@cases(
+    derived="SELECT b FROM (SELECT * FROM t JOIN u ON t.a = u.a) z",
+    order_by="SELECT a, b AS a FROM t ORDER BY a",
+)
+def test_q14_an_ambiguous_name_is_refused(both_refuse, sql):
+    both_refuse(sql)
+
+
+@known_issue("a column called value anywhere takes the name from a series")
+@cases(
+    captured="""SELECT g FROM (SELECT 100 AS g, 1 AS value) z
+        WHERE EXISTS (SELECT 1 FROM generate_series(1, 3) g WHERE g = z.value)""",
+    lost="SELECT g * z.value FROM generate_series(1, 2) g, (SELECT 5 AS value) z ORDER BY 1",
+)
+def test_q15_a_series_is_named_by_its_alias_beside_a_column_called_value(agree, sql):
+    agree(sql)
+
+
+@known_issue("an outer reference is captured by a nearer table of the same alias")
+@cases(
+    with_query="""SELECT t.id, (WITH w AS (SELECT * FROM u WHERE u.a = t.a)
+        SELECT count(*) FROM u t WHERE EXISTS (SELECT 1 FROM w)) FROM t ORDER BY 1""",
+    sibling="""SELECT (SELECT sum(y) FROM t, (SELECT t.c AS y FROM u, LATERAL (SELECT u.a) l) z)
+        FROM (SELECT 1000 AS c) t""",
+)
+def test_q16_an_outer_reference_is_not_captured_by_a_table_that_it_cannot_see(agree, sql):
+    agree(sql, or_refused=NOT_SUPPORTED)
+
+
+@known_issue("a RANGE bound that overflows a bigint takes in the NULLs")
+@cases(
+    value="""SELECT count(*) OVER (ORDER BY x RANGE BETWEEN 1 PRECEDING AND 1 FOLLOWING)
+        FROM (SELECT CASE WHEN a = 10 THEN 9223372036854775807 ELSE a END AS x FROM t) z ORDER BY x""",
+    offset="""SELECT count(*) OVER (ORDER BY a::bigint RANGE BETWEEN CURRENT ROW AND 9223372036854775807 FOLLOWING)
+        FROM t ORDER BY id""",
+)
+def test_q17_a_range_whose_bound_overflows_takes_in_no_nulls(agree, sql):
+    agree(sql, or_refused=("22003",))
+
+
+@known_issue("the order of a sorted subquery is dropped")
+@cases(
+    array="SELECT ARRAY((SELECT a FROM t ORDER BY b))",
+    hidden_key="SELECT array_agg(a) FROM (SELECT a FROM t ORDER BY b) z",
+    window="SELECT id, row_number() OVER () FROM (SELECT id FROM t ORDER BY id DESC) z ORDER BY id",
+)
+def test_q18_the_order_of_a_sorted_subquery_reaches_what_reads_it(agree, sql):
+    agree(sql, or_refused=NOT_SUPPORTED)
+
+
+@known_issue("bit_xor of a frame of NULLs is 0")
+def test_q19_bit_xor_of_a_frame_of_nulls_is_null(agree):
+    agree("SELECT bit_xor(a) OVER (ORDER BY id ROWS CURRENT ROW) FROM t ORDER BY id", NOT_SUPPORTED)
+
+
+@known_issue("percentile_disc does not check its fraction")
+def test_q20_percentile_disc_of_a_null_fraction_is_null(agree):
+    agree("SELECT percentile_disc(NULL::float8) WITHIN GROUP (ORDER BY a) FROM t", NOT_SUPPORTED)
+
+
+@known_issue("percentile_disc does not check its fraction")
+def test_q20_percentile_disc_refuses_a_fraction_beyond_one(ours):
+    got = outcome(ours, "SELECT percentile_disc(95) WITHIN GROUP (ORDER BY a) FROM t")
+    assert isinstance(got, str) and got != "XX000"
+
+
+@known_issue("IN, BETWEEN and LIKE bind no tighter than =")
+@cases(
+    booleans="SELECT id FROM t WHERE o = o IN (true, false) ORDER BY id",
+    numbers="SELECT id FROM t WHERE o = a BETWEEN 1 AND 2 ORDER BY id",
+)
+def test_q21_in_between_and_like_bind_tighter_than_a_comparison(agree, sql):
+    agree(sql)
+
+
+@known_issue("a recursive UNION keeps equal jsonb values")
+def test_q22_a_recursive_union_takes_equal_jsonb_for_one_row(agree):
+    recursion = "WITH RECURSIVE r (j) AS (SELECT '1'::jsonb UNION SELECT '1.0'::jsonb FROM r)"
+    agree(f"{recursion} SELECT count(*) FROM r", NOT_SUPPORTED)
+
+
+@known_issue("an aggregate of a subquery of outer columns is computed for each row")
+def test_q23_an_aggregate_of_a_subquery_of_outer_columns_belongs_to_the_outer_query(agree):
+    agree("SELECT (SELECT max((SELECT t.a))) FROM t", NOT_SUPPORTED)
+
+
+@known_issue("to_char misreads SG and keeps a last point")
+@cases(sign="SELECT to_char(1234, '9SG999')", point="SELECT to_char(100, 'FM999.')")
+def test_q24_to_char_follows_its_template(agree, sql):
+    agree(sql, or_refused=NOT_SUPPORTED)
+
+
+@known_issue("the precision of an interval constant is ignored")
+def test_q25_the_precision_of_an_interval_constant_is_obeyed(agree):
+    agree("SELECT interval(0) '1.5 seconds'", NOT_SUPPORTED)
+
+
+@known_issue("ORDER BY … LIMIT 0 of no table is an internal error")
+@cases(
+    values="SELECT g FROM (VALUES (2), (1)) v (g) ORDER BY g LIMIT 0",
+    catalog="SELECT table_name FROM information_schema.tables ORDER BY 1 LIMIT 0",
+)
+def test_q26_order_by_with_limit_0_does_not_crash(agree, sql):
+    agree(sql)
+
+
+@known_issue("the items of an ARRAY see no outer name")
+@cases(
+    outer_row="SELECT (SELECT max(x) FROM unnest(ARRAY[a, b]) x) FROM t ORDER BY id",
+    earlier_table="SELECT count(*) FROM t, u, unnest(ARRAY[t.a]) x",
+    with_query="WITH w AS (SELECT 1 AS x) SELECT ARRAY[(SELECT x FROM w)]",
+)
+def test_q27_the_items_of_an_array_see_every_name_in_scope(agree, sql):
+    agree(sql)
+
+
+@known_issue("the shared column of USING fails under some operators")
+@cases(
+    concatenation="SELECT a || 'x' FROM t JOIN u USING (a) ORDER BY 1",
+    interval="""SELECT k * 2 FROM (SELECT interval '1 day' AS k) x
+        JOIN (SELECT interval '1 day' AS k) y USING (k)""",
+)
+def test_q28_the_shared_column_of_using_takes_every_operator(agree, sql):
+    agree(sql)
+
+
+@known_issue("some valid SQL is called wrong")
+@cases(
+    unselected_key="SELECT unnest(ARRAY[a]) FROM t ORDER BY id",
+    list_of_subqueries="SELECT id FROM t WHERE a IN ((SELECT max(a) FROM u), 10)",
+    padded_cell="""CREATE TABLE q29 (x char(3)); INSERT INTO q29 VALUES ('abc'), ('def'::char(3));
+        SELECT x FROM q29 ORDER BY x""",
+)
+def test_q29_valid_sql_is_not_called_wrong(agree, sql):
+    agree(sql, or_refused=NOT_SUPPORTED)
+
+
+@known_issue("a row that the query never asks for raises an error")
+@cases(
+    materialized="""WITH kept AS MATERIALIZED (SELECT u.a FROM u JOIN t USING (id))
+        SELECT a FROM kept WHERE 10 / (a - 7) < 0 ORDER BY a""",
+    subquery="SELECT (SELECT 10 / (u.a - 7) FROM u WHERE u.id = t.id) FROM t ORDER BY id",
+)
+def test_q30_a_row_that_the_query_never_asks_for_raises_no_error(agree, sql):
+    agree(sql)
+
+
+# What the documents admit.
+
+
+@known_issue("a tiny numeric loses its digits")
+@cases(
+    quotient="SELECT x / y FROM fine ORDER BY y",
+    variance="SELECT variance(x) > 0 FROM fine",
+    stored="CREATE TABLE q31 (x numeric); INSERT INTO q31 VALUES (1e-25); SELECT x FROM q31",
+)
+def test_q31_a_tiny_numeric_keeps_its_digits(agree, sql):
+    agree(sql, or_refused=("22003",))
+
+
+@known_issue("an average or a variance above 1e18 is an error")
+@cases(
+    average="SELECT avg(1700000000000000000 + id) FROM t",
+    variance="SELECT variance(id * 1000000000::bigint) FROM t",
+)
+def test_q32_an_average_or_a_variance_can_be_above_1e18(agree, sql):
+    agree(sql)
+
+
+@known_issue("a constant of over 38 digits is a double")
+@cases(
+    large="SELECT 1e40 + 1 - 1e40 = 1",
+    zeros="SELECT 0.1000000000000000000000000000000000000000 + 0.2 = 0.3",
+)
+def test_q33_a_long_constant_is_exact(agree, sql):
+    agree(sql, or_refused=("22003", *NOT_SUPPORTED))
+
+
+@known_issue("the text of a numeric has other trailing zeros than in PostgreSQL")
+@cases(
+    average="SELECT avg(a)::text FROM t",
+    choice="SELECT 'EUR ' || coalesce(n, 0) FROM t WHERE id = 4",
+)
+def test_q34_the_text_of_a_numeric_has_its_own_zeros(agree, sql):
+    agree(sql)
+
+
+@known_issue("a timestamptz without a zone in a view or a DEFAULT takes its reader's zone")
+@cases(
+    view="""SET TIME ZONE 'UTC'; CREATE VIEW q35a AS SELECT timestamptz '2025-01-01 00:00' AS at;
+        SET TIME ZONE 'Asia/Tokyo'; SELECT at FROM q35a""",
+    default="""SET TIME ZONE 'UTC'; CREATE TABLE q35b (id int, at timestamptz DEFAULT '2025-01-01');
+        SET TIME ZONE 'Asia/Tokyo'; INSERT INTO q35b (id) VALUES (1); SELECT at FROM q35b""",
+)
+def test_q35_an_instant_in_a_definition_is_the_same_for_everyone(agree, sql):
+    agree(sql, or_refused=NOT_SUPPORTED)
+
+
+@known_issue("USING over integer and bigint is an integer")
+def test_q36_using_over_integer_and_bigint_is_a_bigint(agree):
+    agree(
+        "SELECT k * 2 FROM (SELECT 2000000000 AS k) x LEFT JOIN (SELECT 1::bigint AS k) y USING (k)"
+    )
+
+
+@known_issue("char(n) turns into plain text, and a join with varchar loses rows")
+@cases(
+    choice="SELECT count(*) FROM codes WHERE coalesce(c, c) = 'a '",
+    join="SELECT count(*) FROM codes x JOIN codes y ON x.c = y.v",
+    copied="CREATE TABLE q37 AS SELECT c FROM codes; SELECT count(*) FROM q37 WHERE c = 'a '",
+    shown="SELECT c FROM codes ORDER BY c",
+)
+def test_q37_a_char_is_padded_everywhere(agree, sql):
+    agree(sql)
+
+
+@known_issue("CREATE TABLE AS drops the length of a varchar")
+def test_q38_create_table_as_keeps_the_length_of_a_varchar(both_refuse):
+    both_refuse("CREATE TABLE q38 AS SELECT v FROM codes; INSERT INTO q38 VALUES ('too long')")
+
+
+@known_issue("now() moves in a transaction, and clock_timestamp() stands still")
+def test_q39_now_stands_still_in_a_transaction(referee, ours):
+    for connection in (referee, ours):
+        assert outcome(connection, "BEGIN; SELECT now()") == outcome(connection, "SELECT now()")
+
+
+@known_issue("now() moves in a transaction, and clock_timestamp() stands still")
+def test_q39_clock_timestamp_moves(agree):
+    agree(
+        "SELECT count(DISTINCT clock_timestamp()) > 1 FROM generate_series(1, 200000)",
+        NOT_SUPPORTED,
+    )
+
+
+@known_issue("an array of arrays is a list of lists")
+@cases(
+    unnest="SELECT unnest(x) FROM (SELECT array_agg(ARRAY[a, b]) AS x FROM t WHERE id = 1) z",
+    order="SELECT ARRAY[[1, 2], [3, 4]] < ARRAY[[1, 2, 0], [0, 0, 0]]",
+)
+def test_q40_an_array_of_arrays_has_dimensions(agree, sql):
+    agree(sql, or_refused=NOT_SUPPORTED)
+
+
+@known_issue("bit strings, name and the one-byte char type give other values than in PostgreSQL")
+@cases(
+    bits="SELECT length(X'1f')",
+    char="""SELECT 'abc'::"char"::text""",
+    time="SELECT current_time::text LIKE '%+00'",
+)
+def test_q41_a_type_that_stands_in_for_another_changes_no_value(agree, sql):
+    agree(sql, or_refused=NOT_SUPPORTED)
+
+
+@known_issue("NOT ILIKE NULL of an array is an internal error")
+def test_q42_like_on_an_array_is_no_internal_error(both_refuse):
+    both_refuse("SELECT ARRAY['a'] NOT ILIKE NULL")
