@@ -162,9 +162,12 @@ def test_k2_a_pipeline_that_fails_changes_nothing(cluster, db):
 @known_issue("a call that ends in an error has kept its earlier writes")
 def test_k2_a_flight_update_that_fails_changes_nothing(cluster, db):
     url = f"grpc://{cluster.addresses['flight']}"
-    with adbc.connect(url, autocommit=True) as connection, connection.cursor() as cursor:
-        with pytest.raises(adbc.Error):
-            cursor.executemany("INSERT INTO t VALUES (?)", [[3], [4], [1]])
+    with (
+        adbc.connect(url, autocommit=True) as connection,
+        connection.cursor() as cursor,
+        pytest.raises(adbc.Error),
+    ):
+        cursor.executemany("INSERT INTO t VALUES (?)", [[3], [4], [1]])
     assert keys(db) == [1, 2]
 
 
@@ -311,10 +314,13 @@ def test_k8_a_bound_timestamp_of_nanoseconds_finds_its_own_row(cluster, db, file
     written = db.execute("SELECT id FROM ns WHERE at = '2020-01-02 03:04:05.678901234'").fetchall()
     assert (1,) in written
     url = f"grpc://{cluster.addresses['flight']}"
-    with adbc.connect(url, autocommit=True) as connection, connection.cursor() as cursor:
-        with contextlib.suppress(adbc.Error):
-            cursor.execute("SELECT id FROM ns WHERE at = ?", pyarrow.record_batch({"p": at[:1]}))
-            assert sorted(cursor.fetchall()) == sorted(written)
+    with (
+        adbc.connect(url, autocommit=True) as connection,
+        connection.cursor() as cursor,
+        contextlib.suppress(adbc.Error),
+    ):
+        cursor.execute("SELECT id FROM ns WHERE at = ?", pyarrow.record_batch({"p": at[:1]}))
+        assert sorted(cursor.fetchall()) == sorted(written)
 
 
 @known_issue("the arguments of EXECUTE are pasted in as SQL")

@@ -61,12 +61,14 @@ def count_rows_across_one_kill(cluster: Cluster, sql: str) -> set[int]:
     """Runs the query once for each worker, and kills that worker soon after the first row."""
     counts = set()
     for victim in cluster.workers:
-        with cluster.connect() as connection:
-            with contextlib.closing(connection.cursor().stream(sql)) as rows:
-                next(rows)
-                time.sleep(0.7)
-                victim.kill()
-                counts.add(1 + sum(1 for _ in rows))
+        with (
+            cluster.connect() as connection,
+            contextlib.closing(connection.cursor().stream(sql)) as rows,
+        ):
+            next(rows)
+            time.sleep(0.7)
+            victim.kill()
+            counts.add(1 + sum(1 for _ in rows))
         bring_back(cluster, victim)
     return counts
 
@@ -74,7 +76,8 @@ def count_rows_across_one_kill(cluster: Cluster, sql: str) -> set[int]:
 def check_groups_across_kills(folder: Path, measure: str) -> None:
     """Each branch has one large output of partial groups, and chaos relays one branch in five."""
     parcels = f"""
-        SELECT {NEIGHBOURS}[1 + i % 8]::bigint AS k, i AS x, CASE WHEN i % 101 = 0 THEN i ELSE 0 END AS p
+        SELECT {NEIGHBOURS}[1 + i % 8]::bigint AS k, i AS x,
+            CASE WHEN i % 101 = 0 THEN i ELSE 0 END AS p
         FROM range(40000) t(i)
     """
     branch = """
@@ -82,7 +85,8 @@ def check_groups_across_kills(folder: Path, measure: str) -> None:
         FROM (SELECT k, x + count(x + {0}) OVER (PARTITION BY p) AS v FROM parcels) w GROUP BY k
     """
     branches = " UNION ALL ".join(branch.format(number, measure) for number in range(40))
-    sql = f"{SLOW.format(1000)} {branches} UNION ALL SELECT -1, 0, count(*), 0 FROM slow ORDER BY 1, 2"
+    last = "SELECT -1, 0, count(*), 0 FROM slow"
+    sql = f"{SLOW.format(1000)} {branches} UNION ALL {last} ORDER BY 1, 2"
     with running(folder, workers=2, slots=1, parcels=parcels) as (cluster, client):
         expected = client.run(sql, adaptive="off").rows
         assert {row[2] for row in expected[1:]} == {5000}
@@ -129,9 +133,11 @@ def check_one_version_is_read(folder: Path, kind: str, sql: str) -> None:
             file.write_bytes(old)
             undisturbed = client.run(sql)
             assert set(undisturbed.rows) == {(1, 1)}
-            with after(moment * undisturbed.seconds, overwrite):
-                with contextlib.suppress(psycopg.errors.IoError):
-                    assert set(client.run(sql).rows) in ({(1, 1)}, {(2, 2)})
+            with (
+                after(moment * undisturbed.seconds, overwrite),
+                contextlib.suppress(psycopg.errors.IoError),
+            ):
+                assert set(client.run(sql).rows) in ({(1, 1)}, {(2, 2)})
 
 
 @known_issue(
@@ -180,13 +186,15 @@ def count_rows_across_a_drain(folder: Path, workers: int, sql: str, end: Callabl
     folder.mkdir()
     with running(folder, workers, slots=2, scans=SCANS) as (cluster, _):
         leaver = cluster.workers[0]
-        with cluster.connect() as connection:
-            with contextlib.closing(connection.cursor().stream(sql)) as rows:
-                with after(0.7, lambda: os.kill(leaver.pid, signal.SIGTERM)):
-                    next(rows)
-                end(leaver)
-                wait_until(lambda: not leaver.alive, "the end of the drain")
-                return 1 + sum(1 for _ in rows)
+        with (
+            cluster.connect() as connection,
+            contextlib.closing(connection.cursor().stream(sql)) as rows,
+        ):
+            with after(0.7, lambda: os.kill(leaver.pid, signal.SIGTERM)):
+                next(rows)
+            end(leaver)
+            wait_until(lambda: not leaver.alive, "the end of the drain")
+            return 1 + sum(1 for _ in rows)
 
 
 @known_issue("SIGTERM to one of two workers ends a query with 40001")

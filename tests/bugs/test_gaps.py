@@ -435,13 +435,15 @@ def test_g12_the_shell_logs_in_at_no_unverified_server_that_it_was_not_given(tmp
 
 @pytest.fixture(scope="module")
 def pair(tmp_path_factory):
-    with Cluster(tmp_path_factory.mktemp("pair"), coordinators=2, **SMALL) as cluster:
-        with cluster.connect() as root:
-            root.execute("CREATE TABLE numbers AS SELECT * FROM generate_series(1, 3000000)")
-            root.execute("CREATE USER root SUPERUSER PASSWORD 'root'")
-            wait_for_two_coordinators(root)
-            addresses = [node.doors["flight"] for node in cluster.coordinators]
-            yield root, [flight.connect(f"grpc://{address}") for address in addresses]
+    with (
+        Cluster(tmp_path_factory.mktemp("pair"), coordinators=2, **SMALL) as cluster,
+        cluster.connect() as root,
+    ):
+        root.execute("CREATE TABLE numbers AS SELECT * FROM generate_series(1, 3000000)")
+        root.execute("CREATE USER root SUPERUSER PASSWORD 'root'")
+        wait_for_two_coordinators(root)
+        addresses = [node.doors["flight"] for node in cluster.coordinators]
+        yield root, [flight.connect(f"grpc://{address}") for address in addresses]
 
 
 def limited(pair, name: str, limit: str) -> flight.FlightCallOptions:
@@ -511,9 +513,11 @@ def test_g15_a_listing_that_is_cut_off_is_made_again(store, root, name, fault="c
 
 @known_issue("an export that the store denies says 22000")
 def test_g16_a_refused_export_says_42501(store, root, name):
-    with store.under(lambda it: "deny" if it.method == "PUT" else None):
-        with pytest.raises(psycopg.Error) as raised:
-            root.execute(f"COPY (SELECT 1) TO 's3://lake/{name}/one.csv'")
+    with (
+        store.under(lambda it: "deny" if it.method == "PUT" else None),
+        pytest.raises(psycopg.Error) as raised,
+    ):
+        root.execute(f"COPY (SELECT 1) TO 's3://lake/{name}/one.csv'")
     assert raised.value.sqlstate == "42501"
 
 

@@ -117,7 +117,7 @@ def test_m3_a_worker_that_all_others_have_called_can_still_scan(tmp_path):
             with contextlib.suppress(psycopg.errors.QueryCanceled, psycopg.errors.OutOfMemory):
                 client.run(CUT_FINELY, timeout_seconds=15)
             busy = "SELECT 1 FROM system.workers WHERE running_tasks > 0"
-            wait_until(lambda: not client.records(busy), "an idle cluster")
+            wait_until(lambda busy=busy: not client.records(busy), "an idle cluster")
             time.sleep(10)
             # A worker that was found slow gets no task for 30 s.
             for _ in range(scans):

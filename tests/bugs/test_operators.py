@@ -126,7 +126,8 @@ def test_o2_null_keys_share_one_range_in_a_partition_that_spills(small, roomy, f
     sql = f"""
         SELECT min(c), max(c) FROM (
             SELECT k, count(*) OVER ({frame}) AS c
-            FROM (SELECT CASE WHEN i % 20 > 0 THEN i END AS k FROM generate_series(1, 600000) g(i)) t
+            FROM (SELECT CASE WHEN i % 20 > 0 THEN i END AS k
+                FROM generate_series(1, 600000) g(i)) t
         ) q WHERE k IS NULL"""
     count = 600_000 if "UNBOUNDED" in frame else 30_000
     assert outcome(roomy, sql) == [(count, count)]
@@ -211,9 +212,12 @@ def test_o7_many_small_groups_can_have_a_percentile(small):
     [
         ("first_value(i / 50000) OVER (ORDER BY i / 50000)", 0),
         ("lead(nullif(i, 5)) IGNORE NULLS OVER (ORDER BY i)", 20_000),
-        ("regr_count(i, i) OVER (ORDER BY i ROWS BETWEEN 0 PRECEDING AND UNBOUNDED FOLLOWING)", 20_000),
+        (
+            "regr_count(i, i) OVER (ORDER BY i ROWS BETWEEN 0 PRECEDING AND UNBOUNDED FOLLOWING)",
+            20_000,
+        ),
     ],
-)  # fmt: skip
+)
 def test_o8_a_window_whose_frame_does_not_slide_spills(small, call, greatest):
     def of(call: str):
         wide = "SELECT i, repeat('x', 6000) || i::text AS pad FROM generate_series(1, 20000) g(i)"
@@ -254,7 +258,8 @@ def make_code_resident(pid: int, wanted: int) -> None:
 @known_issue("grouping() fails beside more than 32 keys")
 def test_o10_grouping_works_beside_more_than_32_keys(roomy):
     keys = ", ".join(f"i % {n}" for n in range(2, 35))
-    rows = f"SELECT grouping(i % 2, i % 34) AS g FROM generate_series(1, 1) s(i) GROUP BY ROLLUP ({keys})"
+    rows = f"""SELECT grouping(i % 2, i % 34) AS g
+        FROM generate_series(1, 1) s(i) GROUP BY ROLLUP ({keys})"""
     assert outcome(roomy, f"SELECT count(*), sum(g) FROM ({rows}) q") == [(34, 35)]
 
 

@@ -97,10 +97,11 @@ def test_a3_a_join_tells_rows_apart_that_differ_in_the_sign_of_a_zero(tmp_path):
     "frame", ["UNBOUNDED PRECEDING AND 3 PRECEDING", "3 FOLLOWING AND UNBOUNDED FOLLOWING"]
 )
 def test_a4_a_window_that_spills_gives_rows_with_a_null_key_all_of_their_peers(tmp_path, frame):
-    """A NULL's offset reaches its last peer. NULLs come first, so these frames hold 100,000 or all."""
+    """A NULL's offset reaches its last peer. NULLs come first, so frames hold 100,000 or all."""
     sql = f"""
         SELECT min(n), max(n) FROM (
-            SELECT v, count(*) OVER (ORDER BY v NULLS FIRST RANGE BETWEEN {frame}) AS n FROM readings
+            SELECT v, count(*) OVER (ORDER BY v NULLS FIRST RANGE BETWEEN {frame}) AS n
+            FROM readings
         ) w WHERE v IS NULL
     """
     readings = "SELECT CASE WHEN i % 12 > 0 THEN i // 12 END AS v FROM range(1200000) t(i)"

@@ -109,7 +109,8 @@ def test_x3_a_reader_cannot_read_a_views_with_query(root, ada):
         root,
         "best_paid",
         """WITH r AS (SELECT salary, name,
-        row_number() OVER (ORDER BY salary DESC) place FROM staff) SELECT name FROM r WHERE place = 1""",
+        row_number() OVER (ORDER BY salary DESC) place FROM staff)
+        SELECT name FROM r WHERE place = 1""",
     )
     sql = """SELECT x.a FROM best_paid,
         (SELECT * FROM (SELECT 0 AS a, 'b' AS b, 0::bigint AS c LIMIT 1) AS "{}") x"""

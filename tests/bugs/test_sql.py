@@ -139,7 +139,8 @@ def test_q3_distinct_on_keeps_its_order_beside_a_subquery(agree, sql):
 @cases(
     constant="""CREATE TABLE q4a AS SELECT 0.0 AS x; INSERT INTO q4a VALUES (0.75);
         SELECT x FROM q4a ORDER BY x""",
-    sum="""CREATE TABLE q4b AS SELECT sum(n) AS x FROM t; INSERT INTO q4b SELECT sum(n) * 0.19 FROM t;
+    sum="""CREATE TABLE q4b AS SELECT sum(n) AS x FROM t;
+        INSERT INTO q4b SELECT sum(n) * 0.19 FROM t;
         SELECT x FROM q4b ORDER BY x""",
 )
 def test_q4_a_column_that_create_table_as_computed_does_not_round_later_rows(agree, sql):
@@ -195,7 +196,8 @@ def test_q7_a_correlated_subquery_draws_anew_for_each_outer_row(agree, sql):
     order_by="SELECT a::text AS x FROM t GROUP BY 1, a ORDER BY a",
     aggregates="SELECT sum(b / (a * c)) AS x, sum(b / a * c) AS y FROM t",
     groups="""SELECT EXISTS (SELECT 1 FROM u WHERE u.a = t.a) AS x,
-        EXISTS (SELECT 1 FROM u WHERE u.b = t.b) AS y, count(*) FROM t GROUP BY 1, 2 ORDER BY 1, 2""",
+        EXISTS (SELECT 1 FROM u WHERE u.b = t.b) AS y, count(*)
+        FROM t GROUP BY 1, 2 ORDER BY 1, 2""",
 )
 def test_q8_expressions_that_differ_in_a_cast_brackets_or_a_subquery_stay_apart(agree, sql):
     agree(sql)
@@ -246,7 +248,8 @@ def test_q12_a_position_counts_the_columns_of_the_result(agree, sql):
 
 @known_issue("a DEFAULT stores another value than was written")
 @cases(
-    quotes="""CREATE TABLE q13a (id int, x text DEFAULT '5'''' pipe'); INSERT INTO q13a (id) VALUES (1);
+    quotes="""CREATE TABLE q13a (id int, x text DEFAULT '5'''' pipe');
+        INSERT INTO q13a (id) VALUES (1);
         SELECT x FROM q13a""",
     power="""CREATE TABLE q13b (x float8 DEFAULT 2 * 3 ^ 2); INSERT INTO q13b VALUES (DEFAULT);
         SELECT x FROM q13b""",
@@ -288,8 +291,10 @@ def test_q16_an_outer_reference_is_not_captured_by_a_table_that_it_cannot_see(ag
 @known_issue("a RANGE bound that overflows a bigint takes in the NULLs")
 @cases(
     value="""SELECT count(*) OVER (ORDER BY x RANGE BETWEEN 1 PRECEDING AND 1 FOLLOWING)
-        FROM (SELECT CASE WHEN a = 10 THEN 9223372036854775807 ELSE a END AS x FROM t) z ORDER BY x""",
-    offset="""SELECT count(*) OVER (ORDER BY a::bigint RANGE BETWEEN CURRENT ROW AND 9223372036854775807 FOLLOWING)
+        FROM (SELECT CASE WHEN a = 10 THEN 9223372036854775807 ELSE a END AS x FROM t) z
+        ORDER BY x""",
+    offset="""SELECT count(*) OVER (ORDER BY a::bigint
+            RANGE BETWEEN CURRENT ROW AND 9223372036854775807 FOLLOWING)
         FROM t ORDER BY id""",
 )
 def test_q17_a_range_whose_bound_overflows_takes_in_no_nulls(agree, sql):
