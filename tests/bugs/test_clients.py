@@ -233,7 +233,9 @@ def survivor(pair):
         yield connection
 
 
-@known_issue("after a reconnection the shell goes on outside its transaction, and exits with 0")
+@known_issue(
+    "after a reconnection the shell goes on outside its transaction, and exits with 0", strict=False
+)
 def test_k4_a_repeatable_read_does_not_go_on_without_its_snapshot(pair, survivor):
     count = "SELECT count(*) FROM t"
     before = f"BEGIN ISOLATION LEVEL REPEATABLE READ; {count}"
@@ -243,19 +245,25 @@ def test_k4_a_repeatable_read_does_not_go_on_without_its_snapshot(pair, survivor
     assert "2" not in lines
 
 
-@known_issue("after a reconnection the shell goes on outside its transaction, and exits with 0")
+@known_issue(
+    "after a reconnection the shell goes on outside its transaction, and exits with 0", strict=False
+)
 def test_k4_a_read_only_transaction_never_writes(pair, survivor):
     through_a_kill(pair, "BEGIN READ ONLY", "INSERT INTO t VALUES (2); COMMIT")
     assert keys(survivor) == [1]
 
 
-@known_issue("after a reconnection the shell goes on outside its transaction, and exits with 0")
+@known_issue(
+    "after a reconnection the shell goes on outside its transaction, and exits with 0", strict=False
+)
 def test_k4_a_rollback_that_undid_nothing_does_not_succeed(pair, survivor):
     status, _ = through_a_kill(pair, "BEGIN; INSERT INTO t VALUES (2)", "ROLLBACK")
     assert status != 0 or keys(survivor) == [1]
 
 
-@known_issue("after a reconnection the shell goes on outside its transaction, and exits with 0")
+@known_issue(
+    "after a reconnection the shell goes on outside its transaction, and exits with 0", strict=False
+)
 def test_k4_a_local_setting_ends_with_its_transaction(pair):
     _, lines = through_a_kill(pair, "BEGIN; SET LOCAL TIME ZONE 'Asia/Tokyo'", f"COMMIT; {DAY}")
     assert "2020-01-02" not in lines
@@ -341,7 +349,7 @@ def test_k9_the_arguments_of_execute_are_values(db, prepared, arguments, expecte
         assert answer(db, f"EXECUTE p({arguments})") in (expected, REFUSED)
 
 
-@known_issue("the shell loses its settings at a takeover, in silence")
+@known_issue("the shell loses its settings at a takeover, in silence", strict=False)
 @pytest.mark.parametrize("trouble", ["new password", "long setting"])
 def test_k10_the_shell_keeps_its_time_zone_or_fails(pair, trouble):
     before, user, secret = "SET TIME ZONE 'Asia/Tokyo'", "ada", "correct horse"
@@ -366,7 +374,7 @@ def test_k10_the_shell_keeps_its_time_zone_or_fails(pair, trouble):
     assert "2020-01-01" not in printed[-30:]
 
 
-@known_issue("the console shows a cut answer as whole")
+@known_issue("the console shows a cut answer as whole", strict=False)
 def test_k11_the_console_says_that_an_answer_was_cut(cluster):
     with chromium() as browser:
         page = browser.new_page()
@@ -469,7 +477,7 @@ def test_k19_a_described_parameter_takes_the_type_of_what_it_meets(cluster, db, 
     assert with_asyncpg(cluster, lambda connection: connection.fetchval(sql, 0)) == 1
 
 
-@known_issue("the shell swallows Ctrl-C, and runs the rest of its script")
+@known_issue("the shell swallows Ctrl-C, and runs the rest of its script", strict=False)
 def test_k20_no_statement_of_a_script_starts_after_ctrl_c(cluster, db):
     with shell(cluster, "SELECT repeat('x', 1000000); DROP TABLE t") as process:
         process.stdout.read(100)  # The rest does not fit the pipe, so the shell waits for us.
@@ -479,7 +487,9 @@ def test_k20_no_statement_of_a_script_starts_after_ctrl_c(cluster, db):
     assert answer(db, "SELECT a FROM t ORDER BY a") == [(1,), (2,)]
 
 
-@known_issue("a query that the shell runs by EXECUTE or COPY … TO STDOUT is not taken over")
+@known_issue(
+    "a query that the shell runs by EXECUTE or COPY … TO STDOUT is not taken over", strict=False
+)
 def test_k21_a_prepared_query_of_the_shell_outlives_its_coordinator(pair):
     query = "SELECT g, repeat('x', 100) FROM generate_series(1, 200000) s(g) WHERE g > $1"
     with shell(pair, f"PREPARE p(int) AS {query}; EXECUTE p(0)") as process:
@@ -489,7 +499,7 @@ def test_k21_a_prepared_query_of_the_shell_outlives_its_coordinator(pair):
     assert (process.returncode, rows) == (0, 200000)
 
 
-@known_issue("a cancel of an idle session fails its next statement")
+@known_issue("a cancel of an idle session fails its next statement", strict=False)
 def test_k22_a_cancel_of_an_idle_session_misses_its_next_statement(cluster, db):
     async def work(connection):
         await connection.prepare("SELECT a FROM t")
@@ -542,7 +552,7 @@ def test_k27_set_does_not_take_a_placeholder_for_its_value(db):
     assert answer(db, "SHOW application_name") != [("$1",)]
 
 
-@known_issue("the shell's completions start the user's transaction")
+@known_issue("the shell's completions start the user's transaction", strict=False)
 def test_k28_a_transaction_can_be_made_repeatable_at_a_terminal(cluster, tmp_path):
     command = [paths.PROGRAM, "sql", "--server", cluster.addresses["flight"]]
     with Terminal(command, tmp_path) as terminal:

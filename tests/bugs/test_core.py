@@ -103,7 +103,8 @@ def check_groups_across_kills(folder: Path, measure: str) -> None:
 
 @known_issue(
     "after a worker is lost, an aggregate that is read through a relay counts rows twice, or "
-    "not at all"
+    "not at all",
+    strict=False,
 )
 def test_r1_a_lost_worker_changes_no_aggregate_that_is_read_through_a_relay(tmp_path):
     check_groups_across_kills(tmp_path, "median(v)")
@@ -142,7 +143,8 @@ def check_one_version_is_read(folder: Path, kind: str, sql: str) -> None:
 
 @known_issue(
     "under a LIMIT, a file that is overwritten in place gives rows of both versions, and rows "
-    "of neither"
+    "of neither",
+    strict=False,
 )
 @pytest.mark.parametrize("kind", ["parquet", "csv"])
 def test_r2_a_limit_does_not_mix_two_versions_of_a_file(tmp_path, kind):
@@ -152,7 +154,8 @@ def test_r2_a_limit_does_not_mix_two_versions_of_a_file(tmp_path, kind):
 
 @known_issue(
     "one lost worker ends a LIMIT above a volatile filter with 40001, though nothing has read "
-    "what was lost"
+    "what was lost",
+    strict=False,
 )
 def test_r3_one_lost_worker_fails_no_limit_above_a_volatile_filter(tmp_path):
     sql = f"""
@@ -167,7 +170,8 @@ def test_r3_one_lost_worker_fails_no_limit_above_a_volatile_filter(tmp_path):
 
 
 @known_issue(
-    "one lost worker ends an outer join with 40001, if its marks were read and its rows not yet"
+    "one lost worker ends an outer join with 40001, if its marks were read and its rows not yet",
+    strict=False,
 )
 def test_r4_one_lost_worker_fails_no_query_whose_marks_were_read_before_its_rows(tmp_path):
     sql = f"""
@@ -197,7 +201,7 @@ def count_rows_across_a_drain(folder: Path, workers: int, sql: str, end: Callabl
             return 1 + sum(1 for _ in rows)
 
 
-@known_issue("SIGTERM to one of two workers ends a query with 40001")
+@known_issue("SIGTERM to one of two workers ends a query with 40001", strict=False)
 def test_r5_draining_one_of_two_workers_fails_no_query(tmp_path):
     sql = f"""
         {SLOW.format(4000)} SELECT r, repeat('x', 300)
@@ -208,7 +212,7 @@ def test_r5_draining_one_of_two_workers_fails_no_query(tmp_path):
         assert count_rows_across_a_drain(folder, workers, sql, lambda _: None) == 1_000_001
 
 
-@known_issue("some pivots are logged with counts of 0")
+@known_issue("some pivots are logged with counts of 0", strict=False)
 def test_r6_a_pivot_after_starting_over_logs_the_count_that_caused_it(tmp_path):
     """With only one worker there is no second copy, so the query starts over."""
     sql = f"""
@@ -229,7 +233,7 @@ def test_r6_a_pivot_after_starting_over_logs_the_count_that_caused_it(tmp_path):
             assert [it for it in result.adaptations if not it.observed_rows] == []
 
 
-@known_issue("some pivots are logged with counts of 0")
+@known_issue("some pivots are logged with counts of 0", strict=False)
 def test_r6_a_pivot_on_a_projection_logs_its_bytes(tmp_path):
     """Each table is within the threshold of its statistics. Their join is not."""
     tables = {

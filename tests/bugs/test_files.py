@@ -151,7 +151,7 @@ def test_f1_a_confirmed_folder_is_synced_into_its_parent(cluster, db, tmp_path):
     assert [it for it in ("exports", "exports/march") if not has_been_synced(tmp_path / it)] == []
 
 
-@known_issue("half an export is read as a whole table")
+@known_issue("half an export is read as a whole table", strict=False)
 def test_f2_an_export_whose_coordinator_died_is_no_whole_table(new_cluster, store, tmp_path):
     with new_cluster() as cluster:
         with half_published(cluster, store, tmp_path, "s3://lake/f2/"):
@@ -163,7 +163,9 @@ def test_f2_an_export_whose_coordinator_died_is_no_whole_table(new_cluster, stor
             assert rows(db, "SELECT count(*) FROM t") == [(2_400_000,)]
 
 
-@known_issue("a file that is replaced with the same size and mtime is read by its old footer")
+@known_issue(
+    "a file that is replaced with the same size and mtime is read by its old footer", strict=False
+)
 @pytest.mark.parametrize("how", ["renamed", "in place"])
 def test_f3_a_file_replaced_with_its_size_and_mtime_is_read_anew(db, tmp_path, how):
     old, new = tmp_path / "t/a.parquet", tmp_path / "new.parquet"

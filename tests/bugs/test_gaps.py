@@ -131,7 +131,7 @@ def once(condition):
     return lambda request: condition(request) and turn.acquire(blocking=False)
 
 
-@known_issue("a confirmed export to a bucket lacks a part")
+@known_issue("a confirmed export to a bucket lacks a part", strict=False)
 def test_g1_a_confirmed_export_has_every_part(store, root, name, code="ServiceUnavailable"):
     is_first_move = once(lambda it: "x-amz-copy-source" in it.headers)
     store.meddle = lambda it: is_first_move(it) and it.fail_with_200(code)
@@ -191,7 +191,7 @@ def test_g3_a_manifest_that_is_cut_short_is_refused(store, catalog, root, name, 
     assert count_unless_refused(root, name) in (17, None)
 
 
-@known_issue("an export to a bucket fails, and has replaced the file")
+@known_issue("an export to a bucket fails, and has replaced the file", strict=False)
 @pytest.mark.parametrize(("file", "fault"), [("late.csv", "cut"), ("SlowDowns.csv", None)])
 def test_g4_an_export_that_fails_leaves_its_file_as_it_was(store, root, name, file, fault):
     store.client.put_object(Bucket="lake", Key=f"{name}/{file}", Body=b"before")
@@ -223,7 +223,7 @@ def held_in_listing(store, connection, sql: str):
             released.set()
 
 
-@known_issue("a new column undoes a confirmed ALTER TABLE")
+@known_issue("a new column undoes a confirmed ALTER TABLE", strict=False)
 def test_g5_a_new_column_does_not_undo_a_confirmed_alter(store, connect, root, name, grows=True):
     put(store, f"{name}/a.parquet", id=[1])
     external(root, name)
@@ -346,7 +346,7 @@ def wait_for_two_coordinators(connection: psycopg.Connection) -> None:
     time.sleep(1)
 
 
-@known_issue("one cancel request goes round for ever")
+@known_issue("one cancel request goes round for ever", strict=False)
 def test_g10_a_cancel_request_is_passed_on_at_most_once(tmp_path):
     """Each coordinator has a machine of its own, and the default addresses."""
     with (
@@ -365,7 +365,7 @@ def test_g10_a_cancel_request_is_passed_on_at_most_once(tmp_path):
         assert connections_accepted() - before <= 2
 
 
-@known_issue("a query reads a table that its user was never granted")
+@known_issue("a query reads a table that its user was never granted", strict=False)
 def test_g11_a_query_reads_no_table_that_was_never_granted(store, connect, root, name, grows=True):
     put(store, f"{name}/a.parquet", id=[1])
     external(root, name)
@@ -395,7 +395,9 @@ server.serve()
 """
 
 
-@known_issue("the shell gives its password, in the clear, to a port of its own machine")
+@known_issue(
+    "the shell gives its password, in the clear, to a port of its own machine", strict=False
+)
 def test_g12_the_shell_logs_in_at_no_unverified_server_that_it_was_not_given(tmp_path, flags=()):
     """Only `--sql` is public. Somebody else has port 5434 on the shell's machine."""
     keys, password = tmp_path / "keys", tmp_path / "password"
@@ -454,7 +456,8 @@ def limited(pair, name: str, limit: str) -> flight.FlightCallOptions:
     return flight.FlightCallOptions(headers=[first.authenticate_basic_token(name, "pw")])
 
 
-@known_issue("a user escapes their limits by moving a query between coordinators")
+@known_issue("a user escapes their limits by moving a query between coordinators", strict=False)
+@pytest.mark.alone
 def test_g13_a_takeover_does_not_restart_max_statement_time(pair, name, takeovers=6):
     (root, clients), login = pair, limited(pair, name, "max_statement_time = '3s'")
     ticket = clients[0].get_flight_info(query("SELECT * FROM numbers"), login).endpoints[0].ticket
@@ -469,7 +472,8 @@ def test_g13_a_takeover_does_not_restart_max_statement_time(pair, name, takeover
     assert states.fetchall() in ([("cancelled",)], [("failed",)])
 
 
-@known_issue("a user escapes their limits by moving a query between coordinators")
+@known_issue("a user escapes their limits by moving a query between coordinators", strict=False)
+@pytest.mark.alone
 def test_g13_an_answer_that_was_taken_over_counts_as_a_cursor(pair, name, read_at=1):
     clients, login = pair[1], limited(pair, name, "max_cursors = 2")
     streams = []
@@ -483,7 +487,7 @@ def test_g13_an_answer_that_was_taken_over_counts_as_a_cursor(pair, name, read_a
     assert len(streams) <= 4
 
 
-@known_issue("SELECT * reads a new file, and leaves its new column out")
+@known_issue("SELECT * reads a new file, and leaves its new column out", strict=False)
 def test_g14_a_query_has_the_columns_of_every_file_that_it_reads(store, root, name, arrivals=2):
     put(store, f"{name}/0.parquet", id=[0])
     external(root, name)

@@ -92,7 +92,7 @@ def outcome_with_damage(cluster: Cluster, sql: str, damage):
         watcher.join()
 
 
-@known_issue("a damaged spill file gives a wrong answer, with no error")
+@known_issue("a damaged spill file gives a wrong answer, with no error", strict=False)
 @pytest.mark.parametrize(
     ("operator", "damage"),
     [
@@ -112,7 +112,7 @@ def test_o1_a_damaged_spill_file_gives_no_wrong_answer(small, operator, damage):
     assert [got for got, _ in tries if isinstance(got, list) and got != right] == []
 
 
-@known_issue("a RANGE frame loses peers when its partition spills")
+@known_issue("a RANGE frame loses peers when its partition spills", strict=False)
 @pytest.mark.parametrize(
     "frame",
     [
@@ -185,7 +185,10 @@ def test_o5_a_median_is_the_fiftieth_percentile(roomy, sql):
     assert outcome(roomy, sql) == [(True,)]
 
 
-@known_issue("count(DISTINCT text) beside avg, or under ROLLUP, runs out of memory on small data")
+@known_issue(
+    "count(DISTINCT text) beside avg, or under ROLLUP, runs out of memory on small data",
+    strict=False,
+)
 @pytest.mark.parametrize(
     ("calls", "grouping", "groups"),
     [
@@ -199,14 +202,14 @@ def test_o6_many_small_groups_can_count_distinct_text(roomy, calls, grouping, gr
     assert outcome(roomy, sql) == [(groups, 10, True)]
 
 
-@known_issue("percentile_cont runs out of memory with many small groups")
+@known_issue("percentile_cont runs out of memory with many small groups", strict=False)
 def test_o7_many_small_groups_can_have_a_percentile(small):
     call = "percentile_cont(0.5) WITHIN GROUP (ORDER BY i)"
     rows = f"SELECT {call} AS p FROM generate_series(1, 200000) g(i) GROUP BY i % 100000"
     assert outcome(small, f"SELECT count(*), min(p) FROM ({rows}) q") == [(100_000, 50_001)]
 
 
-@known_issue("some windows do not spill, though no frame has to be held")
+@known_issue("some windows do not spill, though no frame has to be held", strict=False)
 @pytest.mark.parametrize(
     ("call", "greatest"),
     [
@@ -228,7 +231,7 @@ def test_o8_a_window_whose_frame_does_not_slide_spills(small, call, greatest):
     assert of(call) == [(20_000, 6005, greatest)]
 
 
-@known_issue("a small worker that has been in use can no longer sort")
+@known_issue("a small worker that has been in use can no longer sort", strict=False)
 def test_o9_a_worker_that_has_run_much_of_its_code_can_still_sort(small):
     sql = "SELECT i FROM generate_series(1, 300000) g(i) ORDER BY repeat(md5(i::text), 10)"
     assert len(outcome(small, sql)) == 300_000

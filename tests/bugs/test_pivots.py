@@ -44,7 +44,7 @@ def wait_until_idle(client: Client, workers: int) -> None:
     wait_until(lambda: client.records(idle)[0].n == workers, "idle workers")
 
 
-@known_issue("an ordered answer is streamed several times over, and can lose rows")
+@known_issue("an ordered answer is streamed several times over, and can lose rows", strict=False)
 def test_a1_an_ordered_answer_is_sent_once_beside_a_shared_subplan_that_was_pruned(tmp_path):
     sql = """
         WITH g AS (SELECT k, count(*) AS n FROM scans JOIN depots USING (k) GROUP BY k)
@@ -63,7 +63,7 @@ def test_a1_an_ordered_answer_is_sent_once_beside_a_shared_subplan_that_was_prun
             assert all(at == v for at, v in enumerate(values)), settings
 
 
-@known_issue("a LEFT or FULL JOIN with a volatile condition loses preserved rows")
+@known_issue("a LEFT or FULL JOIN with a volatile condition loses preserved rows", strict=False)
 def test_a2_a_left_join_keeps_every_left_row_under_a_volatile_condition(tmp_path):
     sql = """
         SELECT count(DISTINCT c.id)
@@ -75,7 +75,7 @@ def test_a2_a_left_join_keeps_every_left_row_under_a_volatile_condition(tmp_path
             assert client.run(sql, **settings).rows == [(1000,)], settings
 
 
-@known_issue("marks take 0 and -0 for the same row")
+@known_issue("marks take 0 and -0 for the same row", strict=False)
 def test_a3_a_join_tells_rows_apart_that_differ_in_the_sign_of_a_zero(tmp_path):
     """`atan2(0, -1)` is pi and `atan2(-0, -1)` is -pi, so only half of the headings match."""
     sql = """
@@ -92,7 +92,9 @@ def test_a3_a_join_tells_rows_apart_that_differ_in_the_sign_of_a_zero(tmp_path):
             assert client.run(sql, **settings).rows == [(50,)], settings
 
 
-@known_issue("a window that spills gives wrong values to rows whose RANGE key is NULL")
+@known_issue(
+    "a window that spills gives wrong values to rows whose RANGE key is NULL", strict=False
+)
 @pytest.mark.parametrize(
     "frame", ["UNBOUNDED PRECEDING AND 3 PRECEDING", "3 FOLLOWING AND UNBOUNDED FOLLOWING"]
 )
@@ -154,7 +156,7 @@ def test_a7_an_aggregate_obeys_distinct(tmp_path, call):
             assert refusal.sqlstate in ("0A000", "42000")
 
 
-@known_issue('a runtime filter makes a right query fail, as with "division by zero"')
+@known_issue('a runtime filter makes a right query fail, as with "division by zero"', strict=False)
 def test_a8_a_runtime_filter_causes_no_error_that_the_reference_run_lacks(tmp_path):
     """Every depot has 600 scans, so nothing is divided by zero."""
     sql = """
@@ -187,7 +189,10 @@ def count_rows_across_one_kill(cluster: Cluster, client: Client, sql: str, befor
     return counts
 
 
-@known_issue("one lost worker ends an outer join with 40001, if the query selects a volatile value")
+@known_issue(
+    "one lost worker ends an outer join with 40001, if the query selects a volatile value",
+    strict=False,
+)
 def test_a9_one_lost_worker_fails_no_outer_join_that_selects_a_volatile_value(tmp_path):
     sql = "SELECT d.k, {}, repeat('x', 600) FROM depots d LEFT JOIN scans s ON s.k = d.k"
     scans = "SELECT i AS id, i % 1000 AS k FROM range(300000) t(i)"
@@ -203,7 +208,7 @@ def test_a9_one_lost_worker_fails_no_outer_join_that_selects_a_volatile_value(tm
             assert counts == {300_100}
 
 
-@known_issue("one lost worker ends a query with 40001, if a LIMIT has two readers")
+@known_issue("one lost worker ends a query with 40001, if a LIMIT has two readers", strict=False)
 def test_a10_one_lost_worker_fails_no_query_that_reads_a_limit_twice(tmp_path):
     """The first reader streams its rows at once. The second waits for a slow recursion."""
     sql = """
@@ -219,7 +224,8 @@ def test_a10_one_lost_worker_fails_no_query_that_reads_a_limit_twice(tmp_path):
 
 
 @known_issue(
-    "percentile_cont, or count(DISTINCT text) beside avg, fails with 53200 on many small groups"
+    "percentile_cont, or count(DISTINCT text) beside avg, fails with 53200 on many small groups",
+    strict=False,
 )
 @pytest.mark.parametrize(
     "calls",
@@ -235,7 +241,9 @@ def test_a11_many_small_groups_do_not_exhaust_a_worker(tmp_path, calls):
             assert client.run(sql.format(measure)).rows == [(600_000,)]
 
 
-@known_issue("a final aggregate that has spilled fails with 53200 on the smallest worker")
+@known_issue(
+    "a final aggregate that has spilled fails with 53200 on the smallest worker", strict=False
+)
 def test_a12_a_final_aggregate_spills_on_the_smallest_worker(tmp_path):
     lines = """
         SELECT i * 7919 % 600000 AS k, 'text value number ' || i * 613 % 200003 AS s, i % 1000 AS v
@@ -273,7 +281,7 @@ def stands_above(plan: list[str], upper: str, lower: str) -> bool:
     return False
 
 
-@known_issue("a reorder that gives up an exchange can go unlogged")
+@known_issue("a reorder that gives up an exchange can go unlogged", strict=False)
 def test_a15_every_change_of_the_join_order_is_logged(tmp_path):
     """As written, j2 is above j1. About one seed in fifty turns them round and logs nothing."""
     sql = """

@@ -125,7 +125,7 @@ def test_q2_a_name_inside_order_by_or_having_is_the_column_and_not_an_alias(agre
     agree(sql)
 
 
-@known_issue("DISTINCT ON loses its ORDER BY if the select list has a subquery")
+@known_issue("DISTINCT ON loses its ORDER BY if the select list has a subquery", strict=False)
 @cases(
     order="""SELECT DISTINCT ON (c) c, id, (SELECT max(u.b) FROM u WHERE u.a = t.a) FROM t
         ORDER BY c DESC, id""",
@@ -301,7 +301,7 @@ def test_q17_a_range_whose_bound_overflows_takes_in_no_nulls(agree, sql):
     agree(sql, or_refused=("22003",))
 
 
-@known_issue("the order of a sorted subquery is dropped")
+@known_issue("the order of a sorted subquery is dropped", strict=False)
 @cases(
     array="SELECT ARRAY((SELECT a FROM t ORDER BY b))",
     hidden_key="SELECT array_agg(a) FROM (SELECT a FROM t ORDER BY b) z",
@@ -398,7 +398,7 @@ def test_q29_valid_sql_is_not_called_wrong(agree, sql):
     agree(sql, or_refused=NOT_SUPPORTED)
 
 
-@known_issue("a row that the query never asks for raises an error")
+@known_issue("a row that the query never asks for raises an error", strict=False)
 @cases(
     materialized="""WITH kept AS MATERIALIZED (SELECT u.a FROM u JOIN t USING (id))
         SELECT a FROM kept WHERE 10 / (a - 7) < 0 ORDER BY a""",

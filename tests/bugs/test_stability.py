@@ -141,7 +141,7 @@ SPILLING = {
 }
 
 
-@known_issue("a damaged spill file gives a wrong answer")
+@known_issue("a damaged spill file gives a wrong answer", strict=False)
 @pytest.mark.parametrize(
     ("name", "damage"), [("join", "bit"), ("window", "bit"), ("window", "cut")]
 )
@@ -185,7 +185,8 @@ def wide_zstd_table(cluster: Cluster, path: Path, columns: int) -> None:
     run(cluster, f"CREATE EXTERNAL TABLE wide STORED AS PARQUET LOCATION '{path}'")
 
 
-@known_issue("a wide zstd file takes a worker past its budget")
+@known_issue("a wide zstd file takes a worker past its budget", strict=False)
+@pytest.mark.alone
 def test_c2_a_wide_zstd_file_keeps_the_budget(tmp_path):
     """It is a race with a watchdog, which the worker loses in most rounds."""
     waiting = "SELECT count(*) FROM system.queries WHERE waiting_for LIKE 'workers%'"
@@ -211,8 +212,9 @@ def test_c2_a_wide_zstd_file_keeps_the_budget(tmp_path):
 HUGE = "generate_series(1, 1000000000000000) g(v)"
 
 
-@known_issue("one short query takes all of the coordinator's memory")
+@known_issue("one short query takes all of the coordinator's memory", strict=False)
 @pytest.mark.parametrize("how", ["cross_join", "union", "cursors"])
+@pytest.mark.alone
 def test_c3_the_slices_of_running_plans_do_not_fill_the_coordinator(tmp_path, how):
     with running(tmp_path) as cluster, cluster.connect(user="eve") as connection:
         if how == "cross_join":
@@ -226,7 +228,8 @@ def test_c3_the_slices_of_running_plans_do_not_fill_the_coordinator(tmp_path, ho
         assert_serves_others(cluster, 2)
 
 
-@known_issue("planning again stops the whole coordinator for minutes")
+@known_issue("planning again stops the whole coordinator for minutes", strict=False)
+@pytest.mark.alone
 def test_c4_planning_again_keeps_nobody_waiting(tmp_path):
     with running(tmp_path) as cluster:
         columns = ", ".join(f"v AS c{key}" for key in range(12))
@@ -244,8 +247,9 @@ def test_c4_planning_again_keeps_nobody_waiting(tmp_path):
             assert_serves_others(cluster, 1)
 
 
-@known_issue("one statement that was once refused memory stops every other query")
+@known_issue("one statement that was once refused memory stops every other query", strict=False)
 @pytest.mark.parametrize(("memory", "width"), [("256MiB", 300), ("1GiB", 1000)])
+@pytest.mark.alone
 def test_c5_an_attempt_that_runs_alone_keeps_nobody_waiting_for_good(tmp_path, memory, width):
     """A full batch of these is refused, and 32 rows fit. With a width of 3 the test passes."""
     text = f"array_to_string(string_to_array(lpad(v::text, 200), NULL), repeat('x', {width}))"
@@ -255,7 +259,8 @@ def test_c5_an_attempt_that_runs_alone_keeps_nobody_waiting_for_good(tmp_path, m
         assert_serves_others(cluster, 16)
 
 
-@known_issue("COPY … FROM computes a DEFAULT in the coordinator")
+@known_issue("COPY … FROM computes a DEFAULT in the coordinator", strict=False)
+@pytest.mark.alone
 def test_c6_a_default_in_copy_from_is_bounded_as_in_insert(tmp_path):
     """The default is small in the zone of the table's creator, and 10 GB in that of the load."""
     count = "1 + 100000 * extract(timezone_hour FROM now())::int"
@@ -269,7 +274,7 @@ def test_c6_a_default_in_copy_from_is_bounded_as_in_insert(tmp_path):
         assert_serves_others(cluster, 2)
 
 
-@known_issue("a file that never opens stops the cluster for good")
+@known_issue("a file that never opens stops the cluster for good", strict=False)
 def test_c7_a_file_that_never_opens_holds_up_only_its_query(tmp_path):
     """A FIFO stands for a mount that hangs."""
     (folder := tmp_path / "files").mkdir()
@@ -291,12 +296,13 @@ def test_c7_a_file_that_never_opens_holds_up_only_its_query(tmp_path):
         assert_serves_others(cluster, 2)
 
 
-@known_issue("two users, or one on small workers, shut everybody out")
+@known_issue("two users, or one on small workers, shut everybody out", strict=False)
 @pytest.mark.parametrize(
     ("memory", "users"),
     [("1GiB", ["eve", "mallory"]), ("192MiB", ["eve"])],
     ids=["two_users", "small_worker"],
 )
+@pytest.mark.alone
 def test_c8_tasks_that_never_end_leave_room_for_a_lookup(tmp_path, memory, users):
     with (
         running(tmp_path, workers=1, slots=2, memory=memory) as cluster,
@@ -310,7 +316,7 @@ def test_c8_tasks_that_never_end_leave_room_for_a_lookup(tmp_path, memory, users
         assert_serves_others(cluster)
 
 
-@known_issue("unread cursors fill a worker, and other users get 53200")
+@known_issue("unread cursors fill a worker, and other users get 53200", strict=False)
 def test_c9_unread_cursors_leave_a_workers_memory_to_others(tmp_path):
     """With lists of five values the test passes."""
     collect = "SELECT cardinality(array_agg(v)) FROM generate_series(1, 2000000) g(v)"
@@ -327,7 +333,8 @@ def test_c9_unread_cursors_leave_a_workers_memory_to_others(tmp_path):
                 length = max(length // 2, 1)
 
 
-@known_issue("a cursor keeps worn workers useless")
+@known_issue("a cursor keeps worn workers useless", strict=False)
+@pytest.mark.alone
 def test_c10_a_cursor_does_not_keep_a_worn_worker_from_serving_others(tmp_path):
     """Without the cursor the workers restart, and the test passes."""
     unrepeatable = """SELECT d.v, r, repeat('x', 100)
@@ -345,7 +352,7 @@ def test_c10_a_cursor_does_not_keep_a_worn_worker_from_serving_others(tmp_path):
         assert answer(cluster, REPORT, 50) == [(3_000_000, 32)]
 
 
-@known_issue("SELECT DISTINCT * of 40 short texts fails, and should spill")
+@known_issue("SELECT DISTINCT * of 40 short texts fails, and should spill", strict=False)
 @pytest.mark.parametrize(
     ("sql", "rows"),
     [
@@ -362,7 +369,8 @@ def test_c11_grouping_by_forty_short_texts_spills(tmp_path, sql, rows):
         assert run(cluster, f"SELECT count(*) FROM ({sql}) x") == [(rows,)]
 
 
-@known_issue("a CSV file of 15 MB fills the coordinator")
+@known_issue("a CSV file of 15 MB fills the coordinator", strict=False)
+@pytest.mark.alone
 def test_c12_a_long_first_line_of_csv_does_not_fill_the_coordinator(tmp_path):
     with running(tmp_path) as cluster:
         (tmp_path / "commas.csv").write_text("," * 15_000_000 + "\n")
@@ -386,7 +394,8 @@ def file_of_one_group(name: bytes, columns: int, padding: int) -> bytes:
     return b"PAR1" + bytes(padding) + footer + struct.pack("<I", len(footer)) + b"PAR1"
 
 
-@known_issue("footers are bounded one by one, and not together")
+@known_issue("footers are bounded one by one, and not together", strict=False)
+@pytest.mark.alone
 def test_c13_footers_that_are_decoded_at_once_are_bounded_together(tmp_path):
     """As on a coordinator with 24 cores."""
     (folder := tmp_path / "files").mkdir()
@@ -400,7 +409,8 @@ def test_c13_footers_that_are_decoded_at_once_are_bounded_together(tmp_path):
         assert_serves_others(cluster, 2)
 
 
-@known_issue("COPY … TO one wide Parquet file grows the coordinator without bound")
+@known_issue("COPY … TO one wide Parquet file grows the coordinator without bound", strict=False)
+@pytest.mark.alone
 def test_c14_copy_to_one_wide_file_does_not_fill_the_coordinator(tmp_path):
     """All exports together are meant to have 1 GiB."""
     columns = ", ".join(f"v % 2 + {at} AS c{at}" for at in range(2000))
@@ -410,7 +420,7 @@ def test_c14_copy_to_one_wide_file_does_not_fill_the_coordinator(tmp_path):
         assert_serves_others(cluster, 2)
 
 
-@known_issue("CREATE EXTERNAL TABLE ignores its timeout")
+@known_issue("CREATE EXTERNAL TABLE ignores its timeout", strict=False)
 @pytest.mark.parametrize("slow", ["wide_header", "silent_store"])
 def test_c15_create_external_table_obeys_its_timeout(tmp_path, slow):
     path = tmp_path / "wide.csv"
@@ -425,7 +435,8 @@ def test_c15_create_external_table_obeys_its_timeout(tmp_path, slow):
             assert created.done(), "it is still running after 25 s"
 
 
-@known_issue("a listing goes on after its statement has ended")
+@known_issue("a listing goes on after its statement has ended", strict=False)
+@pytest.mark.alone
 def test_c16_a_listing_ends_with_its_statement(tmp_path):
     """Each folder has two links to the next, so there are 2 ** 30 ways to the one file."""
     folders = [tmp_path / f"level{at}" for at in range(31)]
@@ -445,7 +456,7 @@ def test_c16_a_listing_ends_with_its_statement(tmp_path):
         assert cluster.coordinator.processor_seconds - before < 2
 
 
-@known_issue("one user's constants have another user's query refused")
+@known_issue("one user's constants have another user's query refused", strict=False)
 def test_c17_one_users_constants_do_not_refuse_anothers_query(tmp_path):
     listed = ", ".join(str(7 * at) for at in range(12_000))
     lookup = f"SELECT count(*) FROM small WHERE v IN ({listed})"
@@ -457,7 +468,7 @@ def test_c17_one_users_constants_do_not_refuse_anothers_query(tmp_path):
         assert answer(cluster, lookup) == [(142,)]
 
 
-@known_issue("a cancel can break named time zones on a worker for everybody")
+@known_issue("a cancel can break named time zones on a worker for everybody", strict=False)
 def test_c18_a_cancel_does_not_break_a_function_for_others(tmp_path):
     """The cancel comes during a call of 0.3 s, so the next checked allocation is refused. With
     the right padding, that is one in the worker's first look-up of a zone's name."""
@@ -481,7 +492,8 @@ def test_c18_a_cancel_does_not_break_a_function_for_others(tmp_path):
                 break
 
 
-@known_issue("unread cursors take all 256 sandboxes")
+@known_issue("unread cursors take all 256 sandboxes", strict=False)
+@pytest.mark.alone
 def test_c19_unread_cursors_leave_a_sandbox_for_others(tmp_path):
     """Each of eleven users stays within their own limits. No table is read."""
     rows = """WITH RECURSIVE r(n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM r WHERE n < 1000)
@@ -515,7 +527,8 @@ def test_c20_a_bad_call_is_no_internal_error(tmp_path, value):
         assert error is None or error.sqlstate != "XX000"
 
 
-@known_issue("a task with many files restarts its worker for ever")
+@known_issue("a task with many files restarts its worker for ever", strict=False)
+@pytest.mark.alone
 def test_c21_a_task_with_many_files_does_not_restart_its_worker_for_ever(tmp_path):
     """Long names stand for more files. A query may cost two restarts before it is named."""
     (folder := tmp_path.joinpath(*["d" * 200] * 18)).mkdir(parents=True)

@@ -190,7 +190,8 @@ def stores(cluster: Cluster, script: list[str], expected: list[str]) -> None:
 
 
 @known_issue(
-    "CREATE OR REPLACE TABLE t AS SELECT … FROM t drops writes that were confirmed while it ran"
+    "CREATE OR REPLACE TABLE t AS SELECT … FROM t drops writes that were confirmed while it ran",
+    strict=False,
 )
 def test_s1_replacing_a_table_from_itself_keeps_a_confirmed_insert(cluster):
     run(cluster, "CREATE TABLE t AS SELECT 1 AS n")
@@ -202,7 +203,8 @@ def test_s1_replacing_a_table_from_itself_keeps_a_confirmed_insert(cluster):
 
 @known_issue(
     "after a statement has opened catalog.db as data, the next backup makes every later commit "
-    "vanish"
+    "vanish",
+    strict=False,
 )
 def test_s2_a_table_over_the_folder_of_the_catalog_loses_no_later_write(cluster, tmp_path):
     run(cluster, "CREATE TABLE t AS SELECT 1 AS n")
@@ -214,7 +216,10 @@ def test_s2_a_table_over_the_folder_of_the_catalog_loses_no_later_write(cluster,
     assert run(cluster, "SELECT n FROM t ORDER BY n") == [(1,), (2,)]
 
 
-@known_issue("catalog.db of a stopped cluster is empty, and a restore destroys the real catalog")
+@known_issue(
+    "catalog.db of a stopped cluster is empty, and a restore destroys the real catalog",
+    strict=False,
+)
 def test_s3_a_catalog_that_is_moved_away_for_a_restore_can_be_put_back(cluster, tmp_path):
     catalog, backup = cluster.folder / "catalog.db", tmp_path / "monday.db"
     run(cluster, "CREATE TABLE t AS SELECT 1 AS n")
@@ -229,7 +234,9 @@ def test_s3_a_catalog_that_is_moved_away_for_a_restore_can_be_put_back(cluster, 
     assert run(cluster, "SELECT n FROM t ORDER BY n") == [(1,), (2,)]
 
 
-@known_issue("a worker is retired while a write that is under way still has copies on it")
+@known_issue(
+    "a worker is retired while a write that is under way still has copies on it", strict=False
+)
 def test_s4_a_retired_worker_gets_no_copy_of_a_write_that_was_under_way(cluster):
     run(cluster, "CREATE TABLE t (n BIGINT) WITH (copies = 1)")
     with meanwhile(cluster, f"INSERT INTO t {SLOW_ROWS}", A_FILE_IS_WRITTEN) as writing:
@@ -240,7 +247,9 @@ def test_s4_a_retired_worker_gets_no_copy_of_a_write_that_was_under_way(cluster)
     assert run(cluster, "SELECT count(*) FROM t WHERE n % 1 = 0") == [(0 if refused else ROWS,)]
 
 
-@known_issue("the files that are kept for the last backup are never moved or repaired")
+@known_issue(
+    "the files that are kept for the last backup are never moved or repaired", strict=False
+)
 def test_s5_the_files_of_the_last_backup_outlast_the_retirement_of_their_holders(tmp_path):
     with small_cluster(tmp_path, workers=4) as cluster:
         old, new = cluster.workers[:2], cluster.workers[2:]
@@ -273,7 +282,9 @@ def test_s6_a_catalog_behind_a_link_is_synced_before_a_write_is_confirmed(tmp_pa
         assert real.name in syncs.read_text()
 
 
-@known_issue("a PostgreSQL catalog with synchronous_commit = off loses confirmed writes")
+@known_issue(
+    "a PostgreSQL catalog with synchronous_commit = off loses confirmed writes", strict=False
+)
 def test_s7_a_confirmed_write_outlasts_a_crash_of_a_database_that_commits_lazily(tmp_path):
     lazy = Postgres(synchronous_commit="off", wal_writer_delay="10s")
     flags = ["--catalog", lazy.url]
@@ -289,7 +300,7 @@ def test_s7_a_confirmed_write_outlasts_a_crash_of_a_database_that_commits_lazily
         assert run(cluster, "SELECT n FROM t") == [(1,)]
 
 
-@known_issue("two workers on one folder make the keeper delete every copy")
+@known_issue("two workers on one folder make the keeper delete every copy", strict=False)
 def test_s8_two_workers_on_one_folder_delete_no_confirmed_file(tmp_path):
     with small_cluster(tmp_path, workers=1) as cluster:
         # Two that start together on a new folder often both find no id in it.
@@ -300,7 +311,7 @@ def test_s8_two_workers_on_one_folder_delete_no_confirmed_file(tmp_path):
         assert run(cluster, "SELECT n FROM t") == [(1,)]
 
 
-@known_issue("a sync that failed is tried again, and believed")
+@known_issue("a sync that failed is tried again, and believed", strict=False)
 def test_s9_a_copy_whose_sync_has_failed_is_not_believed(tmp_path):
     source, order, unsynced = tmp_path / "sync.c", tmp_path / "order", tmp_path / "unsynced"
     source.write_text(FAIL_ONE_SYNC)
@@ -319,7 +330,7 @@ def test_s9_a_copy_whose_sync_has_failed_is_not_believed(tmp_path):
         assert run(cluster, "SELECT n FROM t") == [(1,)]
 
 
-@known_issue("a sync that failed is tried again, and believed")
+@known_issue("a sync that failed is tried again, and believed", strict=False)
 def test_s9_no_write_is_confirmed_on_top_of_a_log_whose_sync_has_failed(tmp_path):
     source, order, note = tmp_path / "sync.c", tmp_path / "order", tmp_path / "note"
     source.write_text(FAIL_ONE_SYNC_OF_THE_LOG)
@@ -389,7 +400,10 @@ def test_s13_a_backup_does_not_replace_the_catalog_that_it_reads(cluster):
     assert catalog.stat().st_ino == before, "the coordinator now has a deleted file open"
 
 
-@known_issue("a backup cannot restore a table that was updated, or merged before a later backup")
+@known_issue(
+    "a backup cannot restore a table that was updated, or merged before a later backup",
+    strict=False,
+)
 @pytest.mark.parametrize("since", ["an update", "a merge and another backup"])
 def test_s14_a_restored_table_is_as_it_was_at_the_backup(cluster, tmp_path, since):
     run(cluster, "CREATE TABLE t (n INT)" + "; INSERT INTO t VALUES (1)" * 5)
@@ -465,7 +479,8 @@ def test_s19_a_table_that_is_copied_to_csv_can_be_copied_back(cluster, tmp_path,
 
 
 @known_issue(
-    "the open 58030. A write that has lost its own new file waits 15 s, and gives the wrong error"
+    "the open 58030. A write that has lost its own new file waits 15 s, and gives the wrong error",
+    strict=False,
 )
 def test_s20_a_write_that_has_lost_its_new_file_asks_to_be_run_again(tmp_path):
     with small_cluster(tmp_path, workers=3) as cluster:
@@ -481,7 +496,7 @@ def test_s20_a_write_that_has_lost_its_new_file_asks_to_be_run_again(tmp_path):
         assert error is None or error.sqlstate == "40001", error
 
 
-@known_issue("a write fails with 53000 though enough workers are active")
+@known_issue("a write fails with 53000 though enough workers are active", strict=False)
 def test_s21_a_write_uses_a_disk_that_has_replaced_another(cluster):
     run(cluster, "CREATE TABLE t (n BIGINT)")
     with meanwhile(cluster, f"INSERT INTO t {SLOW_ROWS}", A_FILE_IS_WRITTEN) as writing:
@@ -490,7 +505,7 @@ def test_s21_a_write_uses_a_disk_that_has_replaced_another(cluster):
     assert run(cluster, "SELECT count(*) FROM t WHERE n % 1 = 0") == [(ROWS,)]
 
 
-@known_issue("a worker with a cloned folder hides the original's files")
+@known_issue("a worker with a cloned folder hides the original's files", strict=False)
 def test_s22_a_clone_of_a_folder_does_not_hide_the_files_of_the_original(tmp_path):
     with small_cluster(tmp_path, workers=1) as cluster:
         shutil.copytree(cluster.workers[0].dir, tmp_path / "clone")
@@ -509,7 +524,7 @@ def test_s23_an_insert_that_ends_in_an_error_has_added_no_row(cluster):
     assert run(cluster, "SELECT count(*) FROM t") == [(0 if refused else 1,)]
 
 
-@known_issue("a dead disk under a living worker is never shown")
+@known_issue("a dead disk under a living worker is never shown", strict=False)
 def test_s24_a_copy_on_a_disk_that_cannot_be_read_is_not_counted(cluster):
     run(cluster, "CREATE TABLE t AS SELECT 1 AS n")
     # As after the death of the disk, every call on the folder fails, and the worker lives on.

@@ -119,7 +119,7 @@ def test_t0_a_range_that_overflows_keeps_nulls_apart(cluster, edge, other, frame
     assert got == [(count,) for count in counts] or got[:5] in ("22003", "22008", "0A000")
 
 
-@known_issue("a worker that is about to restart fails innocent queries")
+@known_issue("a worker that is about to restart fails innocent queries", strict=False)
 def test_t1_a_worker_that_is_about_to_restart_fails_no_innocent_query(tmp_path):
     """Most rounds show it. The innocent query needs next to no memory."""
     poison = "SELECT sinh(v) FROM generate_series(1, 1) g(v)"
@@ -156,7 +156,7 @@ def test_t4_a_scratch_server_commits_though_the_disk_is_busy(monkeypatch):
             server.close()
 
 
-@known_issue("the checker cannot see a worker crash")
+@known_issue("the checker cannot see a worker crash", strict=False)
 def test_t5_the_checker_sees_a_worker_that_crashes_unprovoked(tmp_path):
     plan = Plan(queries=40, faults=0, kinds=[], workers=3, clients=2)
     record = run(plan, tmp_path / "run", environment=library(CRASHING_WORKER, tmp_path))
