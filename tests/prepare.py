@@ -1,14 +1,17 @@
 """Makes the tests' data sets ahead of time, which `scripts/test` does while the program is built.
 
 Otherwise the first test to need one makes it, and every other test that needs it waits.
+It also finds out early if the tests that cut the network cannot run.
 """
 
 from harness import datasets
+from tests.checker import network
 from tests.conftest import TABLES
 from tests.test_suites import SCALES
 
 
 def main() -> None:
+    network.is_available()
     for suite, scale in SCALES.items():
         if suite != "freight":  # The program itself makes that one.
             datasets.dataset(suite, scale)

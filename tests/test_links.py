@@ -23,8 +23,7 @@ ANSWER = [(ROWS, ROWS * (ROWS + 1) // 2)]
 @pytest.fixture(scope="module")
 def whole(tmp_path_factory):
     """Six workers compute. Only the first two store, so that no copy moves during a test."""
-    if obstacle := network.obstacle():
-        pytest.skip(f"partitions cannot be made: {obstacle}")
+    network.require()
     folder = tmp_path_factory.mktemp("cluster")
     with namespaces.private(), Cluster(folder, workers=6, slots=1) as cluster:
         for port, worker in enumerate(cluster.workers, 9100):

@@ -261,8 +261,8 @@ def test_a_coordinator_that_sleeps_for_30_s_wakes_to_no_effect(tmp_path, catalog
         assert not client.records("SELECT 1 FROM system.tables WHERE name = 'pairs'")
 
 
-@pytest.mark.skipif(bool(network.obstacle()), reason=str(network.obstacle()))
 def test_a_coordinator_that_is_cut_off_from_the_workers_lets_its_query_go(tmp_path):
+    network.require()
     allow, data = [paths.DATA], datasets.dataset("tpch", 0.1)
     with namespaces.private(), Cluster(tmp_path, allow, workers=3, coordinators=2) as cluster:
         network.tell_apart(cluster)

@@ -29,6 +29,7 @@ from harness.cluster import Cluster, wait_until
 from harness.flight import query
 from harness.postgres import Postgres
 from tests.bugs import known_issue
+from tests.checker import network
 
 SMALL = {"workers": 2, "slots": 1, "memory": "512MiB", "disk": "200MB"}
 
@@ -349,6 +350,7 @@ def wait_for_two_coordinators(connection: psycopg.Connection) -> None:
 @known_issue("one cancel request goes round for ever", strict=False)
 def test_g10_a_cancel_request_is_passed_on_at_most_once(tmp_path):
     """Each coordinator has a machine of its own, and the default addresses."""
+    network.require()
     with (
         namespaces.private(),
         node(tmp_path, "coordinator", "a"),
@@ -400,6 +402,7 @@ server.serve()
 )
 def test_g12_the_shell_logs_in_at_no_unverified_server_that_it_was_not_given(tmp_path, flags=()):
     """Only `--sql` is public. Somebody else has port 5434 on the shell's machine."""
+    network.require()
     keys, password = tmp_path / "keys", tmp_path / "password"
     subprocess.run([paths.PROGRAM, "certificates", "--dir", keys, "--host", "10.0.0.1"], check=True)
     password.write_text("pw")

@@ -101,8 +101,8 @@ class Stage:
 def stage(folder, workers: int = 4, **options):
     """With the catalog in PostgreSQL it has a network of its own, in which links can be cut."""
     cuts = options.get("catalog") == "postgres"
-    if cuts and (obstacle := network.obstacle()):
-        pytest.skip(obstacle)
+    if cuts:
+        network.require()
     with contextlib.ExitStack() as stack:
         if cuts:
             stack.enter_context(namespaces.private())

@@ -26,8 +26,8 @@ class Scenario:
 
     def check(self, plan: Plan, folder: Path) -> tuple[bool, str]:
         """Whether every promise held, and a report. The timeline is left in `folder`."""
-        if obstacle := network.obstacle():
-            print(f"Partitions are skipped: {obstacle}.")
+        if any(self.kinds[name].partition for name in plan.kinds) and not network.is_available():
+            print(f"Partitions are skipped: {network.obstacle()}.")
             plan.kinds = [name for name in plan.kinds if not self.kinds[name].partition]
         record = self.run(plan, folder)
         (folder / "timeline.txt").write_text(report.timeline(record))

@@ -11,6 +11,8 @@ import shutil
 import subprocess
 from collections.abc import Iterable, Iterator
 
+import pytest
+
 from harness.cluster import Cluster, Node
 from harness.namespaces import run
 
@@ -26,6 +28,22 @@ def obstacle() -> str | None:
     except (PermissionError, subprocess.CalledProcessError):
         return "this user may not make a network namespace and set its firewall"
     return None
+
+
+def is_available() -> bool:
+    """A check that did not run is no pass, so only `PIVOTWELL_TEST_NETWORK=skip` makes it false."""
+    why_not = obstacle()
+    if why_not and os.environ.get("PIVOTWELL_TEST_NETWORK") != "skip":
+        raise RuntimeError(
+            f"partitions cannot be made: {why_not}. PIVOTWELL_TEST_NETWORK=skip leaves them out."
+        )
+    return not why_not
+
+
+def require() -> None:
+    """For a test that cuts links, or makes a network of its own."""
+    if not is_available():
+        pytest.skip(f"partitions cannot be made: {obstacle()}")
 
 
 def tell_apart(cluster: Cluster) -> None:

@@ -17,8 +17,7 @@ PARTITIONS = [name for name, kind in KINDS.items() if kind.partition]
 
 @pytest.fixture
 def may_partition():
-    if obstacle := network.obstacle():
-        pytest.skip(f"partitions cannot be made: {obstacle}")
+    network.require()
 
 
 def check(plan: Plan, folder) -> None:
