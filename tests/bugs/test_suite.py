@@ -139,7 +139,6 @@ def test_t1_a_worker_that_is_about_to_restart_fails_no_innocent_query(tmp_path):
             assert isinstance(guilty.result(), str)
 
 
-@known_issue("the scratch PostgreSQL syncs, so a busy disk fails catalog tests together")
 def test_t4_a_scratch_server_commits_though_the_disk_is_busy(monkeypatch):
     """The catalog gives a commit 10 s. No test cuts the power, so none needs these syncs."""
     with tempfile.TemporaryDirectory() as folder:
