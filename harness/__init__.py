@@ -8,4 +8,5 @@ statistics  false table sizes
 oracle      DuckDB, set to PostgreSQL's meaning
 answers     whether rows are a right answer
 database    a data set loaded into a cluster and into the oracle
+scenes      tables made of queries, and things that happen while a statement runs
 """

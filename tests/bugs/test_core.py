@@ -3,12 +3,10 @@
 import contextlib
 import os
 import signal
-import threading
 import time
 from collections.abc import Callable, Iterator
 from pathlib import Path
 
-import duckdb
 import psycopg
 import pyarrow as pa
 import pyarrow.parquet as pq
@@ -16,6 +14,7 @@ import pytest
 
 from harness.client import Client
 from harness.cluster import Cluster, Node, wait_until
+from harness.scenes import after, attach_queries
 from tests.bugs import known_issue
 
 #: A branch that reads `slow` keeps an exchange unsealed for a second or so.
@@ -35,21 +34,8 @@ def running(
     """A cluster with an external table for each query, which DuckDB writes."""
     with Cluster(folder / "cluster", [folder], workers, slots, "1GiB", "1GiB") as cluster:
         client = Client(cluster)
-        for name, rows in tables.items():
-            file = folder / f"{name}.parquet"
-            duckdb.connect().execute(f"COPY ({rows}) TO '{file}' (ROW_GROUP_SIZE 4096)")
-            client.execute(f"CREATE EXTERNAL TABLE {name} STORED AS PARQUET LOCATION '{file}'")
+        attach_queries(client, folder, 4096, **tables)
         yield cluster, client
-
-
-@contextlib.contextmanager
-def after(seconds: float, act: Callable[[], object]) -> Iterator[None]:
-    timer = threading.Timer(seconds, act)
-    timer.start()
-    try:
-        yield
-    finally:
-        timer.join()
 
 
 def bring_back(cluster: Cluster, worker: Node) -> None:

@@ -8,13 +8,13 @@ import time
 from collections.abc import Iterator
 from pathlib import Path
 
-import duckdb
 import psycopg
 import pytest
 
 from harness import disks
 from harness.client import Client
 from harness.cluster import Cluster, Node, wait_until
+from harness.scenes import attach_queries
 from tests.bugs import known_issue
 
 #: It keeps a write from its first file for a second or two.
@@ -44,10 +44,7 @@ def running(
     with Cluster(folder / "cluster", [folder], workers, 1, memory, "1GiB") as cluster:
         await_all(cluster)
         client = Client(cluster)
-        for name, rows in tables.items():
-            file = folder / f"{name}.parquet"
-            duckdb.connect().execute(f"COPY ({rows}) TO '{file}' (ROW_GROUP_SIZE 8192)")
-            client.execute(f"CREATE EXTERNAL TABLE {name} STORED AS PARQUET LOCATION '{file}'")
+        attach_queries(client, folder, 8192, **tables)
         yield cluster, client
 
 

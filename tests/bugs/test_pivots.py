@@ -5,12 +5,12 @@ import time
 from collections.abc import Iterator
 from pathlib import Path
 
-import duckdb
 import psycopg
 import pytest
 
 from harness.client import Client
 from harness.cluster import Cluster, wait_until
+from harness.scenes import attach_queries
 from tests.bugs import known_issue
 
 BLIND = {"sampling": "off", "file_statistics": "off"}
@@ -27,10 +27,7 @@ def running(
     """A cluster with an external table for each query, which DuckDB writes."""
     with Cluster(folder / "cluster", [folder], workers, slots, memory, "1GiB") as cluster:
         client = Client(cluster)
-        for name, rows in tables.items():
-            file = folder / f"{name}.parquet"
-            duckdb.connect().execute(f"COPY ({rows}) TO '{file}' (ROW_GROUP_SIZE 8192)")
-            client.execute(f"CREATE EXTERNAL TABLE {name} STORED AS PARQUET LOCATION '{file}'")
+        attach_queries(client, folder, 8192, **tables)
         yield cluster, client
 
 

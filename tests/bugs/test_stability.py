@@ -9,7 +9,7 @@ import socket
 import struct
 import threading
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator
 from concurrent.futures import Future, wait
 from pathlib import Path
 
@@ -21,6 +21,7 @@ import pytest
 from harness import s3
 from harness.bystander import MemoryWatch
 from harness.cluster import Cluster, wait_until
+from harness.scenes import repeating
 from tests.bugs import known_issue
 
 MIB = 1 << 20
@@ -32,24 +33,6 @@ LOOKUP = "SELECT count(*) FROM small"
 REPORT = "SELECT count(DISTINCT v), max(length(md5(v::text))) FROM generate_series(1, 3000000) g(v)"
 LONG_TASKS = """SELECT max(md5((v + w)::text))
     FROM generate_series(1, 100000000) g(v), generate_series(1, 10000) h(w)"""
-
-
-@contextlib.contextmanager
-def repeating(step: Callable[[], object]) -> Iterator[None]:
-    done = threading.Event()
-
-    def repeat() -> None:
-        while not done.wait(0.005):
-            with contextlib.suppress(OSError, KeyError):
-                step()
-
-    thread = threading.Thread(target=repeat)
-    thread.start()
-    try:
-        yield
-    finally:
-        done.set()
-        thread.join()
 
 
 @contextlib.contextmanager
