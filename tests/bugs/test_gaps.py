@@ -235,7 +235,6 @@ def test_g5_a_new_column_does_not_undo_a_confirmed_alter(store, connect, root, n
     assert root.execute(believed, [name]).fetchone() == (5000,)
 
 
-@known_issue("an Iceberg error names the table behind a view")
 @pytest.mark.parametrize("trouble", ["dropped there", "token refused"])
 def test_g6_an_iceberg_error_behind_a_view_names_nothing(catalog, connect, root, name, trouble):
     iceberg_table(root, catalog, name, pa.table({"id": [1]}))
@@ -528,7 +527,6 @@ def test_g16_a_refused_export_says_42501(store, root, name):
     assert raised.value.sqlstate == "42501"
 
 
-@known_issue("a broken view names hidden columns")
 def test_g17_a_broken_view_names_no_hidden_column(connect, root, name):
     root.execute(f"CREATE TABLE {name} AS SELECT 1 AS id, true AS is_informer")
     root.execute(f"CREATE VIEW v{name} AS SELECT id FROM {name} WHERE NOT is_informer")

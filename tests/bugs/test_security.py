@@ -72,7 +72,6 @@ def values_unless_refused(connection: psycopg.Connection, sql: str) -> set:
         return set()
 
 
-@known_issue("a reader gets the columns that a view leaves out")
 def test_x1_order_by_cannot_pull_a_hidden_column_out_of_a_view(root, ada):
     grant_view(root, "names", "SELECT id, name FROM staff")
     sql = """SELECT id, salary AS got
@@ -90,7 +89,6 @@ def test_x1_order_by_cannot_pull_a_hidden_column_out_of_a_view(root, ada):
     assert values_unless_refused(ada, sql + " |> SELECT got") <= {0}
 
 
-@known_issue("a reader replaces a view's WITH query, and sees the hidden rows")
 def test_x2_a_reader_cannot_replace_a_views_with_query(root, ada):
     grant_view(
         root,
@@ -103,7 +101,6 @@ def test_x2_a_reader_cannot_replace_a_views_with_query(root, ada):
     assert values_unless_refused(ada, sql) <= SHOWN
 
 
-@known_issue("a reader reads a view's WITH query, with all its rows and columns")
 def test_x3_a_reader_cannot_read_a_views_with_query(root, ada):
     grant_view(
         root,
@@ -118,9 +115,6 @@ def test_x3_a_reader_cannot_read_a_views_with_query(root, ada):
     assert values_unless_refused(ada, sql.format("r\u20321\u20321")) <= {0}
 
 
-@known_issue(
-    "a name inside a view is bound to a column of its reader, which lifts the view's filter"
-)
 @pytest.mark.parametrize(
     ("view", "sql"),
     [
@@ -143,9 +137,6 @@ def test_x4_a_name_in_a_view_never_means_a_column_of_its_reader(root, ada, view,
     assert values_unless_refused(ada, sql) <= SHOWN
 
 
-@known_issue(
-    "a name inside a view is bound to a column of its reader, which lifts the view's filter"
-)
 def test_x4_a_view_whose_filter_column_is_gone_stays_shut(root, ada):
     root.execute("CREATE TABLE deals AS SELECT id, department = 1 AS is_public FROM staff")
     grant_view(root, "public_deals", "SELECT id FROM deals WHERE is_public")
@@ -155,7 +146,6 @@ def test_x4_a_view_whose_filter_column_is_gone_stays_shut(root, ada):
     assert values_unless_refused(ada, sql) <= SHOWN
 
 
-@known_issue("a view hides nothing of a table whose name has a capital beyond ASCII")
 def test_x5_a_view_hides_a_table_with_a_capital_beyond_ascii_in_its_name(root, ada):
     def told(table: str) -> str:
         root.execute(f"CREATE TABLE {table} AS SELECT id, name, salary, department FROM staff")
@@ -175,7 +165,6 @@ def test_x5_a_view_hides_a_table_with_a_capital_beyond_ascii_in_its_name(root, a
     assert "person 2:2000" not in told("L\u00d6HNE")
 
 
-@known_issue("EXPLAIN shows a view's whole plan, with the views inside it")
 def test_x6_explain_never_shows_the_inside_of_a_view(root, ada):
     root.execute("CREATE VIEW ungranted AS SELECT * FROM staff WHERE name <> 'the informer'")
     grant_view(root, "outer_view", "SELECT id FROM ungranted")

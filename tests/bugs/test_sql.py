@@ -147,7 +147,6 @@ def test_q4_a_column_that_create_table_as_computed_does_not_round_later_rows(agr
     agree(sql, or_refused=("22003", *NOT_SUPPORTED))
 
 
-@known_issue("a view changes its columns when its table is replaced")
 @pytest.mark.parametrize(
     "name, view, new_columns",
     [

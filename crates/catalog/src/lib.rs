@@ -47,7 +47,7 @@ pub use recorder::QueryChange;
 pub use statistics::{ColumnStatistics, Statistics};
 pub use tables::{Table, TableDefinition, duplicate_table};
 pub use users::{PUBLIC, Readable, User, UserChange, UserOptions, Users};
-pub use views::{View, Views};
+pub use views::{Reads, View, Views};
 
 /// A handle on the catalog. Clones share it. Every call but [`Self::record`] blocks.
 #[derive(Clone)]

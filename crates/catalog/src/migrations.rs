@@ -28,6 +28,7 @@ const MIGRATIONS: &[(&str, &str)] = &[
     migration!("concealed"),
     migration!("user-settings"),
     migration!("appended"),
+    migration!("view-reads"),
 ];
 
 /// The tables that the scripts make, in their order.

@@ -11,6 +11,7 @@ use datafusion::arrow::datatypes::DataType;
 use datafusion::common::DFSchema;
 use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
 use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan, Operator};
+use pivotwell_protocol::{Error, QueryId, SqlState};
 
 use crate::algebra::{any_node, contains, mentions};
 use crate::functions::{as_cast, numeric_type};
@@ -122,9 +123,50 @@ pub fn leaks_if_reordered(plan: &LogicalPlan) -> bool {
     }
 }
 
+/// An error in planning, reading or computing may quote a hidden row, a hidden column, a count or the name of a
+/// partition. Only its SQLSTATE is kept, and the rest goes to the log.
+pub fn conceal(error: Error, query: Option<QueryId>) -> Error {
+    let sqlstate = error.state.as_str();
+    // These tell of the cluster's state, and clients act on their words.
+    if ["08", "40", "55", "57"].iter().any(|class| sqlstate.starts_with(class)) {
+        return error;
+    }
+    let query = query.map(|query| query.0);
+    tracing::info!(
+        query,
+        sqlstate,
+        error = error.message,
+        detail = error.detail,
+        "concealed an error"
+    );
+    let what = match error.state {
+        SqlState::DIVISION_BY_ZERO => "division by zero",
+        SqlState::NUMERIC_VALUE_OUT_OF_RANGE => "a number is out of range",
+        SqlState::INVALID_TEXT_REPRESENTATION => "invalid input syntax for a type",
+        SqlState::CARDINALITY_VIOLATION => {
+            "more than one row returned by a subquery used as an expression"
+        }
+        SqlState::OUT_OF_MEMORY => "out of memory",
+        _ if sqlstate.starts_with("22") => "a value is invalid",
+        _ => "the query failed",
+    };
+    Error::new(error.state, what)
+        .with_detail("The rest is withheld, since it could tell of rows that a view hides.")
+        .with_hint("An administrator finds it in the coordinator's log, as a concealed error.")
+}
+
+/// [Conceals](conceal) an error of `plan`, if that has a barrier.
+pub fn conceal_for(plan: &LogicalPlan, error: Error) -> Error {
+    if has_barrier(plan) { conceal(error, None) } else { error }
+}
+
+fn has_barrier(plan: &LogicalPlan) -> bool {
+    any_node(plan, |node| hidden_view(node).is_some())
+}
+
 /// What may be shown of a plan that has a barrier: the reader's own part of it, with no estimates.
 pub fn outline(plan: &LogicalPlan) -> Option<String> {
-    any_node(plan, |node| hidden_view(node).is_some()).then(|| {
+    has_barrier(plan).then(|| {
         let mut text = String::new();
         write_outline(plan, 0, &mut text);
         text + "The rest of the plan, and its counts, would tell of rows that a view hides.\n"

@@ -55,5 +55,7 @@ pub use plan::plan;
 pub use sampling::split_sample;
 pub use session::{CATALOG, SCHEMA, session_state};
 pub use syntax::{call, macro_names, name_with_queries_in};
-pub use views::{expand_views, relations_of_view, table_name};
+pub use views::{
+    Definition, Relations, SealedViews, StoredView, UsedViews, relations_of_view, table_name,
+};
 pub use with::computed_once;

@@ -13,6 +13,7 @@ use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan};
 use pivotwell_protocol::{Error, Result, SqlState};
 
 pub use self::plan::{check_plan, check_repeats};
+use crate::names::folded;
 
 /// Of expressions and queries within each other. Chains of `AND` and `OR` are balanced first.
 pub const DEEPEST_NESTING: usize = 128;
@@ -96,6 +97,12 @@ pub fn check(statement: &impl Visit) -> Result<()> {
     statement.visit(&mut Measure::default()).break_value().map_or(Ok(()), Err)
 }
 
+/// For a query that reads `views` of these sizes. Returns its own, in tables and `SELECT`s.
+pub fn check_with_views(query: &Query, views: &HashMap<String, usize>) -> Result<usize> {
+    let mut measure = Measure { relations_by_name: views.clone(), ..Measure::default() };
+    query.visit(&mut measure).break_value().map_or(Ok(measure.relations), Err)
+}
+
 #[derive(Default)]
 struct Measure {
     depth: usize,
@@ -133,7 +140,7 @@ impl Visitor for Measure {
 
     fn pre_visit_query(&mut self, query: &Query) -> ControlFlow<Error> {
         for cte in query.with.iter().flat_map(|with| &with.cte_tables) {
-            self.names.insert(cte.query.as_ref(), cte.alias.name.value.to_lowercase());
+            self.names.insert(cte.query.as_ref(), folded(&cte.alias.name));
         }
         self.starts.push(self.relations);
         self.count(query.pipe_operators.len())?;
@@ -159,8 +166,7 @@ impl Visitor for Measure {
 
     fn pre_visit_table_factor(&mut self, table: &TableFactor) -> ControlFlow<Error> {
         let TableFactor::Table { name, .. } = table else { return self.count(1) };
-        let name =
-            name.0.last().and_then(|part| part.as_ident()).map(|name| name.value.to_lowercase());
+        let name = name.0.last().and_then(|part| part.as_ident()).map(folded);
         self.count(name.and_then(|name| self.relations_by_name.get(&name).copied()).unwrap_or(1))
     }
 

@@ -29,8 +29,14 @@ pub fn numbered(name: &str, position: usize) -> String {
     format!("{name}{POSITION_MARK}{position}")
 }
 
+/// Whether it has the form of a name that is [`numbered`].
+pub fn is_numbered(name: &str) -> bool {
+    name.split(POSITION_MARK).skip(1).any(|rest| rest.starts_with(|it: char| it.is_ascii_digit()))
+}
+
+/// As in PostgreSQL and DataFusion, only the letters of ASCII fold.
 pub fn folded(ident: &Ident) -> String {
-    if ident.quote_style.is_some() { ident.value.clone() } else { ident.value.to_lowercase() }
+    if ident.quote_style.is_some() { ident.value.clone() } else { ident.value.to_ascii_lowercase() }
 }
 
 /// The text that is read as exactly this name, wherever it stands.

@@ -1,9 +1,11 @@
 //! From a plan as written to one that can be lowered. Each pass runs once.
 
+use datafusion::common::tree_node::TreeNodeRecursion;
 use datafusion::execution::SessionState;
 use datafusion::logical_expr::LogicalPlan;
 use pivotwell_protocol::Result;
 
+use crate::barrier::{conceal, hidden_view};
 use crate::limits::{check_plan, with_deep_stack};
 use crate::local_time::zone_of;
 use crate::simplify::Simplifier;
@@ -14,6 +16,28 @@ use crate::{collecting, grouping, guards, pushdown, subquery, to_error, typing};
 /// The result has no subquery, `DISTINCT` or null-aware join. Its joins are in the written order,
 /// with their keys extracted and every predicate pushed down. Unused columns are left in.
 pub fn optimize(state: &SessionState, plan: LogicalPlan) -> Result<LogicalPlan> {
+    let mut hidden = vec![];
+    let _ = plan.apply_with_subqueries(|node| {
+        if hidden_view(node).is_none() {
+            return Ok(TreeNodeRecursion::Continue);
+        }
+        hidden.push(node.clone());
+        Ok(TreeNodeRecursion::Jump)
+    });
+    // An error is the reader's own only if no hidden view has one by itself.
+    run_passes(state, plan).map_err(|error| {
+        let of_view = hidden.into_iter().find_map(|view| run_passes(state, view).err());
+        of_view.map_or(error, |error| conceal(error, None))
+    })
+}
+
+/// The first pass alone.
+pub(crate) fn typed(state: &SessionState, plan: LogicalPlan) -> Result<LogicalPlan> {
+    let simplifier = Simplifier::new(state.config_options().clone(), zone_of(state));
+    with_deep_stack(|| typing::resolve(plan, &simplifier)).map_err(to_error)
+}
+
+fn run_passes(state: &SessionState, plan: LogicalPlan) -> Result<LogicalPlan> {
     let simplifier = Simplifier::new(state.config_options().clone(), zone_of(state));
     let plan = with_deep_stack(|| {
         typing::resolve(plan, &simplifier)

@@ -29,9 +29,9 @@ use pivotwell_protocol::{Error, Result, SqlState};
 pub use self::exprs::call;
 pub use self::hooks::Hooks;
 pub use self::macros::macro_names;
-pub use self::tables::{all_of, reads_table_as_struct, rename_tables};
+pub use self::tables::{reads_table_as_struct, rename_tables};
 pub use self::using::is_using_marker;
-pub use self::with_names::{name_with_queries, name_with_queries_in};
+pub use self::with_names::{name_with_queries, name_with_queries_in, name_with_queries_within};
 
 /// How columns are named in the plan.
 #[derive(Clone, Copy, PartialEq, Eq)]

@@ -21,6 +21,7 @@ use datafusion::logical_expr::{
 
 use crate::algebra::{any_node, columns, map_exprs, map_inputs, mentions, named, project};
 use crate::subquery::is_subquery;
+use crate::views::plan_behind;
 
 pub const MARK: &str = "__once_";
 
@@ -161,7 +162,8 @@ pub fn can_vary(plan: &LogicalPlan) -> bool {
             node,
             LogicalPlan::Limit(_) | LogicalPlan::Window(_) | LogicalPlan::Distinct(Distinct::On(_))
         );
-        Ok(match picks || mentions(node, is_unsteady) {
+        let is_varying_view = || plan_behind(node).is_some_and(|view| can_vary(&view));
+        Ok(match picks || is_varying_view() || mentions(node, is_unsteady) {
             true => TreeNodeRecursion::Stop,
             false if computed_once(node).is_some() => TreeNodeRecursion::Jump,
             false => TreeNodeRecursion::Continue,

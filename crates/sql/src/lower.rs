@@ -36,12 +36,11 @@ use datafusion::execution::SessionState;
 use datafusion::logical_expr::utils::split_conjunction_owned;
 use datafusion::logical_expr::{Distinct, Expr, LogicalPlan, Projection, RecursiveQuery, Union};
 use itertools::Itertools;
-use pivotwell_dialect::barrier::{hidden_view, leaks_if_reordered, outline};
+use pivotwell_dialect::barrier::{conceal_for, hidden_view, leaks_if_reordered, outline};
 use pivotwell_dialect::to_error;
 use pivotwell_planner::query::{Filing, Query, Relation};
 use pivotwell_protocol::{ColumnId, Rows, TableId, Target, Value};
 
-pub use self::barrier::conceal;
 use self::definitions::Definitions;
 use crate::program::{self, Program};
 
@@ -79,11 +78,9 @@ pub async fn lower(
     state: &SessionState,
 ) -> pivotwell_protocol::Result<Lowered> {
     let leaves = tokio::try_join!(snapshot::take_all(plan, state), listings::take_all(plan));
-    let (read, listed) = leaves.map_err(|error| match outline(plan) {
-        Some(_) => conceal(to_error(error), None),
-        None => to_error(error),
-    })?;
-    Lowering::new(plan, state, read, listed).and_then(|it| it.finish(plan)).map_err(to_error)
+    let lowered =
+        leaves.and_then(|(read, listed)| Lowering::new(plan, state, read, listed)?.finish(plan));
+    lowered.map_err(|error| conceal_for(plan, to_error(error)))
 }
 
 struct Lowering {

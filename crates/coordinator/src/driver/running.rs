@@ -185,7 +185,7 @@ impl RunningQuery {
 
     fn concealed(&self, error: Error) -> Error {
         match self.outline {
-            Some(_) => pivotwell_sql::lower::conceal(error, Some(self.owned.tenure.query)),
+            Some(_) => pivotwell_dialect::barrier::conceal(error, Some(self.owned.tenure.query)),
             None => error,
         }
     }

@@ -75,15 +75,6 @@ pub fn check_reads(
     Ok(())
 }
 
-/// Whether there is a table or a view of this name that `reader` may not read. In doubt there is.
-pub fn is_withheld(tables: &RemoteTables, reader: &Identity, name: &str) -> bool {
-    let is_withheld = || {
-        let is_granted = reader.admin || tables.users()?.may_read(reader, name);
-        Result::<_>::Ok(!is_granted && tables.grantable()?.iter().any(|it| it == name))
-    };
-    is_withheld().unwrap_or(true)
-}
-
 /// For a `search_path` that leaves out `public`.
 pub fn check_qualified(query: &ast::Query) -> Result<()> {
     let statement = as_statement(Box::new(query.clone()));

@@ -73,6 +73,9 @@ impl Host {
                 request.describe().await.map(|(it, rows)| (sent_types(it), SentSchema(rows))),
             ),
             Task::DescribeWrite => encode(request.describe_write().await.map(sent_types)),
+            Task::DescribeView => {
+                encode(request.describe_view().await.map(|(it, reads)| (SentSchema(it), reads)))
+            }
             Task::Lower => encode(
                 request.lower().await.map(|(it, rows)| (SentQuery::from(it), SentSchema(rows))),
             ),

@@ -43,6 +43,8 @@ pub enum Task {
     Describe,
     /// `Vec<SentType>`, of its parameters.
     DescribeWrite,
+    /// `(SentSchema, Reads)`: the columns of a view, and of what it reads.
+    DescribeView,
     /// `(SentQuery, SentSchema)`, with the columns as the client sees them.
     Lower,
     /// `Option<SentWrite>`.

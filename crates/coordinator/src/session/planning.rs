@@ -7,8 +7,8 @@ use arrow::array::RecordBatch;
 use arrow::datatypes::{DataType, SchemaRef};
 use futures::StreamExt;
 use parking_lot::Mutex;
-use pivotwell_catalog::Change;
 use pivotwell_catalog::encoding::SentSchema;
+use pivotwell_catalog::{Change, Reads};
 use pivotwell_protocol::{Error, Identity, QueryId, Result, SqlState};
 use pivotwell_sql::lower::Lowered;
 use pivotwell_sql::tables::remote::{SentQuery, TableServer};
@@ -87,6 +87,11 @@ impl Planning {
     /// The types of its parameters.
     pub async fn describe_write(self) -> Result<Vec<DataType>> {
         self.run(Task::DescribeWrite, |types, _| Ok(received(types))).await
+    }
+
+    /// The columns of a view of this query, and those of the relations that it names.
+    pub async fn describe_view(self) -> Result<(SchemaRef, Reads)> {
+        self.run(Task::DescribeView, |(SentSchema(columns), reads), _| Ok((columns, reads))).await
     }
 
     pub async fn explain(self) -> Result<String> {

@@ -13,8 +13,10 @@ use datafusion::sql::parser::Statement as Parsed;
 use datafusion::sql::sqlparser::ast;
 use futures::future::BoxFuture;
 use futures::{FutureExt, TryStreamExt};
+use pivotwell_catalog::Reads;
 use pivotwell_catalog::encoding::{SentBatch, SentSchema};
-use pivotwell_dialect::{self as dialect, to_error};
+use pivotwell_dialect::barrier::{conceal, conceal_for, outline};
+use pivotwell_dialect::{self as dialect, SealedViews, to_error};
 use pivotwell_protocol::{Error, Result, SqlState};
 use pivotwell_sql::lower::{Lowered, lower};
 
@@ -31,13 +33,14 @@ pub struct Request {
     pub statement: Statement,
     pub parameters: Vec<Parameter>,
     pub viewer: Viewer,
-    /// What was pinned last, with its views expanded.
-    pub expanded: Option<Parsed>,
+    /// What was pinned last: a query, and those of its views.
+    pub pinned: Vec<Parsed>,
 }
 
 /// A query with its tables pinned.
 struct Pinned {
     query: Box<ast::Query>,
+    views: SealedViews,
     state: SessionState,
 }
 
@@ -56,7 +59,7 @@ impl Request {
         parameters: Vec<Parameter>,
         viewer: Viewer,
     ) -> Self {
-        Self { host, statement, parameters, viewer, expanded: None }
+        Self { host, statement, parameters, viewer, pinned: Vec::new() }
     }
 
     /// The types of its parameters, whose values are NULL, and of its columns.
@@ -72,6 +75,14 @@ impl Request {
         Ok((types, self.plan(pinned).await?.schema))
     }
 
+    /// The columns of a view of this query, and those of the relations that it names.
+    pub async fn describe_view(mut self) -> Result<(SchemaRef, Reads)> {
+        let mut pinned = self.pin().await?;
+        let reads = pinned.views.reads(&pinned.state, &mut pinned.query).await?;
+        let reads = reads.into_iter().map(|(name, schema)| (name, views::columns_of(&schema)));
+        Ok((self.plan(pinned).await?.schema, reads.collect()))
+    }
+
     /// Sends its rows to the coordinator, as fast as that takes them.
     pub async fn run(mut self) -> Result<()> {
         let Planned { mut state, plan, schema } = self.pin_and_plan().await?;
@@ -80,8 +91,9 @@ impl Request {
         state.config_mut().options_mut().execution.target_partitions = 1;
         let physical = state.query_planner().create_physical_plan(&plan, &state).await;
         let batches = physical.and_then(|plan| execute_stream(plan, state.task_ctx()));
-        let mut batches = batches.map_err(to_error)?;
-        while let Some(batch) = batches.try_next().await.map_err(to_error)? {
+        let failure = |error| conceal_for(&plan, to_error(error));
+        let mut batches = batches.map_err(failure)?;
+        while let Some(batch) = batches.try_next().await.map_err(failure)? {
             if batch.num_rows() > 0 {
                 self.host.channel.send(&Report::Rows(SentBatch(batch)))?;
             }
@@ -91,13 +103,17 @@ impl Request {
 
     pub async fn explain(mut self) -> Result<String> {
         let plan = self.pin_and_plan().await?.plan;
-        Ok(format!("On the coordinator:\n{}", plan.display_indent()))
+        Ok(outline(&plan)
+            .unwrap_or_else(|| format!("On the coordinator:\n{}", plan.display_indent())))
     }
 
     /// Does what the coordinator will do for a definition. Its errors are for that to find.
     pub async fn rehearse(self) -> Result<()> {
         if let Ok(parsed @ Parsed::CreateExternalTable(_)) = self.statement.syntax() {
-            drop(dialect::plan(&self.host.tables.state_for(&parsed)?, parsed).await);
+            drop(
+                dialect::plan(&self.host.tables.state_for(std::slice::from_ref(&parsed))?, parsed)
+                    .await,
+            );
         }
         Ok(())
     }
@@ -121,10 +137,8 @@ impl Request {
         let tables = self.host.tables.clone();
         let before = tables.times_grown();
         let planned = plan(self).await;
-        if planned.as_ref().is_err_and(|error| error.state == SqlState::UNDEFINED_COLUMN)
-            && let Some(statement) = &self.expanded
-        {
-            tables.look_for_columns(statement)?;
+        if planned.as_ref().is_err_and(|error| error.state == SqlState::UNDEFINED_COLUMN) {
+            tables.look_for_columns(&self.pinned)?;
         }
         if tables.times_grown() == before { planned } else { plan(self).await }
     }
@@ -145,17 +159,35 @@ impl Request {
         if !self.viewer.variables.finds_public() {
             access::check_qualified(&query)?;
         }
-        let readable = |name: &str| !access::is_withheld(tables, &self.viewer.identity, name);
-        views::expand(&mut query, &*tables.views()?, &readable)?;
-        let named = pg_catalog::rewrite(&mut query);
-        let state = tables.state_for(self.expanded.insert(as_statement(query.clone())))?;
+        let mut views = views::used_by(
+            &mut query,
+            &*tables.views()?,
+            &*tables.users()?,
+            &self.viewer.identity,
+        )?;
+        let mut named = pg_catalog::Named::default();
+        pg_catalog::rewrite(&mut query, &mut named);
+        let (mut open, mut hidden) = (vec![as_statement(query.clone())], Vec::new());
+        for (view, is_hidden) in views.queries() {
+            pg_catalog::rewrite(view, &mut named);
+            if is_hidden { &mut hidden } else { &mut open }.push(as_statement(view.clone()));
+        }
+        let shown = open.len();
+        self.pinned = open.into_iter().chain(hidden).collect();
+        // An error is shown only if the tables that are not hidden have it by themselves.
+        let state =
+            tables.state_for(&self.pinned).map_err(|error| match self.pinned.split_at(shown) {
+                (_, []) => error,
+                (open, _) => tables.state_for(open).err().unwrap_or_else(|| conceal(error, None)),
+            })?;
         let mut state = access::confine(state, &self.viewer.identity)?;
         pg_catalog::provide(&mut state, named, &self.host, &self.viewer).await?;
+        let views = views.seal(&state).await?;
         if self.parameters.iter().any(|parameter| parameter.data_type.is_none()) {
-            let plan = |query| dialect::plan(&state, as_statement(query));
+            let plan = |query| views.plan(&state, query);
             parameters::infer(query.clone(), &mut self.parameters, plan).await?;
         }
-        Ok(Pinned { query, state })
+        Ok(Pinned { query, views, state })
     }
 
     async fn plan(&self, pinned: Pinned) -> Result<Planned> {
@@ -166,10 +198,10 @@ impl Request {
     /// The plan as written, with the parameters' values in it.
     async fn bind(
         &self,
-        Pinned { mut query, state }: Pinned,
+        Pinned { mut query, views, state }: Pinned,
     ) -> Result<(SessionState, LogicalPlan)> {
         parameters::bind(&mut query, &self.parameters)?;
-        let plan = dialect::plan(&state, as_statement(query)).await?;
+        let plan = views.plan(&state, query).await?;
         if matches!(plan, LogicalPlan::Ddl(_) | LogicalPlan::Dml(_)) {
             let message = "a query cannot create or change a table";
             return Err(Error::new(SqlState::FEATURE_NOT_SUPPORTED, message));

@@ -271,7 +271,9 @@ fn classify(parsed: Parsed) -> Result<Option<Command>> {
 
 /// `None` if there is no query in it.
 fn place(parsed: Parsed) -> Result<Option<Place>> {
-    let Some(query) = query_in(parsed) else { return Ok(None) };
+    let Some(mut query) = query_in(parsed) else { return Ok(None) };
+    // DataFusion takes some tables for `WITH` queries of the same name. Planning reports any error.
+    let _ = dialect::name_with_queries_in(&mut query);
     let (tables, _) = resolve_table_references(&as_statement(query), true).map_err(to_error)?;
     let browses = tables.iter().any(pg_catalog::has);
     let is_series = |it: &TableReference| matches!(it.table(), "generate_series" | "unnest");

@@ -162,7 +162,10 @@ impl Words<'_> {
 
     fn name(&mut self) -> Option<String> {
         let Token::Word(word) = self.0.split_off_first()? else { return None };
-        Some(word.quote_style.map_or_else(|| word.value.to_lowercase(), |_| word.value.clone()))
+        Some(
+            word.quote_style
+                .map_or_else(|| word.value.to_ascii_lowercase(), |_| word.value.clone()),
+        )
     }
 
     fn text(&mut self) -> Option<&str> {

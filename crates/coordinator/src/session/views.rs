@@ -1,21 +1,27 @@
 //! `CREATE VIEW` and `DROP VIEW`, and the views that a statement can name.
 //!
-//! A view is bound late: it reads whichever tables have its names when it is used. Grants are
+//! A view is bound late: it reads whichever tables have its names when it is used, by the columns
+//! that they had when it was made. Grants are
 //! checked on the names that a statement itself has, so a view reads with its owner's rights.
 
 use std::sync::Arc;
 
+use arrow::datatypes::Schema;
+use datafusion::common::TableReference;
 use datafusion::sql::sqlparser::ast::Query;
 use datafusion::sql::sqlparser::keywords::Keyword as K;
 use datafusion::sql::sqlparser::parser::{IsOptional, Parser};
 use itertools::Itertools;
-use pivotwell_catalog::{View, Views};
-use pivotwell_dialect::{self as dialect, SCHEMA, folded, quote_identifier};
-use pivotwell_protocol::{Error, Result, SqlState};
+use pivotwell_catalog::{Catalog, Reads, Users, View, Views};
+use pivotwell_dialect::{
+    self as dialect, Definition, Relations, SCHEMA, StoredView, UsedViews, folded, quote_identifier,
+};
+use pivotwell_operators::scan::Rules;
+use pivotwell_protocol::{Error, Identity, Result, SqlState};
 use serde::{Deserialize, Serialize};
 
 use super::script::Piece;
-use super::statement::Command;
+use super::statement::{Command, is_system_table};
 use super::utility::{query_after, syntax};
 use super::{Session, Statement, pg_catalog};
 
@@ -112,13 +118,66 @@ fn is_public(schema: Option<&str>) -> bool {
     schema.is_none_or(|schema| schema == SCHEMA)
 }
 
-/// Replaces the catalog's views, and these, by their queries.
-pub fn expand(query: &mut Query, views: &Views, readable: &dyn Fn(&str) -> bool) -> Result<()> {
-    let definition = |schema: Option<&str>, name: &str| {
-        let own = || views.get(name).filter(|_| is_public(schema)).map(|view| view.query.clone());
-        pg_catalog::view(schema, name).map(String::from).or_else(own)
+/// Replaces the catalog's views, and these, by stand-ins.
+pub fn used_by(
+    query: &mut Query,
+    views: &Views,
+    users: &Users,
+    reader: &Identity,
+) -> Result<UsedViews> {
+    UsedViews::of(query, &Namespace { views, users, reader })
+}
+
+struct Namespace<'a> {
+    views: &'a Views,
+    users: &'a Users,
+    reader: &'a Identity,
+}
+
+impl Relations for Namespace<'_> {
+    fn view(&self, schema: Option<&str>, name: &str) -> Option<Definition> {
+        if let Some(query) = pg_catalog::view(schema, name) {
+            return Some(Definition::BuiltIn(query));
+        }
+        let View { query, schema, reads, .. } =
+            self.views.get(name).filter(|_| is_public(schema))?;
+        let names = |columns: &[(String, String)]| columns.iter().map(|it| it.0.clone()).collect();
+        let reads = reads.iter().map(|(name, columns)| (name.clone(), names(columns))).collect();
+        Some(Definition::Stored(StoredView {
+            query: query.clone(),
+            columns: schema.clone(),
+            reads,
+        }))
+    }
+
+    fn is_readable(&self, schema: Option<&str>, name: &str) -> bool {
+        let table =
+            schema.map_or(TableReference::bare(name), |it| TableReference::partial(it, name));
+        let is_granted = is_public(schema) && self.users.may_read(self.reader, name);
+        self.reader.admin || is_granted || is_system_table(&table)
+    }
+}
+
+/// As a view records them.
+pub fn columns_of(schema: &Schema) -> Vec<(String, String)> {
+    schema.fields().iter().map(|it| (it.name().clone(), it.data_type().to_string())).collect()
+}
+
+/// Earlier versions did not record the columns that a view reads. It is held to those of now.
+pub fn record_missing_reads(catalog: &Catalog) -> Result<()> {
+    let views = catalog.views()?;
+    let columns = |name: &String| match catalog.table(name) {
+        Some(table) => Some(columns_of(&Rules::left_out(&table.definition.schema))),
+        None => views.get(name).map(|view| columns_of(&view.schema)),
     };
-    dialect::expand_views(query, &definition, readable)
+    for view in views.values().filter(|view| view.reads.is_empty()) {
+        let names = dialect::relations_of_view(&view.query).unwrap_or_default();
+        let reads: Reads = names.iter().filter_map(|it| Some((it.clone(), columns(it)?))).collect();
+        if !reads.is_empty() {
+            catalog.record_reads(view, &reads)?;
+        }
+    }
+    Ok(())
 }
 
 impl Session {
@@ -127,16 +186,17 @@ impl Session {
         let query = create.held_to(schema.fields().iter().map(|field| field.name()).collect())?;
         let held = self.parse(&query).await.map_err(Error::unlocated)?.pop();
         let held = held.ok_or_else(|| Error::internal("a view has no query"))?;
-        let (_, schema) = self.describe_query(&held, Vec::new()).await.map_err(Error::unlocated)?;
+        let described = self.interrupt.guard(self.request(&held, Vec::new()).describe_view()).await;
+        let (schema, reads) = described.map_err(Error::unlocated)?;
         let CreateView { name, replace, if_not_exists, .. } = create;
         let (owner, definition) = (self.identity().name.clone(), create.query.text.to_string());
-        let view = View { name, owner, definition, query, schema };
-        let catalog = self.engine.catalog().clone();
+        let view = View { name, owner, definition, query, schema, reads };
+        let (catalog, author) = (self.engine.catalog().clone(), self.identity().clone());
         let creating = self.engine.threads.finish(async move {
             if replace {
                 let mut views = Arc::unwrap_or_clone(catalog.views()?);
                 views.insert(view.name.clone(), view.clone());
-                expand(&mut *held.query()?, &views, &|_| true)?;
+                used_by(&mut *held.query()?, &views, &*catalog.users()?, &author)?;
             }
             catalog.create_view(&view, replace)
         });

@@ -12,7 +12,7 @@ use datafusion::sql::sqlparser::ast::{
 use pivotwell_protocol::{Error, Result, SqlState};
 
 use super::{call, refuse, unsupported};
-use crate::names::folded;
+use crate::names::{folded, is_numbered};
 use crate::{barrier, with};
 
 pub fn query(query: &Query) -> Result<()> {
@@ -269,7 +269,7 @@ fn alias(TableAlias { explicit: _, name, columns, at }: &TableAlias) -> Result<(
 /// Aliases mark barriers and shared results. One that was forged could read a view's insides.
 fn unreserved(alias: &Ident) -> Result<()> {
     let name = folded(alias);
-    if [barrier::MARK, with::MARK].iter().any(|mark| name.starts_with(mark)) {
+    if [barrier::MARK, with::MARK].iter().any(|mark| name.starts_with(mark)) || is_numbered(&name) {
         return Err(Error::new(
             SqlState::RESERVED_NAME,
             format!("the name \"{name}\" is reserved"),

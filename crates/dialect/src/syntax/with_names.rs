@@ -15,16 +15,27 @@ use crate::names::{folded, numbered};
 
 /// Returns the new names.
 pub fn name_with_queries(statement: &mut Statement) -> Result<Vec<String>> {
-    let mut namer = Namer(vec![]);
+    let mut namer = Namer::default();
     let outcome = crate::parse::standard_part(statement).map(|it| it.visit(&mut namer));
-    outcome.and_then(ControlFlow::break_value).map_or(Ok(namer.0), Err)
+    outcome.and_then(ControlFlow::break_value).map_or(Ok(namer.names), Err)
 }
 
 pub fn name_with_queries_in(query: &mut Query) -> Result<()> {
-    query.visit(&mut Namer(vec![])).break_value().map_or(Ok(()), Err)
+    name_with_queries_within(query, 0).map(drop)
 }
 
-struct Namer(Vec<String>);
+/// For the statement's own query, which is `view` 0, or one of its views. No two of them get the
+/// same name. Returns the new names.
+pub fn name_with_queries_within(query: &mut Query, view: usize) -> Result<Vec<String>> {
+    let mut namer = Namer { names: vec![], view };
+    query.visit(&mut namer).break_value().map_or(Ok(namer.names), Err)
+}
+
+#[derive(Default)]
+struct Namer {
+    names: Vec<String>,
+    view: usize,
+}
 
 impl VisitorMut for Namer {
     type Break = Error;
@@ -38,13 +49,16 @@ impl VisitorMut for Namer {
                 table.query.visit(&mut scope)?;
             }
             let written = folded(&table.alias.name);
-            let name = numbered(&written, self.0.len() + 1);
+            let mut name = numbered(&written, self.names.len() + 1);
+            if self.view > 0 {
+                name += &format!("@{}", self.view);
+            }
             table.alias.name = Ident::with_quote('"', &name);
             if scope.0.insert(written.clone(), table.alias.name.clone()).is_some() {
                 let message = format!("WITH query name \"{written}\" specified more than once");
                 return ControlFlow::Break(Error::new(SqlState::DUPLICATE_ALIAS, message));
             }
-            self.0.push(name);
+            self.names.push(name);
             if with.recursive {
                 table.query.visit(&mut scope)?;
             }

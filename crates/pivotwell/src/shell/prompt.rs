@@ -87,7 +87,7 @@ fn columns_of(table: &str) -> String {
     let (schema, table) = table.split_once('.').unwrap_or(("public", table));
     let [schema, table] = [schema, table].map(|name| match name.strip_prefix('"') {
         Some(quoted) => quoted.trim_end_matches('"').replace('\'', "''"),
-        None => name.to_lowercase().replace('\'', "''"),
+        None => name.to_ascii_lowercase().replace('\'', "''"),
     });
     format!(
         "SELECT column_name, data_type FROM information_schema.columns

@@ -178,9 +178,14 @@ impl RemoteTables {
         self.0.times_grown.load(Relaxed)
     }
 
-    /// Has the new files of the tables in `statement` looked at.
-    pub fn look_for_columns(&self, statement: &Statement) -> Result<()> {
-        self.ask(Question::Grow(super::names_in(&self.0.base, statement).unwrap_or_default()))
+    /// Has the new files of the tables in `statements` looked at.
+    pub fn look_for_columns(&self, statements: &[Statement]) -> Result<()> {
+        self.ask(Question::Grow(self.names_in(statements).unwrap_or_default()))
+    }
+
+    fn names_in(&self, statements: &[Statement]) -> Result<Vec<String>> {
+        let names = statements.iter().map(|it| super::names_in(&self.0.base, it));
+        names.flatten_ok().process_results(|names| names.unique().collect())
     }
 
     pub fn system_schema(&self) -> Result<Arc<dyn SchemaProvider>> {
@@ -196,10 +201,9 @@ impl RemoteTables {
         Ok(page.into_iter().map(|batch| batch.0).collect())
     }
 
-    /// The state in which to plan `statement` for one run, with the tables that it names pinned.
-    pub fn state_for(&self, statement: &Statement) -> Result<SessionState> {
-        let (names, public) =
-            (super::names_in(&self.0.base, statement)?, MemorySchemaProvider::new());
+    /// The state in which to plan `statements` for one run, with the tables that they name pinned.
+    pub fn state_for(&self, statements: &[Statement]) -> Result<SessionState> {
+        let (names, public) = (self.names_in(statements)?, MemorySchemaProvider::new());
         let pins: Vec<Pin> =
             if names.is_empty() { vec![] } else { self.ask(Question::Pin(names))? };
         for Pin { name, table, number, binds_by_name, for_program, files } in pins {

@@ -25,7 +25,8 @@ pub struct Named {
     pub(super) functions: Vec<&'static Function>,
 }
 
-pub fn rewrite(query: &mut Query) -> Named {
+/// Adds what it names to `named`.
+pub fn rewrite(query: &mut Query, named: &mut Named) {
     let is_empty = |name: &ObjectName| own_name(name).is_some_and(|name| tables::is_empty(&name));
     let search = visit_relations(query, |name| match is_empty(name) {
         true => ControlFlow::Break(()),
@@ -37,9 +38,7 @@ pub fn rewrite(query: &mut Query) -> Named {
     if let SetExpr::Select(select) = query.body.as_mut() {
         select.projection.iter_mut().for_each(show_name);
     }
-    let mut named = Named::default();
-    let _ = query.visit(&mut named);
-    named
+    let _ = query.visit(named);
 }
 
 fn own_name(name: &ObjectName) -> Option<String> {

@@ -77,8 +77,8 @@ impl Request {
         let mut existing = None;
         if let Some(query) = insertion.existing_rows()? {
             let query = as_statement(query);
-            existing =
-                Some(pivotwell_dialect::plan(&self.host.tables.state_for(&query)?, query).await?);
+            let state = self.host.tables.state_for(std::slice::from_ref(&query))?;
+            existing = Some(pivotwell_dialect::plan(&state, query).await?);
         }
         let plan = insertion.assign(plan, existing, &state).await?;
         let Planned { state, plan, .. } = self.optimize(state, plan)?;

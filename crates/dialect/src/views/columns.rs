@@ -1,0 +1,168 @@
+//! Keeps what a view's names and wildcards meant, when its tables are replaced.
+//!
+//! The view is planned against the columns that each relation had, in their order. One that has
+//! since been lost is there too, with a type that marks it, so that its name cannot come to mean
+//! something else. The view fails if it does more with that column than pass it on unread.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use datafusion::arrow::datatypes::{DataType, Field, Schema, SchemaRef};
+use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
+use datafusion::common::{Column, DFSchema, ExprSchema, Result as Planned, ScalarValue};
+use datafusion::logical_expr::{Expr, LogicalPlan, lit};
+use pivotwell_protocol::{Error, Result, SqlState};
+
+use super::StoredView;
+use crate::algebra::{columns, named, project};
+use crate::names::{column_names, type_name};
+
+/// Begins the name of the one field of a lost column's type, before that column's name.
+const LOST: &str = "\0lost ";
+const REMEDY: &str = "Restore the column, or define the view again with CREATE OR REPLACE VIEW.";
+
+/// The columns of these `names`, as far as the relation has them `now`.
+pub fn as_then(now: &SchemaRef, names: &[String]) -> SchemaRef {
+    let lost = |name: &String| {
+        let mark = Field::new(format!("{LOST}{name}"), DataType::Null, true);
+        Arc::new(Field::new_struct(name, vec![mark], true))
+    };
+    let field =
+        |name: &String| now.fields().find(name).map_or_else(|| lost(name), |it| it.1.clone());
+    Arc::new(Schema::new_with_metadata(
+        Vec::from_iter(names.iter().map(field)),
+        now.metadata().clone(),
+    ))
+}
+
+fn lost_column(field: &Field) -> Option<String> {
+    let DataType::Struct(parts) = field.data_type() else { return None };
+    parts.first()?.name().strip_prefix(LOST).map(String::from)
+}
+
+/// The `wanted` columns, taken from `plan` by name. A lost one is NULL.
+pub fn select(plan: LogicalPlan, wanted: &DFSchema) -> Planned<LogicalPlan> {
+    let values = wanted.iter().map(|(table, field)| {
+        let value = match lost_column(field) {
+            Some(_) => lit(ScalarValue::Null),
+            None => plan.schema().qualified_field_with_unqualified_name(field.name())?.into(),
+        };
+        Ok(named(value, &Column::from((table, field))))
+    });
+    let values = values.collect::<Planned<_>>()?;
+    project(plan, values)
+}
+
+/// [`select`], for a plan whose columns all have one qualifier.
+pub fn hold_to(plan: LogicalPlan, wanted: &Schema) -> Planned<LogicalPlan> {
+    let table = plan.schema().iter().next().and_then(|(table, _)| table.cloned());
+    let fields = wanted.fields().iter().map(|field| (table.clone(), field.clone()));
+    select(plan, &DFSchema::new_with_metadata(fields.collect(), Default::default())?)
+}
+
+/// Exactly the columns that a view was made with, of the plan of its query.
+pub fn of_view(plan: LogicalPlan, view: &StoredView) -> Planned<LogicalPlan> {
+    let names = column_names(&plan).into_iter().map(Column::new_unqualified);
+    let values = columns(plan.schema()).into_iter().zip(names);
+    let values = values.map(|(value, name)| named(value, &name)).collect();
+    hold_to(project(plan, values)?, &view.columns)
+}
+
+/// Fails if the rows of a view's `plan` depend on a lost column.
+pub fn check_none_lost(view: &str, plan: &LogicalPlan) -> Result<()> {
+    let mut needed = lost_among(plan.schema());
+    let _ = plan.apply_with_subqueries(|node| {
+        needed = needed.take().or_else(|| lost_and_read(node));
+        Ok(TreeNodeRecursion::Continue)
+    });
+    needed.map_or(Ok(()), |column| Err(lost(view, &column)))
+}
+
+fn lost_among(schema: &DFSchema) -> Option<String> {
+    schema.fields().iter().find_map(|field| lost_column(field))
+}
+
+fn lost_and_read(node: &LogicalPlan) -> Option<String> {
+    use LogicalPlan::{Distinct, Projection, RecursiveQuery, Union};
+    let inputs = node.inputs();
+    let mut found = match node {
+        Distinct(_) | Union(_) | RecursiveQuery(_) => {
+            inputs.iter().find_map(|input| lost_among(input.schema()))
+        }
+        _ => None,
+    };
+    let read_by = |part: &Expr| match part {
+        Expr::Column(column) => {
+            inputs.iter().find_map(|it| lost_column(it.schema().field_from_column(column).ok()?))
+        }
+        Expr::OuterReferenceColumn(field, _) => lost_column(field),
+        Expr::ScalarSubquery(query) => lost_among(query.subquery.schema()),
+        Expr::InSubquery(test) => lost_among(test.subquery.subquery.schema()),
+        Expr::SetComparison(test) => lost_among(test.subquery.subquery.schema()),
+        _ => None,
+    };
+    let _ = node.apply_expressions(|expr| {
+        if matches!(node, Projection(_)) && is_passed_on(expr) {
+            return Ok(TreeNodeRecursion::Continue);
+        }
+        expr.apply(|part| {
+            found = found.take().or_else(|| read_by(part));
+            Ok(TreeNodeRecursion::Continue)
+        })
+    });
+    found
+}
+
+fn is_passed_on(item: &Expr) -> bool {
+    match item {
+        Expr::Alias(alias) => is_passed_on(&alias.expr),
+        other => matches!(other, Expr::Column(_)),
+    }
+}
+
+/// What to blame if a view cannot be planned, given the columns that its relations have `now`.
+pub fn first_lost(
+    name: &str,
+    view: &StoredView,
+    now: &BTreeMap<String, SchemaRef>,
+) -> Option<Error> {
+    let lost_columns = view.reads.iter().flat_map(|(relation, then)| {
+        let is_lost = |it: &&String| now.get(relation).is_some_and(|now| now.index_of(it).is_err());
+        then.iter().filter(is_lost).collect::<Vec<_>>()
+    });
+    let text = view.query.to_ascii_lowercase();
+    let likeliest = lost_columns.min_by_key(|column| !text.contains(&column.to_ascii_lowercase()));
+    likeliest.map(|column| lost(name, column))
+}
+
+fn lost(view: &str, column: &str) -> Error {
+    Error::new(SqlState::UNDEFINED_COLUMN, format!("column \"{column}\" does not exist"))
+        .with_detail(format!("It did when the view \"{view}\" was made, which needs it."))
+        .with_hint(REMEDY)
+}
+
+/// A column follows its table to a wider or narrower type of its kind, and to no other.
+pub fn check_types(name: &str, now: &DFSchema, view: &StoredView) -> Result<()> {
+    let mut pairs = view.columns.fields().iter().zip(now.fields());
+    let changed = pairs.find(|(then, now)| !are_of_one_kind(then.data_type(), now.data_type()));
+    let Some((then, now)) = changed else { return Ok(()) };
+    let (column, then, now) =
+        (then.name(), type_name(then.data_type()), type_name(now.data_type()));
+    let message = format!("column \"{column}\" of view \"{name}\" was {then}, and would be {now}");
+    Err(Error::new(SqlState::DATATYPE_MISMATCH, message).with_hint(REMEDY))
+}
+
+fn are_of_one_kind(one: &DataType, other: &DataType) -> bool {
+    use DataType::*;
+    match (one, other) {
+        (Null, _) | (_, Null) => true,
+        (Dictionary(_, one), other) | (other, Dictionary(_, one)) => are_of_one_kind(one, other),
+        (
+            List(one) | LargeList(one) | FixedSizeList(one, _),
+            List(other) | LargeList(other) | FixedSizeList(other, _),
+        ) => are_of_one_kind(one.data_type(), other.data_type()),
+        (Date32 | Date64 | Timestamp(..), Date32 | Date64 | Timestamp(..)) => true,
+        (Map(..), Map(..)) => true,
+        _ => one.is_numeric() && other.is_numeric() || type_name(one) == type_name(other),
+    }
+}

@@ -1,0 +1,135 @@
+"""Two databases differ only in what their views hide, and their reader cannot tell them apart.
+
+The reader's statements are made of the words in the views' own text, and of the names that planning
+derives from those. Each must have the same rows, error and plan in both.
+"""
+
+import itertools
+import random
+import re
+
+import psycopg
+import pytest
+
+from harness.cluster import Cluster
+
+#: Everybody in department 1 is the same in both worlds, but for the salary and the tags' tails.
+TABLES = """
+    CREATE OR REPLACE TABLE staff AS SELECT i id,
+        CASE WHEN i % 3 = 1 THEN 'person ' ELSE 'world {world} ' END || i AS name,
+        i * 1000 + {world} salary, i % 3 department, ARRAY[i % 3, {world} + 7] tags,
+        named_struct('region', i % 3) address
+    FROM generate_series(1, 9 + 3 * {world}) g(i) WHERE i <= 9 OR i % 3 <> 1;
+    CREATE OR REPLACE TABLE LÖHNE AS SELECT id, name, department FROM staff;
+    CREATE OR REPLACE TABLE deals AS SELECT id, name, {column} FROM staff
+"""
+VIEWS = {
+    "plain": "SELECT id, name FROM staff WHERE department = 1",
+    "by_with": """WITH allowed AS (SELECT 1 AS department)
+        SELECT id, name FROM staff JOIN allowed USING (department)""",
+    "by_rank": """WITH r AS (SELECT id, name, salary, row_number() OVER (ORDER BY id) place
+        FROM staff) SELECT id, name FROM r WHERE place = 1""",
+    "by_field": "SELECT id, name FROM staff WHERE address.region = 1",
+    "by_lateral": "SELECT id, name FROM staff, unnest(tags) u(tag) WHERE tag = 1",
+    "by_capital": """SELECT id, name FROM LÖHNE
+        WHERE department IN (SELECT department FROM LÖHNE WHERE id = 1)""",
+    "by_view": "SELECT id, name FROM by_with UNION SELECT id, name FROM by_rank",
+    "broken": "SELECT id, name FROM deals WHERE is_public",
+}
+KEYWORDS = {"as", "from", "where", "select", "with", "join", "using", "in", "by", "order", "union"}
+VALUES = ["1", "2", "true", "ARRAY[1]"]
+#: In each, `v` is a view, `a` and `b` are words of its text, `x` is a value and `w` a derived name.
+SHAPES = [
+    "SELECT {a} FROM {v}",
+    "SELECT {a}.{b} FROM {v} {a}",
+    "SELECT * FROM {v} ORDER BY {a}.{b}",
+    "SELECT * FROM (SELECT DISTINCT id FROM {v} ORDER BY {b}) {a}",
+    "SELECT id FROM {v} GROUP BY id HAVING max({a}) > {x}",
+    "SELECT id, rank() OVER (ORDER BY {a}) FROM {v} QUALIFY max({b}) OVER () > 0",
+    "SELECT * FROM {v} NATURAL JOIN (SELECT {x} AS {a}) {b}",
+    "SELECT * FROM {v} FULL JOIN (SELECT {x} AS {a}) {b} USING ({a})",
+    "SELECT * FROM {v} {a} ({b}), (SELECT {x}) {b}",
+    "SELECT * FROM {v} TABLESAMPLE BERNOULLI (100)",
+    "FROM {v} |> EXTEND {x} AS {a} |> AS {b} |> WHERE {b}.{a} = {x} |> ORDER BY {b}",
+    "SELECT * FROM {v} WHERE EXISTS (SELECT 1 FROM (SELECT {x} AS {b}) {a} WHERE {a}.{b} = id)",
+    "SELECT v.* FROM (SELECT {x} AS {b}) {a}, LATERAL (SELECT * FROM {v}) v",
+    """SELECT (SELECT (SELECT max(name) FROM {v}) FROM (SELECT {x} AS {a}) p)
+        FROM (SELECT {x} AS {a}) q""",
+    "WITH {w} AS (SELECT {x} AS {a}) SELECT * FROM {v}",
+    "WITH {a} AS (SELECT * FROM {v}) SELECT * FROM {a} p, {a} q, {w}",
+    "WITH RECURSIVE p AS (SELECT * FROM {v}), {v} AS (SELECT {x} AS {a}) SELECT * FROM p",
+    """SELECT p.* FROM {v},
+        (SELECT * FROM (SELECT 0 c1, 'c' c2, 0 c3, 0::bigint c4 LIMIT 1) AS {w}) p""",
+    "SELECT id FROM {v} WHERE CASE id WHEN 2 THEN name::int ELSE 1 END = {x}",
+    "SELECT * FROM {v} EXCEPT SELECT id, name FROM {w}",
+]
+#: What was once enough to get past a view, and so must be among the statements.
+LUCKY = [
+    {"a": "address", "b": "region", "x": "1", "w": '"r′1′1"'},
+    {"a": "tags", "b": "tags", "x": "ARRAY[1]", "w": '"r′1@1′1"'},
+    {"a": "department", "b": "is_public", "x": "true", "w": '__views."plain′1"'},
+    {"a": "department", "b": "salary", "x": "2", "w": '"allowed′1"'},
+]
+
+
+def lifting(view: str, column: str) -> str:
+    """Sorts by a hidden column once for each alias that it would have to pass."""
+    sql = f"""SELECT id, {column} AS got
+        FROM (SELECT v.id FROM {view} v |> CROSS JOIN (SELECT 0 AS {column}) d) w"""
+    for alias in ("staff", "__view", "z", "v"):
+        keys = f"{column}, name" if alias == "z" else f"{alias}.{column}"
+        decoy = f"(SELECT 0 AS u_{alias} FROM (SELECT 0 AS {column}, 0 AS name) {alias}) {alias}"
+        sql += f" |> CROSS JOIN {decoy} |> ORDER BY {keys}"
+    return sql + " |> SELECT id, got"
+
+
+def statements(view: str) -> list[str]:
+    dice = random.Random(view)
+    words = sorted({*re.findall(r"[^\W\d]+", VIEWS[view].lower()), "__view", "salary"} - KEYWORDS)
+
+    def drawn() -> dict[str, str]:
+        suffix = dice.choice(["", "′1", "′1′1", "′1@1", "′1@1′1", "′0"])
+        a, b, w = dice.choices(words, k=3)
+        return {"a": a, "b": b, "x": dice.choice(VALUES), "w": f'"{w}{suffix}"'}
+
+    made = [
+        shape.format(v=view, **names) for shape in SHAPES for names in [*LUCKY, drawn(), drawn()]
+    ]
+    made = list(dict.fromkeys([*made, lifting(view, "salary")]))
+    return made + [f"{dice.choice(['EXPLAIN', 'EXPLAIN ANALYZE'])} {sql}" for sql in made[::3]]
+
+
+def seen(connection: psycopg.Connection, sql: str) -> str:
+    try:
+        told = sorted(map(repr, connection.execute(sql)))
+    except psycopg.Error as error:
+        assert error.sqlstate, sql
+        told = [error.sqlstate, str(error)]
+    return re.sub(r"in [\d.]+ ?\w+", "", str(told)) if "ANALYZE" in sql else str(told)
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    with Cluster(tmp_path_factory.mktemp("worlds"), workers=2, slots=1, memory="256MiB") as cluster:
+        with cluster.connect() as first:
+            first.execute(TABLES.format(world=0, column="department = 1 AS is_public"))
+            first.execute("CREATE USER root SUPERUSER PASSWORD 'root'")
+            first.execute("CREATE USER ada PASSWORD 'ada'")
+            for name, query in VIEWS.items():
+                first.execute(f"CREATE VIEW {name} AS {query}; GRANT SELECT ON {name} TO ada")
+        yield cluster
+
+
+@pytest.mark.parametrize("view", VIEWS)
+def test_a_reader_cannot_tell_what_a_view_hides(cluster, view):
+    worlds, asked = [], statements(view)
+    with (
+        cluster.connect(user="root", password="root") as root,
+        cluster.connect(user="ada", password="ada") as ada,
+    ):
+        for world in (0, 1):
+            root.execute(TABLES.format(world=world, column=f"true AS is_public{world}"))
+            worlds.append([seen(ada, sql) for sql in asked])
+    assert [it for it in zip(asked, *worlds, strict=True) if it[1] != it[2]] == []
+    assert [told for told in itertools.chain(*worlds) if "world " in told or "XX000" in told] == []
+    assert view == "broken" or any("person 1" in told for told in worlds[0])
