@@ -29,8 +29,11 @@ const TIME_TO_ANSWER: Duration = Duration::from_secs(10);
 const FRESH: Duration = Duration::from_millis(500);
 /// How many statements are sent ahead of their answers.
 const PIPELINED: usize = 1024;
+/// Every value of `synchronous_commit` but `off` waits for the disk, and so is left as it is.
 const SESSION_SETTINGS: &str = "SET idle_in_transaction_session_timeout = '2s';
-    SET statement_timeout = '9s'; SET client_min_messages = error; SET jit = off";
+    SET statement_timeout = '9s'; SET client_min_messages = error; SET jit = off;
+    SELECT set_config('synchronous_commit',
+        coalesce(nullif(current_setting('synchronous_commit'), 'off'), 'on'), false)";
 
 /// Drives the connections, so that a caller on any runtime or on none can block for an answer.
 static SOCKETS: LazyLock<std::io::Result<Runtime>> = LazyLock::new(|| {
