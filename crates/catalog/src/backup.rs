@@ -5,20 +5,25 @@
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
+use std::os::unix::fs::OpenOptionsExt;
 use std::path::Path;
 
 use pivotwell_protocol::{Error, Result, SqlState};
 
+use crate::database::{log, sqlite};
 use crate::manifests::{KEPT_FROM, KEPT_UNTIL, REVISION};
 use crate::{Database, Durability, Row, Transaction, Value, migrations, values};
 
 /// Replaces the file `to`, all at once. From now on, the small files that it names are kept when
 /// they are merged, until the next backup.
 pub fn back_up(location: &str, to: &Path) -> Result<()> {
+    check_replaceable(to)?;
     if !location.contains("://") {
         fs::metadata(location).map_err(|cause| unusable(location.as_ref(), &cause))?;
     }
     let catalog = Database::open(location)?;
+    // A catalog that had never been opened is known for one only now.
+    check_replaceable(to)?;
     let set = |from: Option<u64>, until: Option<u64>| {
         catalog.write(Durability::Now, |db| keep_files(db, from, until))
     };
@@ -28,27 +33,54 @@ pub fn back_up(location: &str, to: &Path) -> Result<()> {
     revision.map(drop)
 }
 
-/// `location` must have no tables, since it could be the only record of their files.
+fn check_replaceable(to: &Path) -> Result<()> {
+    if !log::belongs_to_a_catalog(to) {
+        return Ok(());
+    }
+    let message = format!("{} belongs to a catalog, and is not replaced", to.display());
+    Err(Error::new(SqlState::DUPLICATE_FILE, message)
+        .with_hint("--catalog names what is backed up, and --to a new file or an earlier backup."))
+}
+
+/// `location` must have no tables or views, since it could be the only record of them.
 pub fn restore(from: &Path, location: &str) -> Result<()> {
     let scratch = tempfile::tempdir().map_err(|cause| unusable(from, &cause))?;
     // Opening it would bring its layout up to date, and a backup is never changed.
     let own = scratch.path().join("backup.db");
-    let copied = tempfile::NamedTempFile::new_in(&scratch).and_then(|mut private| {
-        std::io::copy(&mut File::open(from)?, &mut private)?;
-        Ok(private.persist(&own)?)
-    });
-    copied.map_err(|cause| unusable(from, &cause))?;
+    copy_file(from, &own)?;
     let (backup, catalog) = (Database::open(&own.to_string_lossy())?, Database::open(location)?);
     backup.read(|source| {
         catalog.write(Durability::Now, |target| {
-            if target.value::<i64>("SELECT id FROM tables LIMIT 1", &[])?.is_some() {
+            let any = "SELECT name FROM tables UNION ALL SELECT name FROM views LIMIT 1";
+            if target.value::<String>(any, &[])?.is_some() {
                 let message = format!("the catalog {} has tables", catalog.place());
-                return Err(Error::new(SqlState::NOT_IN_PREREQUISITE_STATE, message)
-                    .with_hint("Move it away, or restore into a new file or an empty database."));
+                return Err(Error::new(SqlState::NOT_IN_PREREQUISITE_STATE, message).with_hint(
+                    "Restore into a new file or an empty database. Or move it away, with its -wal \
+                     file if it has one.",
+                ));
             }
             copy(source, target)
         })
-    })
+    })?;
+    catalog.close();
+    Ok(())
+}
+
+/// `from` may also be a catalog whose coordinator was killed, or still runs.
+fn copy_file(from: &Path, to: &Path) -> Result<()> {
+    let failed = |cause| unusable(from, &cause);
+    let mut private = File::options().write(true).create_new(true).mode(0o600).open(to).map_err(failed)?;
+    if log::has_commits_in_log(from) {
+        sqlite::copy_with_log(from, to)?;
+    } else {
+        File::open(from).and_then(|mut it| std::io::copy(&mut it, &mut private)).map_err(failed)?;
+    }
+    if sqlite::is_catalog(to) {
+        return Ok(());
+    }
+    let message = format!("{} is neither a backup nor a whole catalog", from.display());
+    Err(Error::new(SqlState::DATA_CORRUPTED, message)
+        .with_hint("A catalog that was not stopped cleanly needs its -wal file beside it."))
 }
 
 /// Returns the revision that it has.

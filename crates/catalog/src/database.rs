@@ -11,15 +11,17 @@
 //! Calls block their thread, and none for longer than a few seconds. A connection is used by one
 //! thread at a time, so no read, however long, holds up a write.
 
+pub(crate) mod log;
 mod pool;
 mod postgres;
 mod scribe;
-mod sqlite;
+pub(crate) mod sqlite;
 mod tls;
 mod value;
 
 use std::cell::RefCell;
 use std::collections::HashMap;
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -31,6 +33,8 @@ pub use value::{FromValue, Row, ToValue, Value};
 
 /// How long a caller waits for its turn, for a connection, or for a server to come back.
 const PATIENCE: Duration = Duration::from_secs(5);
+/// How long closing waits for the calls that are under way.
+const TIME_TO_CLOSE: Duration = Duration::from_millis(500);
 
 /// When a write reaches the disk. Either way it survives this process once it returns.
 #[derive(Clone, Copy, PartialEq)]
@@ -68,6 +72,18 @@ trait Backend: Send + Sync {
 
     /// From now on other processes must not suffer if this one stalls.
     fn share(&self) {}
+
+    /// Why it takes no more writes, if a new process could go on.
+    fn fault(&self) -> Option<Error> {
+        None
+    }
+
+    /// Leaves the database whole. No write is under way, and none may follow.
+    fn close(&self) {}
+
+    fn files(&self) -> Vec<PathBuf> {
+        Vec::new()
+    }
 
     /// Where the database is, without any password.
     fn place(&self) -> String;
@@ -138,6 +154,20 @@ impl Database {
 
     pub fn place(&self) -> String {
         self.0.backend.place()
+    }
+
+    pub(crate) fn files(&self) -> Vec<PathBuf> {
+        self.0.backend.files()
+    }
+
+    pub(crate) fn fault(&self) -> Option<Error> {
+        self.0.backend.fault()
+    }
+
+    pub(crate) fn close(&self) {
+        let _turn = self.0.turn.try_lock_for(TIME_TO_CLOSE);
+        self.0.pool.drain(TIME_TO_CLOSE);
+        self.0.backend.close();
     }
 
     pub(crate) fn share(&self) {

@@ -24,10 +24,11 @@ mod users;
 mod views;
 
 use std::ffi::OsStr;
+use std::path::PathBuf;
 use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
-use pivotwell_protocol::Result;
+use pivotwell_protocol::{Error, Result};
 
 use cached::Cached;
 use database::{Database, Durability, Row, ToValue, Transaction, Value};
@@ -87,6 +88,21 @@ impl Catalog {
     /// [`SCRIBE_COMMAND`].
     pub fn share(&self) {
         self.0.database.share();
+    }
+
+    /// Those that SQLite may keep it in. Nothing else in this process may open them.
+    pub fn files(&self) -> Vec<PathBuf> {
+        self.0.database.files()
+    }
+
+    /// Why this process can go on with it no longer, though a new one could.
+    pub fn fault(&self) -> Option<Error> {
+        self.0.database.fault()
+    }
+
+    /// Leaves all of a SQLite catalog in its one file. No write succeeds afterwards.
+    pub fn close(&self) {
+        self.0.database.close();
     }
 
     fn database(&self) -> &Database {

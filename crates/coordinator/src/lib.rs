@@ -33,7 +33,8 @@ use std::time::Duration;
 
 use pivotwell_catalog::{Catalog, Member};
 pub use pivotwell_catalog::{Retention, SCRIBE_COMMAND, serve_as_scribe};
-use pivotwell_protocol::{Bytes, Result};
+use pivotwell_operators::storage::own_files;
+use pivotwell_protocol::{Bytes, Error, Result, SqlState};
 pub use pivotwell_scheduler::Limits;
 use pivotwell_sql::tables::Tables;
 use pivotwell_transport::{control, socket};
@@ -82,7 +83,7 @@ pub struct Config {
     pub allow_paths: Vec<PathBuf>,
 }
 
-/// Serves until `shutdown` completes.
+/// Serves until `shutdown` completes, or until the catalog has to be opened by a new process.
 pub async fn run(config: Config, shutdown: impl Future<Output = ()>) -> Result<()> {
     let doors = Doors::new(&config.doors)?;
     let (sql, flight) = (doors.open(config.sql)?, doors.open(config.flight)?);
@@ -91,6 +92,7 @@ pub async fn run(config: Config, shutdown: impl Future<Output = ()>) -> Result<(
 
     let sandboxes = Sandboxes::start(config.statement_memory)?;
     let catalog = Catalog::open(&config.catalog)?;
+    own_files::reserve(catalog.files());
     let logins = Logins::new(catalog.clone());
     logins.prepare(&config.doors, &[config.sql, config.flight, config.http]).await?;
     let id = catalog.join(config.member())?;
@@ -117,19 +119,36 @@ pub async fn run(config: Config, shutdown: impl Future<Output = ()>) -> Result<(
     let stopping = CancellationToken::new();
     let flight_sql = flight::Server::new(engine.clone(), stopping.clone());
     let web = http::serve(http, engine.clone(), catalog.clone(), config.console);
-    tokio::join!(
-        housekeeping::run(engine.driver.clone(), catalog, config.retention, stopping.clone()),
-        postgres::serve(sql, engine.clone(), flight_sql.clone(), stopping.clone()),
-        flight_sql.serve(flight),
-        stopping.run_until_cancelled(web),
-        async {
-            shutdown.await;
-            peers::retire(&engine);
-            stopping.cancel();
+    let serving = async {
+        tokio::join!(
+            housekeeping::run(engine.driver.clone(), catalog.clone(), config.retention, stopping.clone()),
+            postgres::serve(sql, engine.clone(), flight_sql.clone(), stopping.clone()),
+            flight_sql.serve(flight),
+            stopping.run_until_cancelled(web),
+            async {
+                shutdown.await;
+                peers::retire(&engine);
+                stopping.cancel();
+            }
+        );
+        peers::leave(&engine).await;
+    };
+    let outcome = tokio::select! {
+        () = serving => Ok(()),
+        fault = fault_of(&catalog) => Err(Error { state: SqlState::CANNOT_CONNECT_NOW, ..fault }),
+    };
+    catalog.close();
+    outcome
+}
+
+async fn fault_of(catalog: &Catalog) -> Error {
+    const BETWEEN_LOOKS: Duration = Duration::from_millis(100);
+    loop {
+        match catalog.fault() {
+            Some(fault) => return fault,
+            None => tokio::time::sleep(BETWEEN_LOOKS).await,
         }
-    );
-    peers::leave(&engine).await;
-    Ok(())
+    }
 }
 
 impl Config {

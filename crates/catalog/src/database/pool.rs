@@ -44,6 +44,13 @@ impl Pool {
             Loan { pool: self, connection: state.idle.pop() }
         })
     }
+
+    /// Closes every connection that has come back within `patience`.
+    pub fn drain(&self, patience: Duration) {
+        let mut state = self.state.lock();
+        self.freed_for_reads.wait_while_for(&mut state, |state| state.lent > 0, patience);
+        state.idle.clear();
+    }
 }
 
 impl Drop for Loan<'_> {

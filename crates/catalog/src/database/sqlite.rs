@@ -12,8 +12,9 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use pivotwell_protocol::{Error, Result, SqlState};
 use rusqlite::types::{Assign, ValueRef};
-use rusqlite::{ErrorCode, params_from_iter};
+use rusqlite::{ErrorCode, OpenFlags, params_from_iter};
 
+use super::log::{self, Log};
 use super::scribe::Scribe;
 use super::{Access, Backend, Connection, Durability, Row, Runs, Value};
 
@@ -23,9 +24,14 @@ const SYNC_DELAY: Duration = Duration::from_millis(200);
 const LOCK_RETRY: Duration = Duration::from_micros(100);
 const LOCK_RETRIES: i32 = 40_000;
 const CACHED_STATEMENTS: usize = 128;
+/// The catalog holds the keys that sign tokens.
+const OWNER_ONLY: u32 = 0o600;
 
 pub struct DatabaseFile {
     path: PathBuf,
+    /// Keeps the log in being, and folds it into the file in the end.
+    anchor: Mutex<Option<rusqlite::Connection>>,
+    log: Arc<Log>,
     unsynced: SyncSender<()>,
     sharing: Arc<Sharing>,
 }
@@ -50,21 +56,46 @@ pub struct Handle {
 }
 
 impl DatabaseFile {
-    pub fn open(path: &Path) -> Result<Self> {
-        let (unsynced, wakeups) = sync_channel(1);
-        let own_path = path.to_owned();
-        let syncing = std::thread::Builder::new().name("catalog-sync".into());
-        (path.parent().map_or(Ok(()), std::fs::create_dir_all))
-            .and_then(|()| syncing.spawn(move || sync_behind(&own_path, &wakeups)))
-            .map_err(|error| unusable(path, &error))?;
+    pub fn open(given: &Path) -> Result<Self> {
+        let is_new = !given.metadata().is_ok_and(|file| file.len() > 0);
+        if is_new && log::has_commits_in_log(given) {
+            let cause = format!("it is missing, and {} is not", log::log_of(given).display());
+            return Err(unusable(given, &cause).with_hint(
+                "That log has the catalog's latest commits. Keep the two files together: put the \
+                 catalog back, or move the log to where the catalog went.",
+            ));
+        }
+        let path = &create(given).map_err(|error| unusable(given, &error))?;
         // Two processes that both turn a new file to its log would deadlock, and one would fail.
-        let _first = File::create(with_suffix(path, ".lock"))
+        let _first = File::create(log::with_suffix(path, log::LOCK))
             .and_then(|lock| lock.lock().and_then(|()| make_private(path)).map(|()| lock))
             .map_err(|error| unusable(path, &error))?;
-        let logged = connect(path).and_then(|it| it.pragma_update(None, "journal_mode", "WAL"));
-        logged.map_err(|error| failed(path, &error))?;
-        Ok(Self { path: path.to_owned(), unsynced, sharing: Arc::default() })
+        let anchor = connect(path).and_then(|anchor| {
+            anchor.pragma_update(None, "journal_mode", "WAL")?;
+            anchor.pragma_query(None, "schema_version", |_| Ok(())).map(|()| anchor)
+        });
+        let anchor = anchor.map_err(|error| failed(path, &error))?;
+        let log = Arc::new(Log::open(path).map_err(|error| unusable(path, &error))?);
+        // An earlier process may have failed to sync a part of the log that memory still has.
+        fold_log(&anchor, Duration::ZERO).map_err(|error| failed(path, &error))?;
+        let ((unsynced, wakeups), behind) = (sync_channel(1), log.clone());
+        let syncing = std::thread::Builder::new().name("catalog-sync".into());
+        syncing.spawn(move || sync_behind(&behind, &wakeups)).map_err(|it| unusable(path, &it))?;
+        let (anchor, sharing) = (Mutex::new(Some(anchor)), Arc::default());
+        Ok(Self { path: path.clone(), anchor, log, unsynced, sharing })
     }
+}
+
+/// Writes all that the catalog at `from` has, with its log, to the empty file `to`.
+pub fn copy_with_log(from: &Path, to: &Path) -> Result<()> {
+    rusqlite::Connection::open_with_flags(from, OpenFlags::SQLITE_OPEN_READ_ONLY)
+        .and_then(|source| source.execute("VACUUM INTO ?1", [to.to_string_lossy()]).map(drop))
+        .map_err(|error| failed(from, &error))
+}
+
+/// Whether the SQLite file has the layout of a catalog.
+pub fn is_catalog(path: &Path) -> bool {
+    Handle::open(path).and_then(|mut it| it.rows("SELECT 1 FROM migrations", &[])).is_ok()
 }
 
 impl Backend for DatabaseFile {
@@ -73,6 +104,9 @@ impl Backend for DatabaseFile {
         idle: Option<Box<dyn Connection>>,
         access: Access,
     ) -> Result<Box<dyn Connection>> {
+        if idle.is_none() || matches!(access, Access::Serial | Access::Rows) {
+            self.log.check().map_err(|error| unusable(&self.path, &error))?;
+        }
         let mut connection = match idle {
             Some(idle) => idle,
             None => {
@@ -90,7 +124,7 @@ impl Backend for DatabaseFile {
 
     fn sync(&self, durability: Durability) -> Result<()> {
         match durability {
-            Durability::Now => sync_log(&self.path).map_err(|error| Error {
+            Durability::Now => self.log.sync().map_err(|error| Error {
                 state: SqlState::TRANSACTION_RESOLUTION_UNKNOWN,
                 ..unusable(&self.path, &error)
             }),
@@ -101,6 +135,30 @@ impl Backend for DatabaseFile {
 
     fn share(&self) {
         self.sharing.shared.store(true, Relaxed);
+    }
+
+    fn fault(&self) -> Option<Error> {
+        // Opened anew under its name, a catalog that has been moved would be an empty one.
+        let fault = self.log.check().err().filter(|_| self.log.catalog_is_in_place());
+        fault.map(|fault| unusable(&self.path, &fault))
+    }
+
+    fn close(&self) {
+        // After a failed sync the log may have a hole, which only its next opening looks for.
+        let is_whole = self.log.check().is_ok() || !self.log.is_in_place();
+        self.log.fail("it has been closed".into());
+        self.sharing.idle_scribe.lock().take();
+        let Some(anchor) = self.anchor.lock().take() else { return };
+        if !is_whole {
+            return std::mem::forget(anchor);
+        }
+        if let Err(error) = fold_log(&anchor, super::TIME_TO_CLOSE) {
+            tracing::warn!(%error, "the catalog's log is left beside it");
+        }
+    }
+
+    fn files(&self) -> Vec<PathBuf> {
+        log::files_of(&self.path).into()
     }
 
     fn place(&self) -> String {
@@ -237,16 +295,25 @@ fn connect(path: &Path) -> rusqlite::Result<rusqlite::Connection> {
     Ok(connection)
 }
 
-/// It holds the keys that sign tokens, so only its owner may read it. SQLite gives its journals the
-/// mode of the file.
-fn make_private(path: &Path) -> std::io::Result<()> {
-    const OWNER_ONLY: u32 = 0o600;
+/// Moves the log's commits into the file and empties it, as far as other connections let it.
+fn fold_log(connection: &rusqlite::Connection, patience: Duration) -> rusqlite::Result<()> {
+    connection.busy_timeout(patience)?;
+    connection.pragma(None, "wal_checkpoint", "TRUNCATE", |_| Ok(()))
+}
+
+/// Makes the file if need be, and returns its real path.
+fn create(path: &Path) -> std::io::Result<PathBuf> {
+    path.parent().map_or(Ok(()), std::fs::create_dir_all)?;
     // One that exists is not opened, since closing it would drop the locks that SQLite has on it.
-    match File::options().write(true).create_new(true).mode(OWNER_ONLY).open(path) {
-        Err(error) if error.kind() != ErrorKind::AlreadyExists => return Err(error),
-        _ => {}
+    if !path.exists() {
+        File::options().append(true).create(true).mode(OWNER_ONLY).open(path)?;
     }
-    for file in ["", "-wal", "-shm", "-journal", ".lock"].map(|suffix| with_suffix(path, suffix)) {
+    path.canonicalize()
+}
+
+/// SQLite gives its journals the mode of the file.
+fn make_private(path: &Path) -> std::io::Result<()> {
+    for file in log::files_of(path) {
         if file.metadata().is_ok_and(|it| it.is_file() && it.permissions().mode() & 0o077 != 0) {
             match std::fs::set_permissions(file, Permissions::from_mode(OWNER_ONLY)) {
                 Err(error) if error.kind() != ErrorKind::NotFound => return Err(error),
@@ -257,30 +324,13 @@ fn make_private(path: &Path) -> std::io::Result<()> {
     Ok(())
 }
 
-/// Makes every commit so far durable: each is in the log, or was synced when it was checkpointed.
-fn sync_log(path: &Path) -> std::io::Result<()> {
-    // SQLite keeps no locks on this file, so opening and closing it disturbs none.
-    match File::open(with_suffix(path, "-wal")) {
-        // The last connection to close has checkpointed all of it.
-        Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
-        log => log?.sync_data(),
-    }
-}
-
 /// Syncs the log shortly after each write, which bounds what a power cut can take.
-fn sync_behind(path: &Path, wakeups: &Receiver<()>) {
+fn sync_behind(log: &Log, wakeups: &Receiver<()>) {
     while wakeups.recv().is_ok() {
         std::thread::sleep(SYNC_DELAY);
-        if let Err(error) = sync_log(path) {
-            tracing::warn!(%error, "the query history could not be synced");
-        }
+        // The log remembers a failure, and every later write reports it.
+        let _ = log.sync();
     }
-}
-
-fn with_suffix(path: &Path, suffix: &str) -> PathBuf {
-    let mut name = path.as_os_str().to_owned();
-    name.push(suffix);
-    name.into()
 }
 
 fn unusable(path: &Path, cause: &dyn std::fmt::Display) -> Error {
