@@ -9,6 +9,7 @@ mod drafts;
 mod export;
 mod folders;
 mod footer;
+pub mod own_files;
 mod tails;
 
 use std::ops::Range;

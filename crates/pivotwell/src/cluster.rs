@@ -24,6 +24,7 @@ use anyhow::{Context, Result, bail};
 use clap::Args;
 use futures::future::join_all;
 use nix::sys::signal::Signal;
+use pivotwell_operators::storage::own_files;
 use pivotwell_protocol::Bytes;
 use pivotwell_transport::certificates;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -239,7 +240,7 @@ impl Cluster {
 /// Takes the lock that keeps a second cluster out of `dir`. It ends with the process.
 fn claim(dir: &Path) -> Result<File> {
     let lock = std::fs::create_dir_all(dir.join("logs"))
-        .and_then(|()| File::create(dir.join("cluster.lock")))
+        .and_then(|()| File::create(dir.join(own_files::CLUSTER.mark)))
         .with_context(|| format!("could not write to {}", dir.display()))?;
     match lock.try_lock() {
         Ok(()) => Ok(lock),
@@ -250,13 +251,18 @@ fn claim(dir: &Path) -> Result<File> {
     }
 }
 
-/// A start that was cut short may have left some of the files, which are of no use alone.
+/// A start that was cut short may have left some of the files, which are of no use alone. They are
+/// set aside, since they may as well be the user's.
 fn ensure_certificates(dir: &Path) -> Result<()> {
-    if !certificates::exist(dir) {
-        let _ = std::fs::remove_dir_all(dir);
-        certificates::create(dir)?;
+    if certificates::exist(dir) {
+        return Ok(());
     }
-    Ok(())
+    for name in certificates::FOR_NODES.into_iter().filter(|name| dir.join(name).exists()) {
+        let free = tempfile::Builder::new().prefix(&format!("{name}.unused-")).tempfile_in(dir);
+        free.and_then(|free| std::fs::rename(dir.join(name), free.keep()?.1))
+            .with_context(|| format!("could not write to {}", dir.display()))?;
+    }
+    Ok(certificates::create(dir)?)
 }
 
 /// Asks `/health`, which unlike a query leaves no trace in the history. A coordinator is not ready

@@ -14,6 +14,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, bail};
 use clap::{Arg, Command, value_parser};
+use pivotwell_operators::storage::own_files;
 use toml::{Table, Value};
 
 const FLAG: &str = "config";
@@ -32,6 +33,7 @@ pub fn configure(mut program: Command, arguments: &[OsString]) -> Result<Command
     let chosen = matches.as_ref().and_then(|matches| matches.subcommand());
     let path = chosen.and_then(|(_, matches)| matches.try_get_one::<PathBuf>(FLAG).ok().flatten());
     let Some(path) = path else { return Ok(program) };
+    own_files::reserve([path.clone()]);
     let applied =
         std::fs::read_to_string(path).map_err(Into::into).and_then(|it| apply(program, &it));
     applied.with_context(|| format!("cannot use the configuration in {}", path.display()))

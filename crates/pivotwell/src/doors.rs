@@ -5,6 +5,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result};
 use clap::Args;
 use pivotwell_coordinator::door::DoorConfig;
+use pivotwell_operators::storage::own_files;
 
 const MAX_CONNECTIONS: usize = 10_000;
 
@@ -48,6 +49,8 @@ impl DoorFlags {
     }
 
     pub fn config(self) -> Result<DoorConfig> {
+        let files = [&self.tls_certificate, &self.tls_key, &self.admin_password_file];
+        own_files::reserve(files.into_iter().flatten().cloned());
         let tls = self.tls_certificate.zip(self.tls_key);
         let admin_password = self.admin_password_file.as_deref().map(read_password).transpose()?;
         Ok(DoorConfig { tls, admin_password, max_connections: self.max_connections })

@@ -9,8 +9,9 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow};
 use clap::{Args, ValueEnum};
+use pivotwell_operators::storage::own_files;
 use pivotwell_protocol::Bytes;
-use pivotwell_transport::certificates::Membership;
+use pivotwell_transport::certificates::{self, Membership};
 use pivotwell_transport::socket;
 use pivotwell_worker::stored_bytes;
 use tokio_util::sync::CancellationToken;
@@ -128,6 +129,9 @@ struct NodeFlags {
     /// A folder made by `pivotwell certificates`. Without it, the node listens on loopback only.
     #[arg(long, env = "PIVOTWELL_CERTIFICATES", value_name = "DIR")]
     certificates: Option<PathBuf>,
+    /// A file of the cluster's that SQL must not reach.
+    #[arg(long, hide = true)]
+    reserve: Vec<PathBuf>,
     #[command(flatten)]
     log: LogFlags,
 }
@@ -151,6 +155,7 @@ pub enum LogFormat {
 pub async fn run_coordinator(flags: CoordinatorFlags) -> Result<()> {
     let stop = stop_requested()?;
     prepare(&flags.node)?;
+    own_files::COORDINATOR.claim(&flags.dir)?;
     let config = pivotwell_coordinator::Config {
         name: flags.name.unwrap_or_else(|| default_name(&flags.listen.to_string())),
         advertise: flags.advertise.or_else(host_name).unwrap_or("localhost".into()),
@@ -172,7 +177,7 @@ pub async fn run_coordinator(flags: CoordinatorFlags) -> Result<()> {
     let mut stop = std::pin::pin!(stop);
     match pivotwell_coordinator::run(config, &mut stop).await {
         Err(error) if error.is_catalog_away() => {
-            tracing::warn!(%error, "cannot start yet");
+            tracing::warn!(%error, "starting again");
             let told_to_stop = tokio::time::timeout(Duration::from_millis(200), stop).await;
             told_to_stop.map_err(|_| start_afresh())
         }
@@ -196,6 +201,7 @@ pub async fn run_worker(flags: WorkerFlags) -> Result<()> {
     pivotwell_containment::restart::enable()?;
     let name = flags.name.unwrap_or_else(|| default_name(&flags.listen));
     let dir = flags.dir.unwrap_or_else(|| PathBuf::from("pivotwell-data").join(&name));
+    own_files::WORKER.claim(&dir)?;
     let own_disk = || disk_for_workers(&dir).map(|free| free + stored_bytes(&dir));
     let config = pivotwell_worker::Config {
         disk: flags.disk.map_or_else(own_disk, Ok)?,
@@ -238,7 +244,9 @@ fn prepare(flags: &NodeFlags) -> Result<()> {
         LogFormat::Json => logger.json().flatten_event(true).init(),
     }
     allow_many_open_files();
+    own_files::reserve(flags.reserve.clone());
     if let Some(dir) = &flags.certificates {
+        own_files::reserve(certificates::FOR_NODES.map(|file| dir.join(file)));
         socket::secure(Membership::load(dir)?)?;
     }
     Ok(())

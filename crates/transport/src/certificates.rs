@@ -35,6 +35,8 @@ const MEMBER: &str = "node.pivotwell.internal";
 const AUTHORITIES: &str = "ca.crt";
 const CERTIFICATE: &str = "tls.crt";
 const KEY: &str = "tls.key";
+/// The files of a membership.
+pub const FOR_NODES: [&str; 3] = [AUTHORITIES, CERTIFICATE, KEY];
 
 /// What clients trust, what coordinators show them, and its key.
 pub const FOR_CLIENTS: [&str; 3] = ["root.crt", "server.crt", "server.key"];
@@ -130,14 +132,14 @@ fn about<E: Display>(file: &str) -> impl Fn(E) -> String {
 
 /// Whether `dir` has all the files of a membership.
 pub fn exist(dir: &Path) -> bool {
-    [AUTHORITIES, CERTIFICATE, KEY].iter().all(|file| dir.join(file).exists())
+    FOR_NODES.iter().all(|file| dir.join(file).exists())
 }
 
 /// Founds a cluster: makes an authority, and one certificate for all the nodes. The authority's
 /// key is never stored, so nobody can issue another. No file is overwritten.
 pub fn create(dir: &Path) -> Result<()> {
     use ExtendedKeyUsagePurpose::{ClientAuth, ServerAuth};
-    create_files(dir, [AUTHORITIES, CERTIFICATE, KEY], &[MEMBER.into()], &[ServerAuth, ClientAuth])
+    create_files(dir, FOR_NODES, &[MEMBER.into()], &[ServerAuth, ClientAuth])
 }
 
 /// Makes [`FOR_CLIENTS`] in the same way, for coordinators that are reached as one of `hosts`.

@@ -18,6 +18,7 @@ pub fn standard() -> AmazonS3Builder {
     for (variable, name) in files {
         let usual = || Some(home_dir()?.join(".aws").join(name));
         let path = var_os(variable).map(PathBuf::from).or_else(usual);
+        super::own_files::reserve(path.clone());
         let text = path.and_then(|path| std::fs::read_to_string(path).ok()).unwrap_or_default();
         for (key, value) in settings_of(&profile, &text) {
             if builder.get_config_value(&key).is_none() && !(has_secrets && SECRETS.contains(&key))

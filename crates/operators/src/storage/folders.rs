@@ -12,7 +12,7 @@ use bytes::Bytes;
 use futures::future::{BoxFuture, ready};
 use pivotwell_protocol::{Error, Failure, File, SqlState};
 
-use super::{Ranges, Storage, changed, is_in_bucket, vanished};
+use super::{Ranges, Storage, changed, is_in_bucket, own_files, vanished};
 use crate::disk::read_range;
 
 pub struct Folders {
@@ -33,7 +33,7 @@ impl Folders {
             path.starts_with(folder) || folder.canonicalize().is_ok_and(|f| path.starts_with(f))
         };
         if self.allowed.iter().any(allows) {
-            return Ok(path);
+            return own_files::check(&path, &self.allowed).map(|()| path).map_err(Failure::Query);
         }
         let message = format!("{location} is outside the paths that workers may read");
         let error = Error::new(SqlState::INSUFFICIENT_PRIVILEGE, message);

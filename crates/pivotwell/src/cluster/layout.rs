@@ -7,6 +7,7 @@ use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
+use pivotwell_operators::storage::own_files;
 use pivotwell_protocol::Bytes;
 use serde::{Deserialize, Serialize};
 
@@ -160,6 +161,9 @@ fn node(
         let is_url = path.to_string_lossy().contains("://");
         let path = if is_url { path.clone() } else { std::path::absolute(path)? };
         all_flags.push(("--allow-path", text(&path)?));
+    }
+    for path in own_files::reserved() {
+        all_flags.push(("--reserve", text(&path)?));
     }
     all_flags.push(("--certificates", text(&cluster_dir.join(super::CERTIFICATES))?));
     all_flags.push(("--log", flags.log.log.clone()));

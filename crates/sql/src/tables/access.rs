@@ -1,21 +1,21 @@
 //! Which files, buckets and Iceberg catalogs SQL may reach.
 //!
 //! A path is judged by where it leads once `..` and links are resolved. A path outside the list is
-//! refused whether or not it exists, so that errors tell nothing about the rest of the disk.
+//! refused whether or not it exists, so that errors tell nothing about the rest of the disk. So are
+//! Pivotwell's [own files](own_files), wherever they are.
 
-use std::path::{Component, Path, PathBuf};
+use std::fs::Metadata;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use itertools::Itertools;
 use object_store::ObjectStoreExt;
+use pivotwell_operators::storage::own_files::{self, destination};
 use pivotwell_operators::storage::{
     self, Buckets, Folders, Object, Ranges, Storage, Tails, is_in_bucket,
 };
 use pivotwell_protocol::{Error, File, Result, SqlState};
 use url::Url;
-
-/// The most links that Linux follows in one path.
-const MOST_LINKS: u32 = 40;
 
 /// All that `--allow-path` has opened.
 pub struct Places {
@@ -124,15 +124,16 @@ pub struct AllowList {
 impl AllowList {
     /// An allowed path need not exist yet.
     fn new(paths: &[PathBuf]) -> Result<Self> {
-        let roots = paths.iter().map(|path| absolute(path).map(|it| destination(&it, MOST_LINKS)));
+        let roots = paths.iter().map(|path| absolute(path).map(|it| destination(&it)));
         Ok(Self { roots: roots.collect::<Result<_>>()? })
     }
 
     /// Where the absolute `path` really is, if it exists and is allowed.
     pub fn resolve(&self, path: &Path) -> Result<PathBuf> {
         match path.canonicalize() {
-            Ok(real) if self.contains(&real) => Ok(real),
-            Err(error) if self.contains(&destination(path, MOST_LINKS)) => {
+            Ok(real) if self.contains(&real) => own_files::check(&real, &self.roots).map(|()| real),
+            Err(error) if self.contains(&destination(path)) => {
+                own_files::check(&destination(path), &self.roots)?;
                 Err(unreadable(path, &error))
             }
             _ => Err(self.refusal(&path.to_string_lossy())),
@@ -141,10 +142,16 @@ impl AllowList {
 
     /// Where the absolute `path` would be, if that is allowed. It need not exist.
     pub fn resolve_new(&self, path: &Path) -> Result<PathBuf> {
-        let real = Some(destination(path, MOST_LINKS)).filter(|real| self.contains(real));
+        let real = Some(destination(path)).filter(|real| self.contains(real));
         // A chain of links that is too long to follow may lead anywhere.
         let real = real.filter(|real| !real.ancestors().any(Path::is_symlink));
-        real.ok_or_else(|| self.refusal(&path.to_string_lossy()))
+        let real = real.ok_or_else(|| self.refusal(&path.to_string_lossy()))?;
+        own_files::check(&real, &self.roots).map(|()| real)
+    }
+
+    /// Whether an entry of an allowed folder is Pivotwell's own, and so no part of any table.
+    pub fn leaves_out(&self, entry: &Path, found: &Metadata) -> bool {
+        own_files::is_own(entry, Some(found), &self.roots)
     }
 
     fn contains(&self, real: &Path) -> bool {
@@ -178,22 +185,4 @@ fn absolute(path: &Path) -> Result<PathBuf> {
         let message = format!("\"{}\" is not a path: {error}", path.display());
         Error::new(SqlState::INVALID_PARAMETER_VALUE, message)
     })
-}
-
-/// Like `canonicalize`, for a path of which only the start may exist.
-fn destination(path: &Path, links_left: u32) -> PathBuf {
-    let mut reached = PathBuf::new();
-    let mut components = path.components();
-    while let Some(component) = components.next() {
-        if component == Component::ParentDir {
-            reached.pop();
-            continue;
-        }
-        reached.push(component);
-        if let (Ok(target), 1..) = (reached.read_link(), links_left) {
-            reached.pop();
-            return destination(&reached.join(target).join(components), links_left - 1);
-        }
-    }
-    reached
 }

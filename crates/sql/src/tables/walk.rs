@@ -64,9 +64,12 @@ impl Walk<'_> {
         if kind.is_symlink() {
             path = self.allowed.resolve(&path)?;
         }
+        let metadata = if kind.is_symlink() { path.metadata() } else { entry.metadata() };
+        let metadata = metadata.map_err(|error| unreadable(&path, &error))?;
+        if self.allowed.leaves_out(&path, &metadata) {
+            return Ok(Vec::new());
+        }
         if !leads_to_folder {
-            let metadata = if kind.is_symlink() { path.metadata() } else { entry.metadata() };
-            let metadata = metadata.map_err(|error| unreadable(&path, &error))?;
             return Ok(vec![pin(&path, &metadata, &known)?]);
         }
         if kind.is_symlink() {
