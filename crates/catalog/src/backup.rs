@@ -69,7 +69,8 @@ pub fn restore(from: &Path, location: &str) -> Result<()> {
 /// `from` may also be a catalog whose coordinator was killed, or still runs.
 fn copy_file(from: &Path, to: &Path) -> Result<()> {
     let failed = |cause| unusable(from, &cause);
-    let mut private = File::options().write(true).create_new(true).mode(0o600).open(to).map_err(failed)?;
+    let mut private =
+        File::options().write(true).create_new(true).mode(0o600).open(to).map_err(failed)?;
     if log::has_commits_in_log(from) {
         sqlite::copy_with_log(from, to)?;
     } else {

@@ -89,7 +89,7 @@ impl Catalog {
         let sql = "INSERT INTO table_counts (table_id, auto_analyze) VALUES ($1, $2)
                    ON CONFLICT (table_id) DO UPDATE SET auto_analyze = $2";
         let write = |db: &crate::Transaction| db.execute(sql, &values![table.id, wanted]);
-        self.database().write(Durability::Now, write).map(drop)
+        self.write_stamped(write).map(drop)
     }
 
     /// Whether the caller is to analyze `table` now. Of all coordinators, one is told so at most

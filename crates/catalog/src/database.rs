@@ -23,6 +23,7 @@ use std::cell::RefCell;
 use std::collections::HashMap;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use parking_lot::{Mutex, RwLock};
@@ -35,6 +36,8 @@ pub use value::{FromValue, Row, ToValue, Value};
 const PATIENCE: Duration = Duration::from_secs(5);
 /// How long closing waits for the calls that are under way.
 const TIME_TO_CLOSE: Duration = Duration::from_millis(500);
+/// The counters that only ever rise, unless the database loses commits.
+const RISING: [&str; 6] = ["tables", "views", "users", "storage", "coordinators", "query_ids"];
 
 /// When a write reaches the disk. Either way it survives this process once it returns.
 #[derive(Clone, Copy, PartialEq)]
@@ -128,6 +131,8 @@ struct Shared {
     turn: Mutex<()>,
     /// The latest value of each counter that this process has seen committed.
     counters: RwLock<HashMap<String, u64>>,
+    /// It has lost commits that this process has seen, as by a failover to a standby that lagged.
+    went_back: AtomicBool,
     /// Tells this handle from those of all other processes.
     holder: String,
 }
@@ -144,9 +149,9 @@ impl Database {
             true => Box::new(postgres::Server::new(location)?),
             false => Box::new(sqlite::DatabaseFile::open(location.as_ref())?),
         };
-        let (pool, turn, counters) = Default::default();
+        let (pool, turn, counters, went_back) = Default::default();
         let holder = uuid::Uuid::new_v4().to_string();
-        let database = Self(Arc::new(Shared { backend, pool, turn, counters, holder }));
+        let database = Self(Arc::new(Shared { backend, pool, turn, counters, went_back, holder }));
         crate::migrations::apply(&database)?;
         database.observe()?;
         Ok(database)
@@ -161,7 +166,7 @@ impl Database {
     }
 
     pub(crate) fn fault(&self) -> Option<Error> {
-        self.0.backend.fault()
+        self.check_memory().err().or_else(|| self.0.backend.fault())
     }
 
     pub(crate) fn close(&self) {
@@ -223,9 +228,27 @@ impl Database {
 
     /// Looks at all counters, so that caches see what other coordinators have changed.
     pub(crate) fn observe(&self) -> Result<()> {
+        let before = RISING.map(|name| (name, self.observed(name)));
         let counter = |row: &Row| Ok((row.get(0)?, row.get(1)?));
-        self.saw(self.glance("SELECT name, value FROM counters", &[], counter)?);
+        let now: Vec<(String, u64)> =
+            self.glance("SELECT name, value FROM counters", &[], counter)?;
+        let value = |name| now.iter().find(|it| it.0 == name).map_or(0, |it| it.1);
+        self.note_loss(before.into_iter().any(|(name, seen)| value(name) < seen))?;
+        self.saw(now);
         Ok(())
+    }
+
+    fn note_loss(&self, has_lost_commits: bool) -> Result<()> {
+        self.0.went_back.fetch_or(has_lost_commits, Relaxed);
+        self.check_memory()
+    }
+
+    /// Fails for good once what this process remembers is ahead of the database.
+    fn check_memory(&self) -> Result<()> {
+        match self.0.went_back.load(Relaxed) {
+            true => Err(unavailable(&self.place(), "it has lost commits that it had confirmed")),
+            false => Ok(()),
+        }
     }
 
     pub(crate) fn observed(&self, counter: &str) -> u64 {
@@ -270,9 +293,16 @@ impl Database {
         let loan = patiently(PATIENCE, |time| self.0.pool.lend(access, time));
         let (mut loan, mut again) = (loan.ok_or_else(|| self.crowded())?, false);
         loop {
+            self.check_memory()?;
             let connection = RefCell::new(self.0.backend.begin(loan.connection.take(), access)?);
             let transaction = Transaction { connection, advanced: RefCell::default() };
-            let outcome = body(&transaction);
+            let outcome = body(&transaction).and_then(|value| {
+                let comes_again = |(name, value): &(String, u64)| {
+                    RISING.contains(&&**name) && *value <= self.observed(name)
+                };
+                self.note_loss(transaction.advanced.borrow().iter().any(comes_again))
+                    .map(|()| value)
+            });
             let mut connection = transaction.connection.into_inner();
             match outcome.and_then(|value| connection.commit().map(|()| value)) {
                 Ok(value) => {

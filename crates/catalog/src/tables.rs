@@ -13,7 +13,7 @@ use pivotwell_protocol::{Error, Format, Result, SqlState};
 use serde::{Deserialize, Serialize};
 
 use crate::statistics::{decode_schema, encode_schema};
-use crate::{Catalog, Database, Durability, Row, Statistics, Transaction, values};
+use crate::{Catalog, Database, Row, Statistics, Transaction, values};
 
 /// The counter that every change to a table advances. It also gives out their ids.
 const VERSION: &str = "tables";
@@ -163,7 +163,7 @@ impl Catalog {
         change: impl Fn(&Transaction, u64) -> Result<T>,
     ) -> Result<T> {
         let database = self.database();
-        let value = database.write(Durability::Now, |db| {
+        let value = self.write_stamped(|db| {
             let value = change(db, db.advance(VERSION, 1)?)?;
             crate::views::check_names(db).map(|()| value)
         })?;

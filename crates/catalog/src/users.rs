@@ -9,7 +9,7 @@ use std::sync::Arc;
 use pivotwell_protocol::{Error, Identity, Result, SqlState};
 use serde::{Deserialize, Serialize};
 
-use crate::{Cached, Catalog, Durability, Transaction, values};
+use crate::{Cached, Catalog, Transaction, values};
 
 const VERSION: &str = "users";
 /// Stands for every user in a grant.
@@ -176,7 +176,7 @@ impl Catalog {
     }
 
     pub fn change_users(&self, change: &UserChange) -> Result<()> {
-        self.database().write(Durability::Now, |db| {
+        self.write_stamped(|db| {
             let version = db.advance(VERSION, 1)?;
             match change {
                 UserChange::Create { name, options } => create(db, version, name, options),

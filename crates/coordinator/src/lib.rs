@@ -73,7 +73,7 @@ pub struct Config {
     pub retention: Retention,
     /// Whether a table that queries find to be wrong is analyzed, unless it says otherwise.
     pub auto_analyze: bool,
-    /// Holds results until their clients have read them. Nothing in it outlives the process.
+    /// Holds results until their clients have read them. Of all in it, only the last commit's stamp is kept.
     pub dir: PathBuf,
     /// A `postgres://` URL, or the path of a SQLite file.
     pub catalog: String,
@@ -107,7 +107,8 @@ pub async fn run(config: Config, shutdown: impl Future<Output = ()>) -> Result<(
         tables.tails(),
         workers,
     )?;
-    let storage = Storage::start(catalog.clone(), driver.clone(), config.repair_after)?;
+    let storage =
+        Storage::start(catalog.clone(), driver.clone(), &config.dir, config.repair_after)?;
     let engine = Arc::new(Engine::new(tables.clone(), driver, storage, doors, logins, sandboxes)?);
     peers::start(engine.clone(), id)?;
     crash::announce_crashes(&engine)?;
@@ -121,7 +122,12 @@ pub async fn run(config: Config, shutdown: impl Future<Output = ()>) -> Result<(
     let web = http::serve(http, engine.clone(), catalog.clone(), config.console);
     let serving = async {
         tokio::join!(
-            housekeeping::run(engine.driver.clone(), catalog.clone(), config.retention, stopping.clone()),
+            housekeeping::run(
+                engine.driver.clone(),
+                catalog.clone(),
+                config.retention,
+                stopping.clone()
+            ),
             postgres::serve(sql, engine.clone(), flight_sql.clone(), stopping.clone()),
             flight_sql.serve(flight),
             stopping.run_until_cancelled(web),

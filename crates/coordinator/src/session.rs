@@ -12,6 +12,7 @@ mod copy_files;
 mod copy_out;
 mod cursors;
 mod definitions;
+mod doubt;
 mod engine;
 mod exports;
 mod history;
@@ -223,6 +224,7 @@ impl Session {
         declared: Vec<Option<DataType>>,
     ) -> Result<Description> {
         self.activity.note_statement(&statement.text);
+        self.await_catalog(statement).await?;
         let (parameters, schema) = if statement.place().is_some() {
             let (parameters, schema) = self.describe_query(statement, declared).await?;
             (parameters, Some(schema))
@@ -254,7 +256,10 @@ impl Session {
     ) -> Result<Outcome> {
         self.assignments = Arc::default();
         self.activity.note_statement(&statement.text);
-        let outcome = self.run(statement, parameters).await.map_err(|it| statement.locate(it));
+        let mut outcome = self.run(statement, parameters).await.map_err(|it| statement.locate(it));
+        if outcome.is_ok() && !statement.command.is_for_everyone() {
+            outcome = self.engine.storage.witness_changes().await.and(outcome);
+        }
         self.has_effects |= match &outcome {
             Ok(_) => !statement.command.is_for_everyone(),
             Err(error) => error.state == SqlState::TRANSACTION_RESOLUTION_UNKNOWN,
@@ -273,6 +278,7 @@ impl Session {
     }
 
     async fn run(&mut self, statement: &Statement, parameters: Vec<Parameter>) -> Result<Outcome> {
+        self.await_catalog(statement).await?;
         self.identity = self.authorize(statement).await?;
         self.engine.logins.latest().inspect(|users| self.engine.quotas.catch_up(users));
         self.enter(&statement.command).await?;

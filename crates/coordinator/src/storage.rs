@@ -5,6 +5,8 @@
 //!   a write -> writing: check, commit, tell       roster: who has which disk
 //! ```
 //!
+//! The [`witnesses`] tell whether the catalog is the latest.
+//!
 //! Every coordinator reconciles the disks that join it, and says in the catalog what it is reading
 //! and writing. The one that has the lease also copies and deletes.
 
@@ -13,9 +15,11 @@ mod reading;
 mod roster;
 mod rounds;
 mod upkeep;
+mod witnesses;
 mod writing;
 
 use std::collections::BTreeSet;
+use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
@@ -23,12 +27,13 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use pivotwell_catalog::Catalog;
 use pivotwell_keeper::{Activity, Transfer};
-use pivotwell_protocol::{EpochId, Error, Result, SqlState};
+use pivotwell_protocol::{EpochId, Result};
 use pivotwell_transport::flight::Client;
 use tokio::sync::{Notify, watch};
 
 use self::reading::Listings;
 use self::roster::{Member, Roster};
+use self::witnesses::Witnesses;
 use crate::blocking::blocking;
 use crate::driver::Driver;
 
@@ -49,6 +54,7 @@ struct Shared {
     roster: watch::Sender<Roster>,
     /// Held from a look at the workers until the roster shows it.
     looking: Mutex<()>,
+    witnesses: Witnesses,
     writes: Mutex<Writes>,
     listings: Mutex<Listings>,
     /// Held from the making of a report until it is stored, so that none overtakes a later one.
@@ -66,9 +72,15 @@ struct Writes {
 }
 
 impl Storage {
-    pub fn start(catalog: Catalog, driver: Driver, repair_after: Duration) -> Result<Self> {
+    pub fn start(
+        catalog: Catalog,
+        driver: Driver,
+        dir: &Path,
+        repair_after: Duration,
+    ) -> Result<Self> {
         let (writes, listings, reporting, has_lease, underway, round_wanted) = Default::default();
         let storage = Self(Arc::new(Shared {
+            witnesses: Witnesses::open(dir, &catalog)?,
             catalog,
             driver,
             workers: Client::new(tokio::runtime::Handle::current()),
@@ -88,6 +100,7 @@ impl Storage {
         let locator = &storage.0.driver.whereabouts.locator;
         locator.get_or_init(|| Box::new(move |files| Box::pin(locating.clone().locate(files))));
         tokio::spawn(storage.clone().keep_reporting());
+        tokio::spawn(storage.clone().keep_reviewing());
         tokio::spawn(storage.clone().follow_workers());
         tokio::spawn(storage.clone().run_rounds());
         Ok(storage)
@@ -95,7 +108,7 @@ impl Storage {
 
     /// Whether this coordinator is the one that repairs, merges and deletes.
     pub fn is_keeper(&self) -> bool {
-        self.0.has_lease.load(Relaxed) && self.check_catalog().is_ok()
+        self.0.has_lease.load(Relaxed) && self.0.witnesses.believe() && self.check_catalog().is_ok()
     }
 
     fn begin_epoch(&self) -> Result<()> {
@@ -138,23 +151,6 @@ impl Storage {
         }
         self.0.driver.whereabouts.note_report();
         Ok(())
-    }
-
-    /// Fails while any disk remembers a commit that the catalog does not.
-    fn check_catalog(&self) -> Result<()> {
-        let Some(worker) = self.0.roster.borrow().ahead().next().map(|it| it.0.name.clone()) else {
-            return Ok(());
-        };
-        let message = "the catalog is older than the workers' files, or is another cluster's";
-        Err(Error::new(SqlState::NOT_IN_PREREQUISITE_STATE, message)
-            .with_detail(format!(
-                "{worker} has seen a commit that the catalog lacks. Stored tables are not read, \
-                 written or deleted."
-            ))
-            .with_hint(
-                "Start the coordinator with the latest catalog. If that is lost for good, run \
-                 ALTER SYSTEM ACCEPT CATALOG.",
-            ))
     }
 
     /// Runs work that waits for the catalog, to its end whether or not anyone waits.

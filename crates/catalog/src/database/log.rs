@@ -118,7 +118,10 @@ pub fn belongs_to_a_catalog(path: &Path) -> bool {
     };
     [path, &real_path(path)].iter().any(|name| {
         let name = name.to_string_lossy();
-        SUFFIXES.iter().filter_map(|suffix| name.strip_suffix(suffix)).any(|it| is_catalog(it.as_ref()))
+        SUFFIXES
+            .iter()
+            .filter_map(|suffix| name.strip_suffix(suffix))
+            .any(|it| is_catalog(it.as_ref()))
     })
 }
 

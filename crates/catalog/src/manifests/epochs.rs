@@ -7,10 +7,17 @@ use pivotwell_protocol::{EpochId, Result, Stamp};
 
 use super::changes::stamp;
 use super::{REVISION, decode, encode};
-use crate::{Catalog, Durability, values};
+use crate::{Catalog, Durability, Transaction, values};
 
 /// A restored catalog goes on from this far ahead, beyond any revision that a disk remembers.
 const LEAP: u64 = 1 << 36;
+
+/// With what this process stamps its changes, and the last stamp that it has left.
+#[derive(Default)]
+pub(crate) struct Stamps {
+    epoch: Option<EpochId>,
+    last: Option<Stamp>,
+}
 
 impl Catalog {
     pub fn open_epoch(&self, epoch: EpochId) -> Result<()> {
@@ -18,7 +25,38 @@ impl Catalog {
         self.database().write(Durability::Now, |db| {
             let sql = "INSERT INTO epochs VALUES ($1, 0, now_micros(), 0, 0, $2)";
             db.execute(sql, &values![epoch.0 as i64, activity]).map(drop)
-        })
+        })?;
+        self.0.stamps.lock().epoch = Some(epoch);
+        Ok(())
+    }
+
+    /// Commits a change that a client will be told of, with a stamp that an older catalog lacks.
+    pub(crate) fn write_stamped<T>(&self, change: impl Fn(&Transaction) -> Result<T>) -> Result<T> {
+        let epoch = self.0.stamps.lock().epoch;
+        let leave_stamp = |db: &Transaction, epoch: EpochId| {
+            let revision = db.advance(REVISION, 1)?;
+            let sql = "UPDATE epochs SET committed = $1 WHERE id = $2";
+            db.execute(sql, &values![revision, epoch.0 as i64]).map(|_| Stamp { revision, epoch })
+        };
+        let (stamp, value) = self.database().write(Durability::Now, |db| {
+            Ok((epoch.map(|epoch| leave_stamp(db, epoch)).transpose()?, change(db)?))
+        })?;
+        let mut stamps = self.0.stamps.lock();
+        stamps.last = stamps.last.max(stamp);
+        Ok(value)
+    }
+
+    /// Of this process's last change to a table, a view or a user.
+    pub fn last_stamp(&self) -> Option<Stamp> {
+        self.0.stamps.lock().last
+    }
+
+    /// Whether it has this commit, or has been accepted without it.
+    pub fn accounts_for(&self, stamp: Stamp) -> Result<bool> {
+        let revision = self.database().read(|db| db.counter(REVISION))?;
+        Ok(stamp.revision == 0
+            || revision > stamp.revision + LEAP / 2
+            || self.epochs()?.know(stamp))
     }
 
     /// Says whether the epoch is still open.

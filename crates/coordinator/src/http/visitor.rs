@@ -38,6 +38,9 @@ impl FromRequestParts<Site> for Visitor {
             true => logins.check(connection.peer, NOBODY, "").await?,
             false => logins.redeem(connection.peer, token(request).unwrap_or_default()).await?,
         };
+        if !identity.admin {
+            site.engine.storage.await_catalog().await?;
+        }
         connection.known.store(true, Ordering::Relaxed);
         Ok(Self(identity))
     }

@@ -17,9 +17,6 @@ use pivotwell_sql::tables::{FileCounts, StoredFiles};
 use super::Storage;
 use super::roster::{Member, Roster};
 
-/// After its start, a coordinator waits this long for all the disks that it knows of. Any of them
-/// may show that the catalog is old.
-const FOR_ALL_DISKS: Duration = Duration::from_secs(2);
 const FOR_ANY_DISK: Duration = Duration::from_secs(45);
 
 #[derive(Default)]
@@ -84,18 +81,13 @@ impl Storage {
             // Its epoch may have been closed, and nothing must be begun in that one.
             self.blocking(Self::report).await?;
         }
-        let heard = |roster: &Roster, disk| roster.members.get(&disk).is_some_and(Member::is_heard);
-        if let Some(patience) = FOR_ALL_DISKS.checked_sub(self.0.started.elapsed()) {
-            let known = self.blocking(|storage| storage.0.catalog.manifests()).await?;
-            self.await_roster(patience, |it| known.disks.keys().all(|&disk| heard(it, disk))).await;
-        }
-        let any = |roster: &Roster| roster.members.keys().any(|&disk| heard(roster, disk));
+        let any = |roster: &Roster| roster.members.values().any(Member::is_heard);
         if !self.await_roster(FOR_ANY_DISK, any).await {
             let message = format!("no worker has joined in {} s", FOR_ANY_DISK.as_secs());
             return Err(Error::new(SqlState::INSUFFICIENT_RESOURCES, message)
                 .with_hint("Start a worker, and look at system.workers."));
         }
-        self.check_catalog()
+        self.await_catalog().await
     }
 
     fn list(&self, tables: &[Arc<Table>]) -> Result<Vec<Vec<ListedFile>>> {

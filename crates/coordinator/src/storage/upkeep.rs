@@ -101,8 +101,13 @@ impl Storage {
             Err(error) if error.state == SqlState::NOT_IN_PREREQUISITE_STATE => {}
             nothing_to_accept => return nothing_to_accept,
         }
-        let ahead: Vec<_> = self.0.roster.borrow().ahead().map(|(_, stamp)| stamp).collect();
-        self.blocking(move |it| it.0.catalog.accept_as_latest(it.epoch(), &ahead)).await?;
+        let mut ahead: Vec<_> = self.0.roster.borrow().ahead().map(|(_, stamp)| stamp).collect();
+        ahead.extend(self.0.witnesses.ahead());
+        self.blocking(move |storage| {
+            storage.0.catalog.accept_as_latest(storage.epoch(), &ahead)?;
+            storage.believe_catalog()
+        })
+        .await?;
         self.0.round_wanted.notify_one();
         self.await_roster(FOR_A_ROUND, |it| {
             it.members.values().all(|it| it.reconciled || !it.live)

@@ -3,7 +3,7 @@
 //! 1. Each holder is asked whether it still has its copies, since a long write outlives disks. Those
 //!    that are gone are made again.
 //! 2. The catalog commits.
-//! 3. The holders are told of the commit, so that no older catalog can take the files for orphans.
+//! 3. The holders and most other disks are told of the commit, so that no older catalog can take the files for orphans.
 //!
 //! Only then is the client answered. A write that ends in any other way leaves only orphans.
 
@@ -155,21 +155,14 @@ impl Write {
         files: Vec<WrittenFile>,
     ) -> Result<()> {
         let committing = tokio::spawn(async move {
-            let (mut holders, epoch) = (by_holder(&files), self.target.write.epoch);
-            // A new table has no files yet, and must be missed all the same.
-            for disk in
-                self.target.disks.iter().take(self.target.copies).filter(|_| files.is_empty())
-            {
-                holders.insert(disk.disk, (disk.clone(), Vec::new()));
-            }
+            let (holders, epoch) =
+                (by_holder(&files).into_keys().collect(), self.target.write.epoch);
             let committing = self.storage.blocking(move |storage| {
                 storage.check_catalog()?;
                 let grown = |before: &_| pivotwell_sql::tables::grown(before, &change, &files);
                 storage.0.catalog.commit_write(epoch, tenure, &change, &files, grown)
             });
-            let told = FileRequest::Remember(committing.await?);
-            join_all(holders.values().map(|(holder, _)| self.ask(holder, told.clone()))).await;
-            Ok(())
+            self.storage.witness(committing.await?, holders).await
         });
         committing.await.map_err(Error::internal)?
     }

@@ -114,7 +114,8 @@ pub fn is_own(real: &Path, found: Option<&Metadata>, allowed: &[PathBuf]) -> boo
     let (Some(folder), Some(name)) = (real.parent(), real.file_name()) else { return false };
     // Whoever allows a place inside a node's folder keeps data there, beside the node's files.
     let is_node_folder = |owner: &Owner| {
-        real.join(owner.mark).exists() && !allowed.iter().any(|it| destination(it).starts_with(real))
+        real.join(owner.mark).exists()
+            && !allowed.iter().any(|it| destination(it).starts_with(real))
     };
     [WORKER, COORDINATOR, CLUSTER].iter().any(|owner| owner.keeps(folder, name))
         || found.is_some_and(Metadata::is_dir) && [WORKER, COORDINATOR].iter().any(is_node_folder)
@@ -124,8 +125,9 @@ pub fn is_own(real: &Path, found: Option<&Metadata>, allowed: &[PathBuf]) -> boo
 fn is_reserved(real: &Path, found: Option<&Metadata>) -> bool {
     RESERVED.read().iter().any(|(given, led_to)| {
         // A second name, a second mount, or a link that has been turned to a new file.
-        let may_be_same =
-            |it: &&Metadata| it.is_file() && it.nlink() > 1 || real.file_name() == led_to.file_name();
+        let may_be_same = |it: &&Metadata| {
+            it.is_file() && it.nlink() > 1 || real.file_name() == led_to.file_name()
+        };
         let is_same = |it: &Metadata| {
             given.metadata().is_ok_and(|own| (own.dev(), own.ino()) == (it.dev(), it.ino()))
         };

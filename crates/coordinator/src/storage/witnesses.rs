@@ -1,0 +1,259 @@
+//! Tells a catalog that is the latest from one that is old.
+//!
+//! Every change to tables, views or users leaves a stamp in the catalog. Before the change is
+//! confirmed, the stamp is on this coordinator's own disk, and on most of the disks that serve. A
+//! catalog that lacks the stamp of any witness is old, and nothing is answered from it.
+//!
+//! So after a start the catalog is believed only once a witness has spoken that was told: this
+//! coordinator's own record, or if that is gone, most of the disks.
+
+use std::collections::BTreeSet;
+use std::fs::File;
+use std::io;
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::path::{Path, PathBuf};
+use std::time::{Duration, UNIX_EPOCH};
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use parking_lot::Mutex;
+use pivotwell_catalog::{Catalog, Manifests};
+use pivotwell_protocol::{DiskId, EpochId, Error, FileRequest, Result, SqlState, Stamp};
+
+use super::Storage;
+use super::roster::Roster;
+
+const RECORD: &str = "stamp";
+const REVIEW_INTERVAL: Duration = Duration::from_secs(1);
+/// After its start, a coordinator waits this long for all the disks that it knows of.
+const FOR_ALL_DISKS: Duration = Duration::from_secs(2);
+const FOR_MOST_DISKS: Duration = Duration::from_secs(45);
+
+pub(super) struct Witnesses {
+    path: PathBuf,
+    cluster: String,
+    standing: Mutex<Standing>,
+    /// The revision that the file has. Held while it is written.
+    recorded: Mutex<Option<u64>>,
+    /// The latest revision that enough witnesses have.
+    told: Mutex<u64>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Standing {
+    /// Until a disk is found to be ahead.
+    Believed,
+    /// This coordinator has no record, and too few disks have spoken.
+    Unproven,
+    /// This coordinator's record has a commit that the catalog lacks.
+    Behind(Stamp),
+}
+
+impl Witnesses {
+    pub fn open(dir: &Path, catalog: &Catalog) -> Result<Self> {
+        let (path, cluster) = (dir.join(RECORD), catalog.cluster_id()?);
+        let standing = match read_record(&path, &cluster) {
+            Some(stamp) if catalog.accounts_for(stamp)? => Standing::Believed,
+            Some(stamp) => Standing::Behind(stamp),
+            None => Standing::Unproven,
+        };
+        let (recorded, told) = Default::default();
+        Ok(Self { path, cluster, standing: Mutex::new(standing), recorded, told })
+    }
+
+    pub fn believe(&self) -> bool {
+        *self.standing.lock() == Standing::Believed
+    }
+
+    /// The commit that this coordinator remembers, and the catalog does not.
+    pub fn ahead(&self) -> Option<Stamp> {
+        if let Standing::Behind(stamp) = *self.standing.lock() { Some(stamp) } else { None }
+    }
+
+    /// The line lies within one sector, so a crash leaves the old one or the new.
+    fn record(&self, Stamp { revision, epoch }: Stamp) -> io::Result<()> {
+        let mut recorded = self.recorded.lock();
+        if *recorded < Some(revision) {
+            let mut options = File::options();
+            let file =
+                options.write(true).create(true).truncate(false).mode(0o600).open(&self.path)?;
+            let line = format!("{revision:016x} {:016x} {}", epoch.0, seal(&file, &self.cluster));
+            file.write_all_at(line.as_bytes(), 0)?;
+            file.set_len(line.len() as u64)?;
+            file.sync_data()?;
+            *recorded = Some(revision);
+        }
+        Ok(())
+    }
+}
+
+/// A copy of the file may be as old as the catalog that came with it, and has another time of birth.
+fn seal(file: &File, cluster: &str) -> String {
+    let born = file.metadata().and_then(|it| it.created()).ok();
+    let born = born.and_then(|at| at.duration_since(UNIX_EPOCH).ok()).unwrap_or_default();
+    format!("{cluster} {}\n", born.as_nanos())
+}
+
+fn read_record(path: &Path, cluster: &str) -> Option<Stamp> {
+    let file = File::open(path).ok()?;
+    let text = io::read_to_string(&file).ok()?;
+    let numbers = text.strip_suffix(&seal(&file, cluster))?.split_whitespace();
+    let mut numbers = numbers.map(|word| u64::from_str_radix(word, 16).ok());
+    Some(Stamp { revision: numbers.next()??, epoch: EpochId(numbers.next()??) })
+}
+
+impl Roster {
+    fn has_heard(&self, disk: DiskId) -> bool {
+        self.members.get(&disk).is_some_and(|member| member.is_heard())
+    }
+
+    /// A disk that was retired or replaced will never speak, and is not counted.
+    fn has_heard_most(&self, known: &Manifests) -> bool {
+        let names: BTreeSet<_> = self.members.values().map(|it| &it.holder.name).collect();
+        let expected = known.disks.iter().filter(|(disk, it)| {
+            self.members.contains_key(disk) || !it.retiring && !names.contains(&it.holder.name)
+        });
+        let (heard, silent): (Vec<_>, Vec<_>) =
+            expected.partition(|(disk, _)| self.has_heard(**disk));
+        silent.is_empty() || heard.len() > silent.len()
+    }
+}
+
+impl Storage {
+    /// Whether [`Self::await_catalog`] would succeed at once.
+    pub fn believes_catalog(&self) -> bool {
+        self.0.started.elapsed() > FOR_ALL_DISKS
+            && self.0.witnesses.believe()
+            && self.check_catalog().is_ok()
+    }
+
+    /// Returns once the catalog is known to be the latest, and fails if it is not.
+    pub async fn await_catalog(&self) -> Result<()> {
+        let for_all = FOR_ALL_DISKS.checked_sub(self.0.started.elapsed());
+        let is_unproven = || *self.0.witnesses.standing.lock() == Standing::Unproven;
+        if for_all.is_some() || is_unproven() {
+            let known = self.blocking(|storage| storage.0.catalog.manifests()).await?;
+            let all = |roster: &Roster| known.disks.keys().all(|&disk| roster.has_heard(disk));
+            self.await_roster(for_all.unwrap_or_default(), all).await;
+            let enough = |it: &Roster| {
+                !is_unproven() || it.ahead().next().is_some() || it.has_heard_most(&known)
+            };
+            self.await_roster(FOR_MOST_DISKS, enough).await;
+            if is_unproven() {
+                self.blocking(Self::review_catalog).await?;
+            }
+        }
+        self.check_catalog()?;
+        self.0.witnesses.believe().then_some(()).ok_or_else(|| {
+            let message = "too few workers have joined to show that the catalog is the latest";
+            Error::new(SqlState::NOT_IN_PREREQUISITE_STATE, message).with_hint(
+                "Start the others. If they are gone for good, run ALTER SYSTEM ACCEPT CATALOG.",
+            )
+        })
+    }
+
+    /// Fails while any witness remembers a commit that the catalog does not.
+    pub(super) fn check_catalog(&self) -> Result<()> {
+        let worker = self.0.roster.borrow().ahead().next().map(|it| it.0.name.clone());
+        let own = || self.0.witnesses.ahead().map(|_| "This coordinator".into());
+        let Some(witness) = worker.or_else(own) else { return Ok(()) };
+        let message = "the catalog is older than the workers' files, or is another cluster's";
+        Err(Error::new(SqlState::NOT_IN_PREREQUISITE_STATE, message)
+            .with_detail(format!(
+                "{witness} has seen a commit that the catalog lacks. Nothing is read, changed or \
+                 deleted."
+            ))
+            .with_hint(
+                "Start the coordinator with the latest catalog. If that is lost for good, run \
+                 ALTER SYSTEM ACCEPT CATALOG.",
+            ))
+    }
+
+    pub(super) async fn keep_reviewing(self) {
+        loop {
+            if let Err(error) = self.blocking(Self::review_catalog).await {
+                tracing::debug!(%error, "the catalog could not be compared with its witnesses");
+            }
+            tokio::time::sleep(REVIEW_INTERVAL).await;
+        }
+    }
+
+    /// Takes note of who has spoken, and brings the record up to the commits of other coordinators.
+    fn review_catalog(&self) -> Result<()> {
+        let (catalog, witnesses) = (&self.0.catalog, &self.0.witnesses);
+        let standing = *witnesses.standing.lock();
+        let is_proven = match standing {
+            Standing::Believed => true,
+            Standing::Unproven => {
+                let known = catalog.manifests()?;
+                self.0.roster.borrow().has_heard_most(&known)
+            }
+            Standing::Behind(stamp) => catalog.accounts_for(stamp)?,
+        };
+        if is_proven && self.0.roster.borrow().ahead().next().is_none() {
+            self.believe_catalog()?;
+        }
+        Ok(())
+    }
+
+    pub(super) fn believe_catalog(&self) -> Result<()> {
+        let (catalog, witnesses) = (&self.0.catalog, &self.0.witnesses);
+        *witnesses.standing.lock() = Standing::Believed;
+        let stamp = catalog.epochs()?.stamp().unwrap_or(Stamp { revision: 0, epoch: self.epoch() });
+        if *witnesses.recorded.lock() < Some(stamp.revision) {
+            catalog.make_durable()?;
+            if let Err(cause) = witnesses.record(stamp) {
+                tracing::warn!(%cause, "the last commit could not be recorded");
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns once no catalog can be believed that lacks what this coordinator has changed so far.
+    pub async fn witness_changes(&self) -> Result<()> {
+        let told = *self.0.witnesses.told.lock();
+        match self.0.catalog.last_stamp().filter(|stamp| stamp.revision > told) {
+            Some(stamp) => self.witness(stamp, BTreeSet::new()).await,
+            None => Ok(()),
+        }
+    }
+
+    /// Tells all disks of a commit. It waits for most of them, and for the `holders` of its files.
+    pub(super) async fn witness(&self, stamp: Stamp, mut holders: BTreeSet<DiskId>) -> Result<()> {
+        let serving: Vec<_> = {
+            let roster = self.0.roster.borrow();
+            roster.members.values().filter(|it| it.serves()).map(|it| it.holder.clone()).collect()
+        };
+        holders.retain(|&disk| serving.iter().any(|it| it.disk == disk));
+        let most = serving.len() / 2 + 1;
+        let telling = serving.into_iter().map(|holder| {
+            let storage = self.clone();
+            tokio::spawn(async move {
+                let mut roster = storage.0.roster.subscribe();
+                tokio::select! {
+                    reply = storage.0.workers.ask(&holder, FileRequest::Remember(stamp)) => {
+                        (holder.disk, reply.is_ok())
+                    }
+                    _ = roster.wait_for(|it| !it.serves(holder.disk)) => (holder.disk, false),
+                }
+            })
+        });
+        let (mut telling, mut told) = (telling.collect::<FuturesUnordered<_>>(), 0);
+        let recorded =
+            self.blocking(move |it| it.0.witnesses.record(stamp).map_err(Error::internal)).await;
+        while (told < most || !holders.is_empty())
+            && let Some(Ok((disk, has_it))) = telling.next().await
+        {
+            holders.remove(&disk);
+            told += usize::from(has_it);
+        }
+        if let (Err(cause), 0) = (recorded, told) {
+            let message = "the change is in the catalog, but no disk could take note of it";
+            return Err(Error::new(SqlState::TRANSACTION_RESOLUTION_UNKNOWN, message)
+                .with_detail(cause.message));
+        }
+        let mut latest = self.0.witnesses.told.lock();
+        *latest = stamp.revision.max(*latest);
+        Ok(())
+    }
+}
