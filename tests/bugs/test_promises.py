@@ -271,7 +271,6 @@ def test_p7_the_shell_outlives_a_coordinator_that_stays_cut_off_from_the_catalog
                 assert 1 + sum(1 for _ in rows) == 100_000 + GATED_ROWS
 
 
-@known_issue("a coordinator with an old catalog gives old answers", strict=False)
 @pytest.mark.parametrize("kind", ["table", "view"])
 def test_p8_a_coordinator_with_an_old_catalog_gives_no_old_answer(tmp_path, kind):
     """All nodes die. The coordinator is back with an old disk, and the holders are not yet."""

@@ -369,7 +369,6 @@ def test_x12_the_catalogs_password_is_in_no_process_arguments(tmp_path):
             assert "hunter2" not in arguments
 
 
-@known_issue("by default, SQL reaches the cluster's own keys and stored files")
 @pytest.mark.parametrize("deed", ["read the key", "overwrite stored files"])
 def test_x13_by_default_sql_does_not_reach_the_clusters_own_files(tmp_path, monkeypatch, deed):
     monkeypatch.chdir(tmp_path)

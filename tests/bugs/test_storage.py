@@ -201,11 +201,6 @@ def test_s1_replacing_a_table_from_itself_keeps_a_confirmed_insert(cluster):
     assert run(cluster, "SELECT n FROM t ORDER BY n") == ([(1,)] if refused else [(1,), (2,)])
 
 
-@known_issue(
-    "after a statement has opened catalog.db as data, the next backup makes every later commit "
-    "vanish",
-    strict=False,
-)
 def test_s2_a_table_over_the_folder_of_the_catalog_loses_no_later_write(cluster, tmp_path):
     run(cluster, "CREATE TABLE t AS SELECT 1 AS n")
     error_of(cluster, f"CREATE EXTERNAL TABLE e STORED AS PARQUET LOCATION '{tmp_path}/'")
@@ -216,10 +211,6 @@ def test_s2_a_table_over_the_folder_of_the_catalog_loses_no_later_write(cluster,
     assert run(cluster, "SELECT n FROM t ORDER BY n") == [(1,), (2,)]
 
 
-@known_issue(
-    "catalog.db of a stopped cluster is empty, and a restore destroys the real catalog",
-    strict=False,
-)
 def test_s3_a_catalog_that_is_moved_away_for_a_restore_can_be_put_back(cluster, tmp_path):
     catalog, backup = cluster.folder / "catalog.db", tmp_path / "monday.db"
     run(cluster, "CREATE TABLE t AS SELECT 1 AS n")
@@ -267,7 +258,6 @@ def test_s5_the_files_of_the_last_backup_outlast_the_retirement_of_their_holders
         assert run(cluster, "SELECT n FROM t") == [(1,)] * 5
 
 
-@known_issue("a catalog whose file is a symbolic link is never synced")
 def test_s6_a_catalog_behind_a_link_is_synced_before_a_write_is_confirmed(tmp_path):
     source, syncs, real = tmp_path / "syncs.c", tmp_path / "syncs", tmp_path / "elsewhere.db"
     source.write_text(LOG_SYNCS)
@@ -282,9 +272,6 @@ def test_s6_a_catalog_behind_a_link_is_synced_before_a_write_is_confirmed(tmp_pa
         assert real.name in syncs.read_text()
 
 
-@known_issue(
-    "a PostgreSQL catalog with synchronous_commit = off loses confirmed writes", strict=False
-)
 def test_s7_a_confirmed_write_outlasts_a_crash_of_a_database_that_commits_lazily(tmp_path):
     lazy = Postgres(synchronous_commit="off", wal_writer_delay="10s")
     flags = ["--catalog", lazy.url]
@@ -330,7 +317,6 @@ def test_s9_a_copy_whose_sync_has_failed_is_not_believed(tmp_path):
         assert run(cluster, "SELECT n FROM t") == [(1,)]
 
 
-@known_issue("a sync that failed is tried again, and believed", strict=False)
 def test_s9_no_write_is_confirmed_on_top_of_a_log_whose_sync_has_failed(tmp_path):
     source, order, note = tmp_path / "sync.c", tmp_path / "order", tmp_path / "note"
     source.write_text(FAIL_ONE_SYNC_OF_THE_LOG)
@@ -373,7 +359,6 @@ def test_s10_a_transaction_that_does_not_commit_changes_nothing(cluster, script)
     assert run(cluster, "SELECT n FROM t") == [(1,)]
 
 
-@known_issue("pivotwell cluster deletes a certificates folder that it did not make")
 def test_s11_a_cluster_deletes_no_file_that_it_did_not_make(tmp_path):
     own = tmp_path / "cluster" / "certificates" / "authority" / "ca.key"
     own.parent.mkdir(parents=True)
@@ -383,7 +368,6 @@ def test_s11_a_cluster_deletes_no_file_that_it_did_not_make(tmp_path):
     assert own.exists()
 
 
-@known_issue("COPY … TO overwrites the copies of a stored table")
 def test_s12_copy_does_not_overwrite_the_files_of_a_stored_table(cluster):
     run(cluster, "CREATE TABLE t AS SELECT 1 AS n")
     copies = [copy for worker in cluster.workers for copy in disks.copies_on(worker)]
@@ -391,7 +375,6 @@ def test_s12_copy_does_not_overwrite_the_files_of_a_stored_table(cluster):
     assert run(cluster, "SELECT n FROM t") == [(1,)]
 
 
-@known_issue("pivotwell backup --to the catalog itself corrupts it")
 def test_s13_a_backup_does_not_replace_the_catalog_that_it_reads(cluster):
     catalog = cluster.folder / "catalog.db"
     run(cluster, "CREATE TABLE t AS SELECT 1 AS n")

@@ -177,7 +177,7 @@ pub async fn run_coordinator(flags: CoordinatorFlags) -> Result<()> {
     let mut stop = std::pin::pin!(stop);
     match pivotwell_coordinator::run(config, &mut stop).await {
         Err(error) if error.is_catalog_away() => {
-            tracing::warn!(%error, "starting again");
+            tracing::warn!(%error, "cannot start yet, or go on");
             let told_to_stop = tokio::time::timeout(Duration::from_millis(200), stop).await;
             told_to_stop.map_err(|_| start_afresh())
         }

@@ -1,0 +1,15 @@
+# s3: `catalog.db` of a stopped cluster was empty
+
+**How it showed.** After a clean stop all commits were in `catalog.db-wal`. Moving the catalog away for a
+restore destroyed them, and a restore from the moved file restored nothing, and said that it had.
+
+**Cause.** Nothing closed the catalog at a stop. A new file was made beside the old log, which SQLite then
+deleted. `restore` copied only the main file.
+
+**Fix.** A coordinator closes the catalog as its last act, which folds the log in. No catalog is made beside a
+log that has commits. `restore` reads its source through SQLite if that has a log, refuses a file without a
+catalog's layout, and does not overwrite views either.
+
+**Test.** `test_s3_…` in `tests/bugs/test_storage.py` and `test_catalog.py`.
+
+**Cost.** A start and a stop each write the log, up to about 32 MiB, into the file.

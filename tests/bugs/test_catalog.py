@@ -1,0 +1,241 @@
+"""More cases of the bugs in the catalog's files, in backups, and with a catalog that is old."""
+
+import contextlib
+import os
+import shutil
+import signal
+import sqlite3
+import subprocess
+from pathlib import Path
+
+import psycopg
+import pytest
+
+from harness import disks, paths
+from harness.cluster import Cluster, wait_until
+from tests.bugs.test_storage import catalog_command, error_of, remove_catalog, run, small_cluster
+
+LINES = "CREATE OR REPLACE EXTERNAL TABLE k (line TEXT) STORED AS CSV LOCATION '{}'"
+
+
+@pytest.fixture
+def cluster(tmp_path):
+    with small_cluster(tmp_path) as cluster:
+        run(cluster, "CREATE TABLE t AS SELECT 1 AS n")
+        yield cluster
+
+
+def state_of(cluster: Cluster, sql: str) -> str | None:
+    error = error_of(cluster, sql)
+    return error and error.sqlstate
+
+
+def pivotwell(*arguments) -> bool:
+    return subprocess.run([paths.PROGRAM, *arguments], timeout=60).returncode == 0
+
+
+def snapshot(cluster: Cluster, to: Path) -> None:
+    with contextlib.closing(sqlite3.connect(cluster.folder / "catalog.db")) as catalog:
+        catalog.execute(f"VACUUM INTO '{to}'")
+
+
+def tries(database: psycopg.Connection, sql: str) -> bool:
+    with contextlib.suppress(psycopg.errors.DeadlockDetected, psycopg.errors.UniqueViolation):
+        return bool(database.execute(sql))
+    return False
+
+
+def kill_all(cluster: Cluster) -> None:
+    for node in cluster.nodes:
+        node.kill()
+
+
+def test_x13_no_name_leads_to_a_file_of_the_cluster(tmp_path, monkeypatch):
+    password, settings = tmp_path / "password.txt", tmp_path / "pivotwell.toml"
+    password.write_text("correct horse\n")
+    settings.write_text('log = "info"\n')
+    monkeypatch.setenv("PGPASSWORD", "correct horse")
+    flags = ["--admin-password-file", password, "--config", settings]
+    with small_cluster(tmp_path, flags=flags) as cluster, cluster.connect(user="admin") as admin:
+        names = "catalog.db catalog.db-wal catalog.db-shm cluster.json certificates/tls.key"
+        names += " logs/worker-0.log worker-1/tables/disk worker-0/cluster coordinator-0/stamp"
+        own = [password, settings, *(cluster.folder / name for name in names.split())]
+        (tmp_path / "soft.csv").symlink_to(cluster.folder / "catalog.db")
+        os.link(password, tmp_path / "hard.csv")
+        own += [tmp_path / "soft.csv", tmp_path / "hard.csv", cluster.folder / "catalog.db-journal"]
+        own += [cluster.folder / "logs/../worker-0/new.csv", cluster.folder / "worker-0"]
+        admin.execute("CREATE TABLE lines (line TEXT)")
+        for path in own:
+            to, load = f"COPY (SELECT 1) TO '{path}' (FORMAT csv)", f"COPY lines FROM '{path}'"
+            for sql in (LINES.format(path), to, f"{load} (FORMAT csv)"):
+                with pytest.raises(psycopg.errors.InsufficientPrivilege):
+                    admin.execute(sql)
+        beside = cluster.folder / "beside.csv"
+        admin.execute(f"COPY (SELECT 'a' AS line) TO '{beside}' (FORMAT csv, HEADER)")
+        admin.execute(LINES.format(beside))
+        assert admin.execute("SELECT line FROM k").fetchall() == [("a",)]
+
+
+def test_s2_a_table_above_the_cluster_has_only_the_files_of_the_user(cluster, tmp_path):
+    cluster.log.unlink()
+    run(cluster, f"COPY (SELECT 7 AS n) TO '{tmp_path}/own.parquet'")
+    run(cluster, f"CREATE EXTERNAL TABLE e STORED AS PARQUET LOCATION '{tmp_path}/'")
+    assert run(cluster, "SELECT n FROM e") == [(7,)]
+
+
+def test_s2_a_log_that_is_deleted_takes_no_confirmed_write_with_it(cluster):
+    (cluster.folder / "catalog.db-wal").unlink()
+    wait_until(lambda: not error_of(cluster, "INSERT INTO t VALUES (2)"), "a write")
+    kill_all(cluster)
+    cluster.stop()
+    cluster.start()
+    assert run(cluster, "SELECT DISTINCT n FROM t ORDER BY n") == [(1,), (2,)]
+
+
+@pytest.mark.parametrize("coordinators", [1, 2])
+def test_s3_a_clean_stop_leaves_all_in_the_one_file(tmp_path, coordinators):
+    with small_cluster(tmp_path, coordinators=coordinators) as cluster:
+        run(cluster, "CREATE TABLE t AS SELECT 1 AS n")
+        for node in cluster.coordinators:
+            os.kill(node.pid, signal.SIGTERM)
+            wait_until(lambda node=node: not node.alive, "it to stop")
+        cluster.stop()
+        shutil.copy(cluster.folder / "catalog.db", tmp_path / "copy.db")
+        remove_catalog(cluster)
+        assert catalog_command(cluster, "restore", "--from", tmp_path / "copy.db")
+        cluster.start()
+        assert run(cluster, "SELECT n FROM t") == [(1,)]
+
+
+def test_s3_the_log_of_a_killed_catalog_is_neither_destroyed_nor_ignored(cluster, tmp_path):
+    catalog, moved = cluster.folder / "catalog.db", tmp_path / "moved.db"
+    assert catalog_command(cluster, "backup", "--to", tmp_path / "monday.db")
+    run(cluster, "INSERT INTO t VALUES (2)")
+    kill_all(cluster)
+    cluster.stop()
+    catalog.rename(moved)
+    assert not catalog_command(cluster, "restore", "--from", tmp_path / "monday.db")
+    with pytest.raises(RuntimeError, match="latest commits"):
+        cluster.start()
+    Path(f"{catalog}-wal").rename(f"{moved}-wal")
+    remove_catalog(cluster)
+    assert catalog_command(cluster, "restore", "--from", moved)
+    cluster.start()
+    assert run(cluster, "SELECT n FROM t ORDER BY n") == [(1,), (2,)]
+
+
+def test_s3_a_file_that_has_no_catalog_is_not_restored(tmp_path):
+    (tmp_path / "empty.db").touch()
+    assert not pivotwell("restore", "--catalog", tmp_path / "new", "--from", tmp_path / "empty.db")
+
+
+def test_s13_a_backup_replaces_an_earlier_one_and_no_file_of_a_catalog(cluster, tmp_path):
+    catalog, backup = cluster.folder / "catalog.db", tmp_path / "monday.db"
+    (tmp_path / "link.db").symlink_to(catalog)
+    for target in (f"{catalog}-wal", f"{catalog}-shm", tmp_path / "link.db"):
+        assert not catalog_command(cluster, "backup", "--to", target)
+    assert all(catalog_command(cluster, "backup", "--to", backup) for _ in range(2))
+    run(cluster, "INSERT INTO t VALUES (2)")
+    cluster.stop()
+    assert not pivotwell("backup", "--catalog", backup, "--to", catalog)
+    cluster.start()
+    assert run(cluster, "SELECT n FROM t ORDER BY n") == [(1,), (2,)]
+
+
+@pytest.mark.parametrize(
+    "name",
+    ["worker-0/outputs/q3.csv", "worker-1/spills/a/b", "coordinator-0/spool/mail"],
+)
+def test_s11_a_node_empties_no_folder_that_it_has_not_used(tmp_path, name):
+    own = tmp_path / "cluster" / name
+    own.parent.mkdir(parents=True)
+    own.write_text("the only copy")
+    with pytest.raises(RuntimeError, match="not Pivotwell's to delete"), small_cluster(tmp_path):
+        pass
+    assert own.exists()
+
+
+def test_s11_a_lone_key_is_set_aside(tmp_path):
+    folder = tmp_path / "cluster" / "certificates"
+    folder.mkdir(parents=True)
+    (folder / "tls.key").write_text("the only copy")
+    with small_cluster(tmp_path):
+        assert "the only copy" in [file.read_text() for file in folder.iterdir()]
+
+
+@pytest.mark.parametrize("witness", ["the coordinator", "the workers"])
+def test_p8_an_old_catalog_gives_back_no_right_and_lists_no_table(cluster, tmp_path, witness):
+    run(cluster, "CREATE VIEW v AS SELECT 1; CREATE USER root SUPERUSER PASSWORD 'root'")
+
+    def run_as(user: str, sql: str) -> str | None:
+        try:
+            with cluster.connect(user=user, password=user) as connection:
+                connection.execute(sql)
+        except psycopg.Error as error:
+            return error.sqlstate or "no connection"
+
+    assert not run_as("root", "CREATE USER ada PASSWORD 'ada'; GRANT SELECT ON v TO ada")
+    snapshot(cluster, tmp_path / "old.db")
+    assert not run_as("root", "REVOKE SELECT ON v FROM ada")
+    kill_all(cluster)
+    remove_catalog(cluster)
+    (tmp_path / "old.db").rename(cluster.folder / "catalog.db")
+    cluster.restart(cluster.coordinator, empty_disk=witness == "the workers")
+    for worker in cluster.workers:
+        cluster.restart(worker, empty_disk=witness == "the coordinator")
+    wait_until(lambda: not run_as("root", "SELECT * FROM system.workers"), "the coordinator")
+    assert run_as("ada", "SELECT * FROM v") == "55000"
+    for sql in ["SELECT * FROM pg_tables", "SELECT * FROM system.tables", "DROP VIEW v"]:
+        assert run_as("root", sql) == "55000"
+    assert not run_as("root", "ALTER SYSTEM ACCEPT CATALOG")
+    assert not run_as("ada", "SELECT * FROM v")
+
+
+def test_p8_a_worker_that_missed_a_commit_does_not_vouch_for_a_catalog_without_it(
+    cluster, tmp_path
+):
+    """The coordinator is back with a copy of all its files, and at first only that worker is."""
+    away, told = cluster.workers
+    run(cluster, "CREATE VIEW v AS SELECT 1")
+    snapshot(cluster, tmp_path / "old.db")
+    shutil.copytree(cluster.coordinator.dir, tmp_path / "old")
+    away.kill()
+    run(cluster, "CREATE OR REPLACE VIEW v AS SELECT 2")
+    cluster.coordinator.kill()
+    told.kill()
+    remove_catalog(cluster)
+    shutil.rmtree(cluster.coordinator.dir)
+    (tmp_path / "old.db").rename(cluster.folder / "catalog.db")
+    (tmp_path / "old").rename(cluster.coordinator.dir)
+    cluster.restart(cluster.coordinator)
+    cluster.restart(away)
+    wait_until(cluster.active_workers, "the worker")
+    assert state_of(cluster, "SET statement_timeout = '4s'; SELECT * FROM v") == "57014"
+    cluster.restart(told)
+    assert state_of(cluster, "SELECT * FROM v") == "55000"
+
+
+def test_p8_the_latest_catalog_is_believed_with_half_of_the_workers(cluster):
+    disks.wait_until_whole(cluster)
+    cluster.workers[0].kill()
+    run(cluster, "CREATE VIEW v AS SELECT n FROM t")
+    cluster.restart(cluster.coordinator)
+    wait_until(cluster.active_workers, "the coordinator")
+    assert run(cluster, "SELECT n FROM v") == [(1,)]
+
+
+def test_p8_a_database_that_goes_back_under_a_running_coordinator_is_not_believed(tmp_path):
+    """As after a failover to a standby that lagged."""
+    with Cluster(tmp_path, workers=2, slots=1, memory="512MiB", catalog="postgres") as cluster:
+        run(cluster, "CREATE VIEW v AS SELECT 1")
+        with psycopg.connect(cluster.postgres.url, autocommit=True) as database:
+            names = ["views", "counters", "epochs"]
+            for name in names:
+                database.execute(f"CREATE TEMP TABLE old_{name} AS TABLE {name}")
+            run(cluster, "CREATE OR REPLACE VIEW v AS SELECT 2")
+            back = (f"DELETE FROM {it}; INSERT INTO {it} TABLE old_{it}" for it in names)
+            wait_until(lambda: tries(database, "; ".join(back)), "the database to go back")
+        assert error_of(cluster, "CREATE VIEW w AS SELECT 3")
+        wait_until(lambda: state_of(cluster, "SELECT * FROM v") == "55000", "a refusal")
+        run(cluster, "ALTER SYSTEM ACCEPT CATALOG")
+        assert run(cluster, "SELECT * FROM v") == [(1,)]
