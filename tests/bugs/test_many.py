@@ -2,10 +2,14 @@
 
 import contextlib
 import os
+import resource
 import signal
+import socket
+import ssl
 import threading
 import time
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import psycopg
@@ -124,6 +128,51 @@ def test_m3_a_worker_that_all_others_have_called_can_still_scan(tmp_path):
             for _ in range(scans):
                 assert client.run(scan).rows == expected
                 time.sleep(0.4)
+
+
+def call_and_stay(cluster: Cluster, callers: int, connections: contextlib.ExitStack) -> None:
+    """Connects to the first worker as its peers do. It may refuse, close or keep them waiting."""
+    keys, (host, port) = cluster.folder / "certificates", cluster.workers[0].address.split(":")
+    tls = ssl.create_default_context(cafile=keys / "ca.crt")
+    tls.check_hostname = False
+    tls.verify_flags &= ~ssl.VERIFY_X509_STRICT
+    tls.load_cert_chain(keys / "tls.crt", keys / "tls.key")
+    tls.set_alpn_protocols(["h2"])
+
+    def frame(kind: int, flags: int, body: bytes = b"") -> bytes:
+        return len(body).to_bytes(3, "big") + bytes([kind, flags, 0, 0, 0, 0]) + body
+
+    # Settings, a full frame of a kind that is ignored, and a ping.
+    frames = frame(4, 0) + frame(4, 1) + frame(240, 0, bytes(64 << 10)) + frame(6, 0, b"its ping")
+
+    def call(share: int) -> None:
+        with contextlib.suppress(OSError):
+            for _ in range(share):
+                plain = socket.create_connection((host, int(port)), 5)
+                plain.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+                connection, heard = connections.enter_context(tls.wrap_socket(plain)), b""
+                connection.sendall(b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n" + frames)
+                while b"its ping" not in heard and (more := connection.recv(4096)):
+                    heard += more
+
+    with ThreadPoolExecutor(8) as threads:
+        list(threads.map(call, [callers // 8] * 8))
+
+
+@known_issue("a worker that all others have called fails simple queries with 53200", strict=False)
+def test_m3_a_worker_with_many_idle_callers_can_still_scan(tmp_path):
+    """These callers leave less behind than real ones, so there are more of them."""
+    scan = "SELECT count(DISTINCT id), max(s) FROM parcels"
+    _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
+    with (
+        running(tmp_path, 1, "192MiB", parcels=TABLES["parcels"]) as (cluster, client),
+        contextlib.ExitStack() as connections,
+    ):
+        expected = client.run(scan).rows
+        for _ in range(4):
+            call_and_stay(cluster, 600, connections)
+            assert client.run(scan).rows == expected
 
 
 def read_across_a_pause(folder: Path, workers: int) -> list[tuple]:
