@@ -4,6 +4,8 @@ Each file has the problem, the options with their numbers, what was chosen, and 
 were wrong. A file tells how things stood when it was written: [the docs](../docs/design.md) say
 what holds now, and [the benchmarks](../benchmarks/README.md) have the latest figures.
 
+Each bug that has been found has a file in [`bugs/`](bugs/): how it showed, its cause, its fix, its test and what the fix cost.
+
 ## Adapting
 
 | Question | Outcome |
