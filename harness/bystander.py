@@ -203,6 +203,9 @@ class Bystander(_Repeating):
             if peak > self.budgets[name]:
                 found.append(f"{name} reached {peak / MIB:.0f} MiB")
         found += [f"{node.name} is down" for node in self.cluster.nodes if not node.alive]
+        restarts, for_wear = self.cluster.own_restarts()
+        if restarts > for_wear:
+            found.append(f"workers crashed {restarts - for_wear} times, and restarted themselves")
         try:
             everyone = len(self.cluster.workers)
             wait_until(lambda: self.cluster.active_workers() == everyone, "every worker", 10)

@@ -122,6 +122,16 @@ class Node:
         return int(self._status()["VmHWM"].removesuffix(" kB")) * 1024
 
     @property
+    def peak_before_own_restart(self) -> int | None:
+        """`None` unless this process has replaced its own program, which hands the peak on."""
+        with contextlib.suppress(OSError):
+            for variable in Path(f"/proc/{self.pid}/environ").read_bytes().split(b"\0"):
+                name, _, value = variable.partition(b"=")
+                if name == b"PIVOTWELL_EARLIER_PEAK" and self._has_its_pid:
+                    return int(value)
+        return None
+
+    @property
     def processor_seconds(self) -> float:
         fields = Path(f"/proc/{self.pid}/stat").read_text().rpartition(")")[2].split()
         return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
@@ -247,6 +257,15 @@ class Cluster:
 
     def log_of(self, node: Node) -> str:
         return (self.folder / "logs" / f"{node.name}.log").read_text()
+
+    def own_restarts(self) -> tuple[int, int]:
+        """How often workers have restarted themselves, and how often they were told to for wear.
+
+        The first may be too low, since a worker that is killed as it starts logs nothing.
+        """
+        logs = self.log.read_text() + "".join(map(self.log_of, self.workers))
+        restarts = logs.count("the worker is ready") - sum(it.starts for it in self.workers)
+        return max(restarts, 0), logs.count("restarting, to be rid of")
 
     @property
     def coordinator(self) -> Node:

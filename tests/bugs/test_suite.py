@@ -155,7 +155,6 @@ def test_t4_a_scratch_server_commits_though_the_disk_is_busy(monkeypatch):
             server.close()
 
 
-@known_issue("the checker cannot see a worker crash", strict=False)
 def test_t5_the_checker_sees_a_worker_that_crashes_unprovoked(tmp_path):
     plan = Plan(queries=40, faults=0, kinds=[], workers=3, clients=2)
     record = run(plan, tmp_path / "run", environment=library(CRASHING_WORKER, tmp_path))

@@ -18,7 +18,7 @@ import psycopg
 
 from harness import paths
 from harness.bystander import MemoryWatch
-from harness.cluster import Cluster, wait_until
+from harness.cluster import wait_until
 from tests.checker import clients, history, report
 from tests.checker import run as first
 from tests.checker.command import Scenario
@@ -82,7 +82,6 @@ class Clients(clients.Clients):
         with MemoryWatch(self._cluster.workers) as watch:
             self._attack()
             first.await_workers(self._cluster)
-        self._record.own_restarts = _own_restarts(self._cluster)
         peaks = self._record.memory_peak_bytes
         peaks |= {name: max(peak, peaks.get(name, 0)) for name, peak in watch.peaks.items()}
 
@@ -105,12 +104,6 @@ class Clients(clients.Clients):
         workers = [worker.name for worker in self._cluster.workers]
         fault = Fault(query.case, workers, began_at=query.sent_at, ended_at=query.ended_at)
         self._record.faults.append(fault)
-
-
-def _own_restarts(cluster: Cluster) -> int:
-    """At least so many, since a worker that is killed as it starts logs nothing."""
-    logs = cluster.log.read_text() + "".join(map(cluster.log_of, cluster.workers))
-    return logs.count("the worker is ready") - sum(worker.starts for worker in cluster.workers)
 
 
 def _send(connection: psycopg.Connection, query: Query) -> None:

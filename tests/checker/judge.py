@@ -88,6 +88,8 @@ def confirmed_tables(record: Record) -> Iterator[str]:
 
 def nodes_recover(record: Record) -> Iterator[str]:
     yield from record.incidents
+    if record.own_restarts and not record.hostile:
+        yield f"workers restarted themselves unprovoked, at least {record.own_restarts} times"
 
 
 def nothing_left_behind(record: Record) -> Iterator[str]:

@@ -132,10 +132,13 @@ class Nemesis:
 
 
 def note_memory(record: Record, cluster: Cluster) -> None:
-    """A peak is gone with its process, so it is read before each fault."""
+    """A peak is gone with its process, so it is read before each fault. So is a restart's trace."""
     for worker in cluster.workers:
+        if (earlier := worker.peak_before_own_restart) is not None:
+            record.own_restarts = max(record.own_restarts, 1)
         # A process that has ended has no `VmHWM`.
         with contextlib.suppress(KeyError):
-            if (peak := worker.peak_memory_bytes) > record.memory_peak_bytes.get(worker.name, 0):
+            peak = max(worker.peak_memory_bytes, earlier or 0)
+            if peak > record.memory_peak_bytes.get(worker.name, 0):
                 record.memory_peak_bytes[worker.name] = peak
                 record.memory_peak_at[worker.name] = time.time()

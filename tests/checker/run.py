@@ -125,3 +125,4 @@ def read_history(cluster: Cluster, record: Record) -> None:
     tables = history.select(cluster, "SELECT name FROM system.tables")
     record.tables_kept = {row["name"] for row in tables}
     note_memory(record, cluster)
+    record.own_restarts = max(record.own_restarts, cluster.own_restarts()[0])

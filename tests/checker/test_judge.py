@@ -169,6 +169,13 @@ def test_a_flaw_outside_the_queries(record, check):
     assert list(judge(record)) == [check]
 
 
+def test_only_an_attack_excuses_a_worker_that_restarts_itself(record):
+    record.own_restarts = 1
+    assert list(judge(record)) == ["nodes_recover"]
+    record.hostile = [Query("hostile-0", "abort", "")]
+    assert judge(record) == {}
+
+
 def test_a_run_without_retries_has_shown_nothing(record):
     record.queries[0].entries[0].attempts_retried = 0
     assert list(judge(record)) == ["faults_hit"]
