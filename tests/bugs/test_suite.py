@@ -169,7 +169,6 @@ def refused_insert(error: Error, state: str) -> Record:
     return Record({}, 1, queries=[write])
 
 
-@known_issue("the judges excuse too much")
 @pytest.mark.parametrize(
     "faults",
     [
@@ -185,6 +184,5 @@ def test_t6_the_judge_excuses_no_lost_file_when_a_holder_was_always_there(faults
     assert list(writes.no_needless_failure(record))
 
 
-@known_issue("the judges excuse too much")
 def test_t6_the_judge_sees_a_refused_write_that_the_history_calls_finished():
     assert list(writes.true_history(refused_insert(Error("23502", "a NULL"), "finished")))

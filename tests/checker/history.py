@@ -58,10 +58,11 @@ def select(cluster: Cluster, sql: str) -> list[dict]:
 
 def pivots(cluster: Cluster, where: str = "true") -> list[tuple[int, Pivot]]:
     """Query ids and their pivots, in the order of the plan versions."""
+    columns = ", ".join(Pivot._fields).replace("join_id", "coalesce(join_id, 0) AS join_id")
     rows = select(
         cluster,
-        f"SELECT query_id, {', '.join(Pivot._fields)} FROM system.adaptations WHERE {where} "
-        "ORDER BY query_id, plan_version, occurred_at, kind, reason",
+        f"SELECT query_id, {columns} FROM system.adaptations WHERE {where} "
+        "ORDER BY query_id, plan_version, occurred_at, kind, reason, join_id",
     )
     return [(row.pop("query_id"), Pivot(**row)) for row in rows]
 

@@ -60,6 +60,8 @@ def no_hang(record: Record) -> Iterator[str]:
 
 
 def memory_budget(record: Record) -> Iterator[str]:
+    if not record.memory_peak_bytes:
+        yield "no worker's peak was ever read"
     for worker, peak in record.memory_peak_bytes.items():
         if peak > record.memory_budget_bytes:
             yield f"{worker} held {peak} bytes, with a budget of {record.memory_budget_bytes}"
@@ -177,6 +179,8 @@ def _log_flaws(query: Query, entry: Entry) -> Iterator[str]:
     versions = {pivot.plan_version for pivot in pivots}
     if versions != set(range(2, entry.plan_version + 1)):
         yield f"reached plan version {entry.plan_version}, and logged {sorted(versions)}"
+    if len(set(pivots)) != len(pivots):
+        yield "logged a pivot twice"
     if query.settings.get("adaptive") == "off" and entry.plan_version != 1:
         yield "pivoted though it may not adapt"
     times = [pivot.occurred_at for pivot in pivots]

@@ -8,6 +8,13 @@ from typing import NamedTuple
 #: How many rows a PostgreSQL client takes at a time. An error discards an unfinished chunk.
 ROWS_PER_CHUNK = 100
 
+#: Under these faults a worker still serves all that it holds, if late or by a detour.
+_KEEP_COPIES_IN_REACH = {"slow", "cut_one_link", "cut_many_links"}
+#: After these a copy is gone, and not just out of reach.
+_DESTROY_COPIES = {"kill_and_empty", "kill_and_roll_back", "spoil_copies"}
+#: A worker may take this long to serve again once its fault has ended. TCP doubles its waits.
+_RECOVERY_SECONDS = 20
+
 
 @dataclass
 class Answer:
@@ -34,6 +41,7 @@ class Pivot(NamedTuple):
     slices_kept: int
     slices_remaining: int
     rows_streamed: int
+    join_id: int = 0
 
 
 @dataclass
@@ -142,5 +150,25 @@ class Record:
         return [fault for fault in self.faults if fault.overlaps(query)]
 
     def workers_struck_during(self, query: Query) -> int:
-        struck = {node for fault in self.faults_during(query) for node in fault.nodes}
-        return sum(node.startswith("worker") for node in struck)
+        """Those that met a fault which can hide or lose a copy."""
+        return len(_workers_of(self._hiding_faults(query)))
+
+    def workers_out_at_once(self, query: Query) -> int:
+        """The most whose stored files were out of reach, or gone, at any one moment."""
+        faults = self._hiding_faults(query)
+
+        def still_tells(fault: Fault, at: float) -> bool:
+            return fault.kind in _DESTROY_COPIES or at <= fault.ended_at + _RECOVERY_SECONDS
+
+        moments = [fault.began_at for fault in faults]
+        felt = [
+            [it for it in faults if it.began_at <= at and still_tells(it, at)] for at in moments
+        ]
+        return max((len(_workers_of(together)) for together in felt), default=0)
+
+    def _hiding_faults(self, query: Query) -> list[Fault]:
+        return [it for it in self.faults_during(query) if it.kind not in _KEEP_COPIES_IN_REACH]
+
+
+def _workers_of(faults: list[Fault]) -> set[str]:
+    return {node for fault in faults for node in fault.nodes if node.startswith("worker")}

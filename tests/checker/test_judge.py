@@ -130,8 +130,9 @@ def test_a_hang(record):
         [pivot(2), pivot(3)._replace(observed_rows=None)],
         [pivot(2), pivot(3)._replace(occurred_at=11)],
         [pivot(2), pivot(3)._replace(occurred_at=30)],
+        [pivot(2), pivot(3), pivot(3)],
     ],
-    ids=["gap", "no end", "never reached", "only a spill", "no trigger", "too early", "too late"],
+    ids=["gap", "no end", "unreached", "only a spill", "no trigger", "early", "late", "twice"],
 )
 def test_a_flawed_log(record, pivots):
     record.queries[0].entries[0].pivots = pivots
@@ -174,6 +175,17 @@ def test_only_an_attack_excuses_a_worker_that_restarts_itself(record):
     assert list(judge(record)) == ["nodes_recover"]
     record.hostile = [Query("hostile-0", "abort", "")]
     assert judge(record) == {}
+
+
+def test_a_budget_that_was_never_looked_at_has_not_held(record):
+    record.memory_peak_bytes = {}
+    assert list(judge(record)) == ["memory_budget"]
+
+
+def test_a_slow_worker_excuses_no_lost_rows(record):
+    add_query(record, ROWS[:1], UNREPEATABLE).unrepeatable = True
+    record.faults.append(Fault("slow", ["worker-1"], began_at=17, ended_at=18))
+    assert list(judge(record)) == ["no_needless_failure"]
 
 
 def test_a_run_without_retries_has_shown_nothing(record):

@@ -20,7 +20,8 @@ def record() -> Record:
     query = Query("query-0", "case", "SELECT", coordinator=OWNER, rows=ROWS, entries=[entry])
     query.sent_at, query.first_row_at, query.ended_at = 9, 14, 21
     faults = [Fault("kill_coordinator", [OWNER], began_at=15, ended_at=16)]
-    return Record({"case": Answer(ROWS, len(ROWS))}, 100, queries=[query], faults=faults)
+    answers, peaks = {"case": Answer(ROWS, len(ROWS))}, {"worker-0": 100}
+    return Record(answers, 100, queries=[query], faults=faults, memory_peak_bytes=peaks)
 
 
 def found(record: Record) -> list[str]:
@@ -107,7 +108,7 @@ def test_the_old_owner_wakes_and_writes(record):
     query = record.queries[0]
     query.entries_at_end = copy.deepcopy(query.entries)
     query.entries[0].pivots.append(pivot(3))
-    assert found(record) == ["one_true_history"]
+    assert found(record) == ["whole_log", "one_true_history"]
 
 
 def test_the_new_owner_begins_another_log(record):

@@ -78,7 +78,7 @@ def latest_tables(record: Record) -> Iterator[str]:
 
 
 def no_needless_failure(record: Record) -> Iterator[str]:
-    """A statement fails only with its coordinator, or names a file that two struck workers had."""
+    """A statement fails only with its coordinator, or names a file with two workers out at once."""
     for query in record.queries:
         if query.error and not query.hung and not _excused(query, record):
             faults = first.named_faults(query, record)
@@ -86,11 +86,10 @@ def no_needless_failure(record: Record) -> Iterator[str]:
 
 
 def true_history(record: Record) -> Iterator[str]:
-    """The history calls a confirmed write finished, and leaves no statement running."""
+    """The history calls finished what was confirmed or answered, and not what was refused."""
     for query in record.queries:
         states = [entry.state for entry in query.entries]
-        wrote = isinstance(query, Write) and query.confirmed and query.adds
-        if {"queued", "running"} & set(states) or (wrote and states != ["finished"]):
+        if {"queued", "running"} & set(states) or not _agrees(query, states, record):
             yield f"{query} ended with {query.error}, and the history says {states}"
 
 
@@ -163,6 +162,17 @@ def _possible_states(read: Read, writes: list[Write]) -> list[set[int] | None]:
     ]
 
 
+def _agrees(query: Query, states: list[str], record: Record) -> bool:
+    if not isinstance(query, Write):
+        return query.error is not None or states.count("finished") == 1
+    if not query.adds:
+        return True
+    if query.refused:
+        # A coordinator in trouble may refuse a statement before it has become a query.
+        return "finished" not in states and (bool(states) or lost_its_coordinator(query, record))
+    return not query.confirmed or states == ["finished"]
+
+
 def _key_is_taken(write: Write, record: Record) -> bool:
     return write.claim.is_repeated or any(
         other is not write
@@ -178,6 +188,6 @@ def _excused(query: Query, record: Record) -> bool:
         return _key_is_taken(query, record)
     if query.error.sqlstate == _UNREACHABLE:
         names_a_file = re.search(r"\w+/[\w-]+\.parquet", query.error.message)
-        return bool(names_a_file) and record.workers_struck_during(query) >= COPIES
+        return bool(names_a_file) and record.workers_out_at_once(query) >= COPIES
     lost = lost_its_coordinator(query, record)
     return lost or found_no_table(query) or first.excused(query, record)

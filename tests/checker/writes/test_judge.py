@@ -34,6 +34,7 @@ def read(record, at, *scans, tables=("ledger_a",), error=None) -> Read:
     rows = [(place, *digest) for place, scan in enumerate(scans) for digest in scan]
     made = Read("query-read", "read", "", sent_at=at, ended_at=at + 1, rows=rows, error=error)
     made.tables, made.coordinator = tables, "coordinator-0"
+    made.entries = [Entry(0, "failed" if error else "finished", at, at + 1)]
     record.queries.insert(0, made)
     return made
 
@@ -46,6 +47,7 @@ def found(record) -> list[str]:
 def record() -> Record:
     """Batch 1 is confirmed by 11. From 20 to 21, batches 2 and 3 lose their coordinator."""
     record = Record({}, 100, loss=Loss("00417.parquet", UNREACHABLE))
+    record.memory_peak_bytes = {"worker-0": 100}
     record.faults = [
         Fault("kill", ["worker-0"], began_at=10, ended_at=11),
         Fault("kill_coordinator", ["coordinator-0"], began_at=20, ended_at=21),
@@ -145,6 +147,25 @@ def test_a_read_fails_only_by_naming_a_file_of_two_struck_workers(
     record.faults.append(Fault(kind, [second_victim], began_at=10, ended_at=11))
     read(record, 10, error=error)
     assert found(record) == ([] if excused else ["no_needless_failure"])
+
+
+@pytest.mark.parametrize(
+    ("kind", "second_at", "excused"),
+    [("pause", 11, True), ("pause", 70, False), ("kill_and_empty", 70, True), ("slow", 11, False)],
+)
+def test_both_holders_must_be_out_at_once(record, kind, second_at, excused):
+    record.faults.append(Fault(kind, ["worker-1"], began_at=110, ended_at=112))
+    second = Fault("pause", ["worker-2"], began_at=100 + second_at, ended_at=101 + second_at)
+    record.faults.append(second)
+    read(record, 100, error=UNREACHABLE).ended_at = 200
+    assert found(record) == ([] if excused else ["no_needless_failure"])
+
+
+def test_a_statement_with_no_history(record):
+    read(record, 30, [whole(1)]).entries = []
+    write(record, 5, 30, REPEATED).entries = []
+    write(record, 6, 20, STOPPED).entries = []
+    assert len(judge(record, CHECKS)["true_history"]) == 2
 
 
 @pytest.mark.parametrize(("which", "state"), [(0, "running"), (2, "failed")])
