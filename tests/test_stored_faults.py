@@ -337,12 +337,17 @@ def test_a_file_with_no_good_copy_is_named(loaded):
     assert (error.sqlstate, f"t/{copy.name}" in error.message_primary) == ("XX001", True)
     assert holders_of(loaded, copy) == holders, "a damaged copy is better than none"
     copy.write_bytes(good)
-    wait_until(
-        lambda: all(
-            (it.dir / "tables" / copy.name).read_bytes() == good for it in holders_of(loaded, copy)
-        ),
-        "the restored copy to be taken up",
-    )
+
+    def is_taken_up() -> bool:
+        copies = []
+        for worker in loaded.workers:
+            # The new copy may go to a third disk, and the damaged one is then deleted.
+            with contextlib.suppress(FileNotFoundError):
+                copies.append((worker.dir / "tables" / copy.name).read_bytes())
+        assert good in copies
+        return copies == [good, good]
+
+    wait_until(is_taken_up, "the restored copy to be taken up")
     disks.wait_until_whole(loaded)
     check(loaded)
 
