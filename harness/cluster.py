@@ -44,6 +44,12 @@ def _start_of(pid: int) -> str | None:
         return None
 
 
+def _move_sqlite(source: Path, target: Path) -> None:
+    target.mkdir(exist_ok=True)
+    for path in source.glob("catalog.db*"):
+        path.rename(target / path.name)
+
+
 def parent_of(pid: int) -> int:
     return int(Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[1])
 
@@ -254,6 +260,29 @@ class Cluster:
         process = self._spawn(node.command, node.group)
         node.runs_as(process.pid)
         return process
+
+    @property
+    def catalog(self) -> str:
+        """As `--catalog` names it."""
+        return self.postgres.url if self.postgres else str(self.folder / "catalog.db")
+
+    def set_catalog_aside(self, name: str) -> None:
+        """Leaves the stopped cluster with no catalog."""
+        if self.postgres:
+            self.postgres.administer(
+                f"ALTER DATABASE postgres RENAME TO {name}", "CREATE DATABASE postgres"
+            )
+        else:
+            _move_sqlite(self.folder, self.folder.with_name(f"{name}-catalog"))
+
+    def put_catalog_back(self, name: str) -> None:
+        """The cluster must have none."""
+        if self.postgres:
+            self.postgres.administer(
+                "DROP DATABASE postgres", f"ALTER DATABASE {name} RENAME TO postgres"
+            )
+        else:
+            _move_sqlite(self.folder.with_name(f"{name}-catalog"), self.folder)
 
     def log_of(self, node: Node) -> str:
         return (self.folder / "logs" / f"{node.name}.log").read_text()

@@ -2,6 +2,8 @@
 
 import subprocess
 
+import psycopg
+
 from harness import paths
 
 
@@ -27,6 +29,12 @@ class Postgres:
 
     def start(self) -> None:
         self._order("start")
+
+    def administer(self, *statements: str) -> None:
+        """Runs them from another database, so that they can rename or drop the one of `url`."""
+        with psycopg.connect(self.url, dbname="template1", autocommit=True) as connection:
+            for statement in statements:
+                connection.execute(statement)
 
     def close(self) -> None:
         self._script.communicate()

@@ -26,7 +26,8 @@ def whole(tmp_path_factory):
     network.require()
     folder = tmp_path_factory.mktemp("cluster")
     with namespaces.private(), Cluster(folder, workers=6, slots=1) as cluster:
-        for port, worker in enumerate(cluster.workers, 9100):
+        # The network is its own, and a scratch PostgreSQL in it takes a lower port.
+        for port, worker in enumerate(cluster.workers, 9600):
             worker.command = [*worker.command, "--http", f"127.0.0.1:{port}"]
         network.tell_apart(cluster)
         wait_until(lambda: cluster.active_workers() == 6, "the workers")

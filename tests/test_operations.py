@@ -131,16 +131,19 @@ def test_the_history_is_pruned_to_what_the_configuration_says(tmp_path):
     file = tmp_path / "pivotwell.toml"
     file.write_text("history-queries = 5\n[cluster]\nhistory-queries = 3\nworkers = 9\n")
     cluster = Cluster(tmp_path / "cluster", workers=1, environment={"PIVOTWELL_CONFIG": str(file)})
-    with cluster, cluster.connect() as connection:
-        assert len(cluster.workers) == 1, "a flag overrides the file"
-        for number in range(10):
-            connection.execute(f"SELECT n + {number} FROM generate_series(1, 3) AS t(n)")
-    with cluster, cluster.connect() as connection:
 
-        def kept() -> list[str]:
+    def kept() -> list[str]:
+        with cluster.connect() as connection:
             rows = connection.execute("SELECT sql FROM system.queries ORDER BY query_id")
             return [sql.split()[3] for (sql,) in rows]
 
+    with cluster:
+        assert len(cluster.workers) == 1, "a flag overrides the file"
+        with cluster.connect() as connection:
+            for number in range(10):
+                connection.execute(f"SELECT n + {number} FROM generate_series(1, 3) AS t(n)")
+        cluster.stop()
+        cluster.start()
         wait_until(lambda: kept() == ["7", "8", "9"], "the history to be pruned")
 
 

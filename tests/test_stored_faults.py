@@ -404,14 +404,8 @@ def test_a_retired_worker_holds_nothing_and_a_new_one_takes_its_share(loaded):
 
 
 def catalog_command(cluster: Cluster, verb: str, *flags) -> None:
-    command = [paths.PROGRAM, verb, "--catalog", cluster.folder / "catalog.db", *flags]
+    command = [paths.PROGRAM, verb, "--catalog", cluster.catalog, *flags]
     subprocess.run(command, check=True)
-
-
-def move_catalog(source: Path, target: Path) -> None:
-    target.mkdir(exist_ok=True)
-    for path in source.glob("catalog.db*"):
-        path.rename(target / path.name)
 
 
 @pytest.mark.parametrize("catalog", ["empty", "old"])
@@ -424,7 +418,7 @@ def test_a_wrong_catalog_serves_nothing_and_deletes_nothing(loaded, tmp_path, ca
     # Until the cluster has stopped, the right catalog may still move a copy to an emptier disk.
     files = disks.copy_counts(loaded.workers)
     assert set(files) == names and min(files.values()) >= 2
-    move_catalog(loaded.folder, tmp_path / "latest")
+    loaded.set_catalog_aside("latest")
     if catalog == "old":
         catalog_command(loaded, "restore", "--from", tmp_path / "backup.db")
     else:
@@ -442,8 +436,8 @@ def test_a_wrong_catalog_serves_nothing_and_deletes_nothing(loaded, tmp_path, ca
     with pytest.raises(TimeoutError):
         wait_until(lambda: disks.copy_counts(loaded.workers) != files, "a deletion", 13)
     loaded.stop()
-    move_catalog(loaded.folder, tmp_path / "wrong")
-    move_catalog(tmp_path / "latest", loaded.folder)
+    loaded.set_catalog_aside("wrong")
+    loaded.put_catalog_back("latest")
     if catalog == "empty":
         for worker in loaded.workers:
             (worker.dir / "cluster").unlink()
@@ -466,7 +460,7 @@ def test_a_backup_is_restored_and_what_came_after_it_is_set_aside(loaded, tmp_pa
     later = set(disks.copy_counts(loaded.workers)) - before
 
     loaded.stop()
-    move_catalog(loaded.folder, tmp_path / "lost")
+    loaded.set_catalog_aside("lost")
     catalog_command(loaded, "restore", "--from", tmp_path / "backup.db")
     loaded.start()
     run(loaded, "ALTER SYSTEM ACCEPT CATALOG")
