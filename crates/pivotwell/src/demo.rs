@@ -8,7 +8,7 @@ mod narrator;
 use std::path::Path;
 use std::time::Instant;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use clap::Args;
 use indicatif::HumanCount;
 use itertools::Itertools;
@@ -29,6 +29,9 @@ GROUP BY d.region
 ORDER BY d.region";
 
 const LAST_QUERY: &str = "(SELECT max(query_id) FROM system.queries)";
+
+/// On a busy machine the join can be over before its pivot has been seen.
+const MOST_TRIES: u32 = 5;
 
 #[derive(Args)]
 pub struct Flags {
@@ -104,7 +107,9 @@ async fn pivot(analyst: &Analyst) -> Result<Answer> {
          FROM system.adaptations WHERE query_id = {LAST_QUERY}"
     );
     analyst.show(&log).await?;
-    say("The slices that had committed were kept. Only the remaining ones took the new plan.");
+    say(
+        "Any slice that had committed by then was kept. Only the remaining ones took the new plan.",
+    );
     Ok(answer)
 }
 
@@ -120,14 +125,19 @@ async fn compare(analyst: &Analyst, adaptive: &Answer) -> Result<()> {
 
 async fn survive(cluster: &mut Cluster, analyst: &Analyst, expected: &Answer) -> Result<()> {
     chapter("5. The same join again, and a worker is killed in mid-pivot");
-    let (watcher, started) = (Analyst::connect(cluster.sql_address()).await?, Instant::now());
-    let mut join = std::pin::pin!(analyst.ask(JOIN));
-    let (pivot, victim) = tokio::select! {
-        moment = pivot_and_busy_worker(&watcher) => moment?,
-        answer = &mut join => {
-            answer?;
-            bail!("the join ended before a worker could be killed: try a larger --scale");
+    let watcher = Analyst::connect(cluster.sql_address()).await?;
+    let mut tries = 0;
+    let (join, started, (pivot, victim)) = loop {
+        let (mut join, started) = (Box::pin(analyst.ask(JOIN)), Instant::now());
+        tokio::select! {
+            moment = pivot_and_busy_worker(&watcher) => break (join, started, moment?),
+            answer = &mut join => drop(answer?),
         }
+        tries += 1;
+        ensure!(
+            tries < MOST_TRIES,
+            "the join ended before a worker could be killed: try a larger --scale"
+        );
     };
     cluster.kill(&victim);
     let moment = started.elapsed();
