@@ -119,7 +119,6 @@ def test_t0_a_range_that_overflows_keeps_nulls_apart(cluster, edge, other, frame
     assert got == [(count,) for count in counts] or got[:5] in ("22003", "22008", "0A000")
 
 
-@known_issue("a worker that is about to restart fails innocent queries", strict=False)
 def test_t1_a_worker_that_is_about_to_restart_fails_no_innocent_query(tmp_path):
     """Most rounds show it. The innocent query needs next to no memory."""
     poison = "SELECT sinh(v) FROM generate_series(1, 1) g(v)"

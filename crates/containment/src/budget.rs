@@ -180,6 +180,14 @@ pub(crate) fn is_critical() -> bool {
     WATCH.get().is_some_and(Watch::is_critical)
 }
 
+/// What is resident and is not the allocator's: stacks, and the heap of C libraries.
+pub(crate) fn unseen() -> usize {
+    WATCH.get().map_or(0, |watch| {
+        let (resident, of_files) = watch.read();
+        (resident - of_files).saturating_sub(Heap::now().bytes)
+    })
+}
+
 /// The mapping that holds this function, if it is a file's and cannot be written.
 fn code_addresses() -> Option<Range<usize>> {
     let maps = std::fs::read_to_string("/proc/self/maps").ok()?;
@@ -286,9 +294,7 @@ impl Watch {
             self.drop_code();
         }
         // If code that has never run before is what tipped it over, dropping code is remedy enough.
-        let (resident, of_files) = self.read();
-        let unseen = (resident - of_files).saturating_sub(Heap::now().bytes);
-        resident > limit || with_code > limit && unseen > self.lines.margin()
+        self.read().0 > limit || with_code > limit && unseen() > self.lines.margin()
     }
 
     /// The resident bytes, and how many of those are pages of files.

@@ -20,6 +20,7 @@ use tokio::sync::oneshot;
 use tokio_util::sync::CancellationToken;
 
 use crate::allocator::{self, STACK_END, STACK_RESERVE_BYTES, shield};
+use crate::restart;
 use crate::sandbox::{Breach, Sandbox};
 use crate::signals::{self, Crash};
 use crate::watchdog::{Watchdog, Watched};
@@ -121,6 +122,9 @@ impl Executor {
     }
 
     /// Runs `work` to its end, or to a breach. Dropping the returned future does not stop it.
+    ///
+    /// Once an emergency is declared, all work ends in that. What it made is about to be lost, and
+    /// what it failed of may be another's doing.
     pub async fn run<T: Send + 'static>(
         &self,
         sandbox: &Arc<Sandbox>,
@@ -134,7 +138,10 @@ impl Executor {
         job.wake_by_ref();
         tokio::select! {
             biased;
-            Ok(outcome) = finished => Ok(outcome),
+            Ok(outcome) = finished => match restart::is_emergency() {
+                true => Err(Breach::Emergency),
+                false => Ok(outcome),
+            },
             () = sandbox.lost.cancelled() => Err(sandbox.take_breach().unwrap_or(Breach::Stuck)),
             () = self.0.emergency.cancelled() => Err(Breach::Emergency),
         }
@@ -182,6 +189,9 @@ impl Shared {
         thread.id.get_or_init(|| unsafe { libc::pthread_self() });
         let mut again = None;
         while let Some(job) = self.next(thread, again.take()) {
+            if restart::is_emergency() {
+                signals::park();
+            }
             (self.options.before_turn)();
             thread.growth.store(0, Relaxed);
             *thread.turn.lock() = Watched::new(job.sandbox.clone());

@@ -95,7 +95,8 @@ pub(crate) fn earlier_peak() -> Bytes {
     PLAN.get().map_or(Bytes(0), |plan| plan.earlier_peak)
 }
 
-pub(crate) fn is_emergency() -> bool {
+/// Whether the process is out of memory, and about to restart.
+pub fn is_emergency() -> bool {
     EMERGENCY.load(SeqCst)
 }
 

@@ -108,6 +108,10 @@ impl Watchdog {
         self.ticks += 1;
         let places = (0..excess.min(long)).map(|nth| (self.ticks + nth) % long.max(excess + 1));
         places.filter_map(|place| self.long.get(place)).for_each(|thread| pause(thread));
+        if lost.threads > 0 {
+            // Nobody knows whose it is, and only a restart is sure to free it.
+            lost.bytes += budget::unseen();
+        }
         *self.executor.lost.lock() = lost;
         self.executor.stalled.store(long > 0, Relaxed);
         lost.threads + cores.max(long + 1)

@@ -4,13 +4,14 @@
 //! rows turn out wide, and once with the worker to itself when it runs out of memory.
 
 use std::collections::HashMap;
+use std::mem::ManuallyDrop;
 use std::panic::AssertUnwindSafe;
 use std::sync::{Arc, OnceLock};
 
 use datafusion::execution::memory_pool::MemoryPool;
 use futures::FutureExt;
 use parking_lot::Mutex;
-use pivotwell_containment::{Breach, Sandbox};
+use pivotwell_containment::{Breach, Sandbox, restart};
 use pivotwell_dialect::size;
 use pivotwell_operators::failure::raise;
 use pivotwell_operators::join::JoinTable;
@@ -110,21 +111,11 @@ impl Attempt {
             outcome = node.compute.run(&sandbox, work) => outcome,
             outcome = stop => outcome,
         };
-        let Task { query, attempt, .. } = this.task;
-        let outcome = outcome.unwrap_or_else(|breach| {
-            tracing::warn!(%query, %attempt, ?breach, "an attempt was ended by force");
-            let seat = this.query.seats.lock().remove(&attempt);
-            node.tidy(move |store| store.discard_attempt(query, attempt));
-            Err(match breach_to_failure(&breach) {
-                Failure::Fatal(error)
-                    if breach == Breach::Emergency && !this.is_suspect(&node, seat.as_ref()) =>
-                {
-                    Failure::Worker(error)
-                }
-                Failure::Fatal(error) => Failure::Fatal(this.with_its_files(error)),
-                other => other,
-            })
-        });
+        let outcome = match outcome {
+            Ok(outcome) => outcome,
+            Err(Breach::Emergency) => Err(this.share_of_blame(&node).await),
+            Err(breach) => Err(this.end_by_force(&node, &breach)),
+        };
         // The last holder of a query frees its broadcasts, which takes too long for this thread.
         if Arc::strong_count(&this.query) == 1 {
             node.tidy(move |_| drop(this));
@@ -132,12 +123,35 @@ impl Attempt {
         outcome
     }
 
-    /// Whether to name it when the whole process is lost. One that was to be alone fails its query by
-    /// that, so it must really have been.
-    fn is_suspect(&self, node: &Node, seat: Option<&Seat>) -> bool {
-        let had_all =
-            |seat: &Seat| seat.company == Company::Alone && !node.governor.has_anyone_standing();
-        seat.is_some_and(|seat| !self.task.alone || had_all(seat))
+    fn end_by_force(&self, node: &Node, breach: &Breach) -> Failure {
+        let Task { query, attempt, .. } = self.task;
+        tracing::warn!(%query, %attempt, ?breach, "an attempt was ended by force");
+        self.query.seats.lock().remove(&attempt);
+        node.tidy(move |store| store.discard_attempt(query, attempt));
+        match breach_to_failure(breach) {
+            Failure::Fatal(error) => Failure::Fatal(self.with_its_files(error)),
+            other => other,
+        }
+    }
+
+    /// The whole process is lost, and only an attempt that had a seat can be the cause. Any other
+    /// says nothing: it ends with the worker, which counts against no query.
+    async fn share_of_blame(&self, node: &Node) -> Failure {
+        let Task { query, attempt, alone, .. } = self.task;
+        let seat = self.query.seats.lock().remove(&attempt);
+        let Some(seat) = seat else { return std::future::pending().await };
+        // It is never given back, so every attempt is judged by the seats as they were.
+        let seat = ManuallyDrop::new(seat);
+        let breach = Breach::Emergency;
+        tracing::warn!(%query, %attempt, ?breach, "an attempt was ended by force");
+        // One that was to be alone fails its query by being named, so it must really have been.
+        let had_all = seat.company == Company::Alone
+            && !node.governor.has_anyone_standing()
+            && node.compute.lost().threads == 0;
+        match !alone || had_all {
+            true => Failure::Fatal(self.with_its_files(breach.to_error())),
+            false => Failure::Worker(breach.to_error()),
+        }
     }
 
     async fn compute(self: Arc<Self>, node: Arc<Node>) -> Result<Finished, Failure> {
@@ -211,6 +225,9 @@ impl Attempt {
         let may_stand = || !insists && node.compute.is_stalled() && seats.lock().is_empty();
         let admitted = self.cancelled.run_until_cancelled(node.governor.admit(wanted, may_stand));
         let seat = admitted.await.ok_or(Failure::Cancelled)?;
+        if restart::is_emergency() {
+            return Err(Failure::Cancelled);
+        }
         let (company, pool) = (seat.company, seat.pool.clone());
         seats.lock().insert(self.task.attempt, seat);
         if company == Company::Alone {

@@ -4,7 +4,7 @@
 //! go out however busy the compute threads are.
 //!
 //! - Every `Run` gets exactly one `Ended`, and only after the attempt's work has stopped or its
-//!   thread has been given up.
+//!   thread has been given up. A process that must restart reports only those that may be the cause.
 //! - An attempt that is cancelled before it is reported is reported as cancelled, unless it was fatal.
 //! - When the stream breaks, nothing of it is left by the time that the worker connects again, but
 //!   for the outputs of queries that can be taken over.
