@@ -168,7 +168,6 @@ def wide_zstd_table(cluster: Cluster, path: Path, columns: int) -> None:
     run(cluster, f"CREATE EXTERNAL TABLE wide STORED AS PARQUET LOCATION '{path}'")
 
 
-@known_issue("a wide zstd file takes a worker past its budget", strict=False)
 @pytest.mark.alone
 def test_c2_a_wide_zstd_file_keeps_the_budget(tmp_path):
     """It is a race with a watchdog, which the worker loses in most rounds."""
@@ -190,6 +189,13 @@ def test_c2_a_wide_zstd_file_keeps_the_budget(tmp_path):
                 assert memory.peaks[worker.name] // MIB <= 512
                 cluster.restart(worker)
                 wait_until(lambda: answer(cluster, LOOKUP), "the worker")
+
+
+def test_c2_a_small_worker_reads_a_wide_zstd_file(tmp_path):
+    with running(tmp_path, workers=1, memory="256MiB") as cluster:
+        wide_zstd_table(cluster, tmp_path / "wide.parquet", 3500)
+        assert len(run(cluster, "SELECT * FROM wide")) == 200
+        assert cluster.own_restarts() == (0, 0)
 
 
 HUGE = "generate_series(1, 1000000000000000) g(v)"

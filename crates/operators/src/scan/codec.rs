@@ -2,6 +2,7 @@
 
 pub(super) mod snappy;
 
+use std::cell::RefCell;
 use std::io::Read;
 
 use bytes::{Buf, Bytes};
@@ -15,21 +16,25 @@ const BROTLI_BUFFER_BYTES: usize = 32 << 10;
 /// One byte of LZ4 yields no more than this.
 const GREATEST_LZ4_RATIO: usize = 255;
 
+thread_local! {
+    /// It is costly to make, and lies on the heap of C, which the memory budget does not count. So
+    /// there is one for each thread, however many columns are being read.
+    static ZSTD: RefCell<zstd::bulk::Decompressor<'static>> = RefCell::default();
+}
+
 pub(super) struct Codec {
     compression: Compression,
     is_text: bool,
-    /// It is costly to make, so it serves all pages of a chunk.
-    zstd: Option<zstd::bulk::Decompressor<'static>>,
 }
 
 impl Codec {
     pub fn of(chunk: &ColumnChunkMetaData) -> Self {
         let is_text = chunk.column_type() == Type::BYTE_ARRAY;
-        Self { compression: chunk.compression(), is_text, zstd: None }
+        Self { compression: chunk.compression(), is_text }
     }
 
     /// The first `plain` bytes of `stored` are not compressed. They count towards `length`.
-    pub fn decompress(&mut self, stored: Bytes, plain: usize, length: usize) -> Result<Bytes> {
+    pub fn decompress(&self, stored: Bytes, plain: usize, length: usize) -> Result<Bytes> {
         if self.compression == Compression::UNCOMPRESSED {
             return Ok(stored);
         } else if plain == length {
@@ -43,7 +48,7 @@ impl Codec {
     }
 
     /// `head`, and after it the `length` bytes that are in `packed`.
-    fn append(&mut self, head: &[u8], packed: &[u8], length: usize) -> Option<Vec<u8>> {
+    fn append(&self, head: &[u8], packed: &[u8], length: usize) -> Option<Vec<u8>> {
         let with_room = || {
             let mut page = Vec::with_capacity(head.len() + length);
             page.extend_from_slice(head);
@@ -69,7 +74,7 @@ impl Codec {
             Compression::ZSTD(_) => {
                 let mut page = std::io::Cursor::new(with_room());
                 page.set_position(head.len() as u64);
-                self.zstd.get_or_insert_default().decompress_to_buffer(packed, &mut page).ok()?;
+                ZSTD.with_borrow_mut(|zstd| zstd.decompress_to_buffer(packed, &mut page)).ok()?;
                 Some(page.into_inner())
             }
             Compression::LZ4_RAW => lz4(lz4_block),
