@@ -457,7 +457,6 @@ def test_c17_one_users_constants_do_not_refuse_anothers_query(tmp_path):
         assert answer(cluster, lookup) == [(142,)]
 
 
-@known_issue("a cancel can break named time zones on a worker for everybody", strict=False)
 def test_c18_a_cancel_does_not_break_a_function_for_others(tmp_path):
     """The cancel comes during a call of 0.3 s, so the next checked allocation is refused. With
     the right padding, that is one in the worker's first look-up of a zone's name."""

@@ -1,7 +1,7 @@
 //! Time zones. Their rules are compiled into the program, so that all nodes agree on them.
 
 use std::collections::HashMap;
-use std::sync::LazyLock;
+use std::sync::OnceLock;
 
 use chrono::{DateTime, Offset, TimeZone};
 use chrono_tz::{TZ_VARIANTS, Tz, TzOffset};
@@ -24,8 +24,11 @@ const ABBREVIATIONS: &[(&str, i64)] = &[
     ("hst", -600),
 ];
 
-static BY_LOWERCASE_NAME: LazyLock<HashMap<String, Tz>> =
-    LazyLock::new(|| TZ_VARIANTS.iter().map(|tz| (tz.name().to_lowercase(), *tz)).collect());
+/// An attempt that makes this may be unwound halfway, which would poison a `LazyLock` for good.
+fn by_lowercase_name() -> &'static HashMap<String, Tz> {
+    static ZONES: OnceLock<HashMap<String, Tz>> = OnceLock::new();
+    ZONES.get_or_init(|| TZ_VARIANTS.iter().map(|tz| (tz.name().to_lowercase(), *tz)).collect())
+}
 
 /// The library lists no change of the clocks from this year on.
 const END_OF_RULES: i64 = 2099;
@@ -92,7 +95,7 @@ impl Zone {
 
     /// A name of the tz database, or POSIX's `UTC+3`, whose hours count *west* of Greenwich.
     pub fn named(text: &str) -> Option<Self> {
-        if let Some(&tz) = BY_LOWERCASE_NAME.get(&text.to_lowercase()) {
+        if let Some(&tz) = by_lowercase_name().get(&text.to_lowercase()) {
             let is_utc = matches!(tz, Tz::UTC | Tz::Etc__UTC | Tz::GMT | Tz::Etc__GMT);
             let rules = if is_utc { Rules::Fixed(0) } else { Rules::Named(tz) };
             return Some(Self { name: tz.name().into(), rules });

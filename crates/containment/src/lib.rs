@@ -8,6 +8,7 @@
 //! | recurses too deeply | the allocator, or the stack's guard page | It unwinds, or its thread is parked. |
 //! | aborts | a signal handler | Its thread is parked. |
 //! | will not stop | the [`Executor`]'s watchdog | Its allocations fail. If it makes none, its thread is throttled. |
+//! | meets a lock that earlier unwinding has poisoned | a hook for panics | It unwinds, and the process should restart. |
 //! | reads or writes where it may not | a signal handler | Nothing can be trusted. The process restarts. |
 //!
 //! Unwinding frees all that the work held. A parked or throttled thread is *lost*: its work is
@@ -29,4 +30,4 @@ mod watchdog;
 
 pub use allocator::{Allocator, shield};
 pub use executor::{Executor, Lost, Options};
-pub use sandbox::{Breach, Sandbox};
+pub use sandbox::{Breach, Sandbox, is_poisoned};

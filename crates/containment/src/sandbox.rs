@@ -19,6 +19,8 @@ thread_local! {
     static COUNTERS: Cell<Option<[ThreadLocal<u64>; 2]>> = const { Cell::new(None) };
 }
 
+static POISONED: AtomicBool = AtomicBool::new(false);
+
 #[derive(Default)]
 pub struct Sandbox {
     /// Says whether it may hold so many bytes.
@@ -48,6 +50,9 @@ pub enum Breach {
     /// It was told to stop, and was unwound from inside a long call.
     Stopped,
     Panic(String),
+    /// It met a lock or a lazy static that other work was unwound from. That may last until the
+    /// process restarts.
+    Poisoned,
     /// It was told to stop, and would not. Its thread is lost.
     Stuck,
     /// It stayed in one call while it held memory that others needed. Its thread is lost.
@@ -88,6 +93,7 @@ impl Breach {
             }
             Self::Stopped | Self::Stuck => Error::cancelled(),
             Self::Panic(text) => Error::internal(text),
+            Self::Poisoned => crash("an earlier failure has left a lock poisoned"),
             Self::Aborted => crash("a function aborted"),
             Self::Fault => crash("a function made an illegal access"),
         }
@@ -111,7 +117,14 @@ impl Sandbox {
 
     fn hooked(self) -> Arc<Self> {
         static HOOK: Once = Once::new();
-        HOOK.call_once(|| alloc_error_hook::set(allocator::unwind));
+        HOOK.call_once(|| {
+            alloc_error_hook::set(allocator::unwind);
+            let usual = std::panic::take_hook();
+            std::panic::set_hook(Box::new(move |panic| {
+                note_poison(panic.payload_as_str().unwrap_or(""));
+                usual(panic);
+            }));
+        });
         Arc::new(self)
     }
 
@@ -152,6 +165,21 @@ impl Sandbox {
     pub(crate) fn give_up(&self, breach: Breach) {
         *self.breach.lock() = Some(breach);
         self.lost.cancel();
+    }
+}
+
+/// Whether any work in this process has ended as [`Breach::Poisoned`].
+pub fn is_poisoned() -> bool {
+    POISONED.load(Relaxed)
+}
+
+/// The locks are libraries' own, so the text of a panic is all that tells of them.
+fn note_poison(message: &str) {
+    if let Some(turn) = current_turn()
+        && (message.ends_with("has previously been poisoned") || message.contains("PoisonError"))
+    {
+        POISONED.store(true, Relaxed);
+        turn.record(Breach::Poisoned);
     }
 }
 

@@ -1,6 +1,6 @@
 use std::hint::black_box;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use super::*;
@@ -119,4 +119,13 @@ async fn a_long_call_keeps_nobody_waiting_and_is_given_up_once_it_is_stopped() {
     RELEASED.store(true, Relaxed);
     while lost_by(&executor).await.threads > 0 {}
     assert_it_still_works(&executor).await;
+}
+
+#[test]
+fn c18_a_static_that_a_refusal_has_poisoned_is_not_the_next_users_fault() {
+    static TABLE: LazyLock<Vec<u8>> = LazyLock::new(|| vec![1; 2 * MIB]);
+    let refused = Sandbox::new(Some(MIB)).enter(|| TABLE.len());
+    assert!(matches!(refused, Err(Breach::Memory { .. })));
+    assert_eq!(Sandbox::new(None).enter(|| TABLE.len()), Err(Breach::Poisoned));
+    assert!(is_poisoned());
 }

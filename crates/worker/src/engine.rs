@@ -109,7 +109,7 @@ pub fn to_failure(error: DataFusionError) -> Failure {
 pub fn breach_to_failure(breach: &Breach) -> Failure {
     let error = breach.to_error();
     match breach {
-        Breach::Memory { .. } => Failure::Worker(error),
+        Breach::Memory { .. } | Breach::Poisoned => Failure::Worker(error),
         Breach::Stack | Breach::Panic(_) => Failure::Query(error),
         Breach::Stopped | Breach::Stuck => Failure::Cancelled,
         Breach::Hoarding

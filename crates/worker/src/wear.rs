@@ -1,7 +1,8 @@
 //! What lost threads have cost this worker, and the restart that makes it good.
 //!
 //! A thread is lost when its attempt crashes or will not stop. The worker goes on with another, but
-//! only a restart frees what the lost one holds. The same query may have worn every worker, and if
+//! only a restart frees what the lost one holds, or mends a lock that an attempt was unwound from.
+//! The same query may have worn every worker, and if
 //! all restarted at once both copies of everything would be gone. So a worker only reports its
 //! [`Wear`], and a coordinator says when.
 
@@ -36,6 +37,9 @@ pub struct Pin(#[expect(dead_code, reason = "it is only counted")] Arc<()>);
 
 impl WearGauge {
     pub fn read(&self, lost: Lost, budget: &Budget) -> Wear {
+        if pivotwell_containment::is_poisoned() {
+            return Wear::Heavy;
+        }
         let mut since = self.worn_since.lock();
         if lost.threads == 0 {
             *since = None;

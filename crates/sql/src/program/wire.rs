@@ -1,6 +1,6 @@
 //! How a program is encoded: postcard around DataFusion's protocol buffers and Arrow IPC.
 
-use std::sync::{Arc, LazyLock};
+use std::sync::{Arc, OnceLock};
 
 use arrow::compute::concat_batches;
 use arrow::datatypes::{DataType, Schema, SchemaRef};
@@ -26,7 +26,11 @@ use crate::generator::Generated;
 /// to three. A taller expression is cut into pieces.
 const PIECE_HEIGHT: usize = 24;
 
-static CODEC: LazyLock<BallistaLogicalExtensionCodec> = LazyLock::new(Default::default);
+/// An attempt that makes this may be unwound halfway, which would poison a `LazyLock` for good.
+fn codec() -> &'static BallistaLogicalExtensionCodec {
+    static CODEC: OnceLock<BallistaLogicalExtensionCodec> = OnceLock::new();
+    CODEC.get_or_init(Default::default)
+}
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct Encoded {
@@ -99,14 +103,14 @@ pub(super) fn encode_expr(expr: &Expr) -> Result<EncodedExpr> {
 }
 
 fn encode_piece(expr: &Expr) -> Result<Vec<u8>> {
-    Ok(serialize_expr(expr, &*CODEC).map_err(unsendable)?.encode_to_vec())
+    Ok(serialize_expr(expr, codec()).map_err(unsendable)?.encode_to_vec())
 }
 
 pub(super) fn decode_expr(encoded: &EncodedExpr, functions: &TaskContext) -> Result<Expr> {
     let mut pieces: Vec<Option<Expr>> = Vec::new();
     for bytes in &encoded.0 {
         let node = protobuf::LogicalExprNode::decode(bytes.as_slice()).map_err(unsendable)?;
-        let piece = parse_expr(&node, functions, &*CODEC).map_err(unsendable)?;
+        let piece = parse_expr(&node, functions, codec()).map_err(unsendable)?;
         let piece = piece.transform_up(|node| {
             let Expr::Placeholder(Placeholder { id, .. }) = &node else {
                 return Ok(Transformed::no(node));
