@@ -36,6 +36,10 @@ groups:
         expr: pivotwell_workers{state="ahead of the catalog"} > 0
         annotations:
           summary: The catalog is older than the stored files, so none are served.
+      - alert: PivotwellDiskFailed
+        expr: pivotwell_workers{state="disk failed"} > 0
+        annotations:
+          summary: A worker cannot list its disk, so its copies do not count.
       - alert: PivotwellDiskFilling
         expr: pivotwell_worker_disk_used_bytes / pivotwell_worker_disk_budget_bytes > 0.85
         for: 15m

@@ -11,11 +11,11 @@ use std::path::Path;
 use pivotwell_protocol::{Error, Result, SqlState};
 
 use crate::database::{log, sqlite};
-use crate::manifests::{KEPT_FROM, KEPT_UNTIL, REVISION};
-use crate::{Database, Durability, Row, Transaction, Value, migrations, values};
+use crate::manifests::{REVISION, begin_backup, end_backup};
+use crate::{Database, Durability, Row, Transaction, Value, migrations};
 
-/// Replaces the file `to`, all at once. From now on, the small files that it names are kept when
-/// they are merged, until the next backup.
+/// Replaces the file `to`, all at once. The files that it names are kept, whatever becomes of their
+/// tables, until two more backups have been made.
 pub fn back_up(location: &str, to: &Path) -> Result<()> {
     check_replaceable(to)?;
     if !location.contains("://") {
@@ -24,12 +24,9 @@ pub fn back_up(location: &str, to: &Path) -> Result<()> {
     let catalog = Database::open(location)?;
     // A catalog that had never been opened is known for one only now.
     check_replaceable(to)?;
-    let set = |from: Option<u64>, until: Option<u64>| {
-        catalog.write(Durability::Now, |db| keep_files(db, from, until))
-    };
-    set(None, Some(u64::MAX))?;
-    let revision = write_backup(&catalog, to);
-    set(revision.clone().ok(), revision.clone().ok())?;
+    let began = catalog.write(Durability::Now, begin_backup)?;
+    let revision = write_backup(&catalog, to, began);
+    catalog.write(Durability::Now, |db| end_backup(db, began, revision.clone().ok()))?;
     revision.map(drop)
 }
 
@@ -85,7 +82,7 @@ fn copy_file(from: &Path, to: &Path) -> Result<()> {
 }
 
 /// Returns the revision that it has.
-fn write_backup(catalog: &Database, to: &Path) -> Result<u64> {
+fn write_backup(catalog: &Database, to: &Path, began: u64) -> Result<u64> {
     let failed = |cause| unusable(to, &cause);
     let to = std::path::absolute(to).map_err(failed)?;
     let folder = to.parent().unwrap_or(&to);
@@ -96,7 +93,7 @@ fn write_backup(catalog: &Database, to: &Path) -> Result<u64> {
         let revision = source.counter(REVISION)?;
         backup.write(Durability::Now, |target| {
             copy(source, target)?;
-            keep_files(target, Some(revision), Some(revision)).map(|()| revision)
+            end_backup(target, began, Some(revision)).map(|()| revision)
         })
     })?;
     // The last connection to close moves the log into the file.
@@ -110,14 +107,6 @@ fn write_backup(catalog: &Database, to: &Path) -> Result<u64> {
         .and_then(|()| File::open(folder)?.sync_all())
         .map_err(failed)?;
     Ok(revision)
-}
-
-/// With no `until`, it is the present revision.
-fn keep_files(db: &Transaction, from: Option<u64>, until: Option<u64>) -> Result<()> {
-    let until = until.map_or_else(|| db.counter(REVISION), Ok)?;
-    let settings = from.map(|from| values![KEPT_FROM, from]).into_iter();
-    let sql = "INSERT INTO counters VALUES ($1, $2) ON CONFLICT (name) DO UPDATE SET value = $2";
-    db.execute_each(sql, settings.chain([values![KEPT_UNTIL, until]])).map(drop)
 }
 
 fn copy(source: &Transaction, target: &Transaction) -> Result<()> {

@@ -28,7 +28,7 @@ use std::path::PathBuf;
 use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
-use pivotwell_protocol::{Error, Result};
+use pivotwell_protocol::{EpochId, Error, Result};
 
 use cached::Cached;
 use database::{Database, Durability, Row, ToValue, Transaction, Value};
@@ -40,8 +40,8 @@ pub use history::{
     AdaptationRecord, QueryFilter, QueryRecord, QueryState, Retention, SavedPicture, Shown,
 };
 pub use manifests::{
-    Change, ColumnRule, Constraints, Entry, Layout, Manifest, Manifests, Relisting,
-    concurrent_append,
+    Change, Checked, ColumnRule, Constraints, Entry, Layout, Manifest, Manifests, Relisting,
+    concurrent_append, disks_changed, is_uncommitted,
 };
 pub use ownership::{Coordinator, LEASE, Member, Roll, Unfinished};
 pub use recorder::QueryChange;
@@ -64,6 +64,8 @@ struct Shared {
     query_ids: Mutex<history::QueryIds>,
     recorder: recorder::Recorder,
     member: OnceLock<(u64, Member)>,
+    /// The last that this process has opened.
+    epoch: Mutex<EpochId>,
 }
 
 impl Catalog {
@@ -83,6 +85,7 @@ impl Catalog {
             query_ids,
             recorder,
             member,
+            epoch: Mutex::default(),
         })))
     }
 

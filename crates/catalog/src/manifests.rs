@@ -5,11 +5,14 @@
 //! is read to catch up.
 
 mod changes;
+mod disks;
 mod epochs;
+mod kept;
 #[cfg(test)]
 mod tests;
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
@@ -19,12 +22,12 @@ use serde::{Deserialize, Serialize};
 
 pub use self::changes::{Change, Relisting, concurrent_append};
 pub(crate) use self::epochs::Stamps;
+pub use self::disks::{Checked, disks_changed};
+pub use self::kept::is_uncommitted;
+pub(crate) use self::kept::{begin_backup, end_backup};
 use crate::{Catalog, Row, Transaction, values};
 
 pub(crate) const REVISION: &str = "storage";
-/// The last backup has a revision from the one to the other.
-pub(crate) const KEPT_FROM: &str = "storage kept from";
-pub(crate) const KEPT_UNTIL: &str = "storage kept until";
 
 #[derive(Clone, Debug, Default)]
 pub struct Manifests {
@@ -32,10 +35,14 @@ pub struct Manifests {
     /// By the id of the table. Dropped ones are here until their files may go.
     pub tables: BTreeMap<i64, Arc<Manifest>>,
     pub disks: BTreeMap<DiskId, KnownDisk>,
+    /// For each backup whose files are kept, the revisions that it may have.
+    backups: Vec<RangeInclusive<u64>>,
 }
 
 #[derive(Clone, Debug, Default)]
 pub struct Manifest {
+    /// Of its table. Another may have it by now.
+    pub name: String,
     pub layout: Layout,
     pub changed: u64,
     pub dropped: Option<u64>,
@@ -72,6 +79,7 @@ pub struct Entry {
     pub id: FileId,
     pub description: Description,
     pub holders: Vec<DiskId>,
+    pub added: u64,
     pub changed: u64,
     /// Another file has its rows. It is kept for the queries that began before, and for a backup.
     pub replaced: Option<u64>,
@@ -120,7 +128,7 @@ impl Catalog {
 }
 
 fn catch_up(db: &Transaction, old: &Manifests) -> Result<Manifests> {
-    let sql = "SELECT id, changed, purged, dropped, copies, rules FROM stored_tables";
+    let sql = "SELECT id, changed, purged, dropped, copies, rules, name FROM stored_tables";
     let mut tables = BTreeMap::new();
     for row in db.map(sql, &[], |row| Ok(row.clone()))? {
         let (id, changed, purged): (i64, u64, u64) = (row.get(0)?, row.get(1)?, row.get(2)?);
@@ -139,14 +147,19 @@ fn catch_up(db: &Transaction, old: &Manifests) -> Result<Manifests> {
         )?);
         let layout =
             read_layout(row.get(4)?, &row.get::<bytes::Bytes>(5)?).map_err(Error::internal)?;
-        tables.insert(id, Arc::new(Manifest { layout, changed, dropped: row.get(3)?, entries }));
+        let (name, dropped) = (row.get(6)?, row.get(3)?);
+        tables.insert(id, Arc::new(Manifest { name, layout, changed, dropped, entries }));
     }
     let disks = db.map("SELECT id, name, address, retiring FROM disks", &[], |row| {
         let disk = DiskId(row.get::<i64>(0)? as u64);
         let holder = Arc::new(Holder { disk, name: row.get(1)?, address: row.get(2)?, zone: None });
         Ok((disk, KnownDisk { holder, retiring: row.get(3)? }))
     })?;
-    Ok(Manifests { revision: db.counter(REVISION)?, tables, disks: disks.into_iter().collect() })
+    let backups = db.map("SELECT earliest, latest FROM backups", &[], |row| {
+        Ok(row.get(0)?..=row.get::<Option<u64>>(1)?.unwrap_or(u64::MAX))
+    })?;
+    let (revision, disks) = (db.counter(REVISION)?, disks.into_iter().collect());
+    Ok(Manifests { revision, tables, disks, backups })
 }
 
 /// The constraints follow the rules, unless the table is older than they are.
@@ -163,6 +176,7 @@ fn read_entry(row: &Row) -> Result<((u64, u64), Arc<Entry>)> {
         id: id.parse().map_err(|()| Error::internal(format!("{id} is not the id of a file")))?,
         description: decode(row, 3)?,
         holders: decode(row, 4)?,
+        added: row.get(0)?,
         changed: row.get(5)?,
         replaced: row.get(6)?,
     };

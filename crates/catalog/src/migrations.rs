@@ -29,6 +29,7 @@ const MIGRATIONS: &[(&str, &str)] = &[
     migration!("user-settings"),
     migration!("appended"),
     migration!("view-reads"),
+    migration!("copies"),
 ];
 
 /// The tables that the scripts make, in their order.

@@ -96,12 +96,14 @@ impl Catalog {
     /// Renews the lease. `seats` must be no more than [`Self::take_seats`] last gave.
     pub fn renew(&self, seats: usize, news: &[u8]) -> Result<()> {
         let (id, Member { name, version, address, sql, flight, http }) = self.member();
+        let epoch = self.0.epoch.lock().0 as i64;
         self.database().write_rows(Durability::Soon, |db| {
             db.execute(
-                "INSERT INTO coordinators VALUES ($1, $2, $3, $4, $5, $6, $7, now_micros(), 0, $8, $9)
+                "INSERT INTO coordinators
+                 VALUES ($1, $2, $3, $4, $5, $6, $7, now_micros(), 0, $8, $9, $10)
                  ON CONFLICT (id) DO UPDATE
-                 SET renewed_at = excluded.renewed_at, gone = 0, seats = $8, news = $9",
-                &values![id, name, version, address, sql, flight, http, seats, news],
+                 SET renewed_at = excluded.renewed_at, gone = 0, seats = $8, news = $9, epoch = $10",
+                &values![id, name, version, address, sql, flight, http, seats, news, epoch],
             )
             .map(drop)
         })

@@ -18,7 +18,7 @@ mod upkeep;
 mod witnesses;
 mod writing;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -34,6 +34,8 @@ use tokio::sync::{Notify, watch};
 use self::reading::Listings;
 use self::roster::{Member, Roster};
 use self::witnesses::Witnesses;
+use self::writing::Unlisted;
+pub use self::writing::lost_file;
 use crate::blocking::blocking;
 use crate::driver::Driver;
 
@@ -68,7 +70,7 @@ struct Shared {
 struct Writes {
     epoch: EpochId,
     next: u64,
-    open: BTreeSet<u64>,
+    open: BTreeMap<u64, Unlisted>,
 }
 
 impl Storage {
@@ -99,6 +101,9 @@ impl Storage {
         let locating = storage.clone();
         let locator = &storage.0.driver.whereabouts.locator;
         locator.get_or_init(|| Box::new(move |files| Box::pin(locating.clone().locate(files))));
+        let (roster, writable) =
+            (storage.0.roster.subscribe(), &storage.0.driver.whereabouts.writable);
+        writable.get_or_init(|| Box::new(move || roster.borrow().writable()));
         tokio::spawn(storage.clone().keep_reporting());
         tokio::spawn(storage.clone().keep_reviewing());
         tokio::spawn(storage.clone().follow_workers());
@@ -142,7 +147,7 @@ impl Storage {
         self.publish_moves(&pinned)?;
         let (epoch, next_write, open) = {
             let writes = self.0.writes.lock();
-            (writes.epoch, writes.next, writes.open.clone())
+            (writes.epoch, writes.next, writes.open.keys().copied().collect())
         };
         let activity = Activity { next_write, open, horizon, pinned };
         if !self.0.catalog.report_activity(epoch, &activity)? {

@@ -43,7 +43,7 @@ impl FileStore {
         let admitting = self.on_disk(move |folder| {
             let sealed = Sealed::open(incoming.file().try_clone()?, id)?;
             pieces(0..sealed.size()).try_for_each(|piece| sealed.read(piece).map(drop))?;
-            folder.vouch_for(id, &folder.admit(incoming, id)?)
+            folder.take_in(incoming, id)
         });
         admitting.await.map_err(write_error)
     }

@@ -46,6 +46,7 @@ pub struct Folder {
 struct Copy {
     seen: Fingerprint,
     health: Health,
+    failed_to_sync: bool,
     _space: Kept,
 }
 
@@ -86,6 +87,11 @@ impl Folder {
         let (copies, stamp, fence) = (Mutex::default(), stamp.into(), rand::random::<u64>().into());
         let folder = Self { disk, path, budget, copies, stamp, fence };
         folder.lay_out()?;
+        // The worker's folder may be new as well. One that it cannot open, it has not made.
+        let above = std::path::absolute(dir)?;
+        for above in above.ancestors().skip(1).filter_map(|it| File::open(it).ok()) {
+            drop(above.sync_all());
+        }
         folder.inventory(false)?;
         Ok(folder)
     }
@@ -138,11 +144,18 @@ impl Folder {
         Ok(file)
     }
 
-    /// Syncs a copy that is known to be whole, and counts it as good.
+    /// Syncs a new copy that is known to be whole, and counts it as good. If that fails it is deleted.
     pub fn vouch_for(&self, id: FileId, file: &File) -> io::Result<()> {
         let seen = Fingerprint::of(&file.metadata()?);
-        file.sync_all()?;
-        self.settle(id, seen)
+        let synced = file.sync_all().and_then(|()| self.settle(id, seen));
+        synced.or_else(|cause| self.delete(id).and(Err(cause)))
+    }
+
+    /// Makes a whole file a good copy. It has no name until its bytes are on the disk.
+    pub fn take_in(&self, incoming: Incoming, id: FileId) -> io::Result<()> {
+        incoming.file().sync_all()?;
+        let admitted = self.admit(incoming, id)?;
+        self.settle(id, Fingerprint::of(&admitted.metadata()?))
     }
 
     fn settle(&self, id: FileId, seen: Fingerprint) -> io::Result<()> {
@@ -191,8 +204,22 @@ impl Folder {
         if self.is_good(id) {
             return Ok(());
         }
-        sealed.sync()?;
-        self.settle(id, seen)
+        let is_in_doubt = self.copies.lock().get(&id).is_some_and(|copy| copy.failed_to_sync);
+        if !is_in_doubt && sealed.sync().is_ok() {
+            return self.settle(id, seen);
+        }
+        self.copies.lock().entry(id).and_modify(|copy| copy.failed_to_sync = true);
+        self.rewrite(id, &sealed).inspect_err(|cause| self.suspect(id, cause))
+    }
+
+    /// Linux reports a failed sync once, and then takes the pages for clean. So a second sync proves
+    /// nothing, and the bytes must be written again. They may be the only copy.
+    fn rewrite(&self, id: FileId, sealed: &Sealed) -> io::Result<()> {
+        let mut incoming = self.incoming()?;
+        for piece in pieces(0..sealed.size()) {
+            incoming.write_all(&sealed.read(piece)?)?;
+        }
+        self.take_in(incoming, id)
     }
 
     pub fn is_good(&self, id: FileId) -> bool {
@@ -216,7 +243,12 @@ impl Folder {
     }
 
     fn unverified(&self, seen: Fingerprint) -> Copy {
-        Copy { seen, health: Health::Unverified, _space: self.budget.keep(Bytes(seen.size)) }
+        Copy {
+            seen,
+            health: Health::Unverified,
+            failed_to_sync: false,
+            _space: self.budget.keep(Bytes(seen.size)),
+        }
     }
 
     /// The first copy after `after`, in the order of ids, that has this health.

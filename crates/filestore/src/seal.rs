@@ -114,7 +114,12 @@ pub fn pieces(range: Range<u64>) -> impl Iterator<Item = Range<u64>> {
 
 /// Whether the fault lies in the file, and not in the request or the process.
 pub fn is_damage(error: &io::Error) -> bool {
-    error.kind() == io::ErrorKind::InvalidData || Errno::from_io_error(error) == Some(Errno::IO)
+    // File systems have many words for it, such as EUCLEAN and EBADMSG, so it is the others that
+    // are listed.
+    let others =
+        [Errno::NOENT, Errno::MFILE, Errno::NFILE, Errno::NOMEM, Errno::INTR, Errno::AGAIN];
+    error.kind() == io::ErrorKind::InvalidData
+        || Errno::from_io_error(error).is_some_and(|errno| !others.contains(&errno))
 }
 
 pub fn damaged(why: &str) -> io::Error {
@@ -187,6 +192,12 @@ mod tests {
                 assert_eq!(sealed.read(start..end).unwrap(), raw[start as usize..end as usize]);
             }
         }
+    }
+
+    #[test]
+    fn a_copy_that_the_file_system_will_not_read_is_damaged() {
+        let errors = [Errno::IO, Errno::BADMSG, Errno::ACCESS, Errno::MFILE, Errno::NOENT];
+        assert_eq!(errors.map(|it| is_damage(&it.into())), [true, true, true, false, false]);
     }
 
     #[test]

@@ -21,7 +21,7 @@ type Replies = BoxStream<'static, (FileReply, Bytes)>;
 impl FileService for FileStore {
     fn answer(&self, FileCall { disk, request }: FileCall) -> Replies {
         if disk != self.disk() {
-            let gone = Error::new(SqlState::CONNECTION_FAILURE, "it has another disk now");
+            let gone = Error::new(SqlState::UNDEFINED_FILE, "it has another disk now");
             return stream::iter([last(Err(gone))]).boxed();
         }
         match request {

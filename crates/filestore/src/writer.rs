@@ -1,8 +1,10 @@
 //! Where a write to a stored table puts its files: on this disk, and on a few others.
 //!
-//! A file is reported only when all of its copies are synced. The others go to the disks of other
-//! zones that follow this one in the order of ids. That keeps the sets of disks that share a file few, so that in a
-//! large cluster most pairs of failures lose nothing.
+//! The others go to the disks of other zones that follow this one in the order of ids. That keeps the
+//! sets of disks that share a file few, so that in a large cluster most pairs of failures lose nothing.
+//!
+//! A file is reported with the copies that are synced. If disks have failed those may be too few, and
+//! the coordinator, which knows who is alive, has the rest made before it commits.
 
 use std::io::{self, Write};
 use std::sync::Arc;
@@ -13,22 +15,23 @@ use futures::{FutureExt, TryFutureExt};
 use pivotwell_operators::failure::raise;
 use pivotwell_operators::write::{Destination, Draft};
 use pivotwell_protocol::{
-    Bytes, Error, Failure, File, FileId, FileRequest, Holder, Result, SqlState, Stored,
-    TableTarget, Urgency, around, take_apart,
+    Bytes, Failure, File, FileId, FileRequest, Holder, Result, SqlState, Stored, TableTarget,
+    Urgency, around, take_apart,
 };
 
 use crate::folder::Incoming;
 use crate::seal::seal;
 use crate::{FileStore, write_error};
 
-/// So many disks may refuse a copy before the attempt fails.
-const MOST_REFUSALS: usize = 16;
+/// Each may have taken a timeout, and a whole zone may follow.
+const MOST_FAILURES: usize = 2;
 
 #[derive(Clone)]
 struct Table {
     store: FileStore,
     own: Arc<Holder>,
     target: Arc<TableTarget>,
+    disks: Arc<[Arc<Holder>]>,
 }
 
 struct TableDraft {
@@ -43,9 +46,19 @@ struct Provisional {
 }
 
 impl FileStore {
-    /// `own` says how others reach this worker.
-    pub fn destination(&self, target: &TableTarget, own: Holder) -> Arc<dyn Destination> {
-        Arc::new(Table { store: self.clone(), own: own.into(), target: target.clone().into() })
+    /// `own` says how others reach this worker, and `disks` may be given copies.
+    pub fn destination(
+        &self,
+        target: &TableTarget,
+        own: Arc<Holder>,
+        disks: &[Arc<Holder>],
+    ) -> Arc<dyn Destination> {
+        Arc::new(Table {
+            store: self.clone(),
+            own,
+            target: target.clone().into(),
+            disks: disks.into(),
+        })
     }
 }
 
@@ -93,11 +106,11 @@ impl Table {
             stored: Some(Stored { id, checksum, holders }),
             ..File::default()
         };
-        let keeps_own = self.target.disks.iter().any(|holder| holder.disk == self.own.disk);
+        let keeps_own = self.disks.iter().any(|holder| holder.disk == self.own.disk);
         let syncing = self.store.on_disk(move |folder| folder.vouch_for(id, &admitted));
         let copying = self.copy(held_by(vec![self.own.clone()]).into(), keeps_own);
         let ((), holders) = futures::try_join!(syncing.map_err(write_error), copying)?;
-        if keeps_own {
+        if holders.contains(&self.own) {
             provisional.id = None;
         }
         Ok(held_by(holders))
@@ -106,32 +119,37 @@ impl Table {
     /// Has other disks keep the file, and returns all of its holders. For one that will not, it asks
     /// the next. Two copies share a zone only if no other zone takes one.
     async fn copy(&self, file: Arc<File>, keeps_own: bool) -> Result<Vec<Arc<Holder>>> {
-        let turn = rand::random::<u32>() as usize;
-        let mut candidates = self.store.others(around(&self.own, &self.target.disks, turn));
-        let (mut holders, mut refusals) = (Vec::new(), Vec::new());
+        let (copies, turn) = (self.target.copies, rand::random::<u32>() as usize);
+        let mut candidates = self.store.others(around(&self.own, &self.disks, turn));
+        let (mut holders, mut full, mut failures) = (Vec::new(), Vec::new(), 0);
         holders.extend(keeps_own.then(|| self.own.clone()));
-        while holders.len() < self.target.copies {
+        while holders.len() < copies && !candidates.is_empty() && failures < MOST_FAILURES {
             let mut chosen = holders.clone();
-            for _ in holders.len()..self.target.copies {
+            for _ in holders.len()..copies {
                 chosen.extend(take_apart(&mut candidates, &chosen));
             }
             let asked = chosen.split_off(holders.len());
-            if asked.is_empty() || refusals.len() > MOST_REFUSALS {
-                return Err(too_few_copies(&self.target, &refusals));
-            }
             let request = FileRequest::Keep { file: file.clone(), urgency: Urgency::Statement };
             let asking = asked.iter().map(|it| self.store.0.peers.ask(it, request.clone()));
             for (answer, holder) in join_all(asking).await.into_iter().zip(asked) {
                 match answer {
                     Ok(_) => holders.push(holder),
+                    Err(error) if error.state == SqlState::DISK_FULL => full.push((holder, error)),
                     Err(error) => {
                         self.store.blame(&holder, &error);
-                        refusals.push((holder, error));
+                        failures += 1;
                     }
                 }
             }
         }
-        Ok(holders)
+        match full.first() {
+            Some((_, error)) if holders.len() < copies && failures == 0 => {
+                let reasons = full.iter().map(|(it, error)| format!("{}: {error}.", it.name));
+                Err(error.clone().with_detail(reasons.collect::<Vec<_>>().join(" ")))
+            }
+            _ if holders.is_empty() => Ok(vec![self.own.clone()]),
+            _ => Ok(holders),
+        }
     }
 }
 
@@ -143,14 +161,4 @@ impl Drop for Provisional {
             self.store.0.network.spawn_blocking(move || drop(shared.folder.delete(id)));
         }
     }
-}
-
-fn too_few_copies(target: &TableTarget, refusals: &[(Arc<Holder>, Error)]) -> Error {
-    let TableTarget { table, copies, .. } = target;
-    let full = refusals.iter().map(|it| &it.1).find(|it| it.state == SqlState::DISK_FULL);
-    let reasons = refusals.iter().map(|(holder, error)| format!("{}: {error}.", holder.name));
-    let message = format!("too few workers could store the {copies} copies of \"{table}\"");
-    let other = Error::new(SqlState::INSUFFICIENT_RESOURCES, message)
-        .with_hint("Look at system.workers, and check the network between the nodes.");
-    full.cloned().unwrap_or(other).with_detail(reasons.collect::<Vec<_>>().join(" "))
 }

@@ -49,7 +49,7 @@ pub struct FileState<'a> {
     pub size: Bytes,
     pub copies: usize,
     pub holders: &'a [DiskId],
-    /// It was listed so before the disks were asked, and its table still needs it.
+    /// It was listed so before the disks were asked.
     pub tended: bool,
     /// No query can have an earlier list of its holders.
     pub released: bool,

@@ -98,6 +98,8 @@ pub struct Task {
     pub due: Duration,
     /// An earlier attempt was [fatal](Failure::Fatal), so this one is to have the worker to itself.
     pub alone: bool,
+    /// Of a task that writes files: the disks that may be given a copy now, in the order of their ids.
+    pub disks: Option<Vec<Arc<crate::Holder>>>,
 }
 
 /// The committed outputs of a sealed exchange. Nothing else is ever read.

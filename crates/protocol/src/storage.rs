@@ -137,11 +137,10 @@ pub struct TableTarget {
     pub write: WriteId,
     pub table: String,
     pub copies: usize,
-    /// The disks that may be given a copy, in the order of their ids.
-    pub disks: Vec<Arc<Holder>>,
 }
 
-/// One row of the result of a query that has a [`Target`]: a whole file, synced with its copies.
+/// One row of the result of a query that has a [`Target`]: a whole file, synced on its holders.
+/// Those may be fewer than its table asks for.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct WrittenFile {
     pub file: File,

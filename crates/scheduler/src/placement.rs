@@ -221,7 +221,10 @@ impl Run {
         let attempt = self.ledger.begin(begun);
         self.trace.began(attempt, begun, cx.workers.get(worker).map_or("", |it| &it.hello.name));
         let planned = &self.ledger.stages[&stage].stage;
+        let writes = self.ledger.stages[&stage].is_result() && self.planner.writes_files();
         let mut task = Task {
+            // The driver knows which they are.
+            disks: writes.then(Vec::new),
             query,
             stage,
             attempt,

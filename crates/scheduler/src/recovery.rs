@@ -41,6 +41,8 @@ pub struct Suspicions {
     pub shunned: BTreeSet<WorkerId>,
     /// Workers that were overtaken by far, and until when they are given no more of the query.
     slow: BTreeMap<WorkerId, Duration>,
+    /// Every worker has been shunned once, so the trouble may well be the query's own.
+    has_shunned_all: bool,
 }
 
 impl Suspicions {
@@ -74,6 +76,7 @@ impl Run {
             Error::new(SqlState::IO_ERROR, failure.to_string())
                 .with_hint("Check the network between the nodes, and their disks.")
         };
+        let shunned_before = self.suspicions.shunned.len();
         let error = match failure {
             Failure::Query(error) => return self.fail(error),
             Failure::Fatal(_) => return self.poison.suspect(&attempt),
@@ -114,7 +117,10 @@ impl Run {
             }
             Failure::Cancelled => Error::internal(format!("{id} was cancelled by nobody")),
         };
-        self.count_failure(cx, &attempt, error);
+        // A failure that rules out one more worker is that worker's, however many of them there are.
+        if self.suspicions.has_shunned_all || self.suspicions.shunned.len() == shunned_before {
+            self.count_failure(cx, &attempt, error);
+        }
     }
 
     /// Says whether any worker was left. If not, the trouble was not theirs, and all are tried again
@@ -126,7 +132,7 @@ impl Run {
         }
         let any_left = self.trusted(cx).next().is_some();
         if !any_left {
-            self.suspicions.shunned = [worker].into();
+            (self.suspicions.shunned, self.suspicions.has_shunned_all) = ([worker].into(), true);
         }
         any_left
     }

@@ -12,14 +12,15 @@ mod tests;
 use std::sync::Arc;
 
 use arrow::array::RecordBatch;
+use arrow::datatypes::Schema;
 use datafusion::catalog::{MemorySchemaProvider, SchemaProvider};
 use futures::StreamExt;
-use pivotwell_catalog::{Catalog, Coordinator, PUBLIC, QueryFilter};
+use pivotwell_catalog::{Catalog, Coordinator, PUBLIC, QueryFilter, Table, TableDefinition};
 use pivotwell_protocol::{Bytes, Error, Identity, Mount, QueryId, Result, Totals};
 
 use self::scan::{Provider, Source};
 pub(crate) use self::scan::{page, remote_schema, schemas};
-use crate::tables::Tables;
+use crate::tables::{FileCounts, Tables};
 
 pub const SYSTEM: &str = "system";
 
@@ -81,10 +82,13 @@ pub enum WorkerState {
     Retired,
     #[display("ahead of the catalog")]
     Ahead,
+    /// It lives, and cannot say what is on its disk. Its copies do not count.
+    #[display("disk failed")]
+    DiskFailed,
 }
 
 impl WorkerState {
-    pub const ALL: [Self; 9] = [
+    pub const ALL: [Self; 10] = [
         Self::Joining,
         Self::Active,
         Self::Draining,
@@ -94,6 +98,7 @@ impl WorkerState {
         Self::Retiring,
         Self::Retired,
         Self::Ahead,
+        Self::DiskFailed,
     ];
 }
 
@@ -233,6 +238,9 @@ fn read_users(catalog: &Catalog, kind: Kind, reader: &Identity) -> Result<Vec<Re
     }])
 }
 
+/// The name of the row for the files that are short of copies, and whose tables do not exist.
+const NO_TABLE: &str = "(kept files)";
+
 /// A table that cannot be listed is shown all the same, with no count of files.
 async fn read_tables(tables: &Tables, reader: &Identity) -> Result<RecordBatch> {
     let (users, all) = (tables.catalog().users()?, tables.catalog().tables().into_iter());
@@ -242,5 +250,18 @@ async fn read_tables(tables: &Tables, reader: &Identity) -> Result<RecordBatch> 
             (table, files)
         });
     let counting = futures::stream::iter(counting.collect::<Vec<_>>());
-    rows::tables(&counting.buffered(TABLES_LISTED_AT_ONCE).collect::<Vec<_>>().await)
+    let mut counted = counting.buffered(TABLES_LISTED_AT_ONCE).collect::<Vec<_>>().await;
+    let mut short = tables.under_replicated().await?;
+    for (table, counts) in &mut counted {
+        if let Some(short) = short.remove(&table.definition.name) {
+            counts.get_or_insert_default().under_replicated = short;
+        }
+    }
+    if !short.is_empty() && reader.admin {
+        let counts = FileCounts { under_replicated: short.values().sum(), ..FileCounts::default() };
+        let definition = TableDefinition::stored(NO_TABLE.into(), Arc::new(Schema::empty()));
+        let kept = Table { id: 0, definition, statistics: Default::default(), analyzed_at: None };
+        counted.push((Arc::new(kept), Some(counts)));
+    }
+    rows::tables(&counted)
 }

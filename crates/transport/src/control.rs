@@ -4,6 +4,8 @@
 //! and a worker of another version is refused before any of its bytes are read. So is one of
 //! another cluster.
 
+mod claims;
+
 use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::marker::PhantomData;
@@ -26,6 +28,7 @@ use tonic::metadata::{MetadataMap, MetadataValue};
 use tonic::server::{NamedService, StreamingService};
 use tonic::{Request, Response, Status, Streaming};
 
+use self::claims::Claims;
 use crate::{reason_for, socket};
 
 /// The version that both ends must share.
@@ -98,7 +101,8 @@ pub struct WorkerLink {
 /// says hello. Workers that no other worker connects take their detours here too.
 pub fn accept(listener: TcpListener, host: Host) -> BoxStream<'static, WorkerLink> {
     let (links, accepted) = mpsc::unbounded_channel();
-    let routes = crate::flight::forwarding().add_service(Control { links, host });
+    let routes =
+        crate::flight::forwarding().add_service(Control { links, host, claims: Claims::default() });
     let serving = socket::serve(listener, routes).into_stream().filter_map(|ended| async move {
         tracing::error!(?ended, "no longer accepting workers");
         None
@@ -141,6 +145,7 @@ fn broken(status: Status) -> Error {
 struct Control {
     links: mpsc::UnboundedSender<WorkerLink>,
     host: Host,
+    claims: Claims,
 }
 
 type Orders = BoxStream<'static, Result<Order, Status>>;
@@ -167,13 +172,15 @@ impl Control {
         let Some(Report::Hello(hello)) = incoming.message().await? else {
             return Err(Status::failed_precondition("the stream must begin with a hello"));
         };
+        let claim = self.claims.claim(&hello).map_err(Status::already_exists)?;
 
         let (orders, outgoing) = mpsc::unbounded_channel();
         let (listening, abandoned) = oneshot::channel::<()>();
-        let reports = stream::unfold((incoming, listening), |(mut incoming, listening)| async {
-            let report = incoming.message().await.ok()??;
-            Some((report, (incoming, listening)))
-        });
+        let reports =
+            stream::unfold((incoming, (listening, claim)), |(mut incoming, held)| async {
+                let report = incoming.message().await.ok()??;
+                held.1.renew().then_some((report, (incoming, held)))
+            });
         self.links
             .send(WorkerLink { hello, orders, reports: reports.fuse().boxed() })
             .map_err(|_| Status::unavailable("the coordinator is stopping"))?;

@@ -250,7 +250,7 @@ impl Attempt {
             manifests: self.manifests.clone(),
             files: node.files.clone(),
             decoders: self.query.decoders.clone(),
-            destinations: node.destinations.clone(),
+            destinations: node.destinations.among(self.task.disks.clone().unwrap_or_default()),
             store: node.store.clone(),
             reader: node.reader.clone(),
             batch_rows,

@@ -24,9 +24,11 @@ mod tests;
 mod turns;
 mod wear;
 
+use std::fs::{File, TryLockError};
 use std::net::SocketAddr;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::Duration;
 
 use pivotwell_containment::restart;
 use pivotwell_protocol::{Bytes, Error, Result, SqlState};
@@ -72,6 +74,7 @@ pub struct Config {
 /// outputs get threads of their own.
 pub async fn run(mut config: Config, drain: impl Future<Output = ()>) -> Result<()> {
     config.check()?;
+    let _lock = lock_folder(&config.dir).await?;
     let slots = memory::Budget::new(config.memory, config.slots).slots;
     if slots < config.slots {
         tracing::warn!("{} is enough for only {slots} of {} slots", config.memory, config.slots);
@@ -118,6 +121,26 @@ pub async fn run(mut config: Config, drain: impl Future<Output = ()>) -> Result<
         restart::now();
     }
     outcome
+}
+
+/// Keeps every other worker out of `dir`, until this process ends or restarts. The folder itself is
+/// locked, so that holds also if it is emptied. A process that was just killed is waited for.
+async fn lock_folder(dir: &Path) -> Result<File> {
+    const TRIES: u32 = 100;
+    const BETWEEN_TRIES: Duration = Duration::from_millis(50);
+    let unusable =
+        |cause| Error::new(SqlState::IO_ERROR, format!("cannot lock {}: {cause}", dir.display()));
+    let folder = std::fs::create_dir_all(dir).and_then(|()| File::open(dir)).map_err(unusable)?;
+    for _ in 0..TRIES {
+        match folder.try_lock() {
+            Ok(()) => return Ok(folder),
+            Err(TryLockError::WouldBlock) => tokio::time::sleep(BETWEEN_TRIES).await,
+            Err(TryLockError::Error(cause)) => return Err(unusable(cause)),
+        }
+    }
+    let message = format!("{} is in use by another worker", dir.display());
+    Err(Error::new(SqlState::NOT_IN_PREREQUISITE_STATE, message)
+        .with_hint("Give each worker a --dir of its own."))
 }
 
 impl Config {

@@ -48,7 +48,7 @@ pub struct Node {
     shelves: Mutex<Vec<Weak<Shelf>>>,
     pub files: Arc<Files>,
     pub stored: FileStore,
-    pub destinations: Arc<Destinations>,
+    pub destinations: Targets,
     pub store: OutputStore,
     pub reader: ExchangeReader,
     pub compute: Executor,
@@ -87,13 +87,18 @@ impl Node {
             vec![Arc::new(stored.clone()), folders.clone(), buckets.clone()];
         let turns = Turns::new(config.slots);
         Ok(Self {
-            destinations: destinations(
-                config,
-                &address,
-                stored.clone(),
-                (folders, buckets),
-                network,
-            ),
+            destinations: Targets {
+                own: Arc::new(Holder {
+                    disk: stored.mount().id,
+                    name: config.name.clone(),
+                    address: address.clone(),
+                    zone: config.zone.clone(),
+                }),
+                stored: stored.clone(),
+                folders,
+                buckets,
+                network: network.handle.clone(),
+            },
             engine: Engine::new(config, &state),
             files: Arc::new(Files::new(storages, network.handle.clone(), budget.footers(), kept)),
             compute: compute_threads(budget, turns.clone())?,
@@ -189,26 +194,27 @@ fn no_threads(cause: std::io::Error) -> Error {
     Error::new(SqlState::SYSTEM_ERROR, format!("cannot start threads: {cause}"))
 }
 
-fn destinations(
-    config: &Config,
-    address: &str,
+/// Where this worker's tasks can put files.
+#[derive(Clone)]
+pub struct Targets {
+    own: Arc<Holder>,
     stored: FileStore,
-    (folders, buckets): (Arc<Folders>, Arc<Buckets>),
-    network: &Threads,
-) -> Arc<Destinations> {
-    let network = network.handle.clone();
-    let own = Holder {
-        disk: stored.mount().id,
-        name: config.name.clone(),
-        address: address.into(),
-        zone: config.zone.clone(),
-    };
-    Arc::new(move |target| match target {
-        Target::Table(table) => Ok(stored.destination(table, own.clone())),
-        Target::Folder(folder) => {
-            Ok(Arc::new(Export::new(folder, &folders, &buckets, &network).map_err(raise)?))
-        }
-    })
+    folders: Arc<Folders>,
+    buckets: Arc<Buckets>,
+    network: Handle,
+}
+
+impl Targets {
+    /// For a task that may give copies to `disks`.
+    pub fn among(&self, disks: Vec<Arc<Holder>>) -> Arc<Destinations> {
+        let Self { own, stored, folders, buckets, network } = self.clone();
+        Arc::new(move |target| match target {
+            Target::Table(table) => Ok(stored.destination(table, own.clone(), &disks)),
+            Target::Folder(folder) => {
+                Ok(Arc::new(Export::new(folder, &folders, &buckets, &network).map_err(raise)?))
+            }
+        })
+    }
 }
 
 /// A runtime that can be dropped inside another.

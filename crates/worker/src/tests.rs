@@ -84,6 +84,7 @@ impl Coordinator {
         let pieces = vec![Piece::Rows(FileRows { file: Arc::default(), rows: 0..rows })];
         self.order(Order::Run(Task {
             alone: false,
+            disks: None,
             due: Default::default(),
             query: QUERY,
             stage: StageId(0),

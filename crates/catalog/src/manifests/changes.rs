@@ -3,10 +3,10 @@
 use std::sync::Arc;
 
 use pivotwell_protocol::{
-    DiskId, EpochId, Error, FileId, Holder, Result, SqlState, Stamp, Tenure, WrittenFile,
+    DiskId, EpochId, Error, FileId, Result, SqlState, Stamp, Tenure, WrittenFile,
 };
 
-use super::{Description, KEPT_FROM, KEPT_UNTIL, Layout, REVISION, encode};
+use super::{Checked, Description, Layout, REVISION, disks, encode};
 use crate::{Catalog, Durability, Statistics, Table, TableDefinition, Transaction, tables, values};
 
 /// What a write does with its files.
@@ -60,22 +60,25 @@ impl Catalog {
     /// Makes all of `files` part of the table, or none. `grown` gives its statistics with them.
     pub fn commit_write(
         &self,
-        epoch: EpochId,
+        checked: Checked,
         tenure: Tenure,
         change: &Change,
         files: &[WrittenFile],
         grown: impl Fn(&Statistics) -> Statistics,
     ) -> Result<Stamp> {
         self.change_tables(|db, version| {
-            let stamp = stamp(db, epoch)?;
+            let stamp = stamp(db, checked.write.epoch)?;
+            disks::check(db, checked, files)?;
             crate::recorder::finish_write(db, tenure)?;
             let table = match change {
                 Change::Create { definition, layout, replace } => {
                     let statistics = grown(&Statistics::default());
                     let id = tables::insert(db, version, definition, &statistics, *replace)?;
+                    let rules = encode(&(&layout.rules, &layout.constraints))?;
                     db.execute(
-                        "INSERT INTO stored_tables VALUES ($1, $2, $3, 0, 0, NULL, 0)",
-                        &values![id, layout.copies, encode(&(&layout.rules, &layout.constraints))?],
+                        "INSERT INTO stored_tables (id, name, copies, rules, changed, purged)
+                         VALUES ($1, $2, $3, $4, 0, 0)",
+                        &values![id, definition.name, layout.copies, rules],
                     )?;
                     id
                 }
@@ -116,61 +119,10 @@ impl Catalog {
 
     /// Notes which stored tables have been dropped or replaced. No query pins one from then on.
     pub fn note_dropped(&self, epoch: EpochId) -> Result<()> {
-        self.database().write(Durability::Now, |db| {
-            let sql = "UPDATE stored_tables SET dropped = $1, changed = $1
-                       WHERE dropped IS NULL AND id NOT IN (SELECT id FROM tables)";
-            db.execute(sql, &values![stamp(db, epoch)?.revision]).map(drop)
-        })
+        self.database().write(Durability::Now, |db| mark_dropped(db, stamp(db, epoch)?.revision))
     }
 
-    /// Forgets a dropped table. Its files are orphans from then on.
-    pub fn purge_table(&self, table: i64) -> Result<()> {
-        self.revise(|db, _| {
-            db.execute("DELETE FROM stored_files WHERE table_id = $1", &values![table])?;
-            db.execute("DELETE FROM stored_tables WHERE id = $1", &values![table]).map(drop)
-        })
-    }
-
-    /// Forgets the files that were replaced by `revision`, but for those of the last backup.
-    pub fn purge_replaced(&self, table: i64, revision: u64) -> Result<()> {
-        let files = "stored_files WHERE table_id = $1 AND replaced <= $2
-                     AND (replaced <= $3 OR added > $4)";
-        let bounds = |db: &Transaction| {
-            Ok(values![table, revision, db.counter(KEPT_FROM)?, db.counter(KEPT_UNTIL)?])
-        };
-        let first = format!("SELECT 1 FROM {files} LIMIT 1");
-        if self.database().read(|db| db.value::<i64>(&first, &bounds(db)?))?.is_none() {
-            return Ok(());
-        }
-        self.revise(|db, now| {
-            db.execute(&format!("DELETE FROM {files}"), &bounds(db)?)?;
-            let sql = "UPDATE stored_tables SET purged = $1, changed = $1 WHERE id = $2";
-            db.execute(sql, &values![now, table]).map(drop)
-        })
-    }
-
-    /// Records who has these disks now, and forgets the `gone` ones.
-    pub fn note_disks(&self, seen: &[Arc<Holder>], gone: &[DiskId]) -> Result<()> {
-        self.revise(|db, _| {
-            db.execute_each(
-                "INSERT INTO disks VALUES ($1, $2, $3, 0)
-                 ON CONFLICT (id) DO UPDATE SET name = $2, address = $3",
-                seen.iter().map(|it| values![it.disk.0 as i64, it.name, it.address]),
-            )?;
-            let gone = gone.iter().map(|disk| values![disk.0 as i64]);
-            db.execute_each("DELETE FROM disks WHERE id = $1", gone).map(drop)
-        })
-    }
-
-    /// Of every disk that the worker has had. Says whether there is any.
-    pub fn set_retiring(&self, worker: &str, retiring: bool) -> Result<bool> {
-        self.revise(|db, _| {
-            let sql = "UPDATE disks SET retiring = $1 WHERE name = $2";
-            Ok(db.execute(sql, &values![retiring, worker])? > 0)
-        })
-    }
-
-    fn revise<T>(&self, change: impl Fn(&Transaction, u64) -> Result<T>) -> Result<T> {
+    pub(super) fn revise<T>(&self, change: impl Fn(&Transaction, u64) -> Result<T>) -> Result<T> {
         self.database().write(Durability::Now, |db| change(db, db.advance(REVISION, 1)?))
     }
 }
@@ -187,7 +139,18 @@ pub(super) fn stamp(db: &Transaction, epoch: EpochId) -> Result<Stamp> {
     Ok(Stamp { revision, epoch })
 }
 
-fn add(db: &Transaction, table: i64, revision: u64, files: &[WrittenFile]) -> Result<()> {
+pub(super) fn mark_dropped(db: &Transaction, revision: u64) -> Result<()> {
+    let sql = "UPDATE stored_tables SET dropped = $1, changed = $1
+               WHERE dropped IS NULL AND id NOT IN (SELECT id FROM tables)";
+    db.execute(sql, &values![revision]).map(drop)
+}
+
+pub(super) fn add(
+    db: &Transaction,
+    table: i64,
+    revision: u64,
+    files: &[WrittenFile],
+) -> Result<()> {
     let rows =
         files.iter().enumerate().map(|(ordinal, WrittenFile { file, row_groups, zones, .. })| {
             let stored =
@@ -198,7 +161,8 @@ fn add(db: &Transaction, table: i64, revision: u64, files: &[WrittenFile]) -> Re
             let holders = encode(&stored.holders.iter().map(|it| it.disk).collect::<Vec<_>>())?;
             Ok(values![stored.id.to_string(), table, revision, ordinal, holders, description])
         });
-    let sql = "INSERT INTO stored_files VALUES ($1, $2, $3, $4, $3, NULL, $5, $6)";
+    let sql = "INSERT INTO stored_files VALUES ($1, $2, $3, $4, $3, NULL, $5, $6)
+               ON CONFLICT (id) DO NOTHING";
     db.execute_each(sql, rows.collect::<Result<Vec<_>>>()?).map(drop)
 }
 
@@ -213,7 +177,11 @@ fn replace(db: &Transaction, revision: u64, files: &[FileId]) -> Result<()> {
     }
 }
 
-fn touch(db: &Transaction, tables: impl IntoIterator<Item = i64>, revision: u64) -> Result<()> {
+pub(super) fn touch(
+    db: &Transaction,
+    tables: impl IntoIterator<Item = i64>,
+    revision: u64,
+) -> Result<()> {
     let rows = tables.into_iter().map(|table| values![revision, table]);
     db.execute_each("UPDATE stored_tables SET changed = $1 WHERE id = $2", rows).map(drop)
 }

@@ -22,6 +22,7 @@ pub(crate) struct Stamps {
 impl Catalog {
     pub fn open_epoch(&self, epoch: EpochId) -> Result<()> {
         let activity = encode(&Activity::default())?;
+        *self.0.epoch.lock() = epoch;
         self.database().write(Durability::Now, |db| {
             let sql = "INSERT INTO epochs VALUES ($1, 0, now_micros(), 0, 0, $2)";
             db.execute(sql, &values![epoch.0 as i64, activity]).map(drop)
@@ -69,11 +70,15 @@ impl Catalog {
         })
     }
 
-    /// Closes the epochs, other than `own`, that have reported nothing for `silence`.
+    /// Closes the epochs, other than `own`, whose coordinators have neither reported nor renewed
+    /// their leases for `silence`.
     pub fn close_silent_epochs(&self, own: EpochId, silence: Duration) -> Result<()> {
         self.database().write_rows(Durability::Soon, |db| {
             let sql = "UPDATE epochs SET closed = 1
-                       WHERE closed = 0 AND id <> $1 AND heard_at < now_micros() - $2";
+                       WHERE closed = 0 AND id <> $1 AND heard_at < now_micros() - $2 AND NOT EXISTS (
+                           SELECT 1 FROM coordinators
+                           WHERE epoch = epochs.id AND renewed_at >= now_micros() - $2
+                       )";
             db.execute(sql, &values![own.0 as i64, silence]).map(drop)
         })
     }

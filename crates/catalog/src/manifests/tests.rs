@@ -1,33 +1,48 @@
 use std::time::Duration;
 
 use arrow::datatypes::{DataType, Field, Schema};
-use pivotwell_protocol::{EpochId, File, SqlState, Stored, WrittenFile};
+use pivotwell_protocol::{EpochId, File, SqlState, Stored, WriteId, WrittenFile};
 
 use super::*;
 use crate::testing::on_each_backend;
 use crate::{TableDefinition, back_up, restore};
 
 const EPOCH: EpochId = EpochId(u64::MAX);
+const WRITE: WriteId = WriteId { epoch: EPOCH, number: 7 };
 
 fn id(part: u64) -> FileId {
     FileId { part, ..FileId::default() }
 }
 
-fn commit(catalog: &Catalog, change: Change, parts: &[u64]) -> Result<()> {
+fn written(parts: &[u64]) -> Vec<WrittenFile> {
     let files = parts.iter().map(|&part| {
         let stored = Stored { id: id(part), checksum: u64::MAX, holders: vec![Arc::default()] };
         let (row_groups, zones, value_bytes) = Default::default();
         let file = File { stored: Some(stored), ..File::default() };
         WrittenFile { file, row_groups, zones, value_bytes }
     });
+    files.collect()
+}
+
+fn checked_now(catalog: &Catalog) -> Checked {
+    catalog.refresh().unwrap();
+    Checked { write: WRITE, revision: catalog.manifests().unwrap().revision }
+}
+
+fn commit(catalog: &Catalog, change: Change, parts: &[u64]) -> Result<()> {
+    commit_as(catalog, checked_now(catalog), change, parts)
+}
+
+fn commit_as(catalog: &Catalog, checked: Checked, change: Change, parts: &[u64]) -> Result<()> {
     let tenure = catalog.begin_query("", "", "")?;
-    catalog.commit_write(EPOCH, tenure, &change, &files.collect::<Vec<_>>(), Clone::clone).map(drop)
+    catalog.commit_write(checked, tenure, &change, &written(parts), Clone::clone).map(drop)
 }
 
 /// A catalog with the table `t`, of the files 1 and 2.
 fn with_table(location: &str) -> (Catalog, Arc<crate::Table>) {
     let catalog = Catalog::open(location).unwrap();
     catalog.open_epoch(EPOCH).unwrap();
+    catalog.note_disks(&[Arc::default()], &[]).unwrap();
     let schema = Arc::new(Schema::new(vec![Field::new("x", DataType::Int32, true)]));
     let definition = TableDefinition::stored("t".into(), schema);
     let layout = Layout { copies: 1, rules: vec![ColumnRule::default()], ..Layout::default() };
@@ -55,7 +70,7 @@ fn another_coordinator_sees_each_row_once_whatever_it_has_missed() {
         let twice = commit(&other, merge(vec![id(3), id(2)]), &[4]).unwrap_err();
         assert_eq!(twice.state, SqlState::SERIALIZATION_FAILURE);
         assert_eq!(parts(&catalog), [vec![3], vec![1, 2, 3]]);
-        catalog.purge_replaced(table.id, u64::MAX).unwrap();
+        catalog.purge(table.id, u64::MAX).unwrap();
         commit(&catalog, Change::Append(table), &[5]).unwrap();
         assert_eq!(parts(&other), [[3, 5], [3, 5]]);
     });
@@ -95,7 +110,7 @@ fn a_backup_keeps_its_files_through_a_merge_and_restores_into_either_database() 
         commit(&catalog, Change::Append(table.clone()), &[3]).unwrap();
         let merged = vec![id(2), id(3)];
         commit(&catalog, Change::Merge { table: table.clone(), merged }, &[4]).unwrap();
-        catalog.purge_replaced(table.id, u64::MAX).unwrap();
+        catalog.purge(table.id, u64::MAX).unwrap();
         assert_eq!(parts(&catalog), [vec![1, 4], vec![1, 2, 4]]);
 
         restore(&backup, location).unwrap();
@@ -105,5 +120,72 @@ fn a_backup_keeps_its_files_through_a_merge_and_restores_into_either_database() 
         assert!(!restored.epochs().unwrap().know(latest));
         assert!(restore(&backup, location).is_err());
         back_up(location, &backup).unwrap();
+    });
+}
+
+#[test]
+fn no_commit_lists_a_disk_that_has_changed_since_the_write_looked() {
+    on_each_backend(|location| {
+        let (catalog, table) = with_table(location);
+        let successor = Arc::new(Holder { disk: DiskId(9), ..Holder::default() });
+        let changes: [&dyn Fn() -> Result<()>; 4] = [
+            &|| catalog.note_changes_of(&[Arc::default()]),
+            &|| catalog.note_changes_of(std::slice::from_ref(&successor)),
+            &|| catalog.set_retiring("", true).map(drop),
+            &|| catalog.note_disks(&[], &[DiskId::default()]),
+        ];
+        for change in changes {
+            let checked = checked_now(&catalog);
+            change().unwrap();
+            let outcome = commit_as(&catalog, checked, Change::Append(table.clone()), &[3]);
+            assert_eq!(outcome, Err(disks_changed()));
+            catalog.set_retiring("", false).unwrap();
+        }
+        assert_eq!(parts(&catalog)[0], [1, 2]);
+    });
+}
+
+#[test]
+fn a_commit_takes_its_files_over_from_the_manifest_of_its_write() {
+    on_each_backend(|location| {
+        let (catalog, table) = with_table(location);
+        let held = || catalog.manifests().unwrap().held_for(WRITE).count();
+        for parts in [[3, 4], [4, 5]] {
+            catalog.hold(WRITE, ("t", 1), &written(&parts)).unwrap();
+        }
+        assert_eq!(held(), 3);
+        commit(&catalog, Change::Append(table), &[3, 5]).unwrap();
+        assert_eq!((held(), parts(&catalog)[1].clone()), (0, vec![1, 2, 3, 5]));
+    });
+}
+
+#[test]
+fn a_dropped_table_is_kept_for_two_backups() {
+    on_each_backend(|location| {
+        let (folder, (catalog, table)) = (tempfile::tempdir().unwrap(), with_table(location));
+        let backup = folder.path().join("backup");
+        back_up(location, &backup).unwrap();
+        commit(&catalog, Change::Append(table.clone()), &[3]).unwrap();
+        catalog.drop_tables(&["t".into()], false).unwrap();
+        catalog.note_dropped(EPOCH).unwrap();
+        for _ in 0..2 {
+            catalog.purge(table.id, u64::MAX >> 1).unwrap();
+            assert_eq!(parts(&catalog)[1], [1, 2]);
+            back_up(location, &backup).unwrap();
+        }
+        catalog.purge(table.id, u64::MAX >> 1).unwrap();
+        assert!(catalog.manifests().unwrap().tables.is_empty());
+    });
+}
+
+#[test]
+fn an_epoch_stays_open_while_its_coordinator_renews_its_lease() {
+    on_each_backend(|location| {
+        let (catalog, _) = with_table(location);
+        catalog.join(crate::Member::default()).unwrap();
+        let long_ago = |db: &Transaction| db.execute("UPDATE epochs SET heard_at = 0", &[]);
+        catalog.database().write(crate::Durability::Now, long_ago).unwrap();
+        catalog.close_silent_epochs(EpochId(0), Duration::from_secs(600)).unwrap();
+        assert!(catalog.report_activity(EPOCH, &Default::default()).unwrap());
     });
 }

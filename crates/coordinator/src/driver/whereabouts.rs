@@ -16,6 +16,7 @@ use pivotwell_scheduler::Location;
 /// Shorter than the silence after which a coordinator is given up.
 const LONG_GAP: Duration = Duration::from_secs(4);
 
+type Disks = Vec<Arc<Holder>>;
 type Locator =
     Box<dyn Fn(Vec<FileId>) -> BoxFuture<'static, Vec<(FileId, Location)>> + Send + Sync>;
 
@@ -23,6 +24,8 @@ type Locator =
 pub struct Whereabouts {
     /// Asks the disks. It is there before any query has a stored file.
     pub locator: OnceLock<Locator>,
+    /// The disks that may be given new copies now. It is there before any write.
+    pub writable: OnceLock<Box<dyn Fn() -> Disks + Send + Sync>>,
     moved: RwLock<HashMap<FileId, Vec<Arc<Holder>>>>,
     /// From the first to the last of this coordinator's reports since it last left a long gap.
     reported: Mutex<Option<Range<Instant>>>,
@@ -67,6 +70,9 @@ impl Whereabouts {
 
     /// What the task knew comes last, since it may have been found on a disk and not yet be listed.
     pub(super) fn tell(&self, task: &mut Task) {
+        if let Some((disks, writable)) = task.disks.as_mut().zip(self.writable.get()) {
+            *disks = writable();
+        }
         let moved = self.moved.read();
         for piece in &mut task.slice.pieces {
             if let Piece::Rows(rows) = piece

@@ -4,6 +4,7 @@
 //! It can be interrupted until its commit begins, and not after. So an error means that nothing has
 //! changed, unless it says that the catalog's answer was lost.
 
+use std::slice::from_ref;
 use std::sync::Arc;
 use std::time::Instant;
 
@@ -20,6 +21,7 @@ use super::history::Record;
 use super::statement::as_statement;
 use super::{Engine, Interrupt, Parameter, Session, Statement};
 use crate::driver::RunningQuery;
+use crate::storage::lost_file;
 
 /// Every coordinator holds every zone. So beyond this many, a write's files have one each, and not
 /// one for each row group.
@@ -92,7 +94,8 @@ impl Session {
         self.write_until_alone(statement, plan).await.map(|(_, rows)| format!("COPY {rows}"))
     }
 
-    /// Runs a write again for as long as others add rows while it checks its keys. Returns the verb
+    /// Runs a write again for as long as others add rows while it checks its keys, or it
+    /// loses a file with its holders. Returns the verb
     /// of its tag, and how many rows it wrote.
     async fn write_until_alone<'a>(
         &self,
@@ -110,7 +113,7 @@ impl Session {
             let planned = writer.plan(planning).await;
             let verb = planned.as_ref().ok().and_then(Option::as_ref).and_then(Writing::verb);
             match writer.run(planned).await {
-                Err(error) if error == concurrent_append() => {}
+                Err(error) if error == concurrent_append() || error == lost_file() => {}
                 outcome => return outcome.map(|rows| (verb, rows)),
             }
             let pause = began.elapsed().mul_f64(rand::random::<f64>() * f64::from(tries.min(8)));
@@ -178,7 +181,7 @@ impl Writer {
         let mut files = Vec::new();
         if let Some(rows) = rows {
             let rows = rows.writing(write.target(), file_schema(&table.schema, &layout))?;
-            files = self.files_of(rows, totals).await?;
+            files = self.files_of(rows, totals, |file| write.hold(from_ref(file))).await?;
             files = self.interrupt.guard(write.secure(&files)).await?;
         }
         let rows = files.iter().map(WrittenFile::rows).sum();
@@ -197,7 +200,12 @@ impl Writer {
     }
 
     /// Runs a query that has a target, and returns the files of its committed slices.
-    pub async fn files_of(&self, rows: Lowered, totals: &mut Totals) -> Result<Vec<WrittenFile>> {
+    pub async fn files_of(
+        &self,
+        rows: Lowered,
+        totals: &mut Totals,
+        on_each: impl Fn(&WrittenFile),
+    ) -> Result<Vec<WrittenFile>> {
         let mut running = self.submit(rows).await?;
         let collecting = async {
             let mut files = Vec::new();
@@ -211,6 +219,7 @@ impl Writer {
                     if files.len() >= FILES_WITH_FINE_ZONES {
                         written.zones = [Zone::around(&written.zones)].into();
                     }
+                    on_each(&written);
                     files.push(written);
                 }
             }

@@ -54,12 +54,10 @@ impl Storage {
         let (manifests, roster) = (self.0.catalog.manifests()?, self.0.roster.borrow());
         let mut locations: BTreeMap<_, _> =
             files.iter().map(|&it| (it, Location::Nowhere)).collect();
-        let tables = self.0.catalog.tables();
         let entries =
-            manifests.tables.iter().flat_map(|(&id, it)| it.entries().map(move |e| (id, e)));
+            manifests.tables.values().flat_map(|it| it.entries().map(move |e| (&it.name, e)));
         for (table, entry) in entries.filter(|(_, entry)| files.contains(&entry.id)) {
-            let table = tables.iter().find(|it| it.id == table);
-            let location = entry.id.location(table.map_or("dropped", |it| &it.definition.name));
+            let location = entry.id.location(table);
             let mut away = holders_of(entry, &manifests, &roster);
             away.retain(|holder| !answered.contains_key(&holder.disk));
             let (replaced, silent): (Vec<_>, Vec<_>) = away.iter().partition(|holder| {

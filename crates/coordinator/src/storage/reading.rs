@@ -51,30 +51,45 @@ impl StoredFiles for Storage {
     fn count(&self, table: &Table) -> Result<FileCounts> {
         let manifests = self.0.catalog.manifests()?;
         let manifest = manifest_of(&manifests, table)?;
-        let (copies, roster) = (manifest.layout.copies, self.0.roster.borrow());
-        let zones = copies.min(count_zones(roster.writable().iter().map(Arc::as_ref)));
-        let has_zones = roster.members.values().any(|member| member.holder.zone.is_some());
-        let short = |entry: &&Entry| {
-            let members = entry.holders.iter().filter_map(|disk| roster.members.get(disk));
-            let serving = members.filter(|it| it.serves()).map(|it| &*it.holder);
-            serving.clone().count() < copies || has_zones && count_zones(serving) < zones
-        };
         Ok(FileCounts {
             files: manifest.files().count() as u64,
-            under_replicated: manifest.files().filter(short).count() as u64,
-            copies: Some(copies as u64),
+            copies: Some(manifest.layout.copies as u64),
             bytes: Some(manifest.files().map(|entry| entry.description.size).sum()),
+            ..FileCounts::default()
         })
+    }
+
+    fn under_replicated(&self) -> Result<BTreeMap<String, u64>> {
+        let members = self.record_disks()?;
+        if members.values().any(|member| !member.serves()) {
+            self.list_open_writes()?;
+        }
+        let (manifests, writable) =
+            (self.0.catalog.manifests()?, self.0.roster.borrow().writable());
+        let zones = count_zones(writable.iter().map(Arc::as_ref));
+        let has_zones = members.values().any(|member| member.holder.zone.is_some());
+        let mut counts = BTreeMap::new();
+        for manifest in manifests.tables.values() {
+            let copies = manifest.layout.copies;
+            let is_short = |entry: &&Entry| {
+                let holders = entry.holders.iter().filter_map(|disk| members.get(disk));
+                let serving = holders.filter(|it| it.serves()).map(|it| &*it.holder);
+                match serving.clone().count() {
+                    // A table that has lost a file can be dropped, and must then stop counting.
+                    0 => entry.replaced.or(manifest.dropped).is_none(),
+                    left => left < copies || has_zones && count_zones(serving) < zones.min(copies),
+                }
+            };
+            let short = manifest.entries().filter(is_short).count() as u64;
+            if short > 0 {
+                *counts.entry(manifest.name.clone()).or_default() += short;
+            }
+        }
+        Ok(counts)
     }
 }
 
 impl Storage {
-    /// Of all tables, as far as the catalog can be read.
-    pub fn under_replicated(&self) -> u64 {
-        let tables = self.0.catalog.tables().into_iter().filter(|it| it.definition.is_stored());
-        tables.filter_map(|table| self.count(&table).ok()).map(|it| it.under_replicated).sum()
-    }
-
     /// Returns once enough disks have spoken for the catalog to be believed.
     pub(super) async fn await_disks(&self) -> Result<()> {
         if self.0.driver.whereabouts.reporting_since().is_none() {

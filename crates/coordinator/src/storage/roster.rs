@@ -4,13 +4,16 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use pivotwell_protocol::{Bytes, DiskId, Holder, Mount, Stamp};
+use pivotwell_protocol::{Bytes, DiskId, Holder, Mount, Result, Stamp};
 use pivotwell_sql::system::{WorkerRow, WorkerState};
 
 use super::Storage;
 
 const LOOK_INTERVAL: Duration = Duration::from_millis(20);
 const LOOK_INTERVAL_A_WORKER: Duration = Duration::from_micros(200);
+
+/// One answer may just be late. A disk that has missed so many has failed.
+pub(super) const MOST_MISSED_INVENTORIES: u32 = 2;
 
 /// Every disk that has joined this coordinator.
 #[derive(Default)]
@@ -26,7 +29,14 @@ pub(super) struct Member {
     pub run: u64,
     /// Its worker is connected, and not silent.
     pub live: bool,
+    /// Its worker is connected, and silent.
+    pub silent: bool,
     pub draining: bool,
+    /// In how many rounds in a row its live worker has given no inventory.
+    pub inventories_missed: u32,
+    /// How often it has begun a run or stopped serving, and of how many of these the catalog knows.
+    pub changes: u64,
+    pub changes_recorded: u64,
     /// The catalog lists no copy that was missing when this run of its worker began.
     pub reconciled: bool,
     /// It remembers this commit, and the catalog does not.
@@ -58,15 +68,20 @@ impl Roster {
 
     /// Says whether anything has changed.
     fn follow(&mut self, workers: Vec<WorkerRow>) -> bool {
-        let live = workers.into_iter().filter(|worker| worker.state != WorkerState::Silent);
-        let mut live: BTreeMap<_, _> = live.map(|worker| (worker.disk.id, worker)).collect();
+        let (silent, mut live): (BTreeMap<_, _>, BTreeMap<_, _>) = (workers.into_iter())
+            .map(|worker| (worker.disk.id, worker))
+            .partition(|(_, worker)| worker.state == WorkerState::Silent);
         let before = self.version;
         for (disk, member) in &mut self.members {
             let worker = live.get(disk);
+            member.silent = worker.is_none() && silent.contains_key(disk);
             if worker.is_none_or(|worker| worker.disk.run == member.run) {
                 let now =
                     (worker.is_some(), worker.is_some_and(|it| it.state == WorkerState::Draining));
                 self.version += u64::from(now != (member.live, member.draining));
+                if member.live && worker.is_none() {
+                    (member.changes, member.inventories_missed) = (member.changes + 1, 0);
+                }
                 (member.live, member.draining) = now;
                 if live.remove(disk).is_none() {
                     member.missed_since.get_or_insert_with(Instant::now);
@@ -79,7 +94,11 @@ impl Roster {
                 holder: Arc::new(Holder { disk, name, address, zone }),
                 run: mount.run,
                 live: true,
+                silent: false,
                 draining: false,
+                inventories_missed: 0,
+                changes: earlier.map_or(0, |it| it.changes) + 1,
+                changes_recorded: 0,
                 reconciled: false,
                 ahead: earlier.and_then(|it| it.ahead),
                 missed_since: Some(
@@ -99,7 +118,11 @@ impl Roster {
 
 impl Member {
     pub fn serves(&self) -> bool {
-        self.live && self.reconciled
+        self.live && self.reconciled && !self.has_failed()
+    }
+
+    pub fn has_failed(&self) -> bool {
+        self.inventories_missed >= MOST_MISSED_INVENTORIES
     }
 
     pub fn is_heard(&self) -> bool {
@@ -109,6 +132,7 @@ impl Member {
     fn state(&self) -> WorkerState {
         match self {
             Self { ahead: Some(_), .. } => WorkerState::Ahead,
+            _ if self.has_failed() && !self.retiring => WorkerState::DiskFailed,
             Self { reconciled: false, .. } => WorkerState::Joining,
             Self { retiring: true, files: 0, .. } => WorkerState::Retired,
             Self { retiring: true, .. } => WorkerState::Retiring,
@@ -133,6 +157,24 @@ impl Storage {
             self.0.round_wanted.notify_one();
         }
         workers
+    }
+
+    /// Tells the catalog which disks have changed, so that no write commits on what it saw of them
+    /// before. Returns the members, as of which that holds.
+    pub(super) fn record_disks(&self) -> Result<BTreeMap<DiskId, Member>> {
+        let members = self.0.roster.borrow().members.clone();
+        let changed = members.values().filter(|it| it.changes > it.changes_recorded);
+        let changed: Vec<_> = changed.map(|member| member.holder.clone()).collect();
+        if !changed.is_empty() {
+            self.0.catalog.note_changes_of(&changed)?;
+            self.0.roster.send_modify(|roster| {
+                for (disk, member) in &mut roster.members {
+                    let recorded = members.get(disk).map_or(0, |it| it.changes);
+                    member.changes_recorded = member.changes_recorded.max(recorded);
+                }
+            });
+        }
+        Ok(members)
     }
 
     /// The rows of `system.workers`.

@@ -2,7 +2,8 @@
 //!
 //! The order of the reads is what makes a round safe beside writes:
 //!
-//! 1. The revision. Only a copy that was listed by then can be missed.
+//! 1. The revision, once the catalog knows which disks have changed. Only a copy that was listed by
+//!    then can be missed, and none is listed later on the strength of an earlier run.
 //! 2. The inventories.
 //! 3. The epochs. A write that had ended by then cannot commit later.
 //! 4. The manifests. A file of such a write that is in none of them is an orphan.
@@ -12,15 +13,16 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use futures::future::join_all;
-use pivotwell_catalog::{Entry, Manifests, Relisting};
+use pivotwell_catalog::{Entry, Manifests, Relisting, is_uncommitted};
 use pivotwell_keeper::{DiskState, Epochs, Fate, FileState, Plan, Presence, Survey, Transfer};
 use pivotwell_protocol::{
-    DiskId, File, FileId, FileReply, FileRequest, Holder, Inventory, Result, Stamp, Urgency,
+    DiskId, Error, File, FileId, FileReply, FileRequest, Holder, Inventory, Result, SqlState,
+    Stamp, Urgency,
 };
 
 use super::Storage;
 use super::reading::file_of;
-use super::roster::Member;
+use super::roster::{MOST_MISSED_INVENTORIES, Member};
 
 /// Between rounds, when nothing asks for one and when something does. A large cluster takes longer.
 const IDLE: Pause = Pause { least: Duration::from_secs(1), a_disk_micros: 10_000, costs: 20 };
@@ -43,6 +45,8 @@ struct Asked {
     underway: BTreeSet<Transfer>,
     members: BTreeMap<DiskId, Member>,
     inventories: BTreeMap<DiskId, Inventory>,
+    /// Their workers have said that they cannot list them.
+    unreadable: BTreeSet<DiskId>,
 }
 
 /// What is left to do once the catalog has been changed.
@@ -83,22 +87,27 @@ impl Storage {
     /// Returns how long it computed for.
     async fn round(&self) -> Result<Duration> {
         let keeper = self.is_keeper();
-        let revision = self.blocking(move |storage| storage.prepare_round(keeper)).await?;
-        let members = self.0.roster.borrow().members.clone();
+        let preparing = self.blocking(move |storage| {
+            let members = storage.record_disks()?;
+            storage.list_open_writes()?;
+            Ok((members, storage.prepare_round(keeper)?))
+        });
+        let (members, revision) = preparing.await?;
         let underway = self.0.underway.lock().clone();
-        let asking = members.iter().filter(|(_, member)| member.live).map(
-            async |(&disk, member)| match self
-                .0
-                .workers
-                .ask(&member.holder, FileRequest::Inventory { fence: keeper })
-                .await
-            {
-                Ok(FileReply::Inventory(inventory)) => Some((disk, inventory)),
-                _ => None,
-            },
-        );
-        let inventories = join_all(asking).await.into_iter().flatten().collect();
-        let asked = Asked { keeper, revision, underway, members, inventories };
+        let request = FileRequest::Inventory { fence: keeper };
+        let asking =
+            members.iter().filter(|(_, member)| member.live).map(async |(&disk, member)| {
+                (disk, self.0.workers.ask(&member.holder, request.clone()).await)
+            });
+        let (mut inventories, mut unreadable) = (BTreeMap::new(), BTreeSet::new());
+        for (disk, answer) in join_all(asking).await {
+            match answer {
+                Ok(FileReply::Inventory(inventory)) => drop(inventories.insert(disk, inventory)),
+                Err(error) if says_nothing_of_the_disk(&error) => {}
+                _ => drop(unreadable.insert(disk)),
+            }
+        }
+        let asked = Asked { keeper, revision, underway, members, inventories, unreadable };
         let began = Instant::now();
         let Errands { stamp, calls, transfers, more } =
             self.blocking(|it| it.decide(asked)).await?;
@@ -155,6 +164,19 @@ impl Storage {
                 let Some(inventory) = asked.inventories.get(disk).filter(|_| same_run) else {
                     member.missed_since.get_or_insert_with(Instant::now);
                     member.ahead.take_if(|stamp| epochs.know(*stamp));
+                    let before = asked.members.get(disk);
+                    let stayed = before.is_some_and(|it| it.live && it.changes == member.changes);
+                    if stayed && !member.has_failed() {
+                        member.inventories_missed = match asked.unreadable.contains(disk) {
+                            true => MOST_MISSED_INVENTORIES,
+                            false => member.inventories_missed + 1,
+                        };
+                        if member.has_failed() {
+                            tracing::error!(worker = member.holder.name, "a disk has failed");
+                            member.changes += 1;
+                            roster.version += 1;
+                        }
+                    }
                     continue;
                 };
                 let ahead = inventory.stamp.filter(|&stamp| !epochs.know(stamp));
@@ -162,7 +184,8 @@ impl Storage {
                     let worker = &member.holder.name;
                     tracing::error!(worker, "the catalog is older than this worker's files");
                 }
-                (member.ahead, member.missed_since) = (ahead, None);
+                roster.version += u64::from(member.has_failed());
+                (member.ahead, member.missed_since, member.inventories_missed) = (ahead, None, 0);
             }
             let current = |disk: &DiskId| asked.members[disk].run == roster.members[disk].run;
             asked.inventories.retain(|disk, _| current(disk));
@@ -172,8 +195,7 @@ impl Storage {
 
     fn note_reconciled(&self, asked: &Asked, manifests: &Manifests) {
         let mut held = BTreeMap::<DiskId, (u64, _)>::new();
-        let tables = manifests.tables.values().filter(|manifest| manifest.dropped.is_none());
-        for entry in tables.flat_map(|manifest| manifest.files()) {
+        for entry in manifests.tables.values().flat_map(|manifest| manifest.entries()) {
             for &disk in &entry.holders {
                 let (files, bytes) = held.entry(disk).or_default();
                 (*files, *bytes) = (*files + 1, entry.description.size + *bytes);
@@ -195,7 +217,7 @@ impl Storage {
 
     /// Takes the copies out of the inventories.
     fn disk_states(&self, asked: &mut Asked, manifests: &Manifests) -> BTreeMap<DiskId, DiskState> {
-        let Asked { members, inventories, .. } = asked;
+        let Asked { members, inventories, unreadable, .. } = asked;
         let in_use: BTreeSet<_> =
             inventories.keys().map(|it| members[it].holder.name.clone()).collect();
         let all: BTreeSet<_> = members.keys().chain(manifests.disks.keys()).collect();
@@ -209,6 +231,7 @@ impl Storage {
                 }
                 // Its worker has come back with another disk.
                 None if name.is_some_and(|name| in_use.contains(name)) => Presence::Gone,
+                None if unreadable.contains(disk) => Presence::Gone,
                 None if missed_since.elapsed() < self.0.repair_after => Presence::Away,
                 None => Presence::Gone,
             };
@@ -261,12 +284,10 @@ impl Storage {
         entries: &[(i64, &Entry)],
         manifests: &Manifests,
     ) -> Vec<(Transfer, Arc<Holder>, Arc<File>)> {
-        let tables = self.0.catalog.tables();
-        let names: BTreeMap<_, _> = tables.iter().map(|it| (it.id, &it.definition.name)).collect();
         let roster = self.0.roster.borrow();
         let routes = plan.transfers.iter().filter_map(|&(position, transfer)| {
             let (table, entry) = entries[position];
-            let mut file = file_of(names.get(&table)?, entry, manifests, &roster);
+            let mut file = file_of(&manifests.tables.get(&table)?.name, entry, manifests, &roster);
             file.stored.as_mut()?.holders.sort_by_key(|holder| holder.disk != transfer.source);
             Some((transfer, roster.members.get(&transfer.target)?.holder.clone(), Arc::new(file)))
         });
@@ -337,6 +358,11 @@ impl Call {
     }
 }
 
+/// The worker did not answer, or has another disk now.
+fn says_nothing_of_the_disk(error: &Error) -> bool {
+    [SqlState::CONNECTION_FAILURE, SqlState::UNDEFINED_FILE].contains(&error.state)
+}
+
 /// Every file that the catalog knows, with its table. `revision` is from before the disks were asked.
 fn file_states<'a>(
     manifests: &'a Manifests,
@@ -351,8 +377,9 @@ fn file_states<'a>(
                 size: entry.description.size,
                 copies: manifest.layout.copies,
                 holders: &entry.holders,
-                tended: entry.changed <= revision && entry.replaced.or(manifest.dropped).is_none(),
-                released: entry.changed <= oldest_read,
+                tended: entry.changed <= revision,
+                // A write may yet commit with the holders that it knows of.
+                released: entry.changed <= oldest_read && !is_uncommitted(table),
             };
             ((table, entry), state)
         })

@@ -3,6 +3,8 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use pivotwell_catalog::is_uncommitted;
+use pivotwell_keeper::Fate;
 use pivotwell_protocol::{Error, Result, SqlState};
 
 use super::Storage;
@@ -36,16 +38,22 @@ impl Storage {
             catalog.close_silent_epochs(own, SILENT_COORDINATOR)?;
         }
         // Only a query's first owner pins its files.
-        if catalog.roll()?.has_query_in_transit() {
-            return Ok(manifests.revision);
-        }
+        let has_all_pins = !catalog.roll()?.has_query_in_transit();
         for (&table, manifest) in &manifests.tables {
             let oldest_read = epochs.oldest_read(table);
-            let unread = |since: Option<u64>| since.is_some_and(|since| since <= oldest_read);
-            if unread(manifest.dropped) {
-                catalog.purge_table(table)?;
-            } else if manifest.entries().any(|entry| unread(entry.replaced)) {
-                catalog.purge_replaced(table, oldest_read)?;
+            let is_spent = |entry| manifests.is_spent(manifest, entry, oldest_read);
+            let has_spent = match manifest.entries().next() {
+                Some(first) if is_uncommitted(table) => {
+                    if epochs.fate(first.id) != Fate::Wait {
+                        catalog.release(first.id.write)?;
+                    }
+                    false
+                }
+                Some(_) => has_all_pins && manifest.entries().any(is_spent),
+                None => manifest.dropped.is_some_and(|at| at <= oldest_read),
+            };
+            if has_spent {
+                catalog.purge(table, oldest_read)?;
             }
         }
         Ok(catalog.manifests()?.revision)

@@ -2,72 +2,112 @@
 //!
 //! 1. Each holder is asked whether it still has its copies, since a long write outlives disks. Those
 //!    that are gone are made again.
-//! 2. The catalog commits.
+//! 2. The catalog commits, unless something has happened to a holder since. Then step 1 is repeated.
 //! 3. The holders and most other disks are told of the commit, so that no older catalog can take the files for orphans.
 //!
 //! Only then is the client answered. A write that ends in any other way leaves only orphans.
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt, stream};
-use pivotwell_catalog::Change;
+use pivotwell_catalog::{Change, Checked, Manifests, disks_changed};
 use pivotwell_protocol::{
     DiskId, Error, File, FileId, FileReply, FileRequest, Holder, Result, SqlState, Stored,
     TableTarget, Target, Tenure, Urgency, WriteId, WrittenFile, around, take_apart,
 };
 
 use super::Storage;
+use super::reading::holders_of;
 use super::roster::{Member, Roster};
 
-/// A write waits this long for a worker that it cannot do without, and this long if there is none.
+/// A write waits this long for a worker that it cannot do without. It waits longer for one that is
+/// still connected, and if there is none at all.
 const FOR_A_WORKER: Duration = Duration::from_secs(15);
-const FOR_ANY_WORKER: Duration = Duration::from_secs(45);
+const FOR_A_SILENT_WORKER: Duration = Duration::from_secs(45);
+/// A try counts as no longer than this, since the coordinator itself may have stood still.
+const LONGEST_TRY: Duration = Duration::from_secs(5);
 /// When most workers are missed at once, the first to return must not be given all of a write.
 const FOR_MOST_WORKERS: Duration = Duration::from_secs(2);
 const BETWEEN_TRIES: Duration = Duration::from_millis(100);
 const COPIES_AT_ONCE: usize = 32;
-/// How many disks are asked to take a copy before the write gives up.
-const DISKS_TRIED: usize = 8;
 
 /// While it lives, nobody deletes its files.
 pub struct Write {
     storage: Storage,
     target: TableTarget,
+    /// The catalog's revision before the copies were last looked at.
+    checked_at: AtomicU64,
+}
+
+/// The files of an open write that the catalog has yet to be told of.
+#[derive(Clone)]
+pub(super) struct Unlisted {
+    target: TableTarget,
+    files: Vec<WrittenFile>,
+}
+
+/// No table has the file yet, so no data is lost with it.
+pub fn lost_file() -> Error {
+    Error::new(SqlState::SERIALIZATION_FAILURE, "the write has lost every copy of a new file")
+        .with_hint("Nodes failed during the write. Nothing has changed: run it again.")
 }
 
 impl Storage {
     /// Fails if there are too few workers for `copies`.
     pub async fn begin_write(&self, table: &str, copies: usize) -> Result<Write> {
         self.await_disks().await?;
-        let began = Instant::now();
-        while self.0.roster.borrow().is_worth_a_wait(copies, began.elapsed()) {
+        let mut waited = Duration::ZERO;
+        while self.0.roster.borrow().is_worth_a_wait(copies, waited) {
             tokio::time::sleep(BETWEEN_TRIES).await;
+            waited += BETWEEN_TRIES;
         }
-        let disks = self.0.roster.borrow().writable();
-        if disks.len() < copies {
-            return Err(too_few_workers(table, copies, disks.len()));
+        let active = self.0.roster.borrow().writable().len();
+        if active < copies {
+            return Err(too_few_workers(table, copies, active));
         }
         let mut writes = self.0.writes.lock();
         let write = WriteId { epoch: writes.epoch, number: writes.next };
+        let target = TableTarget { write, table: table.to_owned(), copies };
         writes.next += 1;
-        writes.open.insert(write.number);
-        let target = TableTarget { write, table: table.to_owned(), copies, disks };
-        Ok(Write { storage: self.clone(), target })
+        writes.open.insert(write.number, Unlisted { target: target.clone(), files: Vec::new() });
+        Ok(Write { storage: self.clone(), target, checked_at: AtomicU64::new(0) })
+    }
+
+    /// Has the catalog list the files that have been [held](Write::hold) since the last call.
+    pub(super) fn list_open_writes(&self) -> Result<()> {
+        let open = self.0.writes.lock().open.clone();
+        for Unlisted { target, files } in open.into_values().filter(|it| !it.files.is_empty()) {
+            self.0.catalog.hold(target.write, (&target.table, target.copies), &files)?;
+            let listed: HashSet<_> = files.iter().map(|it| &it.file.stored).collect();
+            if let Some(write) = self.0.writes.lock().open.get_mut(&target.write.number) {
+                write.files.retain(|it| !listed.contains(&it.file.stored));
+            }
+        }
+        Ok(())
     }
 }
 
 impl Roster {
+    /// How long a write waits for a worker that it cannot do without.
+    fn patience(&self) -> Duration {
+        match self.writable().is_empty() || self.members.values().any(|member| member.silent) {
+            true => FOR_A_SILENT_WORKER,
+            false => FOR_A_WORKER,
+        }
+    }
+
     /// Whether a write that has `waited` so long had better not begin yet.
     fn is_worth_a_wait(&self, copies: usize, waited: Duration) -> bool {
-        let is_expected =
-            |it: &&Member| it.missed_since.is_none_or(|at| at.elapsed() < FOR_A_WORKER);
+        let is_expected = |it: &&Member| {
+            it.silent || it.missed_since.is_none_or(|at| at.elapsed() < FOR_A_WORKER)
+        };
         let expected = self.members.values().filter(|it| !it.retiring).filter(is_expected).count();
         match self.writable().len() {
-            0 => waited < FOR_ANY_WORKER,
-            few if few < copies && expected >= copies => waited < FOR_A_WORKER,
+            few if few == 0 || few < copies && expected >= copies => waited < self.patience(),
             some => (some < copies || 2 * some < expected) && waited < FOR_MOST_WORKERS,
         }
     }
@@ -78,73 +118,166 @@ impl Write {
         Target::Table(self.target.clone())
     }
 
+    /// From the next round until the write ends, these files are repaired, moved and counted as a
+    /// table's are. Most writes have committed by then.
+    pub fn hold(&self, files: &[WrittenFile]) {
+        let (WriteId { epoch, number }, mut writes) =
+            (self.target.write, self.storage.0.writes.lock());
+        if writes.epoch == epoch {
+            writes.open.entry(number).and_modify(|it| it.files.extend_from_slice(files));
+        }
+    }
+
+    /// What its commit may rest on, as of the last [`Self::secure`].
+    pub fn checked(&self) -> Checked {
+        Checked { write: self.target.write, revision: self.checked_at.load(Relaxed) }
+    }
+
     /// Makes sure that each file has its copies now. It changes no table, so it may be interrupted.
+    /// After [`lost_file`] the write can only start over.
     pub async fn secure(&self, files: &[WrittenFile]) -> Result<Vec<WrittenFile>> {
-        let began = Instant::now();
+        let (mut secured, mut waited) = (files.to_vec(), Duration::ZERO);
         loop {
-            let mut secured = files.to_vec();
+            let began = Instant::now();
             let Err(error) = self.try_to_secure(&mut secured).await else { return Ok(secured) };
-            let is_alone = self.storage.0.roster.borrow().writable().is_empty();
-            let is_final =
-                [SqlState::DISK_FULL, SqlState::SERIALIZATION_FAILURE].contains(&error.state);
-            if is_final || began.elapsed() > if is_alone { FOR_ANY_WORKER } else { FOR_A_WORKER } {
+            let is_late = waited > self.storage.0.roster.borrow().patience();
+            if error == lost_file() || is_late && error.state == SqlState::IO_ERROR {
+                return Err(self.excuse_loss().await);
+            } else if is_late || error.state == SqlState::DISK_FULL {
                 return Err(error);
             }
             tokio::time::sleep(BETWEEN_TRIES).await;
+            waited += began.elapsed().min(LONGEST_TRY);
         }
     }
 
+    /// A write whose coordinator was given up stays so, and does not start over.
+    async fn excuse_loss(&self) -> Error {
+        match self.storage.blocking(Storage::report).await {
+            Ok(()) if self.storage.epoch() == self.target.write.epoch => lost_file(),
+            Ok(()) => lost_file().with_detail("Its coordinator was silent for too long."),
+            Err(error) => error,
+        }
+    }
+
+    /// If it fails, each file is left with every disk that may have it.
     async fn try_to_secure(&self, files: &mut [WrittenFile]) -> Result<()> {
-        let asking = by_holder(files).into_values().map(async |(holder, ids)| {
-            let live = self.storage.0.roster.borrow().members.get(&holder.disk).cloned();
-            let lacking = match live.filter(|member| member.live) {
-                Some(member) => {
-                    self.ask(&member.holder, FileRequest::Lacks(ids.clone())).await.ok()
-                }
-                None => None,
-            };
-            let lacking = if let Some(FileReply::Lacking(some)) = lacking { some } else { ids };
-            lacking.into_iter().map(move |id| (id, holder.disk))
+        let reading = self.storage.blocking(|storage| {
+            storage.record_disks()?;
+            storage.0.catalog.refresh()?;
+            storage.0.catalog.manifests()
         });
-        let lost: HashSet<_> = join_all(asking).await.into_iter().flatten().collect();
-        let mut short = Vec::new();
-        for written in files {
-            let before = Arc::new(written.file.clone());
-            let Some(stored) = &mut written.file.stored else { continue };
-            stored.holders.retain(|holder| !lost.contains(&(stored.id, holder.disk)));
+        let manifests = reading.await?;
+        self.follow_repairs(files, &manifests);
+        let asking = by_holder(files)
+            .into_values()
+            .map(async |(holder, ids)| (holder.disk, self.lacking(&holder, ids).await));
+        let answers: BTreeMap<_, _> = join_all(asking).await.into_iter().collect();
+        let stays = |it: &Arc<Holder>| manifests.disks.get(&it.disk).is_some_and(|it| !it.retiring);
+        let mut disks = self.storage.0.roster.borrow().writable();
+        disks.retain(stays);
+        let (mut secured, mut short) = (files.to_vec(), Vec::new());
+        for written in &mut secured {
+            let mut source = written.file.clone();
+            let Some((stored, from)) = written.file.stored.as_mut().zip(source.stored.as_mut())
+            else {
+                continue;
+            };
+            let has = |it: &Arc<Holder>| Some(!answers[&it.disk].as_ref()?.contains(&from.id));
+            if stored.holders.iter().all(|it| has(it) == Some(false)) {
+                return Err(lost_file());
+            }
+            stored.holders.retain(|it| has(it) == Some(true));
+            from.holders.clone_from(&stored.holders);
+            if stored.holders.is_empty() {
+                let message = format!("no copy of {} can be reached", source.location);
+                return Err(Error::new(SqlState::IO_ERROR, message));
+            }
+            stored.holders.retain(stays);
             if stored.holders.len() < self.target.copies {
-                short.push(self.copy_again(before, stored));
+                short.push(self.copy_again(source.into(), stored, &disks));
             }
         }
-        stream::iter(short).buffer_unordered(COPIES_AT_ONCE).try_collect().await
+        stream::iter(short).buffer_unordered(COPIES_AT_ONCE).try_collect::<()>().await?;
+        files.clone_from_slice(&secured);
+        self.checked_at.store(manifests.revision, Relaxed);
+        Ok(())
     }
 
-    async fn copy_again(&self, file: Arc<File>, stored: &mut Stored) -> Result<()> {
-        let TableTarget { table, copies, .. } = &self.target;
-        let mut disks = self.storage.0.roster.borrow().writable();
-        let mut failure = too_few_workers(table, *copies, disks.len());
-        disks.retain(|disk| stored.holders.iter().all(|holder| holder.disk != disk.disk));
-        let mut candidates = match stored.holders.first() {
-            Some(holder) => around(holder, &disks, stored.id.part as usize),
-            None => disks,
+    /// Adds the holders that the keeper has given to its files.
+    fn follow_repairs(&self, files: &mut [WrittenFile], manifests: &Manifests) {
+        let held: HashMap<_, _> =
+            manifests.held_for(self.target.write).map(|entry| (entry.id, entry)).collect();
+        let roster = self.storage.0.roster.borrow();
+        for stored in files.iter_mut().filter_map(|written| written.file.stored.as_mut()) {
+            let listed = held.get(&stored.id).map(|it| holders_of(it, manifests, &roster));
+            let mut seen = HashSet::new();
+            stored.holders.splice(..0, listed.unwrap_or_default());
+            stored.holders.retain(|holder| seen.insert(holder.disk));
+            for holder in &mut stored.holders {
+                *holder =
+                    roster.members.get(&holder.disk).map_or(&*holder, |it| &it.holder).clone();
+            }
+        }
+    }
+
+    /// Those of `files` of which the disk has no good copy. `None` if it does not say.
+    async fn lacking(&self, holder: &Holder, files: Vec<FileId>) -> Option<HashSet<FileId>> {
+        let (is_live, is_replaced) = {
+            let members = &self.storage.0.roster.borrow().members;
+            let is_live = members.get(&holder.disk).is_some_and(|it| it.live && !it.has_failed());
+            (
+                is_live,
+                !is_live && members.values().any(|it| it.live && it.holder.name == holder.name),
+            )
         };
-        for _ in 0..DISKS_TRIED + copies {
-            let Some(disk) = take_apart(&mut candidates, &stored.holders) else { break };
-            let request = FileRequest::Keep { file: file.clone(), urgency: Urgency::Statement };
+        if !is_live {
+            return is_replaced.then(|| files.into_iter().collect());
+        }
+        match self.ask(holder, FileRequest::Lacks(files)).await {
+            Ok(FileReply::Lacking(some)) => Some(some.into_iter().collect()),
+            _ => None,
+        }
+    }
+
+    /// Gives `stored` more holders among `disks`, from those that `source` names.
+    async fn copy_again(
+        &self,
+        source: Arc<File>,
+        stored: &mut Stored,
+        disks: &[Arc<Holder>],
+    ) -> Result<()> {
+        let TableTarget { table, copies, .. } = &self.target;
+        let (mut failure, mut failures) = (too_few_workers(table, *copies, disks.len()), 0);
+        let mut candidates = match stored.holders.first() {
+            Some(holder) => around(holder, disks, stored.id.part as usize),
+            None => disks.to_vec(),
+        };
+        candidates.retain(|disk| stored.holders.iter().all(|holder| holder.disk != disk.disk));
+        while let Some(disk) = take_apart(&mut candidates, &stored.holders) {
+            // A disk that has fallen silent since is not waited for.
+            if !self.storage.0.roster.borrow().serves(disk.disk) {
+                failures += 1;
+                continue;
+            }
+            let request = FileRequest::Keep { file: source.clone(), urgency: Urgency::Statement };
             match self.ask(&disk, request).await {
                 Ok(_) => stored.holders.push(disk),
-                Err(error) if error.state == SqlState::CONNECTION_FAILURE => {}
-                Err(error) => failure = error,
+                Err(error) if error.state == SqlState::DISK_FULL && failures == 0 => {
+                    failure = error
+                }
+                Err(error) => {
+                    tracing::warn!(worker = disk.name, %error, "a copy could not be made");
+                    failures += 1;
+                    failure = too_few_workers(table, *copies, disks.len())
+                        .with_detail(format!("{}: {error}.", disk.name));
+                }
             }
             if stored.holders.len() == *copies {
                 return Ok(());
             }
         }
-        // No table has the file yet, so no data is lost with it.
-        if failure.state == SqlState::DATA_CORRUPTED {
-            failure.state = SqlState::SERIALIZATION_FAILURE;
-        }
-        Err(failure.with_hint("Nodes failed during the write. Nothing has changed: run it again."))
+        Err(failure)
     }
 
     /// Goes on to its end, whether or not anyone waits.
@@ -152,17 +285,23 @@ impl Write {
         self,
         tenure: Tenure,
         change: Change,
-        files: Vec<WrittenFile>,
+        mut files: Vec<WrittenFile>,
     ) -> Result<()> {
         let committing = tokio::spawn(async move {
-            let (holders, epoch) =
-                (by_holder(&files).into_keys().collect(), self.target.write.epoch);
-            let committing = self.storage.blocking(move |storage| {
-                storage.check_catalog()?;
-                let grown = |before: &_| pivotwell_sql::tables::grown(before, &change, &files);
-                storage.0.catalog.commit_write(epoch, tenure, &change, &files, grown)
-            });
-            self.storage.witness(committing.await?, holders).await
+            let change = Arc::new(change);
+            let stamp = loop {
+                let (checked, change, listed) = (self.checked(), change.clone(), files.clone());
+                let committing = self.storage.blocking(move |storage| {
+                    storage.check_catalog()?;
+                    let grown = |before: &_| pivotwell_sql::tables::grown(before, &change, &listed);
+                    storage.0.catalog.commit_write(checked, tenure, &change, &listed, grown)
+                });
+                match committing.await {
+                    Err(error) if error == disks_changed() => files = self.secure(&files).await?,
+                    outcome => break outcome?,
+                }
+            };
+            self.storage.witness(stamp, by_holder(&files).into_keys().collect()).await
         });
         committing.await.map_err(Error::internal)?
     }

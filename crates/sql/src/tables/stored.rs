@@ -1,5 +1,6 @@
 //! Stored tables, as SQL sees them: where their files are asked for, and what a write adds.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use arrow::datatypes::{Field, Schema, SchemaRef};
@@ -25,6 +26,10 @@ pub trait StoredFiles: Send + Sync {
 
     /// It may wait for the catalog.
     fn count(&self, table: &Table) -> Result<FileCounts>;
+
+    /// How many files are short of copies, by the name of the table that they are, were or will be
+    /// part of. Names with none are left out. It may wait for the catalog.
+    fn under_replicated(&self) -> Result<BTreeMap<String, u64>>;
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -45,6 +50,12 @@ impl Tables {
     pub(super) fn stored(&self) -> Result<&dyn StoredFiles> {
         let stored = self.0.stored.get().map(Arc::as_ref);
         stored.ok_or_else(|| Error::internal("stored tables are not served here"))
+    }
+
+    pub(crate) async fn under_replicated(&self) -> Result<BTreeMap<String, u64>> {
+        let Some(stored) = self.0.stored.get().cloned() else { return Ok(BTreeMap::new()) };
+        let counting = tokio::task::spawn_blocking(move || stored.under_replicated());
+        counting.await.map_err(Error::internal)?
     }
 
     pub(super) async fn pin_stored(&self, tables: Vec<Arc<Table>>) -> Result<Vec<PinnedTable>> {

@@ -1,0 +1,112 @@
+//! Files that hold no table's rows, and are kept all the same: for a query that began earlier, for
+//! a backup, or for a write that has yet to commit.
+//!
+//! They stay in a manifest until nothing needs them, so they are repaired, moved and counted like
+//! any other. A write's are in a manifest of its own, which has a negative id and was born dropped.
+
+use pivotwell_protocol::{Result, WriteId, WrittenFile};
+
+use super::changes::{add, mark_dropped, touch};
+use super::{Entry, Layout, Manifest, Manifests, REVISION, encode};
+use crate::{Catalog, Transaction, values};
+
+/// The files of so many of the latest backups are kept.
+const BACKUPS_KEPT: u64 = 2;
+
+impl Manifests {
+    /// The files of `write` that have been [held](Catalog::hold).
+    pub fn held_for(&self, write: WriteId) -> impl Iterator<Item = &Entry> {
+        self.tables.get(&manifest_id(write)).into_iter().flat_map(|it| it.entries())
+    }
+
+    /// Whether `entry` of `manifest` was out of its table by `revision`, and is in no kept backup.
+    pub fn is_spent(&self, manifest: &Manifest, entry: &Entry, revision: u64) -> bool {
+        entry.replaced.or(manifest.dropped).is_some_and(|left| {
+            left <= revision
+                && !self.backups.iter().any(|it| *it.start() < left && entry.added <= *it.end())
+        })
+    }
+}
+
+/// Whether the manifest with this id is a write's, and not a table's.
+pub fn is_uncommitted(manifest: i64) -> bool {
+    manifest < 0
+}
+
+fn manifest_id(write: WriteId) -> i64 {
+    (write.epoch.0.wrapping_add(write.number) as i64) | i64::MIN
+}
+
+impl Catalog {
+    /// Lists more files of a write to `table` that is under way. Those that are listed are skipped.
+    pub fn hold(
+        &self,
+        write: WriteId,
+        (table, copies): (&str, usize),
+        files: &[WrittenFile],
+    ) -> Result<()> {
+        let (id, rules) = (manifest_id(write), encode(&Layout::default().rules)?);
+        self.revise(|db, revision| {
+            db.execute(
+                "INSERT INTO stored_tables (id, name, copies, rules, changed, purged, dropped)
+                 VALUES ($1, $2, $3, $4, $5, $5, $5) ON CONFLICT (id) DO NOTHING",
+                &values![id, table, copies, rules, revision],
+            )?;
+            add(db, id, revision, files)?;
+            touch(db, [id], revision)
+        })
+    }
+
+    /// Forgets the files that were [spent](Manifests::is_spent) by `revision`, and then a dropped
+    /// table that has none left. They are orphans from then on.
+    pub fn purge(&self, table: i64, revision: u64) -> Result<()> {
+        self.revise(|db, now| {
+            let left = "coalesce(replaced, (SELECT dropped FROM stored_tables WHERE id = $1))";
+            let sql = format!(
+                "DELETE FROM stored_files WHERE table_id = $1 AND {left} <= $2 AND NOT EXISTS (
+                     SELECT 1 FROM backups
+                     WHERE earliest < {left} AND added <= coalesce(latest, added)
+                 )"
+            );
+            db.execute(&sql, &values![table, revision])?;
+            let sql = "UPDATE stored_tables SET purged = $1, changed = $1 WHERE id = $2";
+            db.execute(sql, &values![now, table])?;
+            let sql = "DELETE FROM stored_tables WHERE id = $1 AND dropped <= $2
+                       AND NOT EXISTS (SELECT 1 FROM stored_files WHERE table_id = $1)";
+            db.execute(sql, &values![table, revision]).map(drop)
+        })
+    }
+
+    /// Forgets the files of a write that has ended without a commit.
+    pub fn release(&self, write: WriteId) -> Result<()> {
+        self.revise(|db, _| release(db, write))
+    }
+}
+
+pub(super) fn release(db: &Transaction, write: WriteId) -> Result<()> {
+    let id = values![manifest_id(write)];
+    if db.execute("DELETE FROM stored_tables WHERE id = $1", &id)? > 0 {
+        db.execute("DELETE FROM stored_files WHERE table_id = $1", &id)?;
+    }
+    Ok(())
+}
+
+/// From now on, keeps every file that a backup could name. Returns what to end it with.
+pub(crate) fn begin_backup(db: &Transaction) -> Result<u64> {
+    let began = db.advance(REVISION, 1)?;
+    // Else a table that was dropped a moment ago would be kept for this backup.
+    mark_dropped(db, began)?;
+    db.execute("INSERT INTO backups VALUES ($1, NULL)", &values![began]).map(|_| began)
+}
+
+/// `revision` is the one that the backup has, unless it failed.
+pub(crate) fn end_backup(db: &Transaction, began: u64, revision: Option<u64>) -> Result<()> {
+    db.advance(REVISION, 1)?;
+    db.execute("DELETE FROM backups WHERE earliest = $1 AND latest IS NULL", &values![began])?;
+    db.execute_each("INSERT INTO backups VALUES ($1, $1)", revision.map(|it| values![it]))?;
+    let sql = "DELETE FROM backups WHERE $1 <= (
+                   SELECT count(*) FROM backups later
+                   WHERE later.latest IS NOT NULL AND later.earliest > backups.earliest
+               )";
+    db.execute(sql, &values![BACKUPS_KEPT]).map(drop)
+}

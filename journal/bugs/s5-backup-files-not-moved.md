@@ -1,0 +1,11 @@
+# s5: the files of the last backup were never moved or repaired
+
+**How it showed.** The holders of merged files were retired and removed. A restored backup could not read its table.
+
+**Cause.** As for p4: a replaced file was not tended, and did not keep a worker from being `retired`.
+
+**Fix.** Every file in a manifest is repaired, moved and counted.
+
+**Tests.** `test_s5_…`, and `test_a_dropped_table_is_kept_for_two_backups_and_counted_meanwhile`.
+
+**Cost.** `stored_files` in `system.workers` now counts such copies too.

@@ -1,0 +1,93 @@
+"""Files that hold no table's rows are repaired, moved and counted too, and so are failed disks."""
+
+import shutil
+import subprocess
+
+import pytest
+
+from harness import disks
+from harness.cluster import wait_until
+from tests.bugs.test_promises import GATED_ROWS, ROWS, stage
+from tests.bugs.test_storage import (
+    catalog_command,
+    holders,
+    restore_and_accept,
+    run,
+    small_cluster,
+)
+
+SHORT = "SELECT name, files_under_replicated FROM system.tables WHERE files_under_replicated > 0"
+
+
+def test_a_dropped_table_is_kept_for_two_backups_and_counted_meanwhile(tmp_path):
+    with small_cluster(tmp_path) as cluster:
+        run(cluster, "CREATE TABLE t AS SELECT 1 AS n")
+        assert catalog_command(cluster, "backup", "--to", tmp_path / "monday.db")
+        run(cluster, "DROP TABLE t")
+        assert catalog_command(cluster, "backup", "--to", tmp_path / "tuesday.db")
+        for worker in cluster.workers:
+            worker.kill()
+            wait_until(lambda: run(cluster, SHORT) == [("(kept files)", 1)], "the loss to show")
+            cluster.restart(worker, empty_disk=True)
+            wait_until(lambda: run(cluster, SHORT) == [], "the repair")
+        restore_and_accept(cluster, tmp_path / "monday.db")
+        assert run(cluster, "SELECT n FROM t") == [(1,)]
+
+        run(cluster, "DROP TABLE t")
+        for _ in range(2):
+            assert catalog_command(cluster, "backup", "--to", tmp_path / "later.db")
+        wait_until(lambda: not holders(cluster), "its files to go")
+
+
+def test_the_files_of_an_open_write_are_counted_and_repaired(tmp_path):
+    with stage(tmp_path, workers=2) as it:
+        writing, both = it.hold_long_insert(copies=2)
+        for worker in both:
+            worker.kill()
+            wait_until(lambda: it.run(SHORT) == [("t", 1)], "the loss to show")
+            it.cluster.restart(worker, empty_disk=True)
+            it.await_copies()
+        it.release()
+        assert writing.result() == []
+        assert it.run("SELECT count(n + 0) FROM t") == [(ROWS + GATED_ROWS,)]
+        assert it.run("SELECT 1 FROM system.queries WHERE state = 'failed'") == []
+
+
+@pytest.mark.parametrize("fault", ["emptied", "retired"])
+def test_a_write_of_one_copy_outlives_its_holder(tmp_path, fault):
+    with stage(tmp_path, workers=2) as it:
+        writing, (holder,) = it.hold_long_insert(copies=1)
+        if fault == "retired":
+            assert it.run(f"ALTER WORKER '{holder.name}' RETIRE") == []
+            wait_until(lambda: disks.worker_states(it.cluster)[holder.name] == "retired", "it")
+        it.cluster.restart(holder, empty_disk=True)
+        it.release()
+        assert writing.result() == []
+        assert it.run("SELECT count(n + 0) FROM t") == [(ROWS + GATED_ROWS,)]
+
+
+def test_a_second_worker_on_a_folder_exits_and_touches_nothing(tmp_path):
+    with small_cluster(tmp_path, workers=1) as cluster:
+        (worker,) = cluster.workers
+        draft = worker.dir / "tables" / "drafts" / "being-written"
+        draft.touch()
+        command = list(worker.command)
+        command[command.index("--listen") + 1] = "127.0.0.1:0"
+        second = subprocess.run(command, capture_output=True, text=True, timeout=60)
+        assert second.returncode != 0 and "in use by another worker" in second.stderr
+        assert draft.exists()
+
+
+def test_a_failed_disk_is_shown_and_given_nothing_until_it_is_back(tmp_path):
+    with small_cluster(tmp_path, workers=3) as cluster:
+        run(cluster, "CREATE TABLE t AS SELECT 1 AS n")
+        worker = holders(cluster)[0]
+        folder = worker.dir / "tables"
+        shutil.rmtree(folder)
+        folder.write_text("")
+        wait_until(lambda: disks.worker_states(cluster)[worker.name] == "disk failed", "the news")
+        run(cluster, "INSERT INTO t VALUES (2)")
+        wait_until(lambda: run(cluster, SHORT) == [], "the repair")
+        folder.unlink()
+        wait_until(lambda: disks.worker_states(cluster)[worker.name] == "active", "its return")
+        assert run(cluster, "SELECT n FROM t ORDER BY n") == [(1,), (2,)]
