@@ -368,6 +368,22 @@ def test_a_file_with_no_reachable_copy_is_named(loaded):
     check(loaded)
 
 
+def test_a_read_and_a_write_wait_30_s_for_all_holders(tmp_path):
+    with Cluster(tmp_path, workers=3, slots=1) as cluster:
+        run(cluster, "CREATE TABLE t AS SELECT 1 AS n; CREATE TABLE u (n INT)")
+        holders = [worker for worker in cluster.workers if disks.copies_on(worker)]
+        waits = "SELECT 1 FROM system.queries WHERE waiting_for LIKE 'a stored file%'"
+        with concurrent.futures.ThreadPoolExecutor() as pool, contextlib.ExitStack() as paused:
+            for holder in holders:
+                holder.pause()
+                paused.callback(holder.resume)
+            statements = ["SELECT n + 1 FROM t", "INSERT INTO u VALUES (1)"]
+            running = [pool.submit(run, cluster, sql) for sql in statements]
+            assert not concurrent.futures.wait(running, timeout=30).done
+            assert run(cluster, waits)
+        assert [it.result() for it in running] == [[(2,)], []]
+
+
 def test_a_full_disk_fails_the_write_and_changes_nothing(tmp_path):
     with Cluster(tmp_path / "cluster", workers=2, disk="24MiB") as cluster:
         run(cluster, f"CREATE TABLE t AS {SERIES} WHERE value <= 1000")

@@ -211,19 +211,23 @@ impl Database {
         self.write_with(Access::Serial, durability, change)
     }
 
-    /// Like [`Self::write`], but beside other writes: only the rows that it changes are locked.
+    /// Like [`Self::write`], but beside other writes: only the rows that it changes are locked. It
+    /// is for bookkeeping, and must be [safe to repeat](repeated).
     pub fn write_rows<T>(
         &self,
         durability: Durability,
-        change: impl FnMut(&Transaction) -> Result<T>,
+        mut change: impl FnMut(&Transaction) -> Result<T>,
     ) -> Result<T> {
-        self.write_with(Access::Rows, durability, change)
+        repeated(|| self.write_with(Access::Rows, durability, &mut change))
     }
 
-    /// Like [`Self::write_rows`], for statements that are known beforehand. They take one round trip,
+    /// Like [`Self::write_rows`], for statements that need no answers. They take one round trip,
     /// so nothing is locked while this process waits for a core. Returns how many rows each run changed.
-    pub(crate) fn write_at_once(&self, statements: &[Runs]) -> Result<Vec<Vec<u64>>> {
-        self.write_rows(Durability::Soon, |db| db.connection.borrow_mut().conclude(statements))
+    pub(crate) fn write_at_once(
+        &self,
+        statements: impl Fn() -> Vec<Runs>,
+    ) -> Result<Vec<Vec<u64>>> {
+        self.write_rows(Durability::Soon, |db| db.connection.borrow_mut().conclude(&statements()))
     }
 
     /// Looks at all counters, so that caches see what other coordinators have changed.
@@ -386,6 +390,23 @@ impl Transaction {
 pub fn patiently<T>(total: Duration, mut wait: impl FnMut(Duration) -> Option<T>) -> Option<T> {
     const TURN: Duration = Duration::from_millis(250);
     (0..total.as_millis().div_ceil(TURN.as_millis())).find_map(|_| wait(TURN))
+}
+
+/// Makes a write that does no harm if it happens twice, again if the answer to its commit is lost.
+/// Its caller is never left in doubt: at worst the database is unavailable.
+pub(crate) fn repeated<T>(mut write: impl FnMut() -> Result<T>) -> Result<T> {
+    const MOST_TRIES: usize = 4;
+    let in_doubt = |error: &Error| error.state == SqlState::TRANSACTION_RESOLUTION_UNKNOWN;
+    let mut outcome = write();
+    for _ in 1..MOST_TRIES {
+        if outcome.as_ref().is_err_and(in_doubt) {
+            outcome = write();
+        }
+    }
+    outcome.map_err(|error| match in_doubt(&error) {
+        true => Error { state: SqlState::CANNOT_CONNECT_NOW, detail: None, ..error },
+        false => error,
+    })
 }
 
 pub(crate) fn unavailable(place: &str, cause: &str) -> Error {

@@ -152,6 +152,12 @@ impl Catalog {
         self.0.recorder.record(tenure, change, done);
     }
 
+    /// The end without an error that was last [recorded](Self::record) has taken too long, and the
+    /// client has been given `error`. So the history gets that too.
+    pub fn deny_end(&self, tenure: Tenure, error: Error) {
+        self.0.recorder.deny_end(tenure, error);
+    }
+
     /// Like [`Self::record`], but waits a few seconds for the outcome.
     pub fn record_now(&self, tenure: Tenure, change: QueryChange) -> Result<()> {
         let (done, outcome) = std::sync::mpsc::channel();

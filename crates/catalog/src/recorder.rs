@@ -6,11 +6,12 @@
 //! - While the database is away they wait, and are tried again. That is safe even after a commit
 //!   whose outcome is unknown, because a change that is made twice changes nothing.
 
-use std::collections::HashSet;
-use std::sync::mpsc;
+use std::collections::{HashMap, HashSet};
+use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
 use chrono::{DateTime, Utc};
+use parking_lot::Mutex;
 use pivotwell_protocol::{Adaptation, Error, Result, Save, SqlState, Tenure, Totals};
 
 use crate::database::Runs;
@@ -43,18 +44,27 @@ struct Pending {
     done: Box<dyn FnOnce(Result<()>) + Send>,
 }
 
-pub(crate) struct Recorder(mpsc::Sender<Pending>);
+/// The errors that clients were given in the place of ends that are still on their way. They do not
+/// wait their turn, so that nobody sees such a query as finished meanwhile.
+type Denials = Arc<Mutex<HashMap<Tenure, Error>>>;
+
+pub(crate) struct Recorder {
+    pending: mpsc::Sender<Pending>,
+    denials: Denials,
+}
 
 struct Writer {
     database: Database,
     /// Tenures of which a save has failed for good. A later one would leave a gap.
     broken: HashSet<Tenure>,
+    denials: Denials,
 }
 
 impl Recorder {
     pub fn start(database: Database) -> Result<Self> {
         let (sender, pending) = mpsc::channel();
-        let mut writer = Writer { database, broken: HashSet::new() };
+        let denials = Denials::default();
+        let mut writer = Writer { database, broken: HashSet::new(), denials: denials.clone() };
         let write = move || {
             while let Ok(first) = pending.recv() {
                 let others = pending.try_iter().take(LARGEST_BATCH);
@@ -65,7 +75,7 @@ impl Recorder {
             .name("recorder".into())
             .spawn(write)
             .map_err(Error::internal)?;
-        Ok(Self(sender))
+        Ok(Self { pending: sender, denials })
     }
 
     pub fn record(
@@ -75,7 +85,15 @@ impl Recorder {
         done: impl FnOnce(Result<()>) + Send + 'static,
     ) {
         // The thread ends only when this sender is dropped.
-        let _ = self.0.send(Pending { tenure, change, at: Utc::now(), done: Box::new(done) });
+        let _ = self.pending.send(Pending { tenure, change, at: Utc::now(), done: Box::new(done) });
+    }
+
+    pub fn deny_end(&self, tenure: Tenure, error: Error) {
+        let denials = self.denials.clone();
+        denials.lock().insert(tenure, error.clone());
+        // It comes after the denied end, so the denial is in a transaction that does too.
+        let end = QueryChange::End { totals: Totals::default(), error: Some(error) };
+        self.record(tenure, end, move |_| drop(denials.lock().remove(&tenure)));
     }
 }
 
@@ -116,9 +134,15 @@ impl Writer {
     }
 
     fn commit(&self, batch: &[Pending]) -> Result<HashSet<usize>> {
-        let statements = statements(batch);
+        let denial = |(it, error): (&Tenure, &Error)| {
+            values![it.query, it.epoch, error.message, error.state.as_str()].into()
+        };
+        let statements = || {
+            let denials = (DENY.to_owned(), self.denials.lock().iter().map(denial).collect());
+            statements(batch).into_iter().chain([denials]).collect()
+        };
         loop {
-            match self.database.write_at_once(&statements) {
+            match self.database.write_at_once(statements) {
                 Err(error) if error.is_catalog_away() => std::thread::sleep(TIME_BETWEEN_TRIES),
                 outcome => return outcome.map(|changed| fenced(batch, &changed)),
             }
@@ -162,6 +186,9 @@ const PIVOT: &str = "INSERT INTO adaptations
     WHERE query_id = $1 AND epoch = $2 AND finished_at IS NULL ON CONFLICT DO NOTHING";
 const PART: &str = "INSERT INTO journals SELECT $1, $3, $4 FROM queries
     WHERE query_id = $1 AND epoch = $2 AND finished_at IS NULL ON CONFLICT DO NOTHING";
+
+const DENY: &str = "UPDATE queries SET state = 'failed', error = $3, sqlstate = $4
+    WHERE query_id = $1 AND epoch = $2 AND state = 'finished'";
 
 const FORGET: &str = "DELETE FROM journals WHERE query_id = $1
     AND EXISTS (SELECT 1 FROM queries WHERE query_id = $1 AND finished_at IS NOT NULL)";

@@ -315,6 +315,11 @@ impl Driver {
             let driver = self.clone();
             tokio::spawn(async move {
                 while let Some(report) = reports.next().await {
+                    if let Report::Taken(later) = report
+                        && let Some(owned) = driver.tenures.note_takeover(later)
+                    {
+                        driver.stop(&owned, Error::taken_over());
+                    }
                     driver.tell(Event::Reported { worker, report });
                 }
                 driver.tell(Event::Disconnected { worker });

@@ -8,6 +8,7 @@
 //! ```
 
 mod blocking;
+mod clock;
 mod crash;
 mod driver;
 mod healing;

@@ -149,7 +149,8 @@ pub enum Report {
         tenure: Tenure,
         attempts: Vec<AttemptId>,
     },
-    /// The query has a later owner. Comes before the ends of the attempts that this stops.
+    /// The query has a later owner. Comes before the ends of the attempts that this stops. It goes
+    /// also to those that have not opened the query here, or have closed it.
     Taken(Tenure),
     /// The worker wants to leave. It obeys as before, until its stream is ended or its time is up.
     Draining,

@@ -60,6 +60,8 @@ pub enum Wait {
     Catalog,
     #[display("workers: none is active")]
     Workers,
+    #[display("a stored file: none of the workers that have it answers")]
+    Holder,
     #[display("a retry: a task has failed")]
     Retry,
 }

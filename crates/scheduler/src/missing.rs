@@ -4,7 +4,8 @@
 //! worker's word never ends a query. The coordinator asks all disks, and the query fails only if none
 //! has the file, or none that answers in time. Meanwhile it starts no task.
 //!
-//! One silent holder is one fault, which should cost only time, so it is waited for longer.
+//! A holder that does not answer may be back, and its fault should cost only time. So it is waited
+//! for much longer than a file whose holders have all answered.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -16,10 +17,10 @@ use crate::event::{Action, Location};
 use crate::ledger::{Attempt, Slice};
 use crate::run::{Context, Run};
 
-/// From the first read that meets silence to the query's error.
+/// From the first read that meets silence to the query's error, if no holder is waited for.
 const TIME_TO_FAIL: Duration = Duration::from_secs(10);
-/// From the first failed read, while a single holder is silent and no other can have the file.
-const TIME_FOR_ONE_HOLDER: Duration = Duration::from_secs(20);
+/// From the first failed read, while any holder does not answer.
+const TIME_FOR_A_HOLDER: Duration = Duration::from_secs(45);
 /// A lookup begins this long before the error, since one under way may miss that a cut has healed.
 const TIME_FOR_LAST_LOOKUP: Duration = Duration::from_millis(500);
 /// What a read takes to fail beyond its timeout, since it also tries detours.
@@ -47,10 +48,10 @@ struct Missing {
     /// coordinator does not.
     retry_until: Duration,
     missed_at: Duration,
-    /// Unless it waits for one holder.
+    /// Unless it waits for a holder.
     fail_at: Duration,
-    /// `None` until a lookup has ended.
-    awaits_one_holder: Option<bool>,
+    /// Until a lookup has found that none is silent.
+    awaits_a_holder: bool,
     /// All its holders have answered, and none has it.
     is_lost: bool,
     /// When the lookup before the error began.
@@ -61,9 +62,15 @@ struct Missing {
 
 impl Missing {
     fn deadline(&self) -> Duration {
-        match self.awaits_one_holder {
-            Some(true) => self.missed_at + TIME_FOR_ONE_HOLDER + TIME_FOR_LAST_LOOKUP,
-            Some(false) | None => self.fail_at,
+        match self.awaits_a_holder {
+            true => self.missed_at + TIME_FOR_A_HOLDER + TIME_FOR_LAST_LOOKUP,
+            false => self.fail_at,
+        }
+    }
+
+    fn await_a_holder(&mut self, awaits: bool) {
+        if std::mem::replace(&mut self.awaits_a_holder, awaits) != awaits {
+            self.last_lookup_at = None;
         }
     }
 
@@ -73,8 +80,21 @@ impl Missing {
 }
 
 impl MissingFiles {
+    pub fn are_missing(&self) -> bool {
+        !self.missing.is_empty()
+    }
+
     pub fn hold_up_the_query(&self) -> bool {
         self.missing.values().any(|missing| missing.locate_at.is_some())
+    }
+
+    /// Does not hold against the disks a time during which the coordinator was not asking.
+    pub fn forgive(&mut self, lapse: Duration) {
+        for missing in self.missing.values_mut() {
+            missing.missed_at += lapse;
+            missing.fail_at += lapse;
+            missing.last_lookup_at = None;
+        }
     }
 
     pub fn was_found(&self, file: FileId) -> bool {
@@ -111,7 +131,7 @@ impl Run {
                 retry_until: cx.now + left.saturating_sub(failing + TIME_BETWEEN_LOOKUPS),
                 missed_at: cx.now,
                 fail_at: cx.now + LEAST_TIME_TO_LOCATE.max(left - left / 8),
-                awaits_one_holder: None,
+                awaits_a_holder: true,
                 is_lost: false,
                 last_lookup_at: None,
                 locate_at,
@@ -139,9 +159,7 @@ impl Run {
         });
         let mut is_last = false;
         for it in missing.values_mut().filter(|it| it.last_lookup_at.is_none()) {
-            // In a large cluster the first lookup outlasts the time to fail.
-            let may_await_one = || it.awaits_one_holder.is_none() && cx.workers.count_silent() == 1;
-            if it.deadline() <= cx.now + TIME_FOR_LAST_LOOKUP && !may_await_one() {
+            if it.deadline() <= cx.now + TIME_FOR_LAST_LOOKUP {
                 (it.last_lookup_at, is_last) = (Some(cx.now), true);
             }
         }
@@ -162,9 +180,6 @@ impl Run {
 
     pub fn located(&mut self, cx: &mut Context<'_>, locations: Vec<(FileId, Location)>) {
         self.files.lookups = self.files.lookups.saturating_sub(1);
-        for missing in self.files.missing.values_mut() {
-            missing.awaits_one_holder.get_or_insert(false);
-        }
         for (file, location) in locations {
             let Some(missing) = self.files.missing.get_mut(&file) else { continue };
             let is_final = missing.error.state == SqlState::DATA_CORRUPTED;
@@ -178,16 +193,12 @@ impl Run {
                 Location::Nowhere if is_final => {
                     (missing.fail_at, missing.is_lost) = (cx.now, true)
                 }
-                Location::Nowhere => missing.awaits_one_holder = Some(false),
+                Location::Nowhere => missing.await_a_holder(false),
                 Location::Away { error, silent } => {
                     if is_final {
                         missing.error = error;
                     }
-                    // A holder that has said that it lacks the file may fall silent, to no effect.
-                    if silent < 2 && missing.awaits_one_holder != Some(silent == 1) {
-                        (missing.awaits_one_holder, missing.last_lookup_at) =
-                            (Some(silent == 1), None);
-                    }
+                    missing.await_a_holder(silent > 0);
                 }
             }
             let waits = cx.now >= missing.retry_until.min(missing.fail_at);

@@ -67,6 +67,9 @@ impl Run {
         if self.is_ahead_of_client() {
             return Some(Wait::Client);
         }
+        if self.files.are_missing() {
+            return Some(Wait::Holder);
+        }
         if !self.ledger.attempts.is_empty() {
             return None;
         }

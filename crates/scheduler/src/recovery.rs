@@ -101,10 +101,15 @@ impl Run {
             Failure::Interrupted(_) => unreadable(),
             Failure::NoCopy { file, error } => {
                 // If others can read the file, the trouble is this worker's.
-                if self.files.was_found(file) && error.state != SqlState::DATA_CORRUPTED {
+                let was_found = self.files.was_found(file);
+                if was_found && error.state != SqlState::DATA_CORRUPTED {
                     self.shun(cx, attempt.worker);
                 }
                 self.miss(cx, &attempt, file, error.clone());
+                if !was_found {
+                    // The search has a deadline of its own.
+                    return;
+                }
                 error
             }
             Failure::Worker(error) => {

@@ -66,6 +66,8 @@ impl Scheduler {
         let lapse = now.saturating_sub(std::mem::replace(&mut self.now, now));
         if lapse > OWN_LAPSE {
             self.workers.forgive(lapse);
+            self.served_at = now.min(self.served_at + lapse);
+            self.running.values_mut().for_each(|run| run.files.forgive(lapse));
         }
         let (mut actions, mut quiet) = (Vec::new(), true);
         for event in events {

@@ -375,10 +375,6 @@ impl Workers {
         }
     }
 
-    pub fn count_silent(&self) -> usize {
-        self.iter().filter(|(_, worker)| worker.liveness == Liveness::Silent).count()
-    }
-
     pub fn pace(&self) -> Pace {
         patience::pace(self.all.len())
     }

@@ -31,7 +31,6 @@ use tokio_util::sync::CancellationToken;
 use crate::attempt::{Attempt, OpenQuery};
 use crate::memory;
 use crate::node::Node;
-use crate::tenures::Owner;
 use crate::wear::Pin;
 
 /// A coordinator that leaves this many reports unread is taken for dead.
@@ -66,8 +65,8 @@ struct Incarnation {
     pin: Option<Pin>,
     /// When this coordinator was last told of the worker's links.
     links_told: Option<Instant>,
-    /// The tenures that have displaced this coordinator's.
-    displaced: (mpsc::UnboundedSender<Tenure>, mpsc::UnboundedReceiver<Tenure>),
+    /// The tenures that have displaced another, which may be this coordinator's.
+    displaced: mpsc::UnboundedReceiver<Tenure>,
 }
 
 struct Query {
@@ -89,7 +88,7 @@ struct Running {
 impl Incarnation {
     fn new(node: Arc<Node>, reports: mpsc::Sender<Report>) -> Self {
         let (queries, attempts, running, links_told) = Default::default();
-        let (heartbeats, displaced) = (heartbeats(Pace::default()), mpsc::unbounded_channel());
+        let (heartbeats, displaced) = (heartbeats(Pace::default()), node.tenures.listen());
         Self {
             node,
             reports,
@@ -117,7 +116,7 @@ impl Incarnation {
                     None => Err(Error::new(SqlState::CONNECTION_FAILURE, "it closed the stream")),
                 },
                 Some(ended) = self.attempts.join_next_with_id() => self.report_end(ended),
-                Some(later) = self.displaced.1.recv() => self.give_way(later),
+                Some(later) = self.displaced.recv() => self.give_way(later),
                 _ = self.heartbeats.tick() => self.beat(),
                 () = &mut drain => self.send(Report::Draining),
             };
@@ -165,8 +164,7 @@ impl Incarnation {
 
     fn open(&mut self, tenure: Tenure, program: bytes::Bytes, lasting: bool) -> Result<()> {
         let closed = CancellationToken::new();
-        let owner = Owner { closed: closed.clone(), displaced: self.displaced.0.clone() };
-        if lasting && let Err(later) = self.node.tenures.open(tenure, owner) {
+        if lasting && let Err(later) = self.node.tenures.open(tenure, closed.clone()) {
             return self.send(Report::Taken(later));
         }
         let (open, manifests) = (Arc::new(OpenQuery::new(program, &self.node)), Arc::default());
@@ -197,14 +195,14 @@ impl Incarnation {
     }
 
     fn notice_displacement(&mut self) -> Result<()> {
-        while let Ok(later) = self.displaced.1.try_recv() {
+        while let Ok(later) = self.displaced.try_recv() {
             self.give_way(later)?;
         }
         Ok(())
     }
 
     fn give_way(&mut self, later: Tenure) -> Result<()> {
-        if self.queries.get(&later.query).is_none_or(|own| own.tenure.epoch >= later.epoch) {
+        if self.queries.get(&later.query).is_some_and(|own| own.tenure.epoch >= later.epoch) {
             return Ok(());
         }
         self.close(later.query, false);

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use pivotwell_protocol::{QueryId, Tenure};
-use tokio::sync::mpsc::UnboundedSender;
+use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 use tokio_util::sync::CancellationToken;
 
 use crate::node::Node;
@@ -20,32 +20,39 @@ const TIME_TO_CLAIM: Duration = Duration::from_secs(45);
 const TIME_BETWEEN_SWEEPS: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
-pub struct Tenures(Mutex<HashMap<QueryId, (Tenure, Standing)>>);
+pub struct Tenures {
+    all: Mutex<HashMap<QueryId, (Tenure, Standing)>>,
+    listeners: Mutex<Vec<UnboundedSender<Tenure>>>,
+}
 
 enum Standing {
-    Open(Owner),
+    Open(CancellationToken),
     Left(Instant),
 }
 
-/// How to stop an owner's attempts, and to tell its incarnation who has displaced it.
-pub struct Owner {
-    pub closed: CancellationToken,
-    pub displaced: UnboundedSender<Tenure>,
-}
-
 impl Tenures {
-    /// Displaces any earlier owner, or else returns the later one.
-    pub fn open(&self, tenure: Tenure, owner: Owner) -> Result<(), Tenure> {
-        let mut all = self.0.lock();
+    /// Tells an incarnation of each tenure that displaces another, for as long as it listens.
+    pub fn listen(&self) -> UnboundedReceiver<Tenure> {
+        let ((sender, takeovers), mut listeners) = (unbounded_channel(), self.listeners.lock());
+        listeners.retain(|listener| !listener.is_closed());
+        listeners.push(sender);
+        takeovers
+    }
+
+    /// Displaces any earlier owner, or else returns the later one. `closed` stops the attempts.
+    pub fn open(&self, tenure: Tenure, closed: CancellationToken) -> Result<(), Tenure> {
+        let mut all = self.all.lock();
         if let Some(&(later, _)) = all.get(&tenure.query).filter(|it| it.0.epoch > tenure.epoch) {
             return Err(later);
         }
+        // In this order, so that the earlier owner is told before any of its attempts ends.
+        if tenure.epoch > 0 {
+            self.listeners.lock().retain(|listener| listener.send(tenure).is_ok());
+        }
         if let Some((_, Standing::Open(earlier))) =
-            all.insert(tenure.query, (tenure, Standing::Open(owner)))
+            all.insert(tenure.query, (tenure, Standing::Open(closed)))
         {
-            // In this order, so that it is told before any of its attempts ends.
-            let _ = earlier.displaced.send(tenure);
-            earlier.closed.cancel();
+            earlier.cancel();
         }
         Ok(())
     }
@@ -53,7 +60,7 @@ impl Tenures {
     /// `ended` if there is nothing to keep. The fence stays up a while longer. An owner that wakes
     /// after that can only make outputs that nobody reads.
     pub fn leave(&self, tenure: Tenure, ended: bool) {
-        let mut all = self.0.lock();
+        let mut all = self.all.lock();
         let Some((_, standing)) = all.get_mut(&tenure.query).filter(|it| it.0 == tenure) else {
             return;
         };
@@ -65,7 +72,7 @@ impl Tenures {
 
     fn unclaimed(&self) -> Vec<Tenure> {
         let is_over = |_: &QueryId, (_, standing): &mut (Tenure, Standing)| matches!(standing, Standing::Left(at) if at.elapsed() > TIME_TO_CLAIM);
-        self.0.lock().extract_if(is_over).map(|(_, (tenure, _))| tenure).collect()
+        self.all.lock().extract_if(is_over).map(|(_, (tenure, _))| tenure).collect()
     }
 }
 

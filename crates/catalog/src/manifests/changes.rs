@@ -7,6 +7,7 @@ use pivotwell_protocol::{
 };
 
 use super::{Checked, Description, Layout, REVISION, disks, encode};
+use crate::database::repeated;
 use crate::{Catalog, Durability, Statistics, Table, TableDefinition, Transaction, tables, values};
 
 /// What a write does with its files.
@@ -122,8 +123,11 @@ impl Catalog {
         self.database().write(Durability::Now, |db| mark_dropped(db, stamp(db, epoch)?.revision))
     }
 
+    /// For a change that is safe to repeat.
     pub(super) fn revise<T>(&self, change: impl Fn(&Transaction, u64) -> Result<T>) -> Result<T> {
-        self.database().write(Durability::Now, |db| change(db, db.advance(REVISION, 1)?))
+        repeated(|| {
+            self.database().write(Durability::Now, |db| change(db, db.advance(REVISION, 1)?))
+        })
     }
 }
 

@@ -23,8 +23,9 @@ impl Catalog {
     pub fn open_epoch(&self, epoch: EpochId) -> Result<()> {
         let activity = encode(&Activity::default())?;
         *self.0.epoch.lock() = epoch;
-        self.database().write(Durability::Now, |db| {
-            let sql = "INSERT INTO epochs VALUES ($1, 0, now_micros(), 0, 0, $2)";
+        self.database().write_rows(Durability::Now, |db| {
+            let sql =
+                "INSERT INTO epochs VALUES ($1, 0, now_micros(), 0, 0, $2) ON CONFLICT DO NOTHING";
             db.execute(sql, &values![epoch.0 as i64, activity]).map(drop)
         })?;
         self.0.stamps.lock().epoch = Some(epoch);

@@ -4,8 +4,10 @@
 use std::collections::HashMap;
 use std::sync::{Arc, OnceLock};
 
+use futures::FutureExt;
 use parking_lot::Mutex;
 use pivotwell_protocol::{Bytes, Error, QueryId, Result, Tenure, Totals};
+use tokio::sync::oneshot;
 use tokio_util::sync::CancellationToken;
 
 use crate::spool::Account;
@@ -33,9 +35,28 @@ impl Owned {
 }
 
 #[derive(Default)]
-pub struct Tenures(Mutex<HashMap<QueryId, Arc<Owned>>>);
+pub struct Tenures {
+    all: Mutex<HashMap<QueryId, Arc<Owned>>>,
+    /// Those that somebody waits to hear the end of. Each is gone once nobody does.
+    watched: Mutex<HashMap<Tenure, oneshot::Sender<()>>>,
+}
 
 impl Tenures {
+    /// Completes when a worker says that `tenure` has a successor, also after it has ended here.
+    pub fn until_taken(&self, tenure: Tenure) -> impl Future<Output = ()> + use<> {
+        let ((tell, told), mut watched) = (oneshot::channel(), self.watched.lock());
+        watched.retain(|_, tell| !tell.is_closed());
+        watched.insert(tenure, tell);
+        told.map(drop)
+    }
+
+    /// `later` has begun elsewhere. Returns the tenure that it has ended, if that still runs here.
+    pub(super) fn note_takeover(&self, later: Tenure) -> Option<Arc<Owned>> {
+        let is_over = |it: &Tenure| it.query == later.query && it.epoch < later.epoch;
+        self.watched.lock().retain(|tenure, _| !is_over(tenure));
+        self.get(later.query).filter(|owned| is_over(&owned.tenure))
+    }
+
     /// Of two tenures of one query, only the later stays.
     pub fn begin(&self, tenure: Tenure, user: String, lasting: bool) -> Arc<Owned> {
         let (spooled, program_bytes, final_totals, stopped, cancelled) = Default::default();
@@ -49,7 +70,7 @@ impl Tenures {
             stopped,
             cancelled,
         });
-        let mut all = self.0.lock();
+        let mut all = self.all.lock();
         let displaced = match all.get(&tenure.query) {
             Some(other) if other.tenure.epoch > tenure.epoch => Some(owned.clone()),
             _ => all.insert(tenure.query, owned.clone()),
@@ -59,17 +80,17 @@ impl Tenures {
     }
 
     pub fn end(&self, tenure: Tenure) {
-        let mut all = self.0.lock();
+        let mut all = self.all.lock();
         if all.get(&tenure.query).is_some_and(|owned| owned.tenure == tenure) {
             all.remove(&tenure.query);
         }
     }
 
     pub fn get(&self, query: QueryId) -> Option<Arc<Owned>> {
-        self.0.lock().get(&query).cloned()
+        self.all.lock().get(&query).cloned()
     }
 
     pub fn all(&self) -> Vec<Arc<Owned>> {
-        self.0.lock().values().cloned().collect()
+        self.all.lock().values().cloned().collect()
     }
 }

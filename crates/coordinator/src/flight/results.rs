@@ -23,6 +23,7 @@ use tokio_util::task::TaskTracker;
 
 use super::contract::ResultId;
 use super::pages::{Page, client_schema, paginate};
+use crate::clock;
 use crate::driver::Receipts;
 use crate::memory::Meter;
 use crate::session::{Answer, Interrupt};
@@ -147,9 +148,9 @@ impl Results {
 
     async fn expire(self, delivery: Arc<Delivery>, turn: CancellationToken, after: Duration) {
         let waiting = async {
-            tokio::time::sleep(after).await;
+            clock::sleep(after).await;
             while delivery.reminded.swap(false, Relaxed) {
-                tokio::time::sleep(after).await;
+                clock::sleep(after).await;
             }
         };
         if turn.run_until_cancelled(waiting).await.is_some() {

@@ -3,6 +3,7 @@
 //! Rights are looked up for each statement, so a change to them holds for open sessions too.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use datafusion::execution::SessionState;
 use datafusion::sql::resolve::resolve_table_references;
@@ -13,6 +14,10 @@ use pivotwell_sql::tables::remote::RemoteTables;
 
 use super::statement::{Command, as_statement};
 use super::{Parameter, Session, Statement, parameters};
+use crate::clock;
+use crate::driver::TIME_TO_RECORD;
+
+const BETWEEN_TRIES: Duration = Duration::from_millis(100);
 
 /// The table functions that read nothing.
 const GENERATORS: [&str; 4] = ["generate_series", "range", "unnest", "freight"];
@@ -33,7 +38,10 @@ impl Command {
 impl Session {
     /// Returns the user as they are now.
     pub(super) async fn authorize(&self, statement: &Statement) -> Result<Identity> {
-        let identity = self.engine.logins.current(&self.identity).await?;
+        let identity = match statement.command {
+            Command::Fetch { .. } => self.interrupt.guard(self.identity_of_a_reader()).await?,
+            _ => self.engine.logins.current(&self.identity).await?,
+        };
         match &statement.command {
             command if command.is_for_everyone() => {}
             Command::Users(it) if it.only_sets_password_of(&identity.name) => {}
@@ -41,6 +49,19 @@ impl Session {
             _ => identity.require_admin("define, change or copy tables")?,
         }
         Ok(identity)
+    }
+
+    /// One who reads on from a cursor waits for the catalog as long as its query would.
+    async fn identity_of_a_reader(&self) -> Result<Identity> {
+        let trying = async {
+            loop {
+                match self.engine.logins.current(&self.identity).await {
+                    Err(error) if error.is_catalog_away() => clock::sleep(BETWEEN_TRIES).await,
+                    outcome => return outcome,
+                }
+            }
+        };
+        clock::timeout(TIME_TO_RECORD, trying).await.ok_or_else(|| self.engine.catalog().away())?
     }
 }
 

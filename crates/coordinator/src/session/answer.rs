@@ -206,7 +206,7 @@ impl Reader {
         {
             // Should the caller stop waiting, the answer must not look complete.
             self.state = State::Ended(outcome.clone().and(Err(abandoned())));
-            let recorded = record.end(source.stop(), outcome.as_ref().err()).await;
+            let recorded = record.end_answer(source.stop(), outcome.as_ref().err()).await;
             self.state = State::Ended(outcome.and(recorded));
         }
     }

@@ -8,6 +8,7 @@ use pivotwell_protocol::{Error, QueryId, Result, SqlState, Tenure, Totals};
 use tokio::sync::oneshot;
 
 use super::Engine;
+use crate::clock;
 use crate::driver::{Owned, TIME_TO_RECORD};
 
 /// How long the news of an error waits for its row.
@@ -62,12 +63,32 @@ impl Record {
     /// finished, and so neither may anybody else.
     pub async fn end(mut self, totals: Totals, error: Option<&Error>) -> Result<()> {
         let patience = if error.is_some() { TIME_TO_RECORD_ERROR } else { TIME_TO_RECORD };
-        match tokio::time::timeout(patience, self.write(totals, error.cloned())).await {
-            Ok(Ok(Ok(()))) => Ok(()),
-            Ok(Ok(Err(refusal))) => Err(self.owned.stopped.get().cloned().unwrap_or(refusal)),
-            Ok(Err(_)) => Err(Error::taken_over()),
-            Err(_) => Err(self.engine.catalog().away()),
+        let (engine, owned) = (self.engine.clone(), self.owned.clone());
+        // A coordinator that is cut off from the catalog hears of that only from the workers.
+        let taken = engine.driver.tenures.until_taken(owned.tenure);
+        let written = clock::timeout(patience, self.write(totals, error.cloned()));
+        let outcome = tokio::select! {
+            biased;
+            outcome = written => outcome,
+            () = taken => return Err(Error::taken_over()),
+        };
+        match outcome {
+            Some(Ok(Ok(()))) => Ok(()),
+            Some(Ok(Err(refusal))) => Err(owned.stopped.get().cloned().unwrap_or(refusal)),
+            Some(Err(_)) => Err(Error::taken_over()),
+            None => Err(engine.catalog().away()),
         }
+    }
+
+    /// Like [`Self::end`], for a query whose client is given the error if this fails. The history
+    /// then gets that error too, in the place of the end that is still on its way.
+    pub async fn end_answer(self, totals: Totals, error: Option<&Error>) -> Result<()> {
+        let (catalog, tenure) = (self.engine.catalog().clone(), self.owned.tenure);
+        self.end(totals, error).await.inspect_err(|failure| {
+            if error.is_none() && failure.is_catalog_away() {
+                catalog.deny_end(tenure, failure.clone());
+            }
+        })
     }
 
     /// Writes nothing if only the tenure has ended, and not the query.

@@ -98,7 +98,7 @@ impl Session {
         };
         let analysis = self.interrupt.guard(draining).await;
         let Some(record) = record.or_else(|| source.take_record()) else { return analysis };
-        let recorded = record.end(source.stop(), analysis.as_ref().err()).await;
+        let recorded = record.end_answer(source.stop(), analysis.as_ref().err()).await;
         analysis.and_then(|analysis| recorded.map(|()| analysis))
     }
 

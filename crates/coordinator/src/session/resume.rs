@@ -17,6 +17,7 @@ use super::answer::{Source, Verb};
 use super::cancel::unknown;
 use super::history::Record;
 use super::{Answer, Engine, Session};
+use crate::clock;
 use crate::driver::RunningQuery;
 
 /// How long an adopted query waits for its client, or for a reminder from it.
@@ -69,7 +70,7 @@ pub async fn adopt(engine: Arc<Engine>, from: Tenure, user: String) {
     let waiting = async {
         let mut patience = Some(TIME_TO_RETURN);
         while let Some(time) = patience {
-            tokio::time::sleep(time).await;
+            clock::sleep(time).await;
             patience = engine.peers.patience_with(from.query);
         }
     };

@@ -8,6 +8,7 @@ use pivotwell_protocol::{Bytes, DiskId, Holder, Mount, Result, Stamp};
 use pivotwell_sql::system::{WorkerRow, WorkerState};
 
 use super::Storage;
+use crate::clock;
 
 const LOOK_INTERVAL: Duration = Duration::from_millis(20);
 const LOOK_INTERVAL_A_WORKER: Duration = Duration::from_micros(200);
@@ -208,7 +209,6 @@ impl Storage {
         ready: impl FnMut(&Roster) -> bool,
     ) -> bool {
         let mut roster = self.0.roster.subscribe();
-        tokio::time::timeout(patience, async { roster.wait_for(ready).await.is_ok() }).await
-            == Ok(true)
+        clock::timeout(patience, async { roster.wait_for(ready).await.is_ok() }).await == Some(true)
     }
 }

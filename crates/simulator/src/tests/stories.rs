@@ -322,16 +322,16 @@ fn time_to_give_up(silent: usize) -> Duration {
 }
 
 #[test]
-fn a_file_on_silent_disks_is_an_error_within_ten_seconds() {
-    for time in [2, 0].map(time_to_give_up) {
-        assert!((5..=7).contains(&time.as_secs()), "{time:?} after the first failure");
-    }
+fn a_file_on_replaced_disks_is_an_error_within_ten_seconds() {
+    let time = time_to_give_up(0);
+    assert!((5..=7).contains(&time.as_secs()), "{time:?} after the first failure");
 }
 
 #[test]
-fn one_silent_holder_is_waited_for() {
-    let time = time_to_give_up(1);
-    assert!((20..=21).contains(&time.as_secs()), "{time:?} after the first failure");
+fn silent_holders_are_waited_for() {
+    for time in [1, 2].map(time_to_give_up) {
+        assert!((45..=46).contains(&time.as_secs()), "{time:?} after the first failure");
+    }
 }
 
 #[test]
