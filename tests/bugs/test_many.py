@@ -86,14 +86,12 @@ def write_across_a_lost_zone(folder: Path, each: int) -> list[tuple]:
         return client.run("SELECT count(*) FROM t").rows
 
 
-@known_issue("a write fails when a zone of more than 16 workers is lost", strict=False)
 @pytest.mark.alone
 def test_m1_a_write_outlives_a_zone_of_any_size(tmp_path):
     for each in 16, 17:
         assert write_across_a_lost_zone(tmp_path, each) == [(3000,)]
 
 
-@known_issue("twelve full workers fail a write, however many others have room", strict=False)
 def test_m2_a_write_finds_the_workers_that_have_room(tmp_path):
     """The full workers are the oldest, as after others were added to a cluster that had filled."""
     for full in 11, 12:
@@ -193,9 +191,6 @@ def read_across_a_pause(folder: Path, workers: int) -> list[tuple]:
             timer.join()
 
 
-@known_issue(
-    "beyond 128 workers, any second silent worker halves the wait for a file's holder", strict=False
-)
 @pytest.mark.alone
 def test_m4_a_read_waits_for_its_one_holder_though_another_worker_is_silent(tmp_path):
     for workers in 8, 130:

@@ -156,7 +156,6 @@ class Relay:
             target.shutdown(socket.SHUT_WR)
 
 
-@known_issue("a write is confirmed after all copies of its file have gone", strict=False)
 def test_p1_a_write_is_not_confirmed_after_its_copies_have_gone(tmp_path):
     """The write has made its last check of the disks, and its commit is late by a few seconds."""
     with contextlib.closing(Postgres()) as database:
@@ -174,7 +173,6 @@ def test_p1_a_write_is_not_confirmed_after_its_copies_have_gone(tmp_path):
             assert it.run("SELECT count(n + 0) FROM t") == [((ROWS + GATED_ROWS) * confirmed,)]
 
 
-@known_issue("a long write does not outlive two workers that are lost in turn", strict=False)
 def test_p2_a_write_outlives_two_workers_that_are_lost_in_turn(tmp_path):
     with stage(tmp_path) as it:
         writing, holders = it.hold_long_insert(copies=2)
@@ -185,7 +183,6 @@ def test_p2_a_write_outlives_two_workers_that_are_lost_in_turn(tmp_path):
         assert it.run("SELECT count(n + 0) FROM t") == [(ROWS + GATED_ROWS,)]
 
 
-@known_issue("a write cannot use a disk that came after its start", strict=False)
 @pytest.mark.parametrize("copies", [2, 3])
 def test_p3_a_write_uses_a_worker_that_is_back_with_an_empty_disk(tmp_path, copies):
     with stage(tmp_path, workers=copies) as it:
@@ -196,7 +193,6 @@ def test_p3_a_write_uses_a_worker_that_is_back_with_an_empty_disk(tmp_path, copi
         assert it.run("SELECT count(n + 0) FROM t") == [(ROWS + GATED_ROWS,)]
 
 
-@known_issue("a running query loses files that were merged or dropped", strict=False)
 @pytest.mark.parametrize("change", ["INSERT INTO t VALUES (1)", "DROP TABLE t"])
 def test_p4_a_query_keeps_its_files_while_workers_are_lost_in_turn(tmp_path, change):
     """The eighth `INSERT` has the small files merged."""
@@ -216,7 +212,6 @@ def test_p4_a_query_keeps_its_files_while_workers_are_lost_in_turn(tmp_path, cha
         assert reading.result() == [(7,)]
 
 
-@known_issue("the open 58030, diagnosed", strict=False)
 def test_p5_two_short_cuts_and_an_emptied_worker_fail_no_write(tmp_path):
     """The gap between the cuts lets the lease through, and mostly not the report on open writes."""
     with stage(tmp_path, coordinators=2, catalog="postgres") as it:
@@ -252,7 +247,6 @@ def test_p6_a_query_reads_a_table_that_is_replaced_as_it_begins(tmp_path):
         assert reading.result() in ([(1,)], [(2,)])
 
 
-@known_issue("the shell loses its query to a long cut from the catalog", strict=False)
 def test_p7_the_shell_outlives_a_coordinator_that_stays_cut_off_from_the_catalog(tmp_path):
     """The cut comes when all rows are made, and the shell has yet to confirm the last of them."""
     sql = "SELECT value FROM generate_series(1::int8, 100000) UNION ALL SELECT n FROM gated"
@@ -300,7 +294,6 @@ def test_p8_a_coordinator_with_an_old_catalog_gives_no_old_answer(tmp_path, kind
         assert answer == [(1,)] or isinstance(answer, str), answer
 
 
-@known_issue("a pause of the only coordinator fails queries", strict=False)
 def test_p9_a_pause_of_the_only_coordinator_cancels_no_query(tmp_path):
     """The client asks for its rows at once, but the coordinator has just stopped."""
     with (
@@ -313,7 +306,6 @@ def test_p9_a_pause_of_the_only_coordinator_cancels_no_query(tmp_path):
         assert client.do_get(info.endpoints[0].ticket).read_all().num_rows == 3_000_000
 
 
-@known_issue("the history says finished of a query whose client got an error", strict=False)
 def test_p10_the_history_agrees_with_a_client_that_waited_for_the_database(tmp_path):
     """All rows are ready when the database goes, so only the query's end is left to record."""
     with (
@@ -337,7 +329,6 @@ def test_p10_the_history_agrees_with_a_client_that_waited_for_the_database(tmp_p
         assert it.run(record.format("state")) == [(told,)]
 
 
-@known_issue("a cursor fails after 5 s without the database", strict=False)
 def test_p11_a_cursor_waits_for_the_database_as_any_running_query_does(tmp_path):
     with Cluster(tmp_path, workers=2, slots=1, memory="512MiB", catalog="postgres") as cluster:
         cluster.connect().execute("CREATE USER analyst SUPERUSER PASSWORD 'secret'")
@@ -354,7 +345,6 @@ def test_p11_a_cursor_waits_for_the_database_as_any_running_query_does(tmp_path)
                 back.join()
 
 
-@known_issue("a SELECT fails with 08007 when one connection to the database breaks", strict=False)
 def test_p12_a_broken_connection_to_the_database_fails_no_select(tmp_path):
     """The database stays up. One answer is lost, as the coordinator reserves ids for queries."""
     with contextlib.closing(Postgres()) as database:

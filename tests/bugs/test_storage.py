@@ -225,9 +225,6 @@ def test_s3_a_catalog_that_is_moved_away_for_a_restore_can_be_put_back(cluster, 
     assert run(cluster, "SELECT n FROM t ORDER BY n") == [(1,), (2,)]
 
 
-@known_issue(
-    "a worker is retired while a write that is under way still has copies on it", strict=False
-)
 def test_s4_a_retired_worker_gets_no_copy_of_a_write_that_was_under_way(cluster):
     run(cluster, "CREATE TABLE t (n BIGINT) WITH (copies = 1)")
     with meanwhile(cluster, f"INSERT INTO t {SLOW_ROWS}", A_FILE_IS_WRITTEN) as writing:
@@ -238,9 +235,6 @@ def test_s4_a_retired_worker_gets_no_copy_of_a_write_that_was_under_way(cluster)
     assert run(cluster, "SELECT count(*) FROM t WHERE n % 1 = 0") == [(0 if refused else ROWS,)]
 
 
-@known_issue(
-    "the files that are kept for the last backup are never moved or repaired", strict=False
-)
 def test_s5_the_files_of_the_last_backup_outlast_the_retirement_of_their_holders(tmp_path):
     with small_cluster(tmp_path, workers=4) as cluster:
         old, new = cluster.workers[:2], cluster.workers[2:]
@@ -287,7 +281,6 @@ def test_s7_a_confirmed_write_outlasts_a_crash_of_a_database_that_commits_lazily
         assert run(cluster, "SELECT n FROM t") == [(1,)]
 
 
-@known_issue("two workers on one folder make the keeper delete every copy", strict=False)
 def test_s8_two_workers_on_one_folder_delete_no_confirmed_file(tmp_path):
     with small_cluster(tmp_path, workers=1) as cluster:
         # Two that start together on a new folder often both find no id in it.
@@ -298,7 +291,6 @@ def test_s8_two_workers_on_one_folder_delete_no_confirmed_file(tmp_path):
         assert run(cluster, "SELECT n FROM t") == [(1,)]
 
 
-@known_issue("a sync that failed is tried again, and believed", strict=False)
 def test_s9_a_copy_whose_sync_has_failed_is_not_believed(tmp_path):
     source, order, unsynced = tmp_path / "sync.c", tmp_path / "order", tmp_path / "unsynced"
     source.write_text(FAIL_ONE_SYNC)
@@ -383,10 +375,6 @@ def test_s13_a_backup_does_not_replace_the_catalog_that_it_reads(cluster):
     assert catalog.stat().st_ino == before, "the coordinator now has a deleted file open"
 
 
-@known_issue(
-    "a backup cannot restore a table that was updated, or merged before a later backup",
-    strict=False,
-)
 @pytest.mark.parametrize("since", ["an update", "a merge and another backup"])
 def test_s14_a_restored_table_is_as_it_was_at_the_backup(cluster, tmp_path, since):
     run(cluster, "CREATE TABLE t (n INT)" + "; INSERT INTO t VALUES (1)" * 5)
@@ -461,10 +449,6 @@ def test_s19_a_table_that_is_copied_to_csv_can_be_copied_back(cluster, tmp_path,
         assert run(cluster, "SELECT x::text FROM back") == [(value,)]
 
 
-@known_issue(
-    "the open 58030. A write that has lost its own new file waits 15 s, and gives the wrong error",
-    strict=False,
-)
 def test_s20_a_write_that_has_lost_its_new_file_asks_to_be_run_again(tmp_path):
     with small_cluster(tmp_path, workers=3) as cluster:
         run(cluster, "CREATE TABLE t (n BIGINT)")
@@ -479,7 +463,6 @@ def test_s20_a_write_that_has_lost_its_new_file_asks_to_be_run_again(tmp_path):
         assert error is None or error.sqlstate == "40001", error
 
 
-@known_issue("a write fails with 53000 though enough workers are active", strict=False)
 def test_s21_a_write_uses_a_disk_that_has_replaced_another(cluster):
     run(cluster, "CREATE TABLE t (n BIGINT)")
     with meanwhile(cluster, f"INSERT INTO t {SLOW_ROWS}", A_FILE_IS_WRITTEN) as writing:
@@ -488,7 +471,6 @@ def test_s21_a_write_uses_a_disk_that_has_replaced_another(cluster):
     assert run(cluster, "SELECT count(*) FROM t WHERE n % 1 = 0") == [(ROWS,)]
 
 
-@known_issue("a worker with a cloned folder hides the original's files", strict=False)
 def test_s22_a_clone_of_a_folder_does_not_hide_the_files_of_the_original(tmp_path):
     with small_cluster(tmp_path, workers=1) as cluster:
         shutil.copytree(cluster.workers[0].dir, tmp_path / "clone")
@@ -507,7 +489,6 @@ def test_s23_an_insert_that_ends_in_an_error_has_added_no_row(cluster):
     assert run(cluster, "SELECT count(*) FROM t") == [(0 if refused else 1,)]
 
 
-@known_issue("a dead disk under a living worker is never shown", strict=False)
 def test_s24_a_copy_on_a_disk_that_cannot_be_read_is_not_counted(cluster):
     run(cluster, "CREATE TABLE t AS SELECT 1 AS n")
     # As after the death of the disk, every call on the folder fails, and the worker lives on.

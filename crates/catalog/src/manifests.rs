@@ -21,8 +21,8 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 pub use self::changes::{Change, Relisting, concurrent_append};
-pub(crate) use self::epochs::Stamps;
 pub use self::disks::{Checked, disks_changed};
+pub(crate) use self::epochs::Stamps;
 pub use self::kept::is_uncommitted;
 pub(crate) use self::kept::{begin_backup, end_backup};
 use crate::{Catalog, Row, Transaction, values};
