@@ -151,16 +151,20 @@ def test_the_order_changes_after_the_client_has_rows(damageable, fault):
 
 @pytest.mark.parametrize("fault", [None, "kill", "pause"])
 def test_the_strategy_changes_after_the_client_has_rows(damageable, fault):
-    """A worker is replaced in mid-stream by one that has no room for the broadcast."""
-    cluster = damageable.cluster
-    small, victim = cluster.workers[:2]
+    """The workers are replaced in mid-stream by ones that have no room for the broadcast.
 
-    def replace_a_worker() -> None:
-        command = small.command
-        at = command.index("--memory") + 1
-        small.command = [*command[:at], "192MiB", *command[at + 1 :]]
-        cluster.restart(small)
-        small.command = command
+    All of them, since any one may rightly be found slow, and get none of the last slices.
+    """
+    cluster = damageable.cluster
+    victim = cluster.workers[1]
+
+    def replace_the_workers() -> None:
+        for small in cluster.workers:
+            command = small.command
+            at = command.index("--memory") + 1
+            small.command = [*command[:at], "192MiB", *command[at + 1 :]]
+            cluster.restart(small)
+            small.command = command
         wait_for_workers(damageable)
         if fault:
             getattr(victim, fault)()
@@ -170,7 +174,7 @@ def test_the_strategy_changes_after_the_client_has_rows(damageable, fault):
         WHERE coalesce(length(n.note), 0) > 0 OR s.i = 1
     """
     result = read_with_a_break(
-        damageable, f"SELECT s.i, n.v, n.note || {PADDING} {rows}", replace_a_worker
+        damageable, f"SELECT s.i, n.v, n.note || {PADDING} {rows}", replace_the_workers
     )
     if fault:
         cluster.restart(victim)

@@ -1,0 +1,12 @@
+# t8: a test needed one particular worker to be given a slice
+
+**How it showed.** `test_the_strategy_changes_after_the_client_has_rows[kill]` failed once in six runs under load. Its answer was right, but there was no pivot.
+
+**Cause.** The test was wrong. It replaced one worker by a small one, which was to refuse the broadcast. The query's timeline showed that the new worker
+had lost a race while inputs were computed again, 105 ms to 20. So it was rightly passed over for the four slices that were left.
+
+**Fix.** All four workers are replaced, so whichever gets a slice refuses it. The assertions are the same. 36 runs of 36 passed under load.
+
+**Test.** `test_the_strategy_changes_after_the_client_has_rows`, replaced.
+
+**Cost.** None.
