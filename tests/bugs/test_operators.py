@@ -92,7 +92,6 @@ def outcome_with_damage(cluster: Cluster, sql: str, damage):
         watcher.join()
 
 
-@known_issue("a damaged spill file gives a wrong answer, with no error", strict=False)
 @pytest.mark.parametrize(
     ("operator", "damage"),
     [

@@ -124,7 +124,6 @@ SPILLING = {
 }
 
 
-@known_issue("a damaged spill file gives a wrong answer", strict=False)
 @pytest.mark.parametrize(
     ("name", "damage"), [("join", "bit"), ("window", "bit"), ("window", "cut")]
 )

@@ -3,10 +3,14 @@
 //! Bytes are claimed before they are written. The last part of the budget is kept from the user
 //! who has most: that user's largest queries fail, and the others go on in the room that is left.
 //! Stored files leave a part of the budget to queries, so that a full disk can still be read.
+//! No byte of a spill file is used before it has been verified.
+
+mod checksums;
+mod seekable;
 
 use std::collections::HashMap;
 use std::fs::{self, File};
-use std::io::{self, Read, Write};
+use std::io::{self, Write};
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::pin::Pin;
@@ -22,6 +26,8 @@ use rustix::buffer::spare_capacity;
 use rustix::io::{Errno, pread};
 use tempfile::TempPath;
 
+use self::checksums::{Checksums, unreadable};
+pub(crate) use self::seekable::SeekableSpill;
 use crate::failure::raise;
 
 const KEPT_FROM_LARGEST_PERCENT: u64 = 10;
@@ -286,18 +292,21 @@ struct Spills {
 struct Spill {
     path: TempPath,
     claim: Arc<Claim>,
+    checksums: Arc<Mutex<Checksums>>,
 }
 
 struct Appender {
     file: File,
     claim: Arc<Claim>,
+    checksums: Arc<Mutex<Checksums>>,
 }
 
 impl TempFileFactory for Spills {
     fn create_temp_file(&self, _: &str) -> Result<Arc<dyn SpillFile>> {
         let file = tempfile::Builder::new().prefix("spill-").tempfile_in(&self.folder);
         let path = file.map_err(|cause| unwritable(&cause))?.into_temp_path();
-        Ok(Arc::new(Spill { path, claim: Arc::new(self.disk.claim(self.query)) }))
+        let checksums = Arc::new(Mutex::new(Checksums::new(READ_BYTES)));
+        Ok(Arc::new(Spill { path, claim: Arc::new(self.disk.claim(self.query)), checksums }))
     }
 }
 
@@ -312,21 +321,23 @@ impl SpillFile for Spill {
 
     /// Reads on the thread that polls, as scans do.
     fn read_stream(&self) -> Result<Pin<Box<dyn Stream<Item = Result<bytes::Bytes>> + Send>>> {
-        let file = File::open(&self.path)?;
-        let chunks = std::iter::from_fn(move || {
-            let mut chunk = Vec::with_capacity(READ_BYTES);
-            match (&file).take(READ_BYTES as u64).read_to_end(&mut chunk) {
-                Ok(0) => None,
-                Ok(_) => Some(Ok(chunk.into())),
-                Err(cause) => Some(Err(cause.into())),
-            }
+        let file = File::open(&self.path).map_err(|cause| unreadable(&cause))?;
+        let (checksums, mut position) = (self.checksums.clone(), 0);
+        let chunks = std::iter::from_fn(move || match checksums.lock().read(&file, position) {
+            Ok(chunk) if chunk.is_empty() => None,
+            outcome => Some(outcome.inspect(|chunk| position += chunk.len() as u64)),
         });
         Ok(Box::pin(stream::iter(chunks)))
     }
 
     fn open_writer(&self) -> Result<Box<dyn SpillWriter>> {
-        let file = File::options().append(true).open(&self.path)?;
-        Ok(Box::new(Appender { file, claim: self.claim.clone() }))
+        let file =
+            File::options().append(true).open(&self.path).map_err(|cause| unwritable(&cause))?;
+        Ok(Box::new(Appender {
+            file,
+            claim: self.claim.clone(),
+            checksums: self.checksums.clone(),
+        }))
     }
 }
 
@@ -334,6 +345,7 @@ impl Write for Appender {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
         self.claim.grow(bytes.len()).map_err(io::Error::other)?;
         self.file.write_all(bytes).map_err(|cause| io::Error::other(unwritable(&cause)))?;
+        self.checksums.lock().append(bytes);
         Ok(bytes.len())
     }
 
@@ -403,6 +415,45 @@ mod tests {
         disk.claim(QueryId(1)).grow(1300).unwrap();
         drop(table);
         assert_eq!(disk.room_to_keep(), Bytes(8500));
+    }
+
+    #[tokio::test]
+    async fn c1_damage_to_a_spill_file_is_the_workers_failure() {
+        use std::os::unix::fs::FileExt;
+
+        use datafusion::execution::DiskManager;
+        use futures::TryStreamExt;
+
+        const LENGTH: u64 = 300_000;
+        let damages: [fn(&File) -> io::Result<()>; 5] = [
+            |file| file.set_len(0),
+            |file| file.set_len(READ_BYTES as u64),
+            |file| file.set_len(LENGTH - 1),
+            |file| file.write_all_at(&[255], 0),
+            |file| file.write_all_at(&[255], LENGTH - 1),
+        ];
+        let content: Vec<u8> = (0..LENGTH).map(|at| (at % 251) as u8).collect();
+        for damage in damages {
+            let (disk, dir) = (Disk::new(Bytes(10 * LENGTH)), tempfile::tempdir().unwrap());
+            let files =
+                DiskManager::builder().with_temp_file_factory(disk.spills(QueryId(1), dir.path()));
+            let files = Arc::new(files.build().unwrap());
+            let streamed = files.create_tmp_file("a test").unwrap();
+            let mut writer = streamed.open_writer().unwrap();
+            content.chunks(7001).for_each(|piece| writer.write_all(piece).unwrap());
+            let mut seekable = SeekableSpill::new(&files, "a test").unwrap();
+            seekable.write_all(&content).unwrap();
+            let read = || streamed.read_stream().unwrap().try_collect::<Vec<_>>();
+            assert_eq!(read().await.unwrap().concat(), content);
+            assert_eq!(seekable.read_at(LENGTH - 3).unwrap(), content[content.len() - 3..]);
+
+            for entry in dir.path().read_dir().unwrap() {
+                damage(&File::options().write(true).open(entry.unwrap().path()).unwrap()).unwrap();
+            }
+            assert!(matches!(find(&read().await.unwrap_err()), Some(Failure::Worker(_))));
+            let error = seekable.read_at(0).and(seekable.read_at(LENGTH - 3)).unwrap_err();
+            assert!(matches!(find(&error.into()), Some(Failure::Worker(_))));
+        }
     }
 
     #[test]

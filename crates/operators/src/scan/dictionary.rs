@@ -1,34 +1,30 @@
 //! A dictionary of large strings, kept on disk.
 
-use std::fs::File;
 use std::io::{self, BufWriter, Read, Write};
 use std::ops::Range;
-use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 
 use bytes::{Buf, Bytes};
 use datafusion::execution::DiskManager;
-use datafusion::execution::spill_file::SpillFile;
 use parquet::errors::Result;
 
 use super::hybrid::Hybrid;
 use super::page_reader::read_u32;
+use crate::disk::SeekableSpill;
 
 const WRITE_BYTES: usize = 256 << 10;
 
 pub(super) struct Dictionary {
     /// The values as their page had them, each after its length.
-    file: File,
+    file: SeekableSpill,
     /// Where each begins, and where the last ends.
     starts: Vec<u64>,
-    _spill: Arc<dyn SpillFile>,
 }
 
 impl Dictionary {
     pub fn write(page: &mut impl Read, values: usize, disk: &Arc<DiskManager>) -> io::Result<Self> {
-        let spill = disk.create_tmp_file("a large dictionary")?;
-        let (mut out, mut starts) =
-            (BufWriter::with_capacity(WRITE_BYTES, spill.open_writer()?), vec![0]);
+        let mut file = SeekableSpill::new(disk, "a large dictionary")?;
+        let (mut out, mut starts) = (BufWriter::with_capacity(WRITE_BYTES, &mut file), vec![0]);
         let mut end = 0;
         for _ in 0..values {
             let length = read_u32(page)?;
@@ -40,8 +36,8 @@ impl Dictionary {
             starts.push(end);
         }
         out.flush()?;
-        let file = File::open(spill.path().ok_or(io::ErrorKind::Unsupported)?)?;
-        Ok(Self { file, starts, _spill: spill })
+        drop(out);
+        Ok(Self { file, starts })
     }
 
     /// The plain encoding of `count` values, whose numbers are in `page`.
@@ -65,8 +61,10 @@ impl Read for Lookups {
             let bounds = self.dictionary.starts.get(number as usize..number as usize + 2);
             self.unread = bounds.map(|at| at[0]..at[1]).ok_or(io::ErrorKind::InvalidData)?;
         }
-        let count = buffer.len().min((self.unread.end - self.unread.start) as usize);
-        self.dictionary.file.read_exact_at(&mut buffer[..count], self.unread.start)?;
+        let bytes = self.dictionary.file.read_at(self.unread.start)?;
+        let count =
+            bytes.len().min(buffer.len()).min((self.unread.end - self.unread.start) as usize);
+        buffer[..count].copy_from_slice(&bytes[..count]);
         self.unread.start += count as u64;
         Ok(count)
     }

@@ -4,18 +4,16 @@
 //! the format lets a copy reach back any distance, and Go's compressor does. At the first such copy
 //! the page is begun again, and this time the history that leaves memory goes to a spill file.
 
-use std::fs::File;
 use std::io::{self, BufRead, Read, Write};
-use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use datafusion::execution::DiskManager;
-use datafusion::execution::spill_file::SpillFile;
+
+use crate::disk::SeekableSpill;
 
 const HISTORY_BYTES: usize = 256 << 10;
 const STEP_BYTES: usize = 1 << 20;
-/// A long match is written as many copies, each from where the last one ended.
-const SPILL_READ_BYTES: usize = 4 << 10;
 
 pub(super) struct Snappy<R, Open> {
     open: Open,
@@ -46,28 +44,22 @@ impl<R: BufRead, Open: Fn() -> io::Result<R>> Read for Snappy<R, Open> {
 
 /// The output that is no longer in memory.
 struct Spill {
-    writer: Box<dyn Write + Send>,
-    reader: File,
-    /// What was read last, and its position.
-    block: (usize, Vec<u8>),
-    _file: Arc<dyn SpillFile>,
+    file: SeekableSpill,
+    /// What was read last, and its position. A long match is written as many copies, each from
+    /// where the last one ended.
+    block: (usize, Bytes),
 }
 
 impl Spill {
     fn new(disk: &Arc<DiskManager>) -> io::Result<Self> {
-        let file = disk.create_tmp_file("a large page")?;
-        let writer = Box::new(file.open_writer()?);
-        let reader = File::open(file.path().ok_or(io::ErrorKind::Unsupported)?)?;
-        Ok(Self { writer, reader, block: Default::default(), _file: file })
+        Ok(Self { file: SeekableSpill::new(disk, "a large page")?, block: Default::default() })
     }
 
-    /// At least one byte from `position` on, which is below the file's `size`.
-    fn from(&mut self, position: usize, size: usize) -> io::Result<&[u8]> {
+    /// At least one byte from `position` on.
+    fn from(&mut self, position: usize) -> io::Result<&[u8]> {
         let (start, bytes) = &mut self.block;
         if !(*start..*start + bytes.len()).contains(&position) {
-            *start = position;
-            bytes.resize(SPILL_READ_BYTES.min(size - position), 0);
-            self.reader.read_exact_at(bytes, position as u64)?;
+            (*start, *bytes) = (position, self.file.read_at(position as u64)?);
         }
         Ok(&bytes[position - *start..])
     }
@@ -103,8 +95,8 @@ impl<R: BufRead> Stream<R> {
     fn refill(&mut self) -> io::Result<()> {
         let old = self.output.len().saturating_sub(HISTORY_BYTES);
         if let Some(spill) = &mut self.spill {
-            spill.writer.write_all(&self.output[..old])?;
-            spill.writer.flush()?;
+            spill.file.write_all(&self.output[..old])?;
+            spill.file.flush()?;
         }
         self.output.drain(..old);
         self.dropped += old;
@@ -143,7 +135,7 @@ impl<R: BufRead> Stream<R> {
         while length > 0 && start < self.dropped {
             self.needs_spill = self.spill.is_none();
             let spill = self.spill.as_mut().ok_or(io::ErrorKind::InvalidData)?;
-            let bytes = spill.from(start, self.dropped)?;
+            let bytes = spill.from(start)?;
             let count = length.min(bytes.len());
             self.output.extend_from_slice(&bytes[..count]);
             (start, length) = (start + count, length - count);
