@@ -111,7 +111,6 @@ def test_o1_a_damaged_spill_file_gives_no_wrong_answer(small, operator, damage):
     assert [got for got, _ in tries if isinstance(got, list) and got != right] == []
 
 
-@known_issue("a RANGE frame loses peers when its partition spills", strict=False)
 @pytest.mark.parametrize(
     "frame",
     [
@@ -208,7 +207,6 @@ def test_o7_many_small_groups_can_have_a_percentile(small):
     assert outcome(small, f"SELECT count(*), min(p) FROM ({rows}) q") == [(100_000, 50_001)]
 
 
-@known_issue("some windows do not spill, though no frame has to be held", strict=False)
 @pytest.mark.parametrize(
     ("call", "greatest"),
     [

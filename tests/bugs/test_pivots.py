@@ -89,9 +89,6 @@ def test_a3_a_join_tells_rows_apart_that_differ_in_the_sign_of_a_zero(tmp_path):
             assert client.run(sql, **settings).rows == [(50,)], settings
 
 
-@known_issue(
-    "a window that spills gives wrong values to rows whose RANGE key is NULL", strict=False
-)
 @pytest.mark.parametrize(
     "frame", ["UNBOUNDED PRECEDING AND 3 PRECEDING", "3 FOLLOWING AND UNBOUNDED FOLLOWING"]
 )

@@ -202,7 +202,6 @@ def test_q8_expressions_that_differ_in_a_cast_brackets_or_a_subquery_stay_apart(
     agree(sql)
 
 
-@known_issue("queries of no table, or only of system tables, are sorted wrongly")
 @cases(
     order="""SELECT k, hit FROM (VALUES (0), (3), (1)) v (k)
         LEFT JOIN (SELECT 1 AS j, 5 AS hit) z ON j = k ORDER BY hit, k LIMIT 1""",
@@ -287,7 +286,6 @@ def test_q16_an_outer_reference_is_not_captured_by_a_table_that_it_cannot_see(ag
     agree(sql, or_refused=NOT_SUPPORTED)
 
 
-@known_issue("a RANGE bound that overflows a bigint takes in the NULLs")
 @cases(
     value="""SELECT count(*) OVER (ORDER BY x RANGE BETWEEN 1 PRECEDING AND 1 FOLLOWING)
         FROM (SELECT CASE WHEN a = 10 THEN 9223372036854775807 ELSE a END AS x FROM t) z
@@ -357,7 +355,6 @@ def test_q25_the_precision_of_an_interval_constant_is_obeyed(agree):
     agree("SELECT interval(0) '1.5 seconds'", NOT_SUPPORTED)
 
 
-@known_issue("ORDER BY … LIMIT 0 of no table is an internal error")
 @cases(
     values="SELECT g FROM (VALUES (2), (1)) v (g) ORDER BY g LIMIT 0",
     catalog="SELECT table_name FROM information_schema.tables ORDER BY 1 LIMIT 0",

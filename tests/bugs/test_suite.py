@@ -94,7 +94,6 @@ def cluster(tmp_path_factory):
         yield cluster
 
 
-@known_issue("a RANGE whose bound overflows takes in the NULLs")
 @pytest.mark.parametrize(
     ("edge", "other", "frame", "counts"),
     [

@@ -10,6 +10,7 @@
 
 mod aggregate;
 mod guard;
+mod local;
 mod operator;
 mod project;
 mod sink;
@@ -39,6 +40,7 @@ use pivotwell_protocol::{
 };
 use tokio::sync::Semaphore;
 
+pub use self::local::run_locally;
 use self::project::ProjectExec;
 use self::sink::Outputs;
 pub use self::sink::{Progress, SinkExec};

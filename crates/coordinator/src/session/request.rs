@@ -8,7 +8,6 @@ use std::sync::Arc;
 use arrow::datatypes::{DataType, Schema, SchemaRef};
 use datafusion::execution::SessionState;
 use datafusion::logical_expr::LogicalPlan;
-use datafusion::physical_plan::execute_stream;
 use datafusion::sql::parser::Statement as Parsed;
 use datafusion::sql::sqlparser::ast;
 use futures::future::BoxFuture;
@@ -18,6 +17,7 @@ use pivotwell_catalog::encoding::{SentBatch, SentSchema};
 use pivotwell_dialect::barrier::{conceal, conceal_for, outline};
 use pivotwell_dialect::{self as dialect, SealedViews, to_error};
 use pivotwell_protocol::{Error, Result, SqlState};
+use pivotwell_sql::compile::run_locally;
 use pivotwell_sql::lower::{Lowered, lower};
 
 use super::host::Host;
@@ -85,14 +85,11 @@ impl Request {
 
     /// Sends its rows to the coordinator, as fast as that takes them.
     pub async fn run(mut self) -> Result<()> {
-        let Planned { mut state, plan, schema } = self.pin_and_plan().await?;
+        let Planned { state, plan, schema } = self.pin_and_plan().await?;
         let assignments = std::mem::take(&mut *self.viewer.assignments.lock());
         self.host.channel.send(&Report::Running { schema: SentSchema(schema), assignments })?;
-        state.config_mut().options_mut().execution.target_partitions = 1;
-        let physical = state.query_planner().create_physical_plan(&plan, &state).await;
-        let batches = physical.and_then(|plan| execute_stream(plan, state.task_ctx()));
         let failure = |error| conceal_for(&plan, to_error(error));
-        let mut batches = batches.map_err(failure)?;
+        let mut batches = run_locally(plan.clone(), state).await.map_err(failure)?;
         while let Some(batch) = batches.try_next().await.map_err(failure)? {
             if batch.num_rows() > 0 {
                 self.host.channel.send(&Report::Rows(SentBatch(batch)))?;

@@ -4,8 +4,9 @@
 //! DataFusion's bounded operator. The rest are evaluated a partition at a time: in memory if it
 //! fits, and else from a tape on disk.
 
+mod frames;
 mod giant;
-mod peers;
+mod places;
 mod ranks;
 mod tape;
 
@@ -16,20 +17,22 @@ use arrow::array::{ArrayRef, RecordBatch};
 use arrow::compute::{concat, concat_batches, partition};
 use arrow::datatypes::{DataType, Schema, SchemaRef};
 use datafusion::common::tree_node::{Transformed, TreeNode};
-use datafusion::common::{Result, internal_err};
+use datafusion::common::{Result, ScalarValue, internal_err, not_impl_err};
 use datafusion::execution::memory_pool::{MemoryConsumer, MemoryReservation};
 use datafusion::execution::{SendableRecordBatchStream, TaskContext};
-use datafusion::logical_expr::{Expr, WindowFrameUnits, cast};
+use datafusion::logical_expr::expr::NullTreatment;
+use datafusion::logical_expr::{Expr, WindowFrameUnits, WindowFunctionDefinition, cast};
 use datafusion::physical_expr::{LexOrdering, PhysicalExpr, PhysicalSortExpr};
 use datafusion::physical_plan::metrics::{ExecutionPlanMetricsSet, SpillMetrics};
 use datafusion::physical_plan::windows::BoundedWindowAggExec;
 use datafusion::physical_plan::{InputOrderMode, WindowExpr};
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
 use pivotwell_operators::exchange::compact_bytes;
 use pivotwell_operators::exec::{Batches, Exec};
 use pivotwell_protocol::{ColumnId, Window};
 
+use self::places::has_range_offset;
 use self::tape::Tape;
 use super::operator::in_order;
 use super::project::ProjectExec;
@@ -46,13 +49,19 @@ pub(super) fn window(
     input: Plan,
     frugal: bool,
 ) -> Result<Plan> {
-    let (written, mut columns) = (input.schema(), columns_of(&input.schema())?);
+    let mut columns = columns_of(&input.schema())?;
+    columns.extend(window.calls.iter().map(|call| call.0));
+    let calls = window.calls.iter().map(|&(output, call)| Ok((output, program.expr(call)?)));
+    rename(program, append_calls(&calls.collect::<Result<Vec<_>>>()?, input, frugal)?, &columns)
+}
+
+/// The input's columns, and one more for each of `calls`, which must share their partitions.
+pub(super) fn append_calls(calls: &[(ColumnId, &Expr)], input: Plan, frugal: bool) -> Result<Plan> {
+    let written = input.schema();
     // This also hides what DataFusion knows of constants below, for which it would drop keys.
-    let schema = without_views(&written);
-    let input = ProjectExec::rename(input, schema.clone())?.into_plan();
-    let calls: Vec<_> = (window.calls.iter())
-        .map(|&(output, call)| Call::bind(program.expr(call)?, output, &written))
-        .collect::<Result<_>>()?;
+    let input = ProjectExec::rename(input, without_views(&written))?.into_plan();
+    let calls = calls.iter().map(|&(output, call)| Call::bind(call, output, &written));
+    let calls = calls.collect::<Result<Vec<_>>>()?;
     let exprs = calls.iter().map(|call| call.expr.clone()).collect_vec();
     let Some(longest) = exprs.iter().max_by_key(|call| call.order_by().len()) else {
         return Ok(input);
@@ -64,13 +73,11 @@ pub(super) fn window(
         Some(order) => in_order(order, input, frugal)?,
         None => input,
     };
-    let plan = match ranks::wanted(&calls) {
-        Some(wanted) => ranks::ranked(&calls, wanted, input)?,
-        None if calls.iter().all(Call::streams) => streaming(exprs, input)?,
-        None => by_partition(calls.into(), input)?,
-    };
-    columns.extend(window.calls.iter().map(|call| call.0));
-    rename(program, plan, &columns)
+    match ranks::wanted(&calls) {
+        Some(wanted) => ranks::ranked(&calls, wanted, input),
+        None if calls.iter().all(Call::streams) => streaming(exprs, input),
+        None => by_partition(calls.into(), input),
+    }
 }
 
 /// DataFusion's bounded operator appends each batch to the rows that it has kept. With views, that
@@ -126,6 +133,11 @@ struct Call {
     function: String,
     expr: Arc<dyn WindowExpr>,
     filter: Option<Arc<dyn PhysicalExpr>>,
+    /// The value of each argument that is a constant.
+    constants: Arc<[Option<ScalarValue>]>,
+    is_aggregate: bool,
+    /// It picks one row's value, under `IGNORE NULLS`.
+    skips_nulls: bool,
 }
 
 impl Call {
@@ -147,19 +159,62 @@ impl Call {
         for read in call.params.args.iter_mut().chain(call.params.filter.as_deref_mut()) {
             *read = std::mem::take(read).transform_up(restore)?.data;
         }
+        let is_aggregate = matches!(call.fun, WindowFunctionDefinition::AggregateUDF(_));
+        let ignores_nulls = call.params.null_treatment == Some(NullTreatment::IgnoreNulls);
+        let picks = ["first_value", "last_value", "nth_value", "lag", "lead"];
         Ok(Self {
             function: call.fun.name().to_owned(),
+            constants: call.params.args.iter().map(|it| it.as_literal().cloned()).collect(),
+            is_aggregate,
+            skips_nulls: ignores_nulls && !is_aggregate && picks.contains(&call.fun.name()),
             filter: call.params.filter.as_ref().map(|filter| bind(filter, &input)).transpose()?,
             expr: bind_window(&Expr::WindowFunction(call), output, &input)?,
         })
     }
 
+    /// The argument at `position`, if there is one.
+    fn constant(&self, position: usize) -> Result<Option<ScalarValue>> {
+        match self.constants.get(position) {
+            None => Ok(None),
+            Some(Some(constant)) => Ok(Some(constant.clone())),
+            Some(None) => {
+                not_impl_err!("argument {} of {} must be a constant", position + 1, self.function)
+            }
+        }
+    }
+
+    /// The argument at `position`, which is 1 if it is left out.
+    fn integer(&self, position: usize) -> Result<i64> {
+        self.constant(position)?.map_or(Ok(1), |it| it.cast_to(&DataType::Int64)?.try_into())
+    }
+
+    fn reads_frame(&self) -> bool {
+        self.is_aggregate || self.function.ends_with("_value")
+    }
+
+    /// `lag` and `lead` may find the next value that is not NULL at any distance.
+    fn searches(&self) -> bool {
+        self.skips_nulls && !self.reads_frame() && !matches!(self.integer(1), Ok(0))
+    }
+
     /// A frame that is not counted in rows waits for all of a row's peers, however many they are.
     fn streams(&self) -> bool {
-        let frameless = ["row_number", "rank", "dense_rank", "lag", "lead"];
-        let in_rows = self.expr.get_window_frame().units == WindowFrameUnits::Rows;
-        let near = in_rows || frameless.contains(&self.function.as_str());
+        let near = match self.reads_frame() {
+            true => self.expr.get_window_frame().units == WindowFrameUnits::Rows,
+            false => !self.searches(),
+        };
         near && self.expr.uses_bounded_memory() && !self.is_quadratic()
+    }
+
+    /// DataFusion takes an offset that overflows to the partition's edge, past the NULL keys.
+    fn evaluate(&self, partition: &RecordBatch, memory: &MemoryReservation) -> Result<ArrayRef> {
+        let has_offset = self.reads_frame() && has_range_offset(self.expr.get_window_frame());
+        if !has_offset && !self.searches() {
+            return self.expr.evaluate(partition);
+        }
+        let mut results = frames::evaluate(self, partition, memory.new_empty())?;
+        let results = results.next().now_or_never().flatten();
+        results.unwrap_or_else(|| internal_err!("a partition in memory has no results"))
     }
 
     /// Whether each row's result may hold the values of all rows.
@@ -298,7 +353,8 @@ impl Partitions {
             if call.is_quadratic() {
                 self.reserve_square(call, &partitions)?;
             }
-            let results = partitions.iter().map(|partition| call.expr.evaluate(partition));
+            let results =
+                partitions.iter().map(|partition| call.evaluate(partition, &self.reservation));
             let results = results.collect::<Result<Vec<_>>>()?;
             columns.push(concat(&results.iter().map(AsRef::as_ref).collect_vec())?);
         }

@@ -1,35 +1,27 @@
 //! Evaluates a partition that does not fit in memory.
 //!
 //! Each call reads the tape by itself, as far ahead as it needs, and yields a column. The rows are
-//! read once more and put beside the columns. A frame that reaches to the partition's end but not
-//! to its start is evaluated backwards, where it is the other way round.
+//! read once more and put beside the columns. An aggregate whose frame reaches to the partition's
+//! end but not to its start is evaluated backwards, where its frame only grows.
 
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, AsArray, BooleanArray, RecordBatch, UInt64Array};
-use arrow::compute::{cast, concat, concat_batches, filter_record_batch};
-use arrow::datatypes::{DataType, Int64Type, Schema, SchemaRef};
+use arrow::array::{Array, ArrayRef, RecordBatch, UInt64Array};
+use arrow::compute::concat;
+use arrow::datatypes::{Schema, SchemaRef};
 use datafusion::common::{Result, internal_datafusion_err, resources_err};
+use datafusion::execution::memory_pool::MemoryConsumer;
 use datafusion::execution::{SendableRecordBatchStream, TaskContext};
-use datafusion::logical_expr::{WindowFrameBound, WindowFrameUnits};
-use datafusion::physical_expr::window::PlainAggregateWindowExpr;
 use datafusion::physical_expr::{LexOrdering, PhysicalSortExpr};
 use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
 use datafusion::physical_plan::streaming::{PartitionStream, StreamingTableExec};
-use futures::stream::BoxStream;
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use itertools::Itertools;
-use pivotwell_dialect::size;
-use pivotwell_operators::exchange::compact_bytes;
 use pivotwell_operators::exec::Batches;
-use pivotwell_operators::join::compact;
 
-use super::peers::{self, Fold};
+use super::frames::{self, Column, Partition};
 use super::tape::Tape;
 use super::{Call, streaming};
-
-/// A call's results in the order of the rows, in pieces of any length.
-pub(super) type Column = BoxStream<'static, Result<ArrayRef>>;
 
 pub(super) fn evaluate(calls: &[Call], tape: Tape, output: SchemaRef) -> Result<Batches> {
     let columns = calls.iter().map(|call| Ok((column(call, &tape)?, None)));
@@ -68,32 +60,21 @@ async fn next_results(
 
 fn column(call: &Call, tape: &Tape) -> Result<Column> {
     let frame = call.expr.get_window_frame();
-    let whole = frame.start_bound.is_unbounded() && frame.end_bound.is_unbounded();
-    let to_last_peer =
-        frame.units != WindowFrameUnits::Rows && frame.end_bound == WindowFrameBound::CurrentRow;
-    let order = call.expr.order_by().iter().map(|key| key.expr.clone()).collect();
-    let from_start = call.expr.as_any().downcast_ref::<PlainAggregateWindowExpr>();
-    let too_large = || resources_err!("{} over a partition of {} rows", call.function, tape.rows);
-    match (call.function.as_str(), from_start) {
-        _ if call.is_quadratic() => too_large(),
-        (_, Some(aggregate)) if whole || to_last_peer => {
-            let fold = Fold::Aggregate(aggregate.get_aggregate_expr().create_accumulator()?);
-            Ok(peers::evaluate(call, fold, if whole { Vec::new() } else { order }, tape))
+    let shrinks = frame.end_bound.is_unbounded() && !frame.start_bound.is_unbounded();
+    match call.expr.get_reverse_expr().filter(|_| shrinks && call.is_aggregate) {
+        _ if call.is_quadratic() => {
+            resources_err!("{} over a partition of {} rows", call.function, tape.rows)
         }
-        ("percent_rank", _) => Ok(peers::evaluate(call, Fold::PercentRank, order, tape)),
-        ("cume_dist", _) => Ok(peers::evaluate(call, Fold::CumeDist, order, tape)),
-        ("ntile", _) => Ok(tiles(call.clone(), tape)),
-        _ if call.expr.uses_bounded_memory() => forwards(call, tape),
-        ("first_value" | "last_value" | "nth_value", _) if whole => {
-            Ok(from_the_ends(call.clone(), tape.clone()).try_flatten_stream().boxed())
+        Some(expr) => {
+            let reversed = Call { expr, ..call.clone() };
+            Ok(backwards(reversed, tape.reversed()).try_flatten_stream().boxed())
         }
-        _ => match call.expr.get_reverse_expr().filter(|_| !frame.start_bound.is_unbounded()) {
-            Some(expr) => {
-                let reversed = Call { expr, ..call.clone() };
-                Ok(backwards(reversed, tape.reversed()).try_flatten_stream().boxed())
-            }
-            None => too_large(),
-        },
+        None if call.function == "ntile" => tiles(call, tape),
+        None if call.streams() && !call.reads_frame() => forwards(call, tape),
+        None => {
+            let memory = MemoryConsumer::new("a window's aggregate");
+            frames::evaluate(call, tape, memory.register(tape.context.memory_pool()))
+        }
     }
 }
 
@@ -118,50 +99,20 @@ async fn backwards(call: Call, tape: Tape) -> Result<Column> {
     Ok(written.finish()?.reversed().read().map_ok(|batch| batch.column(0).clone()).boxed())
 }
 
-/// The integer that is the call's argument at `position`.
-fn constant(call: &Call, position: usize, rows: &RecordBatch) -> Result<u64> {
-    let Some(argument) = call.expr.expressions().get(position).cloned() else { return Ok(1) };
-    let value = cast(&argument.evaluate(&rows.slice(0, 1))?.into_array(1)?, &DataType::Int64)?;
-    Ok(value.as_primitive::<Int64Type>().value(0).unsigned_abs().max(1))
-}
-
 /// The first tiles have one row more than the others.
-fn tiles(call: Call, tape: &Tape) -> Column {
-    let (total, mut next) = (tape.rows as u64, 0);
-    let number = move |batch: Result<RecordBatch>| {
-        let batch = batch?;
-        let tiles = constant(&call, 0, &batch)?;
-        let (size, larger) = (total / tiles, total % tiles);
+fn tiles(call: &Call, tape: &Tape) -> Result<Column> {
+    let (total, tiles, mut next) = (tape.rows as u64, call.integer(0)?.unsigned_abs().max(1), 0);
+    let (size, larger) = (total / tiles, total % tiles);
+    let number = move |batch: RecordBatch| {
         let rows = next..next + batch.num_rows() as u64;
         next = rows.end;
         let tile = |row: u64| match row.checked_sub(larger * (size + 1)) {
             Some(beyond) => larger + beyond / size + 1,
             None => row / (size + 1) + 1,
         };
-        Ok(Arc::new(UInt64Array::from_iter_values(rows.map(tile))) as ArrayRef)
+        Arc::new(UInt64Array::from_iter_values(rows.map(tile))) as ArrayRef
     };
-    tape.read().map(number).boxed()
-}
-
-/// The nth value from either end, with or without NULLs, is among the first and last n rows and
-/// the first and last n that are not NULL. The call is evaluated on just those.
-async fn from_the_ends(call: Call, tape: Tape) -> Result<Column> {
-    let (mut batches, mut kept) = (tape.read(), RecordBatch::new_empty(tape.schema().clone()));
-    while let Some(batch) = batches.try_next().await? {
-        let n = constant(&call, 1, &batch)? as usize;
-        let rows = concat_batches(tape.schema(), [&kept, &batch])?;
-        let values = call.expr.evaluate_args(&rows)?.swap_remove(0);
-        let valid = (0..values.len()).filter(|&row| values.is_valid(row));
-        let mut wanted = vec![false; values.len()];
-        let firsts = (0..values.len()).take(n).chain(valid.clone().take(n));
-        let lasts = (0..values.len()).rev().take(n).chain(valid.rev().take(n));
-        firsts.chain(lasts).for_each(|row| wanted[row] = true);
-        let rows = filter_record_batch(&rows, &BooleanArray::from(wanted))?;
-        size::check(1, compact_bytes(&rows))?;
-        kept = compact(&rows)?;
-    }
-    let batch_rows = tape.context.session_config().batch_size();
-    Ok(peers::repeat(call.expr.evaluate(&kept)?, vec![tape.rows], batch_rows))
+    Ok(tape.read().map_ok(number).boxed())
 }
 
 struct Source(Tape);

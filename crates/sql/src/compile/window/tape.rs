@@ -15,6 +15,8 @@ use pivotwell_operators::exchange::compact_bytes;
 use pivotwell_operators::exec::Batches;
 use pivotwell_operators::pace::Pace;
 
+use super::frames::Partition;
+
 /// A file is read whole to be reversed, so it is small.
 const SEGMENT_BYTES: usize = 2 << 20;
 
@@ -71,19 +73,26 @@ impl Tape {
         let segments = self.segments.iter().rev().cloned().collect();
         Self { segments, backwards: !self.backwards, ..self.clone() }
     }
+}
 
-    pub fn read(&self) -> Batches {
+impl Partition for Tape {
+    fn rows(&self) -> usize {
+        self.rows
+    }
+
+    fn read(&self) -> Batches {
         let (manager, backwards) = (self.manager.clone(), self.backwards);
         let next = move |(mut files, mut pace): (std::vec::IntoIter<_>, Pace)| {
             let reading = files.next().map(|it| manager.read_spill_as_stream_unbuffered(it, None));
             async move {
                 pace.tick().await;
                 let Some(reading) = reading else { return Result::<_>::Ok(None) };
-                let mut batches: Vec<_> = reading?.try_collect().await?;
+                let mut batches: Batches = reading?.boxed();
                 if backwards {
-                    batches = batches.iter().rev().map(reverse).collect::<Result<_>>()?;
+                    let all: Vec<_> = batches.try_collect().await?;
+                    batches = stream::iter(all.into_iter().rev().map(|it| reverse(&it))).boxed();
                 }
-                Ok(Some((stream::iter(batches).map(Ok), (files, pace))))
+                Ok(Some((batches, (files, pace))))
             }
         };
         let files = self.segments.clone().into_iter();
