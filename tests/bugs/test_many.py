@@ -197,7 +197,6 @@ def test_m4_a_read_waits_for_its_one_holder_though_another_worker_is_silent(tmp_
         assert read_across_a_pause(tmp_path, workers) == [(500500,)]
 
 
-@known_issue("min and max with an ORDER BY of their own fail")
 def test_m6_an_order_inside_min_or_max_is_obeyed_or_refused(tmp_path):
     with running(tmp_path, 1, parcels=TABLES["parcels"]) as (_, client):
         assert client.run("SELECT min(id) FROM parcels").rows == [(0,)]

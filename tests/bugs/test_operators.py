@@ -132,7 +132,6 @@ def test_o2_null_keys_share_one_range_in_a_partition_that_spills(small, roomy, f
     assert outcome(small, sql) == [(count, count)]
 
 
-@known_issue("DISTINCT is ignored by some aggregates")
 @pytest.mark.parametrize(
     ("calls", "grouping", "expected"),
     [
@@ -159,19 +158,16 @@ def over_wide_decimals(folder: Path, values: list[int], call: str):
         return outcome(cluster, f"SELECT {call} FROM wide")
 
 
-@known_issue("sums of decimals of over 38 digits wrap, and their averages are cut")
 def test_o4_a_sum_of_wide_decimals_does_not_wrap(tmp_path):
     got = over_wide_decimals(tmp_path, [9 * 10**75] * 8, "sum(x)")
     assert got in (OUT_OF_RANGE, [(72 * 10**75,)])
 
 
-@known_issue("sums of decimals of over 38 digits wrap, and their averages are cut")
 def test_o4_an_average_of_wide_decimals_keeps_its_digits(tmp_path):
     got = over_wide_decimals(tmp_path, [0, 1, 1], "avg(x)")
     assert got == NOT_SUPPORTED or float(got[0][0]) == pytest.approx(2 / 3, rel=1e-12)
 
 
-@known_issue("median truncates decimals, and can make a negative NaN")
 @pytest.mark.parametrize(
     "sql",
     [
@@ -183,10 +179,6 @@ def test_o5_a_median_is_the_fiftieth_percentile(roomy, sql):
     assert outcome(roomy, sql) == [(True,)]
 
 
-@known_issue(
-    "count(DISTINCT text) beside avg, or under ROLLUP, runs out of memory on small data",
-    strict=False,
-)
 @pytest.mark.parametrize(
     ("calls", "grouping", "groups"),
     [
@@ -200,7 +192,6 @@ def test_o6_many_small_groups_can_count_distinct_text(roomy, calls, grouping, gr
     assert outcome(roomy, sql) == [(groups, 10, True)]
 
 
-@known_issue("percentile_cont runs out of memory with many small groups", strict=False)
 def test_o7_many_small_groups_can_have_a_percentile(small):
     call = "percentile_cont(0.5) WITHIN GROUP (ORDER BY i)"
     rows = f"SELECT {call} AS p FROM generate_series(1, 200000) g(i) GROUP BY i % 100000"
@@ -263,7 +254,6 @@ def test_o10_grouping_works_beside_more_than_32_keys(roomy):
     assert outcome(roomy, f"SELECT count(*), sum(g) FROM ({rows}) q") == [(34, 35)]
 
 
-@known_issue("a sum that fits can overflow on the way")
 def test_o11_a_sum_that_fits_does_not_overflow_on_the_way(roomy):
     big = 9 * 10**37
     rows = f"(VALUES ('{big}'), ('{big}'), ('-{big}')) t(x)"

@@ -134,7 +134,6 @@ def test_a6_a_recursive_union_drops_a_row_that_equals_an_earlier_one(tmp_path, f
         rows_or_refusal(client, f"{recursion} SELECT count(*) FROM r", [(1,)])
 
 
-@known_issue("two aggregates do not obey DISTINCT")
 @pytest.mark.parametrize(
     "call",
     ["regr_count(DISTINCT x, 7)", "cardinality(array_agg(DISTINCT x)) + 0 * avg(x)"],
@@ -217,10 +216,6 @@ def test_a10_one_lost_worker_fails_no_query_that_reads_a_limit_twice(tmp_path):
             assert count_rows_across_one_kill(cluster, client, sql, lambda: None) == {10_005}
 
 
-@known_issue(
-    "percentile_cont, or count(DISTINCT text) beside avg, fails with 53200 on many small groups",
-    strict=False,
-)
 @pytest.mark.parametrize(
     "calls",
     ["percentile_cont(0.5) WITHIN GROUP (ORDER BY v)", "count(DISTINCT s) + avg(v)"],
@@ -249,7 +244,6 @@ def test_a12_a_final_aggregate_spills_on_the_smallest_worker(tmp_path):
             assert client.run(sql.format(call)).rows == [(1_200_000,)]
 
 
-@known_issue("bit_xor(DISTINCT x) with GROUP BY fails, unless it stands alone")
 def test_a13_bit_xor_of_distinct_values_can_be_grouped(tmp_path):
     sql = """
         SELECT k % 2, bit_xor(DISTINCT id % 7), avg(id) > 0 FROM scans GROUP BY 1 ORDER BY 1

@@ -308,17 +308,14 @@ def test_q18_the_order_of_a_sorted_subquery_reaches_what_reads_it(agree, sql):
     agree(sql, or_refused=NOT_SUPPORTED)
 
 
-@known_issue("bit_xor of a frame of NULLs is 0")
 def test_q19_bit_xor_of_a_frame_of_nulls_is_null(agree):
     agree("SELECT bit_xor(a) OVER (ORDER BY id ROWS CURRENT ROW) FROM t ORDER BY id", NOT_SUPPORTED)
 
 
-@known_issue("percentile_disc does not check its fraction")
 def test_q20_percentile_disc_of_a_null_fraction_is_null(agree):
     agree("SELECT percentile_disc(NULL::float8) WITHIN GROUP (ORDER BY a) FROM t", NOT_SUPPORTED)
 
 
-@known_issue("percentile_disc does not check its fraction")
 def test_q20_percentile_disc_refuses_a_fraction_beyond_one(ours):
     got = outcome(ours, "SELECT percentile_disc(95) WITHIN GROUP (ORDER BY a) FROM t")
     assert isinstance(got, str) and got != "XX000"

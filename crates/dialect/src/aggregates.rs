@@ -4,6 +4,7 @@
 //! and a sliding window can take rows out again without drift.
 
 mod accumulate;
+mod bits;
 mod distinct;
 mod exact;
 mod extremes;
@@ -12,13 +13,13 @@ mod integers;
 mod intervals;
 mod moments;
 mod percentile;
+mod texts;
+mod wide;
 
 use std::sync::{Arc, LazyLock};
 
 use datafusion::arrow::datatypes::{DataType, Field, FieldRef};
-use datafusion::common::{Result, plan_err};
-use datafusion::functions_aggregate::average::avg_udaf;
-use datafusion::functions_aggregate::sum::sum_udaf;
+use datafusion::common::{Result, ScalarValue, plan_err};
 use datafusion::logical_expr::function::{AccumulatorArgs, StateFieldsArgs};
 use datafusion::logical_expr::utils::{AggregateOrderSensitivity, format_state_name};
 use datafusion::logical_expr::{
@@ -27,6 +28,7 @@ use datafusion::logical_expr::{
 };
 
 use self::accumulate::{Groups, Single, Total};
+use self::bits::Tally;
 use self::distinct::Distinct;
 pub use self::exact::small_ratio;
 use self::extremes::Extreme;
@@ -34,8 +36,10 @@ use self::floats::FloatSum;
 use self::integers::IntegerSum;
 use self::intervals::IntervalSum;
 use self::moments::{Moments, Statistic};
+use self::texts::Texts;
+use self::wide::WideSum;
 use crate::functions::time::INTERVAL;
-use crate::functions::{inexact_type, numeric_type};
+use crate::functions::{QUOTIENT_SCALE, inexact_type, numeric_type};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 enum Kind {
@@ -48,6 +52,10 @@ enum Kind {
     Least,
     Greatest,
     Of(Statistic),
+    Xor,
+    CountPairs,
+    CountTexts,
+    Percentile(percentile::Wanted),
 }
 
 /// Each function's names. The first is the one that plans carry.
@@ -57,6 +65,9 @@ const DEFINITIONS: &[(&[&str], Kind)] = &[
     (&["min_float"], Kind::Least),
     (&["max_float"], Kind::Greatest),
     (&["sum_real"], Kind::SumReal),
+    (&["count_texts"], Kind::CountTexts),
+    (&["bit_xor"], Kind::Xor),
+    (&["regr_count"], Kind::CountPairs),
     (&["avg", "mean"], Kind::Average),
     (&["var", "var_samp", "var_sample"], Kind::Of(Statistic::SampleVariance)),
     (&["var_pop", "var_population"], Kind::Of(Statistic::Variance)),
@@ -80,14 +91,22 @@ pub static SUM_BIGINT: LazyLock<Arc<AggregateUDF>> = LazyLock::new(|| define(DEF
 pub static MIN_FLOAT: LazyLock<Arc<AggregateUDF>> = LazyLock::new(|| define(DEFINITIONS[2]));
 pub static MAX_FLOAT: LazyLock<Arc<AggregateUDF>> = LazyLock::new(|| define(DEFINITIONS[3]));
 pub static SUM_REAL: LazyLock<Arc<AggregateUDF>> = LazyLock::new(|| define(DEFINITIONS[4]));
+pub static COUNT_TEXTS: LazyLock<Arc<AggregateUDF>> = LazyLock::new(|| define(DEFINITIONS[5]));
 
 pub fn all() -> impl Iterator<Item = Arc<AggregateUDF>> {
-    DEFINITIONS.iter().copied().map(define).chain([percentile::PERCENTILE.clone()])
+    DEFINITIONS.iter().copied().map(define).chain(percentile::all())
 }
 
 /// Whether this is one of the aggregates that give the same bits in whatever order the rows come.
 pub fn is_exact_aggregate(name: &str) -> bool {
     DEFINITIONS.iter().any(|(names, _)| names[0] == name)
+}
+
+/// Whether an `ORDER BY` among a call's arguments can change its result.
+pub fn heeds_order(name: &str) -> bool {
+    let stock =
+        ["approx_distinct", "bit_and", "bit_or", "bool_and", "bool_or", "count", "max", "min"];
+    !(stock.contains(&name) || name == "median" || is_exact_aggregate(name))
 }
 
 fn define((names, kind): (&'static [&'static str], Kind)) -> Arc<AggregateUDF> {
@@ -120,6 +139,22 @@ macro_rules! with_total {
                 type $total = Extreme<true>;
                 $body
             }
+            (Kind::Xor | Kind::CountPairs, _) => {
+                type $total = Tally;
+                $body
+            }
+            (Kind::CountTexts, _) => {
+                type $total = Texts;
+                $body
+            }
+            (_, DataType::Decimal256(..)) => {
+                type $total = WideSum;
+                $body
+            }
+            (_, DataType::Decimal128(digits, _)) if *digits > integers::SAFE_DIGITS => {
+                type $total = IntegerSum<1>;
+                $body
+            }
             (_, DataType::Interval(_)) => {
                 type $total = IntervalSum;
                 $body
@@ -129,7 +164,7 @@ macro_rules! with_total {
                 $body
             }
             _ => {
-                type $total = IntegerSum;
+                type $total = IntegerSum<0>;
                 $body
             }
         }
@@ -137,16 +172,11 @@ macro_rules! with_total {
 }
 
 impl Exactly {
-    /// DataFusion's sums of the widest decimals are integers, and exact already.
-    fn stock(&self, input: &DataType) -> Option<Arc<AggregateUDF>> {
-        let is_stock = matches!(input, DataType::Decimal256(..));
-        is_stock.then(if self.kind == Kind::Average { avg_udaf } else { sum_udaf })
-    }
-
     fn single(&self, args: &AccumulatorArgs) -> Box<dyn Accumulator> {
         let (input, output) = (args.expr_fields[0].data_type(), args.return_type());
         let plain: Box<dyn Accumulator> = with_total!(self.kind, input, T => Box::new(Single(Groups::<T>::new(self.kind, input, output))));
-        if args.is_distinct { Box::new(Distinct::new(plain, input.clone())) } else { plain }
+        let inputs = args.expr_fields.iter().map(|field| field.data_type().clone());
+        if args.is_distinct { Box::new(Distinct::new(plain, inputs.collect())) } else { plain }
     }
 }
 
@@ -185,7 +215,11 @@ impl AggregateUDFImpl for Exactly {
             }
             (Kind::Least | Kind::Greatest, [float]) if float.is_floating() => types.to_vec(),
             (Kind::SumReal, [float]) if float.is_floating() => vec![Float64],
-            (Kind::Of(_) | Kind::Least | Kind::Greatest | Kind::SumReal, _) => {
+            (Kind::CountPairs, [_, _]) if types.iter().all(is_number) => vec![Float64; 2],
+            (Kind::Xor, [Null]) => vec![Int64],
+            (Kind::Xor, [whole]) if whole.is_integer() => types.to_vec(),
+            (Kind::CountTexts, [text]) if text.is_string() || text.is_binary() => types.to_vec(),
+            _ if !matches!(self.kind, Kind::Sum | Kind::SumBigint | Kind::Average) => {
                 return plan_err!("no function matches the arguments of {}", self.name);
             }
             (_, [Interval(_) | Duration(_)]) => vec![INTERVAL],
@@ -198,22 +232,25 @@ impl AggregateUDFImpl for Exactly {
             }
             (_, [whole]) if whole.is_integer() || whole.is_null() => vec![Int64],
             (_, [float]) if float.is_floating() => vec![Float64],
-            (_, [other]) if self.stock(other).is_some() => types.to_vec(),
+            (_, [Decimal256(..)]) => types.to_vec(),
             _ => return plan_err!("no function matches the arguments of {}", self.name),
         })
     }
 
     fn return_type(&self, types: &[DataType]) -> Result<DataType> {
-        if let Some(stock) = self.stock(&types[0]) {
-            return stock.return_type(types);
-        }
         Ok(match (self.kind, &types[0]) {
             (Kind::Average | Kind::Of(_), DataType::Decimal128(..) | DataType::Int64) => {
                 inexact_type(types)
             }
+            (Kind::Average, DataType::Decimal256(_, scale)) => {
+                DataType::Decimal256(76, QUOTIENT_SCALE.max(*scale))
+            }
+            (Kind::CountPairs, _) => DataType::UInt64,
+            (Kind::CountTexts, _) => DataType::Int64,
             (Kind::SumReal, _) => DataType::Float32,
+            (_, DataType::Decimal256(_, scale)) => DataType::Decimal256(76, *scale),
             (_, DataType::Decimal128(_, scale)) => DataType::Decimal128(38, *scale),
-            (Kind::Least | Kind::Greatest, float) => float.clone(),
+            (Kind::Least | Kind::Greatest | Kind::Xor, own) => own.clone(),
             (_, DataType::Interval(_)) => INTERVAL,
             (Kind::Sum, DataType::Int64) => DataType::Int64,
             (Kind::SumBigint, DataType::Int64) => DataType::Decimal128(38, 0),
@@ -223,14 +260,9 @@ impl AggregateUDFImpl for Exactly {
 
     fn state_fields(&self, args: StateFieldsArgs) -> Result<Vec<FieldRef>> {
         let input = args.input_fields[0].data_type();
-        if let Some(stock) = self.stock(input) {
-            return stock.state_fields(args);
-        }
+        let list = |field: &FieldRef| DataType::new_list(field.data_type().clone(), true);
         let types = match args.is_distinct {
-            true if args.input_fields.len() > 1 => {
-                return plan_err!("{} cannot be DISTINCT", self.name);
-            }
-            true => vec![DataType::new_list(input.clone(), true)],
+            true => args.input_fields.iter().map(list).collect(),
             false => with_total!(self.kind, input, T => T::state_types(self.kind)),
         };
         let field = |(at, data_type): (usize, _)| {
@@ -240,24 +272,11 @@ impl AggregateUDFImpl for Exactly {
     }
 
     fn accumulator(&self, args: AccumulatorArgs) -> Result<Box<dyn Accumulator>> {
-        match self.stock(args.expr_fields[0].data_type()) {
-            Some(stock) => stock.accumulator(args),
-            None => Ok(self.single(&args)),
-        }
-    }
-
-    fn create_sliding_accumulator(&self, args: AccumulatorArgs) -> Result<Box<dyn Accumulator>> {
-        match self.stock(args.expr_fields[0].data_type()) {
-            Some(stock) => stock.create_sliding_accumulator(args),
-            None => Ok(self.single(&args)),
-        }
+        Ok(self.single(&args))
     }
 
     fn groups_accumulator_supported(&self, args: AccumulatorArgs) -> bool {
-        match self.stock(args.expr_fields[0].data_type()) {
-            Some(stock) => stock.groups_accumulator_supported(args),
-            None => !args.is_distinct,
-        }
+        !args.is_distinct
     }
 
     fn create_groups_accumulator(
@@ -265,11 +284,13 @@ impl AggregateUDFImpl for Exactly {
         args: AccumulatorArgs,
     ) -> Result<Box<dyn GroupsAccumulator>> {
         let (input, output) = (args.expr_fields[0].data_type(), args.return_type());
-        match self.stock(input) {
-            Some(stock) => stock.create_groups_accumulator(args),
-            None => Ok(
-                with_total!(self.kind, input, T => Box::new(Groups::<T>::new(self.kind, input, output))),
-            ),
+        Ok(with_total!(self.kind, input, T => Box::new(Groups::<T>::new(self.kind, input, output))))
+    }
+
+    fn default_value(&self, output: &DataType) -> Result<ScalarValue> {
+        match self.kind {
+            Kind::CountPairs | Kind::CountTexts => ScalarValue::new_zero(output),
+            _ => ScalarValue::try_from(output),
         }
     }
 

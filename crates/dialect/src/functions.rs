@@ -59,7 +59,10 @@ pub use self::padded::{TO_CHARACTER, padded, padded_width};
 pub use self::pattern::{LIKE_PATTERN, SIMILAR_PATTERN};
 pub use self::printing::{PRINT, is_printed, is_row, print};
 pub use self::regex::RESPELL_REGEX;
-pub use self::sorting::{SORT_LIST, SORT_RECORDS, direction, directions};
+pub use self::sorting::{
+    PERCENTILE_RANK, SORT_LIST, SORT_RECORDS, WITHOUT_REPEATS, check_fraction, direction,
+    directions,
+};
 pub use self::strings::OVERLAY;
 pub use self::text::quote_name;
 use crate::error::raise;

@@ -6,30 +6,31 @@ use datafusion::logical_expr::{
     Aggregate, Expr, ExprFunctionExt, ExprSchemable, LogicalPlan, grouping_set, lit, when,
 };
 
-use crate::aggregates::{MAX_FLOAT, MIN_FLOAT, SUM};
+use crate::aggregates::{COUNT_TEXTS, MAX_FLOAT, MIN_FLOAT, SUM};
 use crate::algebra::{
     aggregate, columns, contains, extend, map_exprs, map_inputs, named, project, refresh, replace,
     take,
 };
 
 /// DataFusion's grouped `min` and `max` of floats lose infinities, and depend on where a NaN comes.
+/// Its `count(DISTINCT text)` takes memory that it does not report.
 #[recursive::recursive]
-pub fn correct_extremes(plan: LogicalPlan) -> Result<LogicalPlan> {
-    let plan = map_inputs(plan, correct_extremes)?;
+pub fn replace_stock_calls(plan: LogicalPlan) -> Result<LogicalPlan> {
+    let plan = map_inputs(plan, replace_stock_calls)?;
     let LogicalPlan::Aggregate(node) = &plan else { return Ok(plan) };
-    if !node.schema.fields().iter().any(|field| field.data_type().is_floating()) {
-        return Ok(plan);
-    }
     let schema = node.input.schema().clone();
     map_exprs(plan, |mut expr| {
-        if let Expr::AggregateFunction(call) = &mut expr
-            && matches!(call.func.name(), "min" | "max")
-            && call.params.args[0].get_type(&schema)?.is_floating()
-        {
-            call.func =
-                if call.func.name() == "min" { MIN_FLOAT.clone() } else { MAX_FLOAT.clone() };
-            call.params.distinct = false;
-        }
+        let Expr::AggregateFunction(call) = &mut expr else { return Ok(expr) };
+        let [value] = &call.params.args[..] else { return Ok(expr) };
+        call.func = match (call.func.name(), value.get_type(&schema)?) {
+            ("min", float) if float.is_floating() => MIN_FLOAT.clone(),
+            ("max", float) if float.is_floating() => MAX_FLOAT.clone(),
+            ("count", text) if call.params.distinct && (text.is_string() || text.is_binary()) => {
+                COUNT_TEXTS.clone()
+            }
+            _ => return Ok(expr),
+        };
+        call.params.distinct = false;
         Ok(expr)
     })
 }

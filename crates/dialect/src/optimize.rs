@@ -49,7 +49,7 @@ fn run_passes(state: &SessionState, plan: LogicalPlan) -> Result<LogicalPlan> {
             .and_then(collecting::sort_afterwards)
             .and_then(grouping::improve)
             .and_then(guards::guard_filtered)
-            .and_then(grouping::correct_extremes)
+            .and_then(grouping::replace_stock_calls)
     });
     plan.map_err(to_error)
 }

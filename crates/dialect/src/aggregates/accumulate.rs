@@ -31,7 +31,7 @@ pub trait Total: Clone + Debug + Default + Send + Sync + 'static {
 
     fn state(totals: &[Self], call: &Call) -> Vec<ArrayRef>;
 
-    fn finish(totals: &[Self], call: &Call) -> Result<ArrayRef>;
+    fn finish(totals: &mut [Self], call: &Call) -> Result<ArrayRef>;
 
     fn allocated_bytes(&self) -> usize;
 }
@@ -124,7 +124,7 @@ impl<T: Total> GroupsAccumulator for Groups<T> {
     }
 
     fn evaluate(&mut self, emit_to: EmitTo) -> Result<ArrayRef> {
-        T::finish(&self.emit(emit_to), &self.call)
+        T::finish(&mut self.emit(emit_to), &self.call)
     }
 
     fn convert_to_state(
@@ -177,7 +177,7 @@ impl<T: Total> Accumulator for Single<T> {
 
     fn evaluate(&mut self) -> Result<ScalarValue> {
         self.0.only_total();
-        ScalarValue::try_from_array(&T::finish(&self.0.totals, &self.0.call)?, 0)
+        ScalarValue::try_from_array(&T::finish(&mut self.0.totals, &self.0.call)?, 0)
     }
 
     fn size(&self) -> usize {

@@ -3,7 +3,8 @@
 use std::collections::HashMap;
 use std::collections::hash_map::Entry;
 
-use datafusion::arrow::array::{ArrayRef, AsArray};
+use datafusion::arrow::array::{ArrayRef, AsArray, UInt64Array};
+use datafusion::arrow::compute::take_arrays;
 use datafusion::arrow::datatypes::DataType;
 use datafusion::common::{Result, ScalarValue};
 use datafusion::logical_expr::Accumulator;
@@ -12,51 +13,58 @@ use datafusion::logical_expr::Accumulator;
 pub struct Distinct {
     /// Has seen each key of `copies` once.
     plain: Box<dyn Accumulator>,
-    copies: HashMap<ScalarValue, u64>,
-    input: DataType,
+    copies: HashMap<Key, u64>,
+    inputs: Vec<DataType>,
 }
 
+/// The arguments in one row.
+type Key = Box<[ScalarValue]>;
+
 impl Distinct {
-    pub fn new(plain: Box<dyn Accumulator>, input: DataType) -> Self {
-        Self { plain, copies: HashMap::new(), input }
+    pub fn new(plain: Box<dyn Accumulator>, inputs: Vec<DataType>) -> Self {
+        Self { plain, copies: HashMap::new(), inputs }
     }
 
-    /// The values for which `count`, given their entry, says that they have come or gone.
+    /// The rows for which `count`, given their entry, says that they have come or gone.
     fn changed(
         &mut self,
-        values: &ArrayRef,
-        count: fn(Entry<ScalarValue, u64>) -> bool,
-    ) -> Result<ArrayRef> {
-        let mut changed = vec![ScalarValue::try_from(&self.input)?];
-        for row in (0..values.len()).filter(|&row| values.is_valid(row)) {
-            let value = match ScalarValue::try_from_array(values, row)? {
-                // The two zeros are one value.
-                ScalarValue::Float64(Some(float)) => ScalarValue::from(float + 0.0),
-                other => other,
-            };
-            if count(self.copies.entry(value.clone())) {
-                changed.push(value);
+        args: &[ArrayRef],
+        count: fn(Entry<Key, u64>) -> bool,
+    ) -> Result<Vec<ArrayRef>> {
+        let mut changed = vec![];
+        for row in (0..args[0].len()).filter(|&row| args.iter().all(|arg| arg.is_valid(row))) {
+            let key =
+                args.iter().map(|arg| ScalarValue::try_from_array(arg, row).map(one_spelling));
+            if count(self.copies.entry(key.collect::<Result<_>>()?)) {
+                changed.push(row as u64);
             }
         }
-        ScalarValue::iter_to_array(changed)
+        Ok(take_arrays(args, &UInt64Array::from(changed), None)?)
+    }
+}
+
+/// The two zeros are one value, and so are all NaNs.
+fn one_spelling(value: ScalarValue) -> ScalarValue {
+    match value {
+        ScalarValue::Float64(Some(float)) if float.is_nan() => f64::NAN.into(),
+        ScalarValue::Float64(Some(float)) => (float + 0.0).into(),
+        other => other,
     }
 }
 
 impl Accumulator for Distinct {
     fn update_batch(&mut self, values: &[ArrayRef]) -> Result<()> {
-        let new = self.changed(&values[0], |entry| {
-            *entry.and_modify(|copies| *copies += 1).or_insert(1) == 1
-        })?;
-        self.plain.update_batch(&[new])
+        let new = self
+            .changed(values, |entry| *entry.and_modify(|copies| *copies += 1).or_insert(1) == 1)?;
+        self.plain.update_batch(&new)
     }
 
     fn retract_batch(&mut self, values: &[ArrayRef]) -> Result<()> {
-        let gone =
-            self.changed(&values[0], |entry| match entry.and_modify(|copies| *copies -= 1) {
-                Entry::Occupied(last) if *last.get() == 0 => last.remove() == 0,
-                _ => false,
-            })?;
-        self.plain.retract_batch(&[gone])
+        let gone = self.changed(values, |entry| match entry.and_modify(|copies| *copies -= 1) {
+            Entry::Occupied(last) if *last.get() == 0 => last.remove() == 0,
+            _ => false,
+        })?;
+        self.plain.retract_batch(&gone)
     }
 
     fn supports_retract_batch(&self) -> bool {
@@ -64,16 +72,18 @@ impl Accumulator for Distinct {
     }
 
     fn merge_batch(&mut self, states: &[ArrayRef]) -> Result<()> {
-        states[0]
-            .as_list::<i32>()
-            .iter()
-            .flatten()
-            .try_for_each(|values| self.update_batch(&[values]))
+        (0..states[0].len()).filter(|&row| states[0].is_valid(row)).try_for_each(|row| {
+            let args = states.iter().map(|lists| lists.as_list::<i32>().value(row));
+            self.update_batch(&args.collect::<Vec<_>>())
+        })
     }
 
     fn state(&mut self) -> Result<Vec<ScalarValue>> {
-        let values: Vec<_> = self.copies.keys().cloned().collect();
-        Ok(vec![ScalarValue::List(ScalarValue::new_list_nullable(&values, &self.input))])
+        let list = |(at, input): (usize, _)| {
+            let values: Vec<_> = self.copies.keys().map(|key| key[at].clone()).collect();
+            ScalarValue::List(ScalarValue::new_list_nullable(&values, input))
+        };
+        Ok(self.inputs.iter().enumerate().map(list).collect())
     }
 
     fn evaluate(&mut self) -> Result<ScalarValue> {
@@ -83,6 +93,7 @@ impl Accumulator for Distinct {
     fn size(&self) -> usize {
         size_of::<Self>()
             + self.plain.size()
-            + self.copies.capacity() * size_of::<(ScalarValue, u64)>()
+            + self.copies.capacity() * size_of::<(Key, u64)>()
+            + self.copies.len() * self.inputs.len() * size_of::<ScalarValue>()
     }
 }

@@ -50,7 +50,7 @@ impl<const GREATEST: bool> Total for Extreme<GREATEST> {
         vec![Arc::new(totals.iter().map(|total| total.0).collect::<Float64Array>())]
     }
 
-    fn finish(totals: &[Self], call: &Call) -> Result<ArrayRef> {
+    fn finish(totals: &mut [Self], call: &Call) -> Result<ArrayRef> {
         Ok(cast(&Self::state(totals, call)[0], &call.output)?)
     }
 

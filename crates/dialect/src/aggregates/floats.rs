@@ -109,7 +109,7 @@ impl Total for FloatSum {
         })
     }
 
-    fn finish(totals: &[Self], call: &Call) -> Result<ArrayRef> {
+    fn finish(totals: &mut [Self], call: &Call) -> Result<ArrayRef> {
         let result = |total: &Self| match total.result(call.kind) {
             Some(sum) if sum.is_infinite() && total.infinite.is_none() => Err(lost_float(sum)),
             result => Ok(result),

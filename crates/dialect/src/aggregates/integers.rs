@@ -3,55 +3,96 @@
 use std::sync::Arc;
 
 use datafusion::arrow::array::{
-    Array, ArrayRef, AsArray, Decimal128Array, PrimitiveArray, UInt64Array,
+    Array, ArrayRef, AsArray, Decimal128Array, Int64Array, PrimitiveArray, UInt64Array,
 };
 use datafusion::arrow::buffer::{BooleanBuffer, NullBuffer};
 use datafusion::arrow::datatypes::{
     ArrowPrimitiveType, DataType, Decimal128Type, DecimalType, Int64Type, UInt64Type,
 };
 use datafusion::common::Result;
+use num_bigint::BigInt;
 
-use super::Kind;
 use super::accumulate::{Call, Total};
+use super::{Kind, wide};
 use crate::error::{out_of_range, raise};
 use crate::functions::{Decimal, Fault};
 
 const STATE: DataType = DataType::Decimal128(38, 0);
 
-#[derive(Clone, Copy, Debug, Default)]
+/// A hundred billion values of so many digits cannot leave 128 bits.
+pub const SAFE_DIGITS: u8 = 27;
+
+/// Values of more than [`SAFE_DIGITS`] have one word of carries, and the others none.
+#[derive(Clone, Copy, Debug)]
 #[repr(C, packed(8))]
-pub struct IntegerSum {
+pub struct IntegerSum<const CARRIES: usize> {
     sum: i128,
     count: u64,
+    /// The true sum is more than `sum` by so many times 2^128.
+    carries: [i64; CARRIES],
 }
 
-fn add_all(
-    totals: &mut [IntegerSum],
-    terms: impl Iterator<Item = (usize, i128, u64)>,
+impl<const CARRIES: usize> Default for IntegerSum<CARRIES> {
+    fn default() -> Self {
+        Self { sum: 0, count: 0, carries: [0; CARRIES] }
+    }
+}
+
+impl<const CARRIES: usize> IntegerSum<CARRIES> {
+    fn carries(&self) -> i64 {
+        { self.carries }.iter().sum()
+    }
+
+    /// The sum, if it fits.
+    fn narrow(&self) -> Option<i128> {
+        (self.carries() == 0).then_some(self.sum)
+    }
+
+    fn average(&self, call: &Call, scale: i8) -> Option<i128> {
+        let count = self.count.max(1);
+        let Some(sum) = self.narrow() else {
+            let sum = (BigInt::from(self.carries()) << 128) + { self.sum };
+            return wide::average(sum, count, call).try_into().ok().filter(fits);
+        };
+        let average =
+            Decimal::stored(sum, &call.input).over_at(Decimal::whole(count), scale.into());
+        average.ok()?.digits_at(scale.into()).ok()
+    }
+}
+
+fn fits(digits: &i128) -> bool {
+    Decimal128Type::is_valid_decimal_precision(*digits, 38)
+}
+
+/// Each term is a group, a sum, its count and its carries.
+fn add_all<const CARRIES: usize>(
+    totals: &mut [IntegerSum<CARRIES>],
+    terms: impl Iterator<Item = (usize, i128, u64, i64)>,
 ) -> Result<usize> {
     let mut overflowed = false;
-    for (group, sum, count) in terms {
+    for (group, term, count, carries) in terms {
         let total = &mut totals[group];
-        let (sum, overflow) = { total.sum }.overflowing_add(sum);
+        let (sum, overflow) = { total.sum }.overflowing_add(term);
         overflowed |= overflow;
-        *total = IntegerSum { sum, count: total.count.wrapping_add(count) };
+        let carries = carries + if overflow { term.signum() as i64 } else { 0 };
+        let carries = { total.carries }.map(|own| own + carries);
+        *total = IntegerSum { sum, count: total.count.wrapping_add(count), carries };
     }
-    if overflowed { Err(raise(out_of_range("numeric value"))) } else { Ok(0) }
+    if overflowed && CARRIES == 0 { Err(raise(out_of_range("numeric value"))) } else { Ok(0) }
 }
 
-fn nulls(totals: &[IntegerSum]) -> Option<NullBuffer> {
+fn nulls<const CARRIES: usize>(totals: &[IntegerSum<CARRIES>]) -> Option<NullBuffer> {
     let nulls =
         NullBuffer::new(BooleanBuffer::collect_bool(totals.len(), |at| totals[at].count > 0));
     (nulls.null_count() > 0).then_some(nulls)
 }
 
-fn results<T: ArrowPrimitiveType>(
-    totals: &[IntegerSum],
+fn results<T: ArrowPrimitiveType, const CARRIES: usize>(
+    totals: &[IntegerSum<CARRIES>],
     output: &DataType,
-    result: impl Fn(i128, u64) -> Option<T::Native>,
+    result: impl Fn(&IntegerSum<CARRIES>) -> Option<T::Native>,
 ) -> Result<ArrayRef> {
-    let values: Option<Vec<_>> =
-        totals.iter().map(|total| result(total.sum, total.count.max(1))).collect();
+    let values: Option<Vec<_>> = totals.iter().map(result).collect();
     let values = values.ok_or_else(|| match output.is_integer() {
         true => raise(out_of_range("bigint")),
         false => Fault::Overflow.into(),
@@ -61,10 +102,11 @@ fn results<T: ArrowPrimitiveType>(
     ))
 }
 
-impl Total for IntegerSum {
+impl<const CARRIES: usize> Total for IntegerSum<CARRIES> {
     /// A sum needs no count: its state is NULL if it has seen nothing.
     fn state_types(kind: Kind) -> Vec<DataType> {
-        if kind == Kind::Average { vec![STATE, DataType::UInt64] } else { vec![STATE] }
+        let count = (kind == Kind::Average).then_some(DataType::UInt64);
+        [STATE].into_iter().chain([const { DataType::Int64 }; CARRIES]).chain(count).collect()
     }
 
     fn add<const RETRACT: bool>(
@@ -73,7 +115,7 @@ impl Total for IntegerSum {
         rows: impl Iterator<Item = (usize, usize)>,
     ) -> Result<usize> {
         let term = |group, value: i128| {
-            if RETRACT { (group, value.wrapping_neg(), u64::MAX) } else { (group, value, 1) }
+            if RETRACT { (group, value.wrapping_neg(), u64::MAX, 0) } else { (group, value, 1, 0) }
         };
         if let Some(integers) = values[0].as_primitive_opt::<Int64Type>() {
             let integers: &[i64] = integers.values();
@@ -89,9 +131,13 @@ impl Total for IntegerSum {
         rows: impl Iterator<Item = (usize, usize)>,
     ) -> Result<usize> {
         let sums = states[0].as_primitive::<Decimal128Type>();
-        let counts = states.get(1).map(|counts| counts.as_primitive::<UInt64Type>());
-        let term =
-            |(row, group)| (group, sums.value(row), counts.map_or(1, |counts| counts.value(row)));
+        let carries =
+            states.get(1).filter(|_| CARRIES > 0).map(|it| it.as_primitive::<Int64Type>());
+        let counts = states.get(1 + CARRIES).map(|counts| counts.as_primitive::<UInt64Type>());
+        let term = |(row, group)| {
+            let count = counts.map_or(1, |counts| counts.value(row));
+            (group, sums.value(row), count, carries.map_or(0, |carries| carries.value(row)))
+        };
         add_all(totals, rows.filter(|&(row, _)| sums.is_valid(row)).map(term))
     }
 
@@ -99,6 +145,9 @@ impl Total for IntegerSum {
         let sums =
             Decimal128Array::new(totals.iter().map(|total| total.sum).collect(), nulls(totals));
         let mut state: Vec<ArrayRef> = vec![Arc::new(sums.with_data_type(STATE))];
+        if CARRIES > 0 {
+            state.push(Arc::new(Int64Array::from_iter_values(totals.iter().map(Self::carries))));
+        }
         if call.kind == Kind::Average {
             state.push(Arc::new(UInt64Array::from_iter_values(
                 totals.iter().map(|total| total.count),
@@ -107,21 +156,15 @@ impl Total for IntegerSum {
         state
     }
 
-    fn finish(totals: &[Self], call: &Call) -> Result<ArrayRef> {
+    fn finish(totals: &mut [Self], call: &Call) -> Result<ArrayRef> {
         match call.output {
             DataType::Int64 => {
-                results::<Int64Type>(totals, &call.output, |sum, _| sum.try_into().ok())
+                results::<Int64Type, _>(totals, &call.output, |it| it.narrow()?.try_into().ok())
             }
             DataType::Decimal128(_, scale) if call.kind == Kind::Average => {
-                results::<Decimal128Type>(totals, &call.output, |sum, count| {
-                    let sum = Decimal::stored(sum, &call.input);
-                    let average = sum.over_at(Decimal::whole(count), scale.into()).ok()?;
-                    average.digits_at(scale.into()).ok()
-                })
+                results::<Decimal128Type, _>(totals, &call.output, |it| it.average(call, scale))
             }
-            _ => results::<Decimal128Type>(totals, &call.output, |sum, _| {
-                Decimal128Type::is_valid_decimal_precision(sum, 38).then_some(sum)
-            }),
+            _ => results::<Decimal128Type, _>(totals, &call.output, |it| it.narrow().filter(fits)),
         }
     }
 

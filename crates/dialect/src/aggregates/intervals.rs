@@ -83,7 +83,7 @@ impl Total for IntervalSum {
         (0..4).map(|at| Arc::new(part(at).with_data_type(PART)) as ArrayRef).collect()
     }
 
-    fn finish(totals: &[Self], call: &Call) -> Result<ArrayRef> {
+    fn finish(totals: &mut [Self], call: &Call) -> Result<ArrayRef> {
         let results =
             totals.iter().map(|it| (it.0[3] > 0).then(|| it.result(call.kind)).transpose());
         Ok(Arc::new(results.collect::<Result<IntervalMonthDayNanoArray, _>>().map_err(raise)?))

@@ -212,7 +212,7 @@ impl Total for Moments {
         })
     }
 
-    fn finish(totals: &[Self], call: &Call) -> Result<ArrayRef> {
+    fn finish(totals: &mut [Self], call: &Call) -> Result<ArrayRef> {
         let Kind::Of(statistic) = call.kind else {
             return internal_err!("{:?} has no moments", call.kind);
         };

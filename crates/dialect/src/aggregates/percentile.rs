@@ -1,43 +1,80 @@
-//! `percentile_cont`, which interpolates in full precision. DataFusion's keeps six digits.
+//! `percentile_cont` and `median`, which interpolate in full precision. DataFusion's keep six
+//! digits, or the scale of a decimal.
 
-use std::sync::{Arc, LazyLock};
+use std::sync::Arc;
 
-use datafusion::arrow::array::{ArrayRef, AsArray, ListArray};
+use datafusion::arrow::array::{ArrayRef, AsArray, Float64Array, ListArray};
+use datafusion::arrow::buffer::OffsetBuffer;
 use datafusion::arrow::datatypes::{DataType, Field, FieldRef, Float64Type};
-use datafusion::common::{Result, ScalarValue, plan_err};
+use datafusion::common::{Result, ScalarValue, internal_err, plan_err};
 use datafusion::logical_expr::function::{AccumulatorArgs, StateFieldsArgs};
 use datafusion::logical_expr::{
-    Accumulator, AggregateUDF, AggregateUDFImpl, Signature, Volatility,
+    Accumulator, AggregateUDF, AggregateUDFImpl, GroupsAccumulator, Signature, Volatility,
 };
 use datafusion::physical_expr::expressions::Literal;
 
+use super::Kind;
+use super::accumulate::{Call, Groups, Single, Total};
+use crate::functions::check_fraction;
 use crate::functions::time::INTERVAL;
 
-pub static PERCENTILE: LazyLock<Arc<AggregateUDF>> = LazyLock::new(|| {
-    Arc::new(AggregateUDF::new_from_impl(Percentile(Signature::user_defined(
-        Volatility::Immutable,
-    ))))
-});
+pub fn all() -> [Arc<AggregateUDF>; 2] {
+    [false, true].map(|is_median| {
+        let signature = Signature::user_defined(Volatility::Immutable);
+        Arc::new(AggregateUDF::new_from_impl(Percentile { is_median, signature }))
+    })
+}
 
 #[derive(Debug, PartialEq, Eq, Hash)]
-struct Percentile(Signature);
+struct Percentile {
+    is_median: bool,
+    signature: Signature,
+}
+
+/// Which percentile a call wants.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Wanted {
+    /// The bits of a float. A NULL fraction gives NULL.
+    fraction: Option<u64>,
+    descends: bool,
+    distinct: bool,
+}
+
+impl Percentile {
+    fn groups(&self, call: &AccumulatorArgs) -> Result<Groups<Values>> {
+        let constant = call.exprs.get(1).and_then(|arg| arg.downcast_ref::<Literal>());
+        let fraction = match constant.map(Literal::value) {
+            _ if self.is_median => Some(0.5),
+            Some(ScalarValue::Float64(fraction)) => fraction.map(check_fraction).transpose()?,
+            _ => return plan_err!("a percentile must be a constant between 0 and 1"),
+        };
+        let wanted = Wanted {
+            fraction: fraction.map(f64::to_bits),
+            descends: call.order_bys.first().is_some_and(|key| key.options.descending),
+            distinct: call.is_distinct,
+        };
+        Ok(Groups::new(Kind::Percentile(wanted), &DataType::Float64, &DataType::Float64))
+    }
+}
 
 impl AggregateUDFImpl for Percentile {
     fn name(&self) -> &str {
-        "percentile_cont"
+        if self.is_median { "median" } else { "percentile_cont" }
     }
 
     fn signature(&self) -> &Signature {
-        &self.0
+        &self.signature
     }
 
     fn coerce_types(&self, types: &[DataType]) -> Result<Vec<DataType>> {
-        if let [DataType::Interval(_) | DataType::Duration(_), _] = types {
+        if let ([DataType::Interval(_) | DataType::Duration(_), _], false) = (types, self.is_median)
+        {
             return Ok(vec![INTERVAL, DataType::Float64]);
         }
-        match types.len() == 2 && types.iter().all(|t| t.is_numeric() || t.is_null()) {
-            true => Ok(vec![DataType::Float64; 2]),
-            false => plan_err!("no function matches the arguments of percentile_cont"),
+        let count = if self.is_median { 1 } else { 2 };
+        match types.len() == count && types.iter().all(|t| t.is_numeric() || t.is_null()) {
+            true => Ok(vec![DataType::Float64; count]),
+            false => plan_err!("no function matches the arguments of {}", self.name()),
         }
     }
 
@@ -46,7 +83,7 @@ impl AggregateUDFImpl for Percentile {
     }
 
     fn supports_within_group_clause(&self) -> bool {
-        true
+        !self.is_median
     }
 
     fn state_fields(&self, call: StateFieldsArgs) -> Result<Vec<FieldRef>> {
@@ -55,76 +92,110 @@ impl AggregateUDFImpl for Percentile {
     }
 
     fn accumulator(&self, call: AccumulatorArgs) -> Result<Box<dyn Accumulator>> {
-        let constant = call.exprs.get(1).and_then(|arg| arg.downcast_ref::<Literal>());
-        let Some(&ScalarValue::Float64(Some(fraction @ 0.0..=1.0))) = constant.map(Literal::value)
-        else {
-            return plan_err!("a percentile must be a constant between 0 and 1");
-        };
-        let descends = call.order_bys.first().is_some_and(|key| key.options.descending);
-        Ok(Box::new(Values { values: vec![], fraction, descends, distinct: call.is_distinct }))
-    }
-}
-
-#[derive(Debug)]
-struct Values {
-    values: Vec<f64>,
-    fraction: f64,
-    descends: bool,
-    distinct: bool,
-}
-
-impl Accumulator for Values {
-    fn update_batch(&mut self, args: &[ArrayRef]) -> Result<()> {
-        self.values.extend(args[0].as_primitive::<Float64Type>().iter().flatten());
-        Ok(())
+        Ok(Box::new(Single(self.groups(&call)?)))
     }
 
-    fn retract_batch(&mut self, args: &[ArrayRef]) -> Result<()> {
-        for gone in args[0].as_primitive::<Float64Type>().iter().flatten() {
-            if let Some(at) = self.values.iter().position(|value| value.total_cmp(&gone).is_eq()) {
-                self.values.swap_remove(at);
-            }
-        }
-        Ok(())
-    }
-
-    fn supports_retract_batch(&self) -> bool {
+    fn groups_accumulator_supported(&self, _: AccumulatorArgs) -> bool {
         true
     }
 
-    fn state(&mut self) -> Result<Vec<ScalarValue>> {
-        let values = std::mem::take(&mut self.values).into_iter().map(Some);
-        let list = ListArray::from_iter_primitive::<Float64Type, _, _>([Some(values)]);
-        Ok(vec![ScalarValue::List(Arc::new(list))])
+    fn create_groups_accumulator(
+        &self,
+        call: AccumulatorArgs,
+    ) -> Result<Box<dyn GroupsAccumulator>> {
+        Ok(Box::new(self.groups(&call)?))
+    }
+}
+
+/// In no order, and with one kind of NaN.
+#[derive(Clone, Debug, Default)]
+struct Values(Vec<f64>);
+
+impl Values {
+    /// Returns how many bytes that has allocated.
+    fn extend(&mut self, values: &[f64]) -> usize {
+        let before = self.allocated_bytes();
+        self.0.extend_from_slice(values);
+        self.allocated_bytes() - before
     }
 
-    fn merge_batch(&mut self, states: &[ArrayRef]) -> Result<()> {
-        states[0].as_list::<i32>().iter().flatten().try_for_each(|list| self.update_batch(&[list]))
-    }
-
-    fn evaluate(&mut self) -> Result<ScalarValue> {
+    fn percentile(&mut self, wanted: Wanted) -> Option<f64> {
         let mut unique;
-        let mut values = &mut self.values;
-        if self.distinct {
+        let mut values = &mut self.0;
+        if wanted.distinct {
             unique = values.clone();
             unique.sort_unstable_by(f64::total_cmp);
-            unique.dedup();
+            unique.dedup_by(|a, b| a == b || a.is_nan() && b.is_nan());
             values = &mut unique;
         }
-        let Some(last) = values.len().checked_sub(1) else { return Ok(ScalarValue::Float64(None)) };
-        let order = |a: &f64, b: &f64| if self.descends { b.total_cmp(a) } else { a.total_cmp(b) };
-        let position = self.fraction * last as f64;
+        let order =
+            |a: &f64, b: &f64| if wanted.descends { b.total_cmp(a) } else { a.total_cmp(b) };
+        let position = f64::from_bits(wanted.fraction?) * values.len().checked_sub(1)? as f64;
         let (_, &mut first, rest) = values.select_nth_unstable_by(position as usize, order);
-        let between = match rest.iter().copied().min_by(order) {
+        Some(match rest.iter().copied().min_by(order) {
             Some(second) if position.fract() > 0.0 && second != first => {
-                first + (second - first) * position.fract()
+                one_nan(first + (second - first) * position.fract())
             }
             _ => first,
-        };
-        Ok(ScalarValue::Float64(Some(if between.is_nan() { f64::NAN } else { between })))
+        })
+    }
+}
+
+fn one_nan(value: f64) -> f64 {
+    if value.is_nan() { f64::NAN } else { value }
+}
+
+impl Total for Values {
+    fn state_types(_: Kind) -> Vec<DataType> {
+        vec![DataType::new_list(DataType::Float64, true)]
     }
 
-    fn size(&self) -> usize {
-        size_of::<Self>() + self.values.capacity() * size_of::<f64>()
+    fn add<const RETRACT: bool>(
+        totals: &mut [Self],
+        values: &[ArrayRef],
+        rows: impl Iterator<Item = (usize, usize)>,
+    ) -> Result<usize> {
+        let (values, mut allocated) = (values[0].as_primitive::<Float64Type>(), 0);
+        for (row, group) in rows {
+            let (value, total) = (one_nan(values.value(row)), &mut totals[group]);
+            if !RETRACT {
+                allocated += total.extend(&[value]);
+            } else if let Some(at) = total.0.iter().position(|it| it.total_cmp(&value).is_eq()) {
+                total.0.swap_remove(at);
+            }
+        }
+        Ok(allocated)
+    }
+
+    fn merge(
+        totals: &mut [Self],
+        states: &[ArrayRef],
+        rows: impl Iterator<Item = (usize, usize)>,
+    ) -> Result<usize> {
+        let lists = states[0].as_list::<i32>();
+        let (values, offsets) = (lists.values().as_primitive::<Float64Type>(), lists.offsets());
+        let merge = |(row, group): (usize, usize)| {
+            totals[group].extend(&values.values()[offsets[row] as usize..offsets[row + 1] as usize])
+        };
+        Ok(rows.map(merge).sum())
+    }
+
+    fn state(totals: &[Self], _: &Call) -> Vec<ArrayRef> {
+        let offsets = OffsetBuffer::<i32>::from_lengths(totals.iter().map(|total| total.0.len()));
+        let mut values = Vec::with_capacity(offsets[totals.len()] as usize);
+        totals.iter().for_each(|total| values.extend_from_slice(&total.0));
+        let item = Arc::new(Field::new_list_field(DataType::Float64, true));
+        vec![Arc::new(ListArray::new(item, offsets, Arc::new(Float64Array::from(values)), None))]
+    }
+
+    fn finish(totals: &mut [Self], call: &Call) -> Result<ArrayRef> {
+        let Kind::Percentile(wanted) = call.kind else {
+            return internal_err!("{:?} is no percentile", call.kind);
+        };
+        Ok(Arc::new(totals.iter_mut().map(|it| it.percentile(wanted)).collect::<Float64Array>()))
+    }
+
+    fn allocated_bytes(&self) -> usize {
+        self.0.capacity() * size_of::<f64>()
     }
 }

@@ -2,18 +2,23 @@
 
 use std::sync::{Arc, LazyLock};
 
-use datafusion::arrow::array::{Array, ArrayRef, AsArray, ListArray, UInt32Array};
+use datafusion::arrow::array::{
+    Array, ArrayRef, AsArray, Float64Array, Int64Array, ListArray, UInt32Array, make_comparator,
+};
 use datafusion::arrow::buffer::OffsetBuffer;
-use datafusion::arrow::compute::{SortOptions, take};
-use datafusion::arrow::datatypes::DataType;
+use datafusion::arrow::compute::kernels::numeric::add;
+use datafusion::arrow::compute::{SortOptions, cast, take};
+use datafusion::arrow::datatypes::{DataType, Float64Type, Int64Type};
 use datafusion::arrow::row::{RowConverter, SortField};
 use datafusion::common::{Result, plan_err};
 use datafusion::logical_expr::expr::Sort;
+use pivotwell_protocol::{Error, SqlState};
 
 use super::order::{check_comparable, for_sorting};
-use super::{Function, define};
+use super::{Function, as_given, define};
+use crate::error::raise;
 
-pub const ALL: [&Function; 2] = [&SORT_LIST, &SORT_RECORDS];
+pub const ALL: [&Function; 4] = [&WITHOUT_REPEATS, &PERCENTILE_RANK, &SORT_LIST, &SORT_RECORDS];
 
 const DESCENDING: u8 = 1;
 const NULLS_FIRST: u8 = 2;
@@ -55,6 +60,62 @@ pub static SORT_RECORDS: Function = LazyLock::new(|| {
         sort(args, to, |items| items.as_struct().columns().to_vec())
     })
 });
+
+/// Keeps the first of each run of equal items in a sorted list. DataFusion's `DISTINCT` compares
+/// bits, so it leaves both zeros of a float.
+pub static WITHOUT_REPEATS: Function = LazyLock::new(|| {
+    define(
+        "without_repeats",
+        as_given,
+        |types| Ok(types[0].clone()),
+        |args, _| {
+            let (item, offsets, items, nulls) = args[0].as_list::<i32>().clone().into_parts();
+            let keys = match items.data_type().is_floating() {
+                true => add(&cast(&items, &DataType::Float64)?, &Float64Array::new_scalar(0.0))?,
+                false => for_sorting(&items)?,
+            };
+            let compare = make_comparator(&keys, &keys, SortOptions::default())?;
+            let (mut kept, mut ends) = (Vec::<u32>::new(), vec![0]);
+            for list in offsets.windows(2) {
+                let (start, end) = (list[0] as usize, list[1] as usize);
+                let firsts = (start..end).filter(|&at| at == start || compare(at - 1, at).is_ne());
+                kept.extend(firsts.map(|at| at as u32));
+                ends.push(kept.len() as i32);
+            }
+            let items = take(&items, &UInt32Array::from(kept), None)?;
+            Ok(Arc::new(ListArray::try_new(item, OffsetBuffer::new(ends.into()), items, nulls)?))
+        },
+    )
+});
+
+/// `percentile_rank(fraction, count)` is which of so many sorted values `percentile_disc` picks.
+pub static PERCENTILE_RANK: Function = LazyLock::new(|| {
+    let takes = |_: &[DataType]| Some(vec![DataType::Float64, DataType::Int64]);
+    define(
+        "percentile_rank",
+        takes,
+        |_| Ok(DataType::Int64),
+        |args, _| {
+            let (fractions, counts) =
+                (args[0].as_primitive::<Float64Type>(), args[1].as_primitive::<Int64Type>());
+            let rank = |(fraction, count): (Option<f64>, Option<i64>)| {
+                let fraction = fraction.map(check_fraction).transpose()?;
+                Ok(fraction
+                    .zip(count)
+                    .map(|(it, count)| ((it * count as f64).ceil() as i64).max(1)))
+            };
+            Ok(Arc::new(fractions.iter().zip(counts).map(rank).collect::<Result<Int64Array>>()?))
+        },
+    )
+});
+
+pub fn check_fraction(fraction: f64) -> Result<f64> {
+    if (0.0..=1.0).contains(&fraction) {
+        return Ok(fraction);
+    }
+    let message = format!("percentile value {fraction} is not between 0 and 1");
+    Err(raise(Error::new(SqlState::NUMERIC_VALUE_OUT_OF_RANGE, message)))
+}
 
 fn sort(
     args: &[ArrayRef],

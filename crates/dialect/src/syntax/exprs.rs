@@ -12,7 +12,7 @@ use pivotwell_protocol::{Error, Result, SqlState};
 
 use super::macros::quoted;
 use super::rows::{self, compare_rows, in_subquery, is_written_out, membership, row_in_list};
-use crate::functions::{NAMED_CAST, SORT_LIST, TO_CHARACTER, TO_NUMERIC, UNTYPED};
+use crate::functions::{NAMED_CAST, PERCENTILE_RANK, SORT_LIST, TO_CHARACTER, TO_NUMERIC, UNTYPED};
 use crate::names::folded;
 use crate::parse::take;
 
@@ -352,9 +352,7 @@ fn function_call(mut function: Function) -> Result<Expr> {
 /// Picks from the sorted values of the group.
 fn discrete_percentile(fraction: Expr, written: &Function) -> Expr {
     let count = over_known("count", written);
-    let rank = call("ceil", vec![binary(fraction, BinaryOperator::Multiply, count)]);
-    let first = Expr::value(Value::Number("1".into(), false));
-    let rank = call("greatest", vec![first, cast(rank, DataType::BigInt(None))]);
+    let rank = call(PERCENTILE_RANK.name(), vec![cast(fraction, DataType::DoublePrecision), count]);
     call("array_element", vec![sorted_group(written), rank])
 }
 

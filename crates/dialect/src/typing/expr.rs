@@ -72,6 +72,9 @@ pub fn typed(expr: Expr, schema: &DFSchema) -> Result<Expr> {
             if let Some(sum) = other_sum(call.func.name(), &call.params.args, schema)? {
                 call.func = sum;
             }
+            if !crate::aggregates::heeds_order(call.func.name()) {
+                call.params.order_by.clear();
+            }
         }
         Expr::WindowFunction(call) => {
             if let Some(sum) = other_sum(call.fun.name(), &call.params.args, schema)? {

@@ -18,7 +18,9 @@ use crate::functions::time::{
     DISTINCT_INTERVALS, INTERVAL, INTERVAL_KEY, INTERVAL_OF_KEY, INTERVAL_PERCENTILE,
     INTERVAL_SPAN, LONGEST, SHORTEST, holds_interval,
 };
-use crate::functions::{Json, KEYED, OF_KEYED, ORDER_KEY, is_equal_by_key, is_ordered_by_key};
+use crate::functions::{
+    Json, KEYED, OF_KEYED, ORDER_KEY, WITHOUT_REPEATS, is_equal_by_key, is_ordered_by_key,
+};
 
 fn has_interval(value: &Expr, schema: &DFSchema) -> bool {
     value.get_type(schema).is_ok_and(|data_type| holds_interval(&data_type))
@@ -26,6 +28,10 @@ fn has_interval(value: &Expr, schema: &DFSchema) -> bool {
 
 fn is_composite(value: &Expr, schema: &DFSchema) -> bool {
     value.get_type(schema).is_ok_and(|data_type| is_ordered_by_key(&data_type))
+}
+
+fn is_float(value: &Expr, schema: &DFSchema) -> bool {
+    value.get_type(schema).is_ok_and(|data_type| data_type.is_floating())
 }
 
 fn is_json(value: &Expr, schema: &DFSchema) -> bool {
@@ -195,9 +201,14 @@ fn call(call: &mut AggregateFunction, schema: &DFSchema) -> Result<Option<Finish
     let params = &mut call.params;
     let is_plain =
         || params.args.first().is_some_and(|it| it.get_type(schema).ok() == Some(INTERVAL));
+    let is_spelled =
+        |it: &Expr| has_spellings(it, schema) && !has_interval(it, schema) && !is_json(it, schema);
     let of_list = match (call.func.name(), params.distinct) {
         ("array_agg", true) if is_plain() => &DISTINCT_INTERVALS,
         ("percentile_cont", false) if is_plain() => &INTERVAL_PERCENTILE,
+        ("array_agg", true) if is_float(&params.args[0], schema) || is_spelled(&params.args[0]) => {
+            return Ok(Some(Box::new(|sorted| WITHOUT_REPEATS.call(vec![sorted]))));
+        }
         (name, is_distinct) => {
             // With `DISTINCT` the keys must stay the values, which are sorted as lists afterwards.
             if !is_distinct {

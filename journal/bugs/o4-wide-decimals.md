@@ -1,0 +1,14 @@
+# o4: sums of decimals of over 38 digits wrapped
+
+**Showed.** Eight values of 9·10⁷⁵ summed to a negative number, and an average was cut after four decimals.
+
+**Cause.** They were left to DataFusion, which adds without a check.
+
+**Fix.** They are summed as big integers. Only the total must fit in 76 digits, or it is 22003. An average is
+rounded to 20 decimals.
+
+**Tests.** `test_o4_a_sum_of_wide_decimals_does_not_wrap`,
+`test_o4_an_average_of_wide_decimals_keeps_its_digits` and
+`test_o4_wide_decimals_are_exact_in_groups_and_windows`.
+
+**Cost.** Each addition allocates. An average of 10⁵⁶ or more is 22003.

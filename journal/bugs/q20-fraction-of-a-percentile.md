@@ -1,0 +1,11 @@
+# q20: `percentile_disc` did not check its fraction
+
+**Showed.** A NULL fraction gave the least value, and 95 gave NULL.
+
+**Cause.** The rank was written as `greatest(1, ceil(…))`.
+
+**Fix.** `percentile_rank` computes it as PostgreSQL does. For both kinds of percentile a NULL fraction gives
+NULL, and one outside 0 to 1 is 22003.
+
+**Tests.** `test_q20_percentile_disc_of_a_null_fraction_is_null` and
+`test_q20_percentile_disc_refuses_a_fraction_beyond_one`.
