@@ -219,7 +219,6 @@ def test_o8_a_window_whose_frame_does_not_slide_spills(small, call, greatest):
     assert of(call) == [(20_000, 6005, greatest)]
 
 
-@known_issue("a small worker that has been in use can no longer sort", strict=False)
 def test_o9_a_worker_that_has_run_much_of_its_code_can_still_sort(small):
     sql = "SELECT i FROM generate_series(1, 300000) g(i) ORDER BY repeat(md5(i::text), 10)"
     assert len(outcome(small, sql)) == 300_000
@@ -258,3 +257,43 @@ def test_o11_a_sum_that_fits_does_not_overflow_on_the_way(roomy):
     big = 9 * 10**37
     rows = f"(VALUES ('{big}'), ('{big}'), ('-{big}')) t(x)"
     assert outcome(roomy, f"SELECT sum(x::numeric(38,0)) FROM {rows}") == [(big,)]
+
+
+@pytest.mark.parametrize(
+    ("calls", "expected"),
+    [
+        ("bit_xor(DISTINCT x::smallint), avg(g)", 3),
+        ("bit_xor(DISTINCT nullif(x, x)), avg(g)", None),
+        ("regr_count(DISTINCT x, zero), avg(g)", 2),
+        ("regr_avgx(DISTINCT zero, x), avg(g)", 1.5),
+        ("median(DISTINCT x), avg(g)", 1.5),
+        ("cardinality(array_agg(DISTINCT zero::real)), avg(g)", 1),
+        ("cardinality(array_agg(DISTINCT ROW(g, zero))), avg(g)", 1),
+        ("count(DISTINCT repeat('long', 9) || x), avg(g)", 2),
+        ("count(DISTINCT x::text) FILTER (WHERE x > 2), avg(g)", 0),
+    ],
+)
+@pytest.mark.parametrize("grouping", ["", "GROUP BY g", "GROUP BY ROLLUP (g)"])
+def test_o3_distinct_is_answered_and_not_refused(roomy, calls, grouping, expected):
+    rows = (
+        "(VALUES (1, 1, 0::float8), (1, 1, '-0'), (1, 2, 0)) t(g, x, zero), generate_series(1, 2)"
+    )
+    got = outcome(roomy, f"SELECT {calls} FROM {rows} {grouping}")
+    assert {row[0] for row in got} == {expected}, got
+
+
+@pytest.mark.parametrize("sign", [1, -1])
+def test_o4_wide_decimals_are_exact_in_groups_and_windows(tmp_path, sign):
+    values = [sign * value for value in [9 * 10**75] * 8 + [-9 * 10**75] * 8 + [1] * 2]
+    calls = "sum(x) OVER (), avg(x) OVER ()"
+    expected = (sign * 2, sign * decimal.Decimal("0.11111111111111111111"))
+    assert set(over_wide_decimals(tmp_path, values, calls)) == {expected}
+
+
+def test_o11_carries_pass_from_partial_sums_to_the_total(roomy):
+    value = f"CASE WHEN i <= 500000 THEN 1 ELSE -1 END * '{9 * 10**37}'::numeric(38,0)"
+    rows = f"SELECT i % 2 AS g, {value} AS x FROM generate_series(1, 1000000) s(i)"
+    assert outcome(roomy, f"SELECT sum(x) FROM ({rows}) t GROUP BY g") == [(0,), (0,)]
+    assert outcome(roomy, f"SELECT sum(abs(x)) FROM ({rows}) t") == OUT_OF_RANGE
+    big = "SELECT avg((1e17 + i % 2)::numeric(38,20)) FROM generate_series(1, 1000) s(i)"
+    assert outcome(roomy, big) == [(10**17 + decimal.Decimal("0.5"),)]

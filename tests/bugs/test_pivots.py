@@ -230,9 +230,6 @@ def test_a11_many_small_groups_do_not_exhaust_a_worker(tmp_path, calls):
             assert client.run(sql.format(measure)).rows == [(600_000,)]
 
 
-@known_issue(
-    "a final aggregate that has spilled fails with 53200 on the smallest worker", strict=False
-)
 def test_a12_a_final_aggregate_spills_on_the_smallest_worker(tmp_path):
     lines = """
         SELECT i * 7919 % 600000 AS k, 'text value number ' || i * 613 % 200003 AS s, i % 1000 AS v

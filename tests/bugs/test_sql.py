@@ -207,6 +207,14 @@ def test_q8_expressions_that_differ_in_a_cast_brackets_or_a_subquery_stay_apart(
         LEFT JOIN (SELECT 1 AS j, 5 AS hit) z ON j = k ORDER BY hit, k LIMIT 1""",
     window="""SELECT g, array_agg(g) OVER (ORDER BY g), sum(g) OVER (ORDER BY g DESC)
         FROM (VALUES (1), (2), (3)) v (g) ORDER BY g""",
+    groups="""SELECT hit, count(*) FROM (VALUES (0), (1), (3)) v (k)
+        LEFT JOIN (SELECT 1 AS j, 5 AS hit) z ON j = k GROUP BY hit ORDER BY hit""",
+    partitions="""SELECT a, b, rank() OVER (PARTITION BY a ORDER BY b), rank() OVER (ORDER BY a, b)
+        FROM (VALUES (1, 1), (2, 1), (1, 2)) v (a, b) ORDER BY a, b""",
+    union="SELECT 3 AS x UNION ALL SELECT 1 UNION ALL SELECT 2 ORDER BY x LIMIT 2",
+    recursion="""WITH RECURSIVE r (n) AS (
+        SELECT 1::bigint UNION ALL SELECT n + count(*) OVER () FROM r WHERE n < 4)
+        SELECT n FROM r""",
     failure="""SELECT (SELECT x FROM (VALUES (a), (b)) w (x) ORDER BY x DESC LIMIT 1)
         FROM (VALUES (1, 5), (3, 2)) v (a, b) ORDER BY a""",
 )

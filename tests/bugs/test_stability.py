@@ -340,7 +340,6 @@ def test_c10_a_cursor_does_not_keep_a_worn_worker_from_serving_others(tmp_path):
         assert answer(cluster, REPORT, 50) == [(3_000_000, 32)]
 
 
-@known_issue("SELECT DISTINCT * of 40 short texts fails, and should spill", strict=False)
 @pytest.mark.parametrize(
     ("sql", "rows"),
     [

@@ -12,7 +12,6 @@ import pytest
 from harness.cluster import Cluster, wait_until
 from harness.postgres import Postgres
 from harness.preload import preloading
-from tests.bugs import known_issue
 from tests.checker.judge import judge
 from tests.checker.record import Entry, Error, Fault
 from tests.checker.run import Plan, run

@@ -37,6 +37,9 @@ const LONGEST_STRIDE_BYTES: usize = 64 << 20;
 /// After an allocation this large, the allocator's count is asked for too, which takes longer.
 const LARGE_BYTES: usize = 4 << 20;
 
+/// Room for so much code is always kept: one query soon brings it in.
+const USUAL_CODE_BYTES: usize = 64 << 20;
+
 /// An allocation that cannot be refused waits this long for sandboxes to be unwound.
 const ESSENTIAL_WAIT: Duration = Duration::from_millis(5);
 const ESSENTIAL_TRIES: usize = 100;
@@ -95,9 +98,9 @@ struct Watch {
     statm: File,
     page_bytes: usize,
     lines: Lines,
-    /// The addresses of the program's code.
-    code: Option<Range<usize>>,
-    /// The most that pages of files have taken.
+    /// The addresses of the program's code, and of its constants.
+    code: Vec<Range<usize>>,
+    /// The most that pages of files have taken, since [`forget_code`].
     file_bytes: AtomicUsize,
     stride: AtomicUsize,
     /// As of the last look.
@@ -188,14 +191,35 @@ pub(crate) fn unseen() -> usize {
     })
 }
 
-/// The mapping that holds this function, if it is a file's and cannot be written.
-fn code_addresses() -> Option<Range<usize>> {
-    let maps = std::fs::read_to_string("/proc/self/maps").ok()?;
-    let mut code = maps.lines().filter(|line| line.contains('/')).filter_map(|line| {
-        let (start, end) = line.split_once(" r-xp ")?.0.split_once('-')?;
+/// The mappings of the file that holds this function, as far as they were never written.
+fn code_addresses() -> Vec<Range<usize>> {
+    let maps = std::fs::read_to_string("/proc/self/maps").unwrap_or_default();
+    let addresses = |line: &str| {
+        let (start, end) = line.split_once(' ')?.0.split_once('-')?;
         Some(usize::from_str_radix(start, 16).ok()?..usize::from_str_radix(end, 16).ok()?)
-    });
-    code.find(|addresses| addresses.contains(&(code_addresses as *const () as usize)))
+    };
+    let here = code_addresses as *const () as usize;
+    let own = maps.lines().find(|line| addresses(line).is_some_and(|it| it.contains(&here)));
+    let Some(file) = own.and_then(|line| line.get(line.find(" /")?..)) else { return Vec::new() };
+    // Later read-only mappings hold relocations, which the loader has written.
+    let is_clean = |line: &&str| line.contains(" r-xp ") || line.contains(" r--p 00000000 ");
+    maps.lines()
+        .filter(|line| line.ends_with(file))
+        .filter(is_clean)
+        .filter_map(addresses)
+        .collect()
+}
+
+/// Gives up the pages of code that earlier work has brought in, and counts their room as free.
+///
+/// This is for when one piece of work is about to run alone. The code that it needs comes back and
+/// is counted, as in a process that has just started.
+pub fn forget_code() {
+    if let Some(watch) = WATCH.get().filter(|it| it.file_bytes.load(Relaxed) > USUAL_CODE_BYTES) {
+        watch.drop_code();
+        watch.file_bytes.store(USUAL_CODE_BYTES, Relaxed);
+        watch.measure();
+    }
 }
 
 /// By how much `bytes` more would carry the process past `line`, were free pages given back.
@@ -328,7 +352,7 @@ impl Watch {
     }
 
     fn drop_code(&self) {
-        if let Some(code) = &self.code {
+        for code in &self.code {
             // SAFETY: these pages are never written, so they are read again from their file.
             unsafe { libc::madvise(code.start as *mut _, code.len(), libc::MADV_DONTNEED) };
         }

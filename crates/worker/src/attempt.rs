@@ -199,6 +199,12 @@ impl Attempt {
                         self.query.narrow(stage, NARROW_BATCH_ROWS);
                     } else if wanted == Company::Alone && company != wanted && !insists {
                         insists = true;
+                    } else if wanted == Company::Alone
+                        && breach.is_none()
+                        && batch_rows > NARROW_BATCH_ROWS
+                    {
+                        // A merge of spilled runs holds a batch of each, and cannot spill those.
+                        self.query.narrow(stage, (batch_rows / 16).max(NARROW_BATCH_ROWS));
                     } else if wanted == Company::Alone {
                         return Err(self.out_of_memory(node, company, error.message));
                     }

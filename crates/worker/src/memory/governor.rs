@@ -112,6 +112,7 @@ impl Governor {
         if wanted == Company::Alone
             && let Ok(permit) = tokio::time::timeout(PATIENCE, all).await
         {
+            process::forget_code();
             return (Company::Alone, permit);
         }
         (Company::Others, self.seats.clone().acquire_owned().await)

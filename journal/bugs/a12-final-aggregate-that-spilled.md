@@ -1,0 +1,13 @@
+# a12: a final aggregate that had spilled failed on the smallest worker
+
+**Showed.** `var_pop` over 1.2 million groups failed with 53200 on 192 MiB.
+
+**Cause.** Reading spilled runs back takes a batch of each. Batches were made smaller after the allocator's
+refusal, but not after the pool's.
+
+**Fix.** An attempt that is refused though it is alone tries again with a sixteenth of the rows in a batch,
+down to 32, before its query fails.
+
+**Tests.** `test_a12_a_final_aggregate_spills_on_the_smallest_worker`.
+
+**Cost.** A query that cannot fit is tried up to twice more.
