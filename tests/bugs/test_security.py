@@ -198,7 +198,6 @@ def dial_http2(cluster: Cluster) -> socket.socket:
     return connection
 
 
-@known_issue("a stranger stalls every session with a burst of wrong passwords", strict=False)
 @pytest.mark.alone
 def test_x7_wrong_passwords_do_not_stall_those_who_have_logged_in(tmp_path):
     with contextlib.ExitStack() as stack:
@@ -226,7 +225,6 @@ def test_x7_wrong_passwords_do_not_stall_those_who_have_logged_in(tmp_path):
         assert max(seconds_computed_during_a_statement() for _ in range(3)) < 3
 
 
-@known_issue("a login with the old password gets a token that outlives the change", strict=False)
 def test_x8_a_login_under_way_does_not_outlive_a_change_of_password(cluster, root):
     http = cluster.addresses["http"]
     root.execute("CREATE USER carl PASSWORD 'stolen'")
@@ -333,7 +331,6 @@ def test_x10_a_users_unfinished_console_requests_are_bounded(tmp_path):
         assert (cluster.coordinator.peak_memory_bytes - before) >> 20 < 1100
 
 
-@known_issue("guessing locks out everybody who shares the address", strict=False)
 @pytest.mark.alone
 def test_x11_guessing_other_names_locks_nobody_out(tmp_path):
     with started(tmp_path) as cluster, contextlib.ExitStack() as stack:

@@ -19,6 +19,7 @@ use crate::door::{DoorConfig, Peer, is_local};
 use parking_lot::Mutex;
 pub use scram::{Binding, Exchange, Verifier};
 use throttle::Throttle;
+use tokio::time::Instant;
 
 /// The user that `--admin-password-file` is for.
 const FIRST_USER: &str = "admin";
@@ -27,6 +28,21 @@ pub struct Logins {
     catalog: Catalog,
     throttle: Throttle,
     latest: Mutex<Option<Arc<Users>>>,
+    /// Held while the users are read for those who have not logged in.
+    last_read: Arc<tokio::sync::Mutex<Option<Read>>>,
+}
+
+/// The outcome of reading the users. It serves everybody who asked before it was `current_at`.
+struct Read {
+    current_at: Instant,
+    users: Result<Arc<Users>>,
+}
+
+/// Someone who has been let in.
+pub struct Login {
+    pub identity: Identity,
+    /// What the client shows instead of its password from now on, at any coordinator.
+    pub token: String,
 }
 
 /// What a client must do to be let in under some name.
@@ -40,14 +56,15 @@ pub enum Challenge {
 pub struct Claim {
     peer: Peer,
     name: String,
-    /// `None` if no such user can log in. Then no password fits the verifier.
-    identity: Option<Identity>,
+    /// As they were when the verifier was taken. If no such user can log in, no password fits that.
+    users: Arc<Users>,
     pub verifier: Verifier,
 }
 
 impl Logins {
     pub fn new(catalog: Catalog) -> Self {
-        Self { catalog, throttle: Throttle::default(), latest: Mutex::default() }
+        let (throttle, latest, last_read) = Default::default();
+        Self { catalog, throttle, latest, last_read }
     }
 
     /// The users as of the last login, or the last statement of one who has an account.
@@ -57,7 +74,7 @@ impl Logins {
 
     /// Whether no user has been created.
     pub async fn is_open(&self) -> Result<bool> {
-        Ok(self.users().await?.is_empty())
+        Ok(self.users_for_strangers().await?.is_empty())
     }
 
     /// Fails if one of the `addresses` for clients is beyond loopback while there is no user.
@@ -105,44 +122,46 @@ impl Logins {
             return Ok(Challenge::Waived(Identity::trusted(name)));
         }
         let decoy = Verifier::decoy(&users.decoy_key, name);
-        let known = users.named(name).and_then(|user| Some((user.identity(), verifier_of(user)?)));
-        let (identity, verifier) = known.unzip();
-        let claim =
-            Claim { peer, name: name.into(), identity, verifier: verifier.unwrap_or(decoy) };
-        Ok(Challenge::Password(Box::new(claim)))
+        let verifier = users.named(name).and_then(verifier_of).unwrap_or(decoy);
+        Ok(Challenge::Password(Box::new(Claim { peer, name: name.into(), users, verifier })))
     }
 
     /// `client_key` is what the client's password or proof comes to.
-    pub async fn judge(&self, claim: Claim, client_key: &[u8]) -> Result<Identity> {
-        let Claim { peer, name, identity, verifier } = claim;
-        let is_right = verifier.accepts(client_key) && identity.is_some();
-        self.throttle.turn(peer.ip, &name, is_right).await?;
-        match identity {
-            Some(identity) if is_right => return Ok(identity),
-            // A name that is nobody's may be a password in the wrong field.
-            _ => {
-                tracing::warn!(peer = %peer.ip, user = identity.map(|it| it.name), "a login failed")
+    pub async fn judge(&self, claim: Claim, client_key: &[u8]) -> Result<Login> {
+        self.judge_by(Throttle::deadline(), claim, client_key).await
+    }
+
+    async fn judge_by(&self, deadline: Instant, claim: Claim, client_key: &[u8]) -> Result<Login> {
+        let Claim { peer, name, users, verifier } = claim;
+        let user = users.named(&name);
+        let proved = user.filter(|_| verifier.accepts(client_key));
+        let guessers = self.throttle.guessers(peer.ip, &name);
+        self.throttle.turn(guessers, deadline, proved.is_some()).await?;
+        if let Some(then) = proved {
+            // The password may have been changed since the verifier was taken.
+            let users = self.users_for_strangers().await?;
+            if let Some(user) = users.named(&name).filter(|now| now.token_key == then.token_key) {
+                let token = token::issue(&name, Some(&user.token_key), chrono::Utc::now());
+                return Ok(Login { identity: user.identity(), token });
             }
         }
+        // A name that is nobody's may be a password in the wrong field.
+        tracing::warn!(peer = %peer.ip, user = user.map(|it| &it.name), "a login failed");
         let message = format!("password authentication failed for user \"{name}\"");
         Err(Error::new(SqlState::INVALID_PASSWORD, message))
     }
 
     /// For protocols that send the password itself.
-    pub async fn check(&self, peer: Peer, user: &str, password: &str) -> Result<Identity> {
+    pub async fn check(&self, peer: Peer, user: &str, password: &str) -> Result<Login> {
         let claim = match self.challenge(peer, user).await? {
-            Challenge::Waived(identity) => return Ok(identity),
+            Challenge::Waived(identity) => return Ok(Login::without_account(identity)),
             Challenge::Password(claim) => *claim,
         };
+        let (guessers, deadline) = (self.throttle.guessers(peer.ip, user), Throttle::deadline());
         let (verifier, password) = (claim.verifier.clone(), password.to_owned());
-        let client_key = blocking(move || Ok(verifier.client_key(&password))).await?;
-        self.judge(claim, &client_key).await
-    }
-
-    /// What a client shows instead of its password from now on, at any coordinator.
-    pub async fn token(&self, identity: &Identity) -> Result<String> {
-        let (catalog, identity) = (self.catalog.clone(), identity.clone());
-        blocking(move || Ok(token::issue(&*catalog.users()?, &identity, chrono::Utc::now()))).await
+        let hash = move || verifier.client_key(&password);
+        let client_key = self.throttle.hash(guessers, deadline, hash).await?;
+        self.judge_by(deadline, claim, &client_key).await
     }
 
     /// The token's user, as they are now.
@@ -163,7 +182,7 @@ impl Logins {
 
     /// Fails for a peer who is not let in under any name.
     async fn users_for(&self, peer: Peer) -> Result<Arc<Users>> {
-        let (users, ip) = (self.users().await?, peer.ip);
+        let (users, ip) = (self.users_for_strangers().await?, peer.ip);
         let (refused, hint) = if is_local(ip) {
             return Ok(users);
         } else if users.is_empty() {
@@ -177,10 +196,35 @@ impl Logins {
         Err(Error::new(SqlState::INVALID_AUTHORIZATION, message).with_hint(hint))
     }
 
+    /// However many ask, they take one thread and one connection to the catalog.
+    async fn users_for_strangers(&self) -> Result<Arc<Users>> {
+        let (asked_at, catalog) = (Instant::now(), self.catalog.clone());
+        let mut last = self.last_read.clone().lock_owned().await;
+        if let Some(read) = last.as_ref().filter(|read| read.current_at > asked_at) {
+            return read.users.clone();
+        }
+        let reading = blocking(move || {
+            let began = Instant::now();
+            let users = catalog.refresh().and_then(|()| catalog.users());
+            // Nobody waits a second time for a catalog that is away.
+            let current_at = if users.is_ok() { began } else { Instant::now() };
+            last.insert(Read { current_at, users }).users.clone()
+        });
+        let users = reading.await?;
+        Ok(self.latest.lock().insert(users).clone())
+    }
+
     async fn users(&self) -> Result<Arc<Users>> {
         let catalog = self.catalog.clone();
         let users = blocking(move || catalog.refresh().and_then(|()| catalog.users())).await?;
         Ok(self.latest.lock().insert(users).clone())
+    }
+}
+
+impl Login {
+    /// For those who came before the first user.
+    pub fn without_account(identity: Identity) -> Self {
+        Self { token: token::issue(&identity.name, None, chrono::Utc::now()), identity }
     }
 }
 
@@ -198,14 +242,18 @@ mod tests {
         let logins = Logins::new(Catalog::open(folder.path().join("catalog.db")).unwrap());
         let from = async |ip: &str, encrypted, password| {
             let peer = Peer { ip: ip.parse().unwrap(), encrypted };
-            logins.check(peer, "admin", password).await.map(|it| it.admin).map_err(|it| it.state)
+            logins
+                .check(peer, "admin", password)
+                .await
+                .map(|it| it.identity.admin)
+                .map_err(|it| it.state)
         };
         let unwelcome = Err(SqlState::INVALID_AUTHORIZATION);
         assert_eq!(from("::ffff:127.0.0.1", false, "").await, Ok(true));
         assert_eq!(from("10.0.0.7", true, "").await, unwelcome);
 
         let local = Peer { ip: [127, 0, 0, 1].into(), encrypted: false };
-        let early = logins.token(&Identity::trusted("admin")).await.unwrap();
+        let early = logins.check(local, "admin", "").await.unwrap().token;
         assert!(logins.redeem(local, &early).await.is_ok());
         logins.ensure_admin("sesame").await.unwrap();
         assert!(logins.redeem(local, &early).await.is_err());
@@ -215,13 +263,27 @@ mod tests {
     }
 
     #[tokio::test]
+    async fn x8_a_proof_of_the_old_password_is_refused_after_the_change() {
+        let folder = tempfile::tempdir().unwrap();
+        let logins = Logins::new(Catalog::open(folder.path().join("catalog.db")).unwrap());
+        let peer = Peer { ip: [127, 0, 0, 1].into(), encrypted: false };
+        logins.ensure_admin("sesame").await.unwrap();
+        let Ok(Challenge::Password(claim)) = logins.challenge(peer, "admin").await else {
+            panic!("no password was asked for");
+        };
+        let proof = claim.verifier.client_key("sesame");
+        logins.ensure_admin("barley").await.unwrap();
+        let verdict = logins.judge(*claim, &proof).await.map(drop).map_err(|it| it.state);
+        assert_eq!(verdict, Err(SqlState::INVALID_PASSWORD));
+    }
+
+    #[tokio::test]
     async fn a_token_ends_with_its_password_or_its_time_and_cannot_be_edited() {
         let folder = tempfile::tempdir().unwrap();
         let logins = Logins::new(Catalog::open(folder.path().join("catalog.db")).unwrap());
         let peer = Peer { ip: [127, 0, 0, 1].into(), encrypted: false };
         logins.ensure_admin("sesame").await.unwrap();
-        let admin = logins.check(peer, "admin", "sesame").await.unwrap();
-        let token = logins.token(&admin).await.unwrap();
+        let Login { identity: admin, token } = logins.check(peer, "admin", "sesame").await.unwrap();
         logins.ensure_admin("sesame").await.unwrap();
         assert_eq!(logins.redeem(peer, &token).await, Ok(admin));
         assert!(logins.redeem(peer, &token.replacen('.', ".9", 1)).await.is_err());

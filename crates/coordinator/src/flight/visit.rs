@@ -24,6 +24,7 @@ use super::contract::{USER_HEADER, malformed, status};
 use super::guest::Guest;
 use super::service::Service;
 use crate::door::Peer;
+use crate::logins::Login;
 use crate::session::is_variable;
 
 const MAX_REQUEST_BYTES: usize = 16 << 20;
@@ -84,18 +85,20 @@ impl Visit {
         // A session that was terminated is over, and the next call begins another.
         let _ended = self.guest.lock().take_if(|guest| guest.activity.terminated.is_cancelled());
         let present = self.guest.lock().clone();
-        let identity = match (&credentials, present) {
+        let Login { identity, token } = match (&credentials, present) {
             (Credentials::Password { user, password }, _) => {
                 logins.check(self.peer, user, password).await?
             }
             // As in PostgreSQL, a session outlives a change of password and the first user's making.
             (Credentials::None, Some(guest)) if guest.identity.account.is_none() => {
-                guest.identity.clone()
+                Login::without_account(guest.identity.clone())
             }
             (Credentials::Pass { token, .. }, Some(guest)) if guest.was_shown(token) => {
                 return Ok((guest, token.clone()));
             }
-            (Credentials::Pass { token, .. }, _) => logins.redeem(self.peer, token).await?,
+            (Credentials::Pass { token, .. }, _) => {
+                Login { identity: logins.redeem(self.peer, token).await?, token: token.clone() }
+            }
             (Credentials::None, _) if logins.is_open().await? => {
                 let name =
                     headers.get(USER_HEADER).and_then(|it| str::from_utf8(it.as_bytes()).ok());
@@ -105,10 +108,6 @@ impl Visit {
                 let message = "a user name and a password are required";
                 return Err(Error::new(SqlState::INVALID_AUTHORIZATION, message));
             }
-        };
-        let token = match &credentials {
-            Credentials::Pass { token, .. } => token.clone(),
-            _ => logins.token(&identity).await?,
         };
         let guest = self.guest_for(identity, credentials, headers)?;
         guest.remember(&token);

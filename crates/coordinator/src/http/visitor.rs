@@ -35,7 +35,7 @@ impl FromRequestParts<Site> for Visitor {
             connection.ok_or_else(|| Error::internal("a request has no connection"))?;
         let logins = &site.engine.logins;
         let identity = match logins.is_open().await? {
-            true => logins.check(connection.peer, NOBODY, "").await?,
+            true => logins.check(connection.peer, NOBODY, "").await?.identity,
             false => logins.redeem(connection.peer, token(request).unwrap_or_default()).await?,
         };
         if !identity.admin {
@@ -58,7 +58,7 @@ pub async fn log_in(
     Json(Credentials { user, password }): Json<Credentials>,
 ) -> Reply<impl IntoResponse> {
     let logins = &site.engine.logins;
-    let token = logins.token(&logins.check(peer, &user, &password).await?).await?;
+    let token = logins.check(peer, &user, &password).await?.token;
     Ok(cookie(&token, if peer.encrypted { "; Secure" } else { "" }))
 }
 

@@ -12,12 +12,11 @@ use ring::hmac::{self, HMAC_SHA256, Key};
 
 const LIFE_HOURS: i64 = 24;
 
-/// The token of someone without an account is unsigned, and holds only until a user is created.
-pub fn issue(users: &Users, identity: &Identity, now: DateTime<Utc>) -> String {
-    let claim = format!("{}.{}", BASE64.encode(&identity.name), hour(now) + LIFE_HOURS);
-    let user = users.named(&identity.name).filter(|user| Some(user.id) == identity.account);
-    let sign = |key: &[u8]| BASE64.encode(hmac::sign(&Key::new(HMAC_SHA256, key), claim.as_ref()));
-    format!("{claim}.{}", user.map(|user| sign(&user.token_key)).unwrap_or_default())
+/// The token of someone without an account has no `key`, and holds only until a user is created.
+pub fn issue(name: &str, key: Option<&[u8]>, now: DateTime<Utc>) -> String {
+    let claim = format!("{}.{}", BASE64.encode(name), hour(now) + LIFE_HOURS);
+    let sign = |key| BASE64.encode(hmac::sign(&Key::new(HMAC_SHA256, key), claim.as_ref()));
+    format!("{claim}.{}", key.map(sign).unwrap_or_default())
 }
 
 pub fn redeem(users: &Users, token: &str, now: DateTime<Utc>) -> Option<Identity> {

@@ -41,7 +41,7 @@ pub async fn log_in(
     let last = ask(Authentication::SASLContinue(reply.into()), reader, outbox).await?;
     let finished = str::from_utf8(&last).ok().and_then(|last| exchange.finish(last));
     let (client_key, reply) = finished.ok_or_else(malformed)?;
-    let identity = engine.logins.judge(claim, &client_key).await?;
+    let identity = engine.logins.judge(claim, &client_key).await?.identity;
     outbox.push(Authentication::SASLFinal(reply.into()));
     Ok(identity)
 }
