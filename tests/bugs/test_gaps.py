@@ -346,7 +346,6 @@ def wait_for_two_coordinators(connection: psycopg.Connection) -> None:
     time.sleep(1)
 
 
-@known_issue("one cancel request goes round for ever", strict=False)
 def test_g10_a_cancel_request_is_passed_on_at_most_once(tmp_path):
     """Each coordinator has a machine of its own, and the default addresses."""
     network.require()
@@ -364,6 +363,27 @@ def test_g10_a_cancel_request_is_passed_on_at_most_once(tmp_path):
             caller.sendall(struct.pack("!4i", 16, 80877102, at_a.info.backend_pid, 0))
         time.sleep(3)
         assert connections_accepted() - before <= 2
+
+
+def test_g10_a_cancel_request_reaches_an_owner_whose_address_leads_elsewhere(tmp_path):
+    network.require()
+    with (
+        namespaces.private(),
+        node(tmp_path, "coordinator", "a"),
+        session() as at_a,
+        namespaces.private(),
+        node(tmp_path, "coordinator", "b"),
+        session() as at_b,
+        concurrent.futures.ThreadPoolExecutor() as pool,
+    ):
+        wait_for_two_coordinators(at_b)
+        # With no worker, it waits until it is cancelled.
+        at_a.execute("SET statement_timeout = '100s'")
+        waiting = pool.submit(at_a.execute, "SELECT count(*) FROM generate_series(1, 9)")
+        wait_until(lambda: at_b.execute("SELECT 1 FROM system.queries").fetchone(), "the query")
+        # Made in this thread's network, where the client's address for its server is b's.
+        at_a.cancel()
+        assert "user request" in str(waiting.exception())
 
 
 @known_issue("a query reads a table that its user was never granted", strict=False)

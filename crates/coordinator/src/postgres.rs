@@ -1,7 +1,7 @@
 //! The PostgreSQL protocol, over `pgwire`'s messages.
 //!
 //! Whatever a connection waits for on behalf of a statement (a plan, a row, or room in the socket),
-//! it waits for under the session's [`Interrupt`], and its socket is read all the while. So a cancel
+//! it waits for under the session's [`Interrupt`](crate::session::Interrupt), and its socket is read all the while. So a cancel
 //! request, a timeout or a client's going ends the statement at any moment. A result is read only a
 //! few batches ahead of the socket.
 
@@ -19,11 +19,9 @@ mod text;
 mod types;
 mod wire;
 
-use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use parking_lot::Mutex;
 use pgwire::messages::PgWireFrontendMessage;
 use pivotwell_protocol::Error;
 use tokio::net::TcpListener;
@@ -33,7 +31,7 @@ use tokio_util::task::TaskTracker;
 
 use crate::door::Caller;
 use crate::flight;
-use crate::session::{Account, Engine, Interrupt};
+use crate::session::{Account, Engine};
 use connection::Connection;
 pub use rows::TextColumn;
 pub use rows::as_text;
@@ -46,10 +44,6 @@ const FAREWELL_TIMEOUT: Duration = Duration::from_secs(1);
 /// How far a client may send ahead before its socket is left unread.
 const MESSAGES_AHEAD: usize = 64;
 
-/// The open sessions, by the process id and secret that their clients cancel with.
-#[derive(Default)]
-struct CancelKeys(Mutex<HashMap<(i32, i32), Interrupt>>);
-
 /// Serves clients until `shutdown`, then ends their statements.
 pub async fn serve(
     listener: TcpListener,
@@ -57,16 +51,9 @@ pub async fn serve(
     flight: flight::Server,
     shutdown: CancellationToken,
 ) {
-    let keys = Arc::new(CancelKeys::default());
     let clients = TaskTracker::new();
     while let Some(caller) = shutdown.run_until_cancelled(engine.doors.accept(&listener)).await {
-        clients.spawn(serve_client(
-            caller,
-            engine.clone(),
-            flight.clone(),
-            keys.clone(),
-            shutdown.clone(),
-        ));
+        clients.spawn(serve_client(caller, engine.clone(), flight.clone(), shutdown.clone()));
     }
     clients.close();
     let _ = tokio::time::timeout(FAREWELL_TIMEOUT, clients.wait()).await;
@@ -76,10 +63,9 @@ async fn serve_client(
     caller: Caller,
     engine: Arc<Engine>,
     flight: flight::Server,
-    keys: Arc<CancelKeys>,
     shutdown: CancellationToken,
 ) {
-    let greeting = shutdown.run_until_cancelled(startup::greet(caller, &engine, &keys));
+    let greeting = shutdown.run_until_cancelled(startup::greet(caller, &engine));
     let client = match greeting.await.flatten() {
         Some(Arrival::Postgres(client)) => *client,
         Some(Arrival::Flight(peer, socket, stranger)) => {
@@ -89,7 +75,6 @@ async fn serve_client(
     };
     let interrupt = client.session.interrupt().clone();
     let (activity, account) = (client.session.activity().clone(), client.session.account().clone());
-    keys.0.lock().insert(client.key, interrupt.clone());
     engine.metrics.connections.inc();
 
     let (messages, received) = mpsc::channel(MESSAGES_AHEAD);
@@ -111,7 +96,6 @@ async fn serve_client(
     }
 
     engine.metrics.connections.dec();
-    keys.0.lock().remove(&client.key);
 }
 
 /// Passes messages on until the connection is over, and returns why it is.

@@ -16,8 +16,8 @@ use tokio::io::AsyncWriteExt;
 use tokio_util::either::Either;
 
 use super::login::{log_in, read_packet};
+use super::relay;
 use super::wire::{Inbox, Outbox, client_gone, error_response, violation};
-use super::{CancelKeys, relay};
 use crate::door::{Caller, Doors, Peer, Seat, Socket, Stranger, TLS_HANDSHAKE, first_byte};
 use crate::flight;
 use crate::session::{Engine, Session};
@@ -28,10 +28,12 @@ const ALPN: &[u8] = b"postgresql";
 const HTTP2_PREFACE: u8 = b'P';
 
 /// What stands in the place of a major version in the packets that begin no session.
-const REQUEST: u16 = 1234;
+pub const REQUEST: u16 = 1234;
 const CANCEL: u16 = 5678;
 const SSL: u16 = 5679;
 const GSS: u16 = 5680;
+/// Our own: a cancel request that another coordinator has [passed on](relay).
+pub const PASSED_ON: u16 = 7678;
 
 pub enum Arrival {
     Postgres(Box<Client>),
@@ -40,7 +42,6 @@ pub enum Arrival {
 
 pub struct Client {
     pub session: Session,
-    pub key: (i32, i32),
     pub inbox: Inbox,
     pub outbox: Outbox,
     pub _seat: Seat,
@@ -49,12 +50,12 @@ pub struct Client {
 enum Opening {
     Tls,
     Http2,
-    Cancel((i32, i32)),
+    Cancel { pid: i32, secret: i32, is_passed_on: bool },
     Startup { minor_version: u16, parameters: BTreeMap<String, String> },
 }
 
 /// `None` if the client was refused, has gone, or came only to cancel a statement.
-pub async fn greet(caller: Caller, engine: &Arc<Engine>, keys: &CancelKeys) -> Option<Arrival> {
+pub async fn greet(caller: Caller, engine: &Arc<Engine>) -> Option<Arrival> {
     let (Caller { socket, ip, stranger }, doors) = (caller, &engine.doors);
     let mut socket = Either::Left(socket);
     let startup = loop {
@@ -66,10 +67,16 @@ pub async fn greet(caller: Caller, engine: &Arc<Engine>, keys: &CancelKeys) -> O
             (Ok(Opening::Tls | Opening::Http2), socket) => {
                 return Some(Arrival::Flight(Peer::new(ip, &socket), socket, stranger));
             }
-            (Ok(Opening::Cancel(key)), _) => {
-                keys.0.lock().get(&key).inspect(|session| session.cancel());
-                let _ =
-                    stranger.in_time(async { Ok(relay::pass_on(&engine.peers, key).await) }).await;
+            (Ok(Opening::Cancel { pid, secret, is_passed_on }), mut socket) => {
+                let answering = async {
+                    match (engine.sessions.cancel(pid, secret), is_passed_on) {
+                        (false, false) => relay::pass_on(engine, pid, secret).await,
+                        (true, true) => drop(socket.write_u8(relay::RECEIPT).await),
+                        _ => {}
+                    }
+                    Ok(())
+                };
+                let _ = stranger.in_time(answering).await;
                 return None;
             }
             (Ok(Opening::Startup { minor_version, parameters }), same) => {
@@ -95,11 +102,11 @@ pub async fn greet(caller: Caller, engine: &Arc<Engine>, keys: &CancelKeys) -> O
     let admitted: Result<_> = admitting.await;
     match admitted {
         Ok((_seat, session)) => {
-            let key = (session.activity().pid, rand::random());
+            let activity = session.activity();
             outbox.push(Authentication::Ok);
-            outbox.push(BackendKeyData::new(key.0, SecretKey::I32(key.1)));
+            outbox.push(BackendKeyData::new(activity.pid, SecretKey::I32(activity.secret)));
             let inbox = Inbox::new(reader);
-            Some(Arrival::Postgres(Box::new(Client { session, key, inbox, outbox, _seat })))
+            Some(Arrival::Postgres(Box::new(Client { session, inbox, outbox, _seat })))
         }
         Err(error) => {
             tracing::debug!(peer = %ip, sqlstate = error.state.as_str(), "refused a client");
@@ -133,8 +140,9 @@ async fn opening(socket: &mut Socket, doors: &Doors) -> Result<Opening> {
         let verdict = match [&version[..2], &version[2..]].map(|mut half| half.get_u16()) {
             [REQUEST, SSL] if doors.has_tls() && matches!(socket, Either::Left(_)) => b"S",
             [REQUEST, SSL | GSS] => b"N",
-            [REQUEST, CANCEL] if rest.len() == 8 => {
-                return Ok(Opening::Cancel((rest.get_i32(), rest.get_i32())));
+            [REQUEST, code @ (CANCEL | PASSED_ON)] if rest.len() == 8 => {
+                let (pid, secret) = (rest.get_i32(), rest.get_i32());
+                return Ok(Opening::Cancel { pid, secret, is_passed_on: code == PASSED_ON });
             }
             [3, minor_version] => {
                 let parameters = pairs(rest).ok_or_else(invalid)?;

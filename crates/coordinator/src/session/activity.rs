@@ -24,6 +24,8 @@ const QUERY_BYTES: usize = 1023;
 const NAME_BYTES: usize = 63;
 /// How long a signal stays in the news.
 const TIME_TO_DELIVER: Duration = Duration::from_secs(5);
+/// Of the cancel requests in the news, which anybody can send.
+const MOST_UNCHECKED: usize = 256;
 
 /// A row of `pg_stat_activity`.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -52,6 +54,8 @@ pub struct Signal {
     nonce: u64,
     pid: i32,
     kind: SignalKind,
+    /// That of a cancel request, which nobody has checked yet.
+    secret: Option<i32>,
 }
 
 #[derive(Default)]
@@ -65,6 +69,8 @@ pub struct Sessions {
 /// One session, as others see it.
 pub struct Activity {
     pub pid: i32,
+    /// What its client must know to cancel its statement.
+    pub secret: i32,
     pub terminated: CancellationToken,
     identity: Identity,
     state: Mutex<State>,
@@ -80,6 +86,12 @@ struct State {
 
 pub fn pid_prefix(coordinator: u64) -> i32 {
     (coordinator % (1 << (31 - SESSION_BITS))) as i32
+}
+
+impl Signal {
+    fn new(pid: i32, kind: SignalKind, secret: Option<i32>) -> Self {
+        Self { nonce: rand::random(), pid, kind, secret }
+    }
 }
 
 impl Sessions {
@@ -106,6 +118,7 @@ impl Sessions {
         };
         let activity = Arc::new(Activity {
             pid,
+            secret: rand::random(),
             terminated: CancellationToken::new(),
             identity: identity.clone(),
             state: state.into(),
@@ -137,17 +150,39 @@ impl Sessions {
     pub fn obey(&self, signals: HashSet<Signal>) {
         let mut obeyed = self.obeyed.lock();
         for signal in signals.difference(&obeyed) {
-            self.deliver(signal.pid, signal.kind);
+            self.deliver(signal);
         }
         *obeyed = signals;
     }
 
+    /// Has another coordinator get it with the news.
+    fn send(&self, signal: Signal) {
+        let mut outgoing = self.outgoing.lock();
+        outgoing.retain(|(earlier, at)| {
+            Signal { nonce: signal.nonce, ..*earlier } != signal && at.elapsed() < TIME_TO_DELIVER
+        });
+        if signal.secret.is_none() || outgoing.len() < MOST_UNCHECKED {
+            outgoing.push((signal, Instant::now()));
+        }
+    }
+
+    /// Obeys a cancel request if its secret is right. Says whether the session is this coordinator's.
+    pub fn cancel(&self, pid: i32, secret: i32) -> bool {
+        self.deliver(&Signal::new(pid, SignalKind::Cancel, Some(secret)))
+    }
+
+    /// Sends a cancel request to the coordinator that has the session.
+    pub fn cancel_elsewhere(&self, pid: i32, secret: i32) {
+        self.send(Signal::new(pid, SignalKind::Cancel, Some(secret)));
+    }
+
     /// Says whether the session is this coordinator's.
-    fn deliver(&self, pid: i32, kind: SignalKind) -> bool {
+    fn deliver(&self, &Signal { pid, kind, secret, .. }: &Signal) -> bool {
         let Some(session) = self.open.lock().0.get(&pid).and_then(Weak::upgrade) else {
             return false;
         };
         match kind {
+            _ if secret.is_some_and(|secret| secret != session.secret) => {}
             SignalKind::Cancel => session.interrupts().iter().for_each(Interrupt::cancel),
             SignalKind::Terminate => {
                 let message = "terminating connection due to administrator command";
@@ -244,10 +279,9 @@ impl Engine {
                 .with_detail("Only an administrator may do that to another user's session."));
         }
         tracing::info!(pid, ?kind, user = sender.name, "a session was signalled");
-        if !self.sessions.deliver(pid, kind) {
-            let mut outgoing = self.sessions.outgoing.lock();
-            outgoing.retain(|(earlier, _)| (earlier.pid, earlier.kind) != (pid, kind));
-            outgoing.push((Signal { nonce: rand::random(), pid, kind }, Instant::now()));
+        let signal = Signal::new(pid, kind, None);
+        if !self.sessions.deliver(&signal) {
+            self.sessions.send(signal);
         }
         Ok(true)
     }
