@@ -289,7 +289,6 @@ def back_up(url: str, folder: Path, **environment: str) -> subprocess.CompletedP
     return subprocess.run(command, env=environment, capture_output=True, text=True, timeout=100)
 
 
-@known_issue("a catalog that should be verified is used in the clear")
 @pytest.mark.parametrize(
     ("options", "environment"),
     [("?sslrootcert=system", {}), ("", {"PGSSLMODE": "verify-full"})],
@@ -303,7 +302,6 @@ def test_g8_a_catalog_that_must_be_verified_is_not_used_in_the_clear(
     assert back_up(url + options, tmp_path, **environment).returncode != 0
 
 
-@known_issue("a stranger is told the catalog's password, up to its first ?")
 def test_g9_an_error_shows_no_part_of_the_catalogs_password(tmp_path, password="hunter2?x"):
     with socket.socket() as nobody:
         nobody.bind(("127.0.0.1", 0))

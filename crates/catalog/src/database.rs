@@ -11,6 +11,7 @@
 //! Calls block their thread, and none for longer than a few seconds. A connection is used by one
 //! thread at a time, so no read, however long, holds up a write.
 
+pub(crate) mod address;
 pub(crate) mod log;
 mod pool;
 mod postgres;

@@ -35,6 +35,7 @@ use database::{Database, Durability, Row, ToValue, Transaction, Value};
 
 pub use backup::{back_up, restore};
 pub use counts::{Count, Health};
+pub use database::address::has_password;
 pub use database::{SCRIBE_COMMAND, patiently, serve_as_scribe};
 pub use history::{
     AdaptationRecord, QueryFilter, QueryRecord, QueryState, Retention, SavedPicture, Shown,

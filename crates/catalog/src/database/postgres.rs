@@ -19,7 +19,7 @@ use tokio_postgres::{Client, Config, Statement};
 use tokio_postgres_rustls::MakeRustlsConnect;
 
 use super::{
-    Access, Backend, Connection, Durability, PATIENCE, Row, Runs, Value, patiently, tls,
+    Access, Backend, Connection, Durability, PATIENCE, Row, Runs, Value, address, patiently,
     unavailable,
 };
 
@@ -65,18 +65,10 @@ struct Session {
 
 impl Server {
     pub fn new(url: &str) -> Result<Self> {
-        let (url, tls) = tls::split_from(url)?;
-        let mut config: Config = url.parse().map_err(|error| {
-            let message = format!("the catalog's URL is not valid: {}", explained(&error));
-            Error::new(SqlState::INVALID_PARAMETER_VALUE, message)
-        })?;
+        let variable = |name: &str| std::env::var(name).ok().filter(|it| !it.is_empty());
+        let (mut config, tls) = address::read(url, variable)?;
         config.application_name("pivotwell").connect_timeout(PATIENCE);
-        if let (None, Ok(password)) = (config.get_password(), std::env::var("PGPASSWORD")) {
-            config.password(password);
-        }
-        let address = url.split('?').next().and_then(|it| it.rsplit(['@']).next());
-        let place = address.unwrap_or_default().rsplit("://").next().unwrap_or_default().into();
-        Ok(Self { config, tls, place })
+        Ok(Self { place: address::place(&config).into(), config, tls })
     }
 
     fn connect(&self) -> Result<Session> {

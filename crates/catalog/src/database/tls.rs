@@ -1,4 +1,4 @@
-//! What `sslmode` and `sslrootcert` in a PostgreSQL URL mean: what they mean to `psql`.
+//! What `sslmode` and `sslrootcert` mean: what they mean to `psql`.
 //!
 //! `prefer`, the default, and `require` encrypt, and trust any server. `verify-ca` and
 //! `verify-full` check its certificate and its name, against `sslrootcert` or the system's roots.
@@ -6,6 +6,7 @@
 use std::sync::Arc;
 
 use pivotwell_protocol::{Error, Result, SqlState};
+use tokio_postgres::config::SslMode;
 use tokio_postgres_rustls::MakeRustlsConnect;
 use tokio_rustls::rustls::client::danger::{
     HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier,
@@ -17,22 +18,32 @@ use tokio_rustls::rustls::{
     self, ClientConfig, DigitallySignedStruct, RootCertStore, SignatureScheme,
 };
 
-/// The URL without what the driver does not know, and the TLS that it asked for.
-pub fn split_from(url: &str) -> Result<(String, MakeRustlsConnect)> {
-    let (address, options) = url.split_once('?').unwrap_or((url, ""));
-    let (mut kept, mut verify, mut roots) = (Vec::new(), false, None);
-    for option in options.split('&').filter(|option| !option.is_empty()) {
-        match option.split_once('=') {
-            Some(("sslmode", "verify-ca" | "verify-full")) => {
-                verify = true;
-                kept.push("sslmode=require");
-            }
-            Some(("sslrootcert", path)) => {
-                roots = Some(percent_encoding::percent_decode_str(path).decode_utf8_lossy());
-            }
-            _ => kept.push(option),
+const SYSTEM: &str = "system";
+
+/// What the URL or the environment asks for.
+#[derive(Default)]
+pub struct Wishes {
+    pub mode: Option<String>,
+    pub roots: Option<String>,
+}
+
+/// The driver's mode, and what checks the server.
+pub fn configure(Wishes { mode, roots }: Wishes) -> Result<(SslMode, MakeRustlsConnect)> {
+    let invalid = |message| Error::new(SqlState::INVALID_PARAMETER_VALUE, message);
+    let trusts_system = roots.as_deref() == Some(SYSTEM);
+    let (mode, verify) = match mode.as_deref() {
+        Some("verify-ca" | "verify-full") => (SslMode::Require, true),
+        None if trusts_system => (SslMode::Require, true),
+        Some("require") => (SslMode::Require, false),
+        Some(weak) if trusts_system => {
+            let message =
+                format!("weak sslmode \"{weak}\" may not be used with sslrootcert=system");
+            return Err(invalid(message).with_hint("Use verify-full."));
         }
-    }
+        None | Some("prefer" | "allow") => (SslMode::Prefer, false),
+        Some("disable") => (SslMode::Disable, false),
+        Some(other) => return Err(invalid(format!("invalid sslmode value: \"{other}\""))),
+    };
     #[allow(deprecated, reason = "ring lacks only a post-quantum key exchange")]
     let provider = crypto::ring::default_provider();
     let anyone = AnyServer(provider.signature_verification_algorithms);
@@ -43,14 +54,12 @@ pub fn split_from(url: &str) -> Result<(String, MakeRustlsConnect)> {
         true => builder.with_root_certificates(trusted(roots.as_deref())?),
         false => builder.dangerous().with_custom_certificate_verifier(Arc::new(anyone)),
     };
-    let url =
-        if kept.is_empty() { address.into() } else { format!("{address}?{}", kept.join("&")) };
-    Ok((url, MakeRustlsConnect::new(builder.with_no_client_auth())))
+    Ok((mode, MakeRustlsConnect::new(builder.with_no_client_auth())))
 }
 
 fn trusted(file: Option<&str>) -> Result<RootCertStore> {
     let certificates = match file {
-        None | Some("system") => rustls_native_certs::load_native_certs().certs,
+        None | Some(SYSTEM) => rustls_native_certs::load_native_certs().certs,
         Some(path) => {
             CertificateDer::pem_file_iter(path).and_then(Iterator::collect).map_err(|error| {
                 Error::new(SqlState::IO_ERROR, format!("cannot read sslrootcert {path}: {error}"))

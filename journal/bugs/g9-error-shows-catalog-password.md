@@ -1,0 +1,13 @@
+# g9: an error showed the catalog's password up to its first `?`
+
+**How it showed.** While the database was down, any client was told `the catalog database at pivotwell:hunter2
+is unavailable`.
+
+**Cause.** The URL was cut at `?` before the login was taken off.
+
+**Fix.** The URL is split once, login first (`catalog/src/database/address.rs`). Messages are made from the
+parsed hosts, ports and database. A URL that is unclear is refused in words that quote none of it.
+
+**Tests.** `test_g9_…` in `tests/bugs/test_gaps.py`, and `g9_…` in that file.
+
+**Cost.** The error for an invalid URL no longer names the option at fault.
