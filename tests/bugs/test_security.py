@@ -357,13 +357,15 @@ def test_x11_guessing_other_names_locks_nobody_out(tmp_path):
         assert all(outcomes)
 
 
-@known_issue("pivotwell cluster puts the catalog's password in the coordinator's arguments")
 def test_x12_the_catalogs_password_is_in_no_process_arguments(tmp_path):
     with contextlib.closing(Postgres()) as postgres:
         environment = {"PIVOTWELL_CATALOG": postgres.url.replace("@", ":hunter2@")}
         with Cluster(tmp_path, environment=environment, catalog="sqlite", **SMALL) as cluster:
             arguments = Path(f"/proc/{cluster.coordinator.pid}/cmdline").read_text()
             assert "hunter2" not in arguments
+            assert (tmp_path / "catalog.url").stat().st_mode & 0o077 == 0
+            cluster.restart(cluster.coordinator)
+            wait_until(cluster.active_workers, "the coordinator's command to bring it back")
 
 
 @pytest.mark.parametrize("deed", ["read the key", "overwrite stored files"])

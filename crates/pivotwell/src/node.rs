@@ -60,6 +60,9 @@ pub struct CoordinatorFlags {
     #[arg(long, env = "PIVOTWELL_CATALOG", value_name = "FILE|URL", hide_env_values = true)]
     #[arg(default_value = "pivotwell-data/catalog.db")]
     catalog: String,
+    /// A file with the catalog's URL, for one that has a password. It takes precedence over --catalog.
+    #[arg(long, env = "PIVOTWELL_CATALOG_FROM", value_name = "FILE")]
+    catalog_from: Option<PathBuf>,
     /// How long a worker may be away before the copies that it holds are made again.
     #[arg(
         long,
@@ -171,7 +174,9 @@ pub async fn run_coordinator(flags: CoordinatorFlags) -> Result<()> {
         retention: flags.operations.retention(),
         auto_analyze: flags.operations.auto_analyze,
         dir: flags.dir,
-        catalog: flags.catalog,
+        catalog: flags
+            .catalog_from
+            .map_or(Ok(flags.catalog), |it| crate::doors::read_password(&it))?,
         allow_paths: flags.allow_path,
     };
     let mut stop = std::pin::pin!(stop);

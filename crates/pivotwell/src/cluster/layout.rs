@@ -16,6 +16,7 @@ use super::ports::Ports;
 use crate::machine::{cores, disk_for_workers, memory_for_workers};
 
 const FILE_NAME: &str = "cluster.json";
+const CATALOG_URL: &str = "catalog.url";
 
 #[derive(Serialize, Deserialize)]
 pub struct Description {
@@ -71,12 +72,7 @@ impl Description {
     }
 
     pub(super) fn publish(&self, dir: &Path) -> Result<()> {
-        let (text, path) = (serde_json::to_string_pretty(self)? + "\n", dir.join(FILE_NAME));
-        // A temporary file is its owner's alone, and the commands may hold the catalog's password.
-        tempfile::NamedTempFile::new_in(dir)
-            .and_then(|draft| std::fs::write(&draft, text).and_then(|()| Ok(draft.persist(&path)?)))
-            .map(drop)
-            .with_context(|| format!("could not write {}", path.display()))
+        write_private(dir, FILE_NAME, &(serde_json::to_string_pretty(self)? + "\n")).map(drop)
     }
 
     pub(super) fn withdraw(dir: &Path) {
@@ -134,10 +130,30 @@ fn coordinator(flags: &Flags, dir: &Path, number: usize, ports: &mut Ports) -> R
         ("--flight", for_clients(flags, &flight)),
         ("--listen", for_workers.to_string()),
         ("--http", for_clients(flags, &http)),
-        ("--catalog", flags.catalog.clone().map_or_else(|| text(&dir.join("catalog.db")), Ok)?),
+        catalog_flag(flags, dir)?,
     ];
     let node = node(flags, dir, Role::Coordinator, number, for_workers, &own)?;
     Ok(Node { doors: Some(Doors { sql, flight, http }), ..node })
+}
+
+/// Any account can read a process's arguments, so a URL with a password goes into a file.
+fn catalog_flag(flags: &Flags, dir: &Path) -> Result<(&'static str, String)> {
+    Ok(match &flags.catalog {
+        None => ("--catalog", text(&dir.join("catalog.db"))?),
+        Some(url) if pivotwell_catalog::has_password(url) => {
+            ("--catalog-from", text(&write_private(dir, CATALOG_URL, url)?)?)
+        }
+        Some(location) => ("--catalog", location.clone()),
+    })
+}
+
+/// The file appears whole, and is its owner's alone.
+fn write_private(dir: &Path, name: &str, text: &str) -> Result<PathBuf> {
+    let path = dir.join(name);
+    tempfile::NamedTempFile::new_in(dir)
+        .and_then(|draft| std::fs::write(&draft, text).and_then(|()| Ok(draft.persist(&path)?)))
+        .with_context(|| format!("could not write {}", path.display()))?;
+    Ok(path)
 }
 
 fn node(
