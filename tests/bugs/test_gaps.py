@@ -414,9 +414,6 @@ server.serve()
 """
 
 
-@known_issue(
-    "the shell gives its password, in the clear, to a port of its own machine", strict=False
-)
 def test_g12_the_shell_logs_in_at_no_unverified_server_that_it_was_not_given(tmp_path, flags=()):
     """Only `--sql` is public. Somebody else has port 5434 on the shell's machine."""
     network.require()

@@ -24,7 +24,7 @@ use super::pages::{client_schema, message, schema_bytes, schema_message};
 use super::prepared::{Prepared, no_columns};
 use super::results::{Confirmations, Delivery};
 use super::{Server, metadata, parameters};
-use crate::door::Peer;
+use crate::door::{Peer, is_local};
 use crate::session::{LatestQuery, Outcome};
 
 /// How long a poll waits for the first rows before it answers with the progress.
@@ -130,7 +130,10 @@ impl Service {
             return Vec::new();
         }
         let scheme = if self.peer.encrypted { "grpc+tls" } else { "grpc+tcp" };
-        let others = alive[1..].iter().map(|other| &other.member.flight);
+        // Both ports speak Flight SQL. To a remote client, loopback is its own machine.
+        let leads_there = |address: &&String| is_local(self.peer.ip) || !is_loopback(address);
+        let doors = alive[1..].iter().map(|other| [&other.member.flight, &other.member.sql]);
+        let others = doors.filter_map(|doors| doors.into_iter().find(leads_there));
         [&self.reached_as].into_iter().chain(others).map(|at| format!("{scheme}://{at}")).collect()
     }
 
@@ -290,6 +293,11 @@ impl FlightService for Service {
         };
         reply(Ok(all(ACTIONS.map(action))))
     }
+}
+
+fn is_loopback(address: &str) -> bool {
+    let host = address.rsplit_once(':').map_or(address, |(host, _)| host).trim_matches(['[', ']']);
+    host.parse().map_or(host.eq_ignore_ascii_case("localhost"), is_local)
 }
 
 fn reply<T>(outcome: Result<T>) -> Reply<T> {

@@ -20,7 +20,7 @@ use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 use tonic::{Code, Status};
 
-use super::link::{Link, Login, Pass};
+use super::link::{Link, Login, Pass, Server};
 use super::reminder::remind;
 use super::script;
 
@@ -41,7 +41,7 @@ const TIME_BETWEEN_TRIES: Duration = Duration::from_millis(100);
 const INTERRUPTED: i32 = 130;
 
 pub struct Client {
-    servers: Vec<String>,
+    servers: Vec<Server>,
     /// Which of them has the link, or is the next to try.
     current: usize,
     login: Login,
@@ -82,9 +82,11 @@ impl From<Status> for Trouble {
 }
 
 impl Client {
-    /// Logs in at the first of `servers` that answers. Of several, any that listens is tried again.
-    pub async fn connect(servers: Vec<String>, login: Login) -> Result<Self> {
+    /// Logs in at the first of `addresses` that answers. Of several, any that listens is tried again.
+    pub async fn connect(addresses: Vec<String>, login: Login) -> Result<Self> {
         let (pass, link) = Default::default();
+        let given = |address: &String| Server { address: address.clone(), needs_tls: false };
+        let servers = addresses.iter().map(given).collect();
         let mut client = Self { servers, current: 0, login, pass, link };
         let mut failure = anyhow!("no server was given");
         let (began, mut absent_in_a_row) = (Instant::now(), 0);
@@ -101,7 +103,7 @@ impl Client {
             };
             client.move_on();
         }
-        Err(failure.context(format!("could not connect to {}", client.servers.join(" or "))))
+        Err(failure.context(format!("could not connect to {}", addresses.join(" or "))))
     }
 
     /// The link of the moment, for those who ask about a statement while it runs.
@@ -158,7 +160,7 @@ impl Client {
         let link = self.linked(say).await?;
         if journey.result.is_none() {
             let mut others = journey.start(&link, sql, sink).await?;
-            others.retain(|other| !self.servers.contains(other));
+            others.retain(|other| self.servers.iter().all(|it| it.address != other.address));
             self.servers.extend(others);
         }
         let Some(result) = journey.result else { return Ok(()) };
@@ -228,7 +230,7 @@ impl Journey {
         link: &Link,
         sql: &str,
         sink: &mut Sink<'_>,
-    ) -> Result<Vec<String>, Trouble> {
+    ) -> Result<Vec<Server>, Trouble> {
         if !script::is_repeatable(sql) {
             // It has one try, which a link that broke while idle would waste.
             link.greet().await?;
@@ -240,7 +242,7 @@ impl Journey {
         };
         self.result = Some(Position::of_ticket(&ticket.ticket).map_err(fatal)?.result);
         let locations = info.endpoint.iter().flat_map(|endpoint| &endpoint.location);
-        let servers = locations.filter_map(|it| Some(it.uri.split_once("://")?.1.into())).collect();
+        let servers = locations.filter_map(|it| link.introduced(&it.uri)).collect();
         let columns = Arc::new(info.try_decode_schema().map_err(fatal)?);
         pass_on(&RecordBatch::new_empty(columns), sink, link).await.map(|()| servers)
     }

@@ -3,6 +3,7 @@
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
@@ -49,6 +50,15 @@ pub struct Login {
     pub authority: Option<PathBuf>,
 }
 
+/// Where a coordinator is.
+#[derive(Clone, derive_more::Display)]
+#[display("{address}")]
+pub struct Server {
+    pub address: String,
+    /// It was heard of over TLS, and so must prove itself even on loopback.
+    pub needs_tls: bool,
+}
+
 /// The coordinators' latest word on who we are and what we have `SET`. Clones share it.
 #[derive(Clone, Default)]
 pub struct Pass(Arc<Mutex<Option<AsciiMetadataValue>>>);
@@ -58,6 +68,7 @@ pub struct Link {
     calls: FlightServiceClient<Channel>,
     login: Arc<Login>,
     pass: Pass,
+    has_used_tls: Arc<AtomicBool>,
 }
 
 impl Pass {
@@ -69,13 +80,23 @@ impl Pass {
 
 impl Link {
     /// Any call fails if the coordinator leaves a ping unanswered for `patience`.
-    pub async fn dial(server: &str, login: &Login, pass: Pass, patience: Duration) -> Result<Self> {
+    pub async fn dial(
+        server: &Server,
+        login: &Login,
+        pass: Pass,
+        patience: Duration,
+    ) -> Result<Self> {
+        let (needs_tls, server) = (server.needs_tls, &*server.address);
         let (host, port) = match server.rsplit_once(':') {
             Some((host, port)) => (host, port.parse().context("the port is not a number")?),
             None => (server, DEFAULT_PORT),
         };
         let (host, authority) = (host.trim_matches(['[', ']']).to_owned(), login.authority.clone());
-        let connector = tower::service_fn(move |_| open(host.clone(), port, authority.clone()));
+        let has_used_tls = Arc::new(AtomicBool::new(needs_tls || authority.is_some()));
+        let uses_tls = has_used_tls.clone();
+        let connector = tower::service_fn(move |_| {
+            open(host.clone(), port, authority.clone(), uses_tls.clone())
+        });
         let endpoint = Endpoint::from_shared(format!("http://{server}"))?
             .http2_keep_alive_interval(PING_AFTER)
             .keep_alive_timeout(patience)
@@ -83,7 +104,14 @@ impl Link {
             .initial_connection_window_size(CONNECTION_WINDOW_BYTES);
         let channel = endpoint.connect_with_connector(connector).await?;
         let calls = FlightServiceClient::new(channel).max_decoding_message_size(usize::MAX);
-        Ok(Self { calls, login: Arc::new(login.clone()), pass })
+        Ok(Self { calls, login: Arc::new(login.clone()), pass, has_used_tls })
+    }
+
+    /// The coordinator at a location that this one has given.
+    pub fn introduced(&self, location: &str) -> Option<Server> {
+        let (scheme, address) = location.split_once("://")?;
+        let needs_tls = scheme == "grpc+tls" || self.has_used_tls.load(Relaxed);
+        Some(Server { address: address.into(), needs_tls })
     }
 
     pub async fn greet(&self) -> Result<(), Status> {
@@ -140,12 +168,14 @@ async fn open(
     host: String,
     port: u16,
     authority: Option<PathBuf>,
+    uses_tls: Arc<AtomicBool>,
 ) -> io::Result<TokioIo<impl AsyncRead + AsyncWrite + Unpin>> {
     let socket = TcpStream::connect((&*host, port)).await?;
     socket.set_nodelay(true)?;
-    if authority.is_none() && is_local(socket.peer_addr()?.ip()) {
+    if !uses_tls.load(Relaxed) && is_local(socket.peer_addr()?.ip()) {
         return Ok(TokioIo::new(Either::Left(socket)));
     }
+    uses_tls.store(true, Relaxed);
     let name = ServerName::try_from(host).map_err(io::Error::other)?;
     let connector = connector(authority.as_deref()).map_err(io::Error::other)?;
     let secured = connector.connect(name, socket).await;

@@ -10,14 +10,14 @@ use pivotwell_coordinator::flight::contract::{Position, REMIND};
 use tokio::sync::watch;
 use tokio_util::task::AbortOnDropHandle;
 
-use super::link::{Link, Login, Pass};
+use super::link::{Link, Login, Pass, Server};
 
 const TIME_BETWEEN_REMINDERS: Duration = Duration::from_secs(3);
 
 /// Until the handle is dropped, tells all `servers` now and then that the answer is wanted, unless
 /// the shell is `reading` it.
 pub fn remind(
-    servers: Vec<String>,
+    servers: Vec<Server>,
     (login, pass): (Login, Pass),
     position: Position,
     reading: watch::Receiver<bool>,
@@ -28,7 +28,7 @@ pub fn remind(
             if *reading.borrow() {
                 continue;
             }
-            let tell = async |server: &String| {
+            let tell = async |server: &Server| {
                 let link = Link::dial(server, &login, pass.clone(), TIME_BETWEEN_REMINDERS).await;
                 link.ok()?.act(REMIND, position.ticket()).await.ok()
             };
