@@ -396,7 +396,6 @@ def test_x14_a_demoted_administrator_cannot_describe_tables(cluster, root):
         assert described.nfields == 0
 
 
-@known_issue("a value in an error message commands the shell's terminal")
 def test_x15_a_value_in_an_error_cannot_command_the_terminal(cluster, root):
     root.execute("CREATE TABLE notes AS SELECT chr(27) || ']52;c;aGk=' || chr(7) AS note")
     screen, terminal = pty.openpty()
@@ -406,6 +405,19 @@ def test_x15_a_value_in_an_error_cannot_command_the_terminal(cluster, root):
     subprocess.run(command, stdout=terminal, stderr=terminal, env=environment, timeout=60)
     shown = os.read(screen, 1 << 16)
     assert b"22P02" in shown and b"\x1b]52" not in shown
+
+
+@pytest.mark.parametrize("form", ["table", "csv", "json"])
+def test_x15_no_value_or_name_in_an_answer_commands_the_terminal(cluster, form):
+    command = [paths.PROGRAM, "sql", "--cluster", cluster.folder, "--user", "root"]
+    command += ["--format", form, "-c", """SELECT chr(27) || ']52' || chr(155) AS "\x1b]0\x9b" """]
+    environment = os.environ | {"PIVOTWELL_PASSWORD": "root"}
+    screen, terminal = pty.openpty()
+    subprocess.run(command, stdout=terminal, env=environment, timeout=60, check=True)
+    shown = os.read(screen, 1 << 16).decode()
+    assert "]52" in shown and "\x1b]" not in shown and "\x9b" not in shown
+    piped = subprocess.run(command, capture_output=True, env=environment, timeout=60, text=True)
+    assert form != "csv" or "\x1b]52\x9b" in piped.stdout
 
 
 @known_issue("ARRAY[…] sees no outer column and no WITH query")

@@ -108,16 +108,16 @@ fn report(error: &anyhow::Error) {
     }
     let from_server = error.downcast_ref().and_then(tokio_postgres::Error::as_db_error);
     let (detail, hint) = if let Some(error) = from_server {
-        eprintln!("ERROR {}: {}", error.code().code(), error.message());
+        eprintln!("ERROR {}: {}", error.code().code(), shell::harmless(error.message()));
         (error.detail(), error.hint())
     } else {
-        eprintln!("ERROR: {error:#}");
+        eprintln!("ERROR: {}", shell::harmless(&format!("{error:#}")));
         let ours = error.downcast_ref::<pivotwell_protocol::Error>();
         ours.map_or((None, None), |error| (error.detail.as_deref(), error.hint.as_deref()))
     };
     for (label, text) in [("DETAIL", detail), ("HINT", hint)] {
         if let Some(text) = text {
-            eprintln!("{label}: {text}");
+            eprintln!("{label}: {}", shell::harmless(text));
         }
     }
 }

@@ -25,10 +25,10 @@ use pivotwell_protocol::{Error, SqlState};
 
 use client::Client;
 pub use complaint::Complaint;
-use format::{Format, Printer};
+use format::{Format, Output, Printer};
 use link::Login;
 use progress::Reporter;
-pub use table::table;
+pub use table::{harmless, table};
 
 use crate::cluster::{DEFAULT_PORT, Description};
 use crate::doors::read_password;
@@ -140,6 +140,8 @@ impl Shell {
     async fn print(&mut self, statement: &str) -> Result<()> {
         let reporter = Reporter::start(self.reports, self.client.links());
         let out = BufWriter::with_capacity(64 << 10, std::io::stdout().lock());
+        let escapes = self.format != Format::Table && std::io::stdout().is_terminal();
+        let out = Output { out, escapes };
         let width = Term::stdout().size_checked().map(|(_, columns)| columns);
         let mut printer = Printer::new(self.format, width, out);
         let mut write = |batch: &_| reporter.beside_rows(batch, || printer.write(batch));

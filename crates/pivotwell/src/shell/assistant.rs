@@ -44,6 +44,10 @@ impl Assistant {
         self.tables.clear();
         for row in ask(client, COLUMNS).await? {
             let [Some(schema), Some(table), Some(column)] = &row[..] else { continue };
+            // Completing such a name would send it to the terminal.
+            if [table, column].iter().any(|name| name.contains(char::is_control)) {
+                continue;
+            }
             let prefix = if schema == "public" { String::new() } else { format!("{schema}.") };
             self.tables.entry(prefix + &quote_name(table)).or_default().push(quote_name(column));
         }

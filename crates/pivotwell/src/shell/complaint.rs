@@ -5,6 +5,8 @@ use std::fmt;
 use console::{measure_text_width, style};
 use pivotwell_protocol::Error;
 
+use super::harmless;
+
 /// How much of a long line is shown on each side of the mark.
 const CONTEXT_CHARACTERS: usize = 50;
 
@@ -36,7 +38,7 @@ fn place(script: &str, at: usize) -> String {
     let (cut, kept) = before.split_at(before.len().saturating_sub(CONTEXT_CHARACTERS));
     let (shown, rest) = after.split_at(after.len().min(CONTEXT_CHARACTERS));
     let dots = |hidden: &[char]| if hidden.is_empty() { "" } else { "…" };
-    let text = |characters: &[char]| String::from_iter(characters).replace('\t', " ");
+    let text = |characters: &[char]| harmless(&String::from_iter(characters).replace('\t', " "));
     let lead = format!("LINE {number}: {}{}", dots(cut), text(kept));
     let (indent, mark) = (measure_text_width(&lead), style("^").red().bold().for_stderr());
     format!("{lead}{}{}\n{:indent$}{mark}", text(shown), dots(rest), "")
@@ -46,9 +48,10 @@ impl fmt::Display for Complaint {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Error { state, message, detail, hint, .. } = &self.error;
         let label = style(format!("ERROR {}:", state.as_str())).red().bold().for_stderr();
-        write!(f, "{label} {message}")?;
-        for (label, text) in [("", &self.place), ("DETAIL: ", detail), ("HINT: ", hint)] {
-            text.iter().try_for_each(|text| write!(f, "\n{label}{text}"))?;
+        write!(f, "{label} {}", harmless(message))?;
+        self.place.iter().try_for_each(|place| write!(f, "\n{place}"))?;
+        for (label, text) in [("DETAIL", detail), ("HINT", hint)] {
+            text.iter().try_for_each(|text| write!(f, "\n{label}: {}", harmless(text)))?;
         }
         Ok(())
     }

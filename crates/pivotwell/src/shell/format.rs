@@ -161,6 +161,36 @@ impl<W: Write> Printer<W> {
     }
 }
 
+/// Each write must be of whole characters.
+pub struct Output<W> {
+    pub out: W,
+    /// Control characters are escaped as in JSON, so that none commands a terminal.
+    pub escapes: bool,
+}
+
+impl<W: Write> Write for Output<W> {
+    fn write(&mut self, bytes: &[u8]) -> std::io::Result<usize> {
+        if !self.escapes {
+            return self.out.write(bytes);
+        }
+        for character in String::from_utf8_lossy(bytes).chars() {
+            match character.is_control() && !matches!(character, '\n' | '\t') {
+                true => write!(self.out, "\\u{:04x}", u32::from(character))?,
+                false => write!(self.out, "{character}")?,
+            }
+        }
+        Ok(bytes.len())
+    }
+
+    fn write_all(&mut self, bytes: &[u8]) -> std::io::Result<()> {
+        if self.escapes { self.write(bytes).map(drop) } else { self.out.write_all(bytes) }
+    }
+
+    fn flush(&mut self) -> std::io::Result<()> {
+        self.out.flush()
+    }
+}
+
 /// As PostgreSQL's `COPY` writes it, which unlike most writers tells NULL from an empty string.
 fn write_field(out: &mut impl Write, at: usize, value: Option<&str>) -> std::io::Result<()> {
     let is_special = |byte| matches!(byte, b',' | b'"' | b'\n' | b'\r');

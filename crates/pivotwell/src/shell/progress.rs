@@ -16,6 +16,7 @@ use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
+use super::harmless;
 use super::link::Link;
 
 const TIME_BETWEEN_LOOKS: Duration = Duration::from_millis(100);
@@ -97,7 +98,7 @@ async fn watch(
         }
         let room = usize::from(Term::stderr().size().1).saturating_sub(BAR_COLUMNS);
         let message = message(&progress, rows.load(Ordering::Relaxed));
-        bar.set_message(truncate_str(&message, room, "…").into_owned());
+        bar.set_message(truncate_str(&harmless(&message), room, "…").into_owned());
         if began.elapsed() > LONG && bar.is_hidden() {
             bar.set_draw_target(ProgressDrawTarget::stderr());
         }
@@ -106,7 +107,7 @@ async fn watch(
 }
 
 fn say(bar: &ProgressBar, line: &str) {
-    let line = style(line).yellow().for_stderr().to_string();
+    let line = style(harmless(line)).yellow().for_stderr().to_string();
     // The answer is still wanted if nobody reads this.
     let _ = bar.suspend(|| wipe_echo().and_then(|()| Term::stderr().write_line(&line)));
 }

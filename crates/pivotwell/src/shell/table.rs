@@ -16,8 +16,8 @@ const COLUMN_FRAME: usize = 3;
 /// Columns that hold only numbers are aligned to the right.
 pub fn table(names: &[String], rows: &[Row]) -> Table {
     let mut table = Table::new();
-    table.load_style(presets::UTF8_FULL_CONDENSED).set_header(names);
-    table.add_rows(rows.iter().map(|row| row.iter().map(shown)));
+    table.load_style(presets::UTF8_FULL_CONDENSED).set_header(names.iter().map(|it| harmless(it)));
+    table.add_rows(rows.iter().map(|row| row.iter().map(|value| harmless(shown(value)))));
     for (at, column) in table.column_iter_mut().enumerate() {
         if holds_numbers(rows, at) {
             column.set_cell_alignment(CellAlignment::Right);
@@ -72,7 +72,7 @@ fn shown(value: &Option<String>) -> &str {
 }
 
 /// A value must not be able to command the terminal.
-fn harmless(text: &str) -> String {
+pub fn harmless(text: &str) -> String {
     let mut clean = String::with_capacity(text.len());
     for character in text.chars() {
         match character {
