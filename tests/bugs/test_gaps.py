@@ -251,7 +251,6 @@ def test_g6_an_iceberg_error_behind_a_view_names_nothing(catalog, connect, root,
     assert name not in str(raised.value) and catalog.url not in str(raised.value)
 
 
-@known_issue("an Iceberg table's name leads the token out of --allow-path")
 def test_g7_an_iceberg_name_leads_nowhere_outside_the_allowed_path(tmp_path):
     seen = []
 
@@ -274,6 +273,36 @@ def test_g7_an_iceberg_name_leads_nowhere_outside_the_allowed_path(tmp_path):
             "OPTIONS ('table' '%2e%2e/%2e%2e/%2e%2e/admin/secret?x=.t')"
         )
     assert [path for path in seen if not path.startswith("/api/")] == []
+
+
+@pytest.mark.parametrize(
+    "table", ["a.b", "a.%2e%2e", "%2e%2e%5c%2e%2e%5c%2e%2e%5cadmin.t", "a.b#c?d"]
+)
+def test_g7_neither_a_name_nor_a_redirect_leads_outside_the_allowed_path(tmp_path, table):
+    seen = []
+
+    class Rest(s3.Handler):
+        def do_GET(self) -> None:
+            seen.append(self.path)
+            if self.path.startswith("/api/v1/config"):
+                return self.reply(200, json.dumps({"defaults": {}, "overrides": {}}).encode())
+            self.send_response(307)
+            self.send_header("Location", "/admin" if self.path == "/api/moved" else "/api/moved")
+            self.send_header("Content-Length", "0")
+            self.end_headers()
+
+    with (
+        s3.Server(Rest) as host,
+        Cluster(tmp_path, [f"{host.url}/api"], **SMALL) as cluster,
+        cluster.connect() as connection,
+        pytest.raises(psycopg.Error),
+    ):
+        connection.execute(
+            f"CREATE EXTERNAL TABLE t STORED AS ICEBERG LOCATION '{host.url}/api' "
+            f"OPTIONS ('table' '{table}')"
+        )
+    assert [path for path in seen if not path.startswith("/api/")] == []
+    assert table != "a.b" or "/api/moved" in seen
 
 
 @pytest.fixture(scope="module")
@@ -372,7 +401,7 @@ def test_g10_a_cancel_request_reaches_an_owner_whose_address_leads_elsewhere(tmp
         namespaces.private(),
         node(tmp_path, "coordinator", "b"),
         session() as at_b,
-        concurrent.futures.ThreadPoolExecutor() as pool,
+        ThreadPoolExecutor() as pool,
     ):
         wait_for_two_coordinators(at_b)
         # With no worker, it waits until it is cancelled.

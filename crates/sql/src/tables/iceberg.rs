@@ -26,8 +26,10 @@ use iceberg::table::Table;
 use iceberg::{Catalog, CatalogBuilder, ErrorKind, Runtime, TableIdent};
 use iceberg_catalog_rest::{RestCatalog, RestCatalogBuilder};
 use parking_lot::Mutex;
+use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, percent_decode_str, percent_encode};
 use pivotwell_catalog::{Statistics, TableDefinition};
 use pivotwell_protocol::{Bytes, Error, File, Format, Iceberg, Result, Rows, SqlState, causes};
+use reqwest::redirect::Policy;
 use tokio::sync::OnceCell;
 
 use self::normal_form::NormalForm;
@@ -219,8 +221,19 @@ impl std::fmt::Debug for Snapshot {
     }
 }
 
+/// The crate puts each part into its URLs as it is, so they are encoded here. One may be written
+/// encoded already.
 fn identifier(name: &Iceberg) -> Result<TableIdent> {
-    TableIdent::from_strs(name.table.split('.')).map_err(unreadable)
+    const RESERVED: &AsciiSet = &NON_ALPHANUMERIC.remove(b'-').remove(b'_').remove(b'.');
+    let encoded = |part| match &*Vec::from_iter(percent_decode_str(part)) {
+        b"" | b"." | b".." => {
+            let message = format!("\"{}\" is not the name of an Iceberg table", name.table);
+            Err(Error::new(SqlState::INVALID_PARAMETER_VALUE, message))
+        }
+        part => Ok(percent_encode(part, RESERVED).to_string()),
+    };
+    let parts: Vec<_> = name.table.split('.').map(encoded).collect::<Result<_>>()?;
+    TableIdent::from_strs(parts).map_err(unreadable)
 }
 
 /// Each try after the first logs in anew, since a token expires.
@@ -261,7 +274,16 @@ async fn connect(url: &str, name: &Iceberg, lister: &Lister) -> Result<RestCatal
     let secrets = SECRETS.iter().map(|(key, variable)| (*key, std::env::var(variable).ok()));
     let given = [("uri", Some(url.to_owned())), ("warehouse", name.warehouse.clone())];
     let properties = secrets.chain(given).filter_map(|(key, it)| Some((key.to_owned(), it?)));
+    let places = lister.places.clone();
+    let redirects = Policy::custom(move |redirect| {
+        match places.catalog(&redirect.url()[..url::Position::AfterPath]) {
+            Ok(_) => Policy::default().redirect(redirect),
+            Err(_) => redirect.stop(),
+        }
+    });
+    let client = reqwest::Client::builder().redirect(redirects).build().map_err(Error::internal)?;
     let builder = RestCatalogBuilder::default()
+        .with_client(client)
         .with_storage_factory(Arc::new(storage::ReadOnly::new(&lister.places, Arc::default())));
     let catalog = builder.load("rest", properties.collect::<HashMap<_, _>>()).await;
     catalog.map_err(|cause| unanswered(url, &cause))
