@@ -146,7 +146,6 @@ def test_g1_a_confirmed_export_has_every_part(store, root, name, code="ServiceUn
     assert sum(pq.read_metadata(pa.BufferReader(it)).num_rows for it in parts) == 2400000
 
 
-@known_issue("a listing that is not whole makes the table smaller")
 @pytest.mark.parametrize("fault", ["an error under status 200", "truncated with no token"])
 def test_g2_a_listing_that_is_not_whole_never_shrinks_a_table(store, root, name, fault):
     for number in range(5):
@@ -207,6 +206,34 @@ def test_g4_an_export_that_fails_leaves_its_file_as_it_was(store, root, name, fi
         assert is_as_it_was or is_said_unknown, "the statement failed, and replaced the file"
     else:
         assert store.objects(f"s3://lake/{name}/")[file].count(b"\n") == 200000
+
+
+@pytest.mark.parametrize("page", [b"", b"<html></html>", b"<ListBucketResult>"])
+def test_g2_a_full_folder_is_not_taken_for_an_empty_one(store, root, name, page):
+    root.execute(f"COPY (SELECT 1) TO 's3://lake/{name}/'")
+    before, listings = store.objects(f"s3://lake/{name}/"), itertools.count()
+    store.edit = lambda it, body: page if "list-type" in it.path and next(listings) < 3 else body
+    with pytest.raises(psycopg.errors.DuplicateFile):
+        root.execute(f"COPY (SELECT 2) TO 's3://lake/{name}/'")
+    assert store.objects(f"s3://lake/{name}/") == before
+
+
+def test_g15_a_move_whose_answer_is_cut_off_is_made_again(store, root, name):
+    is_first_move = once(lambda it: it.method == "PUT" and "/part-" in it.path)
+    with store.under(lambda it: "cut" if is_first_move(it) else None):
+        root.execute(f"COPY (SELECT 1) TO 's3://lake/{name}/'")
+    assert sorted(store.objects(f"s3://lake/{name}/")) == ["_SUCCESS", "part-00000.parquet"]
+
+
+@pytest.mark.parametrize("answered", [0, 1])
+def test_g15_an_export_that_cannot_list_leaves_nothing(store, root, name, answered):
+    listings = itertools.count()
+    with (
+        store.under(lambda it: "deny" if it.is_listing and next(listings) >= answered else None),
+        pytest.raises(psycopg.errors.InsufficientPrivilege),
+    ):
+        root.execute(f"COPY (SELECT 1) TO 's3://lake/{name}/'")
+    assert store.objects(f"s3://lake/{name}/") == {}
 
 
 @contextlib.contextmanager
@@ -552,7 +579,6 @@ def test_g14_a_query_has_the_columns_of_every_file_that_it_reads(store, root, na
         assert {f"c{row[0]}" for row in copied if row[0]} <= columns
 
 
-@known_issue("a listing that is cut off fails its query")
 def test_g15_a_listing_that_is_cut_off_is_made_again(store, root, name, fault="cut"):
     put(store, f"{name}/a.parquet", id=[1])
     external(root, name)

@@ -3,6 +3,7 @@
 //! - A read gives exactly the bytes of the file as it was listed, or fails.
 //! - A [`Failure`] names the file, and says whether another worker might do better.
 
+mod answers;
 mod bucket;
 mod credentials;
 mod drafts;

@@ -21,6 +21,7 @@ use parking_lot::Mutex;
 use pivotwell_protocol::{Error, Failure, File, SqlState, causes};
 use tokio::sync::Semaphore;
 
+use super::answers::CheckingConnector;
 use super::{Ranges, Storage, changed, credentials, vanished};
 
 /// Hadoop's programs write `s3a`.
@@ -204,6 +205,7 @@ fn parse(location: &str) -> Result<(String, Path), Error> {
 
 fn connect(bucket: &str) -> Result<AmazonS3, Error> {
     let mut builder = credentials::standard().with_bucket_name(bucket).with_retry(RETRIES);
+    builder = builder.with_http_connector(CheckingConnector);
     let mut endpoints = [Key::Endpoint, Key::S3Endpoint].into_iter();
     if endpoints.any(|key| builder.get_config_value(&key).is_some_and(|it| it.starts_with("http:")))
     {
