@@ -127,7 +127,6 @@ def half_published(cluster, store, folder: Path, target: str):
             copying.join()
 
 
-@known_issue("a confirmed export's folder is not synced into its parent")
 def test_f1_a_confirmed_folder_is_synced_into_its_parent(cluster, db, tmp_path):
     trace, pids = tmp_path / "trace", [node.pid for node in cluster.nodes]
     command = ["strace", "-f", "-y", "-e", "trace=fsync,fdatasync,syncfs", "-o", trace]
@@ -488,3 +487,11 @@ def test_f27_the_bounds_of_strings_from_parquet_mr_1_6_rule_out_nothing(db, tmp_
     assert len(pq.read_table(path, filters=[("v", "=", "AMS")])) == 1
     attach(db, path)
     assert rows(db, "SELECT v FROM t WHERE v = 'AMS'") == [("AMS",)]
+
+
+@pytest.mark.parametrize("mode", [0o600, 0o664])
+def test_f28_an_export_keeps_the_mode_of_the_file_that_it_replaces(db, tmp_path, mode):
+    (file := tmp_path / "out.csv").touch()
+    file.chmod(mode)
+    db.execute(f"COPY (SELECT 1) TO '{file}'")
+    assert (file.read_text(), file.stat().st_mode & 0o777) == ("1\n", mode)

@@ -132,7 +132,6 @@ def once(condition):
     return lambda request: condition(request) and turn.acquire(blocking=False)
 
 
-@known_issue("a confirmed export to a bucket lacks a part", strict=False)
 def test_g1_a_confirmed_export_has_every_part(store, root, name, code="ServiceUnavailable"):
     is_first_move = once(lambda it: "x-amz-copy-source" in it.headers)
     store.meddle = lambda it: is_first_move(it) and it.fail_with_200(code)
@@ -191,7 +190,6 @@ def test_g3_a_manifest_that_is_cut_short_is_refused(store, catalog, root, name, 
     assert count_unless_refused(root, name) in (17, None)
 
 
-@known_issue("an export to a bucket fails, and has replaced the file", strict=False)
 @pytest.mark.parametrize(("file", "fault"), [("late.csv", "cut"), ("SlowDowns.csv", None)])
 def test_g4_an_export_that_fails_leaves_its_file_as_it_was(store, root, name, file, fault):
     store.client.put_object(Bucket="lake", Key=f"{name}/{file}", Body=b"before")
@@ -208,6 +206,14 @@ def test_g4_an_export_that_fails_leaves_its_file_as_it_was(store, root, name, fi
         assert store.objects(f"s3://lake/{name}/")[file].count(b"\n") == 200000
 
 
+def test_g1_a_move_that_is_only_said_to_be_made_fails_the_export(store, root, name):
+    said = b"<CopyObjectResult><ETag>1</ETag></CopyObjectResult>"
+    store.meddle = lambda it: "x-amz-copy-source" in it.headers and not it.reply(200, said)
+    with pytest.raises(psycopg.OperationalError):
+        root.execute(f"COPY (SELECT 1) TO 's3://lake/{name}/'")
+    assert store.objects(f"s3://lake/{name}/") == {}
+
+
 @pytest.mark.parametrize("page", [b"", b"<html></html>", b"<ListBucketResult>"])
 def test_g2_a_full_folder_is_not_taken_for_an_empty_one(store, root, name, page):
     root.execute(f"COPY (SELECT 1) TO 's3://lake/{name}/'")
@@ -216,6 +222,35 @@ def test_g2_a_full_folder_is_not_taken_for_an_empty_one(store, root, name, page)
     with pytest.raises(psycopg.errors.DuplicateFile):
         root.execute(f"COPY (SELECT 2) TO 's3://lake/{name}/'")
     assert store.objects(f"s3://lake/{name}/") == before
+
+
+@pytest.mark.parametrize(
+    ("completion", "look", "sqlstate", "content"),
+    [
+        ("cut", None, None, b"1\n"),
+        ("deny", None, "42501", b"before"),
+        ("deny", "deny", "42501", b"before"),
+        ("cut", "deny", "08007", b"1\n"),
+    ],
+)
+def test_g4_the_end_of_an_upload_is_told_as_it_was(
+    store, root, name, completion, look, sqlstate, content
+):
+    """The store does not let a completion be repeated."""
+    store.client.put_object(Bucket="lake", Key=f"{name}/one.csv", Body=b"before")
+    completions, said = iter([completion]), None
+
+    def weather(request):
+        if request.method == "POST" and "uploadId" in request.path:
+            return next(completions, "deny")
+        return look if request.method == "HEAD" else None
+
+    try:
+        with store.under(weather):
+            root.execute(f"COPY (SELECT 1) TO 's3://lake/{name}/one.csv'")
+    except psycopg.Error as error:
+        said = error.sqlstate
+    assert (said, store.objects(f"s3://lake/{name}/")) == (sqlstate, {"one.csv": content})
 
 
 def test_g15_a_move_whose_answer_is_cut_off_is_made_again(store, root, name):
@@ -587,7 +622,6 @@ def test_g15_a_listing_that_is_cut_off_is_made_again(store, root, name, fault="c
         assert root.execute(f"SELECT id FROM {name}").fetchall() == [(1,)]
 
 
-@known_issue("an export that the store denies says 22000")
 def test_g16_a_refused_export_says_42501(store, root, name):
     with (
         store.under(lambda it: "deny" if it.method == "PUT" else None),

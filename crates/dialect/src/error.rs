@@ -8,7 +8,7 @@ use std::sync::Arc;
 use datafusion::arrow::error::ArrowError;
 use datafusion::common::{Column, DataFusionError, SchemaError};
 use datafusion::sql::sqlparser::parser::ParserError;
-use pivotwell_protocol::{Error, SqlState};
+use pivotwell_protocol::{Error, Failure, SqlState};
 
 /// DataFusion and Arrow tell most errors apart only by their words. Only a message's first words
 /// are theirs for certain, since a user's value can follow, so nothing later may decide.
@@ -111,6 +111,10 @@ fn from_cause(outermost: &(dyn StdError + 'static)) -> Error {
     let known = std::iter::successors(Some(outermost), |&cause| cause.source()).find_map(|cause| {
         let shared = cause.downcast_ref::<Arc<DataFusionError>>().map(Arc::as_ref);
         (cause.downcast_ref::<Error>().cloned())
+            .or_else(|| match cause.downcast_ref()? {
+                Failure::Query(error) | Failure::Worker(error) => Some(error.clone()),
+                _ => None,
+            })
             .or_else(|| cause.downcast_ref().or(shared).map(translate))
             .or_else(|| cause.downcast_ref().map(from_arrow))
             .or_else(|| cause.downcast_ref().map(from_io))

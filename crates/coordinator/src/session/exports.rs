@@ -97,13 +97,18 @@ impl Exporter {
     }
 
     async fn folder(&self, rows: Lowered, outlet: Outlet, totals: &mut Totals) -> Result<Rows> {
-        let staging = outlet.stage().await?;
-        let outcome = self.fill(&staging, rows, totals).await;
+        let mut staging = outlet.stage().await?;
+        let outcome = self.fill(&mut staging, rows, totals).await;
         staging.abandon().await;
         outcome
     }
 
-    async fn fill(&self, staging: &Staging, rows: Lowered, totals: &mut Totals) -> Result<Rows> {
+    async fn fill(
+        &self,
+        staging: &mut Staging,
+        rows: Lowered,
+        totals: &mut Totals,
+    ) -> Result<Rows> {
         let csv = self.export.csv.clone();
         let extension = if csv.is_some() { "csv" } else { "parquet" };
         let target = Target::Folder(FolderTarget { location: staging.outlet().location(), csv });
