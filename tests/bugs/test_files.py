@@ -24,7 +24,6 @@ from pyiceberg import manifest, transforms
 from harness import iceberg, parquet, s3
 from harness.cluster import Cluster, wait_until
 from harness.postgres import Postgres
-from tests.bugs import known_issue
 
 
 @pytest.fixture(scope="module")
@@ -150,7 +149,6 @@ def test_f1_a_confirmed_folder_is_synced_into_its_parent(cluster, db, tmp_path):
     assert [it for it in ("exports", "exports/march") if not has_been_synced(tmp_path / it)] == []
 
 
-@known_issue("half an export is read as a whole table", strict=False)
 def test_f2_an_export_whose_coordinator_died_is_no_whole_table(new_cluster, store, tmp_path):
     with new_cluster() as cluster:
         with half_published(cluster, store, tmp_path, "s3://lake/f2/"):
@@ -162,9 +160,6 @@ def test_f2_an_export_whose_coordinator_died_is_no_whole_table(new_cluster, stor
             assert rows(db, "SELECT count(*) FROM t") == [(2_400_000,)]
 
 
-@known_issue(
-    "a file that is replaced with the same size and mtime is read by its old footer", strict=False
-)
 @pytest.mark.parametrize("how", ["renamed", "in place"])
 def test_f3_a_file_replaced_with_its_size_and_mtime_is_read_anew(db, tmp_path, how):
     old, new = tmp_path / "t/a.parquet", tmp_path / "new.parquet"
@@ -211,7 +206,6 @@ def test_f4_postgresql_reads_an_exported_csv_value_as_it_was(db, postgres, tmp_p
     )
 
 
-@known_issue("a partition folder that comes later gives NULL")
 def test_f5_a_partition_folder_that_comes_later_gives_its_value(db, tmp_path):
     write(tmp_path / "old.parquet", id=[1], year=[2025])
     attach(db, tmp_path)
@@ -220,7 +214,6 @@ def test_f5_a_partition_folder_that_comes_later_gives_its_value(db, tmp_path):
         assert rows(db, "SELECT id, year FROM t ORDER BY id") == [(1, 2025), (2, 2026)]
 
 
-@known_issue("a folder that starts with _ is read, if its name has =")
 def test_f6_a_folder_that_starts_with_an_underscore_adds_no_rows(db, tmp_path):
     write(tmp_path / "day=2026-03-01/a.parquet", id=[1])
     attach(db, tmp_path)
@@ -231,7 +224,6 @@ def test_f6_a_folder_that_starts_with_an_underscore_adds_no_rows(db, tmp_path):
         assert rows(db, "SELECT count(*) FROM t") == [(1,)]
 
 
-@known_issue("a table whose location is gone is empty, if the query filters on a partition")
 def test_f7_a_location_that_is_gone_fails_a_query_of_one_partition(db, store, tmp_path):
     write(tmp_path / "day=1/a.parquet", id=[1])
     store.upload(tmp_path, "s3://lake/f7")
@@ -413,7 +405,6 @@ def test_f20_an_interval_comes_back_from_parquet_as_it_was(db, tmp_path):
         assert rows(db, "SELECT v::text FROM s ORDER BY 1") == [("1 day 12:00:00",), ("36:00:00",)]
 
 
-@known_issue("with k=1/k=2/, k is 2, and WHERE k = 2 finds nothing")
 def test_f21_a_column_that_two_folders_name_has_one_value(db, tmp_path):
     write(tmp_path / "k=1/k=2/a.parquet", id=[1])
     with may_refuse():
@@ -441,7 +432,6 @@ def test_f23_a_quoted_carriage_return_in_the_first_row_is_loaded(db, tmp_path):
     assert rows(db, "SELECT v FROM s") == [("a\rb",)]
 
 
-@known_issue("a folder's mark that is named like a file fails its table")
 def test_f24_the_mark_of_a_folder_named_like_a_file_is_no_file(db, store, tmp_path):
     write(tmp_path / "march.parquet/part-0.parquet", id=[1])
     store.upload(tmp_path, "s3://lake/f24")
@@ -461,7 +451,6 @@ def test_f25_files_in_two_units_of_time_are_widened_only_if_they_fit(db, tmp_pat
     assert rows(db, "SELECT at::date::text FROM t ORDER BY 1") == [("2026-03-01",), ("9999-12-31",)]
 
 
-@known_issue("a bucket location that ends in / reads the object of that name")
 def test_f26_a_location_that_ends_in_a_slash_is_the_folder(db):
     db.execute("COPY (SELECT 'old' AS v) TO 's3://lake/f26/scans.parquet'")
     with may_refuse():
@@ -487,6 +476,83 @@ def test_f27_the_bounds_of_strings_from_parquet_mr_1_6_rule_out_nothing(db, tmp_
     assert len(pq.read_table(path, filters=[("v", "=", "AMS")])) == 1
     attach(db, path)
     assert rows(db, "SELECT v FROM t WHERE v = 'AMS'") == [("AMS",)]
+
+
+@pytest.fixture(params=["disk", "bucket"])
+def place(request, store, tmp_path):
+    """Gives the location of all that has been written under `tmp_path`."""
+    url = f"s3://lake/{uuid.uuid4().hex}"
+    if request.param == "disk":
+        return lambda: f"{tmp_path}/"
+    return lambda: store.upload(tmp_path, url) or f"{url}/"
+
+
+def test_f2_an_unfinished_export_inside_a_table_is_passed_over(db, tmp_path, place):
+    for folder, marks in enumerate([[], ["_SUCCESS", "_staging-1/a.tmp"], ["_staging-1/a.tmp"]]):
+        for name in ["part-00001.parquet", *marks]:
+            write(tmp_path / f"day={folder}" / name, id=[folder])
+    attach(db, place())
+    db.execute(f"CREATE TABLE s (id int8); COPY s FROM '{place()}'")
+    for source in ("t", "s", "t WHERE day < 9"):
+        assert rows(db, f"SELECT id FROM {source} ORDER BY id") == [(0,), (1,)]
+
+
+def test_f3_folders_that_are_swapped_are_read_anew(db, tmp_path):
+    for folder, columns in [("t", {"a": [1], "b": [2]}), ("new", {"b": [3], "a": [4]})]:
+        write(tmp_path / folder / "a.parquet", **columns)
+        os.utime(tmp_path / folder / "a.parquet", (0, 0))
+    attach(db, tmp_path / "t")
+    assert rows(db, "SELECT a, b FROM t") == [(1, 2)]
+    (tmp_path / "t").rename(tmp_path / "old")
+    (tmp_path / "new").rename(tmp_path / "t")
+    assert rows(db, "SELECT a, b FROM t") == [(4, 3)]
+
+
+def test_f5_a_later_level_of_folders_gives_what_a_file_lacks(db, tmp_path, place):
+    write(tmp_path / "day=1/a.parquet", id=[1], hour=[5])
+    attach(db, place())
+    write(tmp_path / "day=2/hour=6/a.parquet", id=[2])
+    write(tmp_path / "day=2/hour=NULL/a.parquet", id=[3])
+    place()
+    assert rows(db, "SELECT id, hour FROM t ORDER BY id") == [(1, 5), (2, 6), (3, None)]
+    assert rows(db, "SELECT id FROM t WHERE hour = 6") == [(2,)]
+
+
+def test_f5_a_folder_gives_what_a_csv_file_lacks(db, tmp_path, place):
+    (tmp_path / "old.csv").write_text("id,year\n1,2025\n")
+    attach(db, place(), kind="CSV")
+    (tmp_path / "year=2026").mkdir()
+    (tmp_path / "year=2026/new.csv").write_text("id\n2\n")
+    place()
+    assert rows(db, "SELECT id, year FROM t ORDER BY id") == [(1, 2025), (2, 2026)]
+
+
+def test_f5_a_folder_that_was_left_out_does_not_replace_a_files_value(db, tmp_path):
+    write(tmp_path / "day=1/region=north/a.parquet", region=["Oslo"])
+    attach(db, tmp_path, options="PARTITIONED BY (day)")
+    assert rows(db, "SELECT region FROM t WHERE region = 'Oslo'") == [("Oslo",)]
+
+
+def test_f6_only_a_partitions_own_folders_may_start_with_an_underscore(db, tmp_path, place):
+    for folder in ("_k=1/day=1", "_k=1/_day=1", "_k=1/_tmp.day=1", "_k=1/next.tmp"):
+        write(tmp_path / folder / "a.parquet", id=[1])
+    attach(db, place())
+    assert rows(db, "SELECT * FROM t") == [(1, 1, 1)]
+    write(tmp_path / "_k=1/earlier.bak/a.parquet", id=[1])
+    place()
+    with pytest.raises(psycopg.errors.WrongObjectType):
+        db.execute("SELECT * FROM t")
+
+
+def test_f7_a_partition_is_empty_only_while_the_table_has_some_file(db, tmp_path):
+    for day in (1, 2):
+        write(tmp_path / f"day={day}/a.parquet", id=[1])
+    attach(db, tmp_path)
+    for day in (2, 1):
+        assert rows(db, "SELECT count(*) FROM t WHERE day = 3") == [(0,)]
+        (tmp_path / f"day={day}/a.parquet").unlink()
+    with pytest.raises(psycopg.errors.UndefinedFile):
+        db.execute("SELECT count(*) FROM t WHERE day = 3")
 
 
 @pytest.mark.parametrize("mode", [0o600, 0o664])

@@ -253,6 +253,44 @@ def test_g4_the_end_of_an_upload_is_told_as_it_was(
     assert (said, store.objects(f"s3://lake/{name}/")) == (sqlstate, {"one.csv": content})
 
 
+def test_f2_parts_that_cannot_be_taken_back_stay_hidden(store, root, name):
+    put(store, f"{name}/day=1/a.parquet", id=[1])
+    external(root, name)
+    is_failing = threading.Event()
+
+    def weather(request):
+        if request.method == "HEAD" and "/part-" in request.path:
+            is_failing.set()
+        return "deny" if is_failing.is_set() else None
+
+    with store.under(weather), pytest.raises(psycopg.errors.InsufficientPrivilege):
+        root.execute(f"COPY (SELECT 2::int8 AS id) TO 's3://lake/{name}/day=2/'")
+    assert "day=2/part-00000.parquet" in store.objects(f"s3://lake/{name}/")
+    assert root.execute(f"SELECT id FROM {name}").fetchall() == [(1,)]
+
+
+def test_f2_an_export_that_begins_between_two_pages_is_not_read_in_part(store, root, name):
+    for file in "abc":
+        put(store, f"{name}/{file}.parquet", id=[1])
+    external(root, name)
+    for key in ("out/_staging-1/1.tmp", "out/part-00000.parquet"):
+        put(store, f"{name}/{key}", id=[1])
+    mark = rb"<Contents><Key>[^<]*_staging.*?</Contents>"
+
+    def in_pages_of_four(request) -> bool:
+        request.path += "&max-keys=4" if "list-type=2" in request.path else ""
+        return False
+
+    def as_before_the_export(request, body: bytes) -> bytes:
+        is_first = f"prefix={name}%2F&" in request.path and "token" not in request.path
+        earlier = f"<Contents><Key>{name}/out/.a</Key><Size>0</Size>{stamp}</Contents>"
+        return re.sub(mark, earlier.encode(), body) if is_first else body
+
+    stamp = "<LastModified>2026-01-01T00:00:00.000Z</LastModified>"
+    store.meddle, store.edit = in_pages_of_four, as_before_the_export
+    assert count_unless_refused(root, name) == 3
+
+
 def test_g15_a_move_whose_answer_is_cut_off_is_made_again(store, root, name):
     is_first_move = once(lambda it: it.method == "PUT" and "/part-" in it.path)
     with store.under(lambda it: "cut" if is_first_move(it) else None):

@@ -23,7 +23,7 @@ use pivotwell_protocol::{Error, Failure, File, SqlState};
 pub use self::bucket::{Buckets, Object, is_in_bucket};
 pub use self::drafts::{LocalDraft, Upload, outcome_unknown};
 pub use self::export::Export;
-pub use self::folders::Folders;
+pub use self::folders::{Folders, local_version};
 pub use self::footer::{FooterError, read_footer};
 pub use self::tails::Tails;
 

@@ -60,12 +60,13 @@ pub struct File {
     pub modified_ns: i64,
     /// Of a file that lies on the workers' own disks.
     pub stored: Option<crate::Stored>,
-    /// Of an object in a bucket: its ETag.
+    /// Changes whenever an external file does. Of an object in a bucket, it is the ETag.
     pub tag: Option<String>,
     /// Set if its footer was not read. It is then taken to have this many rows, and the worker
     /// scales each [`FileRows`] to the true number, so that they still cover it exactly once.
     pub nominal_rows: Option<Rows>,
-    /// Columns that have one value in all of its rows, as text. These are not read from it.
+    /// Columns that have one value in all of its rows, as text. A table's partition columns are not
+    /// read from the file. Any other has this value only if the file lacks it.
     pub constants: Arc<[(String, Option<String>)]>,
     /// The positions of its deleted rows, as a 64-bit Roaring bitmap. Empty if there are none.
     pub deleted: bytes::Bytes,

@@ -22,8 +22,8 @@ pub struct Decoder {
     positions: Vec<usize>,
     /// For each field of a record of the current file, its place in the output if it has one.
     places: Vec<Option<usize>>,
-    /// The places in the output that the current file has no field for.
-    absent: Vec<usize>,
+    /// The places in the output that the current file has no field for, with what its folders say.
+    absent: Vec<(usize, Option<String>)>,
     texts: Vec<StringViewBuilder>,
     /// The line of each row so far.
     lines: Vec<u64>,
@@ -50,8 +50,9 @@ impl Decoder {
                 |column: Option<usize>| self.positions.iter().position(|&at| Some(at) == column);
             self.places =
                 places_in(header, &self.csv.names, file)?.into_iter().map(place).collect();
-            self.absent =
-                (0..self.texts.len()).filter(|&it| !self.places.contains(&Some(it))).collect();
+            let absent = (0..self.texts.len()).filter(|&it| !self.places.contains(&Some(it)));
+            let given = |name: &str| file.constants.iter().find(|it| it.0 == name)?.1.clone();
+            self.absent = absent.map(|it| (it, given(self.output.field(it).name()))).collect();
         }
         Ok(())
     }
@@ -69,7 +70,7 @@ impl Decoder {
         if record.text.is_empty() && places.len() > 1 {
             return Ok(());
         }
-        absent.iter().for_each(|&place| texts[place].append_null());
+        absent.iter().for_each(|(place, given)| texts[*place].append_option(given.as_ref()));
         let (mut fields, mut is_text) = (0, true);
         let has_stray_quote = for_each_field(record.text, csv, unquoted, |value| {
             if let Some(&Some(place)) = places.get(fields) {

@@ -1,7 +1,8 @@
 //! Finds a table's columns in one of its files.
 //!
-//! A column is a constant if the file's listing says so. Otherwise it is found by its field id, if
-//! both the table and the file have ids, and else by its name. One that is not found is NULL.
+//! A column is found by its field id, if both the table and the file have ids, and else by its name.
+//! One that is not found has the constant that the file's listing gives it, or is NULL. A partition
+//! column has that constant even if it is found, unless it is found by its id.
 
 use std::sync::Arc;
 
@@ -18,6 +19,9 @@ use super::rules::Rules;
 
 /// In the metadata of a column that has an id: its names in files that have none, one a line.
 pub const MAPPED_NAMES: &str = "pivotwell:mapped_names";
+
+/// In the metadata of a column whose values are in the names of folders.
+pub const PARTITION: &str = "pivotwell:partition";
 
 /// Gives values another type, as SQL does.
 pub type Cast = fn(&ArrayRef, &DataType) -> Result<ArrayRef>;
@@ -50,8 +54,12 @@ impl Binding {
         for column in stored.columns.fields() {
             let given = file.constants.iter().find(|(name, _)| name == column.name());
             let unfit = |cause: &str| fail(mismatch(column.name(), &file.location, cause));
-            let root =
-                if given.is_some() { None } else { find(column, own.fields()).map_err(unfit)? };
+            let is_partition = column.metadata().contains_key(PARTITION)
+                || (column.metadata().contains_key(MAPPED_NAMES) && !has_ids(own.fields()));
+            let root = match given.is_some() && is_partition {
+                true => None,
+                false => find(column, own.fields()).map_err(unfit)?,
+            };
             if let Some(found) = root.map(|root| own.field(root).data_type())
                 && file.nominal_rows.is_some()
                 && !(stored.fits)(column, found)
@@ -59,7 +67,7 @@ impl Binding {
                 let cause = format!("It is {found}, and the table has {}.", column.data_type());
                 return Err(unfit(&cause));
             }
-            let written = given.and_then(|(_, text)| text.as_deref());
+            let written = given.filter(|_| root.is_none()).and_then(|(_, text)| text.as_deref());
             let constant = match written {
                 Some(text) => {
                     let text: ArrayRef = Arc::new(StringViewArray::from(vec![text]));
@@ -93,20 +101,25 @@ fn calendars(footer: &ArrowReaderMetadata, root: Option<usize>) -> Vec<Calendar>
 
 /// The position of a column, or of a field inside one, among the file's `own`.
 pub(super) fn find(column: &Field, own: &Fields) -> Result<Option<usize>, &'static str> {
-    fn id(field: &Field) -> Option<&String> {
-        field.metadata().get(PARQUET_FIELD_ID_META_KEY)
-    }
     let named = |name: &str| own.find(name).map(|(position, _)| position);
     if id(column).is_none() {
         return Ok(named(column.name()));
     }
-    if own.iter().any(|field| id(field).is_some()) {
+    if has_ids(own) {
         return Ok(own.iter().position(|field| id(field) == id(column)));
     }
     match column.metadata().get(MAPPED_NAMES) {
         Some(names) => Ok(names.lines().find_map(named)),
         None => Err("The file has no field ids, and the table no mapping of names."),
     }
+}
+
+fn id(field: &Field) -> Option<&String> {
+    field.metadata().get(PARQUET_FIELD_ID_META_KEY)
+}
+
+fn has_ids(fields: &Fields) -> bool {
+    fields.iter().any(|field| id(field).is_some())
 }
 
 pub(super) fn mismatch(column: &str, location: &str, cause: &str) -> Error {

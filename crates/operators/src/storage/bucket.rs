@@ -57,6 +57,8 @@ pub struct Object {
     pub client: AmazonS3,
     pub bucket: String,
     pub key: Path,
+    /// Whether its location ended in a slash. An object with just this key is then not meant.
+    pub is_folder: bool,
 }
 
 impl Buckets {
@@ -82,7 +84,7 @@ impl Buckets {
             Some(client) => client.clone(),
             None => clients.entry(bucket.clone()).or_insert(connect(&bucket)?).clone(),
         };
-        Ok(Object { client, bucket, key })
+        Ok(Object { client, bucket, key, is_folder: location.ends_with('/') })
     }
 }
 
@@ -103,7 +105,7 @@ impl Object {
     }
 
     pub fn child(&self, name: &str) -> Self {
-        Self { key: self.key.clone().join(name), ..self.clone() }
+        Self { key: self.key.clone().join(name), is_folder: false, ..self.clone() }
     }
 
     /// Of another key in the same bucket.

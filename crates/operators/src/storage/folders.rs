@@ -2,6 +2,7 @@
 //!
 //! Every error from here fails the query, since each worker would meet the same one.
 
+use std::fs::Metadata;
 use std::io;
 use std::ops::Range;
 use std::os::unix::fs::MetadataExt;
@@ -49,9 +50,11 @@ impl Storage for Folders {
     fn open(&self, file: &Arc<File>) -> Result<Arc<dyn Ranges>, Failure> {
         let path = self.resolve(&file.location)?;
         let opened = std::fs::File::open(&path).map_err(|e| unreadable(&file.location, &e))?;
-        let opened = OnDisk { listed: file.clone(), opened };
-        opened.verify_unchanged()?;
-        Ok(Arc::new(opened))
+        let found = opened.metadata().map_err(|e| unreadable(&file.location, &e))?;
+        if !has_same_write(file, &found) || !has_same_status(file, &found) {
+            return Err(changed(file));
+        }
+        Ok(Arc::new(OnDisk { listed: file.clone(), opened, links: found.nlink() }))
     }
 }
 
@@ -59,6 +62,8 @@ impl Storage for Folders {
 struct OnDisk {
     listed: Arc<File>,
     opened: std::fs::File,
+    /// How many names it had when it was opened.
+    links: u64,
 }
 
 impl OnDisk {
@@ -79,14 +84,33 @@ impl Ranges for OnDisk {
     }
 
     fn verify_unchanged(&self) -> Result<(), Failure> {
-        let Self { listed, opened } = self;
+        let Self { listed, opened, links } = self;
         let now = opened.metadata().map_err(|e| unreadable(&listed.location, &e))?;
-        let modified_ns = now.mtime().wrapping_mul(1_000_000_000).wrapping_add(now.mtime_nsec());
-        match now.len() == listed.size.0 && [0, modified_ns].contains(&listed.modified_ns) {
-            true => Ok(()),
-            false => Err(changed(listed)),
-        }
+        // An open file that another has replaced has lost a name, and none of its bytes.
+        let is_untouched = has_same_status(listed, &now) || now.nlink() != *links;
+        if is_untouched && has_same_write(listed, &now) { Ok(()) } else { Err(changed(listed)) }
     }
+}
+
+/// The [`File::tag`] of a local file. Programs can set the time of a file's last write, as `cp -p`
+/// does, but not that of its last change of status. That is coarse, so the inode goes with it.
+pub fn local_version(file: &Metadata) -> String {
+    format!("{}:{}", status_time(file), file.ino())
+}
+
+fn status_time(file: &Metadata) -> String {
+    format!("{}.{}", file.ctime(), file.ctime_nsec())
+}
+
+/// The inode is left out, since two mounts of one folder may number its files differently.
+fn has_same_status(listed: &File, now: &Metadata) -> bool {
+    let version = listed.tag.as_ref().and_then(|tag| tag.split_once(':'));
+    version.is_none_or(|(time, _)| time == status_time(now))
+}
+
+fn has_same_write(listed: &File, now: &Metadata) -> bool {
+    let modified_ns = now.mtime().wrapping_mul(1_000_000_000).wrapping_add(now.mtime_nsec());
+    now.len() == listed.size.0 && [0, modified_ns].contains(&listed.modified_ns)
 }
 
 fn unreadable(location: &str, cause: &io::Error) -> Failure {

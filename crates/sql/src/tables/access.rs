@@ -99,6 +99,9 @@ impl std::fmt::Display for Place {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         match self {
             Self::Local(path) => path.display().fmt(f),
+            Self::Bucket(object) if object.is_folder && !object.key.is_root() => {
+                write!(f, "{}/", object.location())
+            }
             Self::Bucket(object) => object.location().fmt(f),
         }
     }

@@ -103,7 +103,11 @@ async fn define_parquet(
     lister: &Lister,
 ) -> Result<Statistics> {
     let search = Arc::new(Search::for_new_table(&table.format));
-    let files = lister.find(&table.location, &search).await?;
+    let files =
+        without_hidden_folders(lister.find(&table.location, &search).await?, partitioned_by);
+    if files.is_empty() {
+        return Err(search.found_nothing(&table.location));
+    }
     let footers = footer::read_all(sample(&files), &lister.places).await?;
     let given = Arc::clone(&table.schema);
     let in_folders = partitions(&files, partitioned_by)?;
@@ -112,13 +116,27 @@ async fn define_parquet(
         true => schema::declare(&given, &footers, &in_folders, footers.len() == files.len())?,
         false => schema::with_partitions(&*schema::infer(&footers)?, &in_folders, &given),
     };
-    let names = in_folders.iter().map(Field::name).cloned();
-    let partitions = names.filter(|name| table.schema.index_of(name).is_ok()).collect();
+    let names = in_folders.iter().map(Field::name).filter(|it| table.schema.index_of(it).is_ok());
+    // Hidden folders are entered only if they are among these, whether or not the table has the column.
+    let all = files.iter().flat_map(|file| file.constants.iter()).map(|it| &it.0);
+    let partitions = names.chain(all.filter(|it| it.starts_with('_'))).unique().cloned().collect();
     table.format = Format::Parquet { partitions };
     footers.iter().try_for_each(|footer| schema::check_fit(table, table, footer))?;
     let first = first_statistics(&table.schema, &files, &footers);
     lister.remembered.footers.add(footers);
     Ok(first)
+}
+
+/// A folder such as `_day=1` is a partition if the statement says so, or if every file is in one of
+/// that column. Otherwise it is hidden, as any other name that starts with `_`.
+fn without_hidden_folders(mut files: Vec<File>, partitioned_by: &[String]) -> Vec<File> {
+    let names = |file: &File| file.constants.iter().map(|it| it.0.clone()).collect_vec();
+    let is_doubtful = |name: &String| name.starts_with('_') && !partitioned_by.contains(name);
+    let counts = files.iter().flat_map(names).filter(is_doubtful).counts();
+    let all = files.len();
+    files
+        .retain(|file| file.constants.iter().all(|it| counts.get(&it.0).is_none_or(|n| *n == all)));
+    files
 }
 
 /// The columns in the names of the files' folders: those that are `wanted`, or else all.

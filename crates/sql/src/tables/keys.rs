@@ -4,15 +4,21 @@
 //! when a page is full, the keys after it are cut into ranges at guessed points, and the ranges are
 //! listed together. A bad guess costs a request, and never a key.
 
+use std::collections::{HashMap, HashSet};
+
+use chrono::{TimeDelta, Utc};
 use futures::future::{BoxFuture, try_join_all};
 use futures::{FutureExt, StreamExt, TryStreamExt};
 use object_store::list::{PaginatedListOptions, PaginatedListResult, PaginatedListStore};
+use object_store::path::Path;
 use object_store::{ObjectMeta, ObjectStoreExt};
+use parking_lot::Mutex;
 use pivotwell_operators::storage::Object;
 use pivotwell_protocol::{Bytes, File, Result, SqlState};
 use tokio::sync::Semaphore;
 
 use super::access::Places;
+use super::export::{Role, is_unfinished};
 use super::hive::{self, Constants};
 use super::managed;
 use super::search::Search;
@@ -22,19 +28,23 @@ const PAGES_AT_ONCE: usize = 64;
 const FEW_FOLDERS: usize = 64;
 /// Keys are cut at so many of the places in which a whole page agrees.
 const PLACES_TO_CUT: usize = 2;
+/// A store refuses the requests of a node whose clock is further off than this.
+const CLOCK_SKEW: TimeDelta = TimeDelta::minutes(15);
 
 pub async fn find_files(place: &Object, search: &Search, places: &Places) -> Result<Vec<File>> {
-    let looks_like_a_file = search.has_extension(place.key.as_ref());
+    let may_be_a_file = !place.is_folder && !place.key.is_root();
+    let looks_like_a_file = may_be_a_file && search.has_extension(place.key.as_ref());
     if looks_like_a_file && let Some(file) = single(place).await? {
         return Ok(vec![file]);
     }
     let prefix = place.key.parts().map(|part| format!("{}/", part.as_ref())).collect();
-    let lister = Lister { place, search, pages: Semaphore::new(PAGES_AT_ONCE) };
+    let lister =
+        Lister { place, search, pages: Semaphore::new(PAGES_AT_ONCE), seams: Mutex::default() };
     let listing = lister.files_under(prefix, Constants::default());
     let (files, above) =
         futures::join!(listing, managed::check_above_in_bucket(place, search, places));
     let files = files?;
-    if files.is_empty() && !looks_like_a_file && !search.prunes() && !place.key.is_root() {
+    if files.is_empty() && may_be_a_file && !looks_like_a_file && !search.prunes() {
         return Ok(single(place).await?.filter(|it| it.size.0 > 0).into_iter().collect());
     }
     above.map(|()| files)
@@ -53,6 +63,8 @@ struct Lister<'a> {
     place: &'a Object,
     search: &'a Search,
     pages: Semaphore,
+    /// The keys at which one page ended, or another began.
+    seams: Mutex<Vec<String>>,
 }
 
 impl Lister<'_> {
@@ -68,7 +80,8 @@ impl Lister<'_> {
             {
                 return Ok(files);
             }
-            self.wanted(self.from(&prefix, first, None).await?, &prefix, &known)
+            let objects = self.from(&prefix, first, None).await?;
+            self.wanted(self.settled(objects, &[], &prefix).await?, &prefix, &known).await
         }
         .boxed()
     }
@@ -99,7 +112,8 @@ impl Lister<'_> {
         let listings = wanted.into_iter().map(|(prefix, known)| self.files_under(prefix, known));
         let listings = futures::stream::iter(listings.collect::<Vec<_>>());
         let mut files: Vec<_> = listings.buffer_unordered(PAGES_AT_ONCE).try_concat().await?;
-        files.extend(self.wanted(objects, prefix, known)?);
+        let objects = self.settled(objects, &folders, prefix).await?;
+        files.extend(self.wanted(objects, prefix, known).await?);
         Ok(Some(files))
     }
 
@@ -139,11 +153,77 @@ impl Lister<'_> {
 
     async fn page(&self, prefix: &str, from: PaginatedListOptions) -> Result<PaginatedListResult> {
         let _turn = self.pages.acquire().await;
+        self.seams.lock().extend(from.offset.clone());
         let page = self.place.client.list_paginated(Some(prefix).filter(|it| !it.is_empty()), from);
-        page.await.map_err(|cause| self.place.error("list", &cause))
+        let page = page.await.map_err(|cause| self.place.error("list", &cause))?;
+        let last = page.result.objects.last().filter(|_| page.page_token.is_some());
+        self.seams.lock().extend(last.map(|it| it.location.to_string()));
+        Ok(page)
     }
 
-    fn wanted(
+    /// All objects whose keys begin with `prefix`.
+    async fn all(&self, prefix: &str) -> Result<Vec<ObjectMeta>> {
+        self.from(prefix, self.page(prefix, PaginatedListOptions::default()).await?, None).await
+    }
+
+    /// The `objects`, with all or none of the parts of each export. `folders` were listed beside them.
+    ///
+    /// Pages are of different moments. So if a folder with new parts is on several, it is asked for
+    /// its marks, and for its parts once those say that all are there.
+    async fn settled(
+        &self,
+        mut objects: Vec<ObjectMeta>,
+        folders: &[Path],
+        prefix: &str,
+    ) -> Result<Vec<ObjectMeta>> {
+        let (mut roles, mut new) = (HashMap::<_, Vec<_>>::new(), HashSet::new());
+        let keys = objects.iter().map(|it| (&it.location, Some(it.last_modified)));
+        let since = Utc::now() - CLOCK_SKEW;
+        for (key, written) in keys.chain(folders.iter().map(|it| (it, None))) {
+            let Some((folder, role)) = role_of(key, prefix) else { continue };
+            let seen = roles.entry(folder).or_default();
+            seen.extend(Some(role).filter(|role| !seen.contains(role)));
+            new.extend(written.filter(|it| *it > since).map(|_| folder));
+        }
+        let mut checks = Vec::new();
+        for (&folder, roles) in roles.iter().filter(|it| it.1.contains(&Role::Part)) {
+            let is_torn = || self.seams.lock().iter().any(|seam| seam.starts_with(folder));
+            let is_unfinished = is_unfinished(roles);
+            if is_unfinished || (new.contains(folder) && is_torn()) {
+                checks.push(self.parts_of(folder.to_owned(), is_unfinished));
+            }
+        }
+        let checked: HashMap<_, _> = try_join_all(checks).await?.into_iter().flatten().collect();
+        objects.retain(|it| match role_of(&it.location, prefix) {
+            Some((folder, Role::Part)) => !checked.contains_key(folder),
+            _ => true,
+        });
+        objects.extend(checked.into_values().flatten());
+        Ok(objects)
+    }
+
+    /// The `folder` with the parts that count, unless it is no export's.
+    async fn parts_of(
+        &self,
+        folder: String,
+        was_unfinished: bool,
+    ) -> Result<Option<(String, Vec<ObjectMeta>)>> {
+        let role = |object: &ObjectMeta| {
+            role_of(&object.location, &folder).filter(|it| it.0 == folder).map(|it| it.1)
+        };
+        let marks = match was_unfinished {
+            true => vec![Role::Staging],
+            false => self.all(&format!("{folder}_")).await?.iter().filter_map(role).collect(),
+        };
+        let mut parts = Vec::new();
+        if marks.contains(&Role::Success) {
+            parts = self.all(&format!("{folder}part-")).await?;
+            parts.retain(|it| role(it) == Some(Role::Part));
+        }
+        Ok((!marks.is_empty()).then_some((folder, parts)))
+    }
+
+    async fn wanted(
         &self,
         objects: Vec<ObjectMeta>,
         prefix: &str,
@@ -161,7 +241,11 @@ impl Lister<'_> {
             if let Some(inside) = last_folder.1.as_ref().filter(|_| !is_mark)
                 && self.search.is_data(&|| self.location_of(&format!("{prefix}{folder}")), name)?
             {
-                files.push(pin(self.place, object, inside.clone()));
+                // The library drops the slash that ends a mark's key, so only a look tells.
+                let named = || Object { key: object.location.clone(), ..self.place.clone() };
+                if object.size > 0 || single(&named()).await?.is_some() {
+                    files.push(pin(self.place, object, inside.clone()));
+                }
             }
         }
         Ok(files)
@@ -181,6 +265,19 @@ impl Lister<'_> {
     fn location_of(&self, folder: &str) -> String {
         format!("s3://{}/{}", self.place.bucket, folder.trim_end_matches('/'))
     }
+}
+
+/// What a key under `prefix` is to an export, and that export's folder, which ends in a slash.
+fn role_of<'a>(key: &'a Path, prefix: &str) -> Option<(&'a str, Role)> {
+    let (key, mut at) = (key.as_ref(), prefix.len());
+    for name in key.strip_prefix(prefix)?.split('/') {
+        let is_last = at + name.len() == key.len();
+        if let Some(role) = Role::of(name).filter(|role| is_last || *role == Role::Staging) {
+            return Some((&key[..at], role));
+        }
+        at += name.len() + 1;
+    }
+    None
 }
 
 fn pin(place: &Object, object: ObjectMeta, constants: Constants) -> File {

@@ -11,7 +11,7 @@ use itertools::Itertools;
 use parking_lot::Mutex;
 use pivotwell_catalog::Table;
 use pivotwell_planner::query::ListedFile;
-use pivotwell_protocol::{Error, File, Format, Result};
+use pivotwell_protocol::{Error, File, Format, Result, SqlState};
 use serde::{Deserialize, Serialize};
 
 use super::access::{Place, Places};
@@ -44,6 +44,8 @@ pub struct Remembered {
     pub iceberg: iceberg::Loaded,
     /// How many files it had when all were last listed.
     pub files: Mutex<Option<u64>>,
+    /// Where one of its files was.
+    some_file: Mutex<Option<String>>,
 }
 
 /// One table, wherever it is.
@@ -79,8 +81,33 @@ impl Lister {
         Ok(selections.collect())
     }
 
-    /// In the order of their locations. Unless the search prunes, there is at least one.
+    /// In the order of their locations. It fails if the table has no files, wanted or not.
     pub async fn find(&self, location: &str, search: &Arc<Search>) -> Result<Vec<File>> {
+        let files = self.search(location, search).await?;
+        if files.is_empty() && !(search.prunes() && self.has_any_file(location, search).await?) {
+            return Err(search.found_nothing(location));
+        } else if !search.prunes() {
+            self.remember_all(&files);
+        }
+        Ok(files)
+    }
+
+    /// A look at one file that the table is known to have had mostly saves listing them all.
+    async fn has_any_file(&self, location: &str, search: &Search) -> Result<bool> {
+        let (all, known) = (Arc::new(search.unpruned()), self.remembered.some_file.lock().clone());
+        if let Some(file) = known
+            && self.search(&file, &all).await.is_ok_and(|found| !found.is_empty())
+        {
+            return Ok(true);
+        }
+        match self.search(location, &all).await {
+            // What a folder is refused for does not concern a query that has ruled it out.
+            Err(error) if error.state == SqlState::WRONG_OBJECT_TYPE => Ok(true),
+            found => Ok(!found?.is_empty()),
+        }
+    }
+
+    async fn search(&self, location: &str, search: &Arc<Search>) -> Result<Vec<File>> {
         let mut files = match self.places.locate(location)? {
             Place::Bucket(prefix) => keys::find_files(&prefix, search, &self.places).await?,
             Place::Local(path) => {
@@ -90,11 +117,9 @@ impl Lister {
             }
         };
         files.sort_unstable_by(|a, b| a.location.cmp(&b.location));
-        if !search.prunes() {
-            if files.is_empty() {
-                return Err(search.found_nothing(location));
-            }
-            self.remember_all(&files);
+        // A file that a link leads to says nothing of the table's own folder.
+        if let Some(file) = files.iter().rfind(|file| file.location.starts_with(location)) {
+            *self.remembered.some_file.lock() = Some(file.location.clone());
         }
         Ok(files)
     }

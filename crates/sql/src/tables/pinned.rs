@@ -10,7 +10,7 @@ use datafusion::logical_expr::{Expr, TableProviderFilterPushDown, TableType};
 use datafusion::physical_plan::ExecutionPlan;
 use futures::future::try_join_all;
 use pivotwell_catalog::{Statistics, Table};
-use pivotwell_operators::scan::Rules;
+use pivotwell_operators::scan::{PARTITION, Rules};
 use pivotwell_planner::query::ListedFile;
 use pivotwell_protocol::Format;
 
@@ -121,20 +121,28 @@ impl PinnedTable {
             return files.for_program.clone();
         }
         let definition = &self.table.definition;
-        if let Format::Csv(csv) = &definition.format {
-            return Ok(program::Table::Csv { schema: definition.schema.clone(), csv: csv.clone() });
-        }
+        let partitions = match &definition.format {
+            Format::Csv(csv) => {
+                let (schema, csv) = (definition.schema.clone(), csv.clone());
+                return Ok(program::Table::Csv { schema, csv });
+            }
+            Format::Parquet { partitions } => &partitions[..],
+            Format::Iceberg(_) => &[],
+        };
         let schema = match &self.files {
             Files::InSnapshot(snapshot, _) => snapshot.columns_with_ids()?,
-            _ if definition.declared => {
+            _ if !definition.declared && partitions.is_empty() => Arc::clone(&definition.schema),
+            _ => {
                 let fields = definition.schema.fields().iter().map(|field| {
+                    let is_partition = partitions.contains(field.name());
+                    let notes = [(DECLARED, definition.declared), (PARTITION, is_partition)];
+                    let notes = notes.iter().filter(|it| it.1).map(|it| (it.0.into(), "".into()));
                     let mut field = Field::clone(field);
-                    field.metadata_mut().insert(DECLARED.to_owned(), String::new());
+                    field.metadata_mut().extend(notes);
                     field
                 });
                 Arc::new(Schema::new(fields.collect::<Vec<_>>()))
             }
-            _ => Arc::clone(&definition.schema),
         };
         Ok(program::Table::Parquet { name: definition.name.clone(), schema })
     }

@@ -3,7 +3,7 @@
 //! A name is passed over only if it says that it is no data. All others are read, and fail the query
 //! if they cannot be.
 
-use arrow::datatypes::{DataType, Schema};
+use arrow::datatypes::{DataType, Schema, SchemaRef};
 use datafusion::logical_expr::Expr;
 use pivotwell_catalog::TableDefinition;
 use pivotwell_protocol::{Error, Format, Result, SqlState};
@@ -27,19 +27,21 @@ pub struct Search {
     format: (&'static str, &'static [&'static str]),
     /// Whether it is made once, to define a table, and may so take longer.
     pub is_first: bool,
-    /// `None` while the table is being defined: every folder then counts.
-    partitions: Option<Schema>,
+    /// The table's columns, and the names of its partitions. `None` while a table that may have
+    /// partitions is being defined: every folder that names a column then counts.
+    table: Option<(SchemaRef, Vec<String>)>,
     /// A file is wanted if any scan wants it. With no scans, all are.
     pub scans: Vec<Conditions>,
 }
 
 impl Search {
     pub fn for_new_table(format: &Format) -> Self {
+        let table = matches!(format, Format::Csv(_)).then(|| (Schema::empty().into(), Vec::new()));
         let format = match format {
             Format::Csv(_) => ("CSV", &["csv", "tsv", "txt", "tbl", "gz", "zst", "bz2"][..]),
             _ => ("Parquet", &["parquet", "parq", "pq"][..]),
         };
-        Self { format, is_first: true, partitions: None, scans: Vec::new() }
+        Self { format, is_first: true, table, scans: Vec::new() }
     }
 
     /// `scans` has the filters of each.
@@ -53,10 +55,15 @@ impl Search {
         let scans = scans.iter().map(|filters| Conditions::of(filters, &partitions)).collect();
         Self {
             is_first: false,
-            partitions: Some(partitions),
+            table: Some((table.schema.clone(), names.to_vec())),
             scans,
             ..Self::for_new_table(&table.format)
         }
+    }
+
+    /// The same search, for all files.
+    pub fn unpruned(&self) -> Self {
+        Self { table: self.table.clone(), scans: Vec::new(), ..*self }
     }
 
     /// Whether some files may be passed over.
@@ -75,43 +82,51 @@ impl Search {
         parent: &dyn Fn() -> String,
         name: &str,
     ) -> Result<Option<Constants>> {
-        match managed::by_folder(name) {
-            Some(manager) => Err(self.refusal(manager, &parent())),
-            None => Ok(self.inside(known, name)),
+        if let Some(manager) = managed::by_folder(name) {
+            return Err(self.refusal(manager, &parent()));
         }
-    }
-
-    fn inside(&self, known: &Constants, name: &str) -> Option<Constants> {
         let Some((column, mut value)) = hive::parse(name) else {
-            return (!is_hidden(name)).then(|| known.clone());
+            let is_skipped = is_hidden(name) || ends_in(name, &UNFINISHED);
+            if !is_skipped && is_backup(name) {
+                return Err(may_be_a_copy(&parent(), name, "has no such ending"));
+            }
+            return Ok((!is_skipped).then(|| known.clone()));
         };
-        if name.starts_with('.') {
-            return None;
+        // A column's name may start with `_`, and so may its folders'.
+        let is_partition = self.table.as_ref().is_none_or(|(_, names)| names.contains(&column));
+        if name.starts_with('.') || (is_hidden(name) && !is_partition) {
+            return Ok(None);
         }
-        if let Some(partitions) = &self.partitions {
-            let Ok(field) = partitions.field_with_name(&column) else { return Some(known.clone()) };
+        if let Some((columns, _)) = &self.table {
+            let Ok(field) = columns.field_with_name(&column) else {
+                return Ok(Some(known.clone()));
+            };
             let is_text = *field.data_type() == DataType::Utf8View;
             value = value.filter(|value| is_text || !hive::may_mean_null(value));
         }
-        let others: Vec<_> = known.iter().filter(|it| it.0 != column).cloned().collect();
-        let inside: Constants = others.into_iter().chain([(column, value)]).collect();
-        (self.scans.is_empty() || self.scans.iter().any(|it| it.admit(&inside))).then_some(inside)
+        let inside = match known.iter().find(|it| it.0 == column) {
+            None => known.iter().cloned().chain([(column, value)]).collect(),
+            Some((_, outer)) if *outer == value => known.clone(),
+            Some(_) => {
+                let message = format!("{}/{name} gives column \"{column}\" two values", parent());
+                return Err(Error::new(SqlState::WRONG_OBJECT_TYPE, message)
+                    .with_hint("Move the inner folder, or start its name with \".\" to skip it."));
+            }
+        };
+        let is_wanted = self.scans.is_empty() || self.scans.iter().any(|it| it.admit(&inside));
+        Ok(is_wanted.then_some(inside))
     }
 
     /// Whether the file `name` of `folder` is to be read.
     pub fn is_data(&self, folder: &dyn Fn() -> String, name: &str) -> Result<bool> {
         let extension = name.rsplit_once('.').map_or("", |(_, extension)| extension);
-        let is_among = |all: &[&str]| all.iter().any(|it| extension.eq_ignore_ascii_case(it));
+        let is_among = |all: &[&str]| ends_in(name, all);
         if is_hidden(name) {
             return Ok(false);
         } else if let Some(manager) = managed::by_file(name) {
             return Err(self.refusal(manager, folder().trim_end_matches("/metadata")));
-        } else if is_among(&BACKUPS) || name.ends_with('~') {
-            let message = format!("{}/{name} may be data, or only a copy of other data", folder());
-            return Err(Error::new(SqlState::WRONG_OBJECT_TYPE, message).with_hint(format!(
-                "Give it a name that ends in .{} to read it, or one that starts with \"_\" to skip it.",
-                self.format.1[0]
-            )));
+        } else if is_backup(name) {
+            return Err(may_be_a_copy(&folder(), name, &format!("ends in .{}", self.format.1[0])));
         }
         // Spark names its files so, in whatever format.
         let is_note = is_among(&NOTES) && !self.has_extension(name) && !name.starts_with("part-");
@@ -126,17 +141,32 @@ impl Search {
     }
 
     pub fn has_extension(&self, name: &str) -> bool {
-        let is_known = |own: &str| self.format.1.iter().any(|it| own.eq_ignore_ascii_case(it));
-        name.rsplit_once('.').is_some_and(|(_, extension)| is_known(extension))
+        ends_in(name, self.format.1)
     }
 
     pub fn found_nothing(&self, location: &str) -> Error {
         let format = self.format.0;
         Error::new(SqlState::UNDEFINED_FILE, format!("there are no {format} files in {location}"))
-            .with_hint("Names that start with \".\" or \"_\" are skipped, and so are notes such as README.md.")
+            .with_hint("Names that start with \".\" or \"_\" are skipped, and so are notes such as README.md, and the parts of a COPY that has not ended.")
     }
 }
 
 fn is_hidden(name: &str) -> bool {
     name.starts_with(['.', '_'])
+}
+
+fn ends_in(name: &str, extensions: &[&str]) -> bool {
+    let is_among = |own: &str| extensions.iter().any(|it| own.eq_ignore_ascii_case(it));
+    name.rsplit_once('.').is_some_and(|(_, extension)| is_among(extension))
+}
+
+fn is_backup(name: &str) -> bool {
+    ends_in(name, &BACKUPS) || name.ends_with('~')
+}
+
+fn may_be_a_copy(folder: &str, name: &str, to_be_read: &str) -> Error {
+    let message = format!("{folder}/{name} may be data, or only a copy of other data");
+    Error::new(SqlState::WRONG_OBJECT_TYPE, message).with_hint(format!(
+        "Give it a name that {to_be_read} to read it, or one that starts with \"_\" to skip it."
+    ))
 }

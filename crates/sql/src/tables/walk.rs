@@ -4,10 +4,12 @@ use std::fs::{DirEntry, Metadata};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
+use pivotwell_operators::storage::local_version;
 use pivotwell_protocol::{Bytes, Error, File, Result, SqlState};
 use rayon::prelude::*;
 
 use super::access::{AllowList, unreadable};
+use super::export::{Role, is_unfinished};
 use super::hive::Constants;
 use super::managed;
 use super::search::Search;
@@ -37,8 +39,7 @@ impl Walk<'_> {
     /// The files under the last of `trail`, the real folders that were entered to get here.
     fn files_in(&self, trail: &[PathBuf], known: &Constants) -> Result<Vec<File>> {
         let Some(folder) = trail.last() else { return Ok(Vec::new()) };
-        let entries = folder.read_dir().and_then(Iterator::collect::<std::io::Result<Vec<_>>>);
-        let entries = entries.map_err(|error| unreadable(folder, &error))?;
+        let entries = entries_of(folder).map_err(|error| unreadable(folder, &error))?;
         let folders = entries.iter().filter(|it| it.file_type().is_ok_and(|kind| kind.is_dir()));
         let visit = |entry| self.visit(entry, trail, known);
         let found: Result<Vec<_>> = match entries.len() < FILES_FOR_MANY_THREADS
@@ -83,6 +84,27 @@ impl Walk<'_> {
     }
 }
 
+/// All but the parts of an unfinished export.
+///
+/// A folder is not read in one step, so an export may end meanwhile. The parts count only as they
+/// are found by a reading that began after `_SUCCESS` was seen, or after none of an export's marks was.
+fn entries_of(folder: &Path) -> std::io::Result<Vec<DirEntry>> {
+    let role = |entry: &DirEntry| Role::of(entry.file_name().to_str()?);
+    let mut had_succeeded = None;
+    loop {
+        let mut entries = folder.read_dir()?.collect::<std::io::Result<Vec<_>>>()?;
+        let roles: Vec<_> = entries.iter().filter_map(role).collect();
+        let has_succeeded = roles.contains(&Role::Success);
+        if is_unfinished(&roles) {
+            entries.retain(|entry| role(entry) != Some(Role::Part));
+            return Ok(entries);
+        } else if !roles.contains(&Role::Part) || had_succeeded == Some(has_succeeded) {
+            return Ok(entries);
+        }
+        had_succeeded = Some(has_succeeded);
+    }
+}
+
 pub fn pin(real: &Path, metadata: &Metadata, known: &Constants) -> Result<File> {
     let refuse = |why: &str| Error::new(SqlState::IO_ERROR, format!("{} {why}", real.display()));
     if !metadata.is_file() {
@@ -92,6 +114,7 @@ pub fn pin(real: &Path, metadata: &Metadata, known: &Constants) -> Result<File> 
         location: real.to_str().ok_or_else(|| refuse("is not named in UTF-8"))?.to_owned(),
         size: Bytes(metadata.len()),
         modified_ns: metadata.mtime().wrapping_mul(1_000_000_000) + metadata.mtime_nsec(),
+        tag: Some(local_version(metadata)),
         constants: known.clone(),
         ..File::default()
     })
