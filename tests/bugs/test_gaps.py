@@ -633,7 +633,6 @@ def test_g13_an_answer_that_was_taken_over_counts_as_a_cursor(pair, name, read_a
     assert len(streams) <= 4
 
 
-@known_issue("SELECT * reads a new file, and leaves its new column out", strict=False)
 def test_g14_a_query_has_the_columns_of_every_file_that_it_reads(store, root, name, arrivals=2):
     put(store, f"{name}/0.parquet", id=[0])
     external(root, name)

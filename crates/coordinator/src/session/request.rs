@@ -27,6 +27,9 @@ use super::pg_catalog::{self, Viewer};
 use super::statement::{Statement, as_statement};
 use super::{access, views};
 
+/// How often a statement is planned at most, if each time its files turn out to have more columns.
+const MOST_PLANS: usize = 32;
+
 /// A query, with all that planning needs of its session.
 pub struct Request {
     pub host: Host,
@@ -125,19 +128,25 @@ impl Request {
         Ok((lower(&plan, &state).await?, schema))
     }
 
-    /// Plans a second time if the tables' files turn out to have added columns. They are found when
+    /// Plans again while the tables' files turn out to have added columns. They are found when
     /// the files are listed, which is after planning, and looked for when a name is unknown.
     async fn with_new_columns<T>(
         &mut self,
         plan: impl Fn(&mut Self) -> BoxFuture<'_, Result<T>>,
     ) -> Result<T> {
         let tables = self.host.tables.clone();
-        let before = tables.times_grown();
-        let planned = plan(self).await;
-        if planned.as_ref().is_err_and(|error| error.state == SqlState::UNDEFINED_COLUMN) {
-            tables.look_for_columns(&self.pinned)?;
+        for _ in 0..MOST_PLANS {
+            let before = tables.times_grown();
+            let planned = plan(self).await;
+            if planned.as_ref().is_err_and(|error| error.state == SqlState::UNDEFINED_COLUMN) {
+                tables.look_for_columns(&self.pinned)?;
+            }
+            if tables.times_grown() == before {
+                return planned;
+            }
         }
-        if tables.times_grown() == before { planned } else { plan(self).await }
+        let message = "files with new columns kept arriving while the statement was planned";
+        Err(Error::new(SqlState::SERIALIZATION_FAILURE, message).with_hint("Run it again."))
     }
 
     async fn pin_and_plan(&mut self) -> Result<Planned> {
