@@ -245,7 +245,6 @@ def test_f8_a_declared_date_is_that_in_utc_whatever_zone_a_file_notes(db, tmp_pa
     assert rows(db, "SELECT at::text FROM t") == [("2026-03-01",)] * 2
 
 
-@known_issue("two scans of an Iceberg table read one scan's files, if its summary counts too few")
 def test_f9_scans_of_an_iceberg_table_do_not_depend_on_its_summary(db, catalog, tmp_path):
     table = catalog.tables.create_table("f.f9", pa.schema([("id", pa.int64())]))
     table.append(pa.table({"id": range(100)}))
@@ -257,7 +256,6 @@ def test_f9_scans_of_an_iceberg_table_do_not_depend_on_its_summary(db, catalog, 
     assert rows(db, sql) == [(100,)]
 
 
-@known_issue("Iceberg's partition transforms rule out rows that pass")
 @pytest.mark.parametrize(
     ("transform", "value", "condition"),
     [
@@ -277,7 +275,6 @@ def test_f10_icebergs_transforms_rule_out_no_row(db, catalog, transform, value, 
     assert rows(db, f"SELECT count(*) FROM t WHERE {condition}") == [(1,)]
 
 
-@known_issue("an Iceberg column that only the partition has is NULL")
 def test_f11_an_identity_partition_gives_the_column_that_a_file_lacks(db, catalog, tmp_path):
     schema = pa.schema([("id", pa.int64()), ("region", pa.string())])
     table, path = catalog.tables.create_table("f.f11", schema), tmp_path / "a.parquet"
@@ -553,6 +550,39 @@ def test_f7_a_partition_is_empty_only_while_the_table_has_some_file(db, tmp_path
         (tmp_path / f"day={day}/a.parquet").unlink()
     with pytest.raises(psycopg.errors.UndefinedFile):
         db.execute("SELECT count(*) FROM t WHERE day = 3")
+
+
+@pytest.mark.parametrize(
+    ("kind", "stored", "text"),
+    [
+        (pa.int32(), -7, "-7"),
+        (pa.date32(), -1, "1969-12-31"),
+        (pa.time64("us"), 1_500_000, "00:00:01.5"),
+        (pa.timestamp("us", "UTC"), 1, "1970-01-01 00:00:00.000001+00"),
+        (pa.binary(), b"\0\xff", r"\x00ff"),
+        (pa.binary(2), b"\xff\0", r"\xff00"),
+    ],
+    ids=str,
+)
+def test_f11_a_partition_of_any_type_gives_its_value(db, catalog, tmp_path, kind, stored, text):
+    name, path = f"t{uuid.uuid4().hex}", tmp_path / "a.parquet"
+    table = catalog.tables.create_table(f"f.{name}", pa.schema([("id", pa.int64()), ("v", kind)]))
+    table.update_spec().add_identity("v").commit()
+    only_id = pa.schema([pa.field("id", pa.int64(), metadata={"PARQUET:field_id": "1"})])
+    pq.write_table(pa.table({"id": [1]}, only_id), path)
+    file = manifest.DataFile.from_args(
+        content=manifest.DataFileContent.DATA,
+        file_path=f"file://{path}",
+        file_format=manifest.FileFormat.PARQUET,
+        partition=manifest.Record(stored),
+        record_count=1,
+        file_size_in_bytes=path.stat().st_size,
+        spec_id=table.spec().spec_id,
+    )
+    with table.transaction() as change, change.update_snapshot().fast_append() as append:
+        append.append_data_file(file)
+    attach_iceberg(db, catalog, name)
+    assert rows(db, f"SELECT v::text FROM t WHERE v = '{text}'") == [(text,)]
 
 
 @pytest.mark.parametrize("mode", [0o600, 0o664])

@@ -175,7 +175,6 @@ def cut_after_header(store, location: str) -> None:
     store.client.put_object(Bucket="lake", Key=key, Body=whole[: whole.index(whole[-16:]) + 16])
 
 
-@known_issue("an Iceberg manifest that is cut at the end of a block passes as a shorter one")
 @pytest.mark.parametrize("damaged", ["data manifest", "delete manifest"])
 def test_g3_a_manifest_that_is_cut_short_is_refused(store, catalog, root, name, damaged):
     table = iceberg_table(root, catalog, name, pa.table({"id": range(10)}))
@@ -222,6 +221,14 @@ def test_g2_a_full_folder_is_not_taken_for_an_empty_one(store, root, name, page)
     with pytest.raises(psycopg.errors.DuplicateFile):
         root.execute(f"COPY (SELECT 2) TO 's3://lake/{name}/'")
     assert store.objects(f"s3://lake/{name}/") == before
+
+
+def test_g3_a_manifest_list_that_is_cut_to_nothing_is_refused(store, catalog, root, name):
+    table = iceberg_table(root, catalog, name, pa.table({"id": range(10)}))
+    table.append(pa.table({"id": range(10)}))
+    cut_after_header(store, table.current_snapshot().manifest_list)
+    with pytest.raises(psycopg.errors.DataCorrupted):
+        root.execute(f"SELECT count(id) FROM {name}")
 
 
 @pytest.mark.parametrize(

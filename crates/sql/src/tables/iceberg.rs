@@ -7,6 +7,7 @@
 
 mod columns;
 mod deletes;
+mod extents;
 mod normal_form;
 mod predicate;
 mod storage;
@@ -32,6 +33,7 @@ use pivotwell_protocol::{Bytes, Error, File, Format, Iceberg, Result, Rows, SqlS
 use reqwest::redirect::Policy;
 use tokio::sync::OnceCell;
 
+use self::extents::Extents;
 use self::normal_form::NormalForm;
 use super::access::{Place, Places};
 use super::listing::{Lister, Pruned, Selection};
@@ -66,7 +68,9 @@ struct Version {
     /// nothing has been written yet.
     snapshot: Option<(SnapshotRef, Table)>,
     deletes: deletes::Cache,
-    has_no_global_delete: OnceCell<()>,
+    extents: Arc<Extents>,
+    /// Set once the manifest list has been read, and found fit.
+    is_checked: OnceCell<()>,
 }
 
 impl Version {
@@ -82,11 +86,12 @@ impl Version {
         };
         columns::check(&schema)?;
         let form = Arc::new(NormalForm::of(&metadata));
+        let extents = Arc::<Extents>::default();
         let in_normal_form = |snapshot: &SnapshotRef| {
             if snapshot.encryption_key_id().is_some() {
                 return Err(Error::unsupported("encryption"));
             }
-            let storage = Arc::new(storage::ReadOnly::new(places, form.clone()));
+            let storage = Arc::new(storage::ReadOnly::new(places, form.clone(), extents.clone()));
             let restated = Table::builder()
                 .metadata(form.table(&metadata, snapshot).map_err(|it| nonsense(&*it))?)
                 .identifier(identifier(name)?)
@@ -95,8 +100,8 @@ impl Version {
             Ok((snapshot.clone(), restated.build().map_err(unreadable)?))
         };
         let snapshot = snapshot.map(in_normal_form).transpose()?;
-        let (deletes, has_no_global_delete) = Default::default();
-        Ok(Self { metadata, schema, form, snapshot, deletes, has_no_global_delete })
+        let (deletes, is_checked) = Default::default();
+        Ok(Self { metadata, schema, form, snapshot, deletes, extents, is_checked })
     }
 }
 
@@ -151,9 +156,7 @@ impl Snapshot {
         if self.0.snapshot.is_none() {
             return Ok(Selection::default());
         }
-        let mapping =
-            self.0.metadata.table_properties().default_name_mapping().map_err(unreadable)?;
-        let predicate = predicate::of(filters, &self.0.schema, &self.0.form);
+        let predicate = predicate::of(filters, &self.0.schema, &self.0.form, &self.0.metadata);
         let narrowed = predicate.is_some();
         let tasks = self.tasks(predicate).await?;
         let deleted = self.0.deletes.of(&tasks, &lister.places).await?;
@@ -166,18 +169,18 @@ impl Snapshot {
                 location: location.to_string(),
                 size: Bytes(task.file_size_in_bytes()),
                 nominal_rows: task.record_count().map(Rows),
-                constants: columns::constants(task, &self.0.schema, mapping.is_some())?,
+                constants: columns::constants(task, &self.0.schema),
                 deleted,
                 ..File::default()
             })
         });
         let files = files.collect::<Result<Vec<_>>>()?;
         let rows: u64 = tasks.iter().filter_map(FileScanTask::record_count).sum();
+        // Scans share a list that is whole, so only the lack of a predicate may say that it is.
         let pruned = match self.total("records") {
-            Some(total) if !narrowed || rows >= total => Pruned::No,
-            Some(total) => Pruned::ToShare(rows as f64 / total as f64),
-            None if narrowed => Pruned::ToShare(1.0),
-            None => Pruned::No,
+            _ if !narrowed => Pruned::No,
+            Some(total) if rows < total => Pruned::ToShare(rows as f64 / total as f64),
+            _ => Pruned::ToShare(1.0),
         };
         if pruned == Pruned::No {
             lister.remember_all(&files);
@@ -190,8 +193,12 @@ impl Snapshot {
     /// The files that may have rows for which `predicate` holds, in the order of their names.
     async fn tasks(&self, predicate: Option<Predicate>) -> Result<Vec<FileScanTask>> {
         let Some((snapshot, table)) = &self.0.snapshot else { return Ok(Vec::new()) };
-        let check = || deletes::check_global(&self.0.metadata, snapshot, table);
-        self.0.has_no_global_delete.get_or_try_init(check).await?;
+        let check = || async {
+            let list = table.manifest_list_reader(snapshot).load().await.map_err(unreadable)?;
+            self.0.extents.learn(&list, snapshot).map_err(|cause| nonsense(&*cause))?;
+            deletes::check_global(&self.0.metadata, &list, table).await
+        };
+        self.0.is_checked.get_or_try_init(check).await?;
         let scan = table.scan().snapshot_id(snapshot.snapshot_id()).select_empty();
         let scan = predicate.into_iter().fold(scan, |scan, predicate| scan.with_filter(predicate));
         let scan = scan.with_concurrency_limit(MANIFESTS_AT_ONCE).build().map_err(unreadable)?;
@@ -282,9 +289,9 @@ async fn connect(url: &str, name: &Iceberg, lister: &Lister) -> Result<RestCatal
         }
     });
     let client = reqwest::Client::builder().redirect(redirects).build().map_err(Error::internal)?;
-    let builder = RestCatalogBuilder::default()
-        .with_client(client)
-        .with_storage_factory(Arc::new(storage::ReadOnly::new(&lister.places, Arc::default())));
+    let builder = RestCatalogBuilder::default().with_client(client).with_storage_factory(Arc::new(
+        storage::ReadOnly::new(&lister.places, Arc::default(), Arc::default()),
+    ));
     let catalog = builder.load("rest", properties.collect::<HashMap<_, _>>()).await;
     catalog.map_err(|cause| unanswered(url, &cause))
 }

@@ -7,11 +7,12 @@ use std::sync::Arc;
 use arrow::datatypes::{DataType, Field, Schema as Columns, SchemaRef, TimeUnit};
 use iceberg::scan::FileScanTask;
 use iceberg::spec::{
-    Datum, Literal, MappedField, NestedField, PrimitiveLiteral, PrimitiveType, Schema,
-    TableMetadata, Transform, Type,
+    Literal, MappedField, NestedField, PrimitiveLiteral, PrimitiveType, Schema, TableMetadata,
+    Transform, Type,
 };
 use itertools::Itertools;
 use parquet::arrow::PARQUET_FIELD_ID_META_KEY;
+use pivotwell_calendar::print;
 use pivotwell_operators::scan::MAPPED_NAMES;
 use pivotwell_protocol::{Error, Result};
 
@@ -68,41 +69,58 @@ pub fn check(schema: &Schema) -> Result<()> {
     Ok(())
 }
 
-/// Files that were taken over from Hive lack the columns by which they are partitioned. Such a table
-/// has a mapping of names.
-pub fn constants(task: &FileScanTask, schema: &Schema, has_mapping: bool) -> Result<Constants> {
-    let (true, Some(spec), Some(values)) = (has_mapping, task.partition_spec(), task.partition())
-    else {
-        return Ok(Constants::default());
+/// A file may lack the columns by which it is partitioned, as those do that were taken over from Hive.
+pub fn constants(task: &FileScanTask, schema: &Schema) -> Constants {
+    let (Some(spec), Some(values)) = (task.partition_spec(), task.partition()) else {
+        return Constants::default();
     };
     let fields = spec.fields().iter().zip(values.iter());
     let identities = fields.filter(|(field, _)| field.transform == Transform::Identity);
     let constants = identities.filter_map(|(field, value)| {
         let column = schema.as_struct().field_by_id(field.source_id)?;
-        let text = value.map(|value| {
-            let what = format!("a partition by \"{}\" over files with no field ids", column.name);
-            text(value, &column.field_type).ok_or_else(|| Error::unsupported(what))
-        });
-        Some(text.transpose().map(|text| (column.name.clone(), text)))
+        let (value, kind) =
+            (value.and_then(Literal::as_primitive_literal), column.field_type.as_primitive_type()?);
+        Some((column.name.clone(), value.map(|value| text(value, kind))))
     });
     constants.collect()
 }
 
-fn text(value: &Literal, of: &Type) -> Option<String> {
+/// What a cast reads as `value`, which is in its manifest's [normal form](super::normal_form).
+fn text(value: PrimitiveLiteral, of: &PrimitiveType) -> String {
     use {PrimitiveLiteral as Value, PrimitiveType as Kind};
-    Some(match (value.as_primitive_literal()?, of.as_primitive_type()?) {
-        (Value::Int(days), Kind::Date) => Datum::date(days).to_string(),
-        (Value::Long(micros), Kind::Timestamp | Kind::Timestamptz) => {
-            Datum::timestamp_micros(micros).to_string()
+    let hex = |bytes: &[u8]| format!("\\x{:02x}", bytes.iter().format(""));
+    let mut out = Vec::new();
+    match (value, of) {
+        // A date may have been widened to a timestamp.
+        (Value::Int(days), Kind::Date | Kind::Timestamp | Kind::TimestampNs) => {
+            print::date(days.into(), &mut out)
         }
-        (Value::Double(number), Kind::Float | Kind::Double) => number.to_string(),
-        (Value::Int128(bits), Kind::Uuid) => uuid::Uuid::from_u128(bits as u128).to_string(),
-        (Value::Long(number), Kind::Int | Kind::Long) => number.to_string(),
-        (Value::Int128(digits), Kind::Decimal { scale, .. }) => format!("{digits}e-{scale}"),
-        (Value::Boolean(truth), _) => truth.to_string(),
-        (Value::String(text), _) => text,
-        _ => return None,
-    })
+        (Value::Long(micros), Kind::Time) => print::time(micros.unsigned_abs(), &mut out),
+        (Value::Long(micros), Kind::Timestamp | Kind::Timestamptz) => {
+            print::timestamp(micros, None, &mut out)
+        }
+        (Value::Long(nanos), Kind::TimestampNs | Kind::TimestamptzNs) => {
+            return chrono::DateTime::from_timestamp_nanos(nanos).naive_utc().to_string();
+        }
+        (Value::Int128(bits), Kind::Uuid) => {
+            return uuid::Uuid::from_u128(bits as u128).to_string();
+        }
+        (Value::Int128(bits), Kind::Fixed(size)) => {
+            return hex(&bits.to_be_bytes()[16usize.saturating_sub(*size as usize)..]);
+        }
+        (Value::Int128(digits), Kind::Decimal { scale, .. }) => {
+            return format!("{digits}e-{scale}");
+        }
+        (Value::Int(number), _) => return number.to_string(),
+        (Value::Long(number), _) => return number.to_string(),
+        (Value::Double(number), _) => return number.to_string(),
+        (Value::Boolean(truth), _) => return truth.to_string(),
+        (Value::Binary(bytes), _) => return hex(&bytes),
+        (Value::String(text), _) => return text,
+        // Its cast fails, if a file needs it.
+        (other, _) => return format!("\\{other:?}"),
+    }
+    String::from_utf8_lossy(&out).into_owned()
 }
 
 fn arrow_type(own: &Type, names: MappedNames) -> DataType {

@@ -9,7 +9,7 @@ use bytes::{Buf, Bytes};
 use futures::{FutureExt, StreamExt, TryStreamExt};
 use iceberg::scan::{FileScanTask, FileScanTaskDeleteFile};
 use iceberg::spec::{
-    DataContentType, DataFileFormat, ManifestContentType, SnapshotRef, TableMetadata,
+    DataContentType, DataFileFormat, ManifestContentType, ManifestList, TableMetadata,
 };
 use iceberg::table::Table;
 use itertools::Itertools;
@@ -57,16 +57,12 @@ pub fn check(file: &FileScanTaskDeleteFile) -> Result<()> {
 /// The crate overlooks that where the fields were dropped by making them void, as version 1 does.
 pub async fn check_global(
     metadata: &TableMetadata,
-    snapshot: &SnapshotRef,
+    list: &ManifestList,
     table: &Table,
 ) -> Result<()> {
     let specs = metadata.partition_specs_iter();
     let void = specs.filter(|spec| spec.is_unpartitioned() && !spec.fields().is_empty());
     let void = void.map(|spec| spec.spec_id()).collect_vec();
-    if void.is_empty() {
-        return Ok(());
-    }
-    let list = table.manifest_list_reader(snapshot).load().await.map_err(unreadable)?;
     for file in list.entries() {
         if file.content != ManifestContentType::Deletes || !void.contains(&file.partition_spec_id) {
             continue;

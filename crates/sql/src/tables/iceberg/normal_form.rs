@@ -24,10 +24,10 @@ use iceberg::spec::{
 use itertools::Itertools;
 use serde_json::{Value, json};
 
-type Outcome<T> = Result<T, Box<dyn std::error::Error + Send + Sync>>;
+pub type Outcome<T> = Result<T, Box<dyn std::error::Error + Send + Sync>>;
 
-const AVRO_MAGIC: &[u8] = b"Obj\x01";
-const AVRO_SYNC_BYTES: usize = 16;
+pub const AVRO_MAGIC: &[u8] = b"Obj\x01";
+pub const AVRO_SYNC_BYTES: usize = 16;
 /// From here on ids are free for what is made up here.
 const FIRST_SPARE_ID: i32 = 2_000_000_000;
 

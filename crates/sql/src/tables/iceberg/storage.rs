@@ -13,6 +13,7 @@ use iceberg::io::{
 use iceberg::{Error, ErrorKind, Result};
 use serde::{Deserialize, Serialize};
 
+use super::extents::Extents;
 use super::normal_form::NormalForm;
 use crate::tables::access::Places;
 
@@ -23,11 +24,13 @@ pub struct ReadOnly {
     places: Option<Arc<Places>>,
     #[serde(skip)]
     form: Arc<NormalForm>,
+    #[serde(skip)]
+    extents: Arc<Extents>,
 }
 
 impl ReadOnly {
-    pub fn new(places: &Arc<Places>, form: Arc<NormalForm>) -> Self {
-        Self { places: Some(places.clone()), form }
+    pub fn new(places: &Arc<Places>, form: Arc<NormalForm>, extents: Arc<Extents>) -> Self {
+        Self { places: Some(places.clone()), form, extents }
     }
 }
 
@@ -54,8 +57,8 @@ impl Storage for ReadOnly {
         let Some(places) = &self.places else { return refused() };
         let failed = |own| Error::new(ErrorKind::Unexpected, "a read failed").with_source(own);
         let file = places.read_whole(path).await.map_err(failed)?;
-        self.form
-            .manifest(file)
+        (self.extents.check(path, &file))
+            .and_then(|()| self.form.manifest(file))
             .map_err(|cause| Error::new(ErrorKind::DataInvalid, format!("{path}: {cause}")))
     }
 

@@ -1,0 +1,15 @@
+# g3: an Iceberg manifest that was cut at the end of a block passed as a shorter one
+
+**How it showed.** Rows were missing, or deleted rows came back.
+
+**Cause.** Such a file is valid Avro.
+
+**Fix.** A manifest must have the length or the count of entries that its list gives, since writers get either
+wrong. A list with no manifests is refused if the snapshot's summary has files.
+
+**Test.** `test_g3_…` in `tests/bugs/`.
+
+**Cost.** The manifest list is read once more for each version of a table.
+
+**Left.** Nothing in the format gives a list's own length. One that is cut after a later block is found by
+nothing but the summary, which may be false (f9), and so is not refused.
