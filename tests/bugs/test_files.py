@@ -234,7 +234,6 @@ def test_f7_a_location_that_is_gone_fails_a_query_of_one_partition(db, store, tm
             db.execute(f"SELECT count(*) FROM t WHERE {condition}")
 
 
-@known_issue("a declared DATE or TEXT is cast in the zone that the file's writer noted")
 def test_f8_a_declared_date_is_that_in_utc_whatever_zone_a_file_notes(db, tmp_path):
     for name, zone in [("a", "UTC"), ("b", "Asia/Tokyo")]:
         at = pa.array(
@@ -298,7 +297,6 @@ def test_f11_an_identity_partition_gives_the_column_that_a_file_lacks(db, catalo
         assert rows(db, "SELECT id, region FROM t") == [(1, "north")]
 
 
-@known_issue("a NaN inside a struct or a list is less than zero")
 @pytest.mark.parametrize("nested", ["(s).x", "l[1]"])
 def test_f12_a_nan_inside_a_struct_or_a_list_is_above_every_number(db, tmp_path, nested):
     (nan,) = struct.unpack(">d", bytes.fromhex("fff8000000000000"))  # What 0.0 / 0.0 is on x86.
@@ -320,7 +318,6 @@ Uk9Nbw/gRyfIF9XO3JUq7BuEj8zhh2WTyyyMP8IDfSnX9Hv8AwX/0jg=
 """
 
 
-@known_issue("bounds that contradict themselves rule out rows")
 def test_f13_bounds_whose_least_is_above_their_most_rule_out_nothing(db, tmp_path):
     (tmp_path / "a.parquet").write_bytes(zlib.decompress(base64.b64decode(BY_FASTPARQUET)))
     attach(db, tmp_path)
@@ -328,7 +325,6 @@ def test_f13_bounds_whose_least_is_above_their_most_rule_out_nothing(db, tmp_pat
     assert rows(db, "SELECT v FROM t WHERE v = 20") == [(20,)]
 
 
-@known_issue("text is loaded into bytea by rules of its own")
 @pytest.mark.parametrize(
     ("kind", "text"), [("csv", r"a\\b\001"), ("csv", " a "), ("parquet", r"\x00ff")]
 )
@@ -342,7 +338,6 @@ def test_f14_text_is_loaded_into_bytea_as_a_cast_reads_it(db, tmp_path, kind, te
         assert rows(db, "SELECT b FROM s") == expected
 
 
-@known_issue("a declared CHAR(n) keeps its padding, and does not equal its value")
 def test_f15_a_declared_char_column_equals_its_value_without_padding(db, tmp_path):
     write(tmp_path / "a.parquet", code=["ab   "])
     db.execute(f"CREATE TABLE s (code CHAR(5)); COPY s FROM '{tmp_path}/a.parquet'")
@@ -352,7 +347,6 @@ def test_f15_a_declared_char_column_equals_its_value_without_padding(db, tmp_pat
         assert rows(db, "SELECT count(*) FROM t WHERE code = 'ab'") == [(1,)]
 
 
-@known_issue("dates of early Sparks are read in the wrong calendar")
 def test_f16_dates_of_a_spark_that_noted_no_version_are_in_its_calendar(db, tmp_path):
     table = pa.table({"d": pa.array([-719_164], pa.int32()).cast(pa.date32())})
     note = {"type": "struct", "fields": [{"name": "d", "type": "date", "nullable": True}]}
@@ -366,7 +360,6 @@ def test_f16_dates_of_a_spark_that_noted_no_version_are_in_its_calendar(db, tmp_
         assert rows(db, "SELECT d::text FROM t") == [("0001-01-01",)]
 
 
-@known_issue("DuckDB's infinity in nanoseconds is a time of 2262")
 def test_f17_duckdbs_infinity_in_nanoseconds_is_no_time_of_2262(db, tmp_path):
     duckdb.sql(f"COPY (SELECT 'infinity'::timestamp_ns AS v) TO '{tmp_path}/a.parquet'")
     with may_refuse():
@@ -374,7 +367,6 @@ def test_f17_duckdbs_infinity_in_nanoseconds_is_no_time_of_2262(db, tmp_path):
         assert rows(db, "SELECT v::text FROM t") == [("infinity",)]
 
 
-@known_issue("a time outside the day is shown without its sign")
 def test_f18_a_negative_time_does_not_lose_its_sign(db, tmp_path):
     """fastparquet writes a timedelta as a time."""
     write(tmp_path / "a.parquet", v=pa.array([-5_000_000]).view(pa.time64("us")))
@@ -422,7 +414,6 @@ def test_f22_milliseconds_do_not_match_a_finer_constant(db, tmp_path, test):
         assert rows(db, f"SELECT count(*) FROM t WHERE {condition}") == [(0,)]
 
 
-@known_issue("a quoted carriage return in the first row of a CSV file is refused")
 def test_f23_a_quoted_carriage_return_in_the_first_row_is_loaded(db, tmp_path):
     db.execute(f"COPY (SELECT E'a\\rb') TO '{tmp_path}/out.csv'")
     db.execute(f"CREATE TABLE s (v text); COPY s FROM '{tmp_path}/out.csv'")
@@ -437,7 +428,6 @@ def test_f24_the_mark_of_a_folder_named_like_a_file_is_no_file(db, store, tmp_pa
     assert rows(db, "SELECT id FROM t") == [(1,)]
 
 
-@known_issue("files in two units of time are widened though their values do not fit")
 def test_f25_files_in_two_units_of_time_are_widened_only_if_they_fit(db, tmp_path):
     write(tmp_path / "a.parquet", at=pa.array([dt.datetime(9999, 12, 31)], pa.timestamp("us")))
     write(tmp_path / "b.parquet", at=pa.array([dt.datetime(2026, 3, 1)], pa.timestamp("ns")))
@@ -456,7 +446,6 @@ def test_f26_a_location_that_ends_in_a_slash_is_the_folder(db):
         assert rows(db, "SELECT v FROM t") == [("new",)]
 
 
-@known_issue("strings' bounds from parquet-mr before 1.8 are trusted if they are equal")
 def test_f27_the_bounds_of_strings_from_parquet_mr_1_6_rule_out_nothing(db, tmp_path):
     """It kept both bounds in a buffer that it reused, so both became the last value."""
     file = parquet.written(pa.table({"v": ["AMS", "ZRH", "OSL"]}), store_schema=False)
@@ -552,6 +541,14 @@ def test_f7_a_partition_is_empty_only_while_the_table_has_some_file(db, tmp_path
         db.execute("SELECT count(*) FROM t WHERE day = 3")
 
 
+def test_f8_a_declared_text_is_in_utc_at_any_depth(db, tmp_path):
+    at = pa.array([[0]], pa.list_(pa.timestamp("us", "Asia/Tokyo")))
+    write(tmp_path / "a.parquet", a=at.flatten(), b=at, c=at)
+    attach(db, tmp_path, "(a TEXT, b TEXT[], c TIMESTAMP[])")
+    utc = "1970-01-01 00:00:00"
+    assert rows(db, "SELECT a, b[1], c[1]::text FROM t") == [(f"{utc}+00", f"{utc}+00", utc)]
+
+
 @pytest.mark.parametrize(
     ("kind", "stored", "text"),
     [
@@ -583,6 +580,82 @@ def test_f11_a_partition_of_any_type_gives_its_value(db, catalog, tmp_path, kind
         append.append_data_file(file)
     attach_iceberg(db, catalog, name)
     assert rows(db, f"SELECT v::text FROM t WHERE v = '{text}'") == [(text,)]
+
+
+def forged(file: bytes, *changes: tuple[bytes, bytes], writer: bytes = b"") -> bytes:
+    """With these bytes of its footer replaced, and perhaps the name of its writer."""
+    start, footer = parquet.footer(file).start, file[parquet.footer(file).start : -8]
+    own = pq.read_metadata(pa.BufferReader(file)).created_by.encode()
+    names = [tuple(bytes([len(it)]) + it for it in (own, writer or own))]
+    for true, false in [*changes, *names]:
+        assert true in footer
+        footer = footer.replace(true, false)
+    return file[:start] + footer + struct.pack("<I", len(footer)) + b"PAR1"
+
+
+@pytest.mark.parametrize(
+    ("values", "least", "most", "false_least", "writer"),
+    [
+        ([10, 20, 30], 10, 30, 40, b""),
+        ([10, 20, 30], 10, 30, 25, b"fastparquet-python version 2024.11.0 (build 0)"),
+        ([1.5, 2.5, 3.5], 1.5, 3.5, 4.5, b""),
+        (["AMS", "OSL", "ZRH"], "AMS", "ZRH", "ZZZ", b""),
+    ],
+)
+def test_f13_false_bounds_rule_out_nothing(db, tmp_path, values, least, most, false_least, writer):
+    def stored(value) -> bytes:
+        if isinstance(value, str):
+            return value.encode()
+        return struct.pack("<q" if isinstance(value, int) else "<d", value)
+
+    file = parquet.written(pa.table({"v": values}), store_schema=False)
+    file = forged(file, (stored(least), stored(false_least)), writer=writer)
+    (tmp_path / "a.parquet").write_bytes(file)
+    attach(db, tmp_path)
+    assert rows(db, f"SELECT count(*) FROM t WHERE v <= '{values[1]}' AND v < '{most}'") == [(2,)]
+
+
+@pytest.mark.parametrize("kind", ["PARQUET", "CSV"])
+def test_f15_declared_texts_are_trimmed_as_stored_ones_are(db, tmp_path, kind):
+    if kind == "CSV":
+        (tmp_path / "a.csv").write_text("c,v\nab   ,ab   \n")
+    else:
+        write(tmp_path / "a.parquet", c=["ab   "], v=["ab   "])
+    attach(db, tmp_path, "(c CHAR(5), v VARCHAR(3))", kind)
+    for condition in ("c = 'ab'", "c = 'ab '", "v = 'ab '", "v <= 'ab '"):
+        assert rows(db, f"SELECT length(c), v FROM t WHERE {condition}") == [(2, "ab ")]
+
+
+@pytest.mark.parametrize("unit", ["us", "ns"])
+def test_f17_fastparquets_nat_is_null(db, tmp_path, unit):
+    schema = pa.schema([pa.field("v", pa.timestamp(unit), nullable=False)])
+    table = pa.table([pa.array([-(2**63), 0], pa.timestamp(unit))], schema=schema)
+    file = forged(parquet.written(table, store_schema=False), writer=b"fastparquet-python")
+    (tmp_path / "a.parquet").write_bytes(file)
+    attach(db, tmp_path)
+    assert rows(db, "SELECT v::text FROM t ORDER BY v") == [("1970-01-01 00:00:00",), (None,)]
+    assert rows(db, "SELECT count(*) FROM t WHERE v IS NULL") == [(1,)]
+
+
+def test_f18_times_outside_the_day_can_be_declared_as_intervals(db, tmp_path):
+    times = pa.array([-5_000_000, 90_000_000_000]).view(pa.time64("us"))
+    write(tmp_path / "a.parquet", v=times)
+    attach(db, tmp_path, "(v INTERVAL)")
+    assert rows(db, "SELECT v::text FROM t ORDER BY v") == [("-00:00:05",), ("25:00:00",)]
+
+
+@pytest.mark.parametrize("text", [b"a\nb\rc\n", b'a\n"b"\rc\n', b"a\nb\0\n"])
+def test_f23_what_postgresql_refuses_in_csv_is_refused(db, tmp_path, text):
+    (tmp_path / "in.csv").write_bytes(text)
+    with pytest.raises(psycopg.errors.BadCopyFileFormat, match="line 2"):
+        db.execute(f"CREATE TABLE s (v text); COPY s FROM '{tmp_path}/in.csv'")
+
+
+def test_f25_files_in_two_units_of_time_that_fit_are_one_table(db, tmp_path):
+    for unit in ("us", "ns"):
+        write(tmp_path / f"{unit}.parquet", at=pa.array([1, None], pa.timestamp(unit)))
+    attach(db, tmp_path)
+    assert rows(db, "SELECT count(DISTINCT at) FROM t") == [(2,)]
 
 
 @pytest.mark.parametrize("mode", [0o600, 0o664])

@@ -356,7 +356,6 @@ def test_c11_grouping_by_forty_short_texts_spills(tmp_path, sql, rows):
         assert run(cluster, f"SELECT count(*) FROM ({sql}) x") == [(rows,)]
 
 
-@known_issue("a CSV file of 15 MB fills the coordinator", strict=False)
 @pytest.mark.alone
 def test_c12_a_long_first_line_of_csv_does_not_fill_the_coordinator(tmp_path):
     with running(tmp_path) as cluster:

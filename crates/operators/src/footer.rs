@@ -9,13 +9,13 @@ use arrow::datatypes::{DataType, Field, FieldRef, IntervalUnit, Schema, SchemaRe
 use datafusion::datasource::file_format::parquet::Int96Coercer;
 use parquet::arrow::ARROW_SCHEMA_META_KEY;
 use parquet::arrow::arrow_reader::{ArrowReaderMetadata, ArrowReaderOptions};
-use parquet::basic::{ColumnOrder, ConvertedType, SortOrder, Type};
+use parquet::basic::{ColumnOrder, ConvertedType, Encoding, SortOrder, Type};
 use parquet::errors::{ParquetError, Result};
 use parquet::file::metadata::{
     ColumnChunkMetaData, FileMetaData, ParquetMetaData, RowGroupMetaData,
 };
 use parquet::file::page_index::column_index::ColumnIndexMetaData;
-use parquet::file::statistics::Statistics;
+use parquet::file::statistics::{Statistics, ValueStatistics};
 use parquet::schema::types::{ColumnDescPtr, SchemaDescriptor, Type as Node, TypePtr};
 use serde_json::Value;
 
@@ -198,8 +198,12 @@ fn is_doubtful(file: &FileMetaData, leaf: usize, chunk: &ColumnChunkMetaData) ->
     // Before it was renamed, with Arrow 4, this writer compared the bytes of decimals wrongly.
     let is_old_decimal = is_bytes
         && column.converted_type() == ConvertedType::DECIMAL
-        && file.created_by().is_some_and(|name| name.starts_with("parquet-cpp version"));
-    if is_old_decimal || order == Some(&ColumnOrder::UNKNOWN) {
+        && is_written_by(file, "parquet-cpp version");
+    // This one takes a categorical's bounds in the order of its categories, and counts no `NaT`.
+    let is_misordered = is_written_by(file, "fastparquet")
+        && (has_dictionary(chunk) || Calendar::of(column, file) == Calendar::WithNat);
+    if is_old_decimal || is_misordered || order == Some(&ColumnOrder::UNKNOWN) || is_inverted(chunk)
+    {
         return true;
     }
     let is_shifted = |least: i64| !Calendar::of(column, file).spares(least, column);
@@ -217,10 +221,53 @@ fn is_doubtful(file: &FileMetaData, leaf: usize, chunk: &ColumnChunkMetaData) ->
         Some(Statistics::Float(bounds)) => bounds.min_opt().is_some_and(|it| it.is_nan()),
         Some(Statistics::Double(bounds)) => bounds.min_opt().is_some_and(|it| it.is_nan()),
         // The first bounds that the format had compare numbers and bytes as signed, whatever they are.
+        // Those of bytes can be false even if they are equal (PARQUET-251).
         Some(bounds) if bounds.is_min_max_deprecated() => {
-            (is_bytes || column.sort_order() != SortOrder::SIGNED)
-                && bounds.min_bytes_opt() != bounds.max_bytes_opt()
+            let are_equal = bounds.min_bytes_opt() == bounds.max_bytes_opt();
+            (is_bytes && bounds.min_bytes_opt().is_some())
+                || (column.sort_order() != SortOrder::SIGNED && !are_equal)
         }
         _ => false,
+    }
+}
+
+pub(crate) fn is_written_by(file: &FileMetaData, writer: &str) -> bool {
+    file.created_by().is_some_and(|name| name.starts_with(writer))
+}
+
+fn has_dictionary(chunk: &ColumnChunkMetaData) -> bool {
+    chunk.dictionary_page_offset().is_some()
+        || chunk
+            .encodings()
+            .any(|it| matches!(it, Encoding::PLAIN_DICTIONARY | Encoding::RLE_DICTIONARY))
+}
+
+/// Whether the least of its bounds is above the most.
+fn is_inverted(chunk: &ColumnChunkMetaData) -> bool {
+    fn by<'a, T, K: PartialOrd>(bounds: &'a ValueStatistics<T>, key: impl Fn(&'a T) -> K) -> bool {
+        bounds.min_opt().zip(bounds.max_opt()).is_some_and(|(least, most)| key(least) > key(most))
+    }
+    let column = chunk.column_descr();
+    let is_signed = column.sort_order() == SortOrder::SIGNED;
+    // Only a decimal's bytes are signed, and it is big-endian.
+    let number = |bytes: &[u8]| {
+        let sign = if bytes.first().is_some_and(|it| *it > 127) { -1.0 } else { 0.0 };
+        bytes.iter().fold(sign, |high: f64, &byte| high * 256.0 + f64::from(byte))
+    };
+    match chunk.statistics() {
+        Some(Statistics::Boolean(bounds)) => by(bounds, |it| it),
+        Some(Statistics::Int32(bounds)) if is_signed => by(bounds, |it| it),
+        Some(Statistics::Int32(bounds)) => by(bounds, |it| it.cast_unsigned()),
+        Some(Statistics::Int64(bounds)) if is_signed => by(bounds, |it| it),
+        Some(Statistics::Int64(bounds)) => by(bounds, |it| it.cast_unsigned()),
+        Some(Statistics::Float(bounds)) => by(bounds, |it| it),
+        Some(Statistics::Double(bounds)) => by(bounds, |it| it),
+        Some(Statistics::ByteArray(bounds)) if is_signed => by(bounds, |it| number(it.data())),
+        Some(Statistics::ByteArray(bounds)) => by(bounds, |it| it.data()),
+        Some(Statistics::FixedLenByteArray(bounds)) if is_signed => {
+            by(bounds, |it| number(it.data()))
+        }
+        Some(Statistics::FixedLenByteArray(bounds)) => by(bounds, |it| it.data()),
+        Some(Statistics::Int96(_)) | None => false,
     }
 }

@@ -2,9 +2,9 @@
 
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, BinaryViewArray, RecordBatch, StringViewArray, StringViewBuilder};
-use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
-use memchr::memchr2;
+use arrow::array::{ArrayRef, RecordBatch, StringViewArray, StringViewBuilder};
+use arrow::datatypes::{DataType, Field, FieldRef, Schema, SchemaRef};
+use memchr::{memchr, memchr2};
 use pivotwell_protocol::{Csv, Error, File, Result, SqlState};
 
 use super::infer::keeps;
@@ -13,6 +13,8 @@ use crate::batch::batch_of;
 use crate::scan::{Cast, Rules};
 
 const SHOWN_CHARS: usize = 60;
+/// As many as PostgreSQL's protocol can count.
+const MOST_FIELDS: usize = i16::MAX as usize;
 
 pub struct Decoder {
     csv: Csv,
@@ -35,7 +37,8 @@ impl Decoder {
     pub fn new(csv: Csv, columns: &Schema, positions: &[usize], cast: Cast) -> Result<Self> {
         let output = Arc::new(columns.project(positions).map_err(Error::internal)?);
         let rules = output.fields().iter().map(|column| Rules::of(column)).collect();
-        let output = Rules::left_out(&output);
+        let bare = |it: &FieldRef| Field::new(it.name(), it.data_type().clone(), it.is_nullable());
+        let output = Arc::new(Schema::new(output.fields().iter().map(bare).collect::<Vec<_>>()));
         let width = columns.fields().len();
         let places = (0..width).map(|field| positions.iter().position(|&at| at == field)).collect();
         let texts = positions.iter().map(|_| StringViewBuilder::new()).collect();
@@ -66,6 +69,7 @@ impl Decoder {
         if self.csv.header && record.position == 0 {
             return self.begin(&names_in(record, &self.csv, file)?, file);
         }
+        check_bytes(record, &self.csv, file)?;
         let Self { csv, output, places, absent, texts, unquoted, .. } = self;
         if record.text.is_empty() && places.len() > 1 {
             return Ok(());
@@ -74,7 +78,10 @@ impl Decoder {
         let (mut fields, mut is_text) = (0, true);
         let has_stray_quote = for_each_field(record.text, csv, unquoted, |value| {
             if let Some(&Some(place)) = places.get(fields) {
-                let keeps_spaces = *output.field(place).data_type() == DataType::Utf8View;
+                let keeps_spaces = matches!(
+                    output.field(place).data_type(),
+                    DataType::Utf8View | DataType::BinaryView
+                );
                 let value = value.map(|it| if keeps_spaces { it } else { it.trim_ascii() });
                 let value = value.map(str::from_utf8).transpose();
                 is_text &= value.is_ok();
@@ -119,25 +126,50 @@ impl Decoder {
             })
         });
         let columns: Vec<_> = columns.collect::<Result<_>>()?;
-        for ((values, rules), column) in columns.iter().zip(&self.rules).zip(self.output.fields()) {
-            rules.check(values, column.name(), &file.location)?;
-        }
+        let columns = columns.into_iter().zip(&self.rules).zip(self.output.fields());
+        let columns =
+            columns.map(|((it, rules), column)| rules.apply(it, column.name(), &file.location));
+        let columns = columns.collect::<Result<_>>()?;
         batch_of(self.output.clone(), columns, lines.len()).map_err(Error::internal)
     }
 }
 
 /// The fields of a header.
 pub fn names_in(record: &Record, csv: &Csv, file: &File) -> Result<Vec<String>> {
-    let mut pairs = record.text.windows(2);
-    if pairs.any(|pair| pair[0] == b'\r' && pair[1] != b'\n') {
-        let what = "lines must end in a line feed, and not in a carriage return alone";
-        return Err(bad_line(SqlState::BAD_COPY_FILE_FORMAT, file, 1, what));
-    }
-    let mut names = Vec::new();
+    check_bytes(record, csv, file)?;
+    let (mut names, mut fields) = (Vec::new(), 0);
     for_each_field(record.text, csv, &mut Vec::new(), |name| {
-        names.push(String::from_utf8_lossy(name.unwrap_or(csv.null.as_bytes())).into_owned());
+        fields += 1;
+        if fields <= MOST_FIELDS {
+            names.push(String::from_utf8_lossy(name.unwrap_or(csv.null.as_bytes())).into_owned());
+        }
     });
+    if fields > MOST_FIELDS {
+        let what = format!("it has {fields} fields, and a table at most {MOST_FIELDS} columns");
+        return Err(bad_line(SqlState::PROGRAM_LIMIT_EXCEEDED, file, 1, &what));
+    }
     Ok(names)
+}
+
+/// As in PostgreSQL, no text has a NUL. A carriage return outside quotes may have been meant to end
+/// a row.
+fn check_bytes(record: &Record, csv: &Csv, file: &File) -> Result<()> {
+    let (mut rest, refuse) =
+        (record.text, |state, what| Err(bad_line(state, file, record.line, what)));
+    if memchr2(b'\r', 0, rest).is_none() {
+        return Ok(());
+    } else if memchr(0, rest).is_some() {
+        return refuse(SqlState::BAD_COPY_FILE_FORMAT, "the text has a NUL byte, or is not UTF-8");
+    }
+    while let Some(at) = memchr2(b'\r', csv.quote, rest) {
+        if rest[at] == b'\r' {
+            let what = "lines must end in a line feed, and not in a carriage return alone";
+            return refuse(SqlState::BAD_COPY_FILE_FORMAT, what);
+        }
+        rest = &rest[at + 1..];
+        rest = closing_quote(rest, csv).map_or(&[], |length| &rest[length + 1..]);
+    }
+    Ok(())
 }
 
 /// For each field of a file with this `header`, its position among the table's `names` if it has one.
@@ -203,7 +235,7 @@ pub fn for_each_field(
 }
 
 fn unescape(mut quoted: &[u8], csv: &Csv, into: &mut Vec<u8>) {
-    while let Some(at) = memchr::memchr(csv.escape, quoted) {
+    while let Some(at) = memchr(csv.escape, quoted) {
         let skipped = usize::from(is_escape(&quoted[at..], csv));
         into.extend_from_slice(&quoted[..at]);
         into.push(quoted[at + skipped]);
@@ -213,20 +245,7 @@ fn unescape(mut quoted: &[u8], csv: &Csv, into: &mut Vec<u8>) {
 }
 
 fn convert(texts: &StringViewArray, column: &Field, cast: Cast) -> Result<ArrayRef> {
-    if *column.data_type() == DataType::BinaryView {
-        let values =
-            texts.iter().map(|text| text.map_or(Some(None), |text| from_hex(text).map(Some)));
-        let values = values.collect::<Option<BinaryViewArray>>();
-        return Ok(Arc::new(values.ok_or_else(|| Error::internal("a text is not hexadecimal"))?));
-    }
     cast(&(Arc::new(texts.clone()) as ArrayRef), column.data_type()).map_err(Error::internal)
-}
-
-/// Bytes are written as `\x` and two digits for each. Any other text stands for itself.
-fn from_hex(text: &str) -> Option<Vec<u8>> {
-    let Some(digits) = text.strip_prefix("\\x") else { return Some(text.into()) };
-    let byte = |at: usize| u8::from_str_radix(digits.get(at..at + 2)?, 16).ok();
-    (0..digits.len()).step_by(2).map(byte).collect()
 }
 
 fn unfit(text: &str, column: &Field, file: &File, line: u64) -> Error {

@@ -18,6 +18,7 @@ use super::flat::FlatColumn;
 use super::splitter::SplitRowGroup;
 use super::stored_form::expand;
 use super::{LARGEST_VALUES_IN_POOL, Shape, infinity, julian};
+use crate::batch::change_deeply;
 
 /// Decodes some of the scan's fields for some rows of a row group. All batches but the last are
 /// full, so two of these over the same rows stay in step.
@@ -90,7 +91,8 @@ impl Columns {
             let data_type = shape.scan.fields.field(*field).data_type();
             let name = file.binding.stored.columns.field(*field).name();
             let location = &file.handle.file().location;
-            let finite = |it| infinity::refuse(&it, name, location).map(|()| it).map_err(fail);
+            let finite =
+                |it| infinity::refuse(&it, data_type, name, file).map(|()| it).map_err(fail);
             let conform = |column| in_type(column, data_type, file, *field);
             let column = match origin {
                 Origin::Constant => {
@@ -107,8 +109,8 @@ impl Columns {
                     }
                 }
             };
-            file.binding.rules[*field].check(&column, name, location).map_err(fail)?;
-            columns[*field] = Some(column);
+            let column = file.binding.rules[*field].apply(column, name, location);
+            columns[*field] = Some(column.map_err(fail)?);
         }
         Ok((columns, rows))
     }
@@ -152,10 +154,12 @@ fn in_type(column: ArrayRef, to: &DataType, file: &OpenFile, field: usize) -> Re
             false => conform(&column, stored, to, *cast)
                 .map_err(|cause| fail(mismatch(file, field, &cause.strip_backtrace())))?,
         };
-    Ok(match to {
-        DataType::Float32 => with_one_nan::<Float32Type>(column, f32::is_nan, f32::NAN),
-        DataType::Float64 => with_one_nan::<Float64Type>(column, f64::is_nan, f64::NAN),
-        _ => column,
+    change_deeply(&column, &|values| {
+        Ok(match values.data_type() {
+            DataType::Float32 => with_one_nan::<Float32Type>(values, f32::is_nan, f32::NAN),
+            DataType::Float64 => with_one_nan::<Float64Type>(values, f64::is_nan, f64::NAN),
+            _ => values,
+        })
     })
 }
 

@@ -1,18 +1,38 @@
-//! Refuses `infinity` and `-infinity`, which DuckDB writes as the greatest integer and its negation.
+//! Refuses what a file calls a date or a time, and is none.
 //!
-//! In nanoseconds those are times of 2262 and 1677, and pandas means them so.
+//! DuckDB writes `infinity` and `-infinity` as the greatest integer and its negation. In nanoseconds
+//! those are also times of 2262 and 1677, and pandas means them so, so there the writer decides.
+//! fastparquet writes a length of time as a time of day, which may then lie outside the day.
 
 use arrow::array::{Array, ArrayData, ArrayRef};
 use arrow::datatypes::{ArrowNativeType, DataType, TimeUnit};
-use pivotwell_protocol::Error;
+use pivotwell_protocol::{Error, SqlState};
 
-/// The `values` may be in their stored form.
-pub(super) fn refuse(values: &ArrayRef, name: &str, location: &str) -> Result<(), Error> {
-    if !may_hold(values.data_type()) || !holds(&values.to_data()) {
+use super::files::OpenFile;
+use super::julian::in_a_day;
+use crate::footer::is_written_by;
+
+/// The `values` of a column that is `wanted` in some type may be in their stored form.
+pub(super) fn refuse(
+    values: &ArrayRef,
+    wanted: &DataType,
+    name: &str,
+    file: &OpenFile,
+) -> Result<(), Error> {
+    if !may_hold(values.data_type()) {
         return Ok(());
     }
-    let what = format!("an infinite date or timestamp in column \"{name}\" of {location}");
-    Err(Error::unsupported(what).with_hint("Write NULL or a far date in its place."))
+    let (data, location) = (values.to_data(), &file.handle.file().location);
+    if has_infinity(&data, is_written_by(file.footer.metadata().file_metadata(), "DuckDB")) {
+        let what = format!("an infinite date or timestamp in column \"{name}\" of {location}");
+        return Err(Error::unsupported(what).with_hint("Write NULL or a far date in its place."));
+    }
+    if !(matches!(wanted, DataType::Interval(_)) || wanted.is_integer()) && leaves_the_day(&data) {
+        let message = format!("column \"{name}\" of {location} has a time outside the day");
+        return Err(Error::new(SqlState::DATETIME_FIELD_OVERFLOW, message)
+            .with_hint("If it is a length of time, declare the column as INTERVAL."));
+    }
+    Ok(())
 }
 
 fn may_hold(data_type: &DataType) -> bool {
@@ -22,19 +42,27 @@ fn may_hold(data_type: &DataType) -> bool {
     }
 }
 
-fn holds(data: &ArrayData) -> bool {
+fn has_infinity(data: &ArrayData, is_by_duckdb: bool) -> bool {
     match data.data_type() {
-        DataType::Date32 => has_either(data, i32::MAX, -i32::MAX),
-        DataType::Timestamp(TimeUnit::Nanosecond, _) => false,
-        DataType::Timestamp(..) => has_either(data, i64::MAX, -i64::MAX),
-        _ => data.child_data().iter().any(holds),
+        DataType::Date32 => has(data, |day: i32| (day == i32::MAX) | (day == -i32::MAX)),
+        DataType::Timestamp(TimeUnit::Nanosecond, _) if !is_by_duckdb => false,
+        DataType::Timestamp(..) => has(data, |at: i64| (at == i64::MAX) | (at == -i64::MAX)),
+        _ => data.child_data().iter().any(|part| has_infinity(part, is_by_duckdb)),
+    }
+}
+
+/// `24:00` is a time.
+fn leaves_the_day(data: &ArrayData) -> bool {
+    match *data.data_type() {
+        DataType::Time32(unit) => has(data, |at: i32| !(0..=in_a_day(unit)).contains(&at.into())),
+        DataType::Time64(unit) => has(data, |at: i64| !(0..=in_a_day(unit)).contains(&at)),
+        _ => data.child_data().iter().any(leaves_the_day),
     }
 }
 
 /// The first pass has no branch, and so is vectorized.
-fn has_either<T: ArrowNativeType>(data: &ArrayData, one: T, other: T) -> bool {
+fn has<T: ArrowNativeType>(data: &ArrayData, is_it: impl Fn(T) -> bool) -> bool {
     let values = &data.buffer::<T>(0)[..data.len()];
-    let is_either = |value: T| (value == one) | (value == other);
-    values.iter().fold(false, |found, &value| found | is_either(value))
-        && values.iter().enumerate().any(|(at, &value)| is_either(value) && data.is_valid(at))
+    values.iter().fold(false, |found, &value| found | is_it(value))
+        && values.iter().enumerate().any(|(at, &value)| is_it(value) && data.is_valid(at))
 }

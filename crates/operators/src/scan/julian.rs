@@ -5,12 +5,15 @@
 
 use std::slice;
 
-use arrow::array::{Array, ArrayData, ArrayRef, AsArray, make_array};
-use arrow::compute::cast;
+use arrow::array::{Array, ArrayData, ArrayRef, AsArray, Int64Array, make_array};
+use arrow::compute::kernels::cmp::eq;
+use arrow::compute::{cast, nullif};
 use arrow::datatypes::{DataType, Date32Type, Int64Type, TimeUnit};
 use parquet::basic::{ConvertedType, LogicalType, Type};
 use parquet::file::metadata::FileMetaData;
 use parquet::schema::types::ColumnDescriptor;
+
+use crate::footer::is_written_by;
 
 /// 1582-10-15 and 1900-01-01, in days since 1970.
 const FIRST_GREGORIAN_DAY: i64 = -141_427;
@@ -23,6 +26,8 @@ pub enum Calendar {
     Julian,
     /// Before 1900, an instant was also shifted by Java's history of the writer's time zone.
     JulianInSomeZone,
+    /// Gregorian, and the least integer is pandas' `NaT`, in a column that can hold no NULL.
+    WithNat,
 }
 
 impl Calendar {
@@ -32,8 +37,13 @@ impl Calendar {
             let note = notes.find(|it| it.key.strip_prefix("org.apache.spark.") == Some(key))?;
             Some(note.value.as_deref().unwrap_or_default())
         };
+        if is_written_by(file, "fastparquet") && leaf.max_def_level() == 0 && is_timestamp(leaf) {
+            return Self::WithNat;
+        }
+        // Early Sparks noted their schema, and no version.
+        let version = note("version").or(note("sql.parquet.row.metadata").map(|_| "1"));
         let is_legacy =
-            |until: &str, key| note("version").is_some_and(|it| it < until) || note(key).is_some();
+            |until: &str, key| version.is_some_and(|it| it < until) || note(key).is_some();
         let is_local = matches!(leaf.logical_type_ref(), Some(LogicalType::Timestamp(it)) if !it.is_adjusted_to_u_t_c);
         let has_legacy_instants = match (leaf.physical_type(), leaf.converted_type()) {
             (_, ConvertedType::DATE) if is_legacy("3.0", "legacyDateTime") => return Self::Julian,
@@ -74,6 +84,14 @@ impl Calendar {
     }
 }
 
+fn is_timestamp(leaf: &ColumnDescriptor) -> bool {
+    matches!(leaf.logical_type_ref(), Some(LogicalType::Timestamp(_)))
+        || matches!(
+            leaf.converted_type(),
+            ConvertedType::TIMESTAMP_MILLIS | ConvertedType::TIMESTAMP_MICROS
+        )
+}
+
 /// `leaves` has the calendar of each leaf of the column. `None` if a value cannot be told.
 pub(super) fn to_gregorian(column: &ArrayRef, leaves: &[Calendar]) -> Option<ArrayRef> {
     rebase(column.to_data(), &mut leaves.iter()).map(make_array)
@@ -88,6 +106,11 @@ fn rebase(data: ArrayData, leaves: &mut slice::Iter<Calendar>) -> Option<ArrayDa
     let (calendar, values) = (*leaves.next()?, make_array(data));
     Some(match values.data_type() {
         _ if calendar == Calendar::Gregorian => values.to_data(),
+        DataType::Timestamp(..) if calendar == Calendar::WithNat => {
+            let is_nat =
+                eq(&cast(&values, &DataType::Int64).ok()?, &Int64Array::new_scalar(i64::MIN));
+            nullif(&values, &is_nat.ok()?).ok()?.to_data()
+        }
         DataType::Timestamp(unit, _) => {
             let (day, ticks) = (in_a_day(*unit), cast(&values, &DataType::Int64).ok()?);
             let shifted =
@@ -104,7 +127,7 @@ fn rebase(data: ArrayData, leaves: &mut slice::Iter<Calendar>) -> Option<ArrayDa
     })
 }
 
-fn in_a_day(unit: TimeUnit) -> i64 {
+pub(super) fn in_a_day(unit: TimeUnit) -> i64 {
     86_400
         * 1000i64.pow(match unit {
             TimeUnit::Second => 0,

@@ -169,7 +169,8 @@ impl Pruner {
         let (position, field) = self.fields.fields().find(name)?;
         let schema = file.footer.schema();
         let stored = schema.field(file.binding.roots[position]?);
-        if stored.data_type() != field.data_type() {
+        if stored.data_type() != field.data_type() || file.binding.rules[position].changes_values()
+        {
             return None;
         }
         let converter =

@@ -3,9 +3,9 @@
 //! Other programs write the files, so nothing relies on a rule. A value that breaks one fails the query
 //! that reads it. The rules travel in the metadata of the column's field.
 
-use std::collections::HashMap;
+use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, AsArray};
+use arrow::array::{Array, ArrayRef, AsArray, StringViewArray};
 use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
 use pivotwell_protocol::{Error, SqlState};
 
@@ -13,6 +13,7 @@ use super::stored_form::expand;
 
 const REQUIRED: &str = "pivotwell:required";
 const LENGTH: &str = "pivotwell:length";
+const PADDED: &str = "pivotwell:padded";
 const INFERRED_FROM_FOLDERS: &str = "pivotwell:inferred_from_folders";
 
 #[derive(Clone, Copy, Default, PartialEq)]
@@ -20,6 +21,8 @@ pub struct Rules {
     pub is_required: bool,
     /// The most characters of a text, not counting spaces at its end.
     pub length: Option<u32>,
+    /// Whether it is a `char(n)`, whose values are kept without those spaces.
+    pub is_padded: bool,
     /// A folder's name must then be just how its value is printed: `007` is no `7`.
     pub is_inferred_from_folders: bool,
 }
@@ -30,6 +33,7 @@ impl Rules {
         Self {
             is_required: notes.contains_key(REQUIRED),
             length: notes.get(LENGTH).and_then(|length| length.parse().ok()),
+            is_padded: notes.contains_key(PADDED),
             is_inferred_from_folders: notes.contains_key(INFERRED_FROM_FOLDERS),
         }
     }
@@ -38,10 +42,11 @@ impl Rules {
         let notes = [
             (REQUIRED, self.is_required.then(String::new)),
             (LENGTH, self.length.map(|length| length.to_string())),
+            (PADDED, self.is_padded.then(String::new)),
             (INFERRED_FROM_FOLDERS, self.is_inferred_from_folders.then(String::new)),
         ];
         let notes = notes.into_iter().filter_map(|(key, note)| Some((key.to_owned(), note?)));
-        column.clone().with_metadata(notes.collect())
+        column.clone().with_metadata(notes.chain(column.metadata().clone()).collect())
     }
 
     /// The columns as plans and clients see them.
@@ -49,12 +54,37 @@ impl Rules {
         if columns.fields().iter().all(|column| Self::of(column) == Self::default()) {
             return columns.clone();
         }
-        let bare = columns.fields().iter().map(|it| Field::clone(it).with_metadata(HashMap::new()));
+        let bare = columns.fields().iter().map(|column| {
+            let mut column = Field::clone(column);
+            let is_rule =
+                |key: &str| [REQUIRED, LENGTH, PADDED, INFERRED_FROM_FOLDERS].contains(&key);
+            column.metadata_mut().retain(|key, _| !is_rule(key));
+            column
+        });
         Schema::new(bare.collect::<Vec<_>>()).into()
     }
 
-    /// The `values` may be in their stored form.
-    pub(crate) fn check(self, values: &ArrayRef, name: &str, location: &str) -> Result<(), Error> {
+    /// Without the spaces that a stored column of this type would cut off.
+    pub fn trim(self, text: &str) -> &str {
+        let Some(most) = self.length else { return text };
+        let bare = text.trim_end_matches(' ');
+        let room =
+            if self.is_padded { 0 } else { (most as usize).saturating_sub(bare.chars().count()) };
+        &text[..text.len().min(bare.len() + room)]
+    }
+
+    /// Whether a value may be read as another than its file has. The file's bounds then say nothing.
+    pub fn changes_values(self) -> bool {
+        self.length.is_some()
+    }
+
+    /// Checks and trims the `values`, which may be in their stored form.
+    pub(crate) fn apply(
+        self,
+        values: ArrayRef,
+        name: &str,
+        location: &str,
+    ) -> Result<ArrayRef, Error> {
         let broken = |state, what: &str| {
             Error::new(state, format!("column \"{name}\" of {location} has {what}"))
                 .with_hint("Mend the file, or create the table again without that limit.")
@@ -62,14 +92,15 @@ impl Rules {
         if self.is_required && values.logical_null_count() > 0 {
             return Err(broken(SqlState::NOT_NULL_VIOLATION, "a NULL, and is declared NOT NULL"));
         }
-        let Some(most) = self.length else { return Ok(()) };
-        let texts = expand(values, &DataType::Utf8View).map_err(Error::internal)?;
-        let Some(texts) = texts.as_string_view_opt() else { return Ok(()) };
-        let is_too_long = |text: &str| text.trim_end_matches(' ').chars().count() > most as usize;
-        if texts.lengths().any(|bytes| bytes > most) && texts.iter().flatten().any(is_too_long) {
+        let Some(most) = self.length else { return Ok(values) };
+        let texts = expand(&values, &DataType::Utf8View).map_err(Error::internal)?;
+        let may_change = |it: &&StringViewArray| self.is_padded || it.lengths().any(|n| n > most);
+        let Some(texts) = texts.as_string_view_opt().filter(may_change) else { return Ok(values) };
+        let trimmed: StringViewArray = texts.iter().map(|it| Some(self.trim(it?))).collect();
+        if trimmed.iter().flatten().any(|text| text.chars().count() > most as usize) {
             let what = format!("a value too long for type character varying({most})");
             return Err(broken(SqlState::STRING_DATA_RIGHT_TRUNCATION, &what));
         }
-        Ok(())
+        Ok(Arc::new(trimmed))
     }
 }

@@ -16,6 +16,7 @@ use datafusion::logical_expr::utils::split_conjunction;
 use datafusion::logical_expr::{EmptyRelation, Expr, LogicalPlan, TableScan, Values};
 use itertools::Itertools;
 use pivotwell_operators::batch::batch_of;
+use pivotwell_operators::scan::Rules;
 use pivotwell_operators::zones;
 use pivotwell_planner::query::{self, ListedFile, Relation};
 use pivotwell_protocol::{Bytes, Rows, TableId};
@@ -102,7 +103,12 @@ impl Lowering {
         for &(position, column) in &fields {
             let field = schema.field(position);
             let mut constants = selection.files.iter().flat_map(|it| it.file.constants.iter());
-            if pinned.binds_by_name() && !constants.any(|(name, _)| name == field.name()) {
+            let is_as_written =
+                !Rules::of(pinned.table().definition.schema.field(position)).changes_values();
+            if pinned.binds_by_name()
+                && is_as_written
+                && !constants.any(|(name, _)| name == field.name())
+            {
                 self.definitions.set_zone(column, zones::key(field.name(), field.data_type()));
             }
         }

@@ -13,7 +13,7 @@ use datafusion::logical_expr::{self, Expr, LogicalPlan, col, table_scan};
 use datafusion::physical_expr::PhysicalExpr;
 use parking_lot::Mutex;
 use pivotwell_dialect::{UUID, optimize, raise, session_state};
-use pivotwell_operators::batch::cast_strictly;
+use pivotwell_operators::batch::{cast_strictly, change_deeply};
 
 use super::schema::widens;
 use crate::program::bind;
@@ -28,10 +28,18 @@ static PLANNED: LazyLock<Mutex<HashMap<(DataType, DataType), Planned>>> =
 pub fn cast(values: &ArrayRef, to: &DataType) -> Result<ArrayRef> {
     let from = values.data_type();
     // Some writers do not mark their text as text. A cast would spell its bytes in hexadecimal.
-    let is_relabelling = to.is_binary() && *to != UUID || from.is_binary() && *from != UUID;
+    let is_relabelling = from.is_binary() && (*from != UUID || to.is_binary());
     if widens(from, to) || is_relabelling {
         return Ok(cast_strictly(values, to)?);
     }
+    let values = &change_deeply(values, &|part| match part.data_type() {
+        // The zone that a writer has noted is no part of the value.
+        DataType::Timestamp(unit, Some(_)) => {
+            cast_strictly(&part, &DataType::Timestamp(*unit, Some("UTC".into())))
+        }
+        _ => Ok(part),
+    })?;
+    let from = values.data_type();
     let pair = (from.clone(), to.clone());
     let known = PLANNED.lock().get(&pair).cloned();
     let (schema, cast) = match known {

@@ -9,7 +9,7 @@ use datafusion::sql::parser::Statement;
 use datafusion::sql::sqlparser::ast::{ColumnDef, ColumnOption};
 use itertools::Itertools;
 use pivotwell_catalog::{Statistics, TableDefinition};
-use pivotwell_dialect::{folded, plan};
+use pivotwell_dialect::{folded, padded, plan};
 use pivotwell_operators::scan::Rules;
 use pivotwell_protocol::{Bytes, Error, File, Format, Result, Rows, SqlState};
 
@@ -71,6 +71,7 @@ fn with_rules(table: &TableDefinition, written: &[ColumnDef]) -> SchemaRef {
             Some(column) => Rules {
                 is_required: column.options.iter().any(|it| it.option == ColumnOption::NotNull),
                 length: constraints::length(&column.data_type),
+                is_padded: constraints::padded_width(&column.data_type).is_some(),
                 is_inferred_from_folders: false,
             },
             None => Rules {
@@ -79,7 +80,8 @@ fn with_rules(table: &TableDefinition, written: &[ColumnDef]) -> SchemaRef {
                 ..Rules::default()
             },
         };
-        if rules == Rules::default() { Field::clone(field) } else { rules.on(field) }
+        let width = rules.length.filter(|_| rules.is_padded);
+        rules.on(&width.into_iter().fold(Field::clone(field), padded))
     });
     Arc::new(Schema::new(fields.collect_vec()))
 }

@@ -11,8 +11,10 @@ use arrow::datatypes::SchemaRef;
 use futures::{FutureExt, StreamExt, TryStreamExt};
 use itertools::Itertools;
 use parking_lot::Mutex;
+use parquet::basic::{ConvertedType, LogicalType, TimeUnit};
 use parquet::errors::ParquetError;
-use parquet::file::metadata::{PageIndexPolicy, ParquetMetaData};
+use parquet::file::metadata::{ColumnChunkMetaData, PageIndexPolicy, ParquetMetaData};
+use parquet::file::statistics::Statistics;
 use pivotwell_containment::{Breach, Sandbox};
 use pivotwell_operators::storage::{self, FooterError, is_in_bucket};
 use pivotwell_operators::write::value_bytes;
@@ -45,6 +47,8 @@ pub struct Footer {
     pub schema: SchemaRef,
     /// For each field, the bytes of its values once decoded, as nearly as the footer tells.
     pub field_bytes: Vec<Bytes>,
+    /// The fields with timestamps that are not known to lie in the years that nanoseconds reach.
+    pub beyond_nanoseconds: Vec<usize>,
 }
 
 /// Those of one table's files that have been read.
@@ -193,6 +197,7 @@ impl Footer {
             zones: zones::of_footer(loaded.metadata(), loaded.schema()).into(),
             schema: footer::meant(&loaded),
             field_bytes: value_bytes(loaded.metadata()),
+            beyond_nanoseconds: beyond_nanoseconds(loaded.metadata()),
             file,
         })
     }
@@ -246,6 +251,33 @@ fn row_groups(metadata: &ParquetMetaData) -> Option<Vec<(Rows, Bytes)>> {
         Some((Rows(group.num_rows().try_into().ok()?), Bytes(bytes.try_into().ok()?)))
     });
     sizes.collect()
+}
+
+fn beyond_nanoseconds(metadata: &ParquetMetaData) -> Vec<usize> {
+    let is_beyond = |chunk: &ColumnChunkMetaData| {
+        let column = chunk.column_descr();
+        let nanoseconds = match (column.logical_type_ref(), column.converted_type()) {
+            (Some(LogicalType::Timestamp(it)), _) if it.unit == TimeUnit::MILLIS => 1_000_000,
+            (Some(LogicalType::Timestamp(it)), _) if it.unit == TimeUnit::MICROS => 1_000,
+            (_, ConvertedType::TIMESTAMP_MILLIS) => 1_000_000,
+            (_, ConvertedType::TIMESTAMP_MICROS) => 1_000,
+            _ => return false,
+        };
+        let Some(Statistics::Int64(bounds)) = chunk.statistics() else {
+            return chunk.num_values() > 0;
+        };
+        let fits =
+            |bound: Option<&i64>| bound.is_some_and(|it| it.checked_mul(nanoseconds).is_some());
+        let is_all_null = bounds.null_count_opt() == Some(chunk.num_values() as u64);
+        !(is_all_null || (fits(bounds.min_opt()) && fits(bounds.max_opt())))
+    };
+    let chunks = metadata.row_groups().iter().flat_map(|it| it.columns().iter().enumerate());
+    let leaves = metadata.file_metadata().schema_descr();
+    chunks
+        .filter(|it| is_beyond(it.1))
+        .map(|it| leaves.get_column_root_idx(it.0))
+        .unique()
+        .collect()
 }
 
 fn too_large(location: &str, detail: &str) -> Error {

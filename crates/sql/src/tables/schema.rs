@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use arrow::compute::can_cast_types;
 use arrow::datatypes::{
-    DECIMAL128_MAX_PRECISION, DataType, Field, FieldRef, Fields, Schema, SchemaRef,
+    DECIMAL128_MAX_PRECISION, DataType, Field, FieldRef, Fields, Schema, SchemaRef, TimeUnit,
 };
 use itertools::Itertools;
 use parquet::arrow::PARQUET_FIELD_ID_META_KEY;
@@ -39,7 +39,28 @@ pub fn infer(footers: &[Arc<Footer>]) -> Result<SchemaRef> {
             fields[position].set_data_type(merged);
         }
     }
+    for footer in footers {
+        for own in footer.beyond_nanoseconds.iter().map(|&at| footer.schema.field(at)) {
+            let merged = &fields[first_seen[own.name().as_str()].0];
+            if turns_to_nanoseconds(&column_type(own.data_type()), merged.data_type()) {
+                return Err(conflict(merged, "another file", own, footer)
+                    .with_detail("Nanoseconds reach only from 1677 to 2262."));
+            }
+        }
+    }
     Ok(Arc::new(Schema::new(fields)))
+}
+
+/// At any depth.
+fn turns_to_nanoseconds(from: &DataType, to: &DataType) -> bool {
+    let unless_so =
+        |from: &DataType, to: &DataType| (!turns_to_nanoseconds(from, to)).then(|| to.clone());
+    match (from, to) {
+        (DataType::Timestamp(from, _), DataType::Timestamp(to, _)) => {
+            from != to && *to == TimeUnit::Nanosecond
+        }
+        _ => from.is_nested() && combine_nested(from, to, unless_so).is_none(),
+    }
 }
 
 /// The table's columns with all that these files add, if they add anything: columns, and fields inside
@@ -180,7 +201,12 @@ fn holds(wanted: &DataType, stored: &DataType, declared: bool) -> bool {
         };
         return combine_nested(&wanted, &found, inner).is_some();
     }
-    widens(&found, &wanted) || (declared && (found.is_string() || can_cast_types(&found, &wanted)))
+    let is_span = matches!(
+        (&found, &wanted),
+        (DataType::Time32(_) | DataType::Time64(_), DataType::Interval(_))
+    );
+    let casts = || found.is_string() || is_span || can_cast_types(&found, &wanted);
+    widens(&found, &wanted) || (declared && casts())
 }
 
 /// Whether every value of the one type is also one of the other.

@@ -6,6 +6,7 @@
 use arrow::datatypes::{DataType, Schema, SchemaRef};
 use datafusion::logical_expr::Expr;
 use pivotwell_catalog::TableDefinition;
+use pivotwell_operators::scan::Rules;
 use pivotwell_protocol::{Error, Format, Result, SqlState};
 
 use super::hive::{self, Conditions, Constants};
@@ -103,6 +104,7 @@ impl Search {
             };
             let is_text = *field.data_type() == DataType::Utf8View;
             value = value.filter(|value| is_text || !hive::may_mean_null(value));
+            value = value.map(|value| Rules::of(field).trim(&value).to_owned());
         }
         let inside = match known.iter().find(|it| it.0 == column) {
             None => known.iter().cloned().chain([(column, value)]).collect(),
