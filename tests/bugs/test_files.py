@@ -402,7 +402,6 @@ def test_f21_a_column_that_two_folders_name_has_one_value(db, tmp_path):
         assert rows(db, f"SELECT id FROM t WHERE k = {k}") == [(1,)]
 
 
-@known_issue("milliseconds match a finer constant")
 @pytest.mark.parametrize(
     "test", ["at IS NOT DISTINCT FROM {}", "array_position(ARRAY[at], {}) = 1"]
 )
@@ -642,6 +641,29 @@ def test_f18_times_outside_the_day_can_be_declared_as_intervals(db, tmp_path):
     write(tmp_path / "a.parquet", v=times)
     attach(db, tmp_path, "(v INTERVAL)")
     assert rows(db, "SELECT v::text FROM t ORDER BY v") == [("-00:00:05",), ("25:00:00",)]
+
+
+@pytest.mark.parametrize(
+    "test",
+    [
+        "NOT (at IS DISTINCT FROM {})",
+        "{} IS NOT DISTINCT FROM at",
+        "at IN ({0}, {0}, '2000-01-01')",
+        "at = ANY (ARRAY[{}::timestamp])",
+        "{} = ANY (ARRAY[at] || at)",
+        "ARRAY[at] @> ARRAY[{}::timestamp]",
+        "array_remove(ARRAY[at], {}) = '{{}}'",
+        "nullif(at, {}) IS NULL",
+        "CASE at WHEN {} THEN true END",
+        "at BETWEEN {0} AND {0}",
+        "(at, 1) = ({}, 1)",
+    ],
+)
+def test_f22_no_comparison_cuts_a_constant_to_milliseconds(db, test):
+    db.execute("CREATE TABLE s (at timestamp(3)); INSERT INTO s VALUES ('1970-01-01 00:00:00.001')")
+    for fraction, count in [("0012", 0), ("0008", 0), ("001", 1)]:
+        condition = test.format(f"'1970-01-01 00:00:00.{fraction}'")
+        assert rows(db, f"SELECT count(*) FROM s WHERE {condition}") == [(count,)]
 
 
 @pytest.mark.parametrize("text", [b"a\nb\rc\n", b'a\n"b"\rc\n', b"a\nb\0\n"])

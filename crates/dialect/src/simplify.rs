@@ -131,7 +131,7 @@ fn keep_fraction(
     schema: &DFSchemaRef,
     simplifier: &ExprSimplifier,
 ) -> Result<Transformed<Expr>> {
-    use Operator::{Eq, Gt, GtEq, Lt, LtEq, NotEq};
+    use Operator::{Eq, Gt, GtEq, IsDistinctFrom, IsNotDistinctFrom, Lt, LtEq, NotEq};
     let Expr::BinaryExpr(pair) = &expr else { return Ok(Transformed::no(expr)) };
     let tick_of = |operand: &Expr| match operand {
         Expr::Cast(cast) if cast.expr.any_column_refs() => match cast.expr.get_type(schema) {
@@ -161,6 +161,8 @@ fn keep_fraction(
         Gt | GtEq => Transformed::yes(after),
         Eq => Transformed::yes(before.and(after)),
         NotEq => Transformed::yes(before.or(after)),
+        IsNotDistinctFrom => Transformed::yes(before.and(after).is_true()),
+        IsDistinctFrom => Transformed::yes(before.and(after).is_not_true()),
         _ => Transformed::no(expr),
     })
 }

@@ -1,6 +1,6 @@
 //! The types and casts of arrays, rows, JSON, UUIDs and bytes.
 
-use datafusion::arrow::datatypes::DataType;
+use datafusion::arrow::datatypes::{DataType, TimeUnit};
 use datafusion::common::{DFSchema, Result, ScalarValue};
 use datafusion::functions::core::expr_fn::get_field;
 use datafusion::functions_nested::concat::array_concat_udf;
@@ -110,12 +110,19 @@ fn list_of(item: &DataType) -> DataType {
     DataType::new_list(item.clone(), true)
 }
 
-/// The type that a quoted constant takes beside this one. It may have more decimals.
+/// The type that a quoted constant takes beside this one. It may have more decimals,
+/// also of a second.
 pub fn for_quoted(beside: &DataType) -> DataType {
     match item_type(beside) {
         Some(item) => list_of(&for_quoted(item)),
         None if beside.is_decimal() => DataType::Decimal128(38, QUOTIENT_SCALE),
-        None => beside.clone(),
+        None => match beside {
+            DataType::Timestamp(TimeUnit::Second | TimeUnit::Millisecond, zone) => {
+                DataType::Timestamp(TimeUnit::Microsecond, zone.clone())
+            }
+            DataType::Time32(_) => DataType::Time64(TimeUnit::Nanosecond),
+            other => other.clone(),
+        },
     }
 }
 

@@ -67,18 +67,12 @@ pub fn is_coarse(data_type: &DataType) -> bool {
     matches!(data_type, DataType::Timestamp(TimeUnit::Second | TimeUnit::Millisecond, _))
 }
 
-/// A constant can be too fine for milliseconds, or too far away for nanoseconds.
+/// A constant can be too far away for nanoseconds.
 fn holding_constants(target: DataType, operands: &[&mut Expr], types: &[DataType]) -> DataType {
-    if matches!(target, DataType::Time32(_)) && operands.iter().any(|operand| is_quoted(operand)) {
-        return DataType::Time64(TimeUnit::Nanosecond);
-    }
-    let DataType::Timestamp(unit, zone) = &target else { return target };
-    let may_not_fit = |operand: &Expr, from| match unit {
-        TimeUnit::Nanosecond => {
-            let is_literal = |expr: &Expr| matches!(expr, Expr::Literal(..));
-            !operand.any_column_refs() && !is_literal(&convert(operand.clone(), from, &target))
-        }
-        _ => is_coarse(&target) && is_quoted(operand),
+    let DataType::Timestamp(TimeUnit::Nanosecond, zone) = &target else { return target };
+    let may_not_fit = |operand: &Expr, from| {
+        let is_literal = |expr: &Expr| matches!(expr, Expr::Literal(..));
+        !operand.any_column_refs() && !is_literal(&convert(operand.clone(), from, &target))
     };
     match operands.iter().zip(types).any(|(operand, from)| may_not_fit(operand, from)) {
         true => DataType::Timestamp(TimeUnit::Microsecond, zone.clone()),

@@ -1,0 +1,13 @@
+# f22: milliseconds matched a finer constant
+
+**How it showed.** 1 ms was `IS NOT DISTINCT FROM '….0012'`, and `array_position` found it.
+
+**Cause.** `keep_fraction` knew six operators, and a quoted constant beside an array took the unit of its
+items.
+
+**Fix.** It knows the other two. `for_quoted` gives a constant microseconds beside any coarser time, which
+also replaces the special case in `holding_constants`.
+
+**Test.** `test_f22_…` in `tests/bugs/`.
+
+**Cost.** None.
