@@ -182,7 +182,6 @@ def postgres():
         yield db
 
 
-@known_issue("COPY … TO a CSV file writes Arrow's display text, which loses values")
 @pytest.mark.parametrize(
     ("kind", "value"),
     [
@@ -375,7 +374,6 @@ def test_f18_a_negative_time_does_not_lose_its_sign(db, tmp_path):
         assert rows(db, "SELECT v::text FROM t") == [("-00:00:05",)]
 
 
-@known_issue("timestamp(0) is exported to Parquet as a plain integer")
 def test_f19_a_timestamp_in_seconds_is_exported_as_a_timestamp(db, tmp_path):
     db.execute("CREATE TABLE s (at timestamp(0)); INSERT INTO s VALUES ('2026-03-01 10:00')")
     db.execute(f"COPY s TO '{tmp_path}/out.parquet'")
@@ -384,7 +382,6 @@ def test_f19_a_timestamp_in_seconds_is_exported_as_a_timestamp(db, tmp_path):
     ]
 
 
-@known_issue("an interval comes back from Parquet as another")
 def test_f20_an_interval_comes_back_from_parquet_as_it_was(db, tmp_path):
     db.execute("CREATE TABLE s (v interval)")
     with may_refuse():
@@ -673,6 +670,15 @@ def test_f23_what_postgresql_refuses_in_csv_is_refused(db, tmp_path, text):
         db.execute(f"CREATE TABLE s (v text); COPY s FROM '{tmp_path}/in.csv'")
 
 
+def test_f20_intervals_and_seconds_inside_arrays_are_exported(db, tmp_path):
+    values = "ARRAY[interval '1 day 2 hours'] AS i, ARRAY['2026-03-01'::timestamp(0)] AS at"
+    db.execute(f"COPY (SELECT {values}) TO '{tmp_path}/out.parquet'")
+    expected = {"i": [dt.timedelta(hours=26)], "at": [dt.datetime(2026, 3, 1)]}
+    assert pq.read_table(tmp_path / "out.parquet").to_pylist() == [expected]
+    attach(db, tmp_path)
+    assert rows(db, "SELECT i[1]::text FROM t") == [("1 day 02:00:00",)]
+
+
 def test_f25_files_in_two_units_of_time_that_fit_are_one_table(db, tmp_path):
     for unit in ("us", "ns"):
         write(tmp_path / f"{unit}.parquet", at=pa.array([1, None], pa.timestamp(unit)))
@@ -686,3 +692,73 @@ def test_f28_an_export_keeps_the_mode_of_the_file_that_it_replaces(db, tmp_path,
     file.chmod(mode)
     db.execute(f"COPY (SELECT 1) TO '{file}'")
     assert (file.read_text(), file.stat().st_mode & 0o777) == ("1\n", mode)
+
+
+EXTREMES = {
+    "bool": ["t", "f"],
+    "int2": ["-32768"],
+    "int8": ["-9223372036854775808", "9223372036854775807"],
+    "float4": ["NaN", "-Infinity", "-0", "1e-45", "3.4028235e38"],
+    "float8": ["NaN", "Infinity", "-0", "5e-324", "0.1", "1.7976931348623157e308"],
+    "numeric(38,10)": ["-9999999999999999999999999999.9999999999", "0.0000000001"],
+    "text": ["", " a, b ", "NULL", "\\.", '"{\\}', "\r", "a\r\nb", "\ufeffa"],
+    "bytea": ["\\x", "\\x005c2220", " a "],
+    "uuid": ["ffffffff-0000-0000-0000-000000000001"],
+    "jsonb": ['{"a": [1, "b,\\"c"]}', "null"],
+    "date": ["0044-03-15 BC", "10000-01-01", "1969-12-31"],
+    "time": ["00:00", "23:59:59.999999", "24:00"],
+    "timestamp": ["0001-01-01 00:00:00.000001 BC", "12345-12-31 23:59:59.999999"],
+    "timestamp(0)": ["1969-12-31 23:59:59", "9999-12-31"],
+    "timestamptz": ["1960-01-01 00:00:00+00", "0044-03-15 12:00:00.5+00 BC"],
+    "interval": ["-1 day -00:00:00.000001", "3 days 23:00:00", "0"],
+}
+
+
+@pytest.mark.parametrize("target", ["one.csv", "many/", "one.parquet", "parquet/"])
+def test_f4_every_type_comes_back_from_an_export(db, postgres, tmp_path, target):
+    """Alone and in arrays. The coordinator writes one file, and the workers a folder."""
+    options = "(FORMAT parquet)" if "parquet" in target else "(FORMAT csv)"
+
+    def cells(row: int):
+        for kind, texts in EXTREMES.items():
+            value = f"'{texts[row]}'::{kind}" if row < len(texts) else f"NULL::{kind}"
+            yield value
+            if f"{kind}[]" in kinds:
+                yield f"ARRAY[{value}, NULL::{kind}]"
+
+    kinds = [f"{kind}{array}" for kind in EXTREMES for array in ("", "[]")]
+    kinds.remove("interval[]")  # No stored table can have it.
+    names = [f"c{at}" for at in range(len(kinds))]
+    source = " UNION ALL ".join(f"SELECT {row}, {', '.join(cells(row))}" for row in range(9))
+    source = f"SELECT * FROM ({source}) AS given (id, {', '.join(names)})"
+    texts = f"SELECT id, {', '.join(f'{it}::text' for it in names)} FROM ({{}}) AS it ORDER BY id"
+    columns = ", ".join(f"{name} {kind}" for name, kind in zip(names, kinds, strict=True))
+    db.execute("SET TIME ZONE 'Africa/Monrovia'")
+    db.execute(f"COPY ({source}) TO '{tmp_path}/{target}' {options}")
+    if "csv" in options:
+        postgres.execute(f"DROP TABLE IF EXISTS s; CREATE TABLE s (id int, {columns})")
+        for file in tmp_path.rglob("*.csv"):
+            with postgres.cursor().copy("COPY s FROM STDIN (FORMAT csv)") as copy:
+                copy.write(file.read_bytes())
+        assert rows(postgres, texts.format("TABLE s")) == rows(postgres, texts.format(source))
+    db.execute(f"CREATE TABLE s (id int, {columns}); COPY s FROM '{tmp_path}/{target}' {options}")
+    assert rows(db, texts.format("SELECT * FROM s")) == rows(db, texts.format(source))
+
+
+def test_f4_nanoseconds_are_exported_in_full(db, tmp_path):
+    at = pa.array([-1, 1_500_000_000, 0], pa.timestamp("ns", "UTC"))
+    write(tmp_path / "a.parquet", at=at, time=pa.array([1, 0, None], pa.time64("ns")))
+    attach(db, tmp_path / "a.parquet")
+    db.execute(f"COPY (SELECT * FROM t ORDER BY at) TO '{tmp_path}/out.csv'")
+    assert (tmp_path / "out.csv").read_text().splitlines() == [
+        "1969-12-31 23:59:59.999999999+00,00:00:00.000000001",
+        "1970-01-01 00:00:00+00,",
+        "1970-01-01 00:00:01.5+00,00:00:00",
+    ]
+
+
+@pytest.mark.parametrize("target", ["one.csv", "many/"])
+@pytest.mark.parametrize("value", ["named_struct('a', 1)", "ARRAY[ARRAY[1]]", "ARRAY[ROW(1)]"])
+def test_f4_what_no_text_is_cast_to_is_refused(db, tmp_path, target, value):
+    with pytest.raises(psycopg.errors.FeatureNotSupported):
+        db.execute(f"COPY (SELECT {value}) TO '{tmp_path}/{target}' (FORMAT csv)")

@@ -437,7 +437,6 @@ def test_s18_a_long_constant_is_stored_exactly(cluster):
     stores(cluster, ["CREATE TABLE t (x NUMERIC(20, 2))", insert], ["123456789012345678.91"])
 
 
-@known_issue("COPY … TO a CSV file writes arrays and old dates in Arrow's spelling")
 @pytest.mark.parametrize(
     ("column", "value"), [("TEXT[]", """{"",NULL,"a, b"}"""), ("DATE", "0044-03-15 BC")]
 )

@@ -24,7 +24,7 @@ use memchr::{memchr_iter, memchr2};
 use pivotwell_protocol::{Csv, Error, Failure, File, SqlState};
 
 pub use self::decode::{Decoder, for_each_field, names_in, places_in};
-pub use self::encode::{encode_header, encode_rows};
+pub use self::encode::{Print, encode_header, encode_rows};
 pub use self::infer::Candidates;
 use crate::storage::Ranges;
 

@@ -1,21 +1,23 @@
-//! Intervals in files. Parquet's own type has no sign and ends at milliseconds, so it is not used.
+//! Intervals in Parquet files, and the other types that the format lacks.
 //!
-//! A stored table has sixteen bytes for each: the months, the days and the nanoseconds. A file for
-//! other systems has a duration in microseconds, or in CSV the text that PostgreSQL would write.
+//! Parquet's own interval has no sign and ends at milliseconds, so it is not used. A stored table has
+//! sixteen bytes for each: the months, the days and the nanoseconds. A file for other systems has a
+//! duration in microseconds, and an interval that would come back from that as another is refused.
 
 use std::sync::Arc;
 
 use arrow::array::{
     Array, ArrayRef, AsArray, FixedSizeBinaryArray, IntervalMonthDayNanoArray, RecordBatch,
-    StringArray,
 };
 use arrow::datatypes::{
-    DataType, DurationMicrosecondType, Field, IntervalMonthDayNano, IntervalUnit, Schema, SchemaRef,
+    DataType, DurationMicrosecondType, Field, IntervalMonthDayNano, IntervalMonthDayNanoType,
+    IntervalUnit, Schema, SchemaRef, TimeUnit,
 };
 use datafusion::common::Result;
-use pivotwell_calendar::{Interval, print};
+use pivotwell_calendar::Interval;
 use pivotwell_protocol::{Error, Failure};
 
+use crate::batch::{batch_of, cast_strictly, change_deeply, is_json};
 use crate::failure::raise;
 
 pub const INTERVAL: DataType = DataType::Interval(IntervalUnit::MonthDayNano);
@@ -24,8 +26,7 @@ const STORED: DataType = DataType::FixedSizeBinary(16);
 #[derive(Clone, Copy)]
 pub enum Form {
     Stored,
-    Duration,
-    Text,
+    Portable,
 }
 
 impl Form {
@@ -34,55 +35,62 @@ impl Form {
     }
 
     pub fn batch(self, batch: &RecordBatch) -> Result<RecordBatch> {
-        let schema = batch.schema_ref();
-        if schema.fields().iter().all(|field| *field.data_type() != INTERVAL) {
+        let columns = batch.columns().iter().map(|column| match self {
+            Self::Stored => stored(column),
+            Self::Portable => change_deeply(column, &portable),
+        });
+        let (columns, schema) = (columns.collect::<Result<Vec<_>>>()?, batch.schema_ref());
+        if columns.iter().zip(batch.columns()).all(|(new, old)| Arc::ptr_eq(new, old)) {
             return Ok(batch.clone());
         }
-        let columns = batch.columns().iter().map(|column| match column.as_primitive_opt() {
-            Some(intervals) => self.column(intervals),
-            None => Ok(column.clone()),
-        });
-        let columns = columns.collect::<Result<Vec<_>>>()?;
         let fields = schema.fields().iter().zip(&columns);
         let fields =
             fields.map(|(field, it)| Field::clone(field).with_data_type(it.data_type().clone()));
         let schema =
             Schema::new_with_metadata(fields.collect::<Vec<_>>(), schema.metadata().clone());
-        Ok(RecordBatch::try_new(schema.into(), columns)?)
+        Ok(batch_of(schema.into(), columns, batch.num_rows())?)
     }
+}
 
-    fn column(self, intervals: &IntervalMonthDayNanoArray) -> Result<ArrayRef> {
-        let read =
-            |it: IntervalMonthDayNano| Interval::from_arrow(it.months, it.days, it.nanoseconds);
-        Ok(match self {
-            Self::Stored => {
-                let (bytes, nulls) =
-                    (intervals.values().inner().clone(), intervals.nulls().cloned());
-                Arc::new(FixedSizeBinaryArray::try_new(16, bytes, nulls)?)
-            }
-            Self::Duration => {
-                Arc::new(intervals.try_unary::<_, DurationMicrosecondType, _>(|it| {
-                    i64::try_from(read(it).length()).ok().filter(|_| it.months == 0).ok_or_else(
-                        || {
-                            let error =
-                                Error::unsupported("exporting an interval with months to Parquet");
-                            raise(Failure::Query(
-                                error.with_hint("Export its text, or extract(epoch FROM it)."),
-                            ))
-                        },
-                    )
-                })?)
-            }
-            Self::Text => {
-                let text = |interval| {
-                    let mut out = vec![];
-                    print::interval(read(interval), &mut out);
-                    String::from_utf8_lossy(&out).into_owned()
-                };
-                Arc::new(intervals.iter().map(|it| it.map(text)).collect::<StringArray>())
-            }
-        })
-    }
+fn stored(column: &ArrayRef) -> Result<ArrayRef> {
+    let Some(intervals) = column.as_primitive_opt::<IntervalMonthDayNanoType>() else {
+        return Ok(column.clone());
+    };
+    let (bytes, nulls) = (intervals.values().inner().clone(), intervals.nulls().cloned());
+    Ok(Arc::new(FixedSizeBinaryArray::try_new(16, bytes, nulls)?))
+}
+
+/// The library writes a type that the format lacks as plain integers, which only Arrow can tell.
+fn portable(values: ArrayRef) -> Result<ArrayRef> {
+    use DataType::*;
+    use TimeUnit::{Millisecond, Second};
+    let to = match values.data_type() {
+        &INTERVAL => {
+            let intervals = values.as_primitive::<IntervalMonthDayNanoType>();
+            return Ok(Arc::new(intervals.try_unary::<_, DurationMicrosecondType, _>(duration)?));
+        }
+        Timestamp(Second, zone) => Timestamp(Millisecond, zone.clone()),
+        Time32(Second) => Time32(Millisecond),
+        Date64 => Date32,
+        own if is_json(own) => Utf8View,
+        _ => return Ok(values),
+    };
+    Ok(cast_strictly(&values, &to)?)
+}
+
+/// A duration is read as whole days and the rest, and a day is not always 24 hours.
+fn duration(value: IntervalMonthDayNano) -> Result<i64> {
+    let interval = Interval::from_arrow(value.months, value.days, value.nanoseconds);
+    let (what, hint) = match i64::try_from(interval.length()) {
+        Ok(micros) if Interval::elapsed(micros) == interval => return Ok(micros),
+        _ if interval.months != 0 => ("months", "Export its text, or extract(epoch FROM it)."),
+        _ => (
+            "24 hours or more beside its days, or two signs,",
+            "Export justify_hours of it, its text, or extract(epoch FROM it).",
+        ),
+    };
+    let error = Error::unsupported(format!("exporting an interval with {what} to Parquet"));
+    Err(raise(Failure::Query(error.with_hint(hint))))
 }
 
 /// `None` unless these are a stored table's bytes, and intervals are wanted.

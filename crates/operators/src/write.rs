@@ -22,7 +22,7 @@ use parquet::file::properties::{WriterProperties, WriterPropertiesBuilder, Write
 use pivotwell_protocol::{Bytes, Csv, Error, Failure, File, Rows, SqlState, WrittenFile};
 
 use crate::batch::cast_strictly;
-use crate::csv::{encode_header, encode_rows};
+use crate::csv::{Print, encode_header, encode_rows};
 use crate::disk::unwritable;
 use crate::failure::raise;
 use crate::intervals::Form;
@@ -75,6 +75,7 @@ pub async fn write_files(
     mut batches: SendableRecordBatchStream,
     schema: SchemaRef,
     destination: Arc<dyn Destination>,
+    print: Print,
     result: SchemaRef,
     context: Arc<TaskContext>,
 ) -> Result<RecordBatch> {
@@ -82,7 +83,7 @@ pub async fn write_files(
     let reservation = consumer.register(context.memory_pool());
     let draft = MemoryConsumer::new("sending a file").register(context.memory_pool());
     draft.try_grow(destination.draft_bytes())?;
-    let begin = || Writer::begin(destination.create()?, &schema, destination.csv());
+    let begin = || Writer::begin(destination.create()?, &schema, destination.csv(), print);
     let (mut open, mut written, mut pace) = (None, Vec::new(), Pace::new());
     while let Some(batch) = batches.try_next().await? {
         if batch.num_rows() == 0 {
@@ -130,35 +131,41 @@ pub fn value_bytes(footer: &ParquetMetaData) -> Vec<Bytes> {
 }
 
 /// One file that is being written.
-pub struct Writer(Encoder, Form);
+pub struct Writer(Encoder);
 
 enum Encoder {
-    Parquet(Box<Parquet>, SchemaRef),
-    Csv { draft: Box<dyn Draft>, csv: Csv, rows: Rows, bytes: usize },
+    Parquet(Box<Parquet>, SchemaRef, Form),
+    Csv { draft: Box<dyn Draft>, csv: Csv, print: Print, rows: Rows, bytes: usize },
 }
 
 impl Writer {
-    pub fn begin(mut draft: Box<dyn Draft>, schema: &SchemaRef, csv: Option<&Csv>) -> Result<Self> {
+    pub fn begin(
+        mut draft: Box<dyn Draft>,
+        schema: &SchemaRef,
+        csv: Option<&Csv>,
+        print: Print,
+    ) -> Result<Self> {
         let Some(csv) = csv.cloned() else {
-            let form = if draft.is_for_scans() { Form::Stored } else { Form::Duration };
+            let form = if draft.is_for_scans() { Form::Stored } else { Form::Portable };
             let schema = form.schema(schema)?;
-            return Ok(Self(Encoder::Parquet(Box::new(begin(draft, &schema)?), schema), form));
+            return Ok(Self(Encoder::Parquet(Box::new(begin(draft, &schema)?), schema, form)));
         };
         let mut header = Vec::new();
         encode_header(schema, &csv, &mut header);
+        // A type that has no text is refused whether or not there are rows.
+        encode_rows(&RecordBatch::new_empty(schema.clone()), &csv, print, &mut header)?;
         draft.write_all(&header).map_err(|cause| failed(cause.into()))?;
-        Ok(Self(Encoder::Csv { draft, csv, rows: Rows(0), bytes: header.len() }, Form::Text))
+        Ok(Self(Encoder::Csv { draft, csv, print, rows: Rows(0), bytes: header.len() }))
     }
 
     pub fn append(&mut self, batch: &RecordBatch, reservation: &MemoryReservation) -> Result<()> {
-        let batch = &self.1.batch(batch)?;
         match &mut self.0 {
-            Encoder::Parquet(writer, schema) => {
-                append(writer, &named(batch.clone(), schema)?, reservation)
+            Encoder::Parquet(writer, schema, form) => {
+                append(writer, &named(form.batch(batch)?, schema)?, reservation)
             }
-            Encoder::Csv { draft, csv, rows, bytes } => {
+            Encoder::Csv { draft, csv, print, rows, bytes } => {
                 let mut text = Vec::new();
-                encode_rows(batch, csv, &mut text)?;
+                encode_rows(batch, csv, *print, &mut text)?;
                 *rows += Rows(batch.num_rows() as u64);
                 *bytes += text.len();
                 draft.write_all(&text).map_err(|cause| failed(cause.into()))
@@ -168,7 +175,7 @@ impl Writer {
 
     fn bytes_written(&self) -> usize {
         match &self.0 {
-            Encoder::Parquet(writer, _) => writer.bytes_written(),
+            Encoder::Parquet(writer, ..) => writer.bytes_written(),
             Encoder::Csv { bytes, .. } => *bytes,
         }
     }
@@ -176,7 +183,7 @@ impl Writer {
     /// Publishes the file.
     pub async fn finish(self, reservation: &MemoryReservation) -> Result<WrittenFile> {
         match self.0 {
-            Encoder::Parquet(writer, schema) => finish(*writer, &schema, reservation).await,
+            Encoder::Parquet(writer, schema, _) => finish(*writer, &schema, reservation).await,
             Encoder::Csv { draft, rows, bytes, .. } => {
                 let (file, row_groups) =
                     (draft.publish().await?, vec![(rows, Bytes(bytes as u64))]);

@@ -15,7 +15,7 @@ use pivotwell_operators::batch::is_json;
 use pivotwell_operators::write::Writer as FileWriter;
 use pivotwell_protocol::{Error, FolderTarget, Result, Rows, Target, Totals, WrittenFile};
 use pivotwell_sql::lower::Lowered;
-use pivotwell_sql::tables::{Outlet, Staging};
+use pivotwell_sql::tables::{Outlet, Staging, print};
 use tokio_util::sync::CancellationToken;
 
 use super::copy_files::Export;
@@ -124,7 +124,8 @@ impl Exporter {
     }
 
     fn begin(&self, outlet: &Outlet) -> Result<FileWriter> {
-        FileWriter::begin(outlet.draft()?, &self.schema, self.export.csv.as_ref()).map_err(to_error)
+        FileWriter::begin(outlet.draft()?, &self.schema, self.export.csv.as_ref(), print)
+            .map_err(to_error)
     }
 
     async fn while_wanted<T>(&self, work: impl Future<Output = Result<T>>) -> Result<T> {

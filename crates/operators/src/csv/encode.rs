@@ -1,14 +1,19 @@
 //! Turns rows into records that read back as the same values.
 
-use std::sync::Arc;
-
-use arrow::array::{ArrayRef, AsArray, RecordBatch, StringArray};
+use arrow::array::{Array, ArrayRef, AsArray, RecordBatch};
 use arrow::datatypes::{DataType, Schema};
-use arrow::error::ArrowError;
-use arrow::util::display::{ArrayFormatter, FormatOptions};
-use pivotwell_protocol::Csv;
+use datafusion::common::Result;
+use pivotwell_protocol::{Csv, Error, Failure};
 
-use crate::batch::{cast_strictly, is_json};
+use super::BYTE_ORDER_MARK;
+use crate::batch::cast_strictly;
+use crate::failure::raise;
+
+/// Gives values the text from which a cast makes them again.
+pub type Print = fn(&ArrayRef) -> Result<ArrayRef>;
+
+/// Alone on a line, it ends the data for PostgreSQL.
+const END_MARK: &str = "\\.";
 
 /// Adds nothing unless `csv` asks for a header.
 pub fn encode_header(schema: &Schema, csv: &Csv, into: &mut Vec<u8>) {
@@ -18,49 +23,36 @@ pub fn encode_header(schema: &Schema, csv: &Csv, into: &mut Vec<u8>) {
     }
 }
 
-pub fn encode_rows(batch: &RecordBatch, csv: &Csv, into: &mut Vec<u8>) -> Result<(), ArrowError> {
-    let options = FormatOptions::default().with_display_error(false);
-    let columns = batch.columns().iter().map(printable).collect::<Result<Vec<_>, _>>()?;
-    let columns = columns.iter().map(|column| {
-        let prefix = if column.data_type().is_binary() { "\\x" } else { "" };
-        Ok((column.logical_nulls(), prefix, ArrayFormatter::try_new(column, &options)?))
-    });
-    let (columns, mut text) = (columns.collect::<Result<Vec<_>, ArrowError>>()?, String::new());
+pub fn encode_rows(batch: &RecordBatch, csv: &Csv, print: Print, into: &mut Vec<u8>) -> Result<()> {
+    let texts =
+        batch.columns().iter().map(|it| Ok(cast_strictly(&print(it)?, &DataType::Utf8View)?));
+    let texts = texts.collect::<Result<Vec<_>>>()?;
+    let (columns, start) =
+        (texts.iter().map(AsArray::as_string_view).collect::<Vec<_>>(), into.len());
     for row in 0..batch.num_rows() {
-        for (position, (nulls, prefix, values)) in columns.iter().enumerate() {
+        for (position, column) in columns.iter().enumerate() {
             if position > 0 {
                 into.push(csv.delimiter);
             }
-            if nulls.as_ref().is_some_and(|nulls| nulls.is_null(row)) {
-                into.extend_from_slice(csv.null.as_bytes());
-                continue;
+            match column.is_null(row) {
+                true => into.extend_from_slice(csv.null.as_bytes()),
+                false => encode_field(column.value(row), csv, into),
             }
-            text.clear();
-            text.push_str(prefix);
-            values.value(row).write(&mut text)?;
-            encode_field(&text, csv, into);
         }
         into.push(b'\n');
+    }
+    if memchr::memchr(0, &into[start..]).is_some() {
+        let error = Error::unsupported("exporting a text with a NUL byte to CSV");
+        return Err(raise(Failure::Query(error.with_hint("Export it as bytea, or to Parquet."))));
     }
     Ok(())
 }
 
-/// Arrow would print a UUID as bytes, and JSON as a struct.
-fn printable(column: &ArrayRef) -> Result<ArrayRef, ArrowError> {
-    match column.data_type() {
-        DataType::FixedSizeBinary(16) => {
-            let uuids = column.as_fixed_size_binary().iter();
-            let texts = uuids.map(|bytes| Some(uuid::Uuid::from_slice(bytes?).ok()?.to_string()));
-            Ok(Arc::new(texts.collect::<StringArray>()))
-        }
-        own if is_json(own) => cast_strictly(column, &DataType::Utf8),
-        _ => Ok(column.clone()),
-    }
-}
-
 fn encode_field(text: &str, csv: &Csv, into: &mut Vec<u8>) {
     let is_special = |byte| [csv.delimiter, csv.quote, b'\n', b'\r'].contains(&byte);
-    if text != csv.null && !text.bytes().any(is_special) {
+    let is_mark =
+        text == csv.null || text == END_MARK || text.as_bytes().starts_with(BYTE_ORDER_MARK);
+    if !is_mark && !text.bytes().any(is_special) {
         return into.extend_from_slice(text.as_bytes());
     }
     into.push(csv.quote);

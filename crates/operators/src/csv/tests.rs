@@ -46,7 +46,7 @@ async fn any_text_comes_back_as_it_was_written() {
         for batch in [two.clone(), two.project(&[0]).unwrap()] {
             let mut text = Vec::new();
             encode_header(batch.schema_ref(), &csv, &mut text);
-            encode_rows(&batch, &csv, &mut text).unwrap();
+            encode_rows(&batch, &csv, |texts| Ok(texts.clone()), &mut text).unwrap();
             assert!(text.len() as u64 > BLOCK_BYTES / 2);
             assert!(decode(text, &csv, batch.schema()).await.unwrap() == batch, "{csv:?}");
         }

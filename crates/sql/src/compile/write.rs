@@ -31,7 +31,9 @@ pub(super) fn if_asked(
     let yielded = result.clone();
     let exec = StreamExec::new("WriteExec", rows, move |batches, context| {
         let (schema, destination, result) = (schema.clone(), destination.clone(), result.clone());
-        write_files(batches, schema, destination, result, context).into_stream().boxed()
+        write_files(batches, schema, destination, crate::tables::print, result, context)
+            .into_stream()
+            .boxed()
     });
     Ok((exec.with_schema(yielded).into_plan(), Sink { columns: vec![files], ..sink.clone() }))
 }
