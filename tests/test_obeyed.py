@@ -23,6 +23,16 @@ def state_of(connection: psycopg.Connection, sql: str) -> str | None:
     return None
 
 
+def state_in_savepoint(connection: psycopg.Connection, sql: str) -> str | None:
+    """An open transaction goes on after it, also if it fails."""
+    if connection.info.transaction_status == psycopg.pq.TransactionStatus.IDLE:
+        return state_of(connection, sql)
+    connection.execute("SAVEPOINT attempt")
+    state = state_of(connection, sql)
+    connection.execute("ROLLBACK TO attempt; RELEASE attempt" if state else "RELEASE attempt")
+    return state
+
+
 def value(connection: psycopg.Connection, sql: str):
     return connection.execute(sql).fetchone()[0]
 
@@ -279,15 +289,15 @@ def writes(folder) -> list[str]:
 def test_a_read_only_transaction_changes_nothing(cluster, db, tmp_path, options, statements):
     with cluster.connect(options=options) as reader:
         reader.execute(statements)
-        assert {state_of(reader, sql) for sql in writes(tmp_path)} == {READ_ONLY}
+        assert {state_in_savepoint(reader, sql) for sql in writes(tmp_path)} == {READ_ONLY}
         assert value(reader, "SHOW transaction_read_only") == "on"
         assert reader.execute("SELECT * FROM v").fetchall() == [(1,)]
 
 
 def test_read_only_ends_with_its_transaction_and_not_before(db):
     db.execute("BEGIN READ ONLY; SELECT * FROM t")
-    assert state_of(db, "SET TRANSACTION READ WRITE") == "25001"
-    assert state_of(db, "SET TRANSACTION ISOLATION LEVEL SERIALIZABLE") == "25001"
+    assert state_in_savepoint(db, "SET TRANSACTION READ WRITE") == "25001"
+    assert state_in_savepoint(db, "SET TRANSACTION ISOLATION LEVEL SERIALIZABLE") == "25001"
     db.execute("COMMIT; INSERT INTO t VALUES (2); SET default_transaction_read_only = on")
     db.execute("BEGIN READ WRITE; INSERT INTO t VALUES (3); COMMIT")
     assert value(db, "SELECT count(*) FROM t") == 3
@@ -317,13 +327,13 @@ def test_a_repeatable_transaction_never_reads_other_rows(cluster, db, change):
         db.execute("CREATE OR REPLACE TABLE unread AS SELECT 1")
         assert value(reader, "SELECT sum(x) FROM v") == 1
         db.execute(change)
-        assert state_of(reader, "SELECT sum(x) FROM v") == "40001"
-        assert state_of(reader, "INSERT INTO t VALUES (3)") == UNSUPPORTED
+        assert state_in_savepoint(reader, "SELECT sum(x) FROM v") == "40001"
+        assert state_in_savepoint(reader, "INSERT INTO t VALUES (3)") == UNSUPPORTED
         reader.execute("ROLLBACK AND CHAIN")
         assert value(reader, "SELECT max(x) FROM t") == 2
 
 
-def test_a_rollback_undoes_or_says_that_it_cannot(db):
+def test_a_rollback_undoes_settings_cursors_and_changes(db):
     db.execute("BEGIN; SAVEPOINT a; SET statement_timeout = '1min'; DECLARE c CURSOR FOR SELECT 1")
     db.execute("SAVEPOINT b; ROLLBACK TO a")
     assert (
@@ -331,11 +341,11 @@ def test_a_rollback_undoes_or_says_that_it_cannot(db):
         == value(db, "SELECT current_setting('statement_timeout')")
         != "1min"
     )
-    assert (state_of(db, "FETCH c"), state_of(db, "RELEASE b")) == ("34000", "3B001")
-    db.execute("INSERT INTO t VALUES (2)")
-    assert state_of(db, "ROLLBACK TO a") == UNSUPPORTED
-    db.execute("COMMIT; BEGIN; DROP VIEW v")
-    assert state_of(db, "ROLLBACK") == UNSUPPORTED
+    assert state_in_savepoint(db, "FETCH c") == "34000"
+    assert state_in_savepoint(db, "RELEASE b") == "3B001"
+    db.execute("INSERT INTO t VALUES (2); ROLLBACK TO a")
+    db.execute("COMMIT; BEGIN; DROP VIEW v; ROLLBACK")
+    assert db.execute("SELECT * FROM v").fetchall() == [(1,)]
 
 
 def test_the_settings_that_pg_dump_makes_are_obeyed(db):

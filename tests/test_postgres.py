@@ -188,13 +188,23 @@ def test_several_statements_run_in_order_until_one_fails(connection):
     cursor = connection.execute("SELECT ';'; ; SELECT 2 -- ;")
     assert [cursor.fetchall(), cursor.nextset(), cursor.fetchall()] == [[(";",)], True, [(2,)]]
     with pytest.raises(errors.DivisionByZero):
-        connection.execute("SET application_name = a; SELECT 1 / 0; SET application_name = b")
+        connection.execute(
+            "SET application_name = a; COMMIT; "
+            "SET application_name = b; SELECT 1 / 0; SET application_name = c; COMMIT"
+        )
     assert connection.info.parameter_status("application_name") == "a"
 
 
-def test_a_transaction_survives_an_error(connection):
+def test_an_error_fails_a_transaction_until_it_is_rolled_back(connection):
     connection.autocommit = False
     with pytest.raises(errors.UndefinedColumn):
+        connection.execute("SELECT nonsense")
+    assert connection.info.transaction_status == TransactionStatus.INERROR
+    with pytest.raises(errors.InFailedSqlTransaction):
+        connection.execute("SELECT 1")
+    connection.rollback()
+    connection.execute("SELECT 1")
+    with pytest.raises(errors.UndefinedColumn), connection.transaction():
         connection.execute("SELECT nonsense")
     assert connection.info.transaction_status == TransactionStatus.INTRANS
     with connection.transaction():

@@ -127,10 +127,12 @@ def test_the_forms_of_create_table(db):
     assert rows(db, listed) == [("empty", "stored", 0, 0, 2), ("t", "stored", 4, 2, 3)]
 
 
-def test_rollback_does_not_pretend_to_undo_a_write(db):
-    db.execute("CREATE TABLE t (x INT); BEGIN; INSERT INTO t VALUES (1)")
-    assert state_of_error(db, "ROLLBACK") == "0A000"
+def test_rollback_undoes_a_write(db):
+    db.execute("CREATE TABLE t (x INT)")
+    db.execute("BEGIN; INSERT INTO t VALUES (1)")
     assert rows(db, "SELECT * FROM t") == [(1,)]
+    db.execute("ROLLBACK")
+    assert rows(db, "SELECT * FROM t") == []
 
 
 def test_the_table_function_gives_the_rows_that_generate_writes(db):

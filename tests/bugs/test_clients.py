@@ -106,7 +106,6 @@ def through_a_kill(cluster, before, after, meanwhile=lambda: None):
 # k1: a transaction that never commits. Refusing to write in one would pass these too.
 
 
-@known_issue("a transaction that never commits still drops tables and adds rows")
 def test_k1_a_failed_replace_by_pandas_keeps_the_old_rows(cluster, db):
     engine = sqlalchemy.create_engine(cluster.url.replace("postgresql:", "postgresql+psycopg:"))
     frame, types = pandas.DataFrame({"a": ["no number"]}), {"a": sqlalchemy.Integer}
@@ -116,7 +115,6 @@ def test_k1_a_failed_replace_by_pandas_keeps_the_old_rows(cluster, db):
     assert keys(db) == [1, 2]
 
 
-@known_issue("a transaction that never commits still drops tables and adds rows")
 @pytest.mark.parametrize("change", ["INSERT INTO t VALUES (3)", "DROP TABLE t"])
 @pytest.mark.parametrize("ending", ["exception", "close"])
 def test_k1_a_transaction_that_is_not_committed_changes_nothing(cluster, db, change, ending):
@@ -128,14 +126,12 @@ def test_k1_a_transaction_that_is_not_committed_changes_nothing(cluster, db, cha
     assert answer(db, "SELECT a FROM t ORDER BY a") == [(1,), (2,)]
 
 
-@known_issue("a transaction that never commits still drops tables and adds rows")
 def test_k1_nobody_sees_a_row_before_its_commit(cluster, db):
     with cluster.connect(autocommit=False) as connection:
         answer(connection, "INSERT INTO t VALUES (3)")
         assert keys(db) == [1, 2]
 
 
-@known_issue("a transaction that never commits still drops tables and adds rows")
 def test_k1_a_transaction_with_an_error_commits_no_part(db):
     for sql in ["BEGIN", "INSERT INTO t VALUES (3)", "INSERT INTO t VALUES (1)", "COMMIT"]:
         answer(db, sql)
@@ -145,13 +141,11 @@ def test_k1_a_transaction_with_an_error_commits_no_part(db):
 # k2: one call with several writes, outside any BEGIN.
 
 
-@known_issue("a call that ends in an error has kept its earlier writes")
 def test_k2_a_text_of_statements_that_fails_changes_nothing(db):
     assert answer(db, "DROP TABLE t; CREATE TABLE t AS SELECT 1 / 0 AS a") is REFUSED
     assert answer(db, "SELECT a FROM t ORDER BY a") == [(1,), (2,)]
 
 
-@known_issue("a call that ends in an error has kept its earlier writes")
 def test_k2_a_pipeline_that_fails_changes_nothing(cluster, db):
     rows = [(3,), (4,), (1,)]
     with pytest.raises(asyncpg.PostgresError):
@@ -159,7 +153,6 @@ def test_k2_a_pipeline_that_fails_changes_nothing(cluster, db):
     assert keys(db) == [1, 2]
 
 
-@known_issue("a call that ends in an error has kept its earlier writes")
 def test_k2_a_flight_update_that_fails_changes_nothing(cluster, db):
     url = f"grpc://{cluster.addresses['flight']}"
     with (
@@ -233,9 +226,6 @@ def survivor(pair):
         yield connection
 
 
-@known_issue(
-    "after a reconnection the shell goes on outside its transaction, and exits with 0", strict=False
-)
 def test_k4_a_repeatable_read_does_not_go_on_without_its_snapshot(pair, survivor):
     count = "SELECT count(*) FROM t"
     before = f"BEGIN ISOLATION LEVEL REPEATABLE READ; {count}"
@@ -245,25 +235,16 @@ def test_k4_a_repeatable_read_does_not_go_on_without_its_snapshot(pair, survivor
     assert "2" not in lines
 
 
-@known_issue(
-    "after a reconnection the shell goes on outside its transaction, and exits with 0", strict=False
-)
 def test_k4_a_read_only_transaction_never_writes(pair, survivor):
     through_a_kill(pair, "BEGIN READ ONLY", "INSERT INTO t VALUES (2); COMMIT")
     assert keys(survivor) == [1]
 
 
-@known_issue(
-    "after a reconnection the shell goes on outside its transaction, and exits with 0", strict=False
-)
 def test_k4_a_rollback_that_undid_nothing_does_not_succeed(pair, survivor):
     status, _ = through_a_kill(pair, "BEGIN; INSERT INTO t VALUES (2)", "ROLLBACK")
     assert status != 0 or keys(survivor) == [1]
 
 
-@known_issue(
-    "after a reconnection the shell goes on outside its transaction, and exits with 0", strict=False
-)
 def test_k4_a_local_setting_ends_with_its_transaction(pair):
     _, lines = through_a_kill(pair, "BEGIN; SET LOCAL TIME ZONE 'Asia/Tokyo'", f"COMMIT; {DAY}")
     assert "2020-01-02" not in lines
@@ -349,7 +330,6 @@ def test_k9_the_arguments_of_execute_are_values(db, prepared, arguments, expecte
         assert answer(db, f"EXECUTE p({arguments})") in (expected, REFUSED)
 
 
-@known_issue("the shell loses its settings at a takeover, in silence", strict=False)
 @pytest.mark.parametrize("trouble", ["new password", "long setting"])
 def test_k10_the_shell_keeps_its_time_zone_or_fails(pair, trouble):
     before, user, secret = "SET TIME ZONE 'Asia/Tokyo'", "ada", "correct horse"
@@ -420,7 +400,6 @@ def test_k15_a_set_config_that_is_not_called_sets_nothing(db, sql):
     assert answer(db, f"{DAY}::text") == [("2020-01-01",)]
 
 
-@known_issue("REPEATABLE READ reads other rows after a view or a table is replaced")
 @pytest.mark.parametrize(
     "change",
     [
@@ -442,7 +421,6 @@ def test_k16_a_repeatable_read_gives_the_same_rows_or_fails(cluster, db, change)
         assert answer(reader, "SELECT a FROM v") in ([(7,)], REFUSED)
 
 
-@known_issue("a portal reads the tables as of its first Execute")
 def test_k17_a_cursor_has_the_rows_of_when_it_was_opened(cluster, db):
     async def work(connection):
         async with connection.transaction():
@@ -516,7 +494,6 @@ def test_k23_fetch_0_repeats_the_current_row(db):
     assert answer(db, "FETCH 0 c") in ([(1,)], REFUSED)
 
 
-@known_issue("now() moves within a transaction")
 def test_k24_now_is_the_same_throughout_a_transaction(db):
     db.execute("BEGIN")
     assert answer(db, "SELECT now()") == answer(db, "SELECT now()")

@@ -331,7 +331,6 @@ def held_in_listing(store, connection, sql: str):
             released.set()
 
 
-@known_issue("a new column undoes a confirmed ALTER TABLE", strict=False)
 def test_g5_a_new_column_does_not_undo_a_confirmed_alter(store, connect, root, name, grows=True):
     put(store, f"{name}/a.parquet", id=[1])
     external(root, name)

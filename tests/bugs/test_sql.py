@@ -483,13 +483,11 @@ def test_q38_create_table_as_keeps_the_length_of_a_varchar(both_refuse):
     both_refuse("CREATE TABLE q38 AS SELECT v FROM codes; INSERT INTO q38 VALUES ('too long')")
 
 
-@known_issue("now() moves in a transaction, and clock_timestamp() stands still")
 def test_q39_now_stands_still_in_a_transaction(referee, ours):
     for connection in (referee, ours):
         assert outcome(connection, "BEGIN; SELECT now()") == outcome(connection, "SELECT now()")
 
 
-@known_issue("now() moves in a transaction, and clock_timestamp() stands still")
 def test_q39_clock_timestamp_moves(agree):
     agree(
         "SELECT count(DISTINCT clock_timestamp()) > 1 FROM generate_series(1, 200000)",

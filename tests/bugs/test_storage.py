@@ -189,10 +189,6 @@ def stores(cluster: Cluster, script: list[str], expected: list[str]) -> None:
     assert sorted(x for (x,) in run(cluster, "SELECT x::text FROM t")) == sorted(expected)
 
 
-@known_issue(
-    "CREATE OR REPLACE TABLE t AS SELECT … FROM t drops writes that were confirmed while it ran",
-    strict=False,
-)
 def test_s1_replacing_a_table_from_itself_keeps_a_confirmed_insert(cluster):
     run(cluster, "CREATE TABLE t AS SELECT 1 AS n")
     update = f"CREATE OR REPLACE TABLE t AS SELECT n FROM t WHERE n NOT IN ({SLOW_NOTHING})"
@@ -332,7 +328,6 @@ def test_s9_no_write_is_confirmed_on_top_of_a_log_whose_sync_has_failed(tmp_path
         assert run(cluster, "SELECT n FROM t ORDER BY n") == [(1,), (2,)]
 
 
-@known_issue("a transaction that fails or is abandoned still changes tables")
 @pytest.mark.parametrize(
     "script",
     [
@@ -480,7 +475,6 @@ def test_s22_a_clone_of_a_folder_does_not_hide_the_files_of_the_original(tmp_pat
         assert run(cluster, "SELECT n FROM t") == [(1,)]
 
 
-@known_issue("an INSERT ends in an error, and its row is there")
 def test_s23_an_insert_that_ends_in_an_error_has_added_no_row(cluster):
     run(cluster, "CREATE TABLE t (x TEXT)")
     insert = "INSERT INTO t VALUES (set_config('transaction_isolation', 'serializable', false))"

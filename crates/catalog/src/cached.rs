@@ -33,4 +33,13 @@ impl<T> Cached<T> {
         let loaded = database.read(|db| Ok((db.counter(self.counter)?, (self.load)(db)?)))?;
         Ok(Arc::clone(&copy.insert((loaded.0, Arc::new(loaded.1))).1))
     }
+
+    /// As `db` has it, which may be a write. So it waits for nobody who is loading it.
+    pub fn within(&self, db: &Transaction) -> Result<Arc<T>> {
+        let version = db.counter(self.counter)?;
+        match self.copy.try_lock().and_then(|copy| copy.clone()) {
+            Some((own, copy)) if own == version => Ok(copy),
+            _ => (self.load)(db).map(Arc::new),
+        }
+    }
 }

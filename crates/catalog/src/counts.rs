@@ -2,13 +2,14 @@
 //!
 //! A count never changes a table's statistics. It only tells who should be analyzed.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 use std::time::Duration;
 
 use chrono::{DateTime, Utc};
 use pivotwell_protocol::{QueryId, Result, Rows};
 
-use crate::{Catalog, Durability, Table, values};
+use crate::contents::Edit;
+use crate::{Catalog, Durability, Table, Transaction, values};
 
 /// Statistics that are off by this factor are wrong.
 const WRONG: f64 = 2.0;
@@ -75,8 +76,10 @@ impl Catalog {
             })
         })?;
         let known: HashMap<_, _> = known.into_iter().collect();
+        let wanted = self.uncommitted(|it| it.auto_analyze.clone()).unwrap_or_default();
         let with_health = self.tables().into_iter().map(|table| {
             let mut health = known.get(&table.id).copied().unwrap_or_default();
+            health.auto_analyze = wanted.get(&table.id).copied().or(health.auto_analyze);
             health
                 .count
                 .take_if(|it| it.believed != table.statistics.rows && it.shows_wrong(&table));
@@ -86,10 +89,7 @@ impl Catalog {
     }
 
     pub fn set_auto_analyze(&self, table: &Table, wanted: bool) -> Result<()> {
-        let sql = "INSERT INTO table_counts (table_id, auto_analyze) VALUES ($1, $2)
-                   ON CONFLICT (table_id) DO UPDATE SET auto_analyze = $2";
-        let write = |db: &crate::Transaction| db.execute(sql, &values![table.id, wanted]);
-        self.write_stamped(write).map(drop)
+        self.edit([Edit::AutoAnalyze { table: table.id, wanted }])
     }
 
     /// Whether the caller is to analyze `table` now. Of all coordinators, one is told so at most
@@ -100,6 +100,13 @@ impl Catalog {
         let claim = |db: &crate::Transaction| db.execute(sql, &values![table.id, rest]);
         Ok(self.database().write(Durability::Soon, claim)? > 0)
     }
+}
+
+/// `auto_analyze` is by the table's id.
+pub(crate) fn save(db: &Transaction, auto_analyze: &BTreeMap<i64, bool>) -> Result<()> {
+    let sql = "INSERT INTO table_counts (table_id, auto_analyze) VALUES ($1, $2)
+               ON CONFLICT (table_id) DO UPDATE SET auto_analyze = $2";
+    db.execute_each(sql, auto_analyze.iter().map(|(id, wanted)| values![id, wanted])).map(drop)
 }
 
 #[cfg(test)]
@@ -133,7 +140,7 @@ mod tests {
             let claims = [(); 2].map(|()| catalog.claim_analysis(&table, Duration::from_secs(60)));
             assert_eq!(claims, [Ok(true), Ok(false)]);
             for (rows, is_shown) in [(31, true), (1000, false)] {
-                let revise = |old: &Statistics| Statistics { rows: Rows(rows), ..old.clone() };
+                let revise = move |old: &Statistics| Statistics { rows: Rows(rows), ..old.clone() };
                 catalog.revise_statistics(&table, revise).unwrap();
                 assert_eq!(catalog.health().unwrap()[0].1.count.is_some(), is_shown);
             }

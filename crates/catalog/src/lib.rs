@@ -7,6 +7,7 @@
 
 mod backup;
 mod cached;
+mod contents;
 mod counts;
 mod database;
 pub mod encoding;
@@ -20,6 +21,7 @@ mod statistics;
 mod tables;
 #[cfg(test)]
 mod testing;
+mod uncommitted;
 mod users;
 mod views;
 
@@ -34,6 +36,7 @@ use cached::Cached;
 use database::{Database, Durability, Row, ToValue, Transaction, Value};
 
 pub use backup::{back_up, restore};
+pub use contents::{Contents, Written, conflict, is_conflict};
 pub use counts::{Count, Health};
 pub use database::address::has_password;
 pub use database::{SCRIBE_COMMAND, patiently, serve_as_scribe};
@@ -42,18 +45,21 @@ pub use history::{
 };
 pub use manifests::{
     Change, Checked, ColumnRule, Constraints, Entry, Layout, Manifest, Manifests, Relisting,
-    concurrent_append, disks_changed, is_uncommitted,
+    disks_changed, is_uncommitted,
 };
 pub use ownership::{Coordinator, LEASE, Member, Roll, Unfinished};
 pub use recorder::QueryChange;
 pub use statistics::{ColumnStatistics, Statistics};
 pub use tables::{Table, TableDefinition, duplicate_table};
+pub use uncommitted::{Commit, Scope};
 pub use users::{PUBLIC, Readable, User, UserChange, UserOptions, Users};
 pub use views::{Reads, View, Views};
 
 /// A handle on the catalog. Clones share it. Every call but [`Self::record`] blocks.
+///
+/// A change commits at once, unless the handle is [a transaction's](Self::begin).
 #[derive(Clone)]
-pub struct Catalog(Arc<Shared>);
+pub struct Catalog(Arc<Shared>, Option<Arc<Mutex<uncommitted::Uncommitted>>>);
 
 struct Shared {
     database: Database,
@@ -76,7 +82,7 @@ impl Catalog {
         let tables = tables::Registry::load(&database)?;
         let query_ids = Mutex::new(history::QueryIds::reserve(&database)?);
         let (recorder, member) = (recorder::Recorder::start(database.clone())?, OnceLock::new());
-        Ok(Self(Arc::new(Shared {
+        let shared = Arc::new(Shared {
             database,
             tables,
             manifests: Default::default(),
@@ -87,7 +93,8 @@ impl Catalog {
             recorder,
             member,
             epoch: Mutex::default(),
-        })))
+        });
+        Ok(Self(shared, None))
     }
 
     /// Says that other coordinators use the database too. This program must have the subcommand
@@ -119,7 +126,8 @@ impl Catalog {
     /// nothing, so each statement begins with it.
     pub fn refresh(&self) -> Result<()> {
         self.0.database.observe()?;
-        self.0.tables.catch_up(&self.0.database)
+        self.0.tables.catch_up(&self.0.database)?;
+        self.catch_up_edits()
     }
 }
 

@@ -20,7 +20,9 @@ use pivotwell_protocol::{Bytes, DiskId, Error, FileId, Holder, Result, Rows, Zon
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-pub use self::changes::{Change, Relisting, concurrent_append};
+pub use self::changes::{Change, Relisting};
+pub(crate) use self::changes::{check_no_rows_since, save_written, stamp};
+pub(crate) use self::disks::check as check_disks;
 pub use self::disks::{Checked, disks_changed};
 pub(crate) use self::epochs::Stamps;
 pub use self::kept::is_uncommitted;
@@ -45,6 +47,8 @@ pub struct Manifest {
     pub name: String,
     pub layout: Layout,
     pub changed: u64,
+    /// The revision at which rows were last added. A merge adds none.
+    pub appended: u64,
     pub dropped: Option<u64>,
     /// In the order in which they were written.
     entries: BTreeMap<(u64, u64), Arc<Entry>>,
@@ -117,6 +121,19 @@ impl Manifest {
 }
 
 impl Catalog {
+    /// All manifests that are read from now on are of this revision, or of a later one.
+    pub fn revision(&self) -> u64 {
+        self.database().observed(REVISION)
+    }
+
+    /// `None` if it is no stored table.
+    pub fn layout(&self, table: &crate::Table) -> Result<Option<Layout>> {
+        match self.uncommitted(|it| it.written.get(&table.id)?.layout.clone()).flatten() {
+            Some(layout) => Ok(Some(layout)),
+            None => Ok(self.manifests()?.tables.get(&table.id).map(|it| it.layout.clone())),
+        }
+    }
+
     /// No older than this process's last change, or its last [`Self::refresh`].
     pub fn manifests(&self) -> Result<Arc<Manifests>> {
         let mut shown = self.0.manifests.0.lock();
@@ -128,7 +145,8 @@ impl Catalog {
 }
 
 fn catch_up(db: &Transaction, old: &Manifests) -> Result<Manifests> {
-    let sql = "SELECT id, changed, purged, dropped, copies, rules, name FROM stored_tables";
+    let sql =
+        "SELECT id, changed, purged, dropped, copies, rules, name, appended FROM stored_tables";
     let mut tables = BTreeMap::new();
     for row in db.map(sql, &[], |row| Ok(row.clone()))? {
         let (id, changed, purged): (i64, u64, u64) = (row.get(0)?, row.get(1)?, row.get(2)?);
@@ -147,8 +165,8 @@ fn catch_up(db: &Transaction, old: &Manifests) -> Result<Manifests> {
         )?);
         let layout =
             read_layout(row.get(4)?, &row.get::<bytes::Bytes>(5)?).map_err(Error::internal)?;
-        let (name, dropped) = (row.get(6)?, row.get(3)?);
-        tables.insert(id, Arc::new(Manifest { name, layout, changed, dropped, entries }));
+        let (name, dropped, appended) = (row.get(6)?, row.get(3)?, row.get(7)?);
+        tables.insert(id, Arc::new(Manifest { name, layout, changed, appended, dropped, entries }));
     }
     let disks = db.map("SELECT id, name, address, retiring FROM disks", &[], |row| {
         let disk = DiskId(row.get::<i64>(0)? as u64);

@@ -1,7 +1,7 @@
 //! Tables and their statistics.
 //!
 //! Lookups are answered from memory and never wait for the database. A change is made there first,
-//! and then read back like any other coordinator's, so memory shows only what has committed.
+//! and then read back like any other coordinator's, so the registry shows only what has committed.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -12,8 +12,9 @@ use parking_lot::{Mutex, RwLock};
 use pivotwell_protocol::{Error, Format, Result, SqlState};
 use serde::{Deserialize, Serialize};
 
+use crate::contents::Edit;
 use crate::statistics::{decode_schema, encode_schema};
-use crate::{Catalog, Database, Row, Statistics, Transaction, values};
+use crate::{Catalog, Database, Durability, Row, Statistics, Transaction, values};
 
 /// The counter that every change to a table advances. It also gives out their ids.
 const VERSION: &str = "tables";
@@ -40,10 +41,13 @@ pub struct Table {
     pub analyzed_at: Option<DateTime<Utc>>,
 }
 
+type ByName = BTreeMap<String, Arc<Table>>;
+
+#[derive(Default)]
 pub(crate) struct Registry {
-    by_name: RwLock<BTreeMap<String, Arc<Table>>>,
-    /// The counter's value that `by_name` shows. Held while it catches up.
-    version: Mutex<u64>,
+    /// With the counter's value that they show.
+    shown: RwLock<(u64, Arc<ByName>)>,
+    catching_up: Mutex<()>,
 }
 
 impl TableDefinition {
@@ -59,32 +63,42 @@ impl TableDefinition {
 
 impl Registry {
     pub fn load(database: &Database) -> Result<Self> {
-        let registry = Self { by_name: RwLock::default(), version: Mutex::new(0) };
+        let registry = Self::default();
         registry.catch_up(database)?;
         Ok(registry)
     }
 
-    /// Reads only the tables that have changed, since samples are large.
+    pub fn all(&self) -> Arc<ByName> {
+        self.shown.read().1.clone()
+    }
+
     pub fn catch_up(&self, database: &Database) -> Result<()> {
-        let mut shown = self.version.lock();
-        if *shown >= database.observed(VERSION) {
-            return Ok(());
+        let _in_turn = self.catching_up.lock();
+        if self.shown.read().0 < database.observed(VERSION) {
+            let latest = database.read(|db| self.within(db))?;
+            *self.shown.write() = latest;
         }
-        let (version, ids, changed) = database.read(|db| {
-            let ids: Vec<i64> = db.map("SELECT id FROM tables ORDER BY id", &[], |it| it.get(0))?;
-            Ok((db.counter(VERSION)?, ids, select(db, "version > $1", &values![*shown])?))
-        })?;
-        let mut by_name = self.by_name.write();
-        by_name.retain(|_, table| ids.binary_search(&table.id).is_ok());
-        by_name.extend(changed.into_iter().map(|it| (it.definition.name.clone(), Arc::new(it))));
-        *shown = version;
         Ok(())
+    }
+
+    /// The counter and the tables, as `db` has them. It reads only those that have changed, since
+    /// samples are large.
+    pub fn within(&self, db: &Transaction) -> Result<(u64, Arc<ByName>)> {
+        let ((shown, mut tables), version) = (self.shown.read().clone(), db.counter(VERSION)?);
+        if version != shown {
+            let ids: Vec<i64> = db.map("SELECT id FROM tables ORDER BY id", &[], |it| it.get(0))?;
+            let changed = select(db, "version > $1", &values![shown])?.into_iter();
+            let tables = Arc::make_mut(&mut tables);
+            tables.retain(|_, table| ids.binary_search(&table.id).is_ok());
+            tables.extend(changed.map(|it| (it.definition.name.clone(), Arc::new(it))));
+        }
+        Ok((version, tables))
     }
 }
 
 impl Catalog {
     pub fn table(&self, name: &str) -> Option<Arc<Table>> {
-        self.0.tables.by_name.read().get(name).cloned()
+        self.tables_by_name().get(name).cloned()
     }
 
     /// Like [`Self::table`], for a table that must exist.
@@ -94,7 +108,11 @@ impl Catalog {
 
     /// Every table, by name.
     pub fn tables(&self) -> Vec<Arc<Table>> {
-        self.0.tables.by_name.read().values().cloned().collect()
+        self.tables_by_name().values().cloned().collect()
+    }
+
+    fn tables_by_name(&self) -> Arc<ByName> {
+        self.uncommitted(|it| it.tables.clone()).unwrap_or_else(|| self.0.tables.all())
     }
 
     /// Fails with [`SqlState::DUPLICATE_TABLE`] if the name is taken, unless told to `replace`.
@@ -104,122 +122,115 @@ impl Catalog {
         statistics: Statistics,
         replace: bool,
     ) -> Result<Arc<Table>> {
-        let id = self
-            .change_tables(|db, version| insert(db, version, &definition, &statistics, replace))?;
-        Ok(Arc::new(Table { id, definition, statistics, analyzed_at: None }))
+        let table = self.new_table(definition, statistics)?;
+        let create = Edit::CreateTable { table: table.clone(), layout: None, replace };
+        self.edit([create]).map(|()| table)
+    }
+
+    /// Its id is taken for good, whether or not it is ever committed.
+    pub(crate) fn new_table(
+        &self,
+        definition: TableDefinition,
+        statistics: Statistics,
+    ) -> Result<Arc<Table>> {
+        let taken = self.database().write(Durability::Soon, |db| db.advance(VERSION, 1));
+        let id = taken.map_err(|error| match error.state {
+            SqlState::TRANSACTION_RESOLUTION_UNKNOWN => self.away(),
+            _ => error,
+        })?;
+        Ok(Arc::new(Table { id: id as i64, definition, statistics, analyzed_at: None }))
     }
 
     /// Drops all of the tables or none. A missing one is an error, unless `if_exists`.
     pub fn drop_tables(&self, names: &[String], if_exists: bool) -> Result<()> {
-        self.change_tables(|db, _| {
-            for name in BTreeSet::from_iter(names) {
-                let dropped = db.execute("DELETE FROM tables WHERE name = $1", &values![name])?;
-                if dropped == 0 && !if_exists {
-                    return Err(undefined(name));
-                }
-                if dropped > 0 {
-                    crate::users::forget_grants(db, name)?;
-                }
-            }
-            db.execute(
-                "DELETE FROM table_counts WHERE table_id NOT IN (SELECT id FROM tables)",
-                &[],
-            )?;
-            Ok(())
-        })
+        self.refresh()?;
+        let names = BTreeSet::from_iter(names).into_iter();
+        let names = names.filter(|name| !if_exists || self.table(name).is_some());
+        self.edit(Vec::from_iter(names.map(|it| Edit::DropTable { name: it.clone(), if_exists })))
     }
 
     /// Stores what `ANALYZE` has just found, and the time.
-    pub fn record_analysis(&self, table: &Table, statistics: Statistics) -> Result<()> {
+    pub fn record_analysis(&self, table: &Arc<Table>, statistics: Statistics) -> Result<()> {
         let analyzed_at = Some(Utc::now().trunc_subsecs(6));
-        self.update(table, |current| Table {
+        self.revise_as_defined(table, move |now| Table {
             statistics: statistics.clone(),
             analyzed_at,
-            ..current.clone()
+            ..now.clone()
         })
     }
 
     /// Replaces the table's latest statistics with what `revise` makes of them.
     pub fn revise_statistics(
         &self,
-        table: &Table,
-        revise: impl Fn(&Statistics) -> Statistics,
+        table: &Arc<Table>,
+        revise: impl Fn(&Statistics) -> Statistics + Send + Sync + 'static,
     ) -> Result<()> {
-        self.update(table, |now| Table { statistics: revise(&now.statistics), ..now.clone() })
+        let revise =
+            move |now: &Table| Ok(Table { statistics: revise(&now.statistics), ..now.clone() });
+        self.edit([Edit::Revise { table: table.clone(), revise: Box::new(revise) }])
     }
 
-    /// Gives `table` the columns and statistics of `revised`, when another system has changed them.
-    pub fn revise_columns(&self, table: &Table, revised: &Table) -> Result<()> {
-        self.update(table, |_| revised.clone())
-    }
-
-    fn update(&self, table: &Table, change: impl Fn(&Table) -> Table) -> Result<()> {
-        self.change_tables(|db, version| update(db, version, table, &change))
-    }
-
-    /// Commits `change`, which is given the version to write into the rows that it touches.
-    pub(crate) fn change_tables<T>(
+    /// Follows a change of columns that another system has made. `revise` is given the table with
+    /// its latest statistics. No rollback undoes that change, so this does not wait for a commit
+    /// unless the table itself does.
+    pub fn revise_columns(
         &self,
-        change: impl Fn(&Transaction, u64) -> Result<T>,
-    ) -> Result<T> {
-        let database = self.database();
-        let value = self.write_stamped(|db| {
-            let value = change(db, db.advance(VERSION, 1)?)?;
-            crate::views::check_names(db).map(|()| value)
-        })?;
-        // The change stands. If it cannot be read back now, the next statement's refresh does so.
-        if let Err(error) = self.0.tables.catch_up(database) {
-            tracing::warn!(%error, "a change to a table could not be read back");
+        table: &Arc<Table>,
+        revise: impl Fn(&Table) -> Table + Send + Sync + 'static,
+    ) -> Result<()> {
+        let outside = self.outside();
+        match outside.table(&table.definition.name).is_some_and(|it| it.id == table.id) {
+            true => outside.revise_as_defined(table, revise),
+            false => self.revise_as_defined(table, revise),
         }
-        Ok(value)
+    }
+
+    /// Fails unless the table still has the columns that it has in `table`.
+    fn revise_as_defined(
+        &self,
+        table: &Arc<Table>,
+        revise: impl Fn(&Table) -> Table + Send + Sync + 'static,
+    ) -> Result<()> {
+        let known = table.definition.clone();
+        let revise = move |now: &Table| match now.definition == known {
+            true => Ok(revise(now)),
+            false => Err(replaced(&known.name)),
+        };
+        self.edit([Edit::Revise { table: table.clone(), revise: Box::new(revise) }])
     }
 }
 
-/// Returns the new table's id.
-pub(crate) fn insert(
-    db: &Transaction,
-    version: u64,
-    definition: &TableDefinition,
-    statistics: &Statistics,
-    replace: bool,
-) -> Result<i64> {
-    let TableDefinition { name, location, schema, declared, format } = definition;
-    let format = postcard::to_stdvec(format).map_err(Error::internal)?;
-    let schema = encode_schema(schema)?;
-    let encoded = statistics.encode().map_err(Error::internal)?;
-    if db.execute("DELETE FROM tables WHERE name = $1", &values![name])? > 0 && !replace {
-        return Err(duplicate_table(name));
+/// Turns the rows of the tables `before` into those of the tables `after`.
+pub(crate) fn save(db: &Transaction, before: &Arc<ByName>, after: &Arc<ByName>) -> Result<()> {
+    if Arc::ptr_eq(before, after) {
+        return Ok(());
     }
-    db.execute(
-        "INSERT INTO tables (id, version, name, location, schema, declared, statistics, format)
-         VALUES ($1, $1, $2, $3, $4, $5, $6, $7)",
-        &values![version, name, location, schema, declared, encoded, format],
-    )?;
-    Ok(version as i64)
+    let version = db.advance(VERSION, 1)?;
+    let is_gone =
+        |it: &&Arc<Table>| after.get(&it.definition.name).is_none_or(|now| now.id != it.id);
+    let gone = before.values().filter(is_gone).map(|table| values![table.id]);
+    if db.execute_each("DELETE FROM tables WHERE id = $1", gone)? > 0 {
+        db.execute("DELETE FROM table_counts WHERE table_id NOT IN (SELECT id FROM tables)", &[])?;
+    }
+    let is_changed =
+        |it: &&Arc<Table>| before.get(&it.definition.name).is_none_or(|was| !Arc::ptr_eq(was, it));
+    let rows = after.values().filter(is_changed).map(|table| {
+        let TableDefinition { name, location, schema, declared, format } = &table.definition;
+        let format = postcard::to_stdvec(format).map_err(Error::internal)?;
+        let statistics = table.statistics.encode().map_err(Error::internal)?;
+        let (id, schema, analyzed_at) = (table.id, encode_schema(schema)?, table.analyzed_at);
+        Ok(values![id, version, name, location, schema, declared, statistics, analyzed_at, format])
+    });
+    let sql = "INSERT INTO tables
+            (id, version, name, location, schema, declared, statistics, analyzed_at, format)
+        VALUES ($1, $2, $3, $4, $5, $6, $7, $8, $9)
+        ON CONFLICT (id) DO UPDATE SET version = $2, schema = $5, statistics = $7, analyzed_at = $8";
+    db.execute_each(sql, rows.collect::<Result<Vec<_>>>()?).map(drop)
 }
 
-pub(crate) fn update(
-    db: &Transaction,
-    version: u64,
-    table: &Table,
-    change: impl Fn(&Table) -> Table,
-) -> Result<()> {
-    let name = &table.definition.name;
-    let current = select(db, "name = $1", &values![name])?.pop();
-    let current = current.ok_or_else(|| undefined(name))?;
-    if current.id != table.id || current.definition != table.definition {
-        let message = format!("table \"{name}\" was replaced while this statement ran");
-        return Err(Error::new(SqlState::SERIALIZATION_FAILURE, message)
-            .with_hint("Run the statement again."));
-    }
-    let changed = change(&current);
-    let schema = encode_schema(&changed.definition.schema)?;
-    let encoded = changed.statistics.encode().map_err(Error::internal)?;
-    db.execute(
-        "UPDATE tables SET statistics = $1, analyzed_at = $2, version = $3, schema = $4 WHERE id = $5",
-        &values![encoded, changed.analyzed_at, version, schema, changed.id],
-    )
-    .map(drop)
+pub(crate) fn replaced(name: &str) -> Error {
+    let message = format!("table \"{name}\" was replaced while this statement ran");
+    Error::new(SqlState::SERIALIZATION_FAILURE, message).with_hint("Run the statement again.")
 }
 
 pub fn duplicate_table(name: &str) -> Error {
@@ -227,7 +238,7 @@ pub fn duplicate_table(name: &str) -> Error {
         .with_hint("Drop it first, or use CREATE OR REPLACE.")
 }
 
-fn undefined(name: &str) -> Error {
+pub(crate) fn undefined(name: &str) -> Error {
     Error::new(SqlState::UNDEFINED_TABLE, format!("table \"{name}\" does not exist"))
         .with_hint("SELECT name FROM system.tables lists the tables.")
 }

@@ -9,6 +9,7 @@ use std::sync::Arc;
 use pivotwell_protocol::{Error, Identity, Result, SqlState};
 use serde::{Deserialize, Serialize};
 
+use crate::contents::Edit;
 use crate::{Cached, Catalog, Transaction, values};
 
 const VERSION: &str = "users";
@@ -16,7 +17,7 @@ const VERSION: &str = "users";
 pub const PUBLIC: &str = "public";
 const PUBLIC_ID: i64 = 0;
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub struct User {
     pub id: i64,
     pub name: String,
@@ -32,7 +33,7 @@ pub struct User {
 }
 
 /// All users at one moment. Their secrets are not serialized.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Users {
     by_name: BTreeMap<String, User>,
     grants: BTreeSet<(String, i64)>,
@@ -167,136 +168,195 @@ impl Users {
 impl Catalog {
     /// As of the last [`Self::refresh`].
     pub fn users(&self) -> Result<Arc<Users>> {
-        self.0.users.get(self.database())
+        self.uncommitted(|it| it.users.clone())
+            .map_or_else(|| self.0.users.get(self.database()), Ok)
     }
 
     /// The names of all that can be granted.
     pub fn grantable(&self) -> Result<Vec<String>> {
-        self.database().read(relations)
+        self.refresh()?;
+        let contents = self.contents()?;
+        Ok(contents.tables.keys().chain(contents.views.keys()).cloned().collect())
     }
 
     pub fn change_users(&self, change: &UserChange) -> Result<()> {
-        self.write_stamped(|db| {
-            let version = db.advance(VERSION, 1)?;
-            match change {
-                UserChange::Create { name, options } => create(db, version, name, options),
-                UserChange::Alter { name, options } => alter(db, id_of(db, name)?, options),
-                UserChange::Drop { names, if_exists } => {
-                    names.iter().try_for_each(|name| remove(db, name, *if_exists))
-                }
-                UserChange::Set { user, name, value } => {
-                    set(db, user.as_ref().map_or(Ok(PUBLIC_ID), |it| id_of(db, it))?, name, value)
-                }
-                UserChange::Grant { what, to } => grant(db, what, to, true),
-                UserChange::Revoke { what, from } => grant(db, what, from, false),
-            }?;
-            keep_an_administrator(db, change)
-        })
+        self.edit([Edit::Users(change.clone())])
     }
 }
 
-/// Belongs in the transaction that drops `relation`, so that no later one inherits its readers.
-pub(crate) fn forget_grants(db: &Transaction, relation: &str) -> Result<()> {
-    match db.execute("DELETE FROM grants WHERE relation = $1", &values![relation])? {
-        0 => Ok(()),
-        _ => db.advance(VERSION, 1).map(drop),
-    }
-}
-
-fn relations(db: &Transaction) -> Result<Vec<String>> {
-    db.map("SELECT name FROM tables UNION ALL SELECT name FROM views", &[], |row| row.get(0))
-}
-
-fn create(db: &Transaction, id: u64, name: &str, options: &UserOptions) -> Result<()> {
-    if name == PUBLIC || name.starts_with("pg_") {
-        let message = format!("the user name \"{name}\" is reserved");
-        return Err(Error::new(SqlState::RESERVED_NAME, message));
-    }
-    let insert = "INSERT INTO users VALUES ($1, $2, NULL, 0, 0, $3) ON CONFLICT DO NOTHING";
-    if db.execute(insert, &values![id, name, secret()])? == 0 {
-        let message = format!("user \"{name}\" already exists");
-        return Err(Error::new(SqlState::DUPLICATE_OBJECT, message));
-    }
-    let insert = "INSERT INTO secrets VALUES ('decoy', $1) ON CONFLICT DO NOTHING";
-    db.execute(insert, &values![secret()])?;
-    alter(db, id as i64, options)
-}
-
-fn alter(db: &Transaction, id: i64, UserOptions { verifier, admin }: &UserOptions) -> Result<()> {
-    if let Some(verifier) = verifier {
-        let update = "UPDATE users SET verifier = $1, token_key = $2 WHERE id = $3";
-        db.execute(update, &values![verifier, secret(), id])?;
-    }
-    if let Some(admin) = admin {
-        db.execute("UPDATE users SET admin = $1 WHERE id = $2", &values![admin, id])?;
-    }
-    Ok(())
-}
-
-fn set(db: &Transaction, id: i64, name: &Option<String>, value: &Option<String>) -> Result<()> {
-    let reset = "DELETE FROM user_settings WHERE user_id = $1 AND name = coalesce($2, name)";
-    db.execute(reset, &values![id, name])?;
-    if value.is_some() {
-        db.execute("INSERT INTO user_settings VALUES ($1, $2, $3)", &values![id, name, value])?;
-    }
-    Ok(())
-}
-
-fn remove(db: &Transaction, name: &str, if_exists: bool) -> Result<()> {
-    match db.value::<i64>("DELETE FROM users WHERE name = $1 RETURNING id", &values![name])? {
-        Some(id) => {
-            db.execute("DELETE FROM grants WHERE user_id = $1", &values![id])?;
-            set(db, id, &None, &None)
+impl UserChange {
+    pub(crate) fn granted_relations(&self) -> &[String] {
+        match self {
+            Self::Grant { what: Readable::Relations(names), .. } => names,
+            _ => &[],
         }
-        None if if_exists => Ok(()),
-        None => Err(undefined(name)),
     }
 }
 
-fn grant(db: &Transaction, what: &Readable, users: &[String], given: bool) -> Result<()> {
-    let Readable::Relations(wanted) = what else {
-        let rows = users.iter().map(|name| Ok(values![given, id_of(db, name)?]));
-        let update = "UPDATE users SET reads_all = $1 WHERE id = $2";
-        return db.execute_each(update, rows.collect::<Result<Vec<_>>>()?).map(drop);
-    };
-    let existing = BTreeSet::from_iter(relations(db)?);
-    if let Some(missing) = wanted.iter().find(|name| !existing.contains(*name)) {
-        let message = format!("relation \"{missing}\" does not exist");
-        return Err(Error::new(SqlState::UNDEFINED_TABLE, message));
+impl Users {
+    /// `exists` knows the names of tables and views. After an error it may have applied a part.
+    pub(crate) fn apply(
+        &mut self,
+        change: &UserChange,
+        exists: impl Fn(&str) -> bool,
+    ) -> Result<()> {
+        self.version += 1;
+        match change {
+            UserChange::Create { name, options } => self.create(name, options)?,
+            UserChange::Alter { name, options } => self.alter(name, options)?,
+            UserChange::Drop { names, if_exists } => {
+                names.iter().try_for_each(|name| self.remove(name, *if_exists))?
+            }
+            UserChange::Set { user, name, value } => {
+                let id = user.as_ref().map_or(Ok(PUBLIC_ID), |it| Ok(self.existing(it)?.id))?;
+                self.settings
+                    .retain(|it, _| it.0 != id || name.as_ref().is_some_and(|name| *name != it.1));
+                self.settings.extend(name.clone().map(|name| (id, name)).zip(value.clone()));
+            }
+            UserChange::Grant { what, to } => self.grant(what, to, true, exists)?,
+            UserChange::Revoke { what, from } => self.grant(what, from, false, exists)?,
+        }
+        self.keep_an_administrator(change)
     }
-    let change = match given {
-        true => "INSERT INTO grants VALUES ($1, $2) ON CONFLICT DO NOTHING",
-        false => "DELETE FROM grants WHERE relation = $1 AND user_id = $2",
-    };
-    users.iter().try_for_each(|name| {
-        let id = if name == PUBLIC { PUBLIC_ID } else { id_of(db, name)? };
-        db.execute_each(change, wanted.iter().map(|relation| values![relation, id])).map(drop)
-    })
+
+    /// Goes with dropping `relation`, so that no later one inherits its readers.
+    pub(crate) fn forget_grants(users: &mut Arc<Self>, relation: &str) {
+        if users.grants.iter().any(|(granted, _)| granted == relation) {
+            let users = Arc::make_mut(users);
+            users.grants.retain(|(granted, _)| granted != relation);
+            users.version += 1;
+        }
+    }
+
+    fn existing(&mut self, name: &str) -> Result<&mut User> {
+        self.by_name.get_mut(name).ok_or_else(|| undefined(name))
+    }
+
+    fn create(&mut self, name: &str, options: &UserOptions) -> Result<()> {
+        if name == PUBLIC || name.starts_with("pg_") {
+            let message = format!("the user name \"{name}\" is reserved");
+            return Err(Error::new(SqlState::RESERVED_NAME, message));
+        }
+        if self.by_name.contains_key(name) {
+            let message = format!("user \"{name}\" already exists");
+            return Err(Error::new(SqlState::DUPLICATE_OBJECT, message));
+        }
+        let user = User {
+            id: self.version as i64,
+            name: name.into(),
+            verifier: None,
+            admin: false,
+            reads_all: false,
+            token_key: secret(),
+        };
+        self.by_name.insert(name.into(), user);
+        if self.decoy_key.is_empty() {
+            self.decoy_key = secret();
+        }
+        self.alter(name, options)
+    }
+
+    fn alter(&mut self, name: &str, UserOptions { verifier, admin }: &UserOptions) -> Result<()> {
+        let user = self.existing(name)?;
+        if let Some(verifier) = verifier {
+            (user.verifier, user.token_key) = (verifier.clone(), secret());
+        }
+        user.admin = admin.unwrap_or(user.admin);
+        Ok(())
+    }
+
+    fn remove(&mut self, name: &str, if_exists: bool) -> Result<()> {
+        let Some(User { id, .. }) = self.by_name.remove(name) else {
+            return if if_exists { Ok(()) } else { Err(undefined(name)) };
+        };
+        self.grants.retain(|(_, reader)| *reader != id);
+        self.settings.retain(|(user, _), _| *user != id);
+        Ok(())
+    }
+
+    fn grant(
+        &mut self,
+        what: &Readable,
+        users: &[String],
+        given: bool,
+        exists: impl Fn(&str) -> bool,
+    ) -> Result<()> {
+        let Readable::Relations(wanted) = what else {
+            return users
+                .iter()
+                .try_for_each(|it| self.existing(it).map(|it| it.reads_all = given));
+        };
+        if let Some(missing) = wanted.iter().find(|name| !exists(name)) {
+            let message = format!("relation \"{missing}\" does not exist");
+            return Err(Error::new(SqlState::UNDEFINED_TABLE, message));
+        }
+        for name in users {
+            let id = if name == PUBLIC { PUBLIC_ID } else { self.existing(name)?.id };
+            for grant in wanted.iter().map(|relation| (relation.clone(), id)) {
+                if given {
+                    self.grants.insert(grant)
+                } else {
+                    self.grants.remove(&grant)
+                };
+            }
+        }
+        Ok(())
+    }
+
+    fn keep_an_administrator(&self, change: &UserChange) -> Result<()> {
+        // The key is made with the first user.
+        if self.decoy_key.is_empty() || self.all().any(|it| it.admin && it.verifier.is_some()) {
+            return Ok(());
+        }
+        let (message, hint) = match change {
+            UserChange::Create { name, .. } => (
+                "the first user must be an administrator, with a password",
+                format!("CREATE USER {name} WITH SUPERUSER PASSWORD '…'"),
+            ),
+            _ => (
+                "that would leave no administrator who can log in",
+                "Make another user a SUPERUSER first.".into(),
+            ),
+        };
+        Err(Error::new(SqlState::NOT_IN_PREREQUISITE_STATE, message).with_hint(hint))
+    }
 }
 
-fn keep_an_administrator(db: &Transaction, change: &UserChange) -> Result<()> {
-    let exists = |sql| db.value::<i64>(sql, &[]).map(|found| found.is_some());
-    // The secret is made with the first user.
-    if !exists("SELECT CAST(1 AS BIGINT) FROM secrets WHERE name = 'decoy'")?
-        || exists("SELECT id FROM users WHERE admin = 1 AND verifier IS NOT NULL LIMIT 1")?
-    {
+/// Turns the rows of the users `before` into those of the users `after`.
+pub(crate) fn save(db: &Transaction, before: &Users, after: &Users) -> Result<()> {
+    if before.version == after.version {
         return Ok(());
     }
-    let (message, hint) = match change {
-        UserChange::Create { name, .. } => (
-            "the first user must be an administrator, with a password",
-            format!("CREATE USER {name} WITH SUPERUSER PASSWORD '…'"),
+    db.advance(VERSION, after.version - before.version)?;
+    let gone = before.all().filter(|user| after.named(&user.name) != Some(user));
+    db.execute_each("DELETE FROM users WHERE id = $1", gone.map(|user| values![user.id]))?;
+    let new = after.all().filter(|user| before.named(&user.name) != Some(user));
+    db.execute_each(
+        "INSERT INTO users VALUES ($1, $2, $3, $4, $5, $6)",
+        new.map(|it| values![it.id, it.name, it.verifier, it.admin, it.reads_all, it.token_key]),
+    )?;
+    for (sql, from, without) in [
+        ("DELETE FROM grants WHERE relation = $1 AND user_id = $2", before, after),
+        ("INSERT INTO grants VALUES ($1, $2)", after, before),
+    ] {
+        let grants = from.grants.difference(&without.grants);
+        db.execute_each(sql, grants.map(|(relation, id)| values![relation, id]))?;
+    }
+    for (sql, from, without) in [
+        (
+            "DELETE FROM user_settings WHERE user_id = $1 AND name = $2 AND value = $3",
+            before,
+            after,
         ),
-        _ => (
-            "that would leave no administrator who can log in",
-            "Make another user a SUPERUSER first.".into(),
-        ),
-    };
-    Err(Error::new(SqlState::NOT_IN_PREREQUISITE_STATE, message).with_hint(hint))
-}
-
-fn id_of(db: &Transaction, name: &str) -> Result<i64> {
-    db.value("SELECT id FROM users WHERE name = $1", &values![name])?.ok_or_else(|| undefined(name))
+        ("INSERT INTO user_settings VALUES ($1, $2, $3)", after, before),
+    ] {
+        let settings = from.settings.iter().filter(|it| without.settings.get(it.0) != Some(it.1));
+        db.execute_each(sql, settings.map(|((id, name), value)| values![id, name, value]))?;
+    }
+    if before.decoy_key != after.decoy_key {
+        db.execute("INSERT INTO secrets VALUES ('decoy', $1)", &values![after.decoy_key])?;
+    }
+    Ok(())
 }
 
 fn undefined(name: &str) -> Error {

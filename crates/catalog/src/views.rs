@@ -7,6 +7,7 @@ use arrow::datatypes::SchemaRef;
 use pivotwell_protocol::{Error, Result, SqlState};
 use serde::{Deserialize, Serialize};
 
+use crate::contents::Edit;
 use crate::statistics::{decode_schema, encode_schema};
 use crate::{Cached, Catalog, Transaction, values};
 
@@ -54,28 +55,20 @@ pub(crate) const fn cache() -> Cached<Views> {
 
 impl Catalog {
     pub fn views(&self) -> Result<Arc<Views>> {
-        self.0.views.get(self.database())
+        self.uncommitted(|it| it.views.clone())
+            .map_or_else(|| self.0.views.get(self.database()), Ok)
     }
 
     /// Fails with [`SqlState::DUPLICATE_TABLE`] if the name is a table's, or a view's that it is not
     /// told to `replace`.
     pub fn create_view(&self, view: &View, replace: bool) -> Result<()> {
-        let View { name, owner, definition, query, schema, reads } = view;
-        let (schema, reads) = (encode_schema(schema)?, encode_reads(reads)?);
-        self.change_tables(|db, _| {
-            if db.execute("DELETE FROM views WHERE name = $1", &values![name])? > 0 && !replace {
-                return Err(taken(name).with_hint("Drop it first, or use CREATE OR REPLACE."));
-            }
-            let row = values![name, owner, definition, query, schema, reads];
-            db.execute("INSERT INTO views VALUES ($1, $2, $3, $4, $5, $6)", &row)?;
-            db.advance(VERSION, 1).map(drop)
-        })
+        self.edit([Edit::CreateView { view: view.clone(), replace }])
     }
 
     /// For a view that an earlier version made. Does nothing if it has changed since it was read.
     pub fn record_reads(&self, view: &View, reads: &Reads) -> Result<()> {
         let (before, reads) = (encode_reads(&view.reads)?, encode_reads(reads)?);
-        self.change_tables(|db, _| {
+        self.write_stamped(|db| {
             let update =
                 "UPDATE views SET reads = $1 WHERE name = $2 AND query = $3 AND reads = $4";
             db.execute(update, &values![reads, view.name, view.query, before])?;
@@ -85,33 +78,33 @@ impl Catalog {
 
     /// Drops all of the views or none. A missing one is an error, unless `if_exists`.
     pub fn drop_views(&self, names: &[String], if_exists: bool) -> Result<()> {
-        self.change_tables(|db, _| {
-            for name in BTreeSet::from_iter(names) {
-                let dropped = db.execute("DELETE FROM views WHERE name = $1", &values![name])?;
-                if dropped == 0 && !if_exists {
-                    let message = format!("view \"{name}\" does not exist");
-                    return Err(Error::new(SqlState::UNDEFINED_TABLE, message));
-                }
-                if dropped > 0 {
-                    crate::users::forget_grants(db, name)?;
-                }
-            }
-            db.advance(VERSION, 1).map(drop)
-        })
+        self.refresh()?;
+        let (names, views) = (BTreeSet::from_iter(names).into_iter(), self.views()?);
+        let names = names.filter(|name| !if_exists || views.contains_key(*name));
+        self.edit(names.map(|name| Edit::DropView { name: name.clone(), if_exists }))
     }
 }
 
-/// Fails if a table and a view have one name.
-pub(crate) fn check_names(db: &Transaction) -> Result<()> {
-    let sql = "SELECT views.name FROM views JOIN tables ON tables.name = views.name";
-    let shared: Vec<String> = db.map(sql, &[], |row| row.get(0))?;
-    shared.first().map_or(Ok(()), |name| Err(taken(name)))
+/// Turns the rows of the views `before` into those of the views `after`.
+pub(crate) fn save(db: &Transaction, before: &Arc<Views>, after: &Arc<Views>) -> Result<()> {
+    if Arc::ptr_eq(before, after) {
+        return Ok(());
+    }
+    let gone = before.values().filter(|view| after.get(&view.name) != Some(view));
+    db.execute_each("DELETE FROM views WHERE name = $1", gone.map(|view| values![view.name]))?;
+    for view in after.values().filter(|view| before.get(&view.name) != Some(view)) {
+        let View { name, owner, definition, query, schema, reads } = view;
+        let row =
+            values![name, owner, definition, query, encode_schema(schema)?, encode_reads(reads)?];
+        db.execute("INSERT INTO views VALUES ($1, $2, $3, $4, $5, $6)", &row)?;
+    }
+    db.advance(VERSION, 1).map(drop)
 }
 
 fn encode_reads(reads: &Reads) -> Result<String> {
     serde_json::to_string(reads).map_err(Error::internal)
 }
 
-fn taken(name: &str) -> Error {
+pub(crate) fn taken(name: &str) -> Error {
     Error::new(SqlState::DUPLICATE_TABLE, format!("relation \"{name}\" already exists"))
 }

@@ -16,6 +16,7 @@ mod metadata;
 mod options;
 mod pages;
 mod parameters;
+mod pass;
 mod prepared;
 mod results;
 mod service;

@@ -49,7 +49,7 @@ async fn analyze(engine: &Arc<Engine>, table: &str) -> Result<()> {
     let settings = vec![("application_name".to_owned(), NAME.to_owned())];
     let mut session = Session::new(engine.clone(), Identity::trusted(NAME), settings)?;
     for statement in session.parse(&format!("ANALYZE {}", quote_identifier(table))).await? {
-        session.execute(&statement, Vec::new()).await?;
+        session.execute(&statement, Vec::new(), true).await?;
     }
     Ok(())
 }

@@ -1,7 +1,6 @@
 //! A client's session, whatever its protocol: its variables, its cursors, and running statements.
 //!
-//! A change to a table takes effect at once, each query sees the tables as they are when it starts,
-//! and an error leaves a [`transaction`] usable.
+//! Each query sees what had committed when it started, and the changes of its own [`transaction`].
 
 mod access;
 mod activity;
@@ -44,7 +43,7 @@ use std::sync::Arc;
 
 use arrow::datatypes::{DataType, SchemaRef};
 use parking_lot::Mutex;
-use pivotwell_protocol::{Identity, Result, SqlState};
+use pivotwell_protocol::{Error, Identity, Result, SqlState};
 
 pub use activity::{Activity, SESSION_BITS, SessionRow, Signal, pid_prefix};
 pub use answer::Answer;
@@ -65,8 +64,10 @@ pub use resume::{TIME_TO_RETURN, adopt, orphaned, remind};
 use statement::Command;
 pub use statement::Statement;
 use transaction::Transaction;
+pub use transaction::{Remains, lost_transaction};
 use variables::Variables;
 pub use variables::is_variable;
+use writes::Unrecorded;
 
 use crate::memory::Meter;
 
@@ -84,6 +85,12 @@ pub struct Session {
     /// What `RESET` goes back to.
     at_startup: Variables,
     transaction: Option<Transaction>,
+    /// The write at hand has made its files, and its row in the history waits for its end.
+    unrecorded: Option<Unrecorded>,
+    /// The last statement ended with a commit whose outcome is unknown.
+    commit_is_in_doubt: bool,
+    /// What the client has lost with its last session, until it has been told.
+    loss: Option<Error>,
     cursors: HashMap<String, Cursor>,
     /// Its client follows a query to another coordinator.
     resumable: bool,
@@ -146,6 +153,9 @@ impl Session {
             variables,
             at_startup,
             transaction,
+            unrecorded: None,
+            commit_is_in_doubt: false,
+            loss: None,
             cursors,
             resumable,
             prepared,
@@ -194,10 +204,6 @@ impl Session {
         self.interrupt.end();
     }
 
-    pub fn in_transaction(&self) -> bool {
-        self.transaction.is_some()
-    }
-
     pub fn reported_variables(&self) -> impl Iterator<Item = (&'static str, String)> {
         self.variables.reported()
     }
@@ -224,6 +230,7 @@ impl Session {
         declared: Vec<Option<DataType>>,
     ) -> Result<Description> {
         self.activity.note_statement(&statement.text);
+        self.check_usable(Some(statement))?;
         self.await_catalog(statement).await?;
         let (parameters, schema) = if statement.place().is_some() {
             let (parameters, schema) = self.describe_query(statement, declared).await?;
@@ -249,27 +256,27 @@ impl Session {
         Ok(Description { parameters, columns: columns.filter(|_| statement.has_rows()) })
     }
 
+    /// If it `is_last` in the client's text, pipeline or call, an implicit transaction commits with
+    /// it. If it has rows, that is for [`Self::conclude`] to do after them.
     pub async fn execute(
         &mut self,
         statement: &Statement,
         parameters: Vec<Parameter>,
+        is_last: bool,
     ) -> Result<Outcome> {
-        self.assignments = Arc::default();
         self.activity.note_statement(&statement.text);
-        let mut outcome = self.run(statement, parameters).await.map_err(|it| statement.locate(it));
-        if outcome.is_ok() && !statement.command.is_for_everyone() {
-            outcome = self.engine.storage.witness_changes().await.and(outcome);
-        }
+        let mut outcome = self.run_and_commit(statement, parameters, is_last).await;
         self.has_effects |= match &outcome {
-            Ok(_) => !statement.command.is_for_everyone(),
+            Ok(_) => statement.command.acts_at_once(),
             Err(error) => error.state == SqlState::TRANSACTION_RESOLUTION_UNKNOWN,
         };
-        if outcome.is_ok() {
-            self.note_success(&statement.command);
+        match &mut outcome {
+            Ok(Outcome::Rows(answer)) => answer.tie_to(self.origin()),
+            Ok(Outcome::Done(_)) => {}
+            Err(_) => self.fail().await,
         }
-        let outcome = outcome.and_then(|outcome| self.apply_assignments().map(|()| outcome));
         self.activity.note_session(self.variables.application_name(), self.in_transaction());
-        outcome
+        outcome.map_err(|error| statement.locate(error))
     }
 
     /// Whether any statement since the last call may have changed a table, a user or a file.
@@ -281,7 +288,7 @@ impl Session {
         self.await_catalog(statement).await?;
         self.identity = self.authorize(statement).await?;
         self.engine.logins.latest().inspect(|users| self.engine.quotas.catch_up(users));
-        self.enter(&statement.command).await?;
+        self.enter(statement).await?;
         let done = |tag: &str, releases| Ok(Outcome::Done(Done { tag: tag.into(), releases }));
         let tag = match statement.command.clone() {
             Command::Query(_) => {
@@ -318,7 +325,8 @@ impl Session {
             Command::Declare { name, hold, .. } => {
                 self.check_declare(&name, hold)?;
                 let _charge = self.charge_cursor(name.len())?;
-                let answer = self.query(statement, &statement.text, parameters).await?;
+                let mut answer = self.query(statement, &statement.text, parameters).await?;
+                answer.tie_to(self.origin());
                 self.cursors.insert(name, Cursor { answer, outlives_transaction: hold, _charge });
                 "DECLARE CURSOR"
             }
@@ -330,7 +338,7 @@ impl Session {
             Command::Upkeep(upkeep) => self.upkeep(upkeep).await?,
             Command::Define => self.define(statement).await?,
             Command::Analyze => self.analyze(statement).await?,
-            Command::Set { name, value, local } => self.set(&name, value, local)?,
+            Command::Set { name, value, local } => self.set_by_statement(&name, value, local)?,
             Command::Users(command) => self.change_users(command).await?,
             Command::ResetAll => self.reset_all(),
             Command::Transaction(control) => {

@@ -10,6 +10,7 @@
 //! Every coordinator reconciles the disks that join it, and says in the catalog what it is reading
 //! and writing. The one that has the lease also copies and deletes.
 
+mod committing;
 mod locating;
 mod reading;
 mod roster;
@@ -35,7 +36,7 @@ use self::reading::Listings;
 use self::roster::{Member, Roster};
 use self::witnesses::Witnesses;
 use self::writing::Unlisted;
-pub use self::writing::lost_file;
+pub use self::writing::{Write, lost_file};
 use crate::blocking::blocking;
 use crate::driver::Driver;
 

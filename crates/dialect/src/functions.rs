@@ -5,6 +5,7 @@ mod arguments;
 mod arrays;
 mod bytes;
 mod casts;
+mod clock;
 mod constraints;
 mod conversion;
 mod decimal;
@@ -46,6 +47,7 @@ pub use self::casts::{
     NARROW, TO_NUMBER, TO_NUMERIC, TRY_NUMBER, as_cast, float_digits, numeric_type, read_decimal,
     to_number,
 };
+pub use self::clock::{STATEMENT_TIMESTAMP, instant};
 pub use self::constraints::{CHECK_UNIQUE, FIT_LENGTH};
 pub use self::conversion::{TO_TEXT, float_text, prints_differently};
 pub use self::decimal::{Computed, Decimal, Fault, MOST_DIGITS, QUOTIENT_SCALE, UNCONSTRAINED};
@@ -77,7 +79,11 @@ pub fn all() -> Vec<Arc<ScalarUDF>> {
     let all = all.chain(sorting::ALL).chain(casts::ALL).chain(constraints::ALL);
     let all = all.chain(arrays::ALL).chain(bytes::ALL).chain(order::ALL).chain(printing::ALL);
     let all = all.chain(regex::ALL).chain(strings::ALL).chain([&UNTYPED, &TO_CHARACTER]);
-    all.map(|function| Arc::clone(function)).chain(time::all()).chain(math::all()).collect()
+    all.map(|function| Arc::clone(function))
+        .chain(time::all())
+        .chain(clock::all())
+        .chain(math::all())
+        .collect()
 }
 
 /// The operator that a function of two arguments stands for, if it is checked arithmetic.

@@ -47,7 +47,7 @@ pub use functions::{
     float_text, is_row, operator_of, padded, padded_width, print, quote_name, read_bytea,
 };
 pub use limits::check_length;
-pub use local_time::{in_time_zone, set_time_zone};
+pub use local_time::{in_time_zone, set_time_zone, set_transaction_time};
 pub use names::{column_names, folded, of_item as item_name, quote_identifier};
 pub use optimize::optimize;
 pub use parse::{parse, tokenize};

@@ -11,6 +11,7 @@ mod bounds;
 
 use std::sync::Arc;
 
+use chrono::{DateTime, Utc};
 use datafusion::arrow::datatypes::{DataType, TimeUnit};
 use datafusion::common::tree_node::Transformed;
 use datafusion::common::{DFSchema, Result, ScalarValue};
@@ -26,6 +27,7 @@ use crate::error::raise;
 use crate::functions::time::{
     CAST_TIME, Overload, TRY_CAST_TIME, cast_time, interval_of, is_overloaded, zone_argument,
 };
+use crate::functions::{STATEMENT_TIMESTAMP, instant};
 use crate::to_error;
 
 /// The functions that show an instant in the zone of its type.
@@ -34,6 +36,15 @@ const PRINTING: [&str; 5] = ["to_text", "print", "array_text", "to_char", "to_lo
 /// Plans that are optimized with this state are in this zone. Others are in UTC.
 pub fn set_time_zone(state: &mut SessionState, zone: Zone) {
     state.config_mut().set_extension(Arc::new(zone));
+}
+
+/// `now()` is this in plans that are optimized with this state. In others it is when that is done.
+pub fn set_transaction_time(state: &mut SessionState, began: DateTime<Utc>) {
+    state.config_mut().set_extension(Arc::new(began));
+}
+
+pub(crate) fn now_of(state: &SessionState) -> DateTime<Utc> {
+    state.config().get_extension().map_or_else(Utc::now, Arc::unwrap_or_clone)
 }
 
 pub(crate) fn zone_of(state: &SessionState) -> Zone {
@@ -94,6 +105,7 @@ pub(crate) struct LocalTime {
     pub zone: Zone,
     /// The instant of `now()`.
     pub now: i64,
+    pub statement_began: i64,
 }
 
 impl LocalTime {
@@ -103,6 +115,9 @@ impl LocalTime {
             Expr::Cast(node) => self.cast(&mut node.expr, node.field.data_type(), false, schema)?,
             Expr::TryCast(node) => {
                 self.cast(&mut node.expr, node.field.data_type(), true, schema)?
+            }
+            Expr::ScalarFunction(call) if call.name() == STATEMENT_TIMESTAMP => {
+                Some(Expr::Literal(instant(self.statement_began), None))
             }
             _ if self.zone.is_utc() => None,
             Expr::ScalarFunction(call) if is_overloaded(&call.func) => {

@@ -25,9 +25,14 @@ pub struct Simplifier {
 }
 
 impl Simplifier {
-    pub fn new(options: Arc<ConfigOptions>, zone: Zone) -> Self {
-        let now = chrono::SubsecRound::trunc_subsecs(Utc::now(), 6);
-        Self { options, now, local: LocalTime { zone, now: now.timestamp_micros() } }
+    pub fn new(options: Arc<ConfigOptions>, zone: Zone, now: DateTime<Utc>) -> Self {
+        let now = chrono::SubsecRound::trunc_subsecs(now, 6);
+        let statement_began = Utc::now().timestamp_micros();
+        Self {
+            options,
+            now,
+            local: LocalTime { zone, now: now.timestamp_micros(), statement_began },
+        }
     }
 
     #[recursive::recursive]

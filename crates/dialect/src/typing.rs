@@ -46,7 +46,7 @@ pub fn resolve(plan: LogicalPlan, simplifier: &Simplifier) -> Result<LogicalPlan
 /// The final type of an expression that reads no column and no subquery.
 pub fn type_of_constant(constant: Expr) -> Result<DataType> {
     let (simplifier, schema) = (
-        Simplifier::new(Arc::default(), pivotwell_calendar::Zone::UTC),
+        Simplifier::new(Arc::default(), pivotwell_calendar::Zone::UTC, chrono::Utc::now()),
         Arc::new(DFSchema::empty()),
     );
     let mut typing = Typing { scopes: vec![], subqueries: 0, simplifier: &simplifier };

@@ -147,13 +147,13 @@ struct SystemTable {
 }
 
 impl SystemTable {
-    /// Of the history, only the first page that passes `filter`.
+    /// Of the history, only the first page that passes `filter`. `tables` may be a transaction's.
     async fn read(
         &self,
+        tables: Tables,
         filter: QueryFilter,
         reader: Option<Arc<Identity>>,
     ) -> Result<Vec<RecordBatch>> {
-        let tables = self.tables.upgrade()?;
         let (catalog, live) = (tables.catalog().clone(), Arc::clone(&self.live));
         let reader = || reader.ok_or_else(|| Error::internal("a system table has no reader"));
         let narrowed = |reader: Arc<Identity>| {

@@ -47,7 +47,7 @@ use datafusion::execution::{SessionState, SessionStateBuilder, TaskContext};
 use datafusion::sql::parser::Statement;
 use futures::future::try_join_all;
 use parking_lot::Mutex;
-use pivotwell_catalog::{Catalog, Table};
+use pivotwell_catalog::{Catalog, Scope, Table};
 pub use pivotwell_catalog::{ColumnStatistics, Statistics};
 use pivotwell_dialect::{CATALOG, SCHEMA};
 use pivotwell_operators::storage::Tails;
@@ -77,18 +77,19 @@ pub struct Tables(Arc<Shared>);
 
 pub(crate) struct WeakTables(Weak<Shared>);
 
+#[derive(Clone)]
 struct Shared {
     catalog: Catalog,
-    base: SessionState,
+    base: Arc<SessionState>,
     /// For decoding expressions that must call nothing.
     no_functions: Arc<TaskContext>,
     places: Arc<Places>,
     growth: Arc<growth::Growth>,
     other_schemas: Schemas,
-    stored: OnceLock<Arc<dyn StoredFiles>>,
-    notes: health::Notes,
+    stored: Arc<OnceLock<Arc<dyn StoredFiles>>>,
+    notes: Arc<health::Notes>,
     /// By the table's id.
-    remembered: Mutex<HashMap<i64, Arc<Remembered>>>,
+    remembered: Arc<Mutex<HashMap<i64, Arc<Remembered>>>>,
 }
 
 impl Tables {
@@ -101,14 +102,21 @@ impl Tables {
         Ok(Self(Arc::new(Shared {
             growth: Arc::new(growth::Growth::new(catalog.clone())),
             catalog,
-            base,
+            base: Arc::new(base),
             no_functions: Arc::default(),
             places,
             other_schemas,
-            stored: OnceLock::new(),
-            notes: health::Notes::default(),
-            remembered: Mutex::default(),
+            stored: Arc::default(),
+            notes: Arc::default(),
+            remembered: Arc::default(),
         })))
+    }
+
+    /// The tables as a new transaction sees and changes them.
+    pub fn begin(&self, scope: Scope) -> Self {
+        let catalog = self.0.catalog.begin(scope);
+        let growth = Arc::new(self.0.growth.within(catalog.clone()));
+        Self(Arc::new(Shared { catalog, growth, ..Shared::clone(&self.0) }))
     }
 
     pub fn catalog(&self) -> &Catalog {
@@ -126,14 +134,14 @@ impl Tables {
 
     /// A live view of all schemas. Its users' tables can be described, and not read.
     pub fn catalog_list(&self) -> Arc<dyn CatalogProviderList> {
-        Arc::clone(self.0.base.catalog_list())
+        Namespace::list(&self.0.catalog, &self.0.other_schemas, HashMap::new())
     }
 
     /// The state in which to plan `statement` for one run. Running it again takes a new one.
     pub async fn state_for(&self, statement: &Statement) -> Result<SessionState> {
         let pinned = self.pin_named(&names_in(&self.0.base, statement)?).await?;
         let pinned = pinned.into_iter().map(|it| (it.name().to_owned(), Arc::new(it))).collect();
-        let mut state = self.0.base.clone();
+        let mut state = SessionState::clone(&self.0.base);
         state.register_catalog_list(Namespace::list(
             &self.0.catalog,
             &self.0.other_schemas,
@@ -172,10 +180,9 @@ impl Tables {
         if table.definition.schema == schema {
             return Ok(table);
         }
-        let mut revised = Table::clone(&table);
-        revised.statistics = crate::statistics::for_columns(&table, &schema);
-        revised.definition.schema = schema;
-        self.off_the_runtime(move |shared| match shared.catalog.revise_columns(&table, &revised) {
+        let revised = growth::with_columns(&table, schema.clone());
+        let revise = move |now: &Table| growth::with_columns(now, schema.clone());
+        self.off_the_runtime(move |shared| match shared.catalog.revise_columns(&table, revise) {
             Err(error) if error.state != SqlState::SERIALIZATION_FAILURE => Err(error),
             _ => Ok(Arc::new(revised)),
         })
@@ -185,7 +192,7 @@ impl Tables {
     pub(crate) async fn count_files(&self, table: Arc<Table>) -> Result<Option<FileCounts>> {
         if table.definition.is_stored() {
             let tables = self.clone();
-            return self.off_the_runtime(move |_| tables.stored()?.count(&table).map(Some)).await;
+            return self.off_the_runtime(move |_| tables.count_stored(&table).map(Some)).await;
         }
         let files = self.count_external_files(table).await?;
         Ok(files.map(|files| FileCounts { files, ..FileCounts::default() }))

@@ -2,13 +2,12 @@
 
 use std::sync::Arc;
 
-use pivotwell_protocol::{
-    DiskId, EpochId, Error, FileId, Result, SqlState, Stamp, Tenure, WrittenFile,
-};
+use pivotwell_protocol::{DiskId, EpochId, Error, FileId, Result, SqlState, Stamp, WrittenFile};
 
-use super::{Checked, Description, Layout, REVISION, disks, encode};
+use super::{Description, Layout, REVISION, encode};
+use crate::contents::{Edit, Written, conflict};
 use crate::database::repeated;
-use crate::{Catalog, Durability, Statistics, Table, TableDefinition, Transaction, tables, values};
+use crate::{Catalog, Durability, Statistics, Table, TableDefinition, Transaction, values};
 
 /// What a write does with its files.
 pub enum Change {
@@ -18,11 +17,6 @@ pub enum Change {
         replace: bool,
     },
     Append(Arc<Table>),
-    /// Their keys were checked against the table as of `revision`, or later.
-    AppendChecked {
-        table: Arc<Table>,
-        revision: u64,
-    },
     /// The files have the rows of `merged`, and take their place.
     Merge {
         table: Arc<Table>,
@@ -38,69 +32,53 @@ pub struct Relisting {
     pub holders: Vec<DiskId>,
 }
 
-pub fn concurrent_append() -> Error {
-    Error::new(
-        SqlState::SERIALIZATION_FAILURE,
-        "another write added rows while the keys were checked",
-    )
-    .with_hint("Nothing has changed. Run the statement again.")
-}
-
 impl Change {
     pub fn definition(&self) -> &TableDefinition {
         match self {
             Self::Create { definition, .. } => definition,
-            Self::Append(table) | Self::AppendChecked { table, .. } | Self::Merge { table, .. } => {
-                &table.definition
-            }
+            Self::Append(table) | Self::Merge { table, .. } => &table.definition,
         }
     }
 }
 
 impl Catalog {
-    /// Makes all of `files` part of the table, or none. `grown` gives its statistics with them.
-    pub fn commit_write(
+    /// Makes all of `files` part of the table, once the transaction commits. `grown` gives its
+    /// statistics with them. The write has `read` these tables, as of `revision` or later.
+    pub fn write(
         &self,
-        checked: Checked,
-        tenure: Tenure,
-        change: &Change,
-        files: &[WrittenFile],
-        grown: impl Fn(&Statistics) -> Statistics,
-    ) -> Result<Stamp> {
-        self.change_tables(|db, version| {
-            let stamp = stamp(db, checked.write.epoch)?;
-            disks::check(db, checked, files)?;
-            crate::recorder::finish_write(db, tenure)?;
-            let table = match change {
-                Change::Create { definition, layout, replace } => {
-                    let statistics = grown(&Statistics::default());
-                    let id = tables::insert(db, version, definition, &statistics, *replace)?;
-                    let rules = encode(&(&layout.rules, &layout.constraints))?;
-                    db.execute(
-                        "INSERT INTO stored_tables (id, name, copies, rules, changed, purged)
-                         VALUES ($1, $2, $3, $4, 0, 0)",
-                        &values![id, definition.name, layout.copies, rules],
-                    )?;
-                    id
-                }
-                Change::Append(table) | Change::AppendChecked { table, .. } => {
-                    let grow =
-                        |now: &Table| Table { statistics: grown(&now.statistics), ..now.clone() };
-                    tables::update(db, version, table, grow).map(|()| table.id)?
-                }
-                Change::Merge { table, merged } => {
-                    replace(db, stamp.revision, merged).map(|()| table.id)?
-                }
-            };
-            if let Change::AppendChecked { revision, .. } = change {
-                let sql = "UPDATE stored_tables SET appended = $1 WHERE id = $2 AND appended <= $3";
-                if db.execute(sql, &values![stamp.revision, table, revision])? == 0 {
-                    return Err(concurrent_append());
-                }
+        change: Change,
+        files: Vec<Arc<WrittenFile>>,
+        grown: impl Fn(&Statistics) -> Statistics + Send + Sync + 'static,
+        (read, revision): (Vec<Arc<Table>>, u64),
+    ) -> Result<()> {
+        let mut edits =
+            Vec::from_iter(read.into_iter().map(|table| Edit::Read { table, revision }));
+        let table = match change {
+            Change::Create { definition, layout, replace } => {
+                let table = self.new_table(definition, Statistics::default())?;
+                edits.push(Edit::CreateTable {
+                    table: table.clone(),
+                    layout: Some(layout),
+                    replace,
+                });
+                table
             }
-            add(db, table, stamp.revision, files)?;
-            touch(db, [table], stamp.revision).map(|()| stamp)
-        })
+            Change::Append(table) => {
+                let has_keys =
+                    self.layout(&table)?.is_some_and(|it| !it.constraints.keys.is_empty());
+                if has_keys && !files.is_empty() {
+                    edits.push(Edit::KeysChecked { table: table.clone(), revision });
+                }
+                table
+            }
+            Change::Merge { table, merged } => {
+                return self.edit([Edit::Merge { table: table.id, files, merged }]);
+            }
+        };
+        let grow =
+            move |now: &Table| Ok(Table { statistics: grown(&now.statistics), ..now.clone() });
+        edits.push(Edit::Append { table, files, grow: Box::new(grow) });
+        self.edit(edits)
     }
 
     pub fn relist(&self, relistings: &[Relisting]) -> Result<()> {
@@ -132,7 +110,7 @@ impl Catalog {
 }
 
 /// Raises the revision for a change to what tables hold. An epoch that was given up cannot.
-pub(super) fn stamp(db: &Transaction, epoch: EpochId) -> Result<Stamp> {
+pub(crate) fn stamp(db: &Transaction, epoch: EpochId) -> Result<Stamp> {
     let revision = db.advance(REVISION, 1)?;
     let sql = "UPDATE epochs SET committed = $1 WHERE id = $2 AND closed = 0";
     if db.execute(sql, &values![revision, epoch.0 as i64])? == 0 {
@@ -141,6 +119,41 @@ pub(super) fn stamp(db: &Transaction, epoch: EpochId) -> Result<Stamp> {
             .with_hint("Nothing has changed. Run the statement again."));
     }
     Ok(Stamp { revision, epoch })
+}
+
+/// Fails if rows were added to the table after `revision`.
+pub(crate) fn check_no_rows_since(
+    db: &Transaction,
+    table: i64,
+    name: &str,
+    revision: u64,
+) -> Result<()> {
+    let sql = "SELECT id FROM stored_tables WHERE id = $1 AND appended > $2";
+    db.value::<i64>(sql, &values![table, revision])?.map_or(Ok(()), |_| Err(conflict(name)))
+}
+
+/// `files` are those of `written`, with the holders that they have now.
+pub(crate) fn save_written(
+    db: &Transaction,
+    revision: u64,
+    table: i64,
+    written: &Written,
+    files: &[WrittenFile],
+) -> Result<()> {
+    if let Some(layout) = &written.layout {
+        db.execute(
+            "INSERT INTO stored_tables (id, name, copies, rules, changed, purged)
+             SELECT id, name, $2, $3, 0, 0 FROM tables WHERE id = $1",
+            &values![table, layout.copies, encode(&(&layout.rules, &layout.constraints))?],
+        )?;
+    }
+    replace(db, revision, &written.merged)?;
+    add(db, table, revision, files)?;
+    if !written.adds_rows {
+        return touch(db, [table], revision);
+    }
+    let sql = "UPDATE stored_tables SET changed = $1, appended = $1 WHERE id = $2";
+    db.execute(sql, &values![revision, table]).map(drop)
 }
 
 pub(super) fn mark_dropped(db: &Transaction, revision: u64) -> Result<()> {

@@ -4,7 +4,7 @@
 //! here before any coordinator shows it as `active` or `retired`, or says that no file is short of
 //! copies. A commit fails if that has happened to one of its holders since it looked.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use pivotwell_protocol::{DiskId, Error, Holder, Result, SqlState, WriteId, WrittenFile};
@@ -26,16 +26,27 @@ pub fn disks_changed() -> Error {
 }
 
 /// For the transaction that commits `files`, before it adds them. It takes them over from the
-/// write's own manifest.
-pub(crate) fn check(db: &Transaction, checked: Checked, files: &[WrittenFile]) -> Result<()> {
-    let sql = "SELECT id FROM disks WHERE retiring = 0 AND changed <= $1";
-    let steady = db.map(sql, &values![checked.revision], |row| row.get::<i64>(0))?;
-    let steady: BTreeSet<_> = steady.into_iter().map(|id| DiskId(id as u64)).collect();
-    let stored = files.iter().filter_map(|written| written.file.stored.as_ref());
-    match stored.flat_map(|it| &it.holders).all(|holder| steady.contains(&holder.disk)) {
-        true => release(db, checked.write),
-        false => Err(disks_changed()),
+/// `writes`' own manifests.
+pub(crate) fn check<'a>(
+    db: &Transaction,
+    writes: &[Checked],
+    files: impl Iterator<Item = &'a WrittenFile>,
+) -> Result<()> {
+    if writes.is_empty() {
+        return Ok(());
     }
+    let sql = "SELECT id, changed FROM disks WHERE retiring = 0";
+    let changed = db.map(sql, &[], |row| Ok((DiskId(row.get::<i64>(0)? as u64), row.get(1)?)))?;
+    let changed: BTreeMap<_, u64> = changed.into_iter().collect();
+    let checked: BTreeMap<_, _> = writes.iter().map(|it| (it.write, it.revision)).collect();
+    for stored in files.filter_map(|written| written.file.stored.as_ref()) {
+        let since = checked.get(&stored.id.write);
+        let is_steady = |disk| changed.get(disk).is_some_and(|at| Some(at) <= since);
+        if !stored.holders.iter().all(|holder| is_steady(&holder.disk)) {
+            return Err(disks_changed());
+        }
+    }
+    release(db, writes.iter().map(|it| it.write))
 }
 
 impl Catalog {

@@ -79,14 +79,14 @@ impl Catalog {
 
     /// Forgets the files of a write that has ended without a commit.
     pub fn release(&self, write: WriteId) -> Result<()> {
-        self.revise(|db, _| release(db, write))
+        self.revise(|db, _| release(db, [write]))
     }
 }
 
-pub(super) fn release(db: &Transaction, write: WriteId) -> Result<()> {
-    let id = values![manifest_id(write)];
-    if db.execute("DELETE FROM stored_tables WHERE id = $1", &id)? > 0 {
-        db.execute("DELETE FROM stored_files WHERE table_id = $1", &id)?;
+pub(super) fn release(db: &Transaction, writes: impl IntoIterator<Item = WriteId>) -> Result<()> {
+    let ids = Vec::from_iter(writes.into_iter().map(|write| values![manifest_id(write)]));
+    if db.execute_each("DELETE FROM stored_tables WHERE id = $1", &ids)? > 0 {
+        db.execute_each("DELETE FROM stored_files WHERE table_id = $1", &ids)?;
     }
     Ok(())
 }

@@ -5,13 +5,13 @@ use pivotwell_protocol::{EpochId, File, SqlState, Stored, WriteId, WrittenFile};
 
 use super::*;
 use crate::testing::on_each_backend;
-use crate::{TableDefinition, back_up, restore};
+use crate::{Commit, Scope, TableDefinition, back_up, restore};
 
 const EPOCH: EpochId = EpochId(u64::MAX);
 const WRITE: WriteId = WriteId { epoch: EPOCH, number: 7 };
 
 fn id(part: u64) -> FileId {
-    FileId { part, ..FileId::default() }
+    FileId { write: WRITE, part }
 }
 
 fn written(parts: &[u64]) -> Vec<WrittenFile> {
@@ -34,8 +34,12 @@ fn commit(catalog: &Catalog, change: Change, parts: &[u64]) -> Result<()> {
 }
 
 fn commit_as(catalog: &Catalog, checked: Checked, change: Change, parts: &[u64]) -> Result<()> {
-    let tenure = catalog.begin_query("", "", "")?;
-    catalog.commit_write(checked, tenure, &change, &written(parts), Clone::clone).map(drop)
+    let (files, catalog) = (written(parts), catalog.begin(Scope::Statement));
+    let tenure = Some(catalog.begin_query("", "", "")?);
+    let shared = files.iter().cloned().map(Arc::new).collect();
+    catalog.write(change, shared, Clone::clone, Default::default())?;
+    let files = catalog.written().into_keys().map(|table| (table, files.clone())).collect();
+    catalog.commit(&Commit { writes: vec![checked], tenure, files }).map(drop)
 }
 
 /// A catalog with the table `t`, of the files 1 and 2.

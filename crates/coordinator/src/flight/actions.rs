@@ -19,7 +19,7 @@ use super::guest::Guest;
 use super::options;
 use super::prepared::Prepared;
 use super::service::Service;
-use crate::session::remind;
+use crate::session::{Session, remind};
 
 pub const ACTIONS: [(&str, &str); 12] = [
     ("CreatePreparedStatement", "Prepares a statement. Its parameters are $1, $2, or ?."),
@@ -30,7 +30,7 @@ pub const ACTIONS: [(&str, &str); 12] = [
     ("CancelQuery", "Cancels a query, for older clients."),
     ("SetSessionOptions", "Sets or resets variables."),
     ("GetSessionOptions", "Lists the variables."),
-    ("CloseSession", "Runs DISCARD ALL."),
+    ("CloseSession", "Runs ROLLBACK and DISCARD ALL."),
     (INTERRUPT, "Cancels this connection's latest statement."),
     (PROGRESS, "Tells how far this connection's latest statement is, and its pivots."),
     (REMIND, "Has a ticket's answer wait longer for its reader."),
@@ -42,16 +42,21 @@ impl Service {
         Ok(Some(match &*r#type {
             "CreatePreparedStatement" => {
                 let request: ActionCreatePreparedStatementRequest = unpack(body)?;
-                pack(&Prepared::new(&request.query).created(guest).await?)
+                guest.check_transaction(request.transaction_id.as_deref())?;
+                pack(&guest.failing(Prepared::new(&request.query).created(guest).await).await?)
             }
             "ClosePreparedStatement" => return Ok(None),
             "BeginTransaction" => {
                 run(guest, "BEGIN").await?;
-                pack(&ActionBeginTransactionResult { transaction_id: "this session's".into() })
+                guest.with_session(Session::let_reads_outlive_errors).await;
+                pack(&ActionBeginTransactionResult {
+                    transaction_id: guest.transaction_id().into(),
+                })
             }
             "EndTransaction" => {
                 let request: ActionEndTransactionRequest = unpack(body)?;
                 let commit = request.action() == EndTransaction::Commit;
+                guest.check_transaction(commit.then_some(&request.transaction_id))?;
                 return run(guest, if commit { "COMMIT" } else { "ROLLBACK" }).await.map(|()| None);
             }
             "CancelFlightInfo" => {
@@ -71,7 +76,9 @@ impl Service {
             }
             "GetSessionOptions" => guest.with_session(options::get).await.encode_to_vec(),
             "CloseSession" => {
-                run(guest, "COMMIT; DISCARD ALL").await?;
+                // The first may only tell of what an earlier session has lost.
+                let _ = run(guest, "ROLLBACK").await;
+                run(guest, "DISCARD ALL").await?;
                 options::closed().encode_to_vec()
             }
             INTERRUPT => {
@@ -106,7 +113,7 @@ impl Service {
 }
 
 async fn run(guest: &Arc<Guest>, sql: &str) -> Result<()> {
-    guest.update(sql.into(), Vec::new()).await.map(drop)
+    guest.update(sql.into(), vec![Vec::new()]).await.map(drop)
 }
 
 fn unpack<M: ProstMessageExt>(body: Bytes) -> Result<M> {

@@ -34,6 +34,10 @@ pub const REMIND: &str = "pivotwell.Remind";
 
 /// Names a client that needs no password, since there are no users.
 pub const USER_HEADER: &str = "user";
+/// A pass is a token, this, and what it carries of the session.
+pub const BETWEEN_TOKEN_AND_SESSION: char = '~';
+/// Has that last part, for a client that must log in again.
+pub const SESSION_HEADER: &str = "pivotwell-session";
 
 const ERROR_TRAILER: &str = "pivotwell-error-bin";
 /// Clients refuse trailers of more than 8 KiB, and a status may triple each byte.

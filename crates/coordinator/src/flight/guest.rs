@@ -4,18 +4,26 @@
 //! each statement has an [`Interrupt`] of its own.
 
 use std::collections::{HashMap, HashSet};
+use std::ops::{Deref, DerefMut};
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use pivotwell_protocol::{Error, Identity, QueryId, Result, Rows};
+use pivotwell_protocol::{Error, Identity, QueryId, Result, Rows, SqlState};
+use pivotwell_sql::tables::Tables;
 use tokio::sync::OwnedMutexGuard;
 
 use super::Server;
 use super::contract::{Progress, malformed};
+use super::pass::Carried;
 use super::results::Delivery;
 use crate::door::Seat;
 use crate::memory::Meter;
-use crate::session::{Activity, Done, Interrupt, LatestQuery, Outcome, Parameter, Session};
+use crate::session::{
+    Activity, Done, Interrupt, LatestQuery, Outcome, Parameter, Session, lost_transaction,
+};
+
+/// So much of an answer is read before the changes that came with it commit.
+const READ_BEFORE_COMMIT_BYTES: usize = 16 << 20;
 
 pub struct Guest {
     /// As it was at the login.
@@ -26,7 +34,10 @@ pub struct Guest {
     session: Arc<tokio::sync::Mutex<Session>>,
     /// What other calls ask of the session while a statement holds it.
     latest: Mutex<(Interrupt, LatestQuery)>,
-    settings: Mutex<Vec<(String, String)>>,
+    /// Names its transactions to clients, and so tells them from those of a session that is gone.
+    id: u64,
+    /// As the last call left them.
+    left: Mutex<(Carried, Tables)>,
     /// The value that each variable last had in a header.
     headers: Mutex<HashMap<String, String>>,
     /// The tokens that have been found good on this connection.
@@ -34,22 +45,47 @@ pub struct Guest {
     _seat: Seat,
 }
 
+/// The session, while one call has it.
+pub struct Turn {
+    session: OwnedMutexGuard<Session>,
+    guest: Arc<Guest>,
+}
+
+impl Deref for Turn {
+    type Target = Session;
+
+    fn deref(&self) -> &Session {
+        &self.session
+    }
+}
+
+impl DerefMut for Turn {
+    fn deref_mut(&mut self) -> &mut Session {
+        &mut self.session
+    }
+}
+
+impl Drop for Turn {
+    fn drop(&mut self) {
+        *self.guest.left.lock() = (Carried::of(self, self.guest.id), self.tables().clone());
+    }
+}
+
 impl Guest {
-    /// `changed` has what was `SET` on an earlier connection.
+    /// `carried` is what the client had in an earlier session.
     pub fn new(
         server: &Server,
         identity: Identity,
         at_startup: Vec<(String, String)>,
-        changed: Vec<(String, String)>,
+        carried: Carried,
     ) -> Result<Self> {
         let engine = &server.engine;
         let _seat = engine.doors.seat()?;
         let headers = Mutex::new(at_startup.iter().cloned().collect());
         let mut session = Session::new(engine.clone(), identity.clone(), at_startup)?;
-        for (name, value) in changed {
-            session.set(&name, Some(value), false)?;
-        }
-        let settings = Mutex::new(session.changed_variables());
+        let id = carried.transaction.as_ref().map_or_else(rand::random, |(id, _)| *id);
+        carried.restore(&mut session)?;
+        let left = Mutex::new((Carried::of(&session, id), session.tables().clone()));
         let meter = session.meter().clone();
         let (activity, session) = (session.activity().clone(), Arc::new(session.into()));
         engine.metrics.connections.inc();
@@ -60,7 +96,8 @@ impl Guest {
             server: server.clone(),
             session,
             latest: Mutex::default(),
-            settings,
+            id,
+            left,
             headers,
             tokens: Mutex::default(),
             _seat,
@@ -69,7 +106,7 @@ impl Guest {
 
     /// Sets the variables whose headers are new or have changed. Clients repeat their headers with
     /// every call, and that does not undo a `SET`.
-    pub async fn obey(&self, mut headers: Vec<(String, String)>) -> Result<()> {
+    pub async fn obey(self: &Arc<Self>, mut headers: Vec<(String, String)>) -> Result<()> {
         headers.retain(|(name, value)| self.headers.lock().get(name) != Some(value));
         for (name, value) in headers {
             self.with_session(|session| session.set(&name, Some(value.clone()), false)).await?;
@@ -86,14 +123,40 @@ impl Guest {
         self.tokens.lock().contains(token)
     }
 
-    pub fn settings(&self) -> Vec<(String, String)> {
-        self.settings.lock().clone()
+    pub fn carried(&self) -> Carried {
+        self.left.lock().0.clone()
     }
 
-    pub async fn with_session<T>(&self, change: impl FnOnce(&mut Session) -> T) -> T {
-        let session = &mut *self.session.lock().await;
-        let outcome = change(session);
-        *self.settings.lock() = session.changed_variables();
+    /// With the changes of its open transaction.
+    pub fn tables(&self) -> Tables {
+        self.left.lock().1.clone()
+    }
+
+    pub fn transaction_id(&self) -> String {
+        format!("{:016x}", self.id)
+    }
+
+    /// Fails if a call names a transaction that another session began.
+    pub fn check_transaction(&self, named: Option<&[u8]>) -> Result<()> {
+        match named.is_none_or(|it| it.is_empty() || it == self.transaction_id().as_bytes()) {
+            true => Ok(()),
+            false => Err(lost_transaction()),
+        }
+    }
+
+    async fn turn(self: &Arc<Self>) -> Turn {
+        Turn { session: self.session.clone().lock_owned().await, guest: self.clone() }
+    }
+
+    pub async fn with_session<T>(self: &Arc<Self>, change: impl FnOnce(&mut Session) -> T) -> T {
+        change(&mut *self.turn().await)
+    }
+
+    /// An error that the client is told of fails its transaction.
+    pub async fn failing<T>(self: &Arc<Self>, outcome: Result<T>) -> Result<T> {
+        if outcome.is_err() {
+            self.turn().await.fail().await;
+        }
         outcome
     }
 
@@ -101,13 +164,13 @@ impl Guest {
     /// order.
     pub async fn as_statement<T, Work>(
         self: &Arc<Self>,
-        work: impl FnOnce(OwnedMutexGuard<Session>) -> Work,
+        work: impl FnOnce(Turn) -> Work,
     ) -> Result<(T, Interrupt)>
     where
         T: Send + 'static,
         Work: Future<Output = Result<T>> + Send + 'static,
     {
-        let mut session = self.session.clone().lock_owned().await;
+        let mut session = self.turn().await;
         if self.server.engine.peers.has_others() {
             session.make_resumable();
         }
@@ -130,11 +193,7 @@ impl Guest {
             }
             work.await.map(|outcome| (outcome, interrupt))
         });
-        let outcome = running.await.map_err(Error::internal)?;
-        if let Ok(session) = self.session.try_lock() {
-            *self.settings.lock() = session.changed_variables();
-        }
-        outcome
+        running.await.map_err(Error::internal)?
     }
 
     /// Runs each statement of `sql`. The outcome is the last one's.
@@ -143,49 +202,61 @@ impl Guest {
         sql: String,
         parameters: Vec<Parameter>,
     ) -> Result<(Outcome, Interrupt)> {
-        let work = |mut session: OwnedMutexGuard<Session>| async move {
-            let mut outcome = Outcome::Done(Done { tag: String::new(), releases: Vec::new() });
-            let statements = session.parse_with_marks(&sql).await?;
-            let wanted = statements.iter().map(|it| it.parameter_count()).max().unwrap_or(0);
-            if parameters.len() != wanted {
-                let given = parameters.len();
-                return Err(malformed(format!("{given} values were bound to {wanted} parameters")));
-            }
-            for (number, statement) in statements.into_iter().enumerate() {
-                if number > 0 {
-                    // Each has the timeout that those before it have left.
-                    session.interrupt().guard(finish(outcome)).await?;
-                    session.end_statement();
-                    session.begin_statement();
-                }
-                outcome = session.execute(&statement, parameters.clone()).await?;
-            }
-            match &mut outcome {
-                Outcome::Done(_) => session.end_statement(),
-                // It waits for a reader, like a cursor.
-                Outcome::Rows(answer) => match session.charge_cursor(0) {
-                    Ok(cursor) => answer.count_as(cursor).await,
-                    Err(error) => {
-                        answer.fail(&error).await;
-                        return Err(error);
+        let work = |mut session: Turn| async move {
+            let running = async {
+                let mut outcome = run_text(&mut session, &sql, parameters, true).await?;
+                if let Outcome::Rows(answer) = &mut outcome {
+                    // It waits for a reader, like a cursor.
+                    match session.charge_cursor(0) {
+                        Ok(cursor) => answer.count_as(cursor).await,
+                        Err(error) => {
+                            answer.fail(&error).await;
+                            return Err(error);
+                        }
                     }
-                },
+                    if !session.in_transaction() && session.has_uncommitted_changes() {
+                        answer.read_ahead(READ_BEFORE_COMMIT_BYTES).await?;
+                    }
+                }
+                Ok(outcome)
+            };
+            let outcome = running.await;
+            let outcome = end_call(&mut session, outcome).await?;
+            if matches!(outcome, Outcome::Done(_)) {
+                session.end_statement();
             }
             Ok(outcome)
         };
         self.as_statement(work).await
     }
 
-    /// Runs `sql` for its effect, and returns how many rows it touched, if it says.
+    /// Runs `sql` for its effect, once with each list of parameters, and all in one transaction.
+    /// Returns how many rows it touched, if it says.
     pub async fn update(
         self: &Arc<Self>,
         sql: String,
-        parameters: Vec<Parameter>,
+        runs: Vec<Vec<Parameter>>,
     ) -> Result<Option<i64>> {
-        let (outcome, interrupt) = self.run(sql, parameters).await?;
-        let tag = finish(outcome).await;
+        let work = |mut session: Turn| async move {
+            let running = async {
+                let (mut touched, count) = (Some(0), runs.len());
+                for (number, parameters) in (1..).zip(runs) {
+                    if number > 1 {
+                        next_statement(&session).await?;
+                    }
+                    let outcome = run_text(&mut session, &sql, parameters, number == count).await?;
+                    let tag = finish(outcome).await?;
+                    let rows = tag.rsplit(' ').next().and_then(|count| count.parse::<i64>().ok());
+                    touched = touched.zip(rows).map(|(before, rows)| before + rows);
+                }
+                Ok(touched)
+            };
+            let touched = running.await;
+            end_call(&mut session, touched).await
+        };
+        let (touched, interrupt) = self.as_statement(work).await?;
         interrupt.end();
-        Ok(tag?.rsplit(' ').next().and_then(|count| count.parse().ok()))
+        Ok(touched)
     }
 
     /// Takes a query from another coordinator. A caller that goes away does not cancel it, and may
@@ -231,6 +302,55 @@ impl Drop for Guest {
     fn drop(&mut self) {
         self.server.engine.metrics.connections.dec();
     }
+}
+
+/// Returns the outcome of the last statement of `sql`, which `is_last` in its call too.
+async fn run_text(
+    session: &mut Session,
+    sql: &str,
+    parameters: Vec<Parameter>,
+    is_last: bool,
+) -> Result<Outcome> {
+    let mut outcome = Outcome::Done(Done { tag: String::new(), releases: Vec::new() });
+    let statements = session.parse_with_marks(sql).await?;
+    let wanted = statements.iter().map(|it| it.parameter_count()).max().unwrap_or(0);
+    if parameters.len() != wanted {
+        let given = parameters.len();
+        return Err(malformed(format!("{given} values were bound to {wanted} parameters")));
+    }
+    for (number, statement) in (1..).zip(&statements) {
+        if number > 1 {
+            session.interrupt().guard(finish(outcome)).await?;
+            next_statement(session).await?;
+        }
+        let is_last = is_last && number == statements.len();
+        let loses_changes =
+            statement.is_commit() && session.has_failed() && session.has_uncommitted_changes();
+        outcome = session.execute(statement, parameters.clone(), is_last).await?;
+        // Flight SQL has no tag by which to say so.
+        if loses_changes {
+            let message = "the transaction had failed, and was rolled back";
+            return Err(Error::new(SqlState::IN_FAILED_TRANSACTION, message));
+        }
+    }
+    Ok(outcome)
+}
+
+/// Each has the timeout that those before it have left.
+async fn next_statement(session: &Session) -> Result<()> {
+    session.interrupt().guard(async { Ok(()) }).await?;
+    session.end_statement();
+    session.begin_statement();
+    Ok(())
+}
+
+/// Outside a block, a call is one transaction.
+async fn end_call<T>(session: &mut Session, outcome: Result<T>) -> Result<T> {
+    match &outcome {
+        Ok(_) => session.conclude().await?,
+        Err(_) => session.fail().await,
+    }
+    outcome
 }
 
 /// Reads past the rows, if there are any, and returns the tag.

@@ -12,6 +12,7 @@ use arrow_flight::sql::{
 };
 use pivotwell_dialect::{CATALOG, SCHEMA};
 use pivotwell_protocol::{Error, Identity, Result};
+use pivotwell_sql::tables::Tables;
 
 use super::pages::client_schema;
 use crate::session::Engine;
@@ -19,7 +20,12 @@ use crate::session::Engine;
 const TABLE: &str = "TABLE";
 const VIEW: &str = "VIEW";
 
-pub async fn answer(engine: &Engine, reader: &Identity, command: Command) -> Result<RecordBatch> {
+pub async fn answer(
+    engine: &Engine,
+    tables: &Tables,
+    reader: &Identity,
+    command: Command,
+) -> Result<RecordBatch> {
     let batch = match command {
         Command::CommandGetCatalogs(command) => {
             let mut rows = command.into_builder();
@@ -28,7 +34,7 @@ pub async fn answer(engine: &Engine, reader: &Identity, command: Command) -> Res
         }
         Command::CommandGetDbSchemas(command) => {
             let mut schemas: Vec<_> =
-                engine.relations(reader).await?.into_iter().map(|it| it.schema).collect();
+                engine.relations(tables, reader).await?.into_iter().map(|it| it.schema).collect();
             schemas.push(SCHEMA.into());
             schemas.sort();
             schemas.dedup();
@@ -38,7 +44,7 @@ pub async fn answer(engine: &Engine, reader: &Identity, command: Command) -> Res
         }
         Command::CommandGetTables(command) => {
             let mut rows = command.into_builder();
-            for it in engine.relations(reader).await? {
+            for it in engine.relations(tables, reader).await? {
                 let (kind, columns) = (if it.is_view { VIEW } else { TABLE }, &it.columns);
                 rows.append(CATALOG, it.schema, it.name, kind, &client_schema(columns))
                     .map_err(Error::internal)?;

@@ -9,15 +9,14 @@ use arrow_flight::sql::ActionCreatePreparedStatementResult;
 use bytes::Bytes;
 use pivotwell_protocol::{Error, Result, SqlState};
 use prost::Message;
-use tokio::sync::OwnedMutexGuard;
 
 use super::contract::malformed;
-use super::guest::Guest;
+use super::guest::{Guest, Turn};
 use super::pages::{client_schema, schema_bytes};
 use super::parameters;
 use crate::blocking::blocking;
 use crate::memory::bounded;
-use crate::session::{Description, Parameter, Session};
+use crate::session::{Description, Parameter};
 
 #[derive(Message)]
 pub struct Prepared {
@@ -64,7 +63,7 @@ impl Prepared {
     /// Several statements have no description, since each may depend on those before it.
     pub async fn describe(&self, guest: &Arc<Guest>) -> Result<Description> {
         let (sql, bound) = (self.sql.clone(), self.only_run().await?);
-        let work = |session: OwnedMutexGuard<Session>| async move {
+        let work = |session: Turn| async move {
             let [statement] = &session.parse_with_marks(&sql).await?[..] else {
                 return Ok(Description { parameters: Vec::new(), columns: None });
             };

@@ -57,7 +57,7 @@ impl Service {
         if let Command::TicketStatementQuery(_) = command {
             return self.find(Position::of_ticket(&descriptor.cmd)?).await.map(Started::Rows);
         }
-        let Some(prepared) = statement(&command)? else {
+        let Some(prepared) = self.statement(&command)? else {
             let batch = self.browse(command).await?;
             let endpoint = FlightEndpoint::new().with_ticket(Ticket::new(descriptor.cmd.clone()));
             return complete(schema_bytes(batch.schema_ref())?, vec![endpoint]);
@@ -74,9 +74,25 @@ impl Service {
         }
     }
 
+    /// `None` if the command holds no SQL.
+    fn statement(&self, command: &Command) -> Result<Option<Prepared>> {
+        let written = |sql, transaction: &Option<Bytes>| {
+            self.guest.check_transaction(transaction.as_deref()).map(|()| Some(Prepared::new(sql)))
+        };
+        let handle = match command {
+            Command::CommandStatementQuery(it) => return written(&it.query, &it.transaction_id),
+            Command::CommandStatementUpdate(it) => return written(&it.query, &it.transaction_id),
+            Command::CommandPreparedStatementQuery(it) => &it.prepared_statement_handle,
+            Command::CommandPreparedStatementUpdate(it) => &it.prepared_statement_handle,
+            _ => return Ok(None),
+        };
+        Prepared::of_handle(handle.clone()).map(Some)
+    }
+
     async fn browse(&self, command: Command) -> Result<RecordBatch> {
         self.server.engine.logins.current(&self.guest.identity).await?;
-        metadata::answer(&self.server.engine, &self.guest.identity, command).await
+        metadata::answer(&self.server.engine, &self.guest.tables(), &self.guest.identity, command)
+            .await
     }
 
     async fn find(&self, position: Position) -> Result<Arc<Delivery>> {
@@ -157,10 +173,10 @@ impl Service {
 
     async fn schema(&self, descriptor: FlightDescriptor) -> Result<Bytes> {
         let command = command(descriptor.cmd)?;
-        let Some(prepared) = statement(&command)? else {
+        let Some(prepared) = self.statement(&command)? else {
             return schema_bytes(self.browse(command).await?.schema_ref());
         };
-        let columns = prepared.describe(&self.guest).await?.columns;
+        let columns = self.guest.failing(prepared.describe(&self.guest).await).await?.columns;
         schema_bytes(&client_schema(&columns.unwrap_or(no_columns())))
     }
 
@@ -198,7 +214,7 @@ impl Service {
         }
         let descriptor = values.first_mut().and_then(|first| first.flight_descriptor.take());
         let command = command(descriptor.ok_or_else(|| malformed("it has no descriptor"))?.cmd)?;
-        let Some(prepared) = statement(&command)? else {
+        let Some(prepared) = self.statement(&command)? else {
             self.browse(command).await?;
             return Err(malformed("that command takes no values"));
         };
@@ -208,11 +224,8 @@ impl Service {
             let prepared_statement_handle = Some(prepared.handle());
             return Ok(DoPutPreparedStatementResult { prepared_statement_handle }.encode_to_vec());
         }
-        let mut touched = Some(0);
-        for values in prepared.runs().await? {
-            let rows = self.guest.update(prepared.sql.clone(), values).await?;
-            touched = touched.zip(rows).map(|(before, rows)| before + rows);
-        }
+        let runs = self.guest.failing(prepared.runs().await).await?;
+        let touched = self.guest.update(prepared.sql, runs).await?;
         Ok(DoPutUpdateResult { record_count: touched.unwrap_or(0) }.encode_to_vec())
     }
 
@@ -310,18 +323,6 @@ fn all<T: Send + 'static>(messages: impl IntoIterator<Item = T>) -> Messages<T> 
 
 fn command(bytes: Bytes) -> Result<Command> {
     Command::try_from(Any::decode(bytes).map_err(malformed)?).map_err(malformed)
-}
-
-/// `None` if the command holds no SQL.
-fn statement(command: &Command) -> Result<Option<Prepared>> {
-    let handle = match command {
-        Command::CommandStatementQuery(it) => return Ok(Some(Prepared::new(&it.query))),
-        Command::CommandStatementUpdate(it) => return Ok(Some(Prepared::new(&it.query))),
-        Command::CommandPreparedStatementQuery(it) => &it.prepared_statement_handle,
-        Command::CommandPreparedStatementUpdate(it) => &it.prepared_statement_handle,
-        _ => return Ok(None),
-    };
-    Prepared::of_handle(handle.clone()).map(Some)
 }
 
 fn described(descriptor: &FlightDescriptor) -> FlightInfo {

@@ -1,15 +1,15 @@
 //! One connection: who is calling on it.
 //!
 //! A call is authenticated from its headers, before any of its body is read. Every reply carries a
-//! pass, which the client shows from then on. The pass has the session's settings in it, so a
-//! client whose library reconnects unasked does not lose them.
+//! pass, which the client shows from then on. The pass [carries](Carried) what a client whose
+//! library reconnects unasked must not lose in silence.
 
 use std::convert::Infallible;
 use std::sync::Arc;
 
 use arrow_flight::flight_service_server::FlightServiceServer;
 use base64::Engine as _;
-use base64::engine::general_purpose::{STANDARD_NO_PAD, URL_SAFE_NO_PAD};
+use base64::engine::general_purpose::STANDARD_NO_PAD;
 use hyper::body::Incoming;
 use hyper::header::{AUTHORIZATION, HeaderMap, HeaderValue};
 use hyper::{Request, Response};
@@ -20,8 +20,9 @@ use tonic::body::Body;
 use tonic::codegen::Service as _;
 
 use super::Server;
-use super::contract::{USER_HEADER, malformed, status};
+use super::contract::{BETWEEN_TOKEN_AND_SESSION, SESSION_HEADER, USER_HEADER, malformed, status};
 use super::guest::Guest;
+use super::pass::Carried;
 use super::service::Service;
 use crate::door::Peer;
 use crate::logins::Login;
@@ -30,9 +31,6 @@ use crate::session::is_variable;
 const MAX_REQUEST_BYTES: usize = 16 << 20;
 /// Who a client is that gives no name, while it need not.
 const ANONYMOUS: &str = "pivotwell";
-const BETWEEN_TOKEN_AND_SETTINGS: char = '~';
-/// Settings that would not fit in a header last only as long as the connection.
-const MAX_SETTINGS_BYTES: usize = 2048;
 
 pub struct Visit {
     server: Server,
@@ -45,7 +43,7 @@ pub struct Visit {
 enum Credentials {
     None,
     Password { user: String, password: String },
-    Pass { token: String, settings: Vec<(String, String)> },
+    Pass { token: String, carried: Carried },
 }
 
 impl Visit {
@@ -74,7 +72,7 @@ impl Visit {
         let service = FlightServiceServer::new(service);
         let mut response =
             service.max_decoding_message_size(MAX_REQUEST_BYTES).call(request).await?;
-        if let Some(pass) = pass(&token, &guest.settings()) {
+        if let Some(pass) = pass(&token, &guest.carried()) {
             response.headers_mut().insert(AUTHORIZATION, pass);
         }
         Ok(response)
@@ -83,8 +81,7 @@ impl Visit {
     async fn admit(&self, headers: &HeaderMap) -> Result<(Arc<Guest>, String)> {
         let (logins, credentials) = (&self.server.engine.logins, Credentials::read(headers)?);
         // A session that was terminated is over, and the next call begins another.
-        let _ended = self.guest.lock().take_if(|guest| guest.activity.terminated.is_cancelled());
-        let present = self.guest.lock().clone();
+        let present = self.guest.lock().clone().filter(|it| !it.activity.terminated.is_cancelled());
         let Login { identity, token } = match (&credentials, present) {
             (Credentials::Password { user, password }, _) => {
                 logins.check(self.peer, user, password).await?
@@ -123,14 +120,20 @@ impl Visit {
     ) -> Result<Arc<Guest>> {
         let mut present = self.guest.lock();
         let is_same = |it: &Identity| (&it.name, it.account) == (&identity.name, identity.account);
-        if let Some(guest) = present.as_ref().filter(|guest| is_same(&guest.identity)) {
+        let earlier = present.as_ref().filter(|guest| is_same(&guest.identity));
+        if let Some(guest) = earlier.filter(|it| !it.activity.terminated.is_cancelled()) {
             return Ok(guest.clone());
         }
-        let changed = match credentials {
-            Credentials::Pass { settings, .. } => settings,
-            _ => Vec::new(),
+        let carried = match (earlier, credentials, headers.get(SESSION_HEADER)) {
+            (Some(terminated), ..) => terminated.carried(),
+            (_, Credentials::Pass { carried, .. }, _) => carried,
+            (.., Some(header)) => (header.to_str().ok().and_then(Carried::decode))
+                .ok_or_else(|| malformed("the session's header is not from a pass"))?,
+            _ => Carried::default(),
         };
-        let guest = Guest::new(&self.server, identity, settings_in(headers), changed)?;
+        // It may hold the last connection that its user may have.
+        present.take_if(|guest| guest.activity.terminated.is_cancelled());
+        let guest = Guest::new(&self.server, identity, settings_in(headers), carried)?;
         self.logged_in.cancel();
         Ok(present.insert(Arc::new(guest)).clone())
     }
@@ -150,16 +153,14 @@ impl Credentials {
             let (user, password) = std::str::from_utf8(&pair).ok()?.split_once(':')?;
             return Some(Self::Password { user: user.into(), password: password.into() });
         }
-        let (token, settings) = value.split_once(BETWEEN_TOKEN_AND_SETTINGS)?;
-        let settings = serde_json::from_slice(&URL_SAFE_NO_PAD.decode(settings).ok()?).ok()?;
-        scheme.eq_ignore_ascii_case("bearer").then(|| Self::Pass { token: token.into(), settings })
+        let (token, carried) = value.split_once(BETWEEN_TOKEN_AND_SESSION)?;
+        let carried = Carried::decode(carried)?;
+        scheme.eq_ignore_ascii_case("bearer").then(|| Self::Pass { token: token.into(), carried })
     }
 }
 
-fn pass(token: &str, settings: &[(String, String)]) -> Option<HeaderValue> {
-    let settings = serde_json::to_vec(settings).ok().filter(|it| it.len() <= MAX_SETTINGS_BYTES);
-    let settings = URL_SAFE_NO_PAD.encode(settings.as_deref().unwrap_or(b"[]"));
-    let pass = format!("Bearer {token}{BETWEEN_TOKEN_AND_SETTINGS}{settings}");
+fn pass(token: &str, carried: &Carried) -> Option<HeaderValue> {
+    let pass = format!("Bearer {token}{BETWEEN_TOKEN_AND_SESSION}{}", carried.encode());
     let mut pass = HeaderValue::try_from(pass).ok()?;
     pass.set_sensitive(true);
     Some(pass)
@@ -181,9 +182,11 @@ mod tests {
     #[test]
     fn a_pass_carries_its_settings_and_a_password_its_colons() {
         let settings = vec![("application_name".to_owned(), "a~b".to_owned())];
-        let header = pass("t.1", &settings).unwrap();
+        let transaction = Some((7, crate::session::Remains::Lost));
+        let carried = Carried { settings, has_lost_settings: false, transaction };
+        let header = pass("t.1", &carried).unwrap();
         let read = Credentials::parse(header.to_str().unwrap());
-        assert_eq!(read, Some(Credentials::Pass { token: "t.1".into(), settings }));
+        assert_eq!(read, Some(Credentials::Pass { token: "t.1".into(), carried }));
         let (user, password) = ("ada".into(), "a:bc".into());
         let read = Credentials::parse("Basic YWRhOmE6YmM=");
         assert_eq!(read, Some(Credentials::Password { user, password }));

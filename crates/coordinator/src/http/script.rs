@@ -93,9 +93,11 @@ pub async fn run(
 
 async fn execute(session: &mut Session, script: &Script, events: &Events) -> Result<()> {
     session.begin_statement();
-    for statement in session.parse(&script.sql).await? {
+    let statements = session.parse(&script.sql).await?;
+    for (number, statement) in (1..).zip(&statements) {
+        let is_last = number == statements.len();
         session.begin_statement();
-        let (tag, truncated) = match session.execute(&statement, Vec::new()).await? {
+        let (tag, truncated) = match session.execute(statement, Vec::new(), is_last).await? {
             Outcome::Done(done) => (done.tag, false),
             Outcome::Rows(mut answer) => {
                 let sent = send_rows(&mut answer, script.limit.min(MAX_ROWS), events).await;
@@ -106,8 +108,20 @@ async fn execute(session: &mut Session, script: &Script, events: &Events) -> Res
                 sent?
             }
         };
-        events.send(json!({ "event": "done", "tag": tag, "truncated": truncated })).await?;
+        if is_last {
+            session.conclude().await?;
+        }
+        let sent =
+            events.send(json!({ "event": "done", "tag": tag, "truncated": truncated })).await;
+        // What has committed is not called a failure.
+        sent.or_else(|error| if is_last { Ok(()) } else { Err(error) })?;
         session.end_statement();
+    }
+    if session.has_uncommitted_changes() {
+        let message = "the script ended inside a transaction, which was rolled back";
+        return Err(
+            Error::new(SqlState::ACTIVE_TRANSACTION, message).with_hint("End it with COMMIT.")
+        );
     }
     Ok(())
 }

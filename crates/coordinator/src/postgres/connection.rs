@@ -1,19 +1,23 @@
 //! One client's conversation: the order of messages, and the simple protocol.
 
 use std::collections::HashMap;
+use std::time::Duration;
 
 use pgwire::messages::PgWireFrontendMessage;
 use pgwire::messages::response::{
     CommandComplete, EmptyQueryResponse, ReadyForQuery, TransactionStatus,
 };
 use pgwire::messages::startup::ParameterStatus;
-use pivotwell_protocol::{Result, SqlState};
+use pivotwell_protocol::{Error, Result, SqlState};
 use tokio::sync::mpsc;
 
 use super::extended::{Portal, Prepared};
 use super::types::{Format, row_description};
 use super::wire::{Outbox, Received, error_response, violation};
 use crate::session::{Outcome, Session};
+
+/// How long an `Execute` waits to see whether a `Sync` follows. Drivers send both at once.
+const FOR_THE_NEXT_MESSAGE: Duration = Duration::from_millis(250);
 
 pub struct Connection {
     pub(super) session: Session,
@@ -35,10 +39,20 @@ impl Connection {
     pub async fn serve(mut self, mut messages: mpsc::Receiver<Received>) {
         self.ready().await;
         let terminated = self.session.activity().terminated.clone();
-        while let Some(Some((message, _room))) =
-            terminated.run_until_cancelled(messages.recv()).await
-        {
-            self.handle(message).await;
+        let mut next = None;
+        while !terminated.is_cancelled() {
+            if next.is_none() {
+                next = terminated.run_until_cancelled(messages.recv()).await.flatten();
+            }
+            let Some((message, _room)) = next.take() else { break };
+            if matches!(message, PgWireFrontendMessage::Execute(_)) {
+                self.session.begin_statement();
+                next = tokio::time::timeout(FOR_THE_NEXT_MESSAGE, messages.recv())
+                    .await
+                    .ok()
+                    .flatten();
+            }
+            self.handle(message, matches!(next, Some((PgWireFrontendMessage::Sync(_), _)))).await;
             if self.outbox.is_full() {
                 let _ = self.outbox.flush().await;
             }
@@ -57,7 +71,8 @@ impl Connection {
         }
     }
 
-    async fn handle(&mut self, message: PgWireFrontendMessage) {
+    /// It `is_last` if a `Sync` is known to follow.
+    async fn handle(&mut self, message: PgWireFrontendMessage, is_last: bool) {
         use PgWireFrontendMessage::*;
         let extended = message.is_extended_query();
         let handled = match message {
@@ -69,26 +84,37 @@ impl Connection {
             Parse(parse) => self.parse(parse).await,
             Bind(bind) => self.bind(bind).await,
             Describe(describe) => self.describe(describe).await,
-            Execute(execute) => self.execute(execute).await,
+            Execute(execute) => self.execute(execute, is_last).await,
             Close(close) => self.close(close).await,
             _ => Err(violation("unexpected message")),
         };
         if let Err(error) = handled {
-            self.skipping = true;
-            if self.session.interrupt().closed().is_none() {
-                self.outbox.push(error_response("ERROR", &error));
-                let _ = self.outbox.flush().await;
-            }
+            self.report(&error).await;
         }
         if !extended {
             self.ready().await;
         }
     }
 
+    async fn report(&mut self, error: &Error) {
+        self.skipping = true;
+        self.session.fail().await;
+        if self.session.interrupt().closed().is_none() {
+            self.outbox.push(error_response("ERROR", error));
+            let _ = self.outbox.flush().await;
+        }
+    }
+
     async fn ready(&mut self) {
+        self.session.begin_statement();
+        if let Err(error) = self.session.conclude().await {
+            self.report(&error).await;
+        }
         let failed = std::mem::take(&mut self.skipping);
         self.session.end_statement();
-        let status = if self.session.in_transaction() {
+        let status = if self.session.has_failed() {
+            TransactionStatus::Error
+        } else if self.session.in_transaction() {
             TransactionStatus::Transaction
         } else {
             self.close_portals().await;
@@ -113,7 +139,7 @@ impl Connection {
         if statements.is_empty() {
             self.outbox.push(EmptyQueryResponse::new());
         }
-        for statement in statements {
+        for (number, statement) in (1..).zip(&statements) {
             if let Some(reason) = self
                 .session
                 .interrupt()
@@ -123,7 +149,8 @@ impl Connection {
                 return Err(reason);
             }
             self.session.begin_statement();
-            let tag = match self.session.execute(&statement, Vec::new()).await? {
+            let is_last = number == statements.len();
+            let tag = match self.session.execute(statement, Vec::new(), is_last).await? {
                 Outcome::Done(done) => self.apply(done).await,
                 Outcome::Rows(mut answer) if let Some(options) = answer.copy_options() => {
                     self.copy_out(&mut answer, &options).await?
@@ -135,6 +162,9 @@ impl Connection {
                     answer.tag(sent)
                 }
             };
+            if is_last {
+                self.session.conclude().await?;
+            }
             self.outbox.push(CommandComplete::new(tag));
             self.session.end_statement();
         }

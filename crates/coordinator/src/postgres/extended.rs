@@ -1,7 +1,7 @@
 //! The extended protocol: prepared statements and portals.
 //!
 //! A prepared statement holds no plan. Each portal is planned with its own parameters, and sees
-//! the tables as they are then.
+//! the tables as they are when it is bound.
 
 use arrow::datatypes::Schema;
 use pgwire::api::Type;
@@ -56,6 +56,7 @@ impl Connection {
             let message = "cannot insert multiple commands into a prepared statement";
             return Err(Error::new(SqlState::SYNTAX_ERROR, message));
         }
+        statement.iter().try_for_each(|statement| self.session.check_usable(Some(statement)))?;
         let declared = parse.type_oids.iter().map(|oid| Type::from_oid(*oid));
         let mut parameters: Vec<_> = declared.map(|known| known.unwrap_or(Type::UNKNOWN)).collect();
         let needed = statement.as_ref().map_or(0, Statement::parameter_count);
@@ -84,19 +85,25 @@ impl Connection {
                 .map(|((of, format), bytes)| parameters::decode(of, format, bytes.as_deref()))
                 .collect::<Result<_>>()?;
         let statement = prepared.statement.clone();
+        statement.iter().try_for_each(|statement| self.session.check_usable(Some(statement)))?;
         let name = bind.portal_name.unwrap_or_default();
         let bytes = values.iter().map(|it| it.value.bytes()).sum::<usize>();
         let bytes =
             bytes + name.len() + prepared.bytes + size_of_val(&bind.result_column_format_codes[..]);
-        let portal = Portal {
+        let mut portal = Portal {
             _charge: counts(&name, bytes).then(|| self.session.charge_cursor(bytes)).transpose()?,
             state: statement.map_or(PortalState::Empty, |bound| PortalState::Bound(bound, values)),
             format_codes: bind.result_column_format_codes,
             promised: prepared.promised.clone(),
         };
-        if let Some(replaced) = self.portals.insert(name, portal) {
+        if let Some(replaced) = self.portals.remove(&name) {
             replaced.close().await;
         }
+        if matches!(&portal.state, PortalState::Bound(it, _) if self.session.scans_tables(it)) {
+            self.session.begin_statement();
+            self.open(&mut portal, false).await?;
+        }
+        self.portals.insert(name, portal);
         self.outbox.push(BindComplete::new());
         Ok(())
     }
@@ -110,7 +117,7 @@ impl Connection {
         let mut portal = self.take_portal(&name)?;
         // Planning it now, for good, saves planning it once to describe it and again to run it.
         if matches!(&portal.state, PortalState::Bound(statement, _) if statement.has_rows()) {
-            self.open(&mut portal).await?;
+            self.open(&mut portal, false).await?;
         }
         let described = match &portal.state {
             PortalState::Open(answer) => self.describe_rows(answer.schema(), &portal.format_codes),
@@ -153,12 +160,15 @@ impl Connection {
         Ok(())
     }
 
-    pub(super) async fn execute(&mut self, execute: Execute) -> Result<()> {
+    pub(super) async fn execute(&mut self, execute: Execute, is_last: bool) -> Result<()> {
         let name = execute.name.unwrap_or_default();
         let most = u64::try_from(execute.max_rows).ok().filter(|most| *most > 0);
         self.session.begin_statement();
         let mut portal = self.take_portal(&name)?;
-        self.open(&mut portal).await?;
+        if matches!(portal.state, PortalState::Open(_)) {
+            self.session.check_usable(None)?;
+        }
+        self.open(&mut portal, is_last).await?;
         match &mut portal.state {
             PortalState::Empty | PortalState::Bound(..) => {
                 self.outbox.push(EmptyQueryResponse::new());
@@ -180,25 +190,26 @@ impl Connection {
     }
 
     /// Runs the portal's statement, if that is still to do.
-    async fn open(&mut self, portal: &mut Portal) -> Result<()> {
+    async fn open(&mut self, portal: &mut Portal, is_last: bool) -> Result<()> {
         let PortalState::Bound(statement, parameters) = &mut portal.state else { return Ok(()) };
-        portal.state = match self.session.execute(statement, std::mem::take(parameters)).await? {
-            Outcome::Done(done) => PortalState::Done(self.apply(done).await),
-            Outcome::Rows(mut answer) if let Some(options) = answer.copy_options() => {
-                PortalState::Done(self.copy_out(&mut answer, &options).await?)
-            }
-            Outcome::Rows(mut answer) => {
-                let types = column_types(answer.schema());
-                if portal.promised.as_ref().is_some_and(|promised| *promised != types) {
-                    let message = "cached plan must not change result type";
-                    let error = Error::new(SqlState::FEATURE_NOT_SUPPORTED, message)
-                        .with_hint("Prepare the statement again.");
-                    answer.fail(&error).await;
-                    return Err(error);
+        portal.state =
+            match self.session.execute(statement, std::mem::take(parameters), is_last).await? {
+                Outcome::Done(done) => PortalState::Done(self.apply(done).await),
+                Outcome::Rows(mut answer) if let Some(options) = answer.copy_options() => {
+                    PortalState::Done(self.copy_out(&mut answer, &options).await?)
                 }
-                PortalState::Open(answer)
-            }
-        };
+                Outcome::Rows(mut answer) => {
+                    let types = column_types(answer.schema());
+                    if portal.promised.as_ref().is_some_and(|promised| *promised != types) {
+                        let message = "cached plan must not change result type";
+                        let error = Error::new(SqlState::FEATURE_NOT_SUPPORTED, message)
+                            .with_hint("Prepare the statement again.");
+                        answer.fail(&error).await;
+                        return Err(error);
+                    }
+                    PortalState::Open(answer)
+                }
+            };
         Ok(())
     }
 

@@ -3,6 +3,7 @@
 //! An answer ends once, with its last row or with an error, and its row in the history is complete
 //! before anyone is told which. After an error it repeats that error, and never looks complete.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, RecordBatch, StringArray};
@@ -14,6 +15,7 @@ use tokio::sync::Mutex;
 
 use super::history::{Record, abandoned};
 use super::planning::LateRecord;
+use super::transaction::Origin;
 use super::{Charge, CopyOptions, Interrupt};
 use crate::driver::{Receipts, RunningQuery};
 
@@ -23,6 +25,7 @@ pub struct Answer {
     query: Option<QueryId>,
     copy: Option<Arc<CopyOptions>>,
     reader: Arc<Mutex<Reader>>,
+    origin: Option<Origin>,
 }
 
 #[derive(Clone, Copy)]
@@ -42,8 +45,8 @@ pub(super) enum Source {
 
 struct Reader {
     interrupt: Interrupt,
-    /// The rest of a batch of which fewer rows were asked for.
-    held: Option<RecordBatch>,
+    /// Rows that were read ahead, or the rest of a batch of which fewer were asked for.
+    held: VecDeque<RecordBatch>,
     state: State,
     /// Held until it ends.
     charge: Option<Charge>,
@@ -63,9 +66,13 @@ impl Answer {
         interrupt: Interrupt,
     ) -> Self {
         let query = record.as_ref().map(|record| record.id);
-        let reader =
-            Reader { interrupt, held: None, charge: None, state: State::Open { source, record } };
-        Self { schema, verb, query, copy: None, reader: Arc::new(Mutex::new(reader)) }
+        let reader = Reader {
+            interrupt,
+            held: VecDeque::new(),
+            charge: None,
+            state: State::Open { source, record },
+        };
+        Self { schema, verb, query, copy: None, reader: Arc::new(Mutex::new(reader)), origin: None }
     }
 
     /// Columns of text, each with its name.
@@ -88,12 +95,36 @@ impl Answer {
             query: None,
             copy: None,
             reader: self.reader.clone(),
+            origin: None,
         }
     }
 
     /// The query whose whole result this is.
     pub fn query(&self) -> Option<QueryId> {
         self.query
+    }
+
+    pub(super) fn tie_to(&mut self, origin: Option<Origin>) {
+        self.origin = origin;
+    }
+
+    /// Finds any error among the first `bytes` of its rows now. No other coordinator can go on
+    /// with it afterwards.
+    pub async fn read_ahead(&mut self, bytes: usize) -> Result<()> {
+        if matches!(self.verb, Verb::Fetch { .. }) {
+            return Ok(());
+        }
+        let (mut batches, mut size) = (VecDeque::new(), 0);
+        while size < bytes
+            && let Some(batch) = self.next(u64::MAX).await?
+        {
+            size += batch.get_array_memory_size();
+            batches.push_back(batch);
+        }
+        let held = &mut self.reader.lock().await.held;
+        batches.append(held);
+        (*held, self.query) = (batches, None);
+        Ok(())
     }
 
     pub(super) fn copied(self, options: CopyOptions) -> Self {
@@ -129,8 +160,11 @@ impl Answer {
     /// From now on the caller says which rows the client has, and the end comes only when that is
     /// all. `None` if nobody needs to know.
     pub async fn receipts(&mut self) -> Option<Receipts> {
+        let is_read_ahead = self.query.is_none() && matches!(self.verb, Verb::Select);
         match &mut self.reader.lock().await.state {
-            State::Open { source: Source::Cluster(running), .. } => Some(running.receipts()),
+            State::Open { source: Source::Cluster(running), .. } if !is_read_ahead => {
+                Some(running.receipts())
+            }
             _ => None,
         }
     }
@@ -146,12 +180,16 @@ impl Answer {
 
     /// From one row to `most`. `None` at the end, or if `most` is 0.
     pub async fn next(&mut self, most: u64) -> Result<Option<RecordBatch>> {
-        let Verb::Fetch { remaining } = &mut self.verb else {
-            return self.reader.lock().await.next(most).await;
-        };
-        let batch = self.reader.lock().await.next(most.min(*remaining)).await?;
-        *remaining -= batch.as_ref().map_or(0, |batch| batch.num_rows() as u64);
-        Ok(batch)
+        let remaining = if let Verb::Fetch { remaining } = self.verb { remaining } else { most };
+        let batch = self.reader.lock().await.next(most.min(remaining)).await;
+        // Drivers cancel an answer of which they have read enough.
+        if batch.as_ref().is_err_and(|error| ![Error::cancelled(), abandoned()].contains(error)) {
+            self.origin.as_ref().inspect(|origin| origin.fail());
+        }
+        if let (Verb::Fetch { remaining }, Ok(Some(batch))) = (&mut self.verb, &batch) {
+            *remaining -= batch.num_rows() as u64;
+        }
+        batch
     }
 
     /// Stops the query, because its rows could not be delivered.
@@ -167,7 +205,7 @@ impl Answer {
         let reader = &mut *self.reader.lock().await;
         if let State::Open { source, .. } = &mut reader.state {
             let all_taken =
-                reader.held.is_none() && matches!(source.next().now_or_never(), Some(Ok(None)));
+                reader.held.is_empty() && matches!(source.next().now_or_never(), Some(Ok(None)));
             reader.end(if all_taken { Ok(()) } else { Err(abandoned()) }).await;
         }
     }
@@ -179,17 +217,19 @@ impl Reader {
             return Ok(None);
         }
         loop {
+            if let Some(batch) = self.held.pop_front() {
+                let (rows, taken) = (batch.num_rows(), most.min(batch.num_rows() as u64) as usize);
+                if taken < rows {
+                    self.held.push_front(batch.slice(taken, rows - taken));
+                }
+                return Ok(Some(batch.slice(0, taken)));
+            }
             let source = match &mut self.state {
                 State::Open { source, .. } => source,
                 State::Ended(outcome) => return outcome.clone().map(|()| None),
             };
-            if let Some(batch) = self.held.take() {
-                let (rows, taken) = (batch.num_rows(), most.min(batch.num_rows() as u64) as usize);
-                self.held = (taken < rows).then(|| batch.slice(taken, rows - taken));
-                return Ok(Some(batch.slice(0, taken)));
-            }
             match self.interrupt.guard(source.next()).await {
-                Ok(Some(batch)) => self.held = Some(batch).filter(|batch| batch.num_rows() > 0),
+                Ok(Some(batch)) => self.held.extend(Some(batch).filter(|it| it.num_rows() > 0)),
                 outcome => self.end(outcome.map(drop)).await,
             }
         }
@@ -199,7 +239,7 @@ impl Reader {
         if matches!(self.state, State::Ended(_)) {
             return;
         }
-        (self.held, self.charge) = (None, None);
+        (self.held, self.charge) = (VecDeque::new(), None);
         let state = std::mem::replace(&mut self.state, State::Ended(outcome.clone()));
         if let State::Open { source, record } = state
             && let Some(record) = record.or_else(|| source.take_record())

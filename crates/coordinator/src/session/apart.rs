@@ -7,6 +7,7 @@ use datafusion::logical_expr::TableType;
 use parking_lot::Mutex;
 use pivotwell_dialect::{CATALOG, SCHEMA, to_error};
 use pivotwell_protocol::{Adaptation, Error, Identity, QueryId, Result};
+use pivotwell_sql::tables::Tables;
 
 use super::{Engine, Interrupt, Session};
 
@@ -45,9 +46,9 @@ impl Session {
         self.variables.all()
     }
 
-    /// Those that differ from what the session began with, but for the modes of its transaction.
+    /// Those that differ from what the session began with, but for what has yet to commit.
     pub fn changed_variables(&self) -> Vec<(String, String)> {
-        let pairs = self.variables.all().zip(self.at_startup.all());
+        let pairs = self.committed_variables().all().zip(self.at_startup.all());
         let changed =
             pairs.filter(|(now, before)| now != before && !now.0.starts_with("transaction_"));
         changed.map(|((name, value), _)| (name.into(), value)).collect()
@@ -68,8 +69,8 @@ impl Engine {
     }
 
     /// Those that `reader` may read.
-    pub async fn relations(&self, reader: &Identity) -> Result<Vec<Relation>> {
-        let (tables, reader) = (self.tables.clone(), self.logins.current(reader).await?);
+    pub async fn relations(&self, tables: &Tables, reader: &Identity) -> Result<Vec<Relation>> {
+        let (tables, reader) = (tables.clone(), self.logins.current(reader).await?);
         let listing = async move {
             tables.catalog().refresh()?;
             let database = tables.catalog_list().catalog(CATALOG);

@@ -12,13 +12,13 @@ impl Session {
     /// Is not interrupted, so that an error always means that nothing changed.
     pub(super) async fn define(&self, statement: &Statement) -> Result<&'static str> {
         self.interrupt.guard(self.request(statement, Vec::new()).rehearse()).await?;
-        let (tables, statement) = (self.engine.tables.clone(), statement.clone());
+        let (tables, statement) = (self.tables().clone(), statement.clone());
         self.engine.threads.finish(async move { define(&tables, statement.syntax()?).await }).await
     }
 
     /// Each of its queries is in the history, under the text of the statement.
     pub(super) async fn analyze(&self, statement: &Statement) -> Result<&'static str> {
-        let (catalog, written) = (self.engine.catalog().clone(), statement.clone());
+        let (catalog, written) = (self.tables().catalog().clone(), statement.clone());
         let analyze = self.off_thread(async move {
             catalog.refresh()?;
             match &written.syntax()? {
@@ -29,17 +29,8 @@ impl Session {
             }
         });
         let analyze = &analyze.await?;
-        let run = async |sql: String| {
-            let query = self.parse(&sql).await?.pop();
-            let query = query.ok_or_else(|| Error::internal("ANALYZE made an empty query"))?;
-            let mut answer = self.query(&query, &statement.text, Vec::new()).await?;
-            let mut batches = Vec::new();
-            while let Some(batch) = answer.next(u64::MAX).await? {
-                batches.push(batch);
-            }
-            Ok(batches)
-        };
-        self.engine.tables.analyze(analyze, run).await.map(|()| "ANALYZE")
+        let run = async |sql: String| self.rows_of(&sql, &statement.text).await;
+        self.tables().analyze(analyze, run).await.map(|()| "ANALYZE")
     }
 }
 

@@ -7,13 +7,13 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use pivotwell_catalog::{Change, Entry, Layout, Table};
+use pivotwell_catalog::{Change, Entry, Layout, Scope, Table};
 use pivotwell_planner::query::Filing;
 use pivotwell_protocol::{FileId, Result};
 
 use super::Engine;
 use super::history::Record;
-use super::writes::{Writer, Writing};
+use super::writes::{Staged, Writer, Writing};
 
 const LOOK_INTERVAL: Duration = Duration::from_millis(200);
 const PAUSE_AFTER_FAILURE: Duration = Duration::from_secs(5);
@@ -74,11 +74,22 @@ impl Engine {
             let mut rows = tables.rows_of(table.clone(), &merged).await?;
             rows.query.filing = Some(Filing::OneFile);
             let change = Change::Merge { table, merged };
-            Ok(Some(Writing { change, layout, rows: Some(rows), if_not_exists: false }))
+            Ok(Some(Writing {
+                change,
+                layout,
+                rows: Some(rows),
+                if_not_exists: false,
+                read: Vec::new(),
+            }))
         });
         let (settings, interrupt) = Default::default();
-        let writer =
-            Writer { engine: self.clone(), record, user: AUTHOR.into(), settings, interrupt };
-        writer.run(planning.await).await.map(drop)
+        let (engine, tables) = (self.clone(), self.tables.begin(Scope::Statement));
+        let catalog = tables.catalog().clone();
+        let writer = Writer { engine, tables, record, user: AUTHOR.into(), settings, interrupt };
+        let Staged { write, unrecorded, .. } = writer.run(planning.await).await?;
+        let committing = self.storage.committing(catalog, Vec::from_iter(write));
+        let outcome = committing.commit(Some(unrecorded.record.owned.tenure)).await;
+        let _ = unrecorded.record(outcome.as_ref().err()).await;
+        outcome
     }
 }

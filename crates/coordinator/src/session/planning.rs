@@ -11,6 +11,7 @@ use pivotwell_catalog::encoding::SentSchema;
 use pivotwell_catalog::{Change, Reads};
 use pivotwell_protocol::{Error, Identity, QueryId, Result, SqlState};
 use pivotwell_sql::lower::Lowered;
+use pivotwell_sql::tables::Tables;
 use pivotwell_sql::tables::remote::{SentQuery, TableServer};
 use serde::de::DeserializeOwned;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
@@ -34,6 +35,8 @@ const MOST_TRIES: usize = 3;
 /// A statement, with all that planning needs of its session.
 pub struct Planning {
     pub engine: Arc<Engine>,
+    /// Those of its transaction.
+    pub tables: Tables,
     pub inputs: Arc<Inputs>,
     pub prepared: Vec<(String, Arc<str>)>,
     /// Where to leave what the statement asks of `set_config`.
@@ -74,7 +77,9 @@ pub async fn parse(
 ) -> Result<Vec<Statement>> {
     pivotwell_dialect::check_length(sql.len())?;
     let wanted = Wanted::Parse { sql: sql.into(), marks };
-    Conversation::new(engine.clone(), user).hold(wanted, |parsed, _| Ok(parsed)).await
+    Conversation::new(engine.clone(), engine.tables.clone(), user)
+        .hold(wanted, |parsed, _| Ok(parsed))
+        .await
 }
 
 impl Planning {
@@ -110,9 +115,8 @@ impl Planning {
     pub async fn submit(self, id: QueryId) -> Result<(SchemaRef, Source)> {
         let (engine, settings) = (self.engine.clone(), self.settings());
         let user = self.inputs.viewer.identity.name.clone();
-        let (snapshot, (ordering, _wanted)) = (self.snapshot.clone(), engine.ordering(&user));
+        let (ordering, _wanted) = engine.ordering(&user);
         let submit = move |lowered: Lowered, schema| {
-            snapshot.iter().try_for_each(|snapshot| snapshot.check(&lowered.counted))?;
             engine.tables.note_counts(id, &lowered.counted);
             let running = engine.driver.submit(id, user, lowered, settings, &ordering)?;
             Ok((schema, Source::Cluster(Box::new(running))))
@@ -136,7 +140,7 @@ impl Planning {
                 None => Change::Append(tables.written()?),
             };
             let rows = rows.map(|rows| tables.restore(rows)).transpose()?;
-            Ok(Writing { change, layout, rows, if_not_exists })
+            Ok(Writing { change, layout, rows, if_not_exists, read: tables.read() })
         };
         self.run(Task::PlanWrite, move |write: Option<_>, tables| {
             write.map(|write| restore(write, tables)).transpose()
@@ -177,7 +181,9 @@ impl Planning {
         self,
         finish: impl FnOnce(Lowered, SchemaRef) -> Result<U> + Send + 'static,
     ) -> Result<U> {
-        let restore = |(query, SentSchema(schema)): (SentQuery, _), tables: &TableServer| {
+        let (snapshot, catalog) = (self.snapshot.clone(), self.engine.catalog().clone());
+        let restore = move |(query, SentSchema(schema)): (SentQuery, _), tables: &TableServer| {
+            snapshot.iter().try_for_each(|snapshot| snapshot.check(&catalog, &tables.read()))?;
             finish(tables.restore(query)?, schema)
         };
         self.run(Task::Lower, restore).await
@@ -193,14 +199,18 @@ impl Planning {
     }
 
     fn into_conversation(self) -> Conversation {
-        let conversation = Conversation::new(self.engine.clone(), &self.inputs.viewer.identity);
+        let conversation = Conversation::new(
+            self.engine.clone(),
+            self.tables.clone(),
+            &self.inputs.viewer.identity,
+        );
         Conversation { planning: Some(self), ..conversation }
     }
 }
 
 impl Conversation {
-    fn new(engine: Arc<Engine>, user: &Identity) -> Self {
-        let tables = TableServer::new(engine.tables.clone(), user.clone());
+    fn new(engine: Arc<Engine>, tables: Tables, user: &Identity) -> Self {
+        let tables = TableServer::new(tables, user.clone());
         Self { engine, occupant: Occupant::new(&user.name), tables, planning: None, rows: None }
     }
 

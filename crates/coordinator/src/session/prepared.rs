@@ -9,7 +9,7 @@ use pivotwell_protocol::{Error, Result, SqlState};
 use serde::{Deserialize, Serialize};
 
 use super::script::Piece;
-use super::statement::Command;
+use super::statement::{Command, Place};
 use super::utility::{query_after, syntax};
 use super::{Parameter, Session, Statement, Value};
 
@@ -89,6 +89,17 @@ impl Session {
         self.describe_bound(&prepared.query, parameters).await?;
         self.prepared.insert(name, (prepared, charge));
         Ok("PREPARE")
+    }
+
+    /// Whether it is a query whose rows are those of the tables at its start, and no more than that.
+    pub fn scans_tables(&self, statement: &Statement) -> bool {
+        match &statement.command {
+            Command::Query(place) => *place == Place::Cluster,
+            Command::Execute { name, .. } => {
+                self.prepared.get(name).is_some_and(|(it, _)| self.scans_tables(&it.query))
+            }
+            _ => false,
+        }
     }
 
     /// The query that `EXECUTE` stands for, and its parameters.

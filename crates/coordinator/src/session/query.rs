@@ -3,8 +3,9 @@
 
 use std::sync::Arc;
 
+use arrow::array::RecordBatch;
 use arrow::datatypes::{DataType, SchemaRef};
-use pivotwell_protocol::{Result, Totals};
+use pivotwell_protocol::{Error, Result, Totals};
 
 use super::answer::{Source, Verb};
 use super::history::Record;
@@ -25,6 +26,17 @@ impl Session {
         parameters: Vec<Parameter>,
     ) -> Result<Answer> {
         self.select(statement, text, parameters, false).await
+    }
+
+    /// All rows of a query that the session asks for itself. The history shows it under `text`.
+    pub(super) async fn rows_of(&self, sql: &str, text: &str) -> Result<Vec<RecordBatch>> {
+        let query = self.parse(sql).await?.pop();
+        let query = query.ok_or_else(|| Error::internal("a query is empty"))?;
+        let (mut answer, mut batches) = (self.query(&query, text, Vec::new()).await?, Vec::new());
+        while let Some(batch) = answer.next(u64::MAX).await? {
+            batches.push(batch);
+        }
+        Ok(batches)
     }
 
     /// A `lasting` query can be taken over, which helps only if its rows go straight to the client.
@@ -156,10 +168,13 @@ impl Session {
             pid: self.activity.pid,
             variables: self.variables.clone(),
             cursors: self.cursors.keys().cloned().collect(),
+            now: self.transaction_time(),
+            promised_views: self.snapshot().map(|snapshot| snapshot.views()),
             assignments: Arc::default(),
         };
         Planning {
             engine: self.engine.clone(),
+            tables: self.tables().clone(),
             inputs: Arc::new(Inputs { statement: statement.clone(), parameters, viewer }),
             prepared: prepared.collect(),
             assignments: self.assignments.clone(),

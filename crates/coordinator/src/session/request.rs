@@ -25,7 +25,7 @@ use super::jobs::Report;
 use super::parameters::{self, Parameter};
 use super::pg_catalog::{self, Viewer};
 use super::statement::{Statement, as_statement};
-use super::{access, views};
+use super::{access, transaction, views};
 
 /// How often a statement is planned at most, if each time its files turn out to have more columns.
 const MOST_PLANS: usize = 32;
@@ -165,6 +165,9 @@ impl Request {
         if !self.viewer.variables.finds_public() {
             access::check_qualified(&query)?;
         }
+        if let Some(promised) = &self.viewer.promised_views {
+            transaction::check_views(&query, promised, &*tables.views()?)?;
+        }
         let mut views = views::used_by(
             &mut query,
             &*tables.views()?,
@@ -217,6 +220,7 @@ impl Request {
 
     fn optimize(&self, mut state: SessionState, plan: LogicalPlan) -> Result<Planned> {
         dialect::set_time_zone(&mut state, self.viewer.variables.time_zone());
+        dialect::set_transaction_time(&mut state, self.viewer.now);
         let names = dialect::column_names(&plan);
         let plan = dialect::in_time_zone(&state, dialect::optimize(&state, plan)?)?;
         let fields = plan.schema().fields().iter().zip(names);

@@ -1,48 +1,113 @@
-//! Transactions and savepoints, and the variables that they scope.
+//! Transactions and savepoints, and what they scope: changes, variables and cursors.
 //!
-//! Each change to a table commits by itself. So whatever a transaction is asked for beyond that is
-//! either checked or refused: one that is read-only refuses changes, one that is repeatable fails
-//! rather than read other rows than before, and a rollback fails if it would have to undo a change.
+//! Every statement runs in one. Outside `BEGIN` it is implicit, and ends with the client's text,
+//! pipeline or call. Its changes wait in its own handle on the catalog, and its files in its open
+//! writes. Dropping the two is all that a rollback does.
+//!
+//! An error ends an implicit transaction. It fails a block, which then runs nothing until it is
+//! rolled back, whole or to a savepoint.
 
+mod commit;
 mod modes;
 mod snapshot;
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
+use chrono::{DateTime, Utc};
+use pivotwell_catalog::Scope;
 use pivotwell_protocol::{Error, Result, SqlState};
+use pivotwell_sql::tables::Tables;
+use serde::{Deserialize, Serialize};
 
 pub use self::modes::{Control, Isolation, Modes};
-pub use self::snapshot::Snapshot;
-use super::Charge;
+pub use self::snapshot::{Snapshot, check_views};
 use super::pg_catalog::Assignment;
 use super::statement::Command;
 use super::variables::Variables;
-use super::{Answer, Release, Session};
+use super::{Answer, Charge, Release, Session, Statement};
+use crate::storage::Write;
 
 /// Bounds what a session holds.
 const MOST_SAVEPOINTS: usize = 10_000;
 
 pub struct Transaction {
-    /// What the variables become when it ends.
+    kind: Kind,
+    /// What `now()` gives.
+    began: DateTime<Utc>,
+    /// With its changes.
+    tables: Tables,
+    /// They keep its files from being deleted.
+    pub(super) writes: Vec<Arc<Write>>,
+    /// An answer that is read later sets it too.
+    failed: Arc<AtomicBool>,
+    /// It stands for a block that has ended with an earlier session.
+    is_lost: bool,
+    /// See [`Session::let_reads_outlive_errors`].
+    is_lenient: bool,
+    /// What the variables become when it commits.
     on_commit: Variables,
-    on_rollback: Variables,
+    /// What a rollback goes back to.
+    start: Mark,
     savepoints: Vec<Savepoint>,
-    /// How many statements have changed a table, a view or a user.
-    changes: u64,
     /// From its first query on, it can only be made stricter.
     has_read: bool,
     /// Of one that is repeatable, from its first query on.
     snapshot: Option<Arc<Snapshot>>,
+    /// The statement at hand is not the one that took the snapshot, and is held to it.
+    is_bound: bool,
 }
 
+#[derive(Clone, Copy, PartialEq)]
+enum Kind {
+    /// Implicit, and known to end with its first statement.
+    Statement,
+    Implicit,
+    /// From `BEGIN` on.
+    Block,
+}
+
+/// A point in a transaction.
 #[derive(Clone)]
-struct Savepoint {
-    name: String,
+struct Mark {
     variables: Variables,
     on_commit: Variables,
     cursors: Vec<String>,
-    changes: u64,
-    _charge: Arc<Charge>,
+    edits: usize,
+    writes: usize,
+}
+
+struct Savepoint {
+    name: String,
+    mark: Mark,
+    _charge: Charge,
+}
+
+/// An answer's tie to the transaction in which it began.
+pub struct Origin {
+    failed: Arc<AtomicBool>,
+    /// The query may read their files after the transaction has ended.
+    _writes: Vec<Arc<Write>>,
+}
+
+/// What another session can know of a block whose own session is gone.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Remains {
+    /// This is all that there was to it, so another can stand in for it.
+    Whole {
+        began: DateTime<Utc>,
+        /// Each with its value, and whether that is local.
+        settings: Vec<(String, String, bool)>,
+        has_failed: bool,
+        is_lenient: bool,
+    },
+    Lost,
+}
+
+impl Origin {
+    pub fn fail(&self) {
+        self.failed.store(true, Relaxed);
+    }
 }
 
 impl Command {
@@ -55,9 +120,152 @@ impl Command {
     fn writes(&self) -> bool {
         !self.is_for_everyone() && !matches!(self, Self::Analyze)
     }
+
+    /// It changes something beyond its session, and does not wait for a commit.
+    pub(super) fn acts_at_once(&self) -> bool {
+        matches!(self, Self::Export(_) | Self::Upkeep(_))
+    }
+
+    fn is_undone_by_rollback(&self) -> bool {
+        !self.is_for_everyone() && !self.acts_at_once()
+    }
+
+    fn leaves_a_failed_block(&self) -> bool {
+        matches!(self, Self::Transaction(Control::End { .. } | Control::RollBackTo(_)))
+    }
+}
+
+impl Statement {
+    pub fn is_commit(&self) -> bool {
+        matches!(self.command, Command::Transaction(Control::End { commit: true, .. }))
+    }
 }
 
 impl Session {
+    /// Whether a block is open.
+    pub fn in_transaction(&self) -> bool {
+        self.block().is_some()
+    }
+
+    pub fn has_failed(&self) -> bool {
+        self.block().is_some_and(|it| it.failed.load(Relaxed))
+    }
+
+    /// Or may have had some, if it was lost.
+    pub fn has_uncommitted_changes(&self) -> bool {
+        self.block().is_some_and(|it| it.is_lost) || self.tables().catalog().has_changes()
+    }
+
+    /// Commits an implicit transaction, since the client's text, pipeline or call has ended.
+    pub async fn conclude(&mut self) -> Result<()> {
+        if self.transaction.is_none() || self.in_transaction() {
+            return Ok(());
+        }
+        self.commit(None).await
+    }
+
+    /// For each error that the client is told of.
+    pub async fn fail(&mut self) {
+        match self.block() {
+            Some(block) => block.failed.store(true, Relaxed),
+            None => self.end_transaction(false).await,
+        }
+    }
+
+    /// For a block that a driver has opened unasked. While it has no changes, an error bars only
+    /// changes from it, and not the user's next query.
+    pub fn let_reads_outlive_errors(&mut self) {
+        if let Some(block) = &mut self.transaction {
+            block.is_lenient = true;
+        }
+    }
+
+    fn has_nothing_to_protect(&self) -> bool {
+        self.block().is_some_and(|it| it.is_lenient) && !self.has_uncommitted_changes()
+    }
+
+    /// Fails unless `statement` may run now. `None` stands for one that has begun already.
+    pub fn check_usable(&self, statement: Option<&Statement>) -> Result<()> {
+        let may_run = |command: &Command| {
+            command.leaves_a_failed_block()
+                || command.is_for_everyone() && self.has_nothing_to_protect()
+        };
+        if self.has_failed() && !statement.is_some_and(|it| may_run(&it.command)) {
+            return Err(self.loss.clone().unwrap_or_else(aborted));
+        }
+        Ok(())
+    }
+
+    /// Of the open block, should this session end now.
+    pub fn remains(&self) -> Option<Remains> {
+        let block = self.block()?;
+        if self.has_uncommitted_changes()
+            || !(block.savepoints.is_empty() && self.cursors.is_empty())
+            || block.snapshot.is_some()
+        {
+            return Some(Remains::Lost);
+        }
+        let mut settings = Vec::new();
+        for (before, after, local) in [
+            (&block.start.variables, &block.on_commit, false),
+            (&block.on_commit, &self.variables, true),
+        ] {
+            let changed = after.all().zip(before.all()).filter(|(now, then)| now != then);
+            settings.extend(changed.map(|((name, value), _)| (name.to_owned(), value, local)));
+        }
+        let (began, has_failed, is_lenient) = (block.began, self.has_failed(), block.is_lenient);
+        Some(Remains::Whole { began, settings, has_failed, is_lenient })
+    }
+
+    /// For a client that was in a block when its last session ended.
+    pub fn take_over(&mut self, remains: Remains) -> Result<()> {
+        self.begin(self.variables.modes());
+        let block = self.block_for("a pass")?;
+        let Remains::Whole { began, settings, has_failed, is_lenient } = remains else {
+            block.failed.store(true, Relaxed);
+            block.is_lost = true;
+            self.loss = Some(lost_transaction());
+            return Ok(());
+        };
+        block.failed.store(has_failed, Relaxed);
+        (block.began, block.is_lenient) = (began, is_lenient);
+        let mut settings = settings.into_iter();
+        settings.try_for_each(|(name, value, local)| self.set(&name, Some(value), local).map(drop))
+    }
+
+    /// The next statement fails with `error`, and does not run.
+    pub fn tell_of_loss(&mut self, error: Error) {
+        self.loss.get_or_insert(error);
+    }
+
+    pub fn has_yet_to_tell_of(&self, loss: &Error) -> bool {
+        self.loss.as_ref() == Some(loss)
+    }
+
+    /// What the variables are if nothing more commits.
+    pub(super) fn committed_variables(&self) -> &Variables {
+        self.transaction.as_ref().map_or(&self.variables, |it| &it.start.variables)
+    }
+
+    /// With the open transaction's changes.
+    pub fn tables(&self) -> &Tables {
+        self.transaction.as_ref().map_or(&self.engine.tables, |it| &it.tables)
+    }
+
+    pub(super) fn transaction_time(&self) -> DateTime<Utc> {
+        self.transaction.as_ref().map_or_else(Utc::now, |it| it.began)
+    }
+
+    pub(super) fn origin(&self) -> Option<Origin> {
+        let origin =
+            |it: &Transaction| Origin { failed: it.failed.clone(), _writes: it.writes.clone() };
+        self.transaction.as_ref().map(origin)
+    }
+
+    fn block(&self) -> Option<&Transaction> {
+        self.transaction.as_ref().filter(|it| it.kind == Kind::Block)
+    }
+
     pub(super) fn show(&self, name: Option<&str>) -> Result<Answer> {
         let columns = match name {
             Some(name) => {
@@ -75,9 +283,6 @@ impl Session {
     pub fn set(&mut self, name: &str, value: Option<String>, local: bool) -> Result<&'static str> {
         let tag = if value.is_some() { "SET" } else { "RESET" };
         let value = value.map_or_else(|| self.at_startup.show(name).map(|(_, value)| value), Ok)?;
-        if local && !self.in_transaction() {
-            return Err(no_transaction("SET LOCAL"));
-        }
         let mut changed = self.variables.clone();
         changed.set(name, &value)?;
         if let Some(transaction) = &mut self.transaction {
@@ -90,13 +295,23 @@ impl Session {
         Ok(tag)
     }
 
-    /// Outside a transaction, a local value ends with the statement that set it.
+    /// The statement `SET`. A local value would end with a statement that is alone.
+    pub(super) fn set_by_statement(
+        &mut self,
+        name: &str,
+        value: Option<String>,
+        local: bool,
+    ) -> Result<&'static str> {
+        if local && self.transaction.as_ref().is_none_or(|it| it.kind == Kind::Statement) {
+            return Err(no_transaction("SET LOCAL"));
+        }
+        self.set(name, value, local)
+    }
+
     pub(super) fn apply_assignments(&mut self) -> Result<()> {
         let assignments = std::mem::take(&mut *self.assignments.lock());
         for Assignment { name, value, local } in assignments {
-            if !local || self.in_transaction() {
-                self.set(&name, value, local)?;
-            }
+            self.set(&name, value, local)?;
         }
         Ok(())
     }
@@ -110,8 +325,22 @@ impl Session {
         "RESET"
     }
 
-    /// Fails if the modes forbid the statement that is about to run.
-    pub(super) async fn enter(&mut self, command: &Command) -> Result<()> {
+    /// Fails if the transaction's state or its modes forbid the statement that is about to run.
+    pub(super) async fn enter(&mut self, statement: &Statement) -> Result<()> {
+        let command = &statement.command;
+        let was_in_doubt = std::mem::take(&mut self.commit_is_in_doubt);
+        let ends = matches!(command, Command::Transaction(Control::End { .. }));
+        if let Some(loss) = self.loss.take() {
+            if ends {
+                self.end_transaction(false).await;
+            }
+            return Err(loss);
+        }
+        if was_in_doubt && ends {
+            let message = "the last transaction has ended, and may have committed";
+            return Err(Error::new(SqlState::TRANSACTION_RESOLUTION_UNKNOWN, message));
+        }
+        self.check_usable(Some(statement))?;
         let Modes { isolation, read_only, deferrable: _ } = self.variables.modes();
         if command.writes() && read_only {
             let message = "cannot change or write anything in a read-only transaction";
@@ -125,13 +354,14 @@ impl Session {
             return Err(Error::unsupported("changing a table while search_path leaves out public"));
         }
         let Some(transaction) = &mut self.transaction else { return Ok(()) };
-        if command.writes() && isolation.is_repeatable() {
+        if command.writes() && isolation.is_repeatable() && transaction.kind == Kind::Block {
             return Err(Error::unsupported(format!("writing in a {isolation} transaction"))
-                .with_detail("Each statement that writes commits by itself.")
                 .with_hint("Write at the isolation level READ COMMITTED."));
         }
-        if command.reads_tables() && !transaction.has_read && isolation.is_repeatable() {
-            let catalog = self.engine.catalog().clone();
+        transaction.snapshot.take_if(|_| command.writes());
+        transaction.is_bound = transaction.snapshot.is_some();
+        if command.reads_tables() && !transaction.is_bound && isolation.is_repeatable() {
+            let catalog = transaction.tables.catalog().clone();
             let taking = self.engine.threads.run(async move { Snapshot::take(&catalog) });
             transaction.snapshot = Some(Arc::new(self.interrupt.guard(taking).await?));
         }
@@ -139,17 +369,10 @@ impl Session {
         Ok(())
     }
 
-    /// The statement has succeeded. No rollback is expected to remove an exported file.
-    pub(super) fn note_success(&mut self, command: &Command) {
-        if let Some(transaction) = &mut self.transaction {
-            transaction.changes +=
-                u64::from(command.writes() && !matches!(command, Command::Export(_)));
-        }
-    }
-
-    /// The rows that a query must find in the stored tables, if it is bound to any.
+    /// What a query must find, if it is bound to anything. The first is not. It may find later rows
+    /// than the snapshot has, but then every other query that reads them fails.
     pub(super) fn snapshot(&self) -> Option<Arc<Snapshot>> {
-        self.transaction.as_ref()?.snapshot.clone()
+        self.transaction.as_ref().filter(|it| it.is_bound)?.snapshot.clone()
     }
 
     pub(super) async fn control(
@@ -183,19 +406,34 @@ impl Session {
         })
     }
 
-    fn begin(&mut self, modes: Modes) {
-        if !self.in_transaction() {
-            self.variables.transaction = Some(modes);
-            let (on_commit, on_rollback) = (self.variables.clone(), self.variables.clone());
-            let (savepoints, changes, has_read, snapshot) = Default::default();
+    fn begin_implicitly(&mut self, scope: Scope) {
+        if self.transaction.is_none() {
             self.transaction = Some(Transaction {
-                on_commit,
-                on_rollback,
-                savepoints,
-                changes,
-                has_read,
-                snapshot,
+                kind: if scope == Scope::Statement { Kind::Statement } else { Kind::Implicit },
+                began: Utc::now(),
+                tables: self.engine.tables.begin(scope),
+                writes: Vec::new(),
+                failed: Arc::default(),
+                is_lost: false,
+                is_lenient: false,
+                on_commit: self.variables.clone(),
+                start: self.mark(),
+                savepoints: Vec::new(),
+                has_read: false,
+                snapshot: None,
+                is_bound: false,
             });
+        }
+    }
+
+    /// What an implicit transaction has done so far becomes a part of the block.
+    fn begin(&mut self, modes: Modes) {
+        self.begin_implicitly(Scope::Several);
+        if let Some(transaction) = self.transaction.as_mut().filter(|it| it.kind != Kind::Block) {
+            transaction.kind = Kind::Block;
+            (transaction.has_read, transaction.snapshot) = (false, None);
+            self.variables.transaction = Some(modes);
+            transaction.on_commit.transaction = Some(modes);
         }
     }
 
@@ -203,51 +441,71 @@ impl Session {
         if chain && !self.in_transaction() {
             return Err(no_transaction("AND CHAIN"));
         }
-        let (modes, mut kept) = (self.variables.modes(), 0);
-        if let Some(Transaction { on_commit, on_rollback, changes, .. }) = self.transaction.take() {
-            kept = changes;
-            self.variables = if commit { on_commit } else { on_rollback }.within(None);
+        let commits = commit && (!self.has_failed() || self.has_nothing_to_protect());
+        let modes = self.variables.modes();
+        match commits {
+            true => self.commit(None).await?,
+            false => self.end_transaction(false).await,
         }
-        self.close_cursors(|_, cursor| !cursor.outlives_transaction).await;
         if chain {
             self.begin(modes);
         }
-        if commit { Ok("COMMIT") } else { check_undone(kept).map(|()| "ROLLBACK") }
+        Ok(if commits { "COMMIT" } else { "ROLLBACK" })
+    }
+
+    /// Whatever it has not committed is gone.
+    pub(super) async fn end_transaction(&mut self, committed: bool) {
+        let Some(Transaction { on_commit, start, .. }) = self.transaction.take() else { return };
+        self.variables = if committed { on_commit } else { start.variables }.within(None);
+        self.activity.note_session(self.variables.application_name(), false);
+        let stays = |name: &String| committed || start.cursors.contains(name);
+        self.close_cursors(|name, cursor| !(cursor.outlives_transaction && stays(name))).await;
+    }
+
+    fn mark(&self) -> Mark {
+        let transaction = self.transaction.as_ref();
+        Mark {
+            variables: self.variables.clone(),
+            on_commit: transaction.map_or(&self.variables, |it| &it.on_commit).clone(),
+            cursors: self.cursors.keys().cloned().collect(),
+            edits: self.tables().catalog().savepoint(),
+            writes: transaction.map_or(0, |it| it.writes.len()),
+        }
     }
 
     fn save(&mut self, name: String) -> Result<()> {
         let values = self.variables.all().map(|(_, value)| 2 * value.len());
         let names = self.cursors.keys().chain([&name]).map(String::len);
-        let _charge = Arc::new(self.charge_prepared(values.chain(names).sum())?);
-        let transaction = self.transaction.as_mut().ok_or_else(|| no_transaction("SAVEPOINT"))?;
+        let (_charge, mark) = (self.charge_prepared(values.chain(names).sum())?, self.mark());
+        let transaction = self.block_for("SAVEPOINT")?;
         if transaction.savepoints.len() >= MOST_SAVEPOINTS {
             let message = format!("a transaction has at most {MOST_SAVEPOINTS} savepoints");
             return Err(Error::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message));
         }
-        transaction.savepoints.push(Savepoint {
-            name,
-            variables: self.variables.clone(),
-            on_commit: transaction.on_commit.clone(),
-            cursors: self.cursors.keys().cloned().collect(),
-            changes: transaction.changes,
-            _charge,
-        });
+        transaction.savepoints.push(Savepoint { name, mark, _charge });
         Ok(())
     }
 
     async fn roll_back_to(&mut self, name: &str) -> Result<()> {
         let (transaction, at) = self.find_savepoint("ROLLBACK TO SAVEPOINT", name)?;
         transaction.savepoints.truncate(at + 1);
-        let saved = transaction.savepoints[at].clone();
-        let kept = transaction.changes - saved.changes;
-        transaction.on_commit = saved.on_commit;
-        self.variables = saved.variables;
-        self.close_cursors(|name, _| !saved.cursors.contains(name)).await;
-        check_undone(kept)
+        let mark = transaction.savepoints[at].mark.clone();
+        transaction.tables.catalog().roll_back_to(mark.edits)?;
+        transaction.writes.truncate(mark.writes);
+        transaction.failed.store(false, Relaxed);
+        transaction.on_commit = mark.on_commit;
+        self.variables = mark.variables;
+        self.close_cursors(|name, _| !mark.cursors.contains(name)).await;
+        Ok(())
+    }
+
+    fn block_for(&mut self, verb: &str) -> Result<&mut Transaction> {
+        let block = self.transaction.as_mut().filter(|it| it.kind == Kind::Block);
+        block.ok_or_else(|| no_transaction(verb))
     }
 
     fn find_savepoint(&mut self, verb: &str, name: &str) -> Result<(&mut Transaction, usize)> {
-        let transaction = self.transaction.as_mut().ok_or_else(|| no_transaction(verb))?;
+        let transaction = self.block_for(verb)?;
         let at =
             transaction.savepoints.iter().rposition(|it| it.name == name).ok_or_else(|| {
                 Error::new(
@@ -261,7 +519,8 @@ impl Session {
 
 impl Transaction {
     fn check_change(&self, from: Modes, to: Modes) -> Result<()> {
-        let what = match self.has_read || !self.savepoints.is_empty() {
+        let what = match self.kind == Kind::Block && (self.has_read || !self.savepoints.is_empty())
+        {
             true if from.isolation != to.isolation => "isolation level",
             true if from.read_only && !to.read_only => "read-write mode",
             _ => return Ok(()),
@@ -271,13 +530,15 @@ impl Transaction {
     }
 }
 
-fn check_undone(changes: u64) -> Result<()> {
-    if changes == 0 {
-        return Ok(());
-    }
-    let message = format!("ROLLBACK cannot take back what {changes} of its statements changed");
-    Err(Error::new(SqlState::FEATURE_NOT_SUPPORTED, message)
-        .with_detail("Each statement that changes a table, a view or a user commits by itself."))
+fn aborted() -> Error {
+    let message = "current transaction is aborted, commands ignored until end of transaction block";
+    Error::new(SqlState::IN_FAILED_TRANSACTION, message)
+}
+
+pub fn lost_transaction() -> Error {
+    Error::new(SqlState::IN_FAILED_TRANSACTION, "the transaction has ended with its session")
+        .with_detail("It was rolled back, unless a COMMIT had been sent.")
+        .with_hint("Send ROLLBACK, and run it again.")
 }
 
 pub fn no_transaction(what: &str) -> Error {

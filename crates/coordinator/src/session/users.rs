@@ -218,10 +218,9 @@ impl UserCommand {
 impl Session {
     /// Is not interrupted, so that an error always means that nothing changed.
     pub(super) async fn change_users(&self, command: UserCommand) -> Result<&'static str> {
-        let (engine, tag) = (self.engine.clone(), command.tag());
+        let (catalog, tag) = (self.tables().catalog().clone(), command.tag());
         let (UserCommand { mut change, of_all_tables }, by) = (command, self.identity.name.clone());
         let changing = self.engine.threads.finish(async move {
-            let catalog = engine.catalog();
             let whom = match &mut change {
                 UserChange::Grant { what, to: users }
                 | UserChange::Revoke { what, from: users } => {
@@ -235,8 +234,6 @@ impl Session {
                 UserChange::Drop { names, .. } => names.join(", "),
             };
             catalog.change_users(&change)?;
-            // The change stands, and the next round takes it up if this cannot.
-            let _ = catalog.users().map(|users| engine.quotas.catch_up(&users));
             tracing::info!(by, statement = tag, users = whom, "users changed");
             Ok(tag)
         });

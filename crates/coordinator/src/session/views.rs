@@ -191,7 +191,7 @@ impl Session {
         let CreateView { name, replace, if_not_exists, .. } = create;
         let (owner, definition) = (self.identity().name.clone(), create.query.text.to_string());
         let view = View { name, owner, definition, query, schema, reads };
-        let (catalog, author) = (self.engine.catalog().clone(), self.identity().clone());
+        let (catalog, author) = (self.tables().catalog().clone(), self.identity().clone());
         let creating = self.engine.threads.finish(async move {
             if replace {
                 let mut views = Arc::unwrap_or_clone(catalog.views()?);
@@ -214,7 +214,7 @@ impl Session {
         if_exists: bool,
         dependents: Dependents,
     ) -> Result<&'static str> {
-        let catalog = self.engine.catalog().clone();
+        let catalog = self.tables().catalog().clone();
         let dropping = self.engine.threads.finish(async move {
             catalog.refresh()?;
             let views = catalog.views()?;

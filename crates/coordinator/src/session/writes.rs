@@ -1,34 +1,30 @@
 //! Runs a query whose rows go into a stored table. It is an ordinary query, with its row in the
 //! history, whose result is the list of its files.
 //!
-//! It can be interrupted until its commit begins, and not after. So an error means that nothing has
-//! changed, unless it says that the catalog's answer was lost.
+//! The table has the files from the end of the statement for its own transaction, and from the commit
+//! for all others.
 
 use std::slice::from_ref;
 use std::sync::Arc;
-use std::time::Instant;
 
 use futures::future::BoxFuture;
 use futures::{FutureExt, TryFutureExt, TryStreamExt};
-use pivotwell_catalog::{Change, Layout, concurrent_append};
+use pivotwell_catalog::{Change, Layout, Table};
 use pivotwell_operators::write::written_files;
-use pivotwell_protocol::{Result, Rows, Settings, SqlState, Totals, WrittenFile, Zone};
+use pivotwell_protocol::{Error, Result, Rows, Settings, SqlState, Totals, WrittenFile, Zone};
 use pivotwell_sql::lower::{Lowered, lower};
-use pivotwell_sql::tables::{Insertion, Tables, file_schema};
+use pivotwell_sql::tables::{Insertion, Tables, file_schema, grown};
 
 use super::copy_files::Load;
 use super::history::Record;
 use super::statement::as_statement;
 use super::{Engine, Interrupt, Parameter, Session, Statement};
 use crate::driver::RunningQuery;
-use crate::storage::lost_file;
+use crate::storage::Write;
 
 /// Every coordinator holds every zone. So beyond this many, a write's files have one each, and not
 /// one for each row group.
 const FILES_WITH_FINE_ZONES: usize = 64;
-
-/// Of a write to a table with keys.
-const MOST_TRIES: u32 = 100;
 
 /// A write that has been planned.
 pub struct Writing {
@@ -38,19 +34,11 @@ pub struct Writing {
     pub rows: Option<Lowered>,
     /// It is no error if another statement creates the table first.
     pub if_not_exists: bool,
+    /// The tables that its query may read.
+    pub read: Vec<Arc<Table>>,
 }
 
 impl Writing {
-    /// It was planned on the tables as of `revision`, or later.
-    fn checked_at(self, revision: u64) -> Self {
-        match self.change {
-            Change::Append(table) if !self.layout.constraints.keys.is_empty() => {
-                Self { change: Change::AppendChecked { table, revision }, ..self }
-            }
-            _ => self,
-        }
-    }
-
     fn verb(&self) -> Option<&'static str> {
         match self.change {
             Change::Create { .. } => self.rows.as_ref().map(|_| "SELECT"),
@@ -59,9 +47,32 @@ impl Writing {
     }
 }
 
+/// A write that is in its transaction.
+pub(super) struct Staged {
+    pub rows: Rows,
+    /// `None` if it had nothing to do.
+    pub write: Option<Arc<Write>>,
+    pub unrecorded: Unrecorded,
+}
+
+/// The history has yet to be told how the write ended.
+pub(super) struct Unrecorded {
+    pub record: Record,
+    totals: Totals,
+    pub creates: bool,
+}
+
+impl Unrecorded {
+    pub async fn record(self, error: Option<&Error>) -> Result<()> {
+        self.record.end(Totals { rows_streamed: Rows(0), ..self.totals }, error).await
+    }
+}
+
 /// On whose behalf a write runs.
 pub(super) struct Writer {
     pub engine: Arc<Engine>,
+    /// Those of its transaction.
+    pub tables: Tables,
     pub record: Record,
     pub user: String,
     pub settings: Settings,
@@ -75,51 +86,43 @@ impl Session {
         statement: &Statement,
         parameters: Vec<Parameter>,
     ) -> Result<String> {
-        let plan = || self.request(statement, parameters.clone()).plan_write().boxed();
-        let (verb, rows) = self.write_until_alone(statement, plan).await?;
+        let plan =
+            |session: &Self| session.request(statement, parameters.clone()).plan_write().boxed();
+        let (verb, rows) = self.stage(statement, plan).await?;
         Ok(verb.map_or("CREATE TABLE".into(), |verb| format!("{verb} {rows}")))
     }
 
     /// `COPY table FROM`. Returns PostgreSQL's tag.
     pub(super) async fn load(&mut self, statement: &Statement, load: Load) -> Result<String> {
-        let plan = || {
-            self.off_thread(plan_load(
-                self.engine.tables.clone(),
-                load.clone(),
-                self.variables.time_zone(),
-            ))
-            .map_ok(Some)
-            .boxed()
+        let plan = |session: &Self| {
+            let (engine, zone) = (session.engine.clone(), session.variables.time_zone());
+            let planning = plan_load(session.tables().clone(), load.clone(), zone);
+            async move { engine.threads.run(planning).map_ok(Some).await }.boxed()
         };
-        self.write_until_alone(statement, plan).await.map(|(_, rows)| format!("COPY {rows}"))
+        self.stage(statement, plan).await.map(|(_, rows)| format!("COPY {rows}"))
     }
 
-    /// Runs a write again for as long as others add rows while it checks its keys, or it
-    /// loses a file with its holders. Returns the verb
-    /// of its tag, and how many rows it wrote.
-    async fn write_until_alone<'a>(
-        &self,
+    /// Adds a write to the transaction. Returns the verb of its tag, and how many rows it wrote.
+    async fn stage(
+        &mut self,
         statement: &Statement,
-        plan: impl Fn() -> BoxFuture<'a, Result<Option<Writing>>>,
+        plan: impl Fn(&Self) -> BoxFuture<'static, Result<Option<Writing>>>,
     ) -> Result<(Option<&'static str>, Rows)> {
-        for tries in 1..=MOST_TRIES {
-            let (began, catalog) = (Instant::now(), self.engine.catalog().clone());
-            let writer = self.writer(statement).await?;
-            let planning = async {
-                let revision =
-                    self.engine.threads.run(async move { catalog.manifests() }).await?.revision;
-                Ok(plan().await?.map(|writing| writing.checked_at(revision)))
-            };
-            let planned = writer.plan(planning).await;
-            let verb = planned.as_ref().ok().and_then(Option::as_ref).and_then(Writing::verb);
-            match writer.run(planned).await {
-                Err(error) if error == concurrent_append() || error == lost_file() => {}
-                outcome => return outcome.map(|rows| (verb, rows)),
-            }
-            let pause = began.elapsed().mul_f64(rand::random::<f64>() * f64::from(tries.min(8)));
-            self.interrupt.guard(tokio::time::sleep(pause).map(Ok)).await?;
+        let (writer, catalog) = (self.writer(statement).await?, self.engine.catalog().clone());
+        let (mut revision, planning) = (0, plan(self));
+        let planned = writer.plan(async {
+            let latest = async move { catalog.refresh().map(|()| catalog.revision()) };
+            revision = writer.engine.threads.run(latest).await?;
+            planning.await
+        });
+        let planned = planned.await;
+        let verb = planned.as_ref().ok().and_then(Option::as_ref).and_then(Writing::verb);
+        let Staged { rows, write, unrecorded } = writer.run_as_of(revision, planned).await?;
+        if let Some(transaction) = &mut self.transaction {
+            transaction.writes.extend(write);
         }
-        Err(concurrent_append())
+        self.unrecorded = Some(unrecorded);
+        Ok((verb, rows))
     }
 
     pub(super) async fn writer(&self, statement: &Statement) -> Result<Writer> {
@@ -129,7 +132,7 @@ impl Session {
         self.latest_query.set(record.id);
         self.activity.note_query(record.id);
         let (settings, interrupt) = (self.variables.settings.clone(), self.interrupt.clone());
-        Ok(Writer { engine, record, user, settings, interrupt })
+        Ok(Writer { engine, tables: self.tables().clone(), record, user, settings, interrupt })
     }
 }
 
@@ -149,7 +152,13 @@ async fn plan_load(tables: Tables, load: Load, zone: pivotwell_calendar::Zone) -
     let plan =
         pivotwell_dialect::optimize(&state, insertion.assign(files, existing, &state).await?)?;
     let (Insertion { table, layout, .. }, rows) = (insertion, Some(lower(&plan, &state).await?));
-    Ok(Writing { change: Change::Append(table), layout, rows, if_not_exists: false })
+    Ok(Writing {
+        change: Change::Append(table),
+        layout,
+        rows,
+        if_not_exists: false,
+        read: Vec::new(),
+    })
 }
 
 impl Writer {
@@ -158,23 +167,37 @@ impl Writer {
         self.interrupt.guard(self.record.owned.until_cancelled(planning)).await
     }
 
-    /// Returns how many rows it wrote. The history is told how it ended, also if planning failed.
-    pub async fn run(self, planned: Result<Option<Writing>>) -> Result<Rows> {
-        let mut totals = Totals::default();
-        let outcome = match planned {
-            Ok(Some(writing)) => self.write(writing, &mut totals).await,
-            other => other.map(|_| Rows(0)),
-        };
-        // The commit has itself told the history that the query finished.
-        let _ = self
-            .record
-            .end(Totals { rows_streamed: Rows(0), ..totals }, outcome.as_ref().err())
-            .await;
-        outcome
+    /// For a write that rests on nothing that it has read.
+    pub async fn run(self, planned: Result<Option<Writing>>) -> Result<Staged> {
+        self.run_as_of(0, planned).await
     }
 
-    async fn write(&self, writing: Writing, totals: &mut Totals) -> Result<Rows> {
-        let Writing { change, layout, rows, if_not_exists } = writing;
+    /// It was `planned` on the tables as of `revision`, or later. If it fails, or planning has, the
+    /// history is told.
+    async fn run_as_of(self, revision: u64, planned: Result<Option<Writing>>) -> Result<Staged> {
+        let mut totals = Totals::default();
+        let creates = matches!(planned, Ok(Some(Writing { change: Change::Create { .. }, .. })));
+        let outcome = match planned {
+            Ok(Some(writing)) => self.write(writing, revision, &mut totals).await,
+            other => other.map(|_| (Rows(0), None)),
+        };
+        let unrecorded = Unrecorded { record: self.record, totals, creates };
+        match outcome {
+            Ok((rows, write)) => Ok(Staged { rows, write, unrecorded }),
+            Err(error) => {
+                let _ = unrecorded.record(Some(&error)).await;
+                Err(error)
+            }
+        }
+    }
+
+    async fn write(
+        &self,
+        writing: Writing,
+        revision: u64,
+        totals: &mut Totals,
+    ) -> Result<(Rows, Option<Arc<Write>>)> {
+        let Writing { change, layout, rows, if_not_exists, read } = writing;
         let table = change.definition();
         let beginning = self.engine.storage.begin_write(&table.name, layout.copies);
         let write = self.interrupt.guard(beginning).await?;
@@ -185,9 +208,16 @@ impl Writer {
             files = self.interrupt.guard(write.secure(&files)).await?;
         }
         let rows = files.iter().map(WrittenFile::rows).sum();
-        match write.commit(self.record.owned.tenure, change, files).await {
-            Err(error) if if_not_exists && error.state == SqlState::DUPLICATE_TABLE => Ok(Rows(0)),
-            committed => committed.map(|()| rows),
+        let files = Vec::from_iter(files.into_iter().map(Arc::new));
+        let (catalog, schema, added) =
+            (self.tables.catalog().clone(), table.schema.clone(), files.clone());
+        let grown = move |before: &_| grown(before, &schema, &added);
+        let staging = async move { catalog.write(change, files, grown, (read, revision)) };
+        match self.engine.threads.finish(staging).await {
+            Err(error) if if_not_exists && error.state == SqlState::DUPLICATE_TABLE => {
+                Ok((Rows(0), None))
+            }
+            staged => staged.map(|()| (rows, Some(Arc::new(write)))),
         }
     }
 

@@ -14,10 +14,10 @@ use std::time::{Duration, Instant};
 
 use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt, stream};
-use pivotwell_catalog::{Change, Checked, Manifests, disks_changed};
+use pivotwell_catalog::{Checked, Manifests};
 use pivotwell_protocol::{
     DiskId, Error, File, FileId, FileReply, FileRequest, Holder, Result, SqlState, Stored,
-    TableTarget, Target, Tenure, Urgency, WriteId, WrittenFile, around, take_apart,
+    TableTarget, Target, Urgency, WriteId, WrittenFile, around, take_apart,
 };
 
 use super::Storage;
@@ -114,6 +114,10 @@ impl Roster {
 }
 
 impl Write {
+    pub fn id(&self) -> WriteId {
+        self.target.write
+    }
+
     pub fn target(&self) -> Target {
         Target::Table(self.target.clone())
     }
@@ -280,32 +284,6 @@ impl Write {
         Err(failure)
     }
 
-    /// Goes on to its end, whether or not anyone waits.
-    pub async fn commit(
-        self,
-        tenure: Tenure,
-        change: Change,
-        mut files: Vec<WrittenFile>,
-    ) -> Result<()> {
-        let committing = tokio::spawn(async move {
-            let change = Arc::new(change);
-            let stamp = loop {
-                let (checked, change, listed) = (self.checked(), change.clone(), files.clone());
-                let committing = self.storage.blocking(move |storage| {
-                    storage.check_catalog()?;
-                    let grown = |before: &_| pivotwell_sql::tables::grown(before, &change, &listed);
-                    storage.0.catalog.commit_write(checked, tenure, &change, &listed, grown)
-                });
-                match committing.await {
-                    Err(error) if error == disks_changed() => files = self.secure(&files).await?,
-                    outcome => break outcome?,
-                }
-            };
-            self.storage.witness(stamp, by_holder(&files).into_keys().collect()).await
-        });
-        committing.await.map_err(Error::internal)?
-    }
-
     async fn ask(&self, holder: &Holder, request: FileRequest) -> Result<FileReply> {
         self.storage.0.workers.ask(holder, request).await
     }
@@ -321,7 +299,7 @@ impl Drop for Write {
     }
 }
 
-fn by_holder(files: &[WrittenFile]) -> BTreeMap<DiskId, (Arc<Holder>, Vec<FileId>)> {
+pub(super) fn by_holder(files: &[WrittenFile]) -> BTreeMap<DiskId, (Arc<Holder>, Vec<FileId>)> {
     let mut held = BTreeMap::new();
     for stored in files.iter().filter_map(|written| written.file.stored.as_ref()) {
         for holder in &stored.holders {

@@ -28,7 +28,6 @@ const SYNONYMS: &[(&str, &str)] = &[
     ("pow", "power"),
     ("quantile_cont", "percentile_cont"),
     ("sign", "signum"),
-    ("statement_timestamp", "now"),
     ("transaction_timestamp", "now"),
     ("variance", "var_samp"),
 ];

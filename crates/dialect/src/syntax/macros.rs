@@ -33,7 +33,6 @@ const MACROS: &[(&str, usize, &str)] = &[
     ("array_to_string", 2, "array_text($1, $2)"),
     ("array_to_string", 3, "array_text($1, $2, $3)"),
     ("array_upper", 2, "array_item(array_extents($1), $2)"),
-    ("clock_timestamp", 0, "now()"),
     ("date_add", 2, "$1 + $2"),
     ("date_subtract", 2, "$1 - $2"),
     ("gen_random_uuid", 0, "CAST(uuid() AS uuid)"),

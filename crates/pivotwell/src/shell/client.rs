@@ -208,7 +208,7 @@ impl Client {
         match link.greet().await {
             Err(status) if status.code() == Code::Unauthenticated && self.pass.forget() => {
                 link.greet().await?;
-                say("logged in again: the settings are back at their defaults");
+                say("logged in again");
             }
             greeted => greeted?,
         }

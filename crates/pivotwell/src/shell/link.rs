@@ -18,7 +18,9 @@ use hyper_util::rt::TokioIo;
 use parking_lot::Mutex;
 use pivotwell_coordinator::door::is_local;
 use pivotwell_coordinator::flight::ALPN;
-use pivotwell_coordinator::flight::contract::{Position, USER_HEADER};
+use pivotwell_coordinator::flight::contract::{
+    BETWEEN_TOKEN_AND_SESSION, Position, SESSION_HEADER, USER_HEADER,
+};
 use pivotwell_transport::certificates::crypto_for_clients;
 use prost::Message;
 use tokio::io::{AsyncRead, AsyncWrite};
@@ -61,7 +63,14 @@ pub struct Server {
 
 /// The coordinators' latest word on who we are and what we have `SET`. Clones share it.
 #[derive(Clone, Default)]
-pub struct Pass(Arc<Mutex<Option<AsciiMetadataValue>>>);
+pub struct Pass(Arc<Mutex<Option<Held>>>);
+
+#[derive(Clone)]
+enum Held {
+    Whole(AsciiMetadataValue),
+    /// Its login is no longer good. This is what it said of the session.
+    Session(AsciiMetadataValue),
+}
 
 #[derive(Clone)]
 pub struct Link {
@@ -72,9 +81,13 @@ pub struct Link {
 }
 
 impl Pass {
-    /// Returns whether there was one.
+    /// Forgets the login, and keeps the session. Returns whether there was one.
     pub fn forget(&self) -> bool {
-        self.0.lock().take().is_some()
+        let mut held = self.0.lock();
+        let Some(Held::Whole(pass)) = &*held else { return false };
+        let parts = pass.to_str().ok().and_then(|it| it.split_once(BETWEEN_TOKEN_AND_SESSION));
+        *held = parts.and_then(|(_, session)| session.parse().ok()).map(Held::Session);
+        true
     }
 }
 
@@ -147,8 +160,12 @@ impl Link {
     fn request<T>(&self, message: T) -> Request<T> {
         let (mut request, Login { user, password, .. }) = (Request::new(message), &*self.login);
         let basic = |it| format!("Basic {}", BASE64.encode(format!("{user}:{it}"))).parse().ok();
-        let proof = self.pass.0.lock().clone().or_else(|| password.as_ref().and_then(basic));
-        let headers = request.metadata_mut();
+        let (headers, mut proof) = (request.metadata_mut(), password.as_ref().and_then(basic));
+        match self.pass.0.lock().clone() {
+            Some(Held::Whole(pass)) => proof = Some(pass),
+            Some(Held::Session(session)) => _ = headers.insert(SESSION_HEADER, session),
+            None => {}
+        }
         proof.map(|proof| headers.insert(AUTHORIZATION, proof));
         MetadataValue::try_from(user.as_bytes()).ok().map(|user| headers.insert(USER_HEADER, user));
         headers.insert("application_name", MetadataValue::from_static("pivotwell sql"));
@@ -157,7 +174,7 @@ impl Link {
 
     fn keep_pass<T>(&self, reply: Response<T>) -> T {
         if let Some(pass) = reply.metadata().get(AUTHORIZATION) {
-            *self.pass.0.lock() = Some(pass.clone());
+            *self.pass.0.lock() = Some(Held::Whole(pass.clone()));
         }
         reply.into_inner()
     }

@@ -61,7 +61,10 @@ pub async fn page(
     filter: QueryFilter,
     reader: Arc<Identity>,
 ) -> Result<Vec<RecordBatch>> {
-    Scan { table: find(tables, name).await?, filter, reader: Some(reader) }.page().await
+    match find(tables, name).await?.source {
+        Source::Here(table) => table.read(tables.clone(), filter, Some(reader)).await,
+        Source::Remote(tables) => tables.system_page(name, filter),
+    }
 }
 
 pub fn remote_schema(
@@ -91,7 +94,9 @@ impl Provider {
 impl Scan {
     async fn page(&self) -> Result<Vec<RecordBatch>> {
         match &self.table.source {
-            Source::Here(table) => table.read(self.filter.clone(), self.reader.clone()).await,
+            Source::Here(table) => {
+                table.read(table.tables.upgrade()?, self.filter.clone(), self.reader.clone()).await
+            }
             Source::Remote(tables) => tables.system_page(&self.table.name, self.filter.clone()),
         }
     }

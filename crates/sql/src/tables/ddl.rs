@@ -1,4 +1,4 @@
-//! The statements that change the catalog. Each is on disk when it returns.
+//! The statements that change the catalog. Each is on disk when its transaction has committed.
 
 use std::future::Future;
 
@@ -64,7 +64,7 @@ impl Tables {
         };
         self.off_the_runtime(move |shared| {
             if rows.is_some() || bytes.is_some() {
-                let resize = |old: &_| statistics::resize(old, rows, bytes);
+                let resize = move |old: &_| statistics::resize(old, rows, bytes);
                 shared.catalog.revise_statistics(&table, resize)?;
             }
             heals.map_or(Ok(()), |wanted| shared.catalog.set_auto_analyze(&table, wanted))

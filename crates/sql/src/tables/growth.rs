@@ -17,12 +17,17 @@ use crate::statistics;
 
 pub struct Growth {
     catalog: Catalog,
-    times: AtomicU64,
+    times: Arc<AtomicU64>,
 }
 
 impl Growth {
     pub fn new(catalog: Catalog) -> Self {
-        Self { catalog, times: AtomicU64::new(0) }
+        Self { catalog, times: Arc::default() }
+    }
+
+    /// For a transaction, whose handle on the catalog this is.
+    pub fn within(&self, catalog: Catalog) -> Self {
+        Self { catalog, times: self.times.clone() }
     }
 
     /// Checks the `footers` of new files, and takes up their columns for later plans.
@@ -38,7 +43,9 @@ impl Growth {
             let Some(grown) = grown else { return Ok(()) };
             let (catalog, known) = (self.catalog.clone(), table.clone());
             let revise = move || {
-                let revised = catalog.revise_columns(&known, &grown);
+                let schema = grown.definition.schema;
+                let revised =
+                    catalog.revise_columns(&known, move |now| with_columns(now, schema.clone()));
                 catalog.refresh().and(revised)
             };
             let revised = tokio::task::spawn_blocking(revise).await.map_err(Error::internal)?;
@@ -53,7 +60,7 @@ impl Growth {
     }
 }
 
-fn with_columns(table: &Table, schema: SchemaRef) -> Table {
+pub fn with_columns(table: &Table, schema: SchemaRef) -> Table {
     let mut grown = Table { statistics: statistics::for_columns(table, &schema), ..table.clone() };
     grown.definition.schema = schema;
     grown

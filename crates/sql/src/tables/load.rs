@@ -43,7 +43,7 @@ impl Tables {
         let files = Arc::new(Table { id: 0, definition, statistics, analyzed_at: None });
         let files = provider_as_source(Arc::new(PinnedTable::in_folder(files, lister)));
         let plan = LogicalPlanBuilder::scan("files", files, None).and_then(|it| it.build());
-        Ok((insertion, self.0.base.clone(), plan.map_err(to_error)?))
+        Ok((insertion, SessionState::clone(&self.0.base), plan.map_err(to_error)?))
     }
 }
 

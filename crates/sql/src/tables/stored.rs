@@ -7,7 +7,7 @@ use arrow::datatypes::{Field, Schema, SchemaRef};
 use datafusion::datasource::provider_as_source;
 use datafusion::logical_expr::LogicalPlanBuilder;
 use futures::future::BoxFuture;
-use pivotwell_catalog::{Change, Layout, Statistics, Table};
+use pivotwell_catalog::{Layout, Statistics, Table, Written};
 use pivotwell_dialect::to_error;
 use pivotwell_planner::query::ListedFile;
 use pivotwell_protocol::{Bytes, Error, FileId, Result, Rows, SqlState, WrittenFile};
@@ -59,16 +59,42 @@ impl Tables {
     }
 
     pub(super) async fn pin_stored(&self, tables: Vec<Arc<Table>>) -> Result<Vec<PinnedTable>> {
+        let files = self.files_of(&tables).await?;
+        Ok(tables.into_iter().zip(files).map(|(it, files)| PinnedTable::new(it, files)).collect())
+    }
+
+    /// Of each table, the committed files and then the transaction's own.
+    async fn files_of(&self, tables: &[Arc<Table>]) -> Result<Vec<Vec<ListedFile>>> {
         if tables.is_empty() {
             return Ok(Vec::new());
         }
-        let files = self.stored()?.pin(tables.clone()).await?;
-        Ok(tables.into_iter().zip(files).map(|(it, files)| PinnedTable::new(it, files)).collect())
+        let own = tables.iter().map(|it| self.0.catalog.written_to(it).unwrap_or_default());
+        let own: Vec<_> = own.collect();
+        let committed = tables.iter().zip(&own).filter(|(_, own)| own.layout.is_none());
+        let committed = committed.map(|(table, _)| table.clone()).collect();
+        let mut committed = self.stored()?.pin(committed).await?.into_iter();
+        let files = own.iter().map(|own| {
+            let committed = own.layout.is_none().then(|| committed.next()).flatten();
+            committed.into_iter().flatten().chain(own.files.iter().map(listed)).collect()
+        });
+        Ok(files.collect())
+    }
+
+    /// It may wait for the catalog.
+    pub(super) fn count_stored(&self, table: &Table) -> Result<FileCounts> {
+        let Written { layout, files, .. } = self.0.catalog.written_to(table).unwrap_or_default();
+        let mut counts = match layout {
+            Some(layout) => FileCounts { copies: Some(layout.copies as u64), ..Default::default() },
+            None => self.stored()?.count(table)?,
+        };
+        counts.files += files.len() as u64;
+        counts.bytes = Some(files.iter().map(|it| it.file.size).chain(counts.bytes).sum());
+        Ok(counts)
     }
 
     /// A query for all rows of these files of a stored table. It fails if the table lacks one.
     pub async fn rows_of(&self, table: Arc<Table>, wanted: &[FileId]) -> Result<Lowered> {
-        let mut files = self.stored()?.pin(vec![table.clone()]).await?.concat();
+        let mut files = self.files_of(std::slice::from_ref(&table)).await?.concat();
         files.retain(|it| it.file.stored.as_ref().is_some_and(|it| wanted.contains(&it.id)));
         if files.len() != wanted.len() {
             return Err(Error::new(
@@ -82,6 +108,11 @@ impl Tables {
     }
 }
 
+fn listed(written: &Arc<WrittenFile>) -> ListedFile {
+    let WrittenFile { file, row_groups, zones, .. } = WrittenFile::clone(written);
+    ListedFile { file: Arc::new(file), row_groups, zones }
+}
+
 /// The schema of a table's files. It says which columns take no NULL.
 pub fn file_schema(table: &Schema, layout: &Layout) -> SchemaRef {
     let fields = table.fields().iter().zip(&layout.rules);
@@ -90,9 +121,8 @@ pub fn file_schema(table: &Schema, layout: &Layout) -> SchemaRef {
 }
 
 /// A table's statistics, once `files` are part of it. What `ANALYZE` found is kept, and scaled.
-pub fn grown(before: &Statistics, change: &Change, files: &[WrittenFile]) -> Statistics {
-    let rows: Rows = files.iter().map(WrittenFile::rows).sum();
-    let schema = &change.definition().schema;
+pub fn grown(before: &Statistics, schema: &Schema, files: &[Arc<WrittenFile>]) -> Statistics {
+    let rows: Rows = files.iter().map(|it| it.rows()).sum();
     if before.rows.0 > 0 {
         return statistics::resize(before, Some(Rows(before.rows.0.saturating_add(rows.0))), None);
     }

@@ -1,42 +1,71 @@
-//! What the stored tables held when a repeatable transaction made its first query.
+//! What each name meant when a repeatable transaction made its first query.
 //!
 //! Rows are only ever added to a stored table, and a table that is replaced gets a new id. So a query
-//! has the snapshot's rows exactly if it has the same ids and as many rows, however the files were
-//! compacted since. External tables are outside it, as PostgreSQL's foreign tables are.
+//! has the snapshot's rows if its views are the same, its tables have the same ids, and none has been
+//! added to, however the files were compacted since. The files of external tables are outside it, as
+//! PostgreSQL's foreign tables are.
 
-use std::collections::HashMap;
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use pivotwell_catalog::{Catalog, Manifest, Table};
-use pivotwell_protocol::{Error, Result, Rows, SqlState};
+use datafusion::sql::resolve::resolve_table_references;
+use datafusion::sql::sqlparser::ast::Query;
+use pivotwell_catalog::{Catalog, Contents, Table, Views, conflict};
+use pivotwell_dialect::{SCHEMA, name_with_queries_in, relations_of_view, to_error};
+use pivotwell_protocol::Result;
 
-/// The rows of each stored table, by its id.
-pub struct Snapshot(HashMap<i64, Rows>);
+use crate::session::statement::as_statement;
+
+pub struct Snapshot {
+    revision: u64,
+    contents: Contents,
+}
 
 impl Snapshot {
     /// It may wait for the catalog.
     pub fn take(catalog: &Catalog) -> Result<Self> {
         catalog.refresh()?;
-        let rows = |manifest: &Manifest| {
-            manifest.files().flat_map(|it| &it.description.row_groups).map(|group| group.0).sum()
-        };
-        Ok(Self(catalog.manifests()?.tables.iter().map(|(id, it)| (*id, rows(it))).collect()))
+        Ok(Self { revision: catalog.revision(), contents: catalog.contents()? })
     }
 
-    /// `counted` has the tables that a query has pinned, with their rows.
-    pub fn check(&self, counted: &[(Arc<Table>, Rows)]) -> Result<()> {
-        let mut stored = counted.iter().filter(|(table, _)| table.definition.is_stored());
-        stored.find(|(table, rows)| self.0.get(&table.id) != Some(rows)).map_or(
-            Ok(()),
-            |(table, _)| {
-                let message = "could not serialize access due to concurrent update";
-                let name = &table.definition.name;
-                Err(Error::new(SqlState::SERIALIZATION_FAILURE, message)
-                    .with_detail(format!(
-                        "Table \"{name}\" has changed since the transaction's first query."
-                    ))
-                    .with_hint("Run the transaction again."))
-            },
-        )
+    /// For [`check_views`].
+    pub fn views(&self) -> Arc<Views> {
+        self.contents.views.clone()
     }
+
+    /// `read` has the tables that a query has pinned. It may wait for the catalog.
+    pub fn check(&self, catalog: &Catalog, read: &[Arc<Table>]) -> Result<()> {
+        let manifests = catalog.manifests()?;
+        let has_changed = |table: &&Arc<Table>| {
+            self.contents.tables.get(&table.definition.name).is_none_or(|then| then.id != table.id)
+                || manifests.tables.get(&table.id).is_some_and(|it| it.appended > self.revision)
+        };
+        read.iter().find(has_changed).map_or(Ok(()), |table| Err(conflict(&table.definition.name)))
+    }
+}
+
+/// Fails if `query` reads a view, by however many others, that is not what it was `then`.
+pub fn check_views(query: &Query, then: &Views, now: &Views) -> Result<()> {
+    if then == now {
+        return Ok(());
+    }
+    let mut query = Box::new(query.clone());
+    name_with_queries_in(&mut query)?;
+    let (named, _) = resolve_table_references(&as_statement(query), true).map_err(to_error)?;
+    let named = named.iter().filter(|it| it.schema().is_none_or(|schema| schema == SCHEMA));
+    let named = Vec::from_iter(named.map(|it| it.table().to_owned()));
+    // The error names only what the query does, since its user may not know what a view reads.
+    for written in named {
+        let (mut open, mut seen) = (vec![written.clone()], BTreeSet::new());
+        while let Some(name) = open.pop() {
+            let [was, is] = [then, now].map(|views| views.get(&name).map(|view| &view.query));
+            if was != is {
+                return Err(conflict(&written));
+            }
+            if let Some(query) = is.filter(|_| seen.insert(name.clone())) {
+                open.extend(relations_of_view(query)?);
+            }
+        }
+    }
+    Ok(())
 }

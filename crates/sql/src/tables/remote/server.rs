@@ -97,6 +97,11 @@ impl TableServer {
         Reply::Answer { encoded, times_grown: tables.times_grown() - self.grown_before }
     }
 
+    /// Every table that the statement may have read.
+    pub fn read(&self) -> Vec<Arc<Table>> {
+        self.pinned.iter().map(|pinned| pinned.table().clone()).collect()
+    }
+
     /// The table that the statement was last given to write to.
     pub fn written(&self) -> Result<Arc<Table>> {
         self.written.clone().ok_or_else(|| Error::internal("no table was to be written to"))

@@ -1,0 +1,297 @@
+//! A client's transaction: edits that only its own handle on the catalog shows, until they commit.
+//!
+//! It holds no lock, and the database knows nothing of it. So it ends, leaving nothing, when its
+//! handle is dropped or its process dies. Its commit is one transaction of the database, which first
+//! checks what the edits rest on:
+//!
+//! - Each name that it changes still stands for what the transaction saw.
+//! - A table that it drops or replaces has gained no rows since then, or since a write of the
+//!   transaction read it. Otherwise confirmed rows would go that it never saw.
+//! - A table with keys has gained no rows since they were checked.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use pivotwell_protocol::{Error, Result, Stamp, Tenure, WrittenFile};
+
+use crate::contents::{Contents, Edit, Meaning, Written, conflict_for, is_conflict};
+use crate::manifests::{Checked, check_disks, check_no_rows_since, save_written, stamp};
+use crate::{Catalog, Table, Transaction};
+
+pub(crate) struct Uncommitted {
+    scope: Scope,
+    edits: Vec<Edit>,
+    /// What had committed when it last looked, and that with the edits. `None` while it has none.
+    shown: Option<(Contents, Contents)>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum Scope {
+    /// It commits as its one statement ends. What that does not read, it may take as it finds it.
+    Statement,
+    Several,
+    /// One change, which a handle outside any transaction makes.
+    Change,
+}
+
+/// What only a commit's caller knows.
+#[derive(Default)]
+pub struct Commit {
+    /// Those that made its files. Their epoch must still be open, and their disks unchanged.
+    pub writes: Vec<Checked>,
+    /// Of the query whose end this commit is.
+    pub tenure: Option<Tenure>,
+    /// The files of [`Catalog::written`], with the holders that they have now.
+    pub files: BTreeMap<i64, Vec<WrittenFile>>,
+}
+
+impl Uncommitted {
+    fn replay(&self, mut contents: Contents) -> Result<Contents> {
+        for edit in &self.edits {
+            match (contents.apply(edit), self.scope) {
+                (Ok(()), _) => {}
+                // The statistics of a table that is gone need not be kept.
+                (Err(_), Scope::Statement | Scope::Several)
+                    if matches!(edit, Edit::Revise { .. }) => {}
+                (Err(error), Scope::Several) if !is_conflict(&error) => {
+                    let cause = error.message;
+                    return Err(conflict_for(format!("An earlier statement would fail: {cause}.")));
+                }
+                (Err(error), _) => return Err(error),
+            }
+        }
+        Ok(contents)
+    }
+
+    /// Shows the edits over `committed`.
+    fn rebase(&mut self, committed: Contents) -> Result<&mut Contents> {
+        let shown = match self.shown.take_if(|(base, _)| base.is_same(&committed)) {
+            Some(shown) => shown,
+            None => (committed.clone(), self.replay(committed)?),
+        };
+        Ok(&mut self.shown.insert(shown).1)
+    }
+
+    /// What `edit` rests on, if it is made now, at `revision`.
+    fn premises(&self, edit: &Edit, now: &Contents, revision: u64) -> Vec<Edit> {
+        if let Some(name) = edit.redefined_table() {
+            let since = self.edits.iter().rev().take_while(|it| it.redefined_table() != Some(name));
+            let reads = since.filter_map(|it| match it {
+                Edit::Read { table, revision } if table.definition.name == name => {
+                    Some((Meaning::Table(table.id), *revision))
+                }
+                _ => None,
+            });
+            let seen = (self.scope == Scope::Several).then(|| (now.meaning(name), revision));
+            let expect = |(meaning, revision)| Edit::Expect {
+                name: name.to_owned(),
+                meaning,
+                revision: Some(revision),
+            };
+            return reads.last().or(seen).map(expect).into_iter().collect();
+        }
+        let names = match edit {
+            _ if self.scope != Scope::Several => &[][..],
+            Edit::DropView { name, .. } => std::slice::from_ref(name),
+            Edit::Users(change) => change.granted_relations(),
+            _ => &[],
+        };
+        let expect = |name: &String| Edit::Expect {
+            name: name.clone(),
+            meaning: now.meaning(name),
+            revision: None,
+        };
+        names.iter().map(expect).collect()
+    }
+
+    /// The tables that must have gained no rows: each id, with its name and since when.
+    fn unchanged_tables(&self) -> BTreeMap<i64, (&str, u64)> {
+        let mut tables = BTreeMap::new();
+        for edit in &self.edits {
+            let (id, name, revision) = match edit {
+                Edit::Expect { name, meaning: Meaning::Table(id), revision: Some(revision) } => {
+                    (*id, name, *revision)
+                }
+                Edit::KeysChecked { table, revision } => {
+                    (table.id, &table.definition.name, *revision)
+                }
+                _ => continue,
+            };
+            let (_, earliest) = tables.entry(id).or_insert((name.as_str(), revision));
+            *earliest = revision.min(*earliest);
+        }
+        tables
+    }
+}
+
+impl Catalog {
+    /// A handle whose changes wait for [`Self::commit`]. Its clones share them.
+    pub fn begin(&self, scope: Scope) -> Self {
+        let uncommitted = Uncommitted { scope, edits: Vec::new(), shown: None };
+        Self(self.0.clone(), Some(Arc::new(Mutex::new(uncommitted))))
+    }
+
+    /// A handle outside this one's transaction.
+    pub fn outside(&self) -> Self {
+        Self(self.0.clone(), None)
+    }
+
+    /// As of the last [`Self::refresh`], or later.
+    pub fn contents(&self) -> Result<Contents> {
+        match self.uncommitted(Contents::clone) {
+            Some(contents) => Ok(contents),
+            None => self.committed(),
+        }
+    }
+
+    fn committed(&self) -> Result<Contents> {
+        let (shared, database) = (&self.0, self.database());
+        Ok(Contents::new(
+            shared.tables.all(),
+            shared.views.get(database)?,
+            shared.users.get(database)?,
+        ))
+    }
+
+    /// What `look` finds in the contents, if they have edits.
+    pub(crate) fn uncommitted<T>(&self, look: impl FnOnce(&Contents) -> T) -> Option<T> {
+        self.1.as_ref()?.lock().shown.as_ref().map(|(_, shown)| look(shown))
+    }
+
+    /// Fails if the edits can no longer commit.
+    pub(crate) fn catch_up_edits(&self) -> Result<()> {
+        let Some(uncommitted) = self.1.as_ref().filter(|it| !it.lock().edits.is_empty()) else {
+            return Ok(());
+        };
+        let committed = self.committed()?;
+        uncommitted.lock().rebase(committed).map(drop)
+    }
+
+    /// Makes all of the edits or none. Outside a transaction they commit.
+    pub(crate) fn edit(&self, edits: impl IntoIterator<Item = Edit>) -> Result<()> {
+        let Some(uncommitted) = &self.1 else {
+            let own = self.begin(Scope::Change);
+            return own.edit(edits).and_then(|()| own.commit(&Commit::default())).map(drop);
+        };
+        self.outside().refresh()?;
+        let (revision, committed) = (self.revision(), self.committed()?);
+        let uncommitted = &mut *uncommitted.lock();
+        let before = uncommitted.edits.len();
+        uncommitted.rebase(committed)?;
+        let Some((base, mut now)) = uncommitted.shown.take() else { return Ok(()) };
+        let applied = edits.into_iter().try_for_each(|edit| {
+            for edit in uncommitted.premises(&edit, &now, revision).into_iter().chain([edit]) {
+                now.apply(&edit)?;
+                uncommitted.edits.push(edit);
+            }
+            Ok(())
+        });
+        if applied.is_err() {
+            uncommitted.edits.truncate(before);
+            now = uncommitted.replay(base.clone())?;
+        }
+        uncommitted.shown = (!uncommitted.edits.is_empty()).then_some((base, now));
+        applied
+    }
+
+    pub fn has_changes(&self) -> bool {
+        self.1.as_ref().is_some_and(|it| !it.lock().edits.iter().all(Edit::is_premise))
+    }
+
+    /// A point to [roll back to](Self::roll_back_to).
+    pub fn savepoint(&self) -> usize {
+        self.1.as_ref().map_or(0, |it| it.lock().edits.len())
+    }
+
+    pub fn roll_back_to(&self, savepoint: usize) -> Result<()> {
+        let Some(mut uncommitted) = self.1.as_ref().map(|it| it.lock()) else { return Ok(()) };
+        if savepoint >= uncommitted.edits.len() {
+            return Ok(());
+        }
+        uncommitted.edits.truncate(savepoint);
+        match uncommitted.shown.take().filter(|_| savepoint > 0) {
+            Some((base, _)) => uncommitted.rebase(base).map(drop),
+            None => Ok(()),
+        }
+    }
+
+    /// What the transaction has done to the manifest of this table.
+    pub fn written_to(&self, table: &Table) -> Option<Written> {
+        self.uncommitted(|it| it.written.get(&table.id).cloned())?
+    }
+
+    /// The same for all tables, by their ids.
+    pub fn written(&self) -> BTreeMap<i64, Written> {
+        self.uncommitted(|it| it.written.clone()).unwrap_or_default()
+    }
+
+    /// The tables to which others have added rows since the transaction checked their keys.
+    pub fn keys_in_doubt(&self) -> Result<Vec<Arc<Table>>> {
+        let (manifests, written) = (self.manifests()?, self.written());
+        let mut doubted = BTreeMap::new();
+        for edit in self.1.as_ref().map(|it| it.lock()).iter().flat_map(|it| &it.edits) {
+            if let Edit::KeysChecked { table, revision } = edit
+                && written.contains_key(&table.id)
+                && manifests.tables.get(&table.id).is_some_and(|it| it.appended > *revision)
+            {
+                doubted.insert(table.id, table.clone());
+            }
+        }
+        Ok(doubted.into_values().collect())
+    }
+
+    /// No key is in the table twice, with the transaction's rows and those that it had at `checked`.
+    pub fn note_keys_checked(&self, checked_table: &Table, checked: u64) {
+        for edit in self.1.as_ref().map(|it| it.lock()).iter_mut().flat_map(|it| &mut it.edits) {
+            if let Edit::KeysChecked { table, revision } = edit
+                && table.id == checked_table.id
+            {
+                *revision = checked;
+            }
+        }
+    }
+
+    /// Makes all of the edits last, or none. It has a stamp if it has writes.
+    pub fn commit(&self, commit: &Commit) -> Result<Option<Stamp>> {
+        let uncommitted = self.1.as_ref().ok_or_else(|| Error::internal("nothing is to commit"))?;
+        let (uncommitted, database) = (uncommitted.lock(), self.database());
+        let stamp = self.write_stamped(|db| self.save(db, &uncommitted, commit))?;
+        // The change stands. If it cannot be read back now, the next statement's refresh does so.
+        if let Err(error) = self.0.tables.catch_up(database) {
+            tracing::warn!(%error, "a change to a table could not be read back");
+        }
+        Ok(stamp)
+    }
+
+    fn save(
+        &self,
+        db: &Transaction,
+        uncommitted: &Uncommitted,
+        commit: &Commit,
+    ) -> Result<Option<Stamp>> {
+        // An epoch begins only once the one before it is closed, so the first write decides.
+        let stamp = commit.writes.first().map(|it| stamp(db, it.write.epoch)).transpose()?;
+        commit.tenure.iter().try_for_each(|it| crate::recorder::finish_write(db, *it))?;
+        let shared = &self.0;
+        let (tables, views) = (shared.tables.within(db)?.1, shared.views.within(db)?);
+        let before = Contents::new(tables, views, shared.users.within(db)?);
+        let after = uncommitted.replay(before.clone())?;
+        for (table, (name, revision)) in uncommitted.unchanged_tables() {
+            check_no_rows_since(db, table, name, revision)?;
+        }
+        check_disks(db, &commit.writes, commit.files.values().flatten())?;
+        crate::tables::save(db, &before.tables, &after.tables)?;
+        crate::views::save(db, &before.views, &after.views)?;
+        crate::users::save(db, &before.users, &after.users)?;
+        crate::counts::save(db, &after.auto_analyze)?;
+        for (&table, written) in &after.written {
+            let secured = commit.files.get(&table).filter(|it| it.len() == written.files.len());
+            let (Some(stamp), Some(files)) = (stamp, secured) else {
+                return Err(Error::internal("a commit lacks the files of its writes"));
+            };
+            save_written(db, stamp.revision, table, written, files)?;
+        }
+        Ok(stamp)
+    }
+}

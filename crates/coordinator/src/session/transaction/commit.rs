@@ -1,0 +1,166 @@
+//! From a statement to its commit, and what is done if another transaction was first.
+//!
+//! Nothing that can fail comes after a commit. So an error means that nothing has changed, unless it
+//! says that the catalog's answer was lost.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use futures::FutureExt;
+use itertools::Itertools;
+use pivotwell_catalog::{Scope, Table, conflict, is_conflict};
+use pivotwell_dialect::{SCHEMA, quote_identifier};
+use pivotwell_protocol::{Error, Result, SqlState, Tenure};
+
+use super::Kind;
+use crate::session::statement::Command;
+use crate::session::{Outcome, Parameter, Session, Statement};
+use crate::storage::lost_file;
+
+/// Of a write to a table with keys, to which others keep adding rows.
+const MOST_TRIES: u32 = 100;
+/// Of one that replaces a table with what it reads of it, and so writes all of it each time.
+const MOST_TRIES_TO_REPLACE: u32 = 8;
+
+impl Session {
+    /// Runs a statement in the open transaction, or in a new one. One that is alone in its
+    /// transaction runs again if what it rests on has changed.
+    pub(in crate::session) async fn run_and_commit(
+        &mut self,
+        statement: &Statement,
+        parameters: Vec<Parameter>,
+        is_last: bool,
+    ) -> Result<Outcome> {
+        let is_control = matches!(statement.command, Command::Transaction(_));
+        let is_alone = is_last && self.transaction.is_none() && !is_control;
+        let mut tries = 0;
+        loop {
+            let began = Instant::now();
+            tries += 1;
+            self.begin_implicitly(if is_alone { Scope::Statement } else { Scope::Several });
+            self.assignments = Default::default();
+            let outcome = self.run(statement, parameters.clone()).await;
+            let mut outcome = outcome.and_then(|it| self.apply_assignments().map(|()| it));
+            let write = self.unrecorded.take();
+            let is_done = matches!(outcome, Ok(Outcome::Done(_)));
+            let commits = is_done && is_last && !self.in_transaction();
+            if commits {
+                let tenure = write.as_ref().map(|it| it.record.owned.tenure);
+                outcome = self.commit(tenure).await.and(outcome);
+            } else if is_done && statement.command.is_undone_by_rollback() {
+                // A request to cancel may have come while it could not be interrupted.
+                outcome = self.interrupt.guard(std::future::ready(outcome)).await;
+            }
+            let creates = write.as_ref().is_none_or(|it| it.creates);
+            if let Some(write) = write {
+                // A commit has itself told the history that the query finished.
+                let recorded = write.record(outcome.as_ref().err()).await;
+                outcome =
+                    outcome.and_then(|it| if commits { Ok(it) } else { recorded.map(|()| it) });
+            }
+            let most_tries = if creates { MOST_TRIES_TO_REPLACE } else { MOST_TRIES };
+            // If another has taken its name, it may be content with that.
+            let came_second = |it: &Error| commits && it.state == SqlState::DUPLICATE_TABLE;
+            let is_in_vain = |error: &Error| match *error == lost_file() {
+                // Before a commit, only this statement's own files are looked at.
+                true => (is_alone || !commits && !is_control) && tries < MOST_TRIES,
+                false => {
+                    is_alone && (is_conflict(error) || came_second(error)) && tries < most_tries
+                }
+            };
+            if !outcome.as_ref().is_err_and(is_in_vain) {
+                return outcome;
+            }
+            if is_alone {
+                self.end_transaction(false).await;
+            }
+            self.back_off(began.elapsed(), tries).await?;
+        }
+    }
+
+    /// Ends the transaction, also if it cannot commit. `tenure` is that of a query that ends with it.
+    pub(super) async fn commit(&mut self, tenure: Option<Tenure>) -> Result<()> {
+        let has_changes = self.tables().catalog().has_changes();
+        let outcome = if has_changes { self.commit_changes(tenure).await } else { Ok(()) };
+        let state = outcome.as_ref().err().map(|error| error.state);
+        self.commit_is_in_doubt = state == Some(SqlState::TRANSACTION_RESOLUTION_UNKNOWN);
+        self.has_effects |= has_changes && outcome.is_ok() || self.commit_is_in_doubt;
+        self.end_transaction(outcome.is_ok()).await;
+        if has_changes {
+            // The next round takes up new limits if this cannot.
+            let engine = self.engine.clone();
+            let catching_up =
+                async move { engine.catalog().users().map(|it| engine.quotas.catch_up(&it)) };
+            let _ = self.engine.threads.finish(catching_up).await;
+        }
+        outcome
+    }
+
+    async fn commit_changes(&mut self, tenure: Option<Tenure>) -> Result<()> {
+        let Some(transaction) = &mut self.transaction else { return Ok(()) };
+        transaction.snapshot = None;
+        let (catalog, writes) = (transaction.tables.catalog().clone(), transaction.writes.clone());
+        let committing = || self.engine.storage.committing(catalog.clone(), writes.clone());
+        if transaction.kind == Kind::Statement {
+            return committing().commit(tenure).await;
+        }
+        let (mut doubted, mut tries) = (Vec::<Arc<Table>>::new(), 0);
+        loop {
+            let (began, mut committing) = (Instant::now(), committing());
+            tries += 1;
+            self.interrupt.guard(committing.secure()).await?;
+            for table in &doubted {
+                self.check_keys(table).await?;
+            }
+            let error = match committing.commit(tenure).await {
+                Err(error) if is_conflict(&error) && tries < MOST_TRIES => error,
+                outcome => return outcome,
+            };
+            let catalog = catalog.clone();
+            let asking = async move { catalog.refresh().and_then(|()| catalog.keys_in_doubt()) };
+            doubted = self.off_thread(asking).await?;
+            if doubted.iter().all(|table| error != conflict(&table.definition.name)) {
+                return Err(error);
+            }
+            self.back_off(began.elapsed(), tries - 1).await?;
+        }
+    }
+
+    /// Fails if a key is twice among the transaction's rows and those that have committed by now.
+    async fn check_keys(&self, table: &Arc<Table>) -> Result<()> {
+        let (catalog, known) = (self.tables().catalog().clone(), table.clone());
+        let asking = self.off_thread(async move {
+            catalog.refresh()?;
+            Ok((catalog.revision(), catalog.layout(&known)?.unwrap_or_default()))
+        });
+        let ((revision, layout), name) = (asking.await?, &table.definition.name);
+        for key in &layout.constraints.keys {
+            let columns = key.iter().map(|&at| table.definition.schema.field(at).name());
+            let columns = columns.map(|name| quote_identifier(name)).collect_vec();
+            let (list, known) = (columns.join(", "), columns.join(" IS NOT NULL AND "));
+            let sql = format!(
+                "SELECT 1 FROM {SCHEMA}.{} WHERE {known} IS NOT NULL \
+                 GROUP BY {list} HAVING count(*) > 1 LIMIT 1",
+                quote_identifier(name)
+            );
+            if self.rows_of(&sql, &format!("-- check the keys of {name}")).await?.is_empty() {
+                continue;
+            }
+            let detail =
+                format!("Another transaction has added the same key ({list}) to \"{name}\".");
+            let message = "duplicate key value violates unique constraint";
+            return Err(match self.in_transaction() {
+                true => conflict(name).with_detail(detail),
+                false => Error::new(SqlState::UNIQUE_VIOLATION, message).with_detail(detail),
+            });
+        }
+        self.tables().catalog().note_keys_checked(table, revision);
+        Ok(())
+    }
+
+    /// Those who came second wait for different times, so that one of them is first next time.
+    async fn back_off(&self, one_try: Duration, tries: u32) -> Result<()> {
+        let pause = one_try.mul_f64(rand::random::<f64>() * f64::from(tries.min(8)));
+        self.interrupt.guard(tokio::time::sleep(pause).map(Ok)).await
+    }
+}

@@ -1,0 +1,79 @@
+//! Commits a transaction, with the files of all its writes.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use futures::{StreamExt, TryStreamExt, stream};
+use pivotwell_catalog::{Catalog, Commit, disks_changed};
+use pivotwell_protocol::{Error, Result, Tenure, WriteId, WrittenFile};
+
+use super::Storage;
+use super::writing::{Write, by_holder};
+
+const WRITES_SECURED_AT_ONCE: usize = 16;
+
+/// A transaction on its way to its commit.
+pub struct Committing {
+    storage: Storage,
+    catalog: Catalog,
+    writes: Vec<Arc<Write>>,
+    /// By the table's id.
+    files: BTreeMap<i64, Vec<WrittenFile>>,
+}
+
+impl Storage {
+    /// `catalog` is the transaction's handle, and `writes` have made its files.
+    pub fn committing(&self, catalog: Catalog, writes: Vec<Arc<Write>>) -> Committing {
+        let written = catalog.written().into_iter();
+        let files = written
+            .map(|(table, it)| (table, it.files.into_iter().map(Arc::unwrap_or_clone).collect()));
+        Committing { storage: self.clone(), files: files.collect(), catalog, writes }
+    }
+}
+
+impl Committing {
+    /// Makes sure that each file has its copies now. It may be interrupted.
+    pub async fn secure(&mut self) -> Result<()> {
+        let mut by_write = BTreeMap::<Option<WriteId>, Vec<&mut WrittenFile>>::new();
+        for written in self.files.values_mut().flatten() {
+            let write = written.file.stored.as_ref().map(|it| it.id.write);
+            by_write.entry(write).or_default().push(written);
+        }
+        let mut securing = Vec::new();
+        for write in &self.writes {
+            securing.extend(by_write.remove(&Some(write.id())).map(|files| secure(write, files)));
+        }
+        stream::iter(securing).buffer_unordered(WRITES_SECURED_AT_ONCE).try_collect().await
+    }
+
+    /// Goes on to its end, whether or not anyone waits. `tenure` is that of a query that ends with it.
+    pub async fn commit(mut self, tenure: Option<Tenure>) -> Result<()> {
+        let committing = tokio::spawn(async move {
+            let stamp = loop {
+                let writes = self.writes.iter().map(|write| write.checked()).collect();
+                let commit = Commit { writes, tenure, files: self.files.clone() };
+                let catalog = self.catalog.clone();
+                let committing = self.storage.blocking(move |storage| {
+                    storage.check_catalog()?;
+                    catalog.commit(&commit)
+                });
+                match committing.await {
+                    Err(error) if error == disks_changed() => self.secure().await?,
+                    outcome => break outcome?,
+                }
+            };
+            let holders = by_holder(&Vec::from_iter(self.files.into_values().flatten()));
+            match stamp {
+                Some(stamp) => self.storage.witness(stamp, holders.into_keys().collect()).await,
+                None => self.storage.witness_changes().await,
+            }
+        });
+        committing.await.map_err(Error::internal)?
+    }
+}
+
+async fn secure(write: &Write, files: Vec<&mut WrittenFile>) -> Result<()> {
+    let secured = write.secure(&Vec::from_iter(files.iter().map(|it| (**it).clone()))).await?;
+    files.into_iter().zip(secured).for_each(|(file, secured)| *file = secured);
+    Ok(())
+}

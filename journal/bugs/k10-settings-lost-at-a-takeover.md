@@ -1,0 +1,10 @@
+# k10: the shell lost its settings at a takeover, in silence
+
+**Showed.** After a new password, or with more than 2 KiB of settings, the shell went on in UTC and exited with 0.
+
+**Cause.** A pass that was no longer good was thrown away whole. Settings that were too long were left out of it.
+
+**Fix.** When the shell logs in again, it sends the session's part of its old pass in the header `pivotwell-session`.
+A pass whose settings do not fit says so, and the new session fails its first statement with 55000.
+
+**Test.** `test_k10_…`. **Cost.** One new header.

@@ -1,0 +1,9 @@
+# k17: a portal read the tables as of its first `Execute`
+
+**Showed.** asyncpg's cursor had rows that were inserted after it was opened.
+
+**Cause.** `Bind` only kept the parameters.
+
+**Fix.** `Bind` starts a query that reads tables, as `Describe` of a portal already did.
+
+**Test.** `test_k17_…`. **Cost.** Such a portal counts as a running query from its `Bind`, like a cursor.

@@ -1,0 +1,10 @@
+# q39: `now()` moved within a transaction, and `clock_timestamp()` stood still
+
+**Showed.** Two statements of one transaction saw two times. This is also k24.
+
+**Cause.** Each plan pinned its own time, and the other functions were names for `now()`.
+
+**Fix.** The transaction keeps the time at which it began, and plans are given that. `statement_timestamp()` is pinned for each
+statement. `clock_timestamp()` is volatile, and reads the clock for each batch of rows.
+
+**Tests.** `test_k24_…`, `test_q39_…`, and `test_a_pipeline_commits_at_its_sync_and_at_one_time`. **Cost.** None.

@@ -1,0 +1,14 @@
+# s1: replacing a table from itself dropped rows that were confirmed meanwhile
+
+**Showed.** An `INSERT` was confirmed while `CREATE OR REPLACE TABLE t AS SELECT … FROM t` ran, and its row was gone afterwards.
+
+**Cause.** The commit replaced the table by name, and did not know what its query had read.
+
+**Fix.** A write notes the tables that it pinned, and the revision before that. Every table now records when rows were
+last added, which a merge does not do. A commit that drops or replaces a table which one of its writes read checks, inside
+its own transaction, that it is the same table and has gained no rows. A statement that is alone runs again, up to eight
+times. Any other transaction fails with 40001.
+
+**Tests.** `test_s1_…`, and in `tests/test_transactions.py` the updates by replacement and the checks of a commit.
+
+**Cost.** A replacement of a table into which others insert without pause does its work eight times, and then fails.
