@@ -335,13 +335,15 @@ impl Planner {
             repeatable: pipeline.repeatable && !volatile_scan,
             relay: None,
         };
-        self.facts.exchange_mut(fragment.sink.exchange).repeatable &= stage.repeatable;
+        let written = self.facts.exchange_mut(fragment.sink.exchange);
+        written.repeatable &= stage.repeatable;
+        written.is_partial |= pipeline.is_partial;
         let rows: Vec<_> = stage.slices.iter().map(|slice| slice.rows).collect();
         let written = pipeline.input_rows * pipeline.flow;
         let expected =
             Flow::estimated(rows.iter().sum(), pipeline.source_rows, &pipeline.fanouts, written);
         self.relay_inputs(&mut stage, pipeline);
-        self.commands.push(Command::Launch(stage));
+        self.hand_over(stage);
         self.stages.push(Launched {
             version: self.version,
             fragment,
@@ -364,6 +366,13 @@ impl Planner {
             running: true,
         });
         id
+    }
+
+    pub(crate) fn hand_over(&mut self, stage: Stage) {
+        if let Err(error) = legality::check_slices(&stage, &self.facts) {
+            self.commands.push(Command::Fail(error));
+        }
+        self.commands.push(Command::Launch(stage));
     }
 }
 

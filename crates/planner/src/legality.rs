@@ -9,13 +9,14 @@
 //! No task ever sees only a part of a probe row's matches, so there is no third line.
 
 use pivotwell_protocol::{
-    ColumnId, Error, ExprId, Fragment, JoinKey, JoinKind, Operator, Result, Side, Step, Strategy,
-    Value,
+    ColumnId, Error, ExprId, Fragment, JoinKey, JoinKind, Operator, Piece, Result, Selection, Side,
+    Step, Strategy, Value,
 };
 
 use crate::facts::Facts;
 use crate::pipeline::Cut;
 use crate::plan::{Awaited, Join, Origin, Plan, Role};
+use crate::stage::Stage;
 
 /// Whether the join's sides may change places. Marks are about one side, and stay with it.
 pub fn may_flip(join: &Join) -> bool {
@@ -155,4 +156,17 @@ pub fn check(fragment: &Fragment, cut: Cut) -> Result<()> {
         }
     }
     Ok(())
+}
+
+/// Refuses slices that would cover their input only until some of it is computed again.
+pub fn check_slices(stage: &Stage, facts: &Facts) -> Result<()> {
+    let cuts_groups = |piece: &Piece| {
+        matches!(piece, Piece::Blocks(blocks)
+            if matches!(blocks.selection, Selection::Shares { .. })
+                && facts.exchange(blocks.exchange).is_partial)
+    };
+    match stage.slices.iter().flat_map(|planned| &planned.slice.pieces).any(cuts_groups) {
+        true => Err(Error::internal("partial groups cannot be divided by their states")),
+        false => Ok(()),
+    }
 }

@@ -50,6 +50,8 @@ pub struct Pipeline {
     pub flow: f64,
     pub columns: Columns,
     pub repeatable: bool,
+    /// What flows now are partial groups.
+    pub is_partial: bool,
     source_columns: Vec<ColumnId>,
     /// The source's layout, in terms of the columns that flow now.
     layout: Option<Layout>,
@@ -88,6 +90,8 @@ impl Pipeline {
             flow: source_rows / input_rows.max(1.0),
             columns: source_columns.iter().copied().collect(),
             repeatable: true,
+            is_partial: matches!(&source.origin, Origin::Sealed { parts, .. }
+                if parts.iter().any(|part| facts.exchange(part.exchange).is_partial)),
             source_columns,
             layout,
             skewed,
@@ -188,9 +192,11 @@ impl Pipeline {
                 let states = aggregate.calls.iter().flat_map(|call| &call.states);
                 self.columns = aggregate.group().iter().chain(states).copied().collect();
                 self.flow /= 4.0;
+                self.is_partial = true;
             }
             Operator::FinalAggregate(aggregate) => {
                 self.repeatable &= !aggregate.calls.iter().any(|call| volatile(call.call));
+                self.is_partial = false;
                 let outputs = aggregate.calls.iter().map(|call| &call.output);
                 self.columns = aggregate.group().iter().chain(outputs).copied().collect();
             }

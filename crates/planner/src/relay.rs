@@ -26,7 +26,7 @@ use pivotwell_protocol::{
 use crate::facts::in_buckets;
 use crate::pipeline::{Cut, Pipeline};
 use crate::plan::Origin;
-use crate::planner::{Command, Planner};
+use crate::planner::Planner;
 use crate::slicing::{by_holder, divide, pack};
 use crate::stage::{PlannedSlice, Relay, Stage};
 
@@ -256,7 +256,7 @@ impl Planner {
         let exchange = self.facts.add_exchange(layout.clone(), Size::default());
         let source = Source::Exchange { columns: columns.clone() };
         let sink = Sink { exchange, columns, layout, sketch: Vec::new() };
-        self.commands.push(Command::Launch(Stage {
+        self.hand_over(Stage {
             id: StageId(FIRST_STAGE + exchange.0),
             usual: Duration::ZERO,
             version: self.version,
@@ -265,7 +265,7 @@ impl Planner {
             ordered: false,
             repeatable: true,
             relay: Some(Relay { copies }),
-        }));
+        });
         exchange
     }
 }

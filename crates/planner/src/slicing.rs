@@ -266,15 +266,16 @@ pub fn by_holder(
             let blocks = Blocks { outputs: position..position + 1, ..part.clone() };
             let size = exchange.size_of(&blocks);
             let ways = ((weight(size) / largest).round() as u64).clamp(1, size.rows.0.max(1));
-            let pieces = split(facts, blocks, size, ways).into_iter();
-            let weighed = pieces.map(|piece| (weight(size) / ways as f64, piece));
-            held.entry(output.holder).or_default().extend(weighed);
+            let pieces = split(facts, blocks, size, ways);
+            let each = weight(size) / pieces.len() as f64;
+            held.entry(output.holder).or_default().extend(pieces.into_iter().map(|it| (each, it)));
         }
     }
     held
 }
 
-/// Divides one output by bucket where that is even, and else by the content of whole rows.
+/// Divides one output by bucket where that is even, and else by the content of whole rows. Partial
+/// groups are only ever divided by bucket: made again, their states would fall into other shares.
 fn split(facts: &Facts, blocks: Blocks, size: Size, ways: u64) -> Vec<Blocks> {
     if ways == 1 {
         return vec![blocks];
@@ -283,6 +284,7 @@ fn split(facts: &Facts, blocks: Blocks, size: Size, ways: u64) -> Vec<Blocks> {
     let hot = facts.hot_buckets(std::slice::from_ref(&blocks));
     let even =
         buckets.len() as u64 >= ways && hot.values().all(|hot| hot.rows.0 * ways <= size.rows.0);
+    let is_partial = facts.exchange(blocks.exchange).is_partial;
     let by_shares = |all: Range<u32>| {
         let parts = divide(all.start.into()..all.end.into(), ways);
         parts.map(|part| Selection::Shares {
@@ -293,7 +295,7 @@ fn split(facts: &Facts, blocks: Blocks, size: Size, ways: u64) -> Vec<Blocks> {
     };
     let selections: Vec<_> = match &blocks.selection {
         Selection::Shares { shares, .. } => by_shares(shares.clone()).collect(),
-        _ if even => divide(buckets.start.into()..buckets.end.into(), ways)
+        _ if even || is_partial => divide(buckets.start.into()..buckets.end.into(), ways)
             .map(|part| Selection::Buckets(part.start as u16..part.end as u16))
             .collect(),
         _ => by_shares(0..SHARES).collect(),

@@ -28,7 +28,8 @@ pub struct Stage {
     pub usual: Duration,
     /// The result is the slices' outputs in this order.
     pub ordered: bool,
-    /// Two attempts at a slice give outputs that mean the same.
+    /// Two attempts at a slice give outputs that mean the same: the same rows, or of partial groups
+    /// the same sum for each key. Nothing may rely on their order, or on how often a mark occurs.
     pub repeatable: bool,
     pub relay: Option<Relay>,
 }

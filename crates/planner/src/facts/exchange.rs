@@ -41,6 +41,8 @@ pub struct Exchange {
     pub scans: Scans,
     /// An output that is lost before anyone has read it comes back with the same values.
     pub repeatable: bool,
+    /// Its rows are partial groups. Made again, an output has other rows with the same sum for each key.
+    pub is_partial: bool,
 }
 
 #[derive(Clone, Debug)]
@@ -69,6 +71,7 @@ impl Exchange {
             is_refused: false,
             scans: None,
             repeatable: true,
+            is_partial: false,
         }
     }
 
