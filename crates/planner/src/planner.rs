@@ -14,7 +14,7 @@ use crate::checkpoint::{ROWS_TO_JUDGE, Trigger};
 use crate::cost::{Capacity, Costs};
 use crate::facts::Facts;
 use crate::legality;
-use crate::plan::{Columns, History, Join, Plan};
+use crate::plan::{Columns, Filling, History, Join, Plan};
 use crate::query::Query;
 use crate::stage::{Launched, Stage};
 use crate::translate::Translator;
@@ -146,7 +146,8 @@ impl Planner {
         let result =
             self.new_filling(plans.pop().unwrap_or_default(), Layout::Result, self.output.clone());
         self.result = result.exchange;
-        plans.push(Plan::Filling(Box::new(result)));
+        // The result is never given up.
+        plans.push(Plan::Filling(Box::new(Filling { whole: None, ..result })));
         self.plans = plans;
     }
 

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::mem::take;
 use std::ops::Range;
 
-use pivotwell_protocol::{ExchangeId, JoinKind, Side, StageId, Strategy};
+use pivotwell_protocol::{Error, ExchangeId, JoinKind, Side, StageId, Strategy};
 
 use crate::facts::restricted;
 use crate::legality;
@@ -32,6 +32,10 @@ impl Planner {
             self.commands.push(Command::Stop(id));
         }
         let stage = &self.stages[id.index()];
+        if stage.cut == Cut::Keys && stage.slices_left > 0 {
+            // Its slices are the order of the answer, which a second stage could not take up.
+            self.commands.push(Command::Fail(Error::internal("an ordered result was halted")));
+        }
         if stage.slices_committed() > 0 {
             self.facts.exchange_mut(stage.fragment.sink.exchange).intact = false;
         }
@@ -80,7 +84,23 @@ impl Planner {
                 break;
             }
         }
+        self.drop_unread(&mut plans);
         self.plans = plans;
+    }
+
+    /// Stops and drops the shared subplans whose readers have all been pruned.
+    fn drop_unread(&mut self, plans: &mut [Plan]) {
+        let Some((result, shared @ [_, ..])) = plans.split_last_mut() else { return };
+        let mut awaited = BTreeSet::new();
+        add_awaited(result, &mut awaited);
+        for (index, plan) in shared.iter_mut().enumerate().rev() {
+            if awaited.contains(&index) {
+                add_awaited(plan, &mut awaited);
+            } else if plan.sealed_parts().is_none() {
+                self.stop_within(plan);
+                *plan = Plan::sealed(Vec::new(), plan.columns().into_iter().collect());
+            }
+        }
     }
 
     fn settle_node(
@@ -187,6 +207,16 @@ impl Planner {
         let rest = Recursive { round, step: step.clone(), columns: columns.clone(), seen };
         Some(Plan::Union(vec![done, Plan::Recursive(Box::new(rest))]))
     }
+}
+
+/// The shared subplans that `plan` reads, or may come to read in a later round or when begun again.
+fn add_awaited(plan: &Plan, awaited: &mut BTreeSet<usize>) {
+    plan.visit(&mut |node| match node {
+        Plan::Awaited(Awaited::Shared(index), _) => drop(awaited.insert(*index)),
+        Plan::Recursive(recursive) => add_awaited(&recursive.step, awaited),
+        Plan::Filling(filling) => filling.whole.iter().for_each(|it| add_awaited(it, awaited)),
+        _ => {}
+    });
 }
 
 /// The parts and columns of a sealed source that no stage is reading.
