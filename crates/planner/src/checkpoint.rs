@@ -74,7 +74,7 @@ impl Planner {
     }
 
     pub(crate) fn join_estimates(&self) -> BTreeMap<JoinId, f64> {
-        let joins = self.plans.iter().flat_map(Plan::joins).filter(|join| legality::may_flip(join));
+        let joins = self.plans.iter().flat_map(Plan::joins).filter(|join| legality::is_plain(join));
         joins.map(|join| (join.id, self.facts.join_rows(join))).collect()
     }
 

@@ -314,7 +314,7 @@ impl Planner {
         fragment: protocol::Fragment,
         portions: Vec<Portion>,
     ) -> StageId {
-        if let Err(error) = legality::check(&fragment, pipeline.cut) {
+        if let Err(error) = legality::check(&fragment, pipeline.cut, &self.facts) {
             self.commands.push(Command::Fail(error));
         }
         let (id, fragment) = (StageId(self.stages.len() as u32), Arc::new(fragment));

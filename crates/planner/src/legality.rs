@@ -18,16 +18,31 @@ use crate::pipeline::Cut;
 use crate::plan::{Awaited, Join, Origin, Plan, Role};
 use crate::stage::Stage;
 
-/// Whether the join's sides may change places. Marks are about one side, and stay with it.
-pub fn may_flip(join: &Join) -> bool {
+/// Whether it is a whole join of the query, that no marks tie to another.
+pub fn is_plain(join: &Join) -> bool {
     join.role == Role::Written && join.marks.is_none()
+}
+
+/// Whether equal rows share their fate in the join, so that one mark can stand for them all.
+pub fn may_mark(join: &Join, facts: &Facts) -> bool {
+    join.residual.iter().all(|&expr| !facts.expr(expr).volatile)
+}
+
+/// Whether several tasks may each see the same build rows, as of a broadcast or of a hot bucket.
+pub fn may_replicate_build(join: &Join, facts: &Facts) -> bool {
+    !join.kind.preserves(Side::Build) || may_mark(join, facts)
+}
+
+/// Whether the join's sides may change places. Marks are about one side, and stay with it. A
+/// preserved side that cannot be marked stays the probe side, where each row is decided by itself.
+pub fn may_flip(join: &Join, facts: &Facts) -> bool {
+    is_plain(join)
+        && (matches!(join.kind, JoinKind::Inner | JoinKind::Full) || may_mark(join, facts))
 }
 
 /// Whether the join may change places with its neighbours.
 pub fn may_move(join: &Join, facts: &Facts) -> bool {
-    may_flip(join)
-        && join.kind != JoinKind::Full
-        && join.residual.iter().all(|&expr| !facts.expr(expr).volatile)
+    is_plain(join) && join.kind != JoinKind::Full && may_mark(join, facts)
 }
 
 /// Whether the join's strategy may change. The parts of a split join are shuffles for good.
@@ -93,7 +108,7 @@ pub fn may_filter_probe(join: &Join, key: &JoinKey) -> bool {
 pub fn side_to_filter(join: &Join, column: ColumnId) -> Option<Side> {
     let kept = |side| join.kind == JoinKind::Inner || join.kind.preserves(side);
     let owns = |&side: &Side| kept(side) && join.side(side).columns().contains(&column);
-    let open = may_flip(join) && join.kind != JoinKind::Full;
+    let open = is_plain(join) && join.kind != JoinKind::Full;
     [Side::Probe, Side::Build].into_iter().find(owns).filter(|_| open)
 }
 
@@ -135,7 +150,7 @@ pub fn yields_without_input(operator: &Operator) -> bool {
 }
 
 /// Refuses a fragment that, cut in this way, could decide a row twice or miss its matches.
-pub fn check(fragment: &Fragment, cut: Cut) -> Result<()> {
+pub fn check(fragment: &Fragment, cut: Cut, facts: &Facts) -> Result<()> {
     for step in &fragment.steps {
         let legal = match step {
             Step::Join(join) => {
@@ -144,7 +159,8 @@ pub fn check(fragment: &Fragment, cut: Cut) -> Result<()> {
                 let decides_build = join.kind.preserves(Side::Build) && join.marks.is_none();
                 let finds_matches =
                     join.build.broadcast.is_some() || !matches!(cut, Cut::Anywhere | Cut::Keys);
-                finds_matches && (sees_all || !decides_build)
+                let draws = join.residual.iter().any(|&expr| facts.expr(expr).volatile);
+                finds_matches && (sees_all || !decides_build) && !(draws && join.marks.is_some())
             }
             Step::Apply(Operator::FinalAggregate(_) | Operator::Window(_)) => {
                 matches!(cut, Cut::Buckets | Cut::Whole)

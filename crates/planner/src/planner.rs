@@ -154,6 +154,7 @@ impl Planner {
     fn choose_strategies(&self, plan: &mut Plan, needed: &Columns) {
         if let Plan::Join(join) = plan {
             join.strategy = match self.settings.join_strategy {
+                _ if !legality::may_replicate_build(join, &self.facts) => Strategy::Shuffle,
                 JoinStrategy::Shuffle if !join.keys.is_empty() => Strategy::Shuffle,
                 JoinStrategy::Shuffle | JoinStrategy::Broadcast => Strategy::Broadcast,
                 JoinStrategy::Auto => {

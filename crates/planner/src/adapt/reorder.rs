@@ -258,7 +258,7 @@ fn order(
     scope: Scope<'_>,
     bias: Bias<'_>,
 ) -> Option<Ordered> {
-    if !legality::may_flip(root) {
+    if !legality::may_flip(root, situation.facts) {
         return None;
     }
     let whole = Join { probe: rejoined(&root.probe), build: rejoined(&root.build), ..root.clone() };

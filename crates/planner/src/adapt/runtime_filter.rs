@@ -109,7 +109,7 @@ pub fn runtime_filter(situation: &Situation<'_>, site: &Site<'_>) -> Option<Pivo
     let (join, facts) = (site.join, situation.facts);
     let has_news = !join.history.offered || site.decides || site.review.is_some();
     if !situation.settings.adaptive
-        || !legality::may_flip(join)
+        || !legality::is_plain(join)
         || join.history.filtered
         || !has_news
     {

@@ -34,6 +34,9 @@ pub fn split_skew(
     &Site { join, starts, .. }: &Site<'_>,
 ) -> Option<Pivot> {
     let facts = situation.facts;
+    if !legality::may_replicate_build(join, facts) {
+        return None;
+    }
     let (probe, build) =
         (join.probe.sealed_parts().filter(|_| starts)?, join.build.sealed_parts()?);
     let whole = facts.parts_size(&probe) + facts.parts_size(&build);
@@ -61,7 +64,8 @@ pub fn split_skew(
         estimated: Some(Size { rows: Rows(even(whole.rows.0)), bytes: Bytes(even(whole.bytes.0)) }),
         observed: size,
     };
-    Some(Pivot::new(PivotKind::SplitSkew, join, trigger, divided(join, hot, &probe, &build)))
+    let parts = divided(join, hot, &probe, &build, facts);
+    Some(Pivot::new(PivotKind::SplitSkew, join, trigger, parts))
 }
 
 /// The buckets that stood out on either side, the most work first.
@@ -113,7 +117,13 @@ fn outstanding_buckets(
 
 /// `join` over its sealed sides as a union: the `hot` buckets, each with its larger side probing,
 /// and all the others.
-fn divided(join: &Join, mut hot: Vec<Bucket>, probe: &[Blocks], build: &[Blocks]) -> Plan {
+fn divided(
+    join: &Join,
+    mut hot: Vec<Bucket>,
+    probe: &[Blocks],
+    build: &[Blocks],
+    facts: &Facts,
+) -> Plan {
     hot.sort_by_key(|bucket| bucket.number);
     let part = |role, buckets: &[Range<u16>]| {
         let side = |side: Side, parts| {
@@ -134,7 +144,9 @@ fn divided(join: &Join, mut hot: Vec<Bucket>, probe: &[Blocks], build: &[Blocks]
         let chosen = hot.iter().filter(|bucket| {
             // Marks would fix the place of a join that multiplies, which may yet need a better one.
             let stays = bucket.multiplies && join.kind.preserves(Side::Probe);
-            flip == (legality::may_flip(join) && !stays && work(bucket.build) > work(bucket.probe))
+            flip == (legality::may_flip(join, facts)
+                && !stays
+                && work(bucket.build) > work(bucket.probe))
         });
         let buckets: Vec<_> = chosen.map(|bucket| bucket.number..bucket.number + 1).collect();
         if !buckets.is_empty() {

@@ -14,6 +14,9 @@ use crate::legality;
 use crate::plan::{Columns, Join, Role};
 
 pub fn cheaper_strategy(facts: &Facts, costs: &Costs, join: &Join, needed: &Columns) -> Strategy {
+    if !legality::may_replicate_build(join, facts) {
+        return Strategy::Shuffle;
+    }
     if join.intersects {
         return Strategy::Broadcast;
     }
@@ -97,6 +100,7 @@ fn on_review(situation: &Situation<'_>, site: &Site<'_>, trigger: &Trigger) -> O
 /// Whether the build side has sealed small enough, and no worker has refused it.
 pub fn may_broadcast(situation: &Situation<'_>, join: &Join) -> bool {
     !join.history.build_ruled_out
+        && legality::may_replicate_build(join, situation.facts)
         && join.build.sealed_parts().is_some()
         && measured(situation.facts, join).bytes <= situation.costs.broadcast_limit
 }

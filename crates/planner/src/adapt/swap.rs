@@ -28,7 +28,7 @@ pub fn swap_sealed_sides(situation: &Situation<'_>, site: &Site<'_>) -> Option<P
 }
 
 pub fn may_swap(situation: &Situation<'_>, join: &Join) -> bool {
-    legality::may_flip(join)
+    legality::may_flip(join, situation.facts)
         && !situation.has_swapped(join)
         && situation.allowance.affords(join.account)
 }

@@ -205,7 +205,7 @@ impl Planner {
             )
         });
         let (projected, believed) = (yields.sum::<f64>(), self.facts.join_rows(&whole));
-        if projected > believed && legality::may_flip(&whole) {
+        if projected > believed && legality::is_plain(&whole) {
             self.correct(&whole, projected / believed);
         }
     }
