@@ -104,7 +104,12 @@ impl Case {
     }
 
     fn ours(&self, probe: &Plan, build: &Plan) -> Result<Plan> {
-        let key = |at| JoinKey { probe: ColumnId(at), build: ColumnId(10 + at), null_safe: false };
+        let key = |at| JoinKey {
+            probe: ColumnId(at),
+            build: ColumnId(10 + at),
+            null_safe: false,
+            by_bits: false,
+        };
         let kind = self.1;
         let payloads = [(Side::Probe, ColumnId(0)), (Side::Build, ColumnId(10))].into_iter();
         let output = payloads.filter(|&(side, _)| kind.yields_pairs() || kind.preserves(side));

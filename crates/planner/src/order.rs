@@ -443,6 +443,7 @@ fn keys(class: &Class, probe: Set, build: Set) -> Vec<JoinKey> {
             probe: probe.column,
             build: build.column,
             null_safe: class.null_safe,
+            by_bits: false,
         })
         .collect()
 }

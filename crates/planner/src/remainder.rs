@@ -202,6 +202,7 @@ impl Planner {
                 new,
                 earlier,
                 columns,
+                false,
             );
         }
         let rest = Recursive { round, step: step.clone(), columns: columns.clone(), seen };

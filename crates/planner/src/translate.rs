@@ -64,6 +64,7 @@ impl Translator<'_> {
                     probe: key.left,
                     build: key.right,
                     null_safe: key.null_safe,
+                    by_bits: false,
                 });
                 let mut join =
                     new_join(self.next_join.advance(), kind_of(kind), probe, build, keys.collect());
@@ -223,9 +224,14 @@ pub fn added_join(
     probe: Plan,
     build: Plan,
     columns: &[ColumnId],
+    by_bits: bool,
 ) -> Plan {
-    let keys =
-        columns.iter().map(|&column| JoinKey { probe: column, build: column, null_safe: true });
+    let keys = columns.iter().map(|&column| JoinKey {
+        probe: column,
+        build: column,
+        null_safe: true,
+        by_bits,
+    });
     Plan::Join(Box::new(Join {
         role: Role::Added,
         ..new_join(id, kind, probe, build, keys.collect())

@@ -256,6 +256,8 @@ pub struct JoinKey {
     pub build: ColumnId,
     /// `IS NOT DISTINCT FROM` rather than `=`.
     pub null_safe: bool,
+    /// Floats are equal only if their bits are, so that -0 is not 0.
+    pub by_bits: bool,
 }
 
 /// Named by the side that is preserved, since left and right stop meaning anything after a swap.
@@ -311,7 +313,8 @@ pub struct Build {
 /// Where a task writes the build rows that it matched, at least once each.
 ///
 /// A row's identity is its content in `columns`, the build columns that the keys and the residual
-/// use. Rows that agree there share their fate, so this survives repartitioning and recomputation.
+/// use. Rows with the same bits there share their fate, so this survives repartitioning and
+/// recomputation.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Marks {
     pub exchange: ExchangeId,

@@ -232,7 +232,12 @@ impl<'a> Builder<'a> {
         let columns = [left.columns, added].concat();
         let pairs: Vec<_> = keys
             .iter()
-            .map(|key| JoinKey { probe: key.left, build: key.right, null_safe: key.null_safe })
+            .map(|key| JoinKey {
+                probe: key.left,
+                build: key.right,
+                null_safe: key.null_safe,
+                by_bits: false,
+            })
             .collect();
         let condition =
             Condition { query: &self.case.query, kind: joined, keys: &pairs, residual: &residual };

@@ -160,7 +160,7 @@ fn broadcast_join(bytes: Bytes) -> Fragment {
     let join = Join {
         id: JoinId(3),
         kind: JoinKind::Inner,
-        keys: vec![JoinKey { probe: PROBE, build: BUILD, null_safe: false }],
+        keys: vec![JoinKey { probe: PROBE, build: BUILD, null_safe: false, by_bits: false }],
         residual: Vec::new(),
         build: Build {
             side: build_side(),

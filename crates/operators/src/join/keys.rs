@@ -1,6 +1,7 @@
 //! The key columns of one side, and what it means for two keys to be equal.
 //!
-//! As in PostgreSQL, -0.0 equals 0.0 and NaN equals NaN, also inside lists and structs.
+//! As in PostgreSQL, -0.0 equals 0.0 and NaN equals NaN, also inside lists and structs, unless a key
+//! is compared [by its bits](JoinKey::by_bits).
 
 use std::sync::Arc;
 
@@ -24,6 +25,7 @@ use crate::hash::float_word;
 pub struct KeyColumns {
     pub positions: Vec<usize>,
     pub null_safe: Vec<bool>,
+    by_bits: Vec<bool>,
 }
 
 impl KeyColumns {
@@ -36,12 +38,14 @@ impl KeyColumns {
                 .map(|key| position(schema, column(key)))
                 .collect::<Result<_>>()?,
             null_safe: keys.iter().map(|key| key.null_safe).collect(),
+            by_bits: keys.iter().map(|key| key.by_bits).collect(),
         })
     }
 
     /// The keys of `batch`, in a form in which equal values have equal bits.
     pub fn values(&self, batch: &RecordBatch) -> Result<Vec<ArrayRef>> {
-        self.positions.iter().map(|&position| canonical(batch.column(position))).collect()
+        let keys = self.positions.iter().map(|&position| batch.column(position)).zip(&self.by_bits);
+        keys.map(|(key, &by_bits)| if by_bits { Ok(key.clone()) } else { canonical(key) }).collect()
     }
 
     /// Which rows have no NULL where it rules out a match. `None` if all.

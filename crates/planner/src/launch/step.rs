@@ -50,7 +50,7 @@ impl Planner {
     /// A table that the workers may still hold from before a pivot is used again.
     fn table_for(&mut self, step: &protocol::Join) -> BroadcastId {
         let keys = |join: &protocol::Join| {
-            join.keys.iter().map(|key| (key.build, key.null_safe)).collect::<Vec<_>>()
+            join.keys.iter().map(|key| (key.build, key.null_safe, key.by_bits)).collect::<Vec<_>>()
         };
         let serves =
             |known: &protocol::Join| known.build == step.build && keys(known) == keys(step);
@@ -84,8 +84,16 @@ impl Planner {
             _ => JoinKind::Anti(Side::Probe),
         };
         let marks = Plan::Awaited(Awaited::Marks(exchange), columns.clone());
-        let mut verdicts =
-            added_join(self.next_join.advance(), kind, join.build.clone(), marks, &columns);
+        // A residual can tell apart rows that SQL calls equal, and then each gets a mark of its own.
+        let by_bits = !join.residual.is_empty();
+        let mut verdicts = added_join(
+            self.next_join.advance(),
+            kind,
+            join.build.clone(),
+            marks,
+            &columns,
+            by_bits,
+        );
         if join.kind.yields_pairs() {
             let value =
                 |column| if own.contains(&column) { Value::Column(column) } else { Value::Null };

@@ -77,7 +77,12 @@ impl Chain {
         }
         let keys = self.multiway.classes.iter().filter_map(|class| {
             let build = *class.iter().find(|&&column| self.owner(column) == Some(member))?;
-            Some(JoinKey { probe: self.bound(joined, class)?, build, null_safe: false })
+            Some(JoinKey {
+                probe: self.bound(joined, class)?,
+                build,
+                null_safe: false,
+                by_bits: false,
+            })
         });
         let mut keys: Vec<_> = keys.collect();
         keys.sort_by_key(|key| planned.keys.iter().position(|it| it.build == key.build));

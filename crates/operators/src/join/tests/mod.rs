@@ -34,7 +34,7 @@ fn batch(rows: usize, columns: Vec<(u32, ArrayRef)>) -> RecordBatch {
 }
 
 fn key(probe: u32, build: u32) -> JoinKey {
-    JoinKey { probe: ColumnId(probe), build: ColumnId(build), null_safe: false }
+    JoinKey { probe: ColumnId(probe), build: ColumnId(build), null_safe: false, by_bits: false }
 }
 
 struct Trial {

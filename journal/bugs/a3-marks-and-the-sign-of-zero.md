@@ -1,0 +1,13 @@
+# a3: marks took 0 and -0 for the same row
+
+**Showed.** `EXISTS (… AND atan2(h.y, …) > 0)` passed 100 rows for 50.
+
+**Cause.** The join that reads the marks compared them with SQL's equality. The condition could tell 0 from
+-0, and that join could not.
+
+**Fix.** A key can be compared by its bits, and those of the marks are whenever the join has a residual.
+Without one, only keys are marked, for which SQL's equality is the right one.
+
+**Test.** `test_a3_…` in `tests/bugs/test_pivots.py`.
+
+**Cost.** `JoinKey` has one more field, which changes the protocol between nodes.
