@@ -7,7 +7,8 @@
 //!            -> decode the other columns, for the survivors only if they are few (row_group)
 //! ```
 //!
-//! - A file is read only if it is as the query listed it, before and after.
+//! - A file is read only if it is as the query listed it. That is checked before each batch is
+//!   yielded, since a limit may take any batch for the last.
 //! - Statistics and runtime filters only save work. The exact filters see every row that is left.
 //! - Decoding, and reads of near files, happen on the thread that polls, which is given up between
 //!   batches.
@@ -253,9 +254,12 @@ impl Cursor {
             if ahead.awaits_footers() {
                 ahead.advance(&mut Context::from_waker(Waker::noop()))?;
             }
-            match reading.step(file, &self.shape, &self.sieve)? {
-                Progress::Done => file.handle.ranges().verify_unchanged().map_err(raise)?,
-                progress => return Ok(progress),
+            let progress = reading.step(file, &self.shape, &self.sieve);
+            if !matches!(progress, Ok(Progress::Working)) {
+                file.handle.ranges().verify_unchanged().map_err(raise)?;
+            }
+            if !matches!(progress, Ok(Progress::Done)) {
+                return progress;
             }
             self.reading = None;
         }

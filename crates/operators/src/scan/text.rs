@@ -65,10 +65,8 @@ impl Text {
             }
         }
         let batch = self.decoder.finish(&file).map_err(|it| raise(records.explain(it)))?;
-        match goes_on {
-            true => self.reading = Some((file, records, wanted)),
-            false => records.verify_unchanged().map_err(raise)?,
-        }
+        records.verify_unchanged().map_err(raise)?;
+        self.reading = goes_on.then_some((file, records, wanted));
         Ok(Some(batch))
     }
 }
