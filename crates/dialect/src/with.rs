@@ -8,7 +8,7 @@
 //!
 //! What reads the last round of a recursion has no one result to share. Its ties are broken instead.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
 use datafusion::catalog::cte_worktable::CteWorkTable;
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
@@ -52,12 +52,27 @@ pub fn reconcile_with_queries(plan: LogicalPlan, names: &[String]) -> Result<Log
         }
         Ok(TreeNodeRecursion::Continue)
     })?;
-    copies.retain(|_, count| *count > 1);
-    if copies.is_empty() {
+    let mut repeated: HashSet<_> =
+        copies.into_iter().filter(|it| it.1 > 1).map(|it| it.0).collect();
+    // The step of a recursion is copied too, once for each round.
+    plan.apply_with_subqueries(|node| {
+        let LogicalPlan::RecursiveQuery(recursion) = node else {
+            return Ok(TreeNodeRecursion::Continue);
+        };
+        recursion.recursive_term.apply_with_subqueries(|node| {
+            let Some(name) = name_of(node).filter(|_| can_vary(node) && !changes_each_round(node))
+            else {
+                return Ok(TreeNodeRecursion::Continue);
+            };
+            repeated.insert(name);
+            Ok(TreeNodeRecursion::Jump)
+        })
+    })?;
+    if repeated.is_empty() {
         return Ok(plan);
     }
     let reconciled = plan.transform_up_with_subqueries(|node| match name_of(&node) {
-        Some(name) if copies.contains_key(name) => repeatable(node, name).map(Transformed::yes),
+        Some(name) if repeated.contains(name) => repeatable(node, name).map(Transformed::yes),
         _ => Ok(Transformed::no(node)),
     });
     Ok(reconciled?.data)

@@ -1,0 +1,13 @@
+# a5: a WITH query was computed again in each round
+
+**Showed.** `WITH RECURSIVE draw AS (SELECT random() …), walk AS (… FROM walk, draw …)` drew five values for
+one.
+
+**Cause.** Only a query that was written twice was marked to be computed once. The planner copies a
+recursion's step for each round.
+
+**Fix.** A `WITH` query that can vary and is read in a step is marked too, unless it reads the last round.
+
+**Test.** `test_a5_…` in `tests/bugs/test_pivots.py`.
+
+**Cost.** Such a query is stored whole, and no condition of the step moves into it.
