@@ -131,6 +131,24 @@ pub fn filter_column_below(operator: &Operator, column: ColumnId) -> Option<Colu
     }
 }
 
+/// Whether some row of its input can make `operator` raise an error.
+pub fn can_fail(operator: &Operator, facts: &Facts) -> bool {
+    let fallible = |expr: ExprId| facts.expr(expr).fallible;
+    match operator {
+        Operator::Filter(expr) => fallible(*expr),
+        Operator::Project(columns) => {
+            columns.iter().any(|column| matches!(column.1, Value::Expr(expr) if fallible(expr)))
+        }
+        Operator::PartialAggregate(aggregate) => aggregate.calls.iter().any(|it| fallible(it.call)),
+        Operator::Window(window) => window.calls.iter().any(|call| fallible(call.1)),
+        Operator::FinalAggregate(_)
+        | Operator::Shortlist(_)
+        | Operator::Sort { .. }
+        | Operator::Limit { .. }
+        | Operator::Unnest { .. } => false,
+    }
+}
+
 /// Whether the join yields nothing if `side` is empty.
 pub fn empty_if_empty(join: &Join, side: Side) -> bool {
     let other = crate::plan::other(side);

@@ -1,13 +1,18 @@
 //! Sends the keys of a sealed build side to the scans below the probe side, through any joins and
 //! aggregates in between, so that rows which cannot match are never decoded, joined or shuffled.
+//!
+//! A filter is a permission, so it may drop only some of a key's rows. An aggregate, a window or an
+//! outer join then *distorts* that key: it yields rows that the query never has. The filter's join
+//! drops those, and nothing that can fail may see them first.
 
 use pivotwell_protocol::{
-    Blocks, BroadcastId, ColumnId, PivotKind, Rows, RuntimeFilter, Side, Span, Strategy,
+    Blocks, BroadcastId, ColumnId, JoinKind, Operator, PivotKind, Rows, RuntimeFilter, Side, Span,
+    Strategy,
 };
 
 use super::{Pivot, Site, Situation};
 use crate::cost::{self, Costs, MOST_PASSING};
-use crate::facts::{Domain, Facts};
+use crate::facts::{Domain, Facts, Scans};
 use crate::legality;
 use crate::plan::{Filling, Join, Origin, Plan, Scan, ScanId, Source, other};
 use crate::slicing::rows_of;
@@ -38,6 +43,13 @@ impl Fate {
     }
 }
 
+/// What lies between a place in the plan and the filter's join.
+#[derive(Clone, Copy)]
+struct Above {
+    fate: Fate,
+    can_fail: bool,
+}
+
 /// A filter on its way down.
 struct Offer<'a> {
     side: &'a [Blocks],
@@ -52,7 +64,7 @@ struct Offer<'a> {
 }
 
 /// What a filter is expected to do to the estimates.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Debug)]
 pub enum Narrowing {
     /// A scan keeps this share of its rows. A sample could check that, if it had so many before.
     Rows {
@@ -66,6 +78,8 @@ pub enum Narrowing {
     },
     /// It has reached joins or an exchange whose place in the plan was chosen without it.
     Order,
+    /// It distorts rows, until they meet the input that comes from these scans.
+    Distortion(Scans),
 }
 
 impl Narrowing {
@@ -78,6 +92,7 @@ impl Narrowing {
             }
             Self::Values { column, distinct } => facts.narrow(column, distinct),
             Self::Order => {}
+            Self::Distortion(ref scans) => facts.guard_all(scans),
         }
     }
 
@@ -136,7 +151,7 @@ pub fn runtime_filter(situation: &Situation<'_>, site: &Site<'_>) -> Option<Pivo
     let (mut filtered, mut reached) = (join.clone(), Vec::new());
     for (column, mut offer) in offers {
         let Offer { key, distinct, .. } = offer;
-        if courier.offer(&mut offer, &mut filtered.probe, column, fate) {
+        if courier.offer(&mut offer, &mut filtered.probe, column, Above { fate, can_fail: false }) {
             let values =
                 offer.narrowed.iter().map(|&column| Narrowing::Values { column, distinct });
             courier.narrowings.extend(values);
@@ -187,21 +202,29 @@ impl Courier<'_> {
         offer: &mut Offer<'_>,
         plan: &mut Plan,
         column: ColumnId,
-        fate: Fate,
+        above: Above,
     ) -> bool {
+        let facts = self.situation.facts;
         let taken = match plan {
             Plan::Source(Source { origin: Origin::Table(scan), stage: None, .. }) => {
-                let taken = self.offer_keys(offer, scan, column, fate)
+                let taken = self.offer_keys(offer, scan, column, above.fate)
                     || self.offer_span(offer, scan, column);
-                offer.tables.extend(
-                    taken.then(|| self.situation.facts.tables[scan.table.index()].name.clone()),
-                );
+                offer.tables.extend(taken.then(|| facts.tables[scan.table.index()].name.clone()));
                 taken
             }
             Plan::Apply(apply) => legality::filter_column_below(&apply.operator, column)
                 .is_some_and(|below| {
-                    let fate = if apply.needs.is_some() { Fate::Stored } else { fate };
-                    let taken = self.offer(offer, &mut apply.input, below, fate);
+                    let distorts =
+                        matches!(apply.operator, Operator::FinalAggregate(_) | Operator::Window(_));
+                    if distorts && above.can_fail {
+                        return false;
+                    }
+                    let above = Above {
+                        fate: if apply.needs.is_some() { Fate::Stored } else { above.fate },
+                        can_fail: above.can_fail || legality::can_fail(&apply.operator, facts),
+                    };
+                    let taken = self.offer(offer, &mut apply.input, below, above);
+                    self.note_distortion(offer, taken && distorts);
                     if taken && apply.needs.is_some() && !apply.input.joins().is_empty() {
                         self.narrowings.push(Narrowing::Order);
                     }
@@ -210,13 +233,13 @@ impl Courier<'_> {
             Plan::Union(inputs) => {
                 inputs
                     .iter_mut()
-                    .map(|input| self.offer(offer, input, column, fate))
+                    .map(|input| self.offer(offer, input, column, above))
                     .filter(|&taken| taken)
                     .count()
                     > 0
             }
-            Plan::Join(join) => self.offer_through_join(offer, join, column, fate),
-            Plan::Filling(filling) => self.offer_to_the_rest(offer, filling, column),
+            Plan::Join(join) => self.offer_through_join(offer, join, column, above),
+            Plan::Filling(filling) => self.offer_to_the_rest(offer, filling, column, above),
             _ => false,
         };
         if taken {
@@ -225,12 +248,18 @@ impl Courier<'_> {
         taken
     }
 
+    fn note_distortion(&mut self, offer: &Offer<'_>, distorts: bool) {
+        let scans = || Narrowing::Distortion(self.situation.facts.scans_in(offer.side));
+        self.narrowings.extend(distorts.then(scans));
+    }
+
     /// An exchange that has much left to write is halted, and goes on with the filter.
     fn offer_to_the_rest(
         &mut self,
         offer: &mut Offer<'_>,
         filling: &mut Filling,
         column: ColumnId,
+        above: Above,
     ) -> bool {
         let (situation, Some(input)) = (self.situation, &mut filling.input) else { return false };
         let writers = input.driving_stages();
@@ -243,7 +272,7 @@ impl Courier<'_> {
             return false;
         }
         let mut rest = situation.halted(input);
-        let taken = self.offer(offer, &mut rest, column, Fate::Stored);
+        let taken = self.offer(offer, &mut rest, column, Above { fate: Fate::Stored, ..above });
         if taken {
             *input = rest;
             self.narrowings.push(Narrowing::Order);
@@ -256,17 +285,27 @@ impl Courier<'_> {
         offer: &mut Offer<'_>,
         join: &mut Join,
         column: ColumnId,
-        fate: Fate,
+        above: Above,
     ) -> bool {
         let Some(owner) = legality::side_to_filter(join, column) else { return false };
         let pairs = join.key_columns(owner).into_iter().zip(join.key_columns(other(owner)));
         let twins = pairs.filter(|pair| pair.0 == column).map(|pair| (other(owner), pair.1));
+        let can_fail = above.can_fail
+            || join.residual.iter().any(|&it| self.situation.facts.expr(it).fallible);
         let mut taken = false;
         for (side, column) in twins.chain([(owner, column)]).collect::<Vec<_>>() {
+            // A preserved row whose matches were dropped passes for one that has none.
+            let distorts =
+                side != owner && !matches!(join.kind, JoinKind::Inner | JoinKind::Semi(_));
+            if distorts && above.can_fail {
+                continue;
+            }
             let stored = side == Side::Build || join.strategy == Strategy::Shuffle;
-            let fate = fate.max(if stored { Fate::Stored } else { Fate::Joined });
+            let fate = above.fate.max(if stored { Fate::Stored } else { Fate::Joined });
             let plan = if side == Side::Probe { &mut join.probe } else { &mut join.build };
-            taken |= self.offer(offer, plan, column, fate);
+            let is_taken = self.offer(offer, plan, column, Above { fate, can_fail });
+            self.note_distortion(offer, is_taken && distorts);
+            taken |= is_taken;
         }
         taken
     }

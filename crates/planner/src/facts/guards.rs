@@ -29,6 +29,15 @@ impl Facts {
         }
     }
 
+    /// No condition that can fail may from now on be moved below an input that comes from `scans`.
+    pub fn guard_all(&mut self, scans: &Scans) {
+        for (expr, guards) in &mut self.guards {
+            if self.exprs[expr.index()].fallible {
+                *guards = together([guards.take(), scans.clone()]);
+            }
+        }
+    }
+
     /// Whether `expr` must wait for an input that comes from these scans.
     pub fn is_guarded_by(&self, expr: ExprId, scans: impl FnOnce() -> Scans) -> bool {
         match self.guards.get(&expr) {

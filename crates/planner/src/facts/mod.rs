@@ -12,7 +12,7 @@ use std::collections::{BTreeMap, BTreeSet};
 pub use domain::Domain;
 use domain::Sampled;
 pub use exchange::{Exchange, in_buckets, restricted, selected_buckets};
-use guards::Scans;
+pub use guards::Scans;
 use pivotwell_protocol::{
     Blocks, Bytes, ColumnId, ExchangeId, ExprId, JoinId, Layout, Rows, Selection, Size, Sketch,
     TableId,
