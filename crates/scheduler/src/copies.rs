@@ -1,20 +1,22 @@
 //! Second copies of outputs that could not be computed again to the same effect.
 //!
 //! Before such an exchange is read by slices that commit one by one, another worker copies each of
-//! its outputs. The copying is a stage like any other, of the scheduler's own. When a holder is
-//! lost, the copy takes the output's place, and is copied in turn.
+//! its outputs, and all that the same slices wrote elsewhere. The copying is a stage like any other,
+//! of the scheduler's own. When a holder is lost, the copy takes the output's place, and is copied
+//! in turn.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use pivotwell_planner::{PlannedSlice, Stage};
 use pivotwell_protocol::{
-    ALL_BUCKETS, AttemptId, Blocks, ExchangeId, Fragment, Layout, Piece, Selection, Sink,
-    Slice as Input, Source, StageId, WorkerId,
+    ALL_BUCKETS, AttemptId, Blocks, ExchangeId, Fragment, Layout, Piece, PlanVersion, Selection,
+    Sink, Slice as Input, Source, StageId, WorkerId,
 };
 
 use crate::journal::Entry;
-use crate::ledger::{Dismissed, Ledger, OutputEntry, Slice, StageEntry};
+use crate::ledger::{Dismissed, Ledger, OutputEntry, Slice, SliceEntry, StageEntry};
 
 /// Where the second copy of an output is.
 #[derive(Clone, Debug)]
@@ -33,66 +35,81 @@ impl Spare {
 }
 
 /// Counted down from the top, clear of the planner's stages.
-fn copier_of(exchange: ExchangeId) -> StageId {
+pub fn copier_of(exchange: ExchangeId) -> StageId {
     StageId(u32::MAX - exchange.0)
 }
 
 impl Ledger {
-    /// Whether all that `stage` reads has the copies it should have. If not, sets about making them.
+    /// The exchanges that must be whole before `stage` may run: those that it reads and, since a
+    /// slice's outputs are replaced together, the siblings of those.
+    pub fn relied_on_by(&self, stage: StageId) -> BTreeSet<ExchangeId> {
+        let reader = &self.stages[&stage];
+        let mut exchanges = reader.reads.clone();
+        if reader.copying.is_some() {
+            return exchanges;
+        }
+        let read = reader.reads.iter().filter_map(|id| self.exchanges.get(id));
+        exchanges.extend(read.flat_map(|entry| &entry.siblings));
+        exchanges
+    }
+
+    /// Whether all that `stage` relies on has the copies it should have. If not, sets about making them.
     pub fn ensure_copies(&mut self, stage: StageId) -> bool {
         let reader = &self.stages[&stage];
         // A lone slice that is itself unrepeatable commits or not as one, and is copied in its turn.
         if reader.copying.is_some() || reader.slices.len() == 1 && !reader.stage.repeatable {
             return true;
         }
-        let mut copied = true;
-        for exchange in reader.reads.clone() {
-            if !self.stages.contains_key(&copier_of(exchange)) {
-                self.add_copier(exchange, stage);
+        let (version, mut copied) = (reader.stage.version, true);
+        for exchange in self.relied_on_by(stage) {
+            let Some(entry) = self.exchanges.get_mut(&exchange) else { continue };
+            for position in std::mem::take(&mut entry.uncopied) {
+                self.ask_for_copy(exchange, position, version);
             }
-            let slices =
-                self.stages.get(&copier_of(exchange)).map_or(&[][..], |copier| &copier.slices);
-            copied &= slices.iter().all(|slice| matches!(slice.state, Slice::Committed { .. }));
+            let Some(copier) = self.stages.get(&copier_of(exchange)) else { continue };
+            copied &=
+                copier.slices.iter().all(|slice| matches!(slice.state, Slice::Committed { .. }));
         }
         copied
     }
 
-    fn add_copier(&mut self, exchange: ExchangeId, reader: StageId) {
-        let Some(entry) = self.exchanges.get(&exchange).filter(|entry| entry.unrepeatable) else {
+    /// Gives the exchange's copier a slice for the output at `position`, unless it has one.
+    fn ask_for_copy(&mut self, exchange: ExchangeId, position: usize, version: PlanVersion) {
+        let (id, entry) = (copier_of(exchange), self.exchanges.entry(exchange).or_default());
+        if entry.copiers.contains_key(&position) {
             return;
-        };
-        let precious = |&position: &usize| {
-            let output = &entry.outputs[position];
-            output.rows.0 > 0 && !self.stages[&output.stage].stage.repeatable
-        };
-        let positions: Vec<_> = (0..entry.outputs.len()).filter(precious).collect();
-        let Some(&first) = positions.first() else { return };
-        let sink = sink_for(&self.stages[&entry.outputs[first].stage].stage.fragment, exchange);
-        let source = Source::Exchange { columns: sink.columns.clone() };
-        let slices = positions.iter().map(|&position| {
-            let outputs = position as u32..position as u32 + 1;
-            let pieces = vec![Piece::Blocks(Blocks {
-                exchange,
-                outputs,
-                selection: Selection::Buckets(ALL_BUCKETS),
-            })];
-            PlannedSlice {
-                slice: Input { pieces, buckets: ALL_BUCKETS },
-                near: None,
-                rows: entry.outputs[position].rows.0 as f64,
-            }
-        });
-        let stage = Stage {
-            id: copier_of(exchange),
-            usual: Duration::ZERO,
-            version: self.stages[&reader].stage.version,
-            fragment: Arc::new(Fragment { source, steps: Vec::new(), sink, multiways: Vec::new() }),
-            slices: slices.collect(),
-            ordered: false,
-            repeatable: true,
-            relay: None,
-        };
-        self.add_stage(stage).copying = Some(positions);
+        }
+        let slice = entry.copiers.len();
+        entry.copiers.insert(position, slice);
+        let OutputEntry { stage: writer, rows, .. } = entry.outputs[position];
+        if slice == 0 {
+            let sink = sink_for(&self.stages[&writer].stage.fragment, exchange);
+            let source = Source::Exchange { columns: sink.columns.clone() };
+            self.add_stage(Stage {
+                id,
+                usual: Duration::ZERO,
+                version,
+                fragment: Arc::new(Fragment {
+                    source,
+                    steps: Vec::new(),
+                    sink,
+                    multiways: Vec::new(),
+                }),
+                slices: Vec::new(),
+                ordered: false,
+                repeatable: true,
+                relay: None,
+            });
+        }
+        let Some(copier) = self.stages.get_mut(&id) else { return };
+        let outputs = position as u32..position as u32 + 1;
+        let blocks = Blocks { exchange, outputs, selection: Selection::Buckets(ALL_BUCKETS) };
+        let input = Input { pieces: vec![Piece::Blocks(blocks)], buckets: ALL_BUCKETS };
+        copier.stage.slices.push(PlannedSlice { slice: input, near: None, rows: rows.0 as f64 });
+        copier.slices.push(SliceEntry { weight: 1.0, ..SliceEntry::default() });
+        copier.copying.get_or_insert_default().push(position);
+        copier.reads.insert(exchange);
+        self.set(id, slice, Slice::Waiting);
     }
 
     /// The worker that a slice must not run on, because it copies what that worker holds.
@@ -185,8 +202,8 @@ impl Ledger {
     /// The output must be copied again, if it was copied before.
     pub fn forget_copy(&mut self, exchange: ExchangeId, position: usize) {
         let copier = copier_of(exchange);
-        let positions = self.stages.get(&copier).and_then(|entry| entry.copying.as_ref());
-        let slice = positions.and_then(|positions| positions.binary_search(&position).ok());
+        let slice =
+            self.exchanges.get(&exchange).and_then(|entry| entry.copiers.get(&position).copied());
         if let Some(slice) = slice
             .filter(|&slice| matches!(self.slice(copier, slice).state, Slice::Committed { .. }))
         {
@@ -210,7 +227,7 @@ fn sink_for(fragment: &Fragment, exchange: ExchangeId) -> Sink {
 
 #[cfg(test)]
 mod tests {
-    use pivotwell_protocol::{Finished, Output, PlanVersion};
+    use pivotwell_protocol::{Finished, Output};
 
     use super::*;
     use crate::ledger::Attempt;

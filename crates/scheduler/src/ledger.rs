@@ -13,7 +13,7 @@ use pivotwell_protocol::{
     WorkerId,
 };
 
-use crate::copies::Spare;
+use crate::copies::{Spare, copier_of};
 use crate::locality::Locality;
 use crate::manifests::Published;
 use crate::stragglers::Timing;
@@ -92,6 +92,12 @@ pub struct ExchangeEntry {
     pub lost: BTreeSet<usize>,
     /// Some of its outputs could come out differently if they were computed again.
     pub unrepeatable: bool,
+    /// The positions of such outputs that have rows, until their copies are asked for.
+    pub uncopied: BTreeSet<usize>,
+    /// For each position whose copy has been asked for, the slice that makes it.
+    pub copiers: BTreeMap<usize, usize>,
+    /// The other exchanges that its unrepeatable slices have written: their rows, or their marks.
+    pub siblings: BTreeSet<ExchangeId>,
     pub published: Published,
     /// Of a relay: how many of its outputs have yet to be written for the first time.
     pub unwritten: usize,
@@ -287,6 +293,7 @@ impl Ledger {
         *busy += counts.busy;
         *shuffled += counts.shuffled;
         let first = entry.slices[slice].places.is_none();
+        let is_result = entry.is_result();
         let places = entry.slices[slice].places.get_or_insert_default();
         for output in outputs {
             let exchange = self.exchanges.entry(output.exchange).or_default();
@@ -301,8 +308,17 @@ impl Ledger {
                 aside: Vec::new(),
             };
             exchange.published = Published::default();
-            exchange.unrepeatable |= !entry.stage.repeatable;
-            if let Some(&(_, position)) = places.iter().find(|place| place.0 == output.exchange) {
+            let place = places.iter().find(|place| place.0 == output.exchange).map(|place| place.1);
+            if !entry.stage.repeatable {
+                exchange.unrepeatable = true;
+                if output.size.rows.0 > 0 {
+                    exchange.uncopied.insert(place.unwrap_or(exchange.outputs.len()));
+                }
+                let others =
+                    outputs.iter().map(|it| it.exchange).filter(|&it| it != output.exchange);
+                exchange.siblings.extend(others.filter(|_| !is_result));
+            }
+            if let Some(position) = place {
                 let before = std::mem::replace(&mut exchange.outputs[position], committed);
                 exchange.unwritten -= usize::from(before.address.is_empty());
                 exchange.lost.remove(&position);
@@ -338,8 +354,9 @@ impl Ledger {
     /// which are given up with it.
     pub fn discard(&mut self, exchange: ExchangeId) -> Dismissed {
         let outputs = self.exchanges.remove(&exchange).unwrap_or_default().outputs;
-        let mut dismissed = Vec::new();
+        let mut dismissed = self.retire(copier_of(exchange));
         for output in outputs {
+            dismissed.extend(output.spare.map(|spare| (spare.attempt, spare.holder)));
             dismissed.extend(self.set(output.stage, output.slice, Slice::Retired));
             dismissed.push((output.attempt, output.holder));
         }

@@ -257,11 +257,11 @@ impl Run {
 
     /// Whether all that a stage reads is there. If not, sets about recomputing it.
     pub fn ensure_inputs(&mut self, cx: &mut Context<'_>, stage: StageId) -> bool {
-        for exchange in self.ledger.stages[&stage].reads.clone() {
+        let relied_on = self.ledger.relied_on_by(stage);
+        for &exchange in &relied_on {
             self.ledger.take_up_copies(exchange, |holder| is(cx, holder, Liveness::Active));
         }
-        let exchanges =
-            self.ledger.stages[&stage].reads.iter().filter_map(|id| self.ledger.exchanges.get(id));
+        let exchanges = relied_on.iter().filter_map(|id| self.ledger.exchanges.get(id));
         if exchanges.clone().any(|entry| entry.unwritten > 0) {
             return false;
         }

@@ -1,0 +1,14 @@
+# r4: one lost worker ended an outer join whose marks had been read
+
+**Showed.** `array_agg` over a `LEFT JOIN` ended in 40001 after one kill, once another branch had streamed a
+row.
+
+**Cause.** An unrepeatable slice wrote rows and marks. Only the marks were copied before they were read. The
+rows were then lost, and could not be made again without other marks.
+
+**Fix.** An exchange knows its siblings: the others that its unrepeatable slices wrote. A reader waits for the
+copies of both. A sibling may still be growing, so the stage that copies it now gains a slice for each output.
+
+**Test.** `test_r4_…` in `tests/bugs/test_core.py`.
+
+**Cost.** The verdicts of such a join wait until its rows are copied too.
