@@ -54,7 +54,8 @@ impl Ledger {
     }
 
     /// Whether all that `stage` relies on has the copies it should have. If not, sets about making them.
-    pub fn ensure_copies(&mut self, stage: StageId) -> bool {
+    /// If there is an `only` worker that could make any, what it holds itself must do without.
+    pub fn ensure_copies(&mut self, stage: StageId, only: Option<WorkerId>) -> bool {
         let reader = &self.stages[&stage];
         // A lone slice that is itself unrepeatable commits or not as one, and is copied in its turn.
         if reader.copying.is_some() || reader.slices.len() == 1 && !reader.stage.repeatable {
@@ -63,12 +64,15 @@ impl Ledger {
         let (version, mut copied) = (reader.stage.version, true);
         for exchange in self.relied_on_by(stage) {
             let Some(entry) = self.exchanges.get_mut(&exchange) else { continue };
-            for position in std::mem::take(&mut entry.uncopied) {
+            let may_copy = |&position: &usize| Some(entry.outputs[position].holder) != only;
+            for position in entry.uncopied.extract_if(.., may_copy).collect::<Vec<_>>() {
                 self.ask_for_copy(exchange, position, version);
             }
             let Some(copier) = self.stages.get(&copier_of(exchange)) else { continue };
-            copied &=
-                copier.slices.iter().all(|slice| matches!(slice.state, Slice::Committed { .. }));
+            copied &= copier.slices.iter().enumerate().all(|(at, slice)| {
+                matches!(slice.state, Slice::Committed { .. })
+                    || self.original_holder(copier, at) == only
+            });
         }
         copied
     }

@@ -126,6 +126,10 @@ impl Run {
     fn choose(&self, cx: &Context<'_>, stage: StageId) -> Option<(usize, WorkerId)> {
         let entry = &self.ledger.stages[&stage];
         let first = match self.poison.allows(self.id, stage, &self.ledger, cx.workers) {
+            Allowed::Any if entry.copying.is_some() => {
+                let only = self.only_trusted(cx);
+                *entry.waiting.iter().find(|&&it| self.ledger.original_holder(entry, it) != only)?
+            }
             Allowed::Any => *entry.waiting.first()?,
             Allowed::Only(suspect) => return self.choose_for_suspect(cx, stage, suspect),
             Allowed::None => return None,
@@ -186,6 +190,12 @@ impl Run {
         cx: &'a Context<'_>,
     ) -> impl Iterator<Item = (WorkerId, &'a Worker)> {
         cx.workers.by_load().filter(|(id, _)| !self.suspicions.shunned.contains(id))
+    }
+
+    /// The trusted worker, if there is just one.
+    pub fn only_trusted(&self, cx: &Context<'_>) -> Option<WorkerId> {
+        let mut trusted = self.trusted(cx).map(|(id, _)| id);
+        trusted.next().filter(|_| trusted.next().is_none())
     }
 
     /// The least loaded worker that has room. Those that are not `wanted` are the last resort.

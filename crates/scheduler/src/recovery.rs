@@ -283,7 +283,8 @@ impl Run {
                 self.recompute(cx, output);
             }
         }
-        lost.is_empty() && (self.trusted(cx).nth(1).is_none() || self.ledger.ensure_copies(stage))
+        let (nobody, only) = (self.trusted(cx).next().is_none(), self.only_trusted(cx));
+        lost.is_empty() && (nobody || self.ledger.ensure_copies(stage, only))
     }
 
     /// Rows that later work depends on are gone for good, so all of it is done again if the client
