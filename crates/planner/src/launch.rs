@@ -39,7 +39,9 @@ struct Storage<'a> {
     layout: &'a Layout,
     /// Parts that are already stored in another layout will not do.
     strict: bool,
-    enough: Option<Rows>,
+    /// The operator that alone will read it. A side of a join, a shared subplan and a round of a
+    /// recursion can each come to have several readers.
+    reader: Option<&'a Operator>,
 }
 
 impl Planner {
@@ -54,7 +56,7 @@ impl Planner {
                     let storage = Storage {
                         layout: &Layout::Hashed(Vec::new()),
                         strict: false,
-                        enough: None,
+                        reader: None,
                     };
                     self.store(plan, storage, Demand { held_back, ..Demand::of(needed) });
                 }
@@ -96,8 +98,7 @@ impl Planner {
                 if let Some(layout) = &apply.needs
                     && pipelines.first_mut().is_some_and(|pipeline| !pipeline.try_gather(layout))
                 {
-                    let storage =
-                        Storage { layout, strict: true, enough: enough_for(&apply.operator) };
+                    let storage = Storage { layout, strict: true, reader: Some(&apply.operator) };
                     self.store(&mut apply.input, storage, below);
                     pipelines.clear();
                 }
@@ -113,7 +114,7 @@ impl Planner {
                 let storage = Storage {
                     layout: &Layout::Hashed(recursive.columns.clone()),
                     strict: false,
-                    enough: None,
+                    reader: None,
                 };
                 self.store(&mut recursive.round, storage, Demand { needed, ..demand });
             }
@@ -156,7 +157,7 @@ impl Planner {
             if built || !below.held_back {
                 self.store(
                     &mut join.probe,
-                    Storage { layout: &Layout::Hashed(keys), strict: true, enough: None },
+                    Storage { layout: &Layout::Hashed(keys), strict: true, reader: None },
                     if built { Demand { keys: demand.keys, ..below } } else { below },
                 );
             }
@@ -208,7 +209,7 @@ impl Planner {
         let layout = &Layout::Hashed(join.key_columns(Side::Build));
         let decided = join.history.weighed || !legality::may_change_strategy(join);
         let strict = join.strategy == Strategy::Shuffle && decided;
-        let storage = Storage { layout, strict, enough: None };
+        let storage = Storage { layout, strict, reader: None };
         let needed = &self.facts.needed_of(join, Side::Build, demand.needed);
         let keys = &demand.and_keys(join, Side::Build);
         self.store(&mut join.build, storage, Demand { needed, keys, decisive: true, ..demand })
@@ -243,7 +244,9 @@ impl Planner {
             let input = Plan::union(ready);
             let columns: Vec<_> = input.columns().intersection(demand.needed).copied().collect();
             let mut filling = self.new_filling(input, storage.layout.clone(), columns);
-            self.facts.exchange_mut(filling.exchange).enough = storage.enough;
+            let exchange = self.facts.exchange_mut(filling.exchange);
+            exchange.enough = storage.reader.and_then(enough_for);
+            exchange.has_one_reader = storage.reader.is_some();
             filling.sketched = demand.keys.clone();
             self.fill(&mut filling, false);
             kept.push(Plan::Filling(Box::new(filling)));
@@ -333,6 +336,8 @@ impl Planner {
             usual: pipeline.usual_time(&portions, &self.facts),
             ordered: pipeline.cut == Cut::Keys,
             repeatable: pipeline.repeatable && !volatile_scan,
+            owns_source: matches!(&pipeline.source.origin, Origin::Sealed { parts, .. }
+                if parts.iter().all(|part| self.facts.exchange(part.exchange).has_one_reader)),
             relay: None,
         };
         let written = self.facts.exchange_mut(fragment.sink.exchange);

@@ -264,6 +264,7 @@ impl Planner {
             slices,
             ordered: false,
             repeatable: true,
+            owns_source: false,
             relay: Some(Relay { copies }),
         });
         exchange

@@ -31,6 +31,8 @@ pub struct Stage {
     /// Two attempts at a slice give outputs that mean the same: the same rows, or of partial groups
     /// the same sum for each key. Nothing may rely on their order, or on how often a mark occurs.
     pub repeatable: bool,
+    /// No other stage reads its source, or ever will.
+    pub owns_source: bool,
     pub relay: Option<Relay>,
 }
 

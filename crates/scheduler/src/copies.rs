@@ -58,7 +58,10 @@ impl Ledger {
     pub fn ensure_copies(&mut self, stage: StageId, only: Option<WorkerId>) -> bool {
         let reader = &self.stages[&stage];
         // A lone slice that is itself unrepeatable commits or not as one, and is copied in its turn.
-        if reader.copying.is_some() || reader.slices.len() == 1 && !reader.stage.repeatable {
+        // What it alone reads is of no more use after that.
+        let Stage { repeatable, owns_source, ref fragment, .. } = reader.stage;
+        let is_last = reader.slices.len() == 1 && !repeatable && owns_source;
+        if reader.copying.is_some() || is_last && fragment.sides().next().is_none() {
             return true;
         }
         let (version, mut copied) = (reader.stage.version, true);
@@ -102,6 +105,7 @@ impl Ledger {
                 slices: Vec::new(),
                 ordered: false,
                 repeatable: true,
+                owns_source: false,
                 relay: None,
             });
         }
@@ -252,6 +256,7 @@ mod tests {
             usual: Duration::ZERO,
             ordered: false,
             repeatable: false,
+            owns_source: false,
             relay: None,
         });
         let original =

@@ -43,6 +43,8 @@ pub struct Exchange {
     pub repeatable: bool,
     /// Its rows are partial groups. Made again, an output has other rows with the same sum for each key.
     pub is_partial: bool,
+    /// It only brings rows together for the one operator above it.
+    pub has_one_reader: bool,
 }
 
 #[derive(Clone, Debug)]
@@ -72,6 +74,7 @@ impl Exchange {
             scans: None,
             repeatable: true,
             is_partial: false,
+            has_one_reader: false,
         }
     }
 
