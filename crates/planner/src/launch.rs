@@ -282,9 +282,16 @@ impl Planner {
             sketch: sketch.collect(),
             layout,
         };
-        for mut pipeline in
-            self.prepare(input, Demand { keys: &filling.sketched, ..Demand::of(needed) })
-        {
+        let demand = Demand { keys: &filling.sketched, ..Demand::of(needed) };
+        let mut pipelines = self.prepare(input, demand);
+        // A page goes out as it commits, which is too soon for its marks to have a second copy.
+        let streams = sink.layout == Layout::Result && !self.writes_files();
+        if streams && pipelines.iter().any(|pipeline| pipeline.marks_vary) {
+            let layout = &Layout::Hashed(Vec::new());
+            self.store(input, Storage { layout, strict: false, reader: None }, demand);
+            pipelines = self.prepare(input, demand);
+        }
+        for mut pipeline in pipelines {
             if held_back && pipeline.input_rows * pipeline.work > CHEAP_WORK {
                 continue;
             }
@@ -325,8 +332,7 @@ impl Planner {
             Origin::Table(scan) => Some(scan),
             Origin::Sealed { .. } => None,
         };
-        let volatile_scan = scan
-            .is_some_and(|scan| scan.filters.iter().any(|&expr| self.facts.expr(expr).volatile));
+
         self.held.extend(fragment.broadcasts());
         let mut stage = Stage {
             id,
@@ -335,7 +341,10 @@ impl Planner {
             slices: portions.iter().map(Portion::planned).collect(),
             usual: pipeline.usual_time(&portions, &self.facts),
             ordered: pipeline.cut == Cut::Keys,
-            repeatable: pipeline.repeatable && !volatile_scan,
+            repeatable: pipeline.repeatable,
+            steady_marks: fragment.sink.layout == Layout::Result
+                && pipeline.writes_marks()
+                && !pipeline.marks_vary,
             owns_source: matches!(&pipeline.source.origin, Origin::Sealed { parts, .. }
                 if parts.iter().all(|part| self.facts.exchange(part.exchange).has_one_reader)),
             relay: None,

@@ -50,6 +50,8 @@ pub struct Pipeline {
     pub flow: f64,
     pub columns: Columns,
     pub repeatable: bool,
+    /// Two attempts could write different marks.
+    pub marks_vary: bool,
     /// What flows now are partial groups.
     pub is_partial: bool,
     source_columns: Vec<ColumnId>,
@@ -89,7 +91,9 @@ impl Pipeline {
             work: cost::scan(1.0, facts.width(&source_columns)),
             flow: source_rows / input_rows.max(1.0),
             columns: source_columns.iter().copied().collect(),
-            repeatable: true,
+            repeatable: !matches!(&source.origin, Origin::Table(scan)
+                if scan.filters.iter().any(|&expr| facts.expr(expr).volatile)),
+            marks_vary: false,
             is_partial: matches!(&source.origin, Origin::Sealed { parts, .. }
                 if parts.iter().any(|part| facts.exchange(part.exchange).is_partial)),
             source_columns,
@@ -118,6 +122,10 @@ impl Pipeline {
     /// Whether it only reads sealed blocks.
     pub fn is_bare(&self) -> bool {
         self.steps.is_empty() && matches!(self.source.origin, Origin::Sealed { .. })
+    }
+
+    pub fn writes_marks(&self) -> bool {
+        self.steps.iter().any(|step| matches!(step, Step::Join(join) if join.marks.is_some()))
     }
 
     /// Arranges for the rows that `needs` wants together to be in one task, if no exchange is needed.
@@ -206,7 +214,11 @@ impl Pipeline {
             }
             Operator::Shortlist(_) => {}
             Operator::Sort { fetch, .. } => self.repeatable &= fetch.is_none(),
-            Operator::Limit { .. } => self.repeatable = false,
+            Operator::Limit { .. } => {
+                // It may end the task before a join below has written its marks.
+                self.marks_vary |= self.writes_marks();
+                self.repeatable = false;
+            }
             Operator::Unnest { lists, .. } => {
                 self.columns.retain(|column| lists.iter().all(|list| list.list != *column));
                 self.columns.extend(lists.iter().map(|list| list.element));
@@ -223,6 +235,7 @@ impl Pipeline {
         self.flow *= fanout;
         self.few = false;
         self.repeatable &= !join.residual.iter().any(|&expr| facts.expr(expr).volatile);
+        self.marks_vary |= join.marks.is_some() && !self.repeatable;
         self.columns = join.output.iter().copied().collect();
         self.fanouts.push(fanout);
         self.steps.push(Step::Join(join));

@@ -264,6 +264,7 @@ impl Planner {
             slices,
             ordered: false,
             repeatable: true,
+            steady_marks: false,
             owns_source: false,
             relay: Some(Relay { copies }),
         });

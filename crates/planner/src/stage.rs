@@ -5,7 +5,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use pivotwell_protocol::{
-    Counts, Fragment, Join, JoinCounts, JoinId, PlanVersion, Rows, Slice, StageId, WorkerId,
+    Counts, ExchangeId, Fragment, Join, JoinCounts, JoinId, PlanVersion, Rows, Slice, StageId,
+    WorkerId,
 };
 
 use crate::cost::LARGEST_TASK;
@@ -31,9 +32,19 @@ pub struct Stage {
     /// Two attempts at a slice give outputs that mean the same: the same rows, or of partial groups
     /// the same sum for each key. Nothing may rely on their order, or on how often a mark occurs.
     pub repeatable: bool,
+    /// It writes the result, and marks that repeat even if its rows do not. A page is released only
+    /// once, so a slice can be run again just for its marks.
+    pub steady_marks: bool,
     /// No other stage reads its source, or ever will.
     pub owns_source: bool,
     pub relay: Option<Relay>,
+}
+
+impl Stage {
+    /// Whether what a slice wrote to `exchange` can be computed again after it has been read.
+    pub fn repeats(&self, exchange: ExchangeId) -> bool {
+        self.repeatable || self.steady_marks && exchange != self.fragment.sink.exchange
+    }
 }
 
 /// Of a stage that only copies rows for a later one, which must wait for it. The output of each

@@ -105,6 +105,7 @@ impl Ledger {
                 slices: Vec::new(),
                 ordered: false,
                 repeatable: true,
+                steady_marks: false,
                 owns_source: false,
                 relay: None,
             });
@@ -256,6 +257,7 @@ mod tests {
             usual: Duration::ZERO,
             ordered: false,
             repeatable: false,
+            steady_marks: false,
             owns_source: false,
             relay: None,
         });

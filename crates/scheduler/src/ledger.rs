@@ -309,7 +309,7 @@ impl Ledger {
             };
             exchange.published = Published::default();
             let place = places.iter().find(|place| place.0 == output.exchange).map(|place| place.1);
-            if !entry.stage.repeatable {
+            if !entry.stage.repeats(output.exchange) {
                 exchange.unrepeatable = true;
                 if output.size.rows.0 > 0 {
                     exchange.uncopied.insert(place.unwrap_or(exchange.outputs.len()));

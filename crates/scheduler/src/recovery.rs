@@ -233,7 +233,7 @@ impl Run {
                 if replaced
                     || output.holder == holder
                         && output.rows.0 > 0
-                        && (!answers || self.ledger.stages[&output.stage].stage.repeatable)
+                        && (!answers || self.ledger.stages[&output.stage].stage.repeats(id))
                         && exchange.lost.insert(position)
                 {
                     moved.entry(id).or_default().insert(position);
@@ -261,26 +261,28 @@ impl Run {
         for &exchange in &relied_on {
             self.ledger.take_up_copies(exchange, |holder| is(cx, holder, Liveness::Active));
         }
-        let exchanges = relied_on.iter().filter_map(|id| self.ledger.exchanges.get(id));
-        if exchanges.clone().any(|entry| entry.unwritten > 0) {
+        let exchanges = relied_on.iter().filter_map(|id| self.ledger.exchanges.get_key_value(id));
+        if exchanges.clone().any(|(_, entry)| entry.unwritten > 0) {
             return false;
         }
         let lost: Vec<_> = exchanges
-            .flat_map(|entry| entry.lost.iter().map(|&position| entry.outputs[position].clone()))
+            .flat_map(|(&id, entry)| {
+                entry.lost.iter().map(move |&at| (id, entry.outputs[at].clone()))
+            })
             .collect();
         // Only a real reader needs an output back. The query may be done with it.
         if self.ledger.stages[&stage].copying.is_some() && !lost.is_empty() {
             return false;
         }
         let starts = self.starts;
-        for output in &lost {
+        for (exchange, output) in &lost {
             if self.starts == starts
                 && matches!(
                     self.ledger.slice(output.stage, output.slice).state,
                     Slice::Committed { .. }
                 )
             {
-                self.recompute(cx, output);
+                self.recompute(cx, *exchange, output);
             }
         }
         let (nobody, only) = (self.trusted(cx).next().is_none(), self.only_trusted(cx));
@@ -340,20 +342,22 @@ impl Run {
             let entry = self.ledger.exchanges.get(&exchange);
             entry.is_none_or(|entry| !entry.outputs[position].address.is_empty())
         };
-        reader.slices.iter().any(|slice| match reader.stage.repeatable {
-            // Its own output may be lost too, and what was made from that may stand.
-            true => slice.places.iter().flatten().any(is_written),
-            // It would not be made again if anything had been made from it.
-            false => matches!(slice.state, Slice::Committed { .. }),
+        reader.slices.iter().any(|slice| {
+            match reader.stage.repeatable || reader.stage.steady_marks {
+                // Its own output may be lost too, and what was made from that may stand.
+                true => slice.places.iter().flatten().any(is_written),
+                // It would not be made again if anything had been made from it.
+                false => matches!(slice.state, Slice::Committed { .. }),
+            }
         })
     }
 
-    pub fn recompute(&mut self, cx: &mut Context<'_>, output: &OutputEntry) {
+    pub fn recompute(&mut self, cx: &mut Context<'_>, exchange: ExchangeId, output: &OutputEntry) {
         let entry = &self.ledger.stages[&output.stage];
         let places = entry.slices[output.slice].places.clone().unwrap_or_default();
         let reads_it =
             |reads: &BTreeSet<ExchangeId>| places.iter().any(|place| reads.contains(&place.0));
-        if !entry.stage.repeatable {
+        if !entry.stage.repeats(exchange) {
             let readers = || {
                 self.ledger
                     .stages

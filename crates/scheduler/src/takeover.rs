@@ -241,7 +241,7 @@ impl Run {
         };
         let output = self.ledger.exchanges[&exchange].outputs[position].clone();
         if output.attempt == page.attempt {
-            return self.recompute(cx, &output);
+            return self.recompute(cx, exchange, &output);
         }
         if output.rows != page.size.rows {
             return self.fail(page_lost());
