@@ -352,11 +352,16 @@ impl Planner {
         let written = self.facts.exchange_mut(fragment.sink.exchange);
         written.repeatable &= stage.repeatable;
         written.is_partial |= pipeline.is_partial;
+        written.count_varies |= pipeline.count_varies;
+        written.has_marks |= pipeline.writes_marks();
         let rows: Vec<_> = stage.slices.iter().map(|slice| slice.rows).collect();
         let written = pipeline.input_rows * pipeline.flow;
         let expected =
             Flow::estimated(rows.iter().sum(), pipeline.source_rows, &pipeline.fanouts, written);
         self.relay_inputs(&mut stage, pipeline);
+        for marks in fragment.joins().filter_map(|join| join.marks.as_ref()) {
+            self.facts.exchange_mut(marks.exchange).repeatable &= !pipeline.marks_vary;
+        }
         self.hand_over(stage);
         self.stages.push(Launched {
             version: self.version,

@@ -52,6 +52,8 @@ pub struct Pipeline {
     pub repeatable: bool,
     /// Two attempts could write different marks.
     pub marks_vary: bool,
+    /// Two attempts could bring different numbers of rows to a limit.
+    pub count_varies: bool,
     /// What flows now are partial groups.
     pub is_partial: bool,
     source_columns: Vec<ColumnId>,
@@ -94,6 +96,7 @@ impl Pipeline {
             repeatable: !matches!(&source.origin, Origin::Table(scan)
                 if scan.filters.iter().any(|&expr| facts.expr(expr).volatile)),
             marks_vary: false,
+            count_varies: false,
             is_partial: matches!(&source.origin, Origin::Sealed { parts, .. }
                 if parts.iter().any(|part| facts.exchange(part.exchange).is_partial)),
             source_columns,
@@ -217,6 +220,7 @@ impl Pipeline {
             Operator::Limit { .. } => {
                 // It may end the task before a join below has written its marks.
                 self.marks_vary |= self.writes_marks();
+                self.count_varies |= !self.repeatable;
                 self.repeatable = false;
             }
             Operator::Unnest { lists, .. } => {

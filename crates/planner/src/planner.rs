@@ -5,8 +5,8 @@ use std::mem::take;
 
 use pivotwell_protocol::{
     self as protocol, Adaptation, BroadcastId, Bytes, ColumnId, Counts, Error, ExchangeId,
-    Finished, JoinId, JoinOrder, JoinStrategy, Layout, PlanVersion, Settings, Side, Size, StageId,
-    Strategy, WorkerId,
+    Finished, JoinId, JoinOrder, JoinStrategy, Layout, PlanVersion, Rows, Settings, Side, Size,
+    StageId, Strategy, WorkerId,
 };
 
 use crate::adapt::{self, Allowance, Chaos, Gate, Review};
@@ -223,7 +223,7 @@ impl Planner {
             let fitted = exchange.size.bytes <= self.costs.broadcast_limit;
             exchange.add(holder, output);
             decisive |= fitted && exchange.size.bytes > self.costs.broadcast_limit;
-            decisive |= exchange.enough.is_some_and(|enough| exchange.size.rows >= enough);
+            decisive |= exchange.has_enough();
         }
         if self.settings.adaptive {
             decisive |= self.checkpoint(id);
@@ -232,6 +232,46 @@ impl Planner {
             self.halt_all([id]);
         }
         if decisive | self.cause_chaos() { self.advance() } else { take(&mut self.commands) }
+    }
+
+    /// Whether an unrepeatable slice's new outputs may take the `places` of those that were lost unread.
+    /// The plan may already rest on how many rows those had: on there being enough, or none.
+    pub fn may_replace(&self, places: &[(ExchangeId, usize)], finished: &Finished) -> bool {
+        places.iter().zip(&finished.outputs).all(|(&(id, position), output)| {
+            let exchange = self.facts.exchange(id);
+            let (before, now) = (exchange.outputs[position].size.rows.0, output.size.rows.0);
+            let rows = Rows(exchange.size.rows.0 - before + now);
+            let falls_short = exchange.is_cut_short && Some(rows) < exchange.enough;
+            !falls_short && (before > 0 || now == 0 || self.is_filling(id))
+        })
+    }
+
+    fn is_filling(&self, id: ExchangeId) -> bool {
+        let fills = |node: &Plan| matches!(node, Plan::Filling(filling) if filling.exchange == id);
+        self.plans.iter().any(|plan| plan.any(&fills))
+    }
+
+    /// A slice that had committed has been computed again, and its outputs have taken their `places`.
+    pub fn recommit(
+        &mut self,
+        id: StageId,
+        places: &[(ExchangeId, usize)],
+        holder: WorkerId,
+        finished: &Finished,
+    ) -> Vec<Command> {
+        self.record_spills(id, &finished.counts);
+        for (&(exchange, position), output) in places.iter().zip(&finished.outputs) {
+            let exchange = self.facts.exchange_mut(exchange);
+            if !exchange.repeatable {
+                exchange.replace(position, holder, output);
+            }
+        }
+        let sink = self.stages[id.index()].fragment.sink.exchange;
+        if self.facts.exchange(sink).has_enough() && self.is_filling(sink) {
+            self.advance()
+        } else {
+            take(&mut self.commands)
+        }
     }
 
     /// Whether [`Self::progress`] has a use for these counts: those of joins, and those of a slice

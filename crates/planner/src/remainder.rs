@@ -111,11 +111,12 @@ impl Planner {
     ) -> bool {
         let settled = match plan {
             Plan::Filling(filling) => {
-                let exchange = self.facts.exchange(filling.exchange);
-                let enough = exchange.enough.is_some_and(|enough| exchange.size.rows >= enough);
-                if !enough && !filling.input.as_ref().is_none_or(Plan::is_empty) {
+                let exchange = self.facts.exchange_mut(filling.exchange);
+                let is_complete = filling.input.as_ref().is_none_or(Plan::is_empty);
+                if !is_complete && !exchange.has_enough() {
                     return false;
                 }
+                exchange.is_cut_short = !is_complete;
                 filling.input.iter_mut().for_each(|input| self.stop_within(input));
                 self.seal(filling.exchange, take(&mut filling.columns))
             }

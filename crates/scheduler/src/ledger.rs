@@ -9,8 +9,7 @@ use std::time::Duration;
 
 use pivotwell_planner::{PlannedSlice, Relay, Stage};
 use pivotwell_protocol::{
-    AttemptId, Bytes, ExchangeId, Finished, JoinId, Layout, Operator, Piece, Rows, StageId, Step,
-    WorkerId,
+    AttemptId, Bytes, ExchangeId, Finished, JoinId, Layout, Piece, Rows, StageId, WorkerId,
 };
 
 use crate::copies::{Spare, copier_of};
@@ -328,17 +327,6 @@ impl Ledger {
             }
         }
         Some((rivals, first))
-    }
-
-    /// If a recomputed `LIMIT` has fewer rows than the output that it replaces, where that one was.
-    /// Its exchange may have been sealed early on the strength of them.
-    pub fn falls_short(&self, attempt: &Attempt, rows: Rows) -> Option<String> {
-        let entry = &self.stages[&attempt.stage];
-        let &(exchange, position) = entry.slices[attempt.slice].places.as_ref()?.first()?;
-        let earlier = &self.exchanges.get(&exchange)?.outputs[position];
-        let limits =
-            matches!(entry.stage.fragment.steps.last(), Some(Step::Apply(Operator::Limit { .. })));
-        (limits && rows < earlier.rows).then(|| earlier.address.clone())
     }
 
     /// Voids everything, committed or not.

@@ -287,7 +287,14 @@ impl Run {
             self.enter(cx, &copied);
             return self.dismiss(cx, rivals);
         }
-        if let Some(lost_with) = self.ledger.falls_short(&attempt, finished.outputs[0].size.rows) {
+        let entry = &self.ledger.stages[&attempt.stage];
+        if let Some(places @ [(exchange, position), ..]) =
+            entry.slices[attempt.slice].places.as_deref()
+            && !entry.stage.repeatable
+            && !entry.is_result()
+            && !self.planner.may_replace(places, finished)
+        {
+            let lost_with = self.ledger.exchanges[exchange].outputs[*position].address.clone();
             return self.start_over(cx, &lost_with);
         }
         let Attempt { stage, slice, worker, started_at } = attempt;
@@ -315,6 +322,11 @@ impl Run {
         self.totals.bytes_broadcast += finished.counts.broadcast;
         self.totals.bytes_spilled += finished.counts.spilled;
         if !first {
+            let entry = &self.ledger.stages[&stage];
+            if let Some(places) = entry.slices[slice].places.clone().filter(|_| entry.is_planned())
+            {
+                self.consult(cx, |planner| planner.recommit(stage, &places, worker, finished));
+            }
             return;
         }
         if self.ledger.stages[&stage].is_result() {

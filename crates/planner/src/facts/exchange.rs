@@ -1,4 +1,4 @@
-//! What has been committed to an exchange. It only ever grows.
+//! What has been committed to an exchange. It only grows, but for an unrepeatable output that is replaced.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -9,6 +9,9 @@ use pivotwell_protocol::{
 };
 
 use super::Scans;
+
+/// So many times the rows that a `LIMIT` needs will do even on one holder, which may be the only one.
+const AMPLE: u64 = 4;
 
 #[derive(Clone, Debug)]
 pub struct Exchange {
@@ -29,6 +32,12 @@ pub struct Exchange {
     pub samples: Vec<(SortBoundary, f64)>,
     /// Under a `LIMIT`: it may be sealed as soon as it has this many rows.
     pub enough: Option<Rows>,
+    /// An output that is made again can have fewer rows.
+    pub count_varies: bool,
+    /// Its writers write marks too, which are incomplete once one of them has reached the limit.
+    pub has_marks: bool,
+    /// It was sealed for having enough, with work left undone.
+    pub is_cut_short: bool,
     /// Its plan still describes all of it, committed or not.
     pub intact: bool,
     /// What was committed has been thrown away, unread.
@@ -67,6 +76,9 @@ impl Exchange {
             hot_buckets: BTreeMap::new(),
             samples: Vec::new(),
             enough: None,
+            count_varies: false,
+            has_marks: false,
+            is_cut_short: false,
             intact: true,
             given_up: false,
             is_broadcast: false,
@@ -98,6 +110,32 @@ impl Exchange {
                 None => self.sketches.push(sketch.clone()),
             }
         }
+    }
+
+    /// Notes the size of an unrepeatable output that was made again.
+    pub fn replace(&mut self, position: usize, holder: WorkerId, output: &Output) {
+        self.outputs[position] =
+            Held { holder, size: output.size, hot_buckets: output.hot_buckets.clone() };
+        self.size = self.outputs.iter().map(|held| held.size).sum();
+        self.hot_buckets.clear();
+        for hot in self.outputs.iter().flat_map(|held| &held.hot_buckets) {
+            *self.hot_buckets.entry(hot.bucket).or_default() += hot.size;
+        }
+    }
+
+    /// Whether it may be sealed at once. Rows that may not come back if they are lost count only as
+    /// far as there are enough without any one holder.
+    pub fn has_enough(&self) -> bool {
+        let rows = self.size.rows.0;
+        let Some(Rows(enough)) = self.enough.filter(|enough| rows >= enough.0) else {
+            return false;
+        };
+        if !self.count_varies || self.has_marks || rows / AMPLE >= enough {
+            return true;
+        }
+        let mut held = BTreeMap::<_, u64>::new();
+        self.outputs.iter().for_each(|it| *held.entry(it.holder).or_default() += it.size.rows.0);
+        held.values().all(|own| rows - own >= enough)
     }
 
     /// Unlike the rest of a sketch this is relied on, so it must have seen every row for good.
