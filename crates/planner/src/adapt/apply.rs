@@ -1,6 +1,6 @@
 //! The one place where a pivot takes effect, and the record that it leaves.
 
-use pivotwell_protocol::{Adaptation, JoinId, PivotKind, Rows, Strategy};
+use pivotwell_protocol::{Adaptation, Error, JoinId, PivotKind, Rows, Strategy};
 
 use super::Pivot;
 use super::consult::Address;
@@ -24,9 +24,14 @@ impl Planner {
         for &exchange in &pivot.gives_up {
             self.facts.exchange_mut(exchange).given_up = true;
         }
-        let joins = old.joins();
+        // A join that had finished is only in the replacement, if its work is given up.
+        let joins = [old.joins(), pivot.replacement.joins()].concat();
         let logged = pivot.logged.iter().filter_map(|&id| joins.iter().find(|join| join.id == id));
         let logged: Vec<_> = logged.map(|join| self.before(join, pivot.kind)).collect();
+        if logged.len() < pivot.logged.len() {
+            let message = format!("a {} names a join that the plan does not have", pivot.kind);
+            self.commands.push(Command::Fail(Error::internal(message)));
+        }
 
         // Halting also reaches the joins above, whose build sides may have had part of their verdict.
         self.halt_all(halts);
