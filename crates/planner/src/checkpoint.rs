@@ -47,10 +47,19 @@ impl Planner {
         reason: impl FnOnce(&Self) -> String,
     ) -> bool {
         let mut trigger = Trigger { reason: String::new(), estimated: Some(estimated), observed };
-        let diverges = trigger.factor() >= self.settings.divergence_threshold;
-        if diverges && self.surprise.as_ref().is_none_or(|known| known.factor() < trigger.factor())
-        {
+        let factor = trigger.factor();
+        let diverges = factor >= self.settings.divergence_threshold;
+        let exceeds =
+            |known: &Option<Trigger>| known.as_ref().is_none_or(|it| it.factor() < factor);
+        let (is_greatest, is_news) =
+            (exceeds(&self.greatest_surprise), diverges && exceeds(&self.surprise));
+        if is_greatest || is_news {
             trigger.reason = reason(self);
+        }
+        if is_greatest {
+            self.greatest_surprise = Some(trigger.clone());
+        }
+        if is_news {
             self.surprise = Some(trigger);
         }
         diverges
@@ -62,14 +71,18 @@ impl Planner {
         if !self.settings.adaptive {
             return None;
         }
-        self.join_estimates().into_iter().find_map(|(join, rows)| {
-            let believed = *self.considered.get(&join)?;
-            let size = |rows: f64| Size { rows: Rows(rows as u64), ..Size::default() };
-            (rows > NOTEWORTHY_ROWS.max(believed * self.settings.divergence_threshold)).then(|| Trigger {
-                reason: format!("by the counts so far, {join} will make {rows:.0} rows and not {believed:.0}"),
-                estimated: Some(size(believed)),
-                observed: size(rows),
-            })
+        let (id, believed, rows) = self.join_estimates().into_iter().find_map(|(id, rows)| {
+            let believed = *self.considered.get(&id)?;
+            let most = NOTEWORTHY_ROWS.max(believed * self.settings.divergence_threshold);
+            (rows > most).then_some((id, believed, rows))
+        })?;
+        let columns = self.plans.iter().flat_map(Plan::joins).find(|join| join.id == id)?.columns();
+        Some(Trigger {
+            reason: format!(
+                "by the counts so far, {id} will make {rows:.0} rows and not {believed:.0}"
+            ),
+            estimated: Some(self.facts.size(believed, &columns)),
+            observed: self.facts.size(rows, &columns),
         })
     }
 

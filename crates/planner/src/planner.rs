@@ -57,6 +57,8 @@ pub struct Planner {
     pub(crate) gates: BTreeMap<JoinId, Gate>,
     /// The largest divergence that the plan has not been reconsidered for.
     pub(crate) surprise: Option<Trigger>,
+    /// The largest that there has been, however small, in case the query has to start over.
+    pub(crate) greatest_surprise: Option<Trigger>,
     /// What each join was expected to yield when the order was last considered.
     pub(crate) considered: BTreeMap<JoinId, f64>,
     pub(crate) chaos: Option<Chaos>,
@@ -98,6 +100,7 @@ impl Planner {
             allowance: Allowance::default(),
             gates: BTreeMap::new(),
             surprise: None,
+            greatest_surprise: None,
             considered: BTreeMap::new(),
             adaptations: Vec::new(),
             commands: Vec::new(),
@@ -294,6 +297,8 @@ impl Planner {
         if !self.is_news(id, slice, counts) {
             return Vec::new();
         }
+        // The attempt may be halted or lost, and never commit.
+        self.record_spills(id, counts);
         let stage = &mut self.stages[id.index()];
         self.allowance.earn(stage.forecast.report(slice, counts));
         let straggles = adapt::is_straggler(stage, slice, &self.costs).is_some();
@@ -301,7 +306,7 @@ impl Planner {
         if self.watch_joins(id) | self.extrapolate(id) | straggles {
             self.advance()
         } else {
-            Vec::new()
+            take(&mut self.commands)
         }
     }
 
@@ -337,9 +342,10 @@ impl Planner {
             });
         }
         self.begin(plans);
-        let reason = "the query started over, with what it had counted".to_owned();
-        let trigger = Trigger { reason, estimated: None, observed: Size::default() };
-        self.surprise = self.settings.adaptive.then_some(trigger);
+        self.surprise = self.greatest_surprise.clone().map(|trigger| Trigger {
+            reason: format!("the query started over, having found that {}", trigger.reason),
+            ..trigger
+        });
         self.advance()
     }
 

@@ -3,7 +3,7 @@
 //! What matters to a decision is the work that remains, so that is what a running join's estimate
 //! comes to describe: its [`Forecast`](crate::forecast::Forecast), and not its average so far.
 
-use pivotwell_protocol::{JoinKind, Layout, Operator, Rows, Size, StageId};
+use pivotwell_protocol::{JoinKind, Layout, Operator, StageId};
 
 use super::{ROWS_TO_JUDGE, Trigger};
 use crate::adapt::{Review, rejoined};
@@ -66,13 +66,15 @@ impl Planner {
         if projected < noise + expected * self.settings.divergence_threshold.sqrt() {
             return false;
         }
-        let made = stage.forecast.so_far().joins.iter().map(|join| join.made).fold(0.0, f64::max);
+        let joins = stage.forecast.so_far().joins.into_iter().zip(stage.joins());
+        let made = joins.map(|(counts, join)| self.facts.size(counts.made, &join.output));
+        let observed = made.max_by_key(|size| size.rows).unwrap_or_default();
         let reason = format!(
             "the stage that runs {} is on course for {:.1} times its expected work",
             self.describe_stage(id),
             projected / expected.max(1.0)
         );
-        let observed = Size { rows: Rows(made as u64), ..Size::default() };
+
         self.surprise.get_or_insert(Trigger { reason, estimated: None, observed });
         true
     }

@@ -1,0 +1,14 @@
+# r6: some pivots were logged with counts of 0
+
+**Showed.** A swap after a start over had `observed_rows` 0. A pivot that several small errors caused together
+had `observed_bytes` 0.
+
+**Cause.** `start_over`, `drift` and `watch_work` made triggers of default sizes. Spills were logged only from
+a slice's first commit.
+
+**Fix.** After a start over the trigger is the count that was furthest from its estimate. The other two give
+the bytes of their join's columns. Spills are also logged from heartbeats and from recomputations.
+
+**Test.** The two `test_r6_…` in `tests/bugs/test_core.py`.
+
+**Cost.** None.
