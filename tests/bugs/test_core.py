@@ -15,7 +15,6 @@ import pytest
 from harness.client import Client
 from harness.cluster import Cluster, Node, wait_until
 from harness.scenes import after, attach_queries
-from tests.bugs import known_issue
 
 #: A branch that reads `slow` keeps an exchange unsealed for a second or so.
 SLOW = "WITH RECURSIVE slow(n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM slow WHERE n < {})"
@@ -87,11 +86,6 @@ def check_groups_across_kills(folder: Path, measure: str) -> None:
             bring_back(cluster, victim)
 
 
-@known_issue(
-    "after a worker is lost, an aggregate that is read through a relay counts rows twice, or "
-    "not at all",
-    strict=False,
-)
 def test_r1_a_lost_worker_changes_no_aggregate_that_is_read_through_a_relay(tmp_path):
     check_groups_across_kills(tmp_path, "median(v)")
 
@@ -127,22 +121,12 @@ def check_one_version_is_read(folder: Path, kind: str, sql: str) -> None:
                 assert set(client.run(sql).rows) in ({(1, 1)}, {(2, 2)})
 
 
-@known_issue(
-    "under a LIMIT, a file that is overwritten in place gives rows of both versions, and rows "
-    "of neither",
-    strict=False,
-)
 @pytest.mark.parametrize("kind", ["parquet", "csv"])
 def test_r2_a_limit_does_not_mix_two_versions_of_a_file(tmp_path, kind):
     sql = "SELECT a, b FROM feed WHERE md5(repeat(a::text || b::text, 1000)) <> '' LIMIT 300000"
     check_one_version_is_read(tmp_path, kind, sql)
 
 
-@known_issue(
-    "one lost worker ends a LIMIT above a volatile filter with 40001, though nothing has read "
-    "what was lost",
-    strict=False,
-)
 def test_r3_one_lost_worker_fails_no_limit_above_a_volatile_filter(tmp_path):
     sql = f"""
         {SLOW.format(4000)} {EARLY} UNION ALL SELECT count(*), '' FROM (
@@ -155,10 +139,6 @@ def test_r3_one_lost_worker_fails_no_limit_above_a_volatile_filter(tmp_path):
             assert count_rows_across_one_kill(cluster, sql.format(condition)) == {6}
 
 
-@known_issue(
-    "one lost worker ends an outer join with 40001, if its marks were read and its rows not yet",
-    strict=False,
-)
 def test_r4_one_lost_worker_fails_no_query_whose_marks_were_read_before_its_rows(tmp_path):
     sql = f"""
         {SLOW.format(4000)} {EARLY} UNION ALL SELECT {{}}, '' FROM (
@@ -187,7 +167,6 @@ def count_rows_across_a_drain(folder: Path, workers: int, sql: str, end: Callabl
             return 1 + sum(1 for _ in rows)
 
 
-@known_issue("SIGTERM to one of two workers ends a query with 40001", strict=False)
 def test_r5_draining_one_of_two_workers_fails_no_query(tmp_path):
     sql = f"""
         {SLOW.format(4000)} SELECT r, repeat('x', 300)
@@ -198,7 +177,6 @@ def test_r5_draining_one_of_two_workers_fails_no_query(tmp_path):
         assert count_rows_across_a_drain(folder, workers, sql, lambda _: None) == 1_000_001
 
 
-@known_issue("some pivots are logged with counts of 0", strict=False)
 def test_r6_a_pivot_after_starting_over_logs_the_count_that_caused_it(tmp_path):
     """With only one worker there is no second copy, so the query starts over."""
     sql = f"""
@@ -219,7 +197,6 @@ def test_r6_a_pivot_after_starting_over_logs_the_count_that_caused_it(tmp_path):
             assert [it for it in result.adaptations if not it.observed_rows] == []
 
 
-@known_issue("some pivots are logged with counts of 0", strict=False)
 def test_r6_a_pivot_on_a_projection_logs_its_bytes(tmp_path):
     """Each table is within the threshold of its statistics. Their join is not."""
     tables = {

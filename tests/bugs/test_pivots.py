@@ -41,7 +41,6 @@ def wait_until_idle(client: Client, workers: int) -> None:
     wait_until(lambda: client.records(idle)[0].n == workers, "idle workers")
 
 
-@known_issue("an ordered answer is streamed several times over, and can lose rows", strict=False)
 def test_a1_an_ordered_answer_is_sent_once_beside_a_shared_subplan_that_was_pruned(tmp_path):
     sql = """
         WITH g AS (SELECT k, count(*) AS n FROM scans JOIN depots USING (k) GROUP BY k)
@@ -60,7 +59,6 @@ def test_a1_an_ordered_answer_is_sent_once_beside_a_shared_subplan_that_was_prun
             assert all(at == v for at, v in enumerate(values)), settings
 
 
-@known_issue("a LEFT or FULL JOIN with a volatile condition loses preserved rows", strict=False)
 def test_a2_a_left_join_keeps_every_left_row_under_a_volatile_condition(tmp_path):
     sql = """
         SELECT count(DISTINCT c.id)
@@ -72,7 +70,23 @@ def test_a2_a_left_join_keeps_every_left_row_under_a_volatile_condition(tmp_path
             assert client.run(sql, **settings).rows == [(1000,)], settings
 
 
-@known_issue("marks take 0 and -0 for the same row", strict=False)
+def test_a2_no_kind_of_join_gives_equal_rows_one_fate_under_a_volatile_condition(tmp_path):
+    """Each key has 20 couriers and 600 scans, so about 70% of the couriers find a match."""
+    on = "s.k = c.k AND random() < 0.002"
+    couriers = "SELECT i AS id, i % 50 AS k FROM range(1000) t(i)"
+    plans = [{}, {"join_strategy": "broadcast"}] + [{"pivot_chaos": seed} for seed in range(1, 5)]
+    with running(tmp_path, scans=SCANS, couriers=couriers) as (_, client):
+        for settings in plans:
+            for tables in "couriers c FULL JOIN scans s", "scans s FULL JOIN couriers c":
+                sql = f"SELECT count(DISTINCT c.id), count(DISTINCT s.id) FROM {tables} ON {on}"
+                assert client.run(sql, **settings).rows == [(1000, 600_000)], settings
+            sql = f"SELECT count(DISTINCT c.id) FROM scans s RIGHT JOIN couriers c ON {on}"
+            assert client.run(sql, **settings).rows == [(1000,)], settings
+            for test in "EXISTS", "NOT EXISTS":
+                sql = f"SELECT count(*) FROM couriers c WHERE {test} (SELECT FROM scans s WHERE {on})"
+                assert 100 < client.run(sql, **settings).rows[0][0] < 900, settings
+
+
 def test_a3_a_join_tells_rows_apart_that_differ_in_the_sign_of_a_zero(tmp_path):
     """`atan2(0, -1)` is pi and `atan2(-0, -1)` is -pi, so only half of the headings match."""
     sql = """
@@ -87,6 +101,24 @@ def test_a3_a_join_tells_rows_apart_that_differ_in_the_sign_of_a_zero(tmp_path):
         """)
         for settings in AS_WRITTEN, {}:
             assert client.run(sql, **settings).rows == [(50,)], settings
+
+
+def test_a3_the_sign_of_a_zero_counts_in_keys_and_inside_arrays(tmp_path):
+    conditions = [
+        "s.k = h.k AND atan2(h.ys[1], -1 - s.id) > 0",
+        "s.k = h.k AND s.id * 0.0::float8 = h.y AND atan2(h.y, -1 - s.id) > 0",
+        "s.k = h.k AND atan2(h.y::real, -1 - s.id) > 0",
+    ]
+    with running(tmp_path, scans=SCANS) as (_, client):
+        client.execute("""
+            CREATE TABLE headings AS SELECT k, y, ARRAY[y] AS ys FROM (
+                SELECT i % 50 AS k, CASE WHEN i < 50 THEN '0'::float8 ELSE '-0'::float8 END AS y
+                FROM generate_series(0, 99) t(i)
+            ) signed
+        """)
+        for on in conditions:
+            sql = f"SELECT count(*) FROM headings h LEFT JOIN scans s ON {on} WHERE s.id IS NULL"
+            assert client.run(sql).rows == [(50,)], on
 
 
 @pytest.mark.parametrize(
@@ -108,7 +140,6 @@ def test_a4_a_window_that_spills_gives_rows_with_a_null_key_all_of_their_peers(t
             assert client.run(sql).rows == [(expected, expected)], memory
 
 
-@known_issue("a WITH query is computed again in each round of a recursion")
 def test_a5_a_with_query_is_computed_once_for_all_rounds_of_a_recursion(tmp_path):
     sql = """
         WITH RECURSIVE draw AS (SELECT random() AS x), walk(n, x) AS (
@@ -118,6 +149,22 @@ def test_a5_a_with_query_is_computed_once_for_all_rounds_of_a_recursion(tmp_path
     """
     with running(tmp_path) as (_, client):
         rows_or_refusal(client, sql, [(1,)])
+
+
+def test_a5_a_with_query_is_computed_once_wherever_a_step_reads_it(tmp_path):
+    steps = [
+        "SELECT n + 1, (SELECT x FROM draw) FROM walk WHERE n < 5",
+        "SELECT n + 1, twice.x FROM walk, twice WHERE n < 5",
+        "(WITH own AS (SELECT random() AS x) SELECT n + 1, own.x FROM walk, own WHERE n < 5)",
+    ]
+    with running(tmp_path) as (_, client):
+        for step in steps:
+            sql = f"""
+                WITH RECURSIVE draw AS (SELECT random() AS x), twice AS (SELECT 2 * x AS x FROM draw),
+                walk(n, x) AS (SELECT 0, NULL::float8 UNION ALL {step})
+                SELECT count(*), count(DISTINCT x) FROM walk
+            """
+            assert client.run(sql).rows == [(6, 1)], step
 
 
 @known_issue("a recursive UNION keeps equal jsonb, arrays and structs")
@@ -149,7 +196,6 @@ def test_a7_an_aggregate_obeys_distinct(tmp_path, call):
             assert refusal.sqlstate in ("0A000", "42000")
 
 
-@known_issue('a runtime filter makes a right query fail, as with "division by zero"', strict=False)
 def test_a8_a_runtime_filter_causes_no_error_that_the_reference_run_lacks(tmp_path):
     """Every depot has 600 scans, so nothing is divided by zero."""
     sql = """
@@ -163,6 +209,27 @@ def test_a8_a_runtime_filter_causes_no_error_that_the_reference_run_lacks(tmp_pa
     with running(tmp_path, scans=SCANS, depots=depots, audited=audited) as (_, client):
         for settings in {"adaptive": "off"}, {}:
             assert client.run(sql, **settings).rows == [(10, 100)], settings
+
+
+def test_a8_nothing_that_can_fail_sees_a_key_that_has_lost_some_of_its_rows(tmp_path):
+    """Every key has 600 scans, and they lie together, so a range of keys cuts through one."""
+    costs = [
+        "SELECT k, 1 / (count(*) / 600) AS v FROM scans GROUP BY k",
+        "SELECT DISTINCT k, 1 / (count(*) OVER (PARTITION BY k) / 600) AS v FROM scans",
+        "SELECT k, 1 / (SELECT count(*) / 600 FROM scans s WHERE s.k = d.k) AS v FROM depots d",
+        """SELECT k, 1 / (k - k) AS v FROM depots d WHERE NOT EXISTS (SELECT FROM scans s WHERE s.k = d.k)
+           UNION ALL SELECT k, 1 FROM depots""",
+    ]
+    tables = {
+        "scans": "SELECT i AS id, i // 600 AS k FROM range(600000) t(i)",
+        "depots": "SELECT i AS k FROM range(1000) t(i)",
+        "audited": "SELECT 500 + i AS k FROM range(10) t(i)",
+    }
+    with running(tmp_path, **tables) as (_, client):
+        for cost in costs:
+            sql = f"SELECT count(*), sum(v) FROM ({cost}) costs JOIN audited USING (k)"
+            for seed in range(4):
+                assert client.run(sql, pivot_chaos=seed).rows == [(10, 10)], (cost, seed)
 
 
 def count_rows_across_one_kill(cluster: Cluster, client: Client, sql: str, before_the_kill) -> set:
@@ -182,10 +249,6 @@ def count_rows_across_one_kill(cluster: Cluster, client: Client, sql: str, befor
     return counts
 
 
-@known_issue(
-    "one lost worker ends an outer join with 40001, if the query selects a volatile value",
-    strict=False,
-)
 def test_a9_one_lost_worker_fails_no_outer_join_that_selects_a_volatile_value(tmp_path):
     sql = "SELECT d.k, {}, repeat('x', 600) FROM depots d LEFT JOIN scans s ON s.k = d.k"
     scans = "SELECT i AS id, i % 1000 AS k FROM range(300000) t(i)"
@@ -201,7 +264,17 @@ def test_a9_one_lost_worker_fails_no_outer_join_that_selects_a_volatile_value(tm
             assert counts == {300_100}
 
 
-@known_issue("one lost worker ends a query with 40001, if a LIMIT has two readers", strict=False)
+def test_a9_one_lost_worker_fails_no_outer_join_whose_input_is_volatile(tmp_path):
+    """The condition keeps every row, but nothing says so."""
+    sql = """
+        SELECT d.k, repeat('x', 300) FROM depots d
+        LEFT JOIN (SELECT k FROM scans WHERE random() < 2) s ON s.k = d.k
+    """
+    scans = "SELECT i AS id, i % 1000 AS k FROM range(300000) t(i)"
+    with running(tmp_path, workers=3, scans=scans, depots=DEPOTS) as (cluster, client):
+        assert count_rows_across_one_kill(cluster, client, sql, lambda: None) == {300_100}
+
+
 def test_a10_one_lost_worker_fails_no_query_that_reads_a_limit_twice(tmp_path):
     """The first reader streams its rows at once. The second waits for a slow recursion."""
     sql = """
@@ -266,7 +339,6 @@ def stands_above(plan: list[str], upper: str, lower: str) -> bool:
     return False
 
 
-@known_issue("a reorder that gives up an exchange can go unlogged", strict=False)
 def test_a15_every_change_of_the_join_order_is_logged(tmp_path):
     """As written, j2 is above j1. About one seed in fifty turns them round and logs nothing."""
     sql = """
