@@ -12,3 +12,7 @@ copies of both. A sibling may still be growing, so the stage that copies it now 
 **Test.** `test_r4_…` in `tests/bugs/test_core.py`.
 
 **Cost.** The verdicts of such a join wait until its rows are copied too.
+
+**Tried.** Waiting for the whole sibling exchange hung 3 of 1,500 seeds of the simulator: the stage that
+reads the marks also writes that exchange, and waited for its own lost output. Only the outputs of the
+stages that wrote both count.

@@ -5,7 +5,7 @@
 //! of the scheduler's own. When a holder is lost, the copy takes the output's place, and is copied
 //! in turn.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -34,23 +34,50 @@ impl Spare {
     }
 }
 
+/// Some of an exchange's outputs.
+pub enum Outputs {
+    All,
+    Of(BTreeSet<StageId>),
+}
+
+impl Outputs {
+    pub fn contains(&self, output: &OutputEntry) -> bool {
+        match self {
+            Self::All => true,
+            Self::Of(writers) => writers.contains(&output.stage),
+        }
+    }
+}
+
 /// Counted down from the top, clear of the planner's stages.
 pub fn copier_of(exchange: ExchangeId) -> StageId {
     StageId(u32::MAX - exchange.0)
 }
 
 impl Ledger {
-    /// The exchanges that must be whole before `stage` may run: those that it reads and, since a
-    /// slice's outputs are replaced together, the siblings of those.
-    pub fn relied_on_by(&self, stage: StageId) -> BTreeSet<ExchangeId> {
-        let reader = &self.stages[&stage];
-        let mut exchanges = reader.reads.clone();
-        if reader.copying.is_some() {
-            return exchanges;
+    /// What must be there before `stage` may run: all that it reads and, since a slice's outputs are
+    /// replaced together, whatever else the unrepeatable writers of that have written.
+    pub fn relied_on_by(&self, stage: StageId) -> BTreeMap<ExchangeId, Outputs> {
+        let (reads, mut relied_on) = (&self.stages[&stage].reads, BTreeMap::new());
+        for (&id, writers) in
+            reads.iter().filter_map(|id| self.exchanges.get(id)).flat_map(|it| &it.siblings)
+        {
+            if let Outputs::Of(all) = relied_on.entry(id).or_insert(Outputs::Of(BTreeSet::new())) {
+                all.extend(writers);
+            }
         }
-        let read = reader.reads.iter().filter_map(|id| self.exchanges.get(id));
-        exchanges.extend(read.flat_map(|entry| &entry.siblings));
-        exchanges
+        relied_on.extend(reads.iter().map(|&id| (id, Outputs::All)));
+        relied_on
+    }
+
+    /// The first waiting slice of a copier whose output is there, and not on the `only` worker.
+    pub fn next_copy(&self, copier: &StageEntry, only: Option<WorkerId>) -> Option<usize> {
+        let (positions, entry) =
+            (copier.copying.as_ref()?, self.exchanges.get(&copier.stage.fragment.sink.exchange)?);
+        copier.waiting.iter().copied().find(|&slice| {
+            let position = positions[slice];
+            !entry.lost.contains(&position) && Some(entry.outputs[position].holder) != only
+        })
     }
 
     /// Whether all that `stage` relies on has the copies it should have. If not, sets about making them.
@@ -61,20 +88,26 @@ impl Ledger {
         // What it alone reads is of no more use after that.
         let Stage { repeatable, owns_source, ref fragment, .. } = reader.stage;
         let is_last = reader.slices.len() == 1 && !repeatable && owns_source;
-        if reader.copying.is_some() || is_last && fragment.sides().next().is_none() {
+        if is_last && fragment.sides().next().is_none() {
             return true;
         }
         let (version, mut copied) = (reader.stage.version, true);
-        for exchange in self.relied_on_by(stage) {
+        for (exchange, outputs) in self.relied_on_by(stage) {
             let Some(entry) = self.exchanges.get_mut(&exchange) else { continue };
-            let may_copy = |&position: &usize| Some(entry.outputs[position].holder) != only;
+            let is_due =
+                |output: &OutputEntry| outputs.contains(output) && Some(output.holder) != only;
+            let may_copy = |&position: &usize| is_due(&entry.outputs[position]);
             for position in entry.uncopied.extract_if(.., may_copy).collect::<Vec<_>>() {
                 self.ask_for_copy(exchange, position, version);
             }
-            let Some(copier) = self.stages.get(&copier_of(exchange)) else { continue };
-            copied &= copier.slices.iter().enumerate().all(|(at, slice)| {
-                matches!(slice.state, Slice::Committed { .. })
-                    || self.original_holder(copier, at) == only
+            let (entry, Some(copier)) =
+                (&self.exchanges[&exchange], self.stages.get(&copier_of(exchange)))
+            else {
+                continue;
+            };
+            copied &= entry.copiers.iter().all(|(&position, &slice)| {
+                matches!(copier.slices[slice].state, Slice::Committed { .. })
+                    || !is_due(&entry.outputs[position])
             });
         }
         copied

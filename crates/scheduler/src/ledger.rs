@@ -95,8 +95,8 @@ pub struct ExchangeEntry {
     pub uncopied: BTreeSet<usize>,
     /// For each position whose copy has been asked for, the slice that makes it.
     pub copiers: BTreeMap<usize, usize>,
-    /// The other exchanges that its unrepeatable slices have written: their rows, or their marks.
-    pub siblings: BTreeSet<ExchangeId>,
+    /// For each other exchange, the unrepeatable stages that wrote both: as their rows, or their marks.
+    pub siblings: BTreeMap<ExchangeId, BTreeSet<StageId>>,
     pub published: Published,
     /// Of a relay: how many of its outputs have yet to be written for the first time.
     pub unwritten: usize,
@@ -315,7 +315,9 @@ impl Ledger {
                 }
                 let others =
                     outputs.iter().map(|it| it.exchange).filter(|&it| it != output.exchange);
-                exchange.siblings.extend(others.filter(|_| !is_result));
+                for other in others.filter(|_| !is_result) {
+                    exchange.siblings.entry(other).or_default().insert(stage);
+                }
             }
             if let Some(position) = place {
                 let before = std::mem::replace(&mut exchange.outputs[position], committed);

@@ -127,8 +127,7 @@ impl Run {
         let entry = &self.ledger.stages[&stage];
         let first = match self.poison.allows(self.id, stage, &self.ledger, cx.workers) {
             Allowed::Any if entry.copying.is_some() => {
-                let only = self.only_trusted(cx);
-                *entry.waiting.iter().find(|&&it| self.ledger.original_holder(entry, it) != only)?
+                self.ledger.next_copy(entry, self.only_trusted(cx))?
             }
             Allowed::Any => *entry.waiting.first()?,
             Allowed::Only(suspect) => return self.choose_for_suspect(cx, stage, suspect),

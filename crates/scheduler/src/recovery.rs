@@ -258,21 +258,22 @@ impl Run {
     /// Whether all that a stage reads is there. If not, sets about recomputing it.
     pub fn ensure_inputs(&mut self, cx: &mut Context<'_>, stage: StageId) -> bool {
         let relied_on = self.ledger.relied_on_by(stage);
-        for &exchange in &relied_on {
+        for &exchange in relied_on.keys() {
             self.ledger.take_up_copies(exchange, |holder| is(cx, holder, Liveness::Active));
         }
-        let exchanges = relied_on.iter().filter_map(|id| self.ledger.exchanges.get_key_value(id));
-        if exchanges.clone().any(|(_, entry)| entry.unwritten > 0) {
-            return false;
-        }
-        let lost: Vec<_> = exchanges
-            .flat_map(|(&id, entry)| {
-                entry.lost.iter().map(move |&at| (id, entry.outputs[at].clone()))
-            })
-            .collect();
+        let (nobody, only) = (self.trusted(cx).next().is_none(), self.only_trusted(cx));
         // Only a real reader needs an output back. The query may be done with it.
-        if self.ledger.stages[&stage].copying.is_some() && !lost.is_empty() {
-            return false;
+        if let copier @ StageEntry { copying: Some(_), .. } = &self.ledger.stages[&stage] {
+            return self.ledger.next_copy(copier, only).is_some();
+        }
+        let mut lost = Vec::new();
+        for (id, outputs) in relied_on {
+            let Some(entry) = self.ledger.exchanges.get(&id) else { continue };
+            if entry.unwritten > 0 {
+                return false;
+            }
+            let missing = entry.lost.iter().map(|&position| &entry.outputs[position]);
+            lost.extend(missing.filter(|it| outputs.contains(it)).map(|it| (id, it.clone())));
         }
         let starts = self.starts;
         for (exchange, output) in &lost {
@@ -285,7 +286,6 @@ impl Run {
                 self.recompute(cx, *exchange, output);
             }
         }
-        let (nobody, only) = (self.trusted(cx).next().is_none(), self.only_trusted(cx));
         lost.is_empty() && (nobody || self.ledger.ensure_copies(stage, only))
     }
 
