@@ -286,7 +286,9 @@ impl Planner {
         let mut pipelines = self.prepare(input, demand);
         // A page goes out as it commits, which is too soon for its marks to have a second copy.
         let streams = sink.layout == Layout::Result && !self.writes_files();
-        if streams && pipelines.iter().any(|pipeline| pipeline.marks_vary) {
+        // Marks are read in another branch of a union. Without one, the rows may be in an order to keep.
+        let is_at_risk = |pipeline: &Pipeline| pipeline.marks_vary && !pipeline.path.is_empty();
+        if streams && pipelines.iter().any(is_at_risk) {
             let layout = &Layout::Hashed(Vec::new());
             self.store(input, Storage { layout, strict: false, reader: None }, demand);
             pipelines = self.prepare(input, demand);
