@@ -7,6 +7,8 @@ one.
 recursion's step for each round.
 
 **Fix.** A `WITH` query that can vary and is read in a step is marked too, unless it reads the last round.
+A query with no table runs on the coordinator, where the marks had no effect at all, not even for a `WITH`
+query that is written twice. There each marked query is now computed first, into a table.
 
 **Test.** `test_a5_…` in `tests/bugs/test_pivots.py`.
 

@@ -1,6 +1,7 @@
 """Answers that depend on the plan, on memory or on one lost worker."""
 
 import contextlib
+import itertools
 import time
 from collections.abc import Iterator
 from pathlib import Path
@@ -83,7 +84,9 @@ def test_a2_no_kind_of_join_gives_equal_rows_one_fate_under_a_volatile_condition
             sql = f"SELECT count(DISTINCT c.id) FROM scans s RIGHT JOIN couriers c ON {on}"
             assert client.run(sql, **settings).rows == [(1000,)], settings
             for test in "EXISTS", "NOT EXISTS":
-                sql = f"SELECT count(*) FROM couriers c WHERE {test} (SELECT FROM scans s WHERE {on})"
+                sql = (
+                    f"SELECT count(*) FROM couriers c WHERE {test} (SELECT FROM scans s WHERE {on})"
+                )
                 assert 100 < client.run(sql, **settings).rows[0][0] < 900, settings
 
 
@@ -158,13 +161,17 @@ def test_a5_a_with_query_is_computed_once_wherever_a_step_reads_it(tmp_path):
         "(WITH own AS (SELECT random() AS x) SELECT n + 1, own.x FROM walk, own WHERE n < 5)",
     ]
     with running(tmp_path) as (_, client):
-        for step in steps:
+        # Without a table, a query runs on the coordinator.
+        for step, source in itertools.product(steps, ["", "FROM generate_series(1, 1)"]):
             sql = f"""
-                WITH RECURSIVE draw AS (SELECT random() AS x), twice AS (SELECT 2 * x AS x FROM draw),
+                WITH RECURSIVE draw AS (SELECT random() AS x {source}),
+                twice AS (SELECT 2 * x AS x FROM draw),
                 walk(n, x) AS (SELECT 0, NULL::float8 UNION ALL {step})
                 SELECT count(*), count(DISTINCT x) FROM walk
             """
-            assert client.run(sql).rows == [(6, 1)], step
+            assert client.run(sql).rows == [(6, 1)], (step, source)
+        sql = "WITH draw AS (SELECT random() AS x) SELECT a.x = b.x FROM draw a, draw b"
+        assert client.run(sql).rows == [(True,)]
 
 
 @known_issue("a recursive UNION keeps equal jsonb, arrays and structs")
@@ -217,7 +224,8 @@ def test_a8_nothing_that_can_fail_sees_a_key_that_has_lost_some_of_its_rows(tmp_
         "SELECT k, 1 / (count(*) / 600) AS v FROM scans GROUP BY k",
         "SELECT DISTINCT k, 1 / (count(*) OVER (PARTITION BY k) / 600) AS v FROM scans",
         "SELECT k, 1 / (SELECT count(*) / 600 FROM scans s WHERE s.k = d.k) AS v FROM depots d",
-        """SELECT k, 1 / (k - k) AS v FROM depots d WHERE NOT EXISTS (SELECT FROM scans s WHERE s.k = d.k)
+        """SELECT k, 1 / (k - k) AS v FROM depots d
+           WHERE NOT EXISTS (SELECT FROM scans s WHERE s.k = d.k)
            UNION ALL SELECT k, 1 FROM depots""",
     ]
     tables = {

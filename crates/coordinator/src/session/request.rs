@@ -1,6 +1,7 @@
 //! From a query's text to its plan, and to its rows if it needs no worker. All of this runs in a
 //! [sandbox](crate::sandbox).
 
+mod once;
 mod write;
 
 use std::sync::Arc;
@@ -92,7 +93,8 @@ impl Request {
         let assignments = std::mem::take(&mut *self.viewer.assignments.lock());
         self.host.channel.send(&Report::Running { schema: SentSchema(schema), assignments })?;
         let failure = |error| conceal_for(&plan, to_error(error));
-        let mut batches = run_locally(plan.clone(), state).await.map_err(failure)?;
+        let settled = once::with_marked_computed(plan.clone(), &state).await.map_err(failure)?;
+        let mut batches = run_locally(settled, state).await.map_err(failure)?;
         while let Some(batch) = batches.try_next().await.map_err(failure)? {
             if batch.num_rows() > 0 {
                 self.host.channel.send(&Report::Rows(SentBatch(batch)))?;
