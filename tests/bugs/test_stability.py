@@ -304,7 +304,6 @@ def test_c8_tasks_that_never_end_leave_room_for_a_lookup(tmp_path, memory, users
         assert_serves_others(cluster)
 
 
-@known_issue("unread cursors fill a worker, and other users get 53200", strict=False)
 def test_c9_unread_cursors_leave_a_workers_memory_to_others(tmp_path):
     """With lists of five values the test passes."""
     collect = "SELECT cardinality(array_agg(v)) FROM generate_series(1, 2000000) g(v)"

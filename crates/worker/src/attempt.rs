@@ -35,11 +35,25 @@ use crate::turns::Due;
 const NARROW_BATCH_ROWS: usize = 32;
 const MOST_FILES_NAMED: usize = 3;
 
+/// A query's decoded program, and how many rows fit a batch. It is many times the size of the
+/// encoded one and is not reserved, so it is a cache: an attempt that runs alone drops all of them.
+#[derive(Default)]
+pub struct ProgramCache(Mutex<Option<Arc<Decoded>>>);
+
+type Decoded = OnceLock<Result<(Arc<Program>, usize), Failure>>;
+
+impl ProgramCache {
+    pub fn clear(&self) {
+        let decoded = self.0.lock().take();
+        drop(decoded);
+    }
+}
+
 /// What all of a query's attempts on this worker share.
 pub struct OpenQuery {
     encoded: bytes::Bytes,
     /// Decoded by the first attempt, so that the loop that sends heartbeats never computes.
-    program: OnceLock<Result<(Arc<Program>, usize), Failure>>,
+    program: Arc<ProgramCache>,
     pub shelf: Arc<Shelf>,
     due: Arc<Due>,
     decoders: Arc<Semaphore>,
@@ -53,7 +67,7 @@ impl OpenQuery {
     pub fn new(program: bytes::Bytes, node: &Node) -> Self {
         Self {
             encoded: program,
-            program: OnceLock::new(),
+            program: node.new_program_cache(),
             shelf: node.new_shelf(),
             due: Arc::default(),
             decoders: Arc::new(Semaphore::new(node.hello.slots as usize)),
@@ -69,7 +83,8 @@ impl OpenQuery {
             let rows = size::rows_that_fit(program.widest_constant());
             Ok((Arc::new(program), rows.min(node.state.config().batch_size())))
         };
-        let (program, rows) = self.program.get_or_init(decode).clone()?;
+        let decoded = self.program.0.lock().get_or_insert_default().clone();
+        let (program, rows) = decoded.get_or_init(decode).clone()?;
         Ok((program, self.batch_rows.lock().get(&stage).copied().unwrap_or(rows)))
     }
 

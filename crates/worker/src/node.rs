@@ -26,6 +26,7 @@ use pivotwell_transport::{control, flight};
 use tokio::runtime::{Builder, Handle, Runtime};
 
 use crate::Config;
+use crate::attempt::ProgramCache;
 use crate::broadcast::Shelf;
 use crate::coordinators::Coordinators;
 use crate::courtesy;
@@ -46,6 +47,7 @@ pub struct Node {
     pub disk: Arc<Disk>,
     spills: PathBuf,
     shelves: Mutex<Vec<Weak<Shelf>>>,
+    programs: Mutex<Vec<Weak<ProgramCache>>>,
     pub files: Arc<Files>,
     pub stored: FileStore,
     pub destinations: Targets,
@@ -122,6 +124,7 @@ impl Node {
             spills,
             metrics: Metrics::default(),
             shelves: Mutex::default(),
+            programs: Mutex::default(),
             coordinators: Coordinators::new(&config.dir),
             attempts_running: AtomicUsize::new(0),
             tenures: Tenures::default(),
@@ -161,11 +164,21 @@ impl Node {
         shelf
     }
 
-    /// Drops what is kept only to save work: footers, bytes from buckets, and idle broadcasts.
+    pub fn new_program_cache(&self) -> Arc<ProgramCache> {
+        let (cache, mut programs) = (Arc::default(), self.programs.lock());
+        programs.retain(|cache| cache.strong_count() > 0);
+        programs.push(Arc::downgrade(&cache));
+        cache
+    }
+
+    /// Drops what is kept only to save work: footers, bytes from buckets, idle broadcasts, and
+    /// decoded programs.
     pub fn drop_caches(&self) {
         self.files.forget();
         let shelves: Vec<_> = self.shelves.lock().iter().filter_map(Weak::upgrade).collect();
         shelves.iter().for_each(|shelf| shelf.clear());
+        let programs: Vec<_> = self.programs.lock().iter().filter_map(Weak::upgrade).collect();
+        programs.iter().for_each(|program| program.clear());
     }
 
     pub fn wear(&self) -> Wear {
