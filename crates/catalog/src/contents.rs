@@ -14,6 +14,7 @@ use crate::views::taken;
 use crate::{Layout, Table, UserChange, Users, View, Views};
 
 const CONFLICT: &str = "could not serialize access due to concurrent update";
+const KEYS_CONFLICT: &str = "another write added rows while the keys were checked";
 
 /// Cheap to clone while it has no edits.
 #[derive(Clone)]
@@ -111,6 +112,12 @@ pub fn conflict(name: &str) -> Error {
     conflict_for(format!("Another transaction has changed \"{name}\"."))
 }
 
+/// It may commit once its keys have been checked again.
+pub fn keys_conflict() -> Error {
+    Error::new(SqlState::SERIALIZATION_FAILURE, KEYS_CONFLICT)
+        .with_hint("Nothing has changed. Run the transaction again.")
+}
+
 pub(crate) fn conflict_for(detail: String) -> Error {
     Error::new(SqlState::SERIALIZATION_FAILURE, CONFLICT)
         .with_detail(detail)
@@ -118,7 +125,8 @@ pub(crate) fn conflict_for(detail: String) -> Error {
 }
 
 pub fn is_conflict(error: &Error) -> bool {
-    error.state == SqlState::SERIALIZATION_FAILURE && error.message == CONFLICT
+    error.state == SqlState::SERIALIZATION_FAILURE
+        && [CONFLICT, KEYS_CONFLICT].contains(&&*error.message)
 }
 
 impl Edit {

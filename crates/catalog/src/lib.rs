@@ -36,7 +36,7 @@ use cached::Cached;
 use database::{Database, Durability, Row, ToValue, Transaction, Value};
 
 pub use backup::{back_up, restore};
-pub use contents::{Contents, Written, conflict, is_conflict};
+pub use contents::{Contents, Written, conflict, is_conflict, keys_conflict};
 pub use counts::{Count, Health};
 pub use database::address::has_password;
 pub use database::{SCRIBE_COMMAND, patiently, serve_as_scribe};

@@ -15,8 +15,10 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use pivotwell_protocol::{Error, Result, Stamp, Tenure, WrittenFile};
 
-use crate::contents::{Contents, Edit, Meaning, Written, conflict_for, is_conflict};
-use crate::manifests::{Checked, check_disks, check_no_rows_since, save_written, stamp};
+use crate::contents::{
+    Contents, Edit, Meaning, Written, conflict, conflict_for, is_conflict, keys_conflict,
+};
+use crate::manifests::{Checked, check_disks, has_rows_since, save_written, stamp};
 use crate::{Catalog, Table, Transaction};
 
 pub(crate) struct Uncommitted {
@@ -105,23 +107,29 @@ impl Uncommitted {
         names.iter().map(expect).collect()
     }
 
-    /// The tables that must have gained no rows: each id, with its name and since when.
-    fn unchanged_tables(&self) -> BTreeMap<i64, (&str, u64)> {
-        let mut tables = BTreeMap::new();
+    /// Fails if a table has gained rows that the edits rest on its not having.
+    fn check_rows(&self, db: &Transaction, after: &Contents) -> Result<()> {
+        let mut checked = BTreeMap::new();
         for edit in &self.edits {
-            let (id, name, revision) = match edit {
-                Edit::Expect { name, meaning: Meaning::Table(id), revision: Some(revision) } => {
-                    (*id, name, *revision)
+            match edit {
+                Edit::Expect { name, meaning: Meaning::Table(id), revision: Some(revision) }
+                    if has_rows_since(db, *id, *revision)? =>
+                {
+                    return Err(conflict(name));
                 }
-                Edit::KeysChecked { table, revision } => {
-                    (table.id, &table.definition.name, *revision)
+                // The first check is the oldest.
+                Edit::KeysChecked { table, revision } if after.written.contains_key(&table.id) => {
+                    checked.entry(table.id).or_insert(*revision);
                 }
-                _ => continue,
-            };
-            let (_, earliest) = tables.entry(id).or_insert((name.as_str(), revision));
-            *earliest = revision.min(*earliest);
+                _ => {}
+            }
         }
-        tables
+        for (table, revision) in checked {
+            if has_rows_since(db, table, revision)? {
+                return Err(keys_conflict());
+            }
+        }
+        Ok(())
     }
 }
 
@@ -277,9 +285,7 @@ impl Catalog {
         let (tables, views) = (shared.tables.within(db)?.1, shared.views.within(db)?);
         let before = Contents::new(tables, views, shared.users.within(db)?);
         let after = uncommitted.replay(before.clone())?;
-        for (table, (name, revision)) in uncommitted.unchanged_tables() {
-            check_no_rows_since(db, table, name, revision)?;
-        }
+        uncommitted.check_rows(db, &after)?;
         check_disks(db, &commit.writes, commit.files.values().flatten())?;
         crate::tables::save(db, &before.tables, &after.tables)?;
         crate::views::save(db, &before.views, &after.views)?;

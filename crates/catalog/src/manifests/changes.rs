@@ -5,7 +5,7 @@ use std::sync::Arc;
 use pivotwell_protocol::{DiskId, EpochId, Error, FileId, Result, SqlState, Stamp, WrittenFile};
 
 use super::{Description, Layout, REVISION, encode};
-use crate::contents::{Edit, Written, conflict};
+use crate::contents::{Edit, Written};
 use crate::database::repeated;
 use crate::{Catalog, Durability, Statistics, Table, TableDefinition, Transaction, values};
 
@@ -121,15 +121,10 @@ pub(crate) fn stamp(db: &Transaction, epoch: EpochId) -> Result<Stamp> {
     Ok(Stamp { revision, epoch })
 }
 
-/// Fails if rows were added to the table after `revision`.
-pub(crate) fn check_no_rows_since(
-    db: &Transaction,
-    table: i64,
-    name: &str,
-    revision: u64,
-) -> Result<()> {
+/// Whether rows were added to the table after `revision`.
+pub(crate) fn has_rows_since(db: &Transaction, table: i64, revision: u64) -> Result<bool> {
     let sql = "SELECT id FROM stored_tables WHERE id = $1 AND appended > $2";
-    db.value::<i64>(sql, &values![table, revision])?.map_or(Ok(()), |_| Err(conflict(name)))
+    Ok(db.value::<i64>(sql, &values![table, revision])?.is_some())
 }
 
 /// `files` are those of `written`, with the holders that they have now.

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use futures::FutureExt;
 use itertools::Itertools;
-use pivotwell_catalog::{Scope, Table, conflict, is_conflict};
+use pivotwell_catalog::{Scope, Table, conflict, is_conflict, keys_conflict};
 use pivotwell_dialect::{SCHEMA, quote_identifier};
 use pivotwell_protocol::{Error, Result, SqlState, Tenure};
 
@@ -112,16 +112,13 @@ impl Session {
             for table in &doubted {
                 self.check_keys(table).await?;
             }
-            let error = match committing.commit(tenure).await {
-                Err(error) if is_conflict(&error) && tries < MOST_TRIES => error,
+            match committing.commit(tenure).await {
+                Err(error) if error == keys_conflict() && tries < MOST_TRIES => {}
                 outcome => return outcome,
-            };
+            }
             let catalog = catalog.clone();
             let asking = async move { catalog.refresh().and_then(|()| catalog.keys_in_doubt()) };
             doubted = self.off_thread(asking).await?;
-            if doubted.iter().all(|table| error != conflict(&table.definition.name)) {
-                return Err(error);
-            }
             self.back_off(began.elapsed(), tries - 1).await?;
         }
     }
