@@ -31,6 +31,18 @@ def environment(url: str) -> dict[str, str]:
 class Request:
     method: str
     path: str
+    #: The port that it came from.
+    port: int = 0
+
+    def is_from(self, pid: int) -> bool:
+        """Whether that process holds the connection."""
+        lines = [line.split() for line in Path("/proc/net/tcp").read_text().splitlines()[1:]]
+        sockets = {f"socket:[{it[9]}]" for it in lines if it[1].endswith(f":{self.port:04X}")}
+        for descriptor in Path(f"/proc/{pid}/fd").iterdir():
+            with contextlib.suppress(FileNotFoundError):
+                if str(descriptor.readlink()) in sockets:
+                    return True
+        return False
 
     @property
     def is_listing(self) -> bool:
@@ -126,7 +138,7 @@ class _Proxy(Handler):
     server: Store
 
     def forward(self) -> None:
-        request = Request(self.command, self.path)
+        request = Request(self.command, self.path, self.client_address[1])
         body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
         fault = self.server.weather(request)
         self.server.seen.append((request, fault))

@@ -246,17 +246,19 @@ def test_a_join_that_pivots_outlives_a_worker(lake, table, name, tmp_path):
     ):
         attach(lake, client, name)
         client.execute(f"EXPLAIN SELECT * FROM {name}")
-        reads, lock = [], threading.Lock()
+        reads, killed, lock = [], [], threading.Lock()
 
         def kill_amid_the_scans(request) -> None:
             with lock:
                 reads.append(request)
-                if len(reads) == 6:
-                    cluster.workers[0].kill()
+                if len(reads) >= 6 and not killed:
+                    killed.extend(it for it in cluster.workers if request.is_from(it.pid))
+                    for reader in killed:
+                        reader.kill()
 
         with lake.store.under(kill_amid_the_scans):
             result = check(client, table, join, pivot_chaos=5)
-        assert result.adaptations
+        assert killed and result.adaptations
         assert result.record.attempts_retried > 0
 
 
