@@ -17,6 +17,7 @@ from pyarrow import flight
 
 from harness import paths
 from harness.cluster import Cluster, wait_until
+from harness.flight import query
 from harness.postgres import Postgres
 from harness.web import ask, log_in
 from tests.bugs import known_issue
@@ -241,7 +242,6 @@ def test_x8_a_login_under_way_does_not_outlive_a_change_of_password(cluster, roo
     assert ask(http, "/api/overview", Cookie=cookie).status == 401
 
 
-@known_issue("a new user owns the queries and answers of an earlier user of that name")
 def test_x9_a_new_user_does_not_see_the_history_of_an_earlier_one_of_that_name(cluster, root):
     root.execute("CREATE USER dora SUPERUSER PASSWORD 'first'")
     with cluster.connect(user="dora", password="first") as first:
@@ -251,7 +251,6 @@ def test_x9_a_new_user_does_not_see_the_history_of_an_earlier_one_of_that_name(c
         assert values(second, "SELECT sql FROM system.queries") == set()
 
 
-@known_issue("a new user owns the queries and answers of an earlier user of that name")
 def test_x9_a_new_user_cannot_read_the_answer_of_an_earlier_one_of_that_name(cluster, root):
     def logged_in(password: str):
         client = flight.connect(f"grpc://{cluster.addresses['flight']}")
@@ -273,6 +272,37 @@ def test_x9_a_new_user_cannot_read_the_answer_of_an_earlier_one_of_that_name(clu
     client, options = logged_in("second")
     with pytest.raises(Exception, match="ERROR"):
         client.do_get(info.endpoints[0].ticket, options).read_all()
+
+
+def test_x9_nothing_of_a_client_from_before_the_first_user_goes_to_a_namesake(tmp_path):
+    with Cluster(tmp_path, **SMALL) as cluster, cluster.connect(user="ada") as early:
+        early.execute(SETUP)
+        ((number,),) = early.execute("SELECT max(query_id) FROM system.queries")
+        with cluster.connect(user="ada", password="ada") as ada:
+            assert values(ada, "SELECT pid FROM pg_stat_activity") == {ada.info.backend_pid}
+            for sql in [
+                f"CANCEL QUERY {number}",
+                f"SELECT pg_terminate_backend({early.info.backend_pid})",
+            ]:
+                with pytest.raises(psycopg.ProgrammingError):
+                    ada.execute(sql)
+            ada.execute("SELECT count(*) FROM generate_series(1, 9)")
+            seen = values(ada, "SELECT query_id FROM system.queries")
+            assert seen and min(seen) > number
+        http = cluster.addresses["http"]
+        cookie = log_in(http, "ada", "ada")
+        assert ask(http, f"/api/queries/{number}", Cookie=cookie).status == 404
+        assert "staff" not in ask(http, "/api/queries", Cookie=cookie).text
+
+
+def test_x9_dropping_a_user_ends_an_answer_whose_connection_has_closed(cluster, root):
+    root.execute("CREATE USER finn PASSWORD 'pw'")
+    with flight.connect(f"grpc://{cluster.addresses['flight']}") as client:
+        options = flight.FlightCallOptions(headers=[client.authenticate_basic_token("finn", "pw")])
+        client.get_flight_info(query("SELECT * FROM generate_series(1, 100000000)"), options)
+    root.execute("DROP USER finn")
+    ended = "SELECT error FROM system.queries WHERE user_name = 'finn' AND error IS NOT NULL"
+    assert "dropped" in wait_until(lambda: values(root, ended), "the query to end").pop()
 
 
 @known_issue("any user can fill the coordinator's memory with unfinished requests", strict=False)

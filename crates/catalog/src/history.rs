@@ -12,7 +12,8 @@ use std::time::{Duration, Instant};
 use chrono::{DateTime, Utc};
 use derive_more::{Display, FromStr};
 use pivotwell_protocol::{
-    Adaptation, Error, Identity, JoinId, PlanVersion, QueryId, Result, Rows, Size, Tenure, Totals,
+    Adaptation, Error, Identity, JoinId, Owner, PlanVersion, QueryId, Result, Rows, Size, Tenure,
+    Totals,
 };
 use serde::{Deserialize, Serialize};
 
@@ -25,6 +26,9 @@ const IDS_RESERVED_AT_ONCE: u64 = 1000;
 /// Ids that have waited this long while another coordinator reserved later ones are skipped too, so
 /// that the order of ids is that of time, give or take this much.
 const IDS_STALE_AFTER: Duration = Duration::from_secs(1);
+/// The id of a query's user, or 0.
+const ACCOUNT: &str =
+    "coalesce(account, (SELECT id FROM first_accounts WHERE name = user_name), 0)";
 const QUERY_IDS: &str = "query_ids";
 const TIME_TO_RECORD: Duration = Duration::from_secs(6);
 
@@ -44,7 +48,7 @@ pub enum QueryState {
 pub struct QueryRecord {
     pub id: QueryId,
     pub application_name: String,
-    pub user_name: String,
+    pub user: Owner,
     pub sql: String,
     pub state: QueryState,
     pub submitted_at: DateTime<Utc>,
@@ -80,12 +84,12 @@ pub struct QueryFilter {
     pub ids: Range<u64>,
     pub application_name: Option<String>,
     pub state: Option<QueryState>,
-    pub user_name: Option<String>,
+    pub user: Option<Owner>,
 }
 
 impl Default for QueryFilter {
     fn default() -> Self {
-        Self { ids: 0..u64::MAX, application_name: None, state: None, user_name: None }
+        Self { ids: 0..u64::MAX, application_name: None, state: None, user: None }
     }
 }
 
@@ -111,9 +115,14 @@ impl QueryIds {
 
 impl Catalog {
     /// Records a query as running, at plan version 1, with this coordinator as its owner.
-    pub fn begin_query(&self, application: &str, user: &str, sql: &str) -> Result<Tenure> {
+    pub fn begin_query(
+        &self,
+        application: &str,
+        user: impl Into<Owner>,
+        sql: &str,
+    ) -> Result<Tenure> {
         let tenure = Tenure::first(self.next_query_id()?);
-        let [application, user, sql] = [application, user, sql].map(String::from);
+        let (application, user, sql) = (application.into(), user.into(), sql.into());
         let (owner, member) = self.member();
         let begin = QueryChange::Begin { owner, coordinator: member.name, application, user, sql };
         self.record_now(tenure, begin).map(|()| tenure).inspect_err(|error| {
@@ -181,18 +190,21 @@ impl Catalog {
     pub fn queries(&self, filter: &QueryFilter, limit: usize) -> Result<Vec<QueryRecord>> {
         let state = filter.state.map(|state| state.to_string());
         self.0.database.glance(
-            &(select_queries("sql")
-                + " WHERE query_id >= $1 AND query_id < $2
+            &format!(
+                "{} WHERE query_id >= $1 AND query_id < $2
                      AND ($3 IS NULL OR application_name = $3) AND ($4 IS NULL OR state = $4)
-                     AND ($6 IS NULL OR user_name = $6)
-                 ORDER BY query_id LIMIT $5"),
+                     AND ($6 IS NULL OR user_name = $6 AND {ACCOUNT} = $7)
+                 ORDER BY query_id LIMIT $5",
+                select_queries("sql")
+            ),
             &values![
                 filter.ids.start,
                 filter.ids.end,
                 filter.application_name,
                 state,
                 limit,
-                filter.user_name
+                filter.user.as_ref().map(|it| it.name.clone()),
+                stored_account(filter.user.as_ref())
             ],
             read_query,
         )
@@ -217,12 +229,18 @@ impl Catalog {
     }
 }
 
+/// What [`ACCOUNT`] is for the queries of `user`.
+pub(crate) fn stored_account(user: Option<&Owner>) -> i64 {
+    user.and_then(|user| user.account).unwrap_or(0)
+}
+
 /// What [`read_query`] reads, with this expression for the query's text.
 fn select_queries(sql: &str) -> String {
     format!(
         "SELECT query_id, application_name, user_name, {sql}, state, submitted_at,
              finished_at, plan_version, rows_streamed, bytes_shuffled, bytes_broadcast,
-             bytes_spilled, attempts_retried, error, sqlstate, coordinator, epoch, concealed
+             bytes_spilled, attempts_retried, error, sqlstate, coordinator, epoch, concealed,
+             {ACCOUNT}
          FROM queries"
     )
 }
@@ -231,7 +249,7 @@ fn read_query(row: &Row) -> Result<QueryRecord> {
     Ok(QueryRecord {
         id: row.get(0)?,
         application_name: row.get(1)?,
-        user_name: row.get(2)?,
+        user: Owner { name: row.get(2)?, account: Some(row.get(18)?).filter(|id| *id != 0) },
         sql: row.get(3)?,
         state: variant(row.get(4)?)?,
         submitted_at: row.get(5)?,

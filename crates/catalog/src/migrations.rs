@@ -30,6 +30,7 @@ const MIGRATIONS: &[(&str, &str)] = &[
     migration!("appended"),
     migration!("view-reads"),
     migration!("copies"),
+    migration!("accounts"),
 ];
 
 /// The tables that the scripts make, in their order.

@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use chrono::{DateTime, Utc};
 use parking_lot::Mutex;
-use pivotwell_protocol::{Adaptation, Error, Result, Save, SqlState, Tenure, Totals};
+use pivotwell_protocol::{Adaptation, Error, Owner, Result, Save, SqlState, Tenure, Totals};
 
 use crate::database::Runs;
 use crate::{Database, QueryState, Transaction, Value, values};
@@ -25,7 +25,7 @@ pub enum QueryChange {
         owner: u64,
         coordinator: String,
         application: String,
-        user: String,
+        user: Owner,
         sql: String,
     },
     Queued(bool),
@@ -160,8 +160,8 @@ fn first_after_its_end(batch: &[Pending]) -> Option<usize> {
 }
 
 const BEGIN: &str = "INSERT INTO queries
-        (query_id, owner, coordinator, application_name, user_name, sql, state, submitted_at)
-    VALUES ($1, $2, $3, $4, $5, $6, 'running', $7) ON CONFLICT DO NOTHING";
+        (query_id, owner, coordinator, application_name, user_name, sql, state, submitted_at, account)
+    VALUES ($1, $2, $3, $4, $5, $6, 'running', $7, $8) ON CONFLICT DO NOTHING";
 
 /// Serves every other change, and locks the row against a takeover until the transaction ends. An
 /// end that has committed before passes again, by its time. A write that has committed is finished,
@@ -253,11 +253,12 @@ pub(crate) fn finish_write(db: &Transaction, tenure: Tenure) -> Result<()> {
     Ok(())
 }
 
-fn begin(pending: &Pending) -> Option<[Value; 7]> {
+fn begin(pending: &Pending) -> Option<[Value; 8]> {
     let QueryChange::Begin { owner, coordinator, application, user, sql } = &pending.change else {
         return None;
     };
-    Some(values![pending.tenure.query, owner, coordinator, application, user, sql, pending.at])
+    let (query, account) = (pending.tenure.query, crate::history::stored_account(Some(user)));
+    Some(values![query, owner, coordinator, application, user.name, sql, pending.at, account])
 }
 
 fn update(Pending { tenure, change, at, .. }: &Pending) -> Option<[Value; 12]> {

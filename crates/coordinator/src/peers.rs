@@ -237,11 +237,8 @@ impl Rounds {
         let parked: HashSet<_> = parked.chain(self.engine.driver.parked()).collect();
         roll.queries.retain(|query| !parked.contains(&query.tenure.query));
         self.share_limits(&roll)?;
-        // Before the users, so that none of their users can be newer than those.
-        let sessions = self.engine.sessions.all();
-        self.catalog.refresh()?;
-        let users = self.catalog.users()?;
-        sessions.iter().for_each(|session| session.terminate_if_dropped(&users));
+        let users = || self.catalog.refresh().and_then(|()| self.catalog.users());
+        let users = self.engine.sessions.end_those_of_dropped(users)?;
         self.engine.quotas.catch_up(&users);
         Ok(())
     }

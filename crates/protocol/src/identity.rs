@@ -13,6 +13,26 @@ pub struct Identity {
     pub account: Option<i64>,
 }
 
+/// Whose a query, an answer or a session is. A later user of the same name has another account.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Owner {
+    pub name: String,
+    pub account: Option<i64>,
+}
+
+/// One who has no account.
+impl From<&str> for Owner {
+    fn from(name: &str) -> Self {
+        Self { name: name.into(), account: None }
+    }
+}
+
+impl From<&Identity> for Owner {
+    fn from(Identity { name, account, .. }: &Identity) -> Self {
+        Self { name: name.clone(), account: *account }
+    }
+}
+
 impl Identity {
     /// An administrator with no account: the cluster itself, or anyone before a user is created.
     pub fn trusted(name: impl Into<String>) -> Self {
@@ -28,8 +48,17 @@ impl Identity {
         })
     }
 
+    pub fn is(&self, owner: &Owner) -> bool {
+        self.name == owner.name && self.account == owner.account
+    }
+
     /// Whether a query of `owner`'s may be seen and cancelled.
-    pub fn may_see(&self, owner: &str) -> bool {
-        self.admin || self.name == owner
+    pub fn may_see(&self, owner: &Owner) -> bool {
+        self.admin || self.is(owner)
+    }
+
+    /// Whether the user who now has this name may be listed.
+    pub fn may_see_user(&self, name: &str) -> bool {
+        self.admin || self.name == name
     }
 }

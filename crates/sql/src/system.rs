@@ -156,9 +156,9 @@ impl SystemTable {
     ) -> Result<Vec<RecordBatch>> {
         let (catalog, live) = (tables.catalog().clone(), Arc::clone(&self.live));
         let reader = || reader.ok_or_else(|| Error::internal("a system table has no reader"));
-        let narrowed = |reader: Arc<Identity>| {
-            let user_name = (!reader.admin).then(|| reader.name.clone());
-            QueryFilter { user_name, ..filter }
+        let narrowed = |reader: Arc<Identity>| QueryFilter {
+            user: (!reader.admin).then(|| (&*reader).into()),
+            ..filter
         };
         let reading = match self.kind {
             Kind::Workers => return Ok(vec![rows::workers(&live.workers())?]),
@@ -213,8 +213,8 @@ fn read_adaptations(catalog: &Catalog, filter: QueryFilter) -> Result<Vec<Record
         let Some(last) = records.last() else { return Ok(Vec::new()) };
         let read = ids.start..last.query.0 + 1;
         ids.start = read.end;
-        if let Some(user_name) = filter.user_name.clone() {
-            let own = QueryFilter { ids: read, user_name: Some(user_name), ..Default::default() };
+        if let Some(user) = filter.user.clone() {
+            let own = QueryFilter { ids: read, user: Some(user), ..Default::default() };
             let mut own = catalog.queries(&own, u32::MAX as usize)?;
             own.retain(|query| !query.concealed);
             records.retain(|record| own.binary_search_by_key(&record.query, |it| it.id).is_ok());
@@ -227,7 +227,7 @@ fn read_adaptations(catalog: &Catalog, filter: QueryFilter) -> Result<Vec<Record
 
 fn read_users(catalog: &Catalog, kind: Kind, reader: &Identity) -> Result<Vec<RecordBatch>> {
     let users = catalog.users()?;
-    let is_shown = |name: &str| name == PUBLIC || reader.may_see(name);
+    let is_shown = |name: &str| name == PUBLIC || reader.may_see_user(name);
     Ok(vec![match kind {
         Kind::Users => rows::users(&Vec::from_iter(users.all().filter(|it| is_shown(&it.name))))?,
         Kind::UserSettings => {

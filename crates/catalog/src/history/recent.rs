@@ -1,8 +1,8 @@
 //! The latest queries, for a list that people watch. No read grows with the history.
 
-use pivotwell_protocol::Result;
+use pivotwell_protocol::{Owner, Result};
 
-use super::{QueryRecord, read_query, select_queries};
+use super::{ACCOUNT, QueryRecord, read_query, select_queries, stored_account};
 use crate::{Catalog, values};
 
 /// How many of the latest queries are searched.
@@ -26,13 +26,16 @@ impl Catalog {
     /// `search` is looked for in the SQL, the user and the application, whatever the case.
     pub fn recent_queries(
         &self,
-        user: Option<&str>,
+        user: Option<&Owner>,
         shown: Shown,
         search: &str,
     ) -> Result<Vec<QueryRecord>> {
         let select = select_queries(&format!("substr(sql, 1, {SQL_CHARS})"));
         // Written so that the user's index is used whenever there is a user.
-        let own = if user.is_some() { "user_name = $1" } else { "$1 = ''" };
+        let own = match user {
+            Some(_) => format!("user_name = $1 AND {ACCOUNT} = $3"),
+            None => "$1 = '' AND $3 = 0".into(),
+        };
         let kind = match shown {
             Shown::All | Shown::Active => "true",
             Shown::Pivoted => "plan_version > 1",
@@ -49,7 +52,8 @@ impl Catalog {
              ORDER BY submitted_at DESC LIMIT {MAX_ENDED}"
         );
         let literal = search.replace('!', "!!").replace('%', "!%").replace('_', "!_");
-        let parameters = values![user.unwrap_or_default(), format!("%{literal}%")];
+        let name = user.map_or("", |user| &user.name);
+        let parameters = values![name, format!("%{literal}%"), stored_account(user)];
         self.database().read(|db| {
             let mut records = db.map(&active, &parameters, read_query)?;
             records.sort_by_key(|record| record.submitted_at);

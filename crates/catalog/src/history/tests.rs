@@ -89,7 +89,7 @@ fn a_filter_narrows_the_history() {
             ids: begun[1].query.0..u64::MAX,
             application_name: Some("a".into()),
             state: Some(QueryState::Running),
-            user_name: None,
+            user: None,
         };
         let found = catalog.queries(&filter, 10).unwrap();
         assert_eq!(found.iter().map(|it| it.id).collect::<Vec<_>>(), [begun[3].query]);
@@ -103,8 +103,13 @@ fn the_list_has_a_users_own_queries_and_takes_a_search_literally() {
         let asked = [("ada", "SELECT 100%"), ("ada", "SELECT 1000"), ("bob", "SELECT 100%")];
         let ids = asked.map(|(user, sql)| catalog.begin_query("", user, sql).unwrap().query);
         catalog.record_now(Tenure::first(ids[0]), end(Totals::default(), None)).unwrap();
-        let listed = |user, shown, search| -> Vec<_> {
-            catalog.recent_queries(user, shown, search).unwrap().iter().map(|it| it.id).collect()
+        let listed = |user: Option<&str>, shown, search| -> Vec<_> {
+            catalog
+                .recent_queries(user.map(Into::into).as_ref(), shown, search)
+                .unwrap()
+                .iter()
+                .map(|it| it.id)
+                .collect()
         };
         assert_eq!(listed(None, Shown::All, ""), [ids[1], ids[2], ids[0]]);
         assert_eq!(listed(Some("ada"), Shown::All, "select 100%"), [ids[0]]);

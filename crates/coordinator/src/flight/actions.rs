@@ -95,7 +95,7 @@ impl Service {
         let identity = &self.guest.identity;
         self.server.results.find(identity, result).inspect(|delivery| delivery.remind());
         match result {
-            ResultId::Query(query) => remind(&self.server.engine, query, &identity.name).await,
+            ResultId::Query(query) => remind(&self.server.engine, query, identity).await,
             ResultId::Local(_) => Ok(()),
         }
     }

@@ -16,7 +16,7 @@ use arrow_flight::FlightData;
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
-use pivotwell_protocol::{Error, Identity, Result, SqlState};
+use pivotwell_protocol::{Error, Identity, Owner, Result, SqlState};
 use tokio::sync::{mpsc, watch};
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
@@ -55,7 +55,7 @@ pub struct Delivery {
     pub interrupt: Interrupt,
     /// Cancelled once there is something to read: a page, the end or an error.
     pub begun: CancellationToken,
-    owner: String,
+    owner: Owner,
     /// Whoever has it now, a reader or the timer, lets go when this is cancelled.
     turn: Mutex<CancellationToken>,
     backlog: tokio::sync::Mutex<Backlog>,
@@ -91,7 +91,7 @@ impl Results {
             schema,
             interrupt,
             begun: CancellationToken::new(),
-            owner: owner.name.clone(),
+            owner: owner.into(),
             turn: Mutex::default(),
             backlog: Backlog::new(coming, rows).into(),
             confirmed: watch::Sender::new(rows),
@@ -106,7 +106,7 @@ impl Results {
 
     /// Not even an administrator reads another's rows, which their owner would then miss.
     pub fn find(&self, reader: &Identity, id: ResultId) -> Option<Arc<Delivery>> {
-        self.open.lock().get(&id).filter(|it| it.owner == reader.name).cloned()
+        self.open.lock().get(&id).filter(|it| reader.is(&it.owner)).cloned()
     }
 
     /// Waits for a reader.

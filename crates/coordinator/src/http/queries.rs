@@ -30,8 +30,8 @@ pub async fn list(
     Query(Choice { show, search }): Query<Choice>,
 ) -> Reply<Json<Vec<Value>>> {
     let listing = site.blocking(move |site| {
-        let user = (!identity.admin).then_some(identity.name.as_str());
-        let records = site.catalog.recent_queries(user, show, &search)?;
+        let user = (!identity.admin).then(|| (&identity).into());
+        let records = site.catalog.recent_queries(user.as_ref(), show, &search)?;
         let listed = records.iter().filter(|it| show != Shown::Pivoted || it.is_open_to(&identity));
         Ok(listed.map(|record| describe(site, record, &identity)).collect())
     });
@@ -74,7 +74,7 @@ pub async fn cancel(
 
 fn find(site: &Site, identity: &Identity, id: QueryId) -> Result<QueryRecord> {
     let record = site.catalog.query(id)?;
-    record.filter(|record| identity.may_see(&record.user_name)).ok_or_else(|| {
+    record.filter(|record| identity.may_see(&record.user)).ok_or_else(|| {
         Error::new(SqlState::UNDEFINED_OBJECT, format!("there is no query {}", id.0))
             .with_hint("It may have left the history, or be another user's.")
     })
@@ -90,7 +90,7 @@ fn describe(site: &Site, record: &QueryRecord, reader: &Identity) -> Value {
     let taken = record.finished_at.unwrap_or_else(Utc::now) - record.submitted_at;
     json!({
         "id": record.id,
-        "user": record.user_name,
+        "user": record.user.name,
         "application": record.application_name,
         "coordinator": record.coordinator,
         "sql": record.sql,

@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use chrono::{DateTime, Utc};
 use parking_lot::Mutex;
 use pivotwell_catalog::Users;
-use pivotwell_protocol::{Error, Identity, QueryId, Result, SqlState};
+use pivotwell_protocol::{Error, Identity, Owner, QueryId, Result, SqlState};
 use serde::{Deserialize, Serialize};
 use tokio_util::sync::CancellationToken;
 
@@ -31,7 +31,7 @@ const MOST_UNCHECKED: usize = 256;
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct SessionRow {
     pub pid: i32,
-    pub user: String,
+    pub user: Owner,
     pub application: String,
     pub began_at: DateTime<Utc>,
     pub is_active: bool,
@@ -58,12 +58,16 @@ pub struct Signal {
     secret: Option<i32>,
 }
 
+/// The statements of sessions that have closed. A Flight SQL answer waits for another connection.
+type LeftBehind = Mutex<Vec<(Identity, WeakInterrupt)>>;
+
 #[derive(Default)]
 pub struct Sessions {
     /// By their process ids, with the last number that was given out.
     open: Mutex<(HashMap<i32, Weak<Activity>>, i32)>,
     outgoing: Mutex<Vec<(Signal, Instant)>>,
     obeyed: Mutex<HashSet<Signal>>,
+    left_behind: Arc<LeftBehind>,
 }
 
 /// One session, as others see it.
@@ -74,6 +78,7 @@ pub struct Activity {
     pub terminated: CancellationToken,
     identity: Identity,
     state: Mutex<State>,
+    left_behind: Arc<LeftBehind>,
 }
 
 struct State {
@@ -109,7 +114,7 @@ impl Sessions {
                 break pid;
             }
         };
-        let (user, began_at) = (identity.name.clone(), Utc::now());
+        let (user, began_at) = (identity.into(), Utc::now());
         let state = State {
             row: SessionRow { pid, user, began_at, ..SessionRow::default() },
             connection: Some(interrupt.clone()),
@@ -122,6 +127,7 @@ impl Sessions {
             terminated: CancellationToken::new(),
             identity: identity.clone(),
             state: state.into(),
+            left_behind: self.left_behind.clone(),
         });
         all.insert(pid, Arc::downgrade(&activity));
         activity
@@ -131,6 +137,27 @@ impl Sessions {
         let all = &mut self.open.lock().0;
         all.retain(|_, it| it.strong_count() > 0);
         all.values().filter_map(Weak::upgrade).collect()
+    }
+
+    /// Ends the sessions and the open answers of those who are not among the `users`, which it returns.
+    pub fn end_those_of_dropped(
+        &self,
+        users: impl FnOnce() -> Result<Arc<Users>>,
+    ) -> Result<Arc<Users>> {
+        // Before the users, so that none of their users can be newer than those.
+        let sessions = self.all();
+        let mut answers = Vec::new();
+        self.left_behind.lock().retain(|(user, statement)| {
+            statement.upgrade().map(|it| answers.push((user.clone(), it))).is_some()
+        });
+        let users = users()?;
+        for session in sessions {
+            users.current(&session.identity).err().inspect(|reason| session.terminate(reason));
+        }
+        for (user, statement) in answers {
+            users.current(&user).err().into_iter().for_each(|reason| statement.close(reason));
+        }
+        Ok(users)
     }
 
     pub fn rows(&self) -> Vec<SessionRow> {
@@ -232,13 +259,6 @@ impl Activity {
         }
     }
 
-    /// `users` must have been read after the session began.
-    pub fn terminate_if_dropped(&self, users: &Users) {
-        if let Err(reason) = users.current(&self.identity) {
-            self.terminate(&reason);
-        }
-    }
-
     fn interrupts(&self) -> Vec<Interrupt> {
         let state = self.state.lock();
         let statements = state.statements.iter().filter_map(WeakInterrupt::upgrade);
@@ -248,6 +268,13 @@ impl Activity {
     fn row(&self) -> SessionRow {
         let is_active = self.interrupts().iter().any(Interrupt::is_running);
         SessionRow { is_active, ..self.state.lock().row.clone() }
+    }
+}
+
+impl Drop for Activity {
+    fn drop(&mut self) {
+        let statements = self.state.get_mut().statements.drain(..);
+        self.left_behind.lock().extend(statements.map(|it| (self.identity.clone(), it)));
     }
 }
 

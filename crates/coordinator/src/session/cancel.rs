@@ -21,7 +21,7 @@ impl Session {
     pub(super) async fn cancel(&self, query: QueryId) -> Result<&'static str> {
         let (catalog, identity) = (self.engine.catalog().clone(), self.identity().clone());
         self.off_thread(async move {
-            let found = catalog.query(query)?.filter(|it| identity.may_see(&it.user_name));
+            let found = catalog.query(query)?.filter(|it| identity.may_see(&it.user));
             found.ok_or_else(|| unknown(query))?;
             tracing::info!(%query, user = identity.name, "asked to cancel");
             catalog.request_cancel(query).map(|_| "CANCEL QUERY")

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use pivotwell_catalog::QueryChange;
-use pivotwell_protocol::{Error, QueryId, Result, SqlState, Tenure, Totals};
+use pivotwell_protocol::{Error, Owner, QueryId, Result, SqlState, Tenure, Totals};
 use tokio::sync::oneshot;
 
 use super::Engine;
@@ -30,14 +30,16 @@ impl Record {
     pub async fn begin(
         engine: &Arc<Engine>,
         application: &str,
-        user: &str,
+        user: impl Into<Owner>,
         sql: &str,
         lasting: bool,
     ) -> Result<Self> {
         let (owner, began) = (engine.clone(), Instant::now());
-        let [application, user, sql] = [application, user, sql].map(shortened);
+        let Owner { name, account } = user.into();
+        let [application, user, sql] = [application, &name, sql].map(shortened);
         let writing = engine.threads.finish(async move {
-            let tenure = owner.catalog().begin_query(&application, &user, &sql)?;
+            let author = Owner { name: user.clone(), account };
+            let tenure = owner.catalog().begin_query(&application, author, &sql)?;
             tracing::info!(query = %tenure.query, user, application, "query began");
             let mut record = Self::of(&owner, tenure, user, lasting);
             record.began = began;

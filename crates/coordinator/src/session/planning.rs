@@ -247,7 +247,7 @@ impl Conversation {
         }
         let (application, user) =
             (inputs.viewer.variables.application_name(), &inputs.viewer.identity);
-        let Ok(record) = Record::begin(&engine, application, &user.name, &text, false).await else {
+        let Ok(record) = Record::begin(&engine, application, user, &text, false).await else {
             return running.await;
         };
         let owned = late.lock().insert(record).owned.clone();

@@ -154,7 +154,7 @@ impl Session {
         }
         let application = self.variables.application_name();
         let record =
-            Record::begin(&self.engine, application, &self.identity.name, text, lasting).await?;
+            Record::begin(&self.engine, application, &self.identity, text, lasting).await?;
         self.latest_query.set(record.id);
         self.activity.note_query(record.id);
         Ok(Some(record))

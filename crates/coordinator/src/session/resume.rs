@@ -10,7 +10,7 @@ use std::time::Duration;
 use arrow::datatypes::Schema;
 use futures::StreamExt;
 use pivotwell_catalog::{QueryRecord, QueryState};
-use pivotwell_protocol::{Error, QueryId, Result, Rows, SqlState, Tenure, Totals};
+use pivotwell_protocol::{Error, Identity, QueryId, Result, Rows, SqlState, Tenure, Totals};
 use pivotwell_scheduler::cannot_resume;
 
 use super::answer::{Source, Verb};
@@ -32,16 +32,16 @@ impl Session {
     /// The rest of the answer to one of this user's queries, after its first `from` rows. If the
     /// query has finished, there is no rest, and the answer has no columns either.
     pub async fn resume(&self, query: QueryId, from: Rows) -> Result<Answer> {
-        let (engine, user) = (self.engine.clone(), self.identity.name.clone());
+        let (engine, user) = (self.engine.clone(), self.identity.clone());
         let resuming = self.engine.threads.finish(async move {
-            let found = engine.catalog().query(query)?.filter(|it| it.user_name == user);
+            let found = engine.catalog().query(query)?.filter(|it| user.is(&it.user));
             let found = found.ok_or_else(|| unknown(query))?;
             if found.finished_at.is_some() {
                 return ending(&found, from).map(|()| None);
             }
             engine.peers.check_fitness()?;
             let tenure = Tenure { query, epoch: found.takeovers };
-            take_over(&engine, tenure, user, Some(from)).await.map(Some)
+            take_over(&engine, tenure, user.name, Some(from)).await.map(Some)
         });
         let (schema, source, record) = match resuming.await? {
             Some((running, record)) => {
@@ -82,10 +82,10 @@ pub async fn adopt(engine: Arc<Engine>, from: Tenure, user: String) {
 }
 
 /// The user's client will come for the query, should it be waiting here.
-pub async fn remind(engine: &Engine, query: QueryId, user: &str) -> Result<()> {
+pub async fn remind(engine: &Engine, query: QueryId, user: &Identity) -> Result<()> {
     let catalog = engine.catalog().clone();
     let found = engine.threads.finish(async move { catalog.query(query) }).await?;
-    found.filter(|it| it.user_name == user).ok_or_else(|| unknown(query))?;
+    found.filter(|it| user.is(&it.user)).ok_or_else(|| unknown(query))?;
     engine.peers.note_reminder(query);
     Ok(())
 }

@@ -23,7 +23,7 @@ pub fn queries(
     Columns::of(rows)
         .count("query_id", |it| it.id.0)
         .text("application_name", |it| Some(&it.application_name))
-        .text("user_name", |it| Some(&it.user_name))
+        .text("user_name", |it| Some(&it.user.name))
         .text("sql", |it| Some(&it.sql))
         .text("state", |it| Some(it.state.to_string()))
         .time("submitted_at", |it| it.submitted_at)

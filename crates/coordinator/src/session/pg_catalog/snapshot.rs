@@ -77,7 +77,7 @@ impl Snapshot {
             Self { viewer: viewer.clone(), host: host.clone(), relations: BTreeMap::new(), roles };
         snapshot.add_role(&viewer.identity.name, viewer.identity.admin);
         let users = tables.users()?;
-        for user in users.all().filter(|user| viewer.identity.may_see(&user.name)) {
+        for user in users.all().filter(|user| viewer.identity.may_see_user(&user.name)) {
             snapshot.add_role(&user.name, user.admin);
         }
         for (name, schema) in tables::layouts()? {
