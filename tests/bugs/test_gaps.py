@@ -608,7 +608,6 @@ def limited(pair, name: str, limit: str) -> flight.FlightCallOptions:
     return flight.FlightCallOptions(headers=[first.authenticate_basic_token(name, "pw")])
 
 
-@known_issue("a user escapes their limits by moving a query between coordinators", strict=False)
 @pytest.mark.alone
 def test_g13_a_takeover_does_not_restart_max_statement_time(pair, name, takeovers=6):
     (root, clients), login = pair, limited(pair, name, "max_statement_time = '3s'")
@@ -624,7 +623,6 @@ def test_g13_a_takeover_does_not_restart_max_statement_time(pair, name, takeover
     assert states.fetchall() in ([("cancelled",)], [("failed",)])
 
 
-@known_issue("a user escapes their limits by moving a query between coordinators", strict=False)
 @pytest.mark.alone
 def test_g13_an_answer_that_was_taken_over_counts_as_a_cursor(pair, name, read_at=1):
     clients, login = pair[1], limited(pair, name, "max_cursors = 2")

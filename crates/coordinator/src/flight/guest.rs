@@ -13,7 +13,7 @@ use pivotwell_sql::tables::Tables;
 use tokio::sync::OwnedMutexGuard;
 
 use super::Server;
-use super::contract::{Progress, malformed};
+use super::contract::{Progress, ResultId, malformed};
 use super::pass::Carried;
 use super::results::Delivery;
 use crate::door::Seat;
@@ -266,7 +266,10 @@ impl Guest {
             (self.session.clone().lock_owned().await, self.server.results.clone());
         let resuming = tokio::spawn(async move {
             let (interrupt, _) = session.begin_apart();
-            let answer = session.resume(query, Rows(rows)).await?;
+            let earlier = results.find(session.identity(), ResultId::Query(query));
+            let is_counted = earlier.is_some_and(|it| it.interrupt.is_running());
+            let resumed = session.resume(query, Rows(rows), is_counted).await;
+            let answer = resumed.inspect_err(|_| interrupt.end())?;
             Ok(results
                 .add(session.identity(), session.meter().clone(), answer, interrupt, rows)
                 .await)

@@ -63,6 +63,17 @@ impl Interrupt {
         self.change(|state| matches!(state, State::Idle).then_some(State::Running { deadline }));
     }
 
+    /// Counts time that the statement has taken elsewhere.
+    pub(super) fn spend(&self, time: Duration) {
+        self.change(|state| match state {
+            State::Running { deadline: Some(deadline) } => {
+                let deadline = Some(deadline.checked_sub(time).unwrap_or_else(Instant::now));
+                Some(State::Running { deadline })
+            }
+            _ => None,
+        });
+    }
+
     pub fn end(&self) {
         self.change(|state| (!matches!(state, State::Closed(_))).then_some(State::Idle));
     }

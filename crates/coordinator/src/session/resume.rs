@@ -31,7 +31,15 @@ impl Session {
 
     /// The rest of the answer to one of this user's queries, after its first `from` rows. If the
     /// query has finished, there is no rest, and the answer has no columns either.
-    pub async fn resume(&self, query: QueryId, from: Rows) -> Result<Answer> {
+    ///
+    /// Its time runs from when it was submitted, and it counts as a cursor here. If an earlier answer
+    /// to it `is_counted` still, the limit on those does not refuse it.
+    pub async fn resume(&self, query: QueryId, from: Rows, is_counted: bool) -> Result<Answer> {
+        let mut limits = self.engine.quotas.limits(&self.identity.name);
+        if is_counted {
+            limits.cursors = u64::MAX;
+        }
+        let (account, interrupt) = (self.account.clone(), self.interrupt.clone());
         let (engine, user) = (self.engine.clone(), self.identity.clone());
         let resuming = self.engine.threads.finish(async move {
             let found = engine.catalog().query(query)?.filter(|it| user.is(&it.user));
@@ -41,9 +49,12 @@ impl Session {
             }
             engine.peers.check_fitness()?;
             let tenure = Tenure { query, epoch: found.takeovers };
-            take_over(&engine, tenure, user.name, Some(from)).await.map(Some)
+            let cursor = account.charge_cursor(0, &limits)?;
+            interrupt.spend((chrono::Utc::now() - found.submitted_at).to_std().unwrap_or_default());
+            Ok(Some((take_over(&engine, tenure, user.name, Some(from)).await?, cursor)))
         });
-        let (schema, source, record) = match resuming.await? {
+        let (taken, cursor) = resuming.await?.unzip();
+        let (schema, source, record) = match taken {
             Some((running, record)) => {
                 (running.schema().clone(), Source::Cluster(Box::new(running)), Some(record))
             }
@@ -53,7 +64,11 @@ impl Session {
                 (Arc::new(Schema::empty()), no_rows, None)
             }
         };
-        Ok(Answer::new(Verb::Select, schema, source, record, self.interrupt.clone()))
+        let mut answer = Answer::new(Verb::Select, schema, source, record, self.interrupt.clone());
+        if let Some(cursor) = cursor {
+            answer.count_as(cursor).await;
+        }
+        Ok(answer)
     }
 }
 
