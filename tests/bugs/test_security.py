@@ -305,7 +305,6 @@ def test_x9_dropping_a_user_ends_an_answer_whose_connection_has_closed(cluster, 
     assert "dropped" in wait_until(lambda: values(root, ended), "the query to end").pop()
 
 
-@known_issue("any user can fill the coordinator's memory with unfinished requests", strict=False)
 @pytest.mark.alone
 def test_x10_a_users_unfinished_flight_messages_are_bounded(tmp_path):
     with started(tmp_path) as cluster, dial_http2(cluster) as connection:
@@ -344,7 +343,6 @@ def test_x10_a_users_unfinished_flight_messages_are_bounded(tmp_path):
         assert (cluster.coordinator.peak_memory_bytes - before) >> 20 < 1100
 
 
-@known_issue("any user can fill the coordinator's memory with unfinished requests", strict=False)
 @pytest.mark.alone
 def test_x10_a_users_unfinished_console_requests_are_bounded(tmp_path):
     with started(tmp_path) as cluster, contextlib.ExitStack() as stack:
@@ -359,6 +357,15 @@ def test_x10_a_users_unfinished_console_requests_are_bounded(tmp_path):
                 connection.sendall(head.encode() + b" " * 2_000_000)
         time.sleep(3)
         assert (cluster.coordinator.peak_memory_bytes - before) >> 20 < 1100
+
+
+def test_x10_large_calls_give_their_room_back(cluster):
+    sql = f"SELECT 7 -- {'.' * (3 << 20)}"
+    with flight.connect(f"grpc://{cluster.addresses['flight']}") as client:
+        login = flight.FlightCallOptions(headers=[client.authenticate_basic_token("ada", "ada")])
+        for _ in range(45):
+            ticket = client.get_flight_info(query(sql), login).endpoints[0].ticket
+            assert client.do_get(ticket, login).read_all()[0][0].as_py() == 7
 
 
 @pytest.mark.alone

@@ -12,6 +12,7 @@ mod actions;
 pub mod contract;
 mod cork;
 mod guest;
+mod incoming;
 mod metadata;
 mod options;
 mod pages;

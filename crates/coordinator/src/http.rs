@@ -29,6 +29,7 @@ use hyper_util::service::TowerToHyperService;
 use pivotwell_catalog::Catalog;
 use pivotwell_protocol::Result;
 use tokio::net::TcpListener;
+use tokio_util::task::TaskTracker;
 
 use crate::blocking::blocking;
 use crate::door::{Caller, Peer};
@@ -39,6 +40,9 @@ const VERSION: &str = env!("CARGO_PKG_VERSION");
 const PAGES: [&str; 5] = ["/", "/queries/{id}", "/editor", "/workers", "/tables"];
 const MAX_HEAD_BYTES: usize = 64 << 10;
 const MAX_LOGIN_BYTES: usize = 4 << 10;
+const MAX_SCRIPT_BYTES: usize = 2 << 20;
+/// For the last request of a user to arrive, and for its answer to be taken.
+const TIME_TO_FINISH: Duration = Duration::from_secs(60);
 /// For the last request of a connection on which nobody has logged in.
 const GRACE: Duration = Duration::from_secs(1);
 
@@ -75,6 +79,8 @@ struct Connection {
     peer: Peer,
     /// A user has made a request on it.
     known: Arc<AtomicBool>,
+    /// Those that run, each in a session of its own.
+    scripts: TaskTracker,
 }
 
 pub async fn serve(
@@ -97,7 +103,11 @@ async fn converse(Caller { socket, ip, stranger }: Caller, engine: Arc<Engine>, 
         socket = engine.doors.secure(socket, &[b"http/1.1"]) => socket,
     };
     let Ok(socket) = socket else { return };
-    let connection = Connection { peer: Peer::new(ip, &socket), known: Arc::default() };
+    let connection = Connection {
+        peer: Peer::new(ip, &socket),
+        known: Arc::default(),
+        scripts: TaskTracker::new(),
+    };
     let service =
         TowerToHyperService::new(tower::Layer::layer(&Extension(connection.clone()), router));
     let mut http = http1::Builder::new();
@@ -109,7 +119,16 @@ async fn converse(Caller { socket, ip, stranger }: Caller, engine: Arc<Engine>, 
     }
     let ended = tokio::time::timeout(GRACE, &mut serving).await.is_ok();
     if !ended && connection.known.load(Ordering::Relaxed) {
-        let _ = serving.await;
+        connection.scripts.close();
+        let overdue = async {
+            tokio::time::sleep(TIME_TO_FINISH).await;
+            connection.scripts.wait().await;
+            tokio::time::sleep(TIME_TO_FINISH).await;
+        };
+        tokio::select! {
+            _ = serving => {}
+            () = overdue => {}
+        }
     }
 }
 
@@ -124,7 +143,7 @@ fn router(site: Site, console: ConsoleConfig) -> Router {
         .route("/api/queries", get(queries::list))
         .route("/api/queries/{id}", get(queries::detail))
         .route("/api/queries/{id}/cancel", post(queries::cancel))
-        .route("/api/sql", post(script::run));
+        .route("/api/sql", post(script::run).layer(DefaultBodyLimit::max(MAX_SCRIPT_BYTES)));
     let pages = PAGES.map(|path| (path, "text/html; charset=utf-8", console.page));
     for &(path, media_type, content) in pages.iter().chain(console.files) {
         let tag = format!("\"{:x}\"", xxhash_rust::xxh3::xxh3_64(content.as_bytes()));

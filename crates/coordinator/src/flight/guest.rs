@@ -17,9 +17,8 @@ use super::contract::{Progress, ResultId, malformed};
 use super::pass::Carried;
 use super::results::Delivery;
 use crate::door::Seat;
-use crate::memory::Meter;
 use crate::session::{
-    Activity, Done, Interrupt, LatestQuery, Outcome, Parameter, Session, lost_transaction,
+    Account, Activity, Done, Interrupt, LatestQuery, Outcome, Parameter, Session, lost_transaction,
 };
 
 /// So much of an answer is read before the changes that came with it commit.
@@ -29,7 +28,7 @@ pub struct Guest {
     /// As it was at the login.
     pub identity: Identity,
     pub activity: Arc<Activity>,
-    pub meter: Meter,
+    pub account: Arc<Account>,
     server: Server,
     session: Arc<tokio::sync::Mutex<Session>>,
     /// What other calls ask of the session while a statement holds it.
@@ -86,13 +85,13 @@ impl Guest {
         let id = carried.transaction.as_ref().map_or_else(rand::random, |(id, _)| *id);
         carried.restore(&mut session)?;
         let left = Mutex::new((Carried::of(&session, id), session.tables().clone()));
-        let meter = session.meter().clone();
+        let account = session.account().clone();
         let (activity, session) = (session.activity().clone(), Arc::new(session.into()));
         engine.metrics.connections.inc();
         Ok(Self {
             identity,
             activity,
-            meter,
+            account,
             server: server.clone(),
             session,
             latest: Mutex::default(),

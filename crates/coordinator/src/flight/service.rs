@@ -67,7 +67,9 @@ impl Service {
             (Outcome::Rows(answer), interrupt) => {
                 let (results, identity) = (&self.server.results, &self.guest.identity);
                 Ok(Started::Rows(
-                    results.add(identity, self.guest.meter.clone(), answer, interrupt, 0).await,
+                    results
+                        .add(identity, self.guest.account.meter.clone(), answer, interrupt, 0)
+                        .await,
                 ))
             }
             (Outcome::Done(_), _) => complete(schema_bytes(&no_columns())?, Vec::new()),

@@ -22,6 +22,7 @@ use tonic::codegen::Service as _;
 use super::Server;
 use super::contract::{BETWEEN_TOKEN_AND_SESSION, SESSION_HEADER, USER_HEADER, malformed, status};
 use super::guest::Guest;
+use super::incoming::Allowance;
 use super::pass::Carried;
 use super::service::Service;
 use crate::door::Peer;
@@ -59,6 +60,10 @@ impl Visit {
             Ok(admitted) => admitted,
             Err(error) => return Ok(status(error).into_http()),
         };
+        let allowance = match Allowance::new(guest.account.clone()) {
+            Ok(allowance) => allowance,
+            Err(error) => return Ok(status(error).into_http()),
+        };
         if let Err(error) = guest.obey(settings_in(request.headers())).await {
             return Ok(status(error).into_http());
         }
@@ -70,8 +75,12 @@ impl Visit {
             guest: guest.clone(),
         };
         let service = FlightServiceServer::new(service);
+        let request = request.map(|body| allowance.clone().meter(body, MAX_REQUEST_BYTES));
         let mut response =
             service.max_decoding_message_size(MAX_REQUEST_BYTES).call(request).await?;
+        if let Err(error) = allowance.answered() {
+            return Ok(status(error).into_http());
+        }
         if let Some(pass) = pass(&token, &guest.carried()) {
             response.headers_mut().insert(AUTHORIZATION, pass);
         }

@@ -6,22 +6,22 @@
 use std::convert::Infallible;
 use std::sync::Arc;
 
-use axum::Json;
-use axum::body::{Body, Bytes};
-use axum::extract::State;
+use axum::body::{Body, Bytes, HttpBody};
+use axum::extract::{FromRequest, Request, State};
 use axum::http::header::CONTENT_TYPE;
-use axum::response::IntoResponse;
+use axum::response::{IntoResponse, Response};
+use axum::{Extension, Json};
 use pivotwell_protocol::{Error, Result, SqlState};
 use serde::Deserialize;
 use serde_json::{Value, json};
 use tokio::sync::mpsc;
 
-use super::Site;
 use super::problem::{Problem, Reply};
 use super::visitor::Visitor;
+use super::{Connection, MAX_SCRIPT_BYTES, Site};
 use crate::memory::{Held, Meter};
 use crate::postgres::{as_text, postgres_type};
-use crate::session::{Answer, Interrupt, Outcome, Session};
+use crate::session::{Answer, Interrupt, Outcome, SMALL_MESSAGE_BYTES, Session};
 
 const MAX_ROWS: u64 = 100_000;
 const MAX_BYTES: usize = 32 << 20;
@@ -62,11 +62,22 @@ struct Events {
 pub async fn run(
     State(site): State<Site>,
     Visitor(identity): Visitor,
-    Json(script): Json<Script>,
-) -> Reply<impl IntoResponse> {
+    Extension(Connection { scripts, .. }): Extension<Connection>,
+    request: Request,
+) -> Reply<Response> {
     let seat = site.engine.doors.seat()?;
     let settings = vec![("application_name".into(), "console".into())];
     let mut session = Session::new(site.engine, identity, settings)?;
+    let length = request.body().size_hint().upper().map_or(MAX_SCRIPT_BYTES, |it| it as usize);
+    let room = match length > SMALL_MESSAGE_BYTES {
+        true => Some(session.account().room_in_time(length.min(MAX_SCRIPT_BYTES)).await?),
+        false => None,
+    };
+    let script = match Json::<Script>::from_request(request, &()).await {
+        Ok(Json(script)) => script,
+        Err(rejection) => return Ok(rejection.into_response()),
+    };
+    let running = scripts.token();
     let (lines, mut unsent) = mpsc::channel(2);
     tokio::spawn(async move {
         let (interrupt, meter) = (session.interrupt().clone(), session.meter().clone());
@@ -81,14 +92,14 @@ pub async fn run(
             Err(error) => json!({ "event": "error", "problem": Problem::from(error) }),
         };
         let _ = events.lines.send(last.into()).await;
-        drop(seat);
+        drop((seat, room, running));
     });
     let body = futures::stream::poll_fn(move |cx| {
         unsent
             .poll_recv(cx)
             .map(|line| line.map(|line| Ok::<_, Infallible>(Bytes::from_owner(line))))
     });
-    Ok(([(CONTENT_TYPE, "application/x-ndjson")], Body::from_stream(body)))
+    Ok(([(CONTENT_TYPE, "application/x-ndjson")], Body::from_stream(body)).into_response())
 }
 
 async fn execute(session: &mut Session, script: &Script, events: &Events) -> Result<()> {

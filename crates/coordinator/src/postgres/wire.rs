@@ -9,10 +9,9 @@ use tokio::sync::OwnedSemaphorePermit;
 
 use crate::door::Socket;
 use crate::session::Account;
+pub use crate::session::SMALL_MESSAGE_BYTES;
 
 const MAX_MESSAGE_BYTES: usize = 64 << 20;
-/// A larger message counts against its user.
-pub const SMALL_MESSAGE_BYTES: usize = 64 << 10;
 /// Replies are sent once there are this many, whether or not the client has asked for them.
 const FULL_BYTES: usize = 128 << 10;
 

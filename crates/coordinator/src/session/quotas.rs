@@ -5,6 +5,7 @@
 
 use std::collections::HashMap;
 use std::sync::{Arc, Weak};
+use std::time::Duration;
 
 use parking_lot::{Mutex, RwLock};
 use pivotwell_catalog::Users;
@@ -19,6 +20,12 @@ use crate::memory::Meter;
 const OVERHEAD_BYTES: u64 = 256;
 /// Of the large messages that a user's connections have begun to send, and that are not yet handled.
 const INCOMING_BYTES: usize = 128 << 20;
+/// A larger message counts toward [`INCOMING_BYTES`].
+pub const SMALL_MESSAGE_BYTES: usize = 64 << 10;
+/// Of a user's Flight SQL calls that have not been answered. Each may hold a small message.
+const MOST_CALLS: usize = 4096;
+/// How long a message waits for room, where waiting could keep others from ending.
+const TIME_TO_FIND_ROOM: Duration = Duration::from_secs(30);
 
 type Setter = fn(&mut UserLimits, &str) -> Option<()>;
 
@@ -67,6 +74,7 @@ pub struct Account {
     pub meter: Meter,
     held: Mutex<Amounts>,
     incoming: Arc<Semaphore>,
+    calls: Arc<Semaphore>,
 }
 
 #[derive(Clone, Copy, Default, derive_more::Add, derive_more::Sub)]
@@ -126,9 +134,10 @@ impl Quotas {
         let mut accounts = self.accounts.lock();
         accounts.get(user).and_then(Weak::upgrade).unwrap_or_else(|| {
             accounts.retain(|_, account| account.strong_count() > 0);
-            let incoming = Arc::new(Semaphore::new(INCOMING_BYTES));
-            let account =
-                Arc::new(Account { meter: Meter::default(), held: Mutex::default(), incoming });
+            let [incoming, calls] =
+                [INCOMING_BYTES, MOST_CALLS].map(|it| Arc::new(Semaphore::new(it)));
+            let (meter, held) = Default::default();
+            let account = Arc::new(Account { meter, held, incoming, calls });
             accounts.insert(user.into(), Arc::downgrade(&account));
             account
         })
@@ -166,6 +175,17 @@ impl Account {
         self.incoming.clone().acquire_many_owned(bytes.min(INCOMING_BYTES) as u32).await.ok()
     }
 
+    /// Like [`Self::room_for`], but it gives up.
+    pub async fn room_in_time(&self, bytes: usize) -> Result<OwnedSemaphorePermit> {
+        let room = tokio::time::timeout(TIME_TO_FIND_ROOM, self.room_for(bytes)).await;
+        room.ok().flatten().ok_or_else(|| unfinished(Bytes(INCOMING_BYTES as u64)))
+    }
+
+    /// To be held until the call is answered.
+    pub fn charge_call(&self) -> Result<OwnedSemaphorePermit> {
+        self.calls.clone().try_acquire_owned().map_err(|_| unfinished(MOST_CALLS))
+    }
+
     fn charge(self: &Arc<Self>, amounts: Amounts, limits: &UserLimits) -> Result<Charge> {
         let mut held = self.held.lock();
         let Amounts { connections, cursors, prepared, bytes } = *held + amounts;
@@ -197,6 +217,11 @@ pub fn exceeded(message: &str, most: impl std::fmt::Display, limit: &str) -> Err
         .with_hint(format!(
             "Close some, or have an administrator ALTER USER … SET pivotwell.{limit}."
         ))
+}
+
+fn unfinished(most: impl std::fmt::Display) -> Error {
+    Error::new(SqlState::CONFIGURATION_LIMIT_EXCEEDED, "too many requests are under way")
+        .with_detail(format!("The user may have {most}, in all sessions together."))
 }
 
 pub fn is_limit(name: &str) -> bool {
