@@ -47,7 +47,7 @@ pub use manifests::{
     Change, Checked, ColumnRule, Constraints, Entry, Layout, Manifest, Manifests, Relisting,
     disks_changed, is_uncommitted,
 };
-pub use ownership::{Coordinator, LEASE, Member, Roll, Unfinished};
+pub use ownership::{Coordinator, DISTINCT_IDS, LEASE, Member, Roll, Unfinished};
 pub use recorder::QueryChange;
 pub use statistics::{ColumnStatistics, Statistics};
 pub use tables::{Table, TableDefinition, duplicate_table};

@@ -13,6 +13,8 @@ use crate::{Catalog, Durability, Row, values};
 
 /// A coordinator that has not renewed its lease for this long has lost it.
 pub const LEASE: Duration = Duration::from_secs(4);
+/// The ids of coordinators that have not left differ modulo this, so that their sessions' ids do.
+pub const DISTINCT_IDS: u64 = 2048;
 const FORGOTTEN_AFTER: Duration = Duration::from_secs(600);
 
 /// What a coordinator says of itself.
@@ -85,7 +87,14 @@ impl Catalog {
             let all = db.map(COORDINATORS, &[], read_coordinator)?;
             match all.iter().find(|it| it.is_alive() && it.member.version != member.version) {
                 Some(other) => Err(other_version(&member, &other.member)),
-                None => db.advance("coordinators", 1),
+                None => loop {
+                    let id = db.advance("coordinators", 1)?;
+                    let clashes =
+                        |it: &Coordinator| !it.gone && it.id % DISTINCT_IDS == id % DISTINCT_IDS;
+                    if all.len() as u64 >= DISTINCT_IDS || !all.iter().any(clashes) {
+                        break Ok(id);
+                    }
+                },
             }
         })?;
         self.0.member.set((id, member)).map_err(|_| Error::internal("it has joined before"))?;

@@ -18,6 +18,17 @@ fn part(number: u32) -> QueryChange {
 }
 
 #[test]
+fn g18_two_coordinators_never_share_the_prefix_of_their_process_ids() {
+    on_each_backend(|location| {
+        let old = start(location, "old", "1").unwrap();
+        let restarts = |db: &crate::Transaction| db.advance("coordinators", DISTINCT_IDS - 1);
+        old.database().write(Durability::Now, restarts).unwrap();
+        let new = start(location, "new", "1").unwrap();
+        assert_ne!(old.member().0 % DISTINCT_IDS, new.member().0 % DISTINCT_IDS);
+    });
+}
+
+#[test]
 fn an_owner_that_has_been_taken_over_can_write_nothing() {
     on_each_backend(|location| {
         let [old, new] = ["old", "new"].map(|name| start(location, name, "1").unwrap());

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use chrono::{DateTime, Utc};
 use parking_lot::Mutex;
-use pivotwell_catalog::Users;
+use pivotwell_catalog::{DISTINCT_IDS, Users};
 use pivotwell_protocol::{Error, Identity, Owner, QueryId, Result, SqlState};
 use serde::{Deserialize, Serialize};
 use tokio_util::sync::CancellationToken;
@@ -18,7 +18,7 @@ use super::Engine;
 use super::interrupt::{Interrupt, WeakInterrupt};
 
 /// The low bits of a process id count a coordinator's sessions. The others say whose they are.
-pub const SESSION_BITS: u32 = 20;
+pub const SESSION_BITS: u32 = 31 - DISTINCT_IDS.ilog2();
 /// As in PostgreSQL.
 const QUERY_BYTES: usize = 1023;
 const NAME_BYTES: usize = 63;
@@ -90,7 +90,7 @@ struct State {
 }
 
 pub fn pid_prefix(coordinator: u64) -> i32 {
-    (coordinator % (1 << (31 - SESSION_BITS))) as i32
+    (coordinator % DISTINCT_IDS) as i32
 }
 
 impl Signal {
