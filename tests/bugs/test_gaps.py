@@ -28,7 +28,6 @@ from harness import iceberg, namespaces, paths, s3
 from harness.cluster import Cluster, wait_until
 from harness.flight import query
 from harness.postgres import Postgres
-from tests.bugs import known_issue
 from tests.checker import network
 
 SMALL = {"workers": 2, "slots": 1, "memory": "512MiB", "disk": "200MB"}
@@ -519,7 +518,6 @@ def test_g10_a_cancel_request_reaches_an_owner_whose_address_leads_elsewhere(tmp
         assert "user request" in str(waiting.exception())
 
 
-@known_issue("a query reads a table that its user was never granted", strict=False)
 def test_g11_a_query_reads_no_table_that_was_never_granted(store, connect, root, name, grows=True):
     put(store, f"{name}/a.parquet", id=[1])
     external(root, name)
@@ -532,6 +530,23 @@ def test_g11_a_query_reads_no_table_that_was_never_granted(store, connect, root,
         root.execute(f"DROP TABLE {notes}")
         root.execute(f"CREATE TABLE {notes} AS SELECT 'secret' AS note")
     assert rows.exception() or ("secret",) not in rows.result()
+
+
+def test_g11_a_view_is_not_older_than_its_rows(store, connect, root, name):
+    put(store, f"{name}/a.parquet", id=[1])
+    external(root, name)
+    notes, view = f"notes_{name}", f"view_{name}"
+    root.execute(f"CREATE TABLE {notes} AS SELECT 'public' AS note")
+    root.execute(f"CREATE VIEW {view} AS SELECT note FROM {notes}")
+    root.execute(f"GRANT SELECT ON {name}, {view} TO ada")
+    put(store, f"{name}/b.parquet", id=[2], more=[1])
+    sql = f"SELECT note FROM {name}, {view}"
+    with connect("ada") as ada, held_in_listing(store, ada, sql) as rows:
+        root.execute(
+            f"CREATE OR REPLACE VIEW {view} AS SELECT * FROM {notes} WHERE note = 'public'"
+        )
+        root.execute(f"INSERT INTO {notes} VALUES ('secret')")
+    assert rows.result() == [("public",)] * 2
 
 
 #: A process of its own, since gRPC's threads would stay in the private network.

@@ -421,7 +421,6 @@ def test_x13_by_default_sql_does_not_reach_the_clusters_own_files(tmp_path, monk
             assert values(root, "SELECT sum(id) FROM staff") == {45}
 
 
-@known_issue("a demoted administrator can still describe every table")
 def test_x14_a_demoted_administrator_cannot_describe_tables(cluster, root):
     root.execute("CREATE USER eve SUPERUSER PASSWORD 'eve'")
     with cluster.connect(user="eve", password="eve") as eve:

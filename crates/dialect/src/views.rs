@@ -37,6 +37,7 @@ pub enum Definition {
     Stored(StoredView),
 }
 
+#[derive(PartialEq)]
 pub struct StoredView {
     pub query: String,
     pub columns: SchemaRef,
@@ -52,9 +53,10 @@ pub trait Relations {
 }
 
 /// The views that a query reads, at any depth. Each comes after those that it reads.
-#[derive(Default)]
+#[derive(Default, PartialEq)]
 pub struct UsedViews(Vec<Use>);
 
+#[derive(PartialEq)]
 struct Use {
     name: String,
     /// Its name among the [`STAND_INS`].

@@ -16,7 +16,7 @@ use futures::{FutureExt, TryStreamExt};
 use pivotwell_catalog::Reads;
 use pivotwell_catalog::encoding::{SentBatch, SentSchema};
 use pivotwell_dialect::barrier::{conceal, conceal_for, outline};
-use pivotwell_dialect::{self as dialect, SealedViews, to_error};
+use pivotwell_dialect::{self as dialect, SealedViews, UsedViews, to_error};
 use pivotwell_protocol::{Error, Result, SqlState};
 use pivotwell_sql::compile::run_locally;
 use pivotwell_sql::lower::{Lowered, lower};
@@ -39,6 +39,13 @@ pub struct Request {
     pub viewer: Viewer,
     /// What was pinned last: a query, and those of its views.
     pub pinned: Vec<Parsed>,
+}
+
+/// A query that its user may run, with stand-ins for its views.
+struct Resolved {
+    query: Box<ast::Query>,
+    views: UsedViews,
+    named: pg_catalog::Named,
 }
 
 /// A query with its tables pinned.
@@ -161,36 +168,21 @@ impl Request {
     }
 
     /// Also finds the types of the parameters that have none.
-    async fn pin_query(&mut self, mut query: Box<ast::Query>) -> Result<Pinned> {
-        let tables = &self.host.tables;
-        access::check_reads(tables, &self.viewer.identity, &query, &self.parameters)?;
-        if !self.viewer.variables.finds_public() {
-            access::check_qualified(&query)?;
-        }
-        if let Some(promised) = &self.viewer.promised_views {
-            transaction::check_views(&query, promised, &*tables.views()?)?;
-        }
-        let mut views = views::used_by(
-            &mut query,
-            &*tables.views()?,
-            &*tables.users()?,
-            &self.viewer.identity,
-        )?;
-        let mut named = pg_catalog::Named::default();
-        pg_catalog::rewrite(&mut query, &mut named);
-        let (mut open, mut hidden) = (vec![as_statement(query.clone())], Vec::new());
-        for (view, is_hidden) in views.queries() {
-            pg_catalog::rewrite(view, &mut named);
-            if is_hidden { &mut hidden } else { &mut open }.push(as_statement(view.clone()));
-        }
-        let shown = open.len();
-        self.pinned = open.into_iter().chain(hidden).collect();
-        // An error is shown only if the tables that are not hidden have it by themselves.
-        let state =
-            tables.state_for(&self.pinned).map_err(|error| match self.pinned.split_at(shown) {
-                (_, []) => error,
-                (open, _) => tables.state_for(open).err().unwrap_or_else(|| conceal(error, None)),
-            })?;
+    async fn pin_query(&mut self, written: Box<ast::Query>) -> Result<Pinned> {
+        let mut resolved = self.resolve(written.clone())?;
+        // Rights, views and tables must be of one moment. Grants go by name, and pinning takes time.
+        let state = loop {
+            let state = self.pin_tables(&mut resolved)?;
+            if self.viewer.identity.admin && resolved.views.queries().next().is_none() {
+                break state;
+            }
+            let Some(tables_are_current) = self.host.tables.look_again()? else { break state };
+            let before = std::mem::replace(&mut resolved, self.resolve(written.clone())?);
+            if tables_are_current && before.views == resolved.views {
+                break state;
+            }
+        };
+        let Resolved { query, views, named } = resolved;
         let mut state = access::confine(state, &self.viewer.identity)?;
         pg_catalog::provide(&mut state, named, &self.host, &self.viewer).await?;
         let views = views.seal(&state).await?;
@@ -199,6 +191,39 @@ impl Request {
             parameters::infer(query.clone(), &mut self.parameters, plan).await?;
         }
         Ok(Pinned { query, views, state })
+    }
+
+    /// By the rights and the views that the coordinator has sent last.
+    fn resolve(&mut self, mut query: Box<ast::Query>) -> Result<Resolved> {
+        let (tables, users) = (&self.host.tables, self.host.tables.users()?);
+        self.viewer.identity = users.current(&self.viewer.identity)?;
+        access::check_reads(tables, &self.viewer.identity, &query, &self.parameters)?;
+        if !self.viewer.variables.finds_public() {
+            access::check_qualified(&query)?;
+        }
+        if let Some(promised) = &self.viewer.promised_views {
+            transaction::check_views(&query, promised, &*tables.views()?)?;
+        }
+        let mut views =
+            views::used_by(&mut query, &*tables.views()?, &users, &self.viewer.identity)?;
+        let mut named = pg_catalog::Named::default();
+        pg_catalog::rewrite(&mut query, &mut named);
+        views.queries().for_each(|(view, _)| pg_catalog::rewrite(view, &mut named));
+        Ok(Resolved { query, views, named })
+    }
+
+    fn pin_tables(&mut self, Resolved { query, views, .. }: &mut Resolved) -> Result<SessionState> {
+        let (mut open, mut hidden) = (vec![as_statement(query.clone())], Vec::new());
+        for (view, is_hidden) in views.queries() {
+            if is_hidden { &mut hidden } else { &mut open }.push(as_statement(view.clone()));
+        }
+        let (tables, shown) = (&self.host.tables, open.len());
+        self.pinned = open.into_iter().chain(hidden).collect();
+        // An error is shown only if the tables that are not hidden have it by themselves.
+        tables.state_for(&self.pinned).map_err(|error| match self.pinned.split_at(shown) {
+            (_, []) => error,
+            (open, _) => tables.state_for(open).err().unwrap_or_else(|| conceal(error, None)),
+        })
     }
 
     async fn plan(&self, pinned: Pinned) -> Result<Planned> {

@@ -51,6 +51,8 @@ pub type Link<Out, In> = Arc<dyn Fn(Out) -> Result<In> + Send + Sync>;
 #[derive(Serialize, Deserialize)]
 pub enum Question {
     Pin(Vec<String>),
+    /// What has changed since, and whether the tables that were pinned last still have their names.
+    Changes,
     /// For each pinned table, the filters of each of its scans.
     Select(Vec<(usize, Vec<Vec<Filter>>)>),
     Grow(Vec<String>),
@@ -140,11 +142,24 @@ impl RemoteTables {
     }
 
     /// Begins a statement.
-    pub fn catch_up(&self, Changes { views, users, forget_tables }: Changes) {
+    pub fn catch_up(&self, changes: Changes) {
+        self.apply(changes);
+        self.0.times_grown.store(0, Relaxed);
+    }
+
+    /// Takes up the views and the users as they are now. `None` if they have not changed. Otherwise it
+    /// says whether the tables that were pinned last still have their names.
+    pub fn look_again(&self) -> Result<Option<bool>> {
+        let (changes, are_current): (Changes, bool) = self.ask(Question::Changes)?;
+        let has_changed = changes.views.is_some() || changes.users.is_some();
+        self.apply(changes);
+        Ok(has_changed.then_some(are_current))
+    }
+
+    fn apply(&self, Changes { views, users, forget_tables }: Changes) {
         views.map(|views| self.0.views.lock().replace(views));
         users.map(|users| self.0.users.lock().replace(users));
         self.0.tables.lock().retain(|_, _| !forget_tables);
-        self.0.times_grown.store(0, Relaxed);
     }
 
     pub fn views(&self) -> Result<Arc<Views>> {

@@ -42,6 +42,8 @@ pub struct TableServer {
     reader: Arc<Identity>,
     grown_before: u64,
     pinned: Vec<PinnedTable>,
+    /// Where those begin that were pinned last.
+    pinned_last: usize,
     lists: Vec<Arc<Vec<ListedFile>>>,
     written: Option<Arc<Table>>,
 }
@@ -50,7 +52,15 @@ impl TableServer {
     /// The system tables show what `reader` may see.
     pub fn new(tables: Tables, reader: Identity) -> Self {
         let (grown_before, (pinned, lists, written)) = (tables.times_grown(), Default::default());
-        Self { tables, reader: Arc::new(reader), grown_before, pinned, lists, written }
+        Self {
+            tables,
+            reader: Arc::new(reader),
+            grown_before,
+            pinned,
+            pinned_last: 0,
+            lists,
+            written,
+        }
     }
 
     /// It waits for the catalog.
@@ -74,6 +84,12 @@ impl TableServer {
         let (tables, catalog) = (self.tables.clone(), self.tables.catalog().clone());
         let encoded = match question {
             Question::Pin(names) => encode(self.pin(&names, sent).await),
+            Question::Changes => encode(self.changes(sent).map(|changes| {
+                let is_current = |it: &PinnedTable| {
+                    catalog.table(it.name()).is_some_and(|now| now.id == it.table().id)
+                };
+                (changes, self.pinned[self.pinned_last..].iter().all(is_current))
+            })),
             Question::Select(scans) => encode(self.select(scans, link).await),
             Question::Grow(names) => {
                 let named = names.iter().filter_map(|name| catalog.table(name)).collect_vec();
@@ -126,6 +142,7 @@ impl TableServer {
 
     /// Names that are no tables are passed over.
     async fn pin(&mut self, names: &[String], sent: &mut Sent) -> Result<Vec<Pin>> {
+        self.pinned_last = self.pinned.len();
         let pins = self.tables.pin_named(names).await?.into_iter().map(|pinned| {
             let name = pinned.name().to_owned();
             let pin = Pin {
