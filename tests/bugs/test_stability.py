@@ -476,7 +476,6 @@ def test_c18_a_cancel_does_not_break_a_function_for_others(tmp_path):
                 break
 
 
-@known_issue("unread cursors take all 256 sandboxes", strict=False)
 @pytest.mark.alone
 def test_c19_unread_cursors_leave_a_sandbox_for_others(tmp_path):
     """Each of eleven users stays within their own limits. No table is read."""

@@ -39,6 +39,8 @@ pub use self::process::{Death, SANDBOX_COMMAND};
 
 const MOST_PROCESSES: usize = 256;
 const MOST_PROCESSES_A_USER: usize = 32;
+/// Of the processes, so many are kept for users who have no other.
+const KEPT_FOR_NEWCOMERS: usize = 32;
 
 pub struct Sandboxes {
     /// Of one statement.
@@ -47,6 +49,7 @@ pub struct Sandboxes {
     idle: Mutex<Vec<(Process, Instant)>>,
     busy: Mutex<Vec<Arc<Occupant>>>,
     turns: Arc<Semaphore>,
+    first_turns: Arc<Semaphore>,
     turns_by_user: Mutex<HashMap<String, Weak<Semaphore>>>,
 }
 
@@ -87,8 +90,9 @@ impl Sandboxes {
     /// The program must have the subcommand [`SANDBOX_COMMAND`].
     pub fn start(memory: Bytes) -> Result<Arc<Self>> {
         let (idle, busy, turns_by_user) = Default::default();
-        let turns = Arc::new(Semaphore::new(MOST_PROCESSES));
-        let sandboxes = Arc::new(Self { memory, idle, busy, turns, turns_by_user });
+        let [turns, first_turns] = [MOST_PROCESSES - KEPT_FOR_NEWCOMERS, KEPT_FOR_NEWCOMERS]
+            .map(|it| Arc::new(Semaphore::new(it)));
+        let sandboxes = Arc::new(Self { memory, idle, busy, turns, first_turns, turns_by_user });
         sandboxes.idle.lock().push((Process::start(memory)?, Instant::now()));
         watchdog::start(Arc::downgrade(&sandboxes)).map(|()| sandboxes)
     }
@@ -96,8 +100,13 @@ impl Sandboxes {
     /// Waits behind the user's own statements, and only then behind everybody's.
     pub async fn turn(&self, user: &str) -> Result<Turn> {
         let own = self.turns_of(user).acquire_owned().await.map_err(Error::internal)?;
-        let shared = self.turns.clone().acquire_owned().await.map_err(Error::internal)?;
-        Ok(Turn { _permits: [own, shared] })
+        let is_first = own.semaphore().available_permits() == MOST_PROCESSES_A_USER - 1;
+        let shared = tokio::select! {
+            biased;
+            shared = self.turns.clone().acquire_owned() => shared,
+            kept = self.first_turns.clone().acquire_owned(), if is_first => kept,
+        };
+        Ok(Turn { _permits: [own, shared.map_err(Error::internal)?] })
     }
 
     fn turns_of(&self, user: &str) -> Arc<Semaphore> {

@@ -1,6 +1,7 @@
 //! Looks at the sandboxes from outside, for the bounds that no one of them can keep by itself. A
 //! statement that ends within a round is never looked at.
 
+use std::cmp::Reverse;
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
@@ -10,7 +11,7 @@ use nix::unistd::Pid;
 use pivotwell_protocol::{Bytes, Error, Result, SqlState};
 
 use super::process::{Process, out_of_memory, too_complex};
-use super::{MOST_PROCESSES_A_USER, Occupant, Sandboxes};
+use super::{MOST_PROCESSES, MOST_PROCESSES_A_USER, Occupant, Sandboxes};
 
 const ROUND: Duration = Duration::from_millis(20);
 /// These two are of processor time, so that a busy machine or a slow listing costs nothing.
@@ -21,6 +22,8 @@ const HEAVY_NICENESS: i32 = 10;
 const FULL_STATEMENTS: u64 = 2;
 /// A user's long queries leave some of that user's turns free, for the statement that ends them.
 const MOST_LONG_QUERIES: usize = MOST_PROCESSES_A_USER * 3 / 4;
+/// So do those of all users.
+const MOST_LONG_QUERIES_IN_ALL: usize = MOST_PROCESSES * 3 / 4;
 const LONG_AFTER: Duration = Duration::from_secs(5);
 /// A process with more than this is not used again. Less does not count toward the sum.
 const SMALL: Bytes = Bytes::mib(64);
@@ -90,14 +93,22 @@ fn share_memory(seen: &[(&Arc<Occupant>, Usage)], limit: Bytes) {
     }
 }
 
+/// Ends the newest of whoever has the most.
 fn limit_long_queries(seen: &[(&Arc<Occupant>, Usage)]) {
     let long = seen.iter().filter(|(it, usage)| it.executes() && usage.age > LONG_AFTER);
-    for queries in long.into_group_map_by(|(it, _)| &it.user).into_values() {
-        let oldest_first = queries.into_iter().sorted_by_key(|(_, usage)| usage.age).rev();
-        for (occupant, _) in oldest_first.skip(MOST_LONG_QUERIES) {
+    let by_user = long.into_group_map_by(|(it, _)| &it.user).into_values();
+    let ranked = by_user.flat_map(|queries| {
+        queries.into_iter().sorted_by_key(|(_, usage)| usage.age).rev().enumerate()
+    });
+    let ranked = ranked.sorted_by_key(|(own_before, (_, usage))| (*own_before, Reverse(usage.age)));
+    for (before, (own_before, (occupant, _))) in ranked.enumerate() {
+        if own_before >= MOST_LONG_QUERIES || before >= MOST_LONG_QUERIES_IN_ALL {
             occupant.end(|| {
                 let message = "too many long queries without tables";
-                let detail = format!("A user may have {MOST_LONG_QUERIES}, running or unread.");
+                let detail = format!(
+                    "A user may have {MOST_LONG_QUERIES}, running or unread, and all users \
+                     {MOST_LONG_QUERIES_IN_ALL}."
+                );
                 Error::new(SqlState::CONFIGURATION_LIMIT_EXCEEDED, message).with_detail(detail)
             });
         }
