@@ -441,7 +441,6 @@ def test_c16_a_listing_ends_with_its_statement(tmp_path):
         assert cluster.coordinator.processor_seconds - before < 2
 
 
-@known_issue("one user's constants have another user's query refused", strict=False)
 def test_c17_one_users_constants_do_not_refuse_anothers_query(tmp_path):
     listed = ", ".join(str(7 * at) for at in range(12_000))
     lookup = f"SELECT count(*) FROM small WHERE v IN ({listed})"

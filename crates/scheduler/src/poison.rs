@@ -5,7 +5,7 @@
 //! While it has a suspect, a query starts no other attempt of that stage and no speculative one. A
 //! worker that merely vanishes names nobody, so a kill from outside counts against no query.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use pivotwell_protocol::{
     AttemptId, Bytes, Error, Failure, Finished, QueryId, SqlState, StageId, WorkerId,
@@ -18,27 +18,58 @@ use crate::workers::{Liveness, Workers};
 const LARGE_PROGRAM_BYTES: usize = 64 << 10;
 const PROGRAMS_DIVISOR: u64 = 24;
 
+/// An open query, with the size of its program.
+pub struct Program<'a> {
+    pub query: QueryId,
+    pub user: &'a str,
+    pub bytes: usize,
+}
+
 /// Refuses a query whose program could kill workers before any attempt of it had begun. A worker
 /// receives a program outside any sandbox, and holds it for as long as the query runs.
-pub fn check_program(
-    bytes: usize,
-    others: impl Iterator<Item = usize>,
+///
+/// Users who have more than its user would give way. Returns their queries that must fail for it.
+pub fn check_program<'a>(
+    new: &Program,
+    others: impl Iterator<Item = Program<'a>>,
     workers: &Workers,
-) -> Result<(), Error> {
-    let Some(capacity) = (bytes > LARGE_PROGRAM_BYTES).then(|| workers.capacity(0)).flatten()
+) -> Result<Vec<(QueryId, Error)>, Error> {
+    let Some(capacity) = (new.bytes > LARGE_PROGRAM_BYTES).then(|| workers.capacity(0)).flatten()
     else {
-        return Ok(());
+        return Ok(Vec::new());
     };
-    let taken: usize = others.filter(|&other| other > LARGE_PROGRAM_BYTES).sum();
     let limit = Bytes(capacity.worker_memory.0 / PROGRAMS_DIVISOR);
-    let (size, taken) = (Bytes(bytes as u64), Bytes(taken as u64));
-    if size + taken <= limit {
-        return Ok(());
+    let mut others: Vec<_> = others.filter(|other| other.bytes > LARGE_PROGRAM_BYTES).collect();
+    let mut by_user = BTreeMap::<&str, usize>::new();
+    others.iter().for_each(|other| *by_user.entry(other.user).or_default() += other.bytes);
+    let (taken, own) = (by_user.values().sum::<usize>(), by_user.remove(new.user).unwrap_or(0));
+    let too_large = |bytes: usize, why: String| {
+        let size = Bytes(bytes as u64);
+        let message = format!("the query's expressions and constants, of {size}, are too large");
+        Error::new(SqlState::OUT_OF_MEMORY, message)
+            .with_detail(format!("A worker has {limit} for those, and {why}."))
+            .with_hint("Put large values in a table, or raise --worker-memory.")
+    };
+    let (mut needed, mut giving_way) = (taken + new.bytes, Vec::new());
+    while needed as u64 > limit.0 {
+        let richest = by_user.iter_mut().max_by_key(|(_, bytes)| **bytes);
+        let largest =
+            richest.filter(|(_, bytes)| **bytes > own + new.bytes).and_then(|(user, held)| {
+                let own = others.iter().enumerate().filter(|(_, it)| it.user == *user);
+                Some((own.max_by_key(|(_, it)| it.bytes)?.0, held))
+            });
+        let Some((at, held)) = largest else {
+            return Err(too_large(
+                new.bytes,
+                format!("other queries have {}", Bytes(taken as u64)),
+            ));
+        };
+        let Program { query, bytes, .. } = others.swap_remove(at);
+        (*held, needed) = (*held - bytes, needed - bytes);
+        giving_way
+            .push((query, too_large(bytes, "its user had the most when they ran out".into())));
     }
-    let message = format!("the query's expressions and constants, of {size}, are too large");
-    Err(Error::new(SqlState::OUT_OF_MEMORY, message)
-        .with_detail(format!("A worker has {limit} for those, and other queries have {taken}."))
-        .with_hint("Put large values in a table, or raise --worker-memory."))
+    Ok(giving_way)
 }
 
 #[derive(Debug, Default)]

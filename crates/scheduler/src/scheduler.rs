@@ -182,15 +182,24 @@ impl Scheduler {
 
     fn submit(&mut self, run: Run, user: Arc<str>, actions: &mut Vec<Action>) {
         let query = run.id;
-        let others = self.running.values().map(|other| other.program.len());
-        let fits = poison::check_program(run.program.len(), others, &self.workers);
+        let others = self.running.values().map(|other| poison::Program {
+            query: other.id,
+            user: &other.payer.user,
+            bytes: other.program.len(),
+        });
+        let program = poison::Program { query, user: &user, bytes: run.program.len() };
+        let fits = poison::check_program(&program, others, &self.workers);
         let scratch_percent = self.admission.limits_of(&user).scratch_percent;
         let payer = Payer { user: user.to_string(), scratch_percent };
         self.running.insert(query, Run { trial: Some(self.limits.trial), payer, ..run });
         self.shares.open(query, user.clone());
         self.admission.enqueue(query, user);
-        if let Err(refusal) = fits {
-            return self.with_run(query, actions, |run, _| run.fail(refusal));
+        let giving_way = match fits {
+            Ok(giving_way) => giving_way,
+            Err(refusal) => return self.with_run(query, actions, |run, _| run.fail(refusal)),
+        };
+        for (other, error) in giving_way {
+            self.with_run(other, actions, |run, _| run.fail(error));
         }
         self.admit(actions);
         if let Some(excess) = self.admission.excess(&self.limits) {
