@@ -11,6 +11,7 @@ from tests.bugs.test_promises import GATED_ROWS, ROWS, stage
 from tests.bugs.test_storage import (
     catalog_command,
     holders,
+    remove_catalog,
     restore_and_accept,
     run,
     small_cluster,
@@ -91,3 +92,35 @@ def test_a_failed_disk_is_shown_and_given_nothing_until_it_is_back(tmp_path):
         folder.unlink()
         wait_until(lambda: disks.worker_states(cluster)[worker.name] == "active", "its return")
         assert run(cluster, "SELECT n FROM t ORDER BY n") == [(1,), (2,)]
+
+
+def test_accepting_an_older_backup_names_the_tables_that_are_gone(tmp_path):
+    with small_cluster(tmp_path) as cluster:
+        run(cluster, "CREATE TABLE stays AS SELECT 1 AS n; CREATE TABLE goes AS SELECT 1 AS n")
+        assert catalog_command(cluster, "backup", "--to", tmp_path / "monday.db")
+        run(cluster, "DROP TABLE goes")
+        for _ in range(2):
+            assert catalog_command(cluster, "backup", "--to", tmp_path / "later.db")
+        wait_until(lambda: len(disks.copy_counts(cluster.workers)) == 1, "its file to go")
+        cluster.stop()
+        remove_catalog(cluster)
+        assert catalog_command(cluster, "restore", "--from", tmp_path / "monday.db")
+        cluster.start()
+        assert run(cluster, "ALTER SYSTEM ACCEPT CATALOG") == [("goes", "1")]
+
+
+def test_s26_copies_that_are_damaged_in_different_blocks_are_joined(tmp_path):
+    with small_cluster(tmp_path) as cluster:
+        run(cluster, "CREATE TABLE t AS SELECT md5(value::text) AS x FROM generate_series(1, 5000)")
+        expected = run(cluster, "SELECT count(DISTINCT x), max(x) FROM t")
+        cluster.stop()
+        copies = [disks.copies_on(worker)[0] for worker in cluster.workers]
+        good = copies[0].read_bytes()
+        for copy, places in zip(copies, [(100, 30_000), (20_000,)], strict=True):
+            damaged = bytearray(good)
+            for place in places:
+                damaged[place] ^= 1
+            copy.write_bytes(damaged)
+        cluster.start()
+        wait_until(lambda: all(it.read_bytes() == good for it in copies), "both to be mended")
+        assert run(cluster, "SELECT count(DISTINCT x), max(x) FROM t") == expected

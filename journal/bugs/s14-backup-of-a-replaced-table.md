@@ -7,6 +7,8 @@
 **Fix.** The table `backups` has the revisions of the last two. One purge serves merged files and dropped tables, and
 spares what either backup names.
 
+`ACCEPT CATALOG` answers with the tables that an older backup cannot bring back.
+
 **Tests.** `test_s14_…`, `a_dropped_table_is_kept_for_two_backups` on both databases, and
 `test_a_dropped_table_is_kept_for_two_backups_and_counted_meanwhile`.
 

@@ -21,6 +21,7 @@ from harness import disks, flight, namespaces, s3
 from harness.cluster import Cluster, Node, wait_until
 from harness.folder_store import FolderStore
 from harness.postgres import Postgres
+from harness.preload import preloading
 from harness.shell import Shell
 from tests.bugs import known_issue
 from tests.checker import network
@@ -354,3 +355,39 @@ def test_p12_a_broken_connection_to_the_database_fails_no_select(tmp_path):
             for node in [it.witness, it.owner] * 2:
                 time.sleep(1.2)
                 assert it.run("SELECT count(*) FROM gated", node) == [(GATED_ROWS,)]
+
+
+#: No sync returns while the file `HOLD_SYNCS` exists.
+HOLD_SYNCS = r"""
+#include <stdlib.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+int fsync(int fd) {
+    while (access(getenv("HOLD_SYNCS"), F_OK) == 0) usleep(10000);
+    return syscall(SYS_fsync, fd);
+}
+
+int fdatasync(int fd) { return fsync(fd); }
+"""
+
+
+def test_p14_no_work_is_done_under_a_pivot_that_is_not_on_disk(tmp_path):
+    source, hold = tmp_path / "syncs.c", tmp_path / "hold"
+    source.write_text(HOLD_SYNCS)
+    options = {"environment": preloading(source, tmp_path) | {"HOLD_SYNCS": str(hold)}}
+    with (
+        Cluster(tmp_path / "cluster", workers=2, slots=1, catalog="sqlite", **options) as cluster,
+        concurrent.futures.ThreadPoolExecutor() as pool,
+    ):
+        it = Stage(cluster, None, None)
+        it.run("CREATE TABLE t AS SELECT value AS n FROM generate_series(1, 300000)")
+        it.run("ALTER TABLE t SET (row_count = 1)")
+        join = "SET pivotwell.pivot_chaos = 1; SELECT count(*) FROM t a JOIN t b USING (n)"
+        hold.touch()
+        try:
+            running = pool.submit(it.run, join)
+            assert not concurrent.futures.wait([running], timeout=3).done
+        finally:
+            hold.unlink()
+        assert running.result() == [(300_000,)]

@@ -226,9 +226,10 @@ impl Database {
     /// so nothing is locked while this process waits for a core. Returns how many rows each run changed.
     pub(crate) fn write_at_once(
         &self,
+        durability: Durability,
         statements: impl Fn() -> Vec<Runs>,
     ) -> Result<Vec<Vec<u64>>> {
-        self.write_rows(Durability::Soon, |db| db.connection.borrow_mut().conclude(&statements()))
+        self.write_rows(durability, |db| db.connection.borrow_mut().conclude(&statements()))
     }
 
     /// Looks at all counters, so that caches see what other coordinators have changed.

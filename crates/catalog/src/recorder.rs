@@ -15,7 +15,7 @@ use parking_lot::Mutex;
 use pivotwell_protocol::{Adaptation, Error, Owner, Result, Save, SqlState, Tenure, Totals};
 
 use crate::database::Runs;
-use crate::{Database, QueryState, Transaction, Value, values};
+use crate::{Database, Durability, QueryState, Transaction, Value, values};
 
 const LARGEST_BATCH: usize = 512;
 const TIME_BETWEEN_TRIES: Duration = Duration::from_millis(100);
@@ -141,8 +141,13 @@ impl Writer {
             let denials = (DENY.to_owned(), self.denials.lock().iter().map(denial).collect());
             statements(batch).into_iter().chain([denials]).collect()
         };
+        // No work is done under a plan version that a loss of power could take out of the log.
+        let is_pivot =
+            |it: &Pending| matches!(&it.change, QueryChange::Save(save) if !save.pivots.is_empty());
+        let durability =
+            if batch.iter().any(is_pivot) { Durability::Now } else { Durability::Soon };
         loop {
-            match self.database.write_at_once(statements) {
+            match self.database.write_at_once(durability, statements) {
                 Err(error) if error.is_catalog_away() => std::thread::sleep(TIME_BETWEEN_TRIES),
                 outcome => return outcome.map(|changed| fenced(batch, &changed)),
             }

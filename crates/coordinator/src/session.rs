@@ -65,6 +65,7 @@ use statement::Command;
 pub use statement::Statement;
 use transaction::Transaction;
 pub use transaction::{Remains, lost_transaction};
+use upkeep::{INCOMPLETE_TABLES, Upkeep};
 use variables::Variables;
 pub use variables::is_variable;
 use writes::Unrecorded;
@@ -245,6 +246,7 @@ impl Session {
         };
         let columns = match &statement.command {
             Command::Explain { .. } => Some(text_schema([PLAN_COLUMN])),
+            Command::Upkeep(Upkeep::AcceptCatalog) => Some(text_schema(INCOMPLETE_TABLES)),
             Command::Show(name) => Some(self.show(name.as_deref())?.schema().clone()),
             Command::Execute { name, arguments } => {
                 let (query, parameters) = self.prepared_query(name, arguments)?;
@@ -335,7 +337,12 @@ impl Session {
             Command::Cancel(query) => self.cancel(query).await?,
             Command::Load(load) => &self.load(statement, *load).await?,
             Command::Export(export) => &self.export(statement, *export).await?,
-            Command::Upkeep(upkeep) => self.upkeep(upkeep).await?,
+            Command::Upkeep(Upkeep::Retire { worker, retiring }) => {
+                self.retire(worker, retiring).await?
+            }
+            Command::Upkeep(Upkeep::AcceptCatalog) => {
+                return self.accept_catalog().await.map(Outcome::Rows);
+            }
             Command::Define => self.define(statement).await?,
             Command::Analyze => self.analyze(statement).await?,
             Command::Set { name, value, local } => self.set_by_statement(&name, value, local)?,

@@ -64,6 +64,8 @@ struct Shared {
     reporting: Mutex<()>,
     has_lease: AtomicBool,
     underway: Mutex<BTreeSet<Transfer>>,
+    /// When each was last begun.
+    salvaged: Mutex<BTreeMap<Transfer, Instant>>,
     round_wanted: Notify,
 }
 
@@ -96,6 +98,7 @@ impl Storage {
             reporting,
             has_lease,
             underway,
+            salvaged: Mutex::default(),
             round_wanted,
         }));
         storage.begin_epoch()?;

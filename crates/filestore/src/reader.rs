@@ -17,8 +17,8 @@ use pivotwell_protocol::{
     Error, Failure, File, FileRequest, Holder, Result, SqlState, Stored, Urgency,
 };
 
+use crate::FileStore;
 use crate::seal::Sealed;
-use crate::{FileStore, read_error};
 
 const BEFORE_ASKING_ANOTHER: Duration = Duration::from_millis(200);
 
@@ -94,7 +94,8 @@ impl FileStore {
         urgency: Urgency,
     ) -> BoxStream<'static, Result<Bytes>> {
         let holders = file.stored.iter().flat_map(|stored| stored.holders.clone());
-        let untried = self.others(holders).into();
+        let own = holders.clone().filter(|holder| holder.disk == self.disk());
+        let untried = self.others(holders).into_iter().chain(own).collect();
         let (store, asked, refusals) = (self.clone(), Vec::new(), Vec::new());
         let fetch = Fetch { store, file, range, urgency, untried, asked, refusals };
         stream::try_unfold(fetch, async |mut fetch| Ok(fetch.next().await?.map(|it| (it, fetch))))
@@ -113,6 +114,9 @@ impl Fetch {
                     // The others would send these bytes again. They are kept for a later failure.
                     let overtaken = std::mem::replace(&mut self.asked, vec![(holder, pieces)]);
                     self.untried.extend(overtaken.into_iter().map(|(holder, _)| holder));
+                    // A copy that was damaged in these may have the next ones.
+                    let is_damaged = |it: &mut (_, Error)| it.1.state == SqlState::DATA_CORRUPTED;
+                    self.untried.extend(self.refusals.extract_if(.., is_damaged).map(|it| it.0));
                     return Ok(Some(bytes));
                 }
                 Some(Err(error)) => error,
@@ -150,18 +154,18 @@ impl Fetch {
             return Err(self.no_copy());
         };
         let (range, urgency) = (self.range.clone(), self.urgency);
-        let request = FileRequest::Read { id, checksum, range, urgency };
-        let pieces = self.store.0.peers.read(&holder, request);
+        let pieces = match holder.disk == self.store.disk() {
+            true => self.store.clone().pieces(id, checksum, range, urgency).boxed(),
+            false => {
+                self.store.0.peers.read(&holder, FileRequest::Read { id, checksum, range, urgency })
+            }
+        };
         self.asked.push((holder, pieces));
         Ok(())
     }
 
     fn no_copy(&self) -> Error {
-        let mut refusals = self.refusals.clone();
-        if let Some(stored) = &self.file.stored {
-            let own = stored.holders.iter().find(|holder| holder.disk == self.store.disk());
-            refusals.extend(own.map(|own| (own.clone(), self.own_trouble(stored))));
-        }
+        let refusals = &self.refusals;
         let gone = [SqlState::UNDEFINED_FILE, SqlState::DATA_CORRUPTED];
         let (state, verdict, hint) = match refusals.iter().all(|it| gone.contains(&it.1.state)) {
             true => (
@@ -182,12 +186,5 @@ impl Fetch {
         };
         let message = format!("no copy of {} {verdict}", self.file.location);
         Error::new(state, message).with_detail(detail).with_hint(hint)
-    }
-
-    fn own_trouble(&self, stored: &Stored) -> Error {
-        let opened = self.store.0.folder.open_copy(stored.id, Some(stored.checksum));
-        let cause =
-            opened.err().unwrap_or_else(|| crate::seal::damaged("a block fails its checksum"));
-        read_error(&cause)
     }
 }

@@ -112,6 +112,10 @@ pub fn pieces(range: Range<u64>) -> impl Iterator<Item = Range<u64>> {
     starts.map(move |start| start..range.end.min(start + PIECE_BYTES))
 }
 
+pub fn first_block(range: Range<u64>) -> Range<u64> {
+    range.start..range.end.min((range.start + 1).next_multiple_of(BLOCK_BYTES))
+}
+
 /// Whether the fault lies in the file, and not in the request or the process.
 pub fn is_damage(error: &io::Error) -> bool {
     // File systems have many words for it, such as EUCLEAN and EBADMSG, so it is the others that

@@ -13,7 +13,7 @@ use pivotwell_transport::flight::FileService;
 use tokio::sync::mpsc;
 
 use crate::folder::Folder;
-use crate::seal::pieces;
+use crate::seal::{first_block, pieces};
 use crate::{FileStore, read_error, write_error};
 
 type Replies = BoxStream<'static, (FileReply, Bytes)>;
@@ -66,7 +66,7 @@ impl FileStore {
         async move { last(store.on_disk(work).await.map_err(write_error)) }.into_stream().boxed()
     }
 
-    fn pieces(
+    pub(crate) fn pieces(
         self,
         id: FileId,
         checksum: u64,
@@ -75,15 +75,21 @@ impl FileStore {
     ) -> impl Stream<Item = Result<Bytes>> {
         let opening = async move {
             let sealed = Arc::new(self.on_disk(move |it| it.open_copy(id, Some(checksum))).await?);
-            Ok(stream::iter(pieces(range)).then(move |piece| {
+            Ok(stream::try_unfold(range, move |rest| {
                 let (store, sealed) = (self.clone(), sealed.clone());
                 async move {
+                    let Some(piece) = pieces(rest.clone()).next() else { return Ok(None) };
                     let read = move |folder: &Folder| {
-                        sealed.read(piece).inspect_err(|cause| folder.suspect(id, cause))
+                        sealed.read(piece.clone()).or_else(|cause| {
+                            folder.suspect(id, &cause);
+                            // Another copy may be damaged in what comes before the bad block.
+                            sealed.read(first_block(piece))
+                        })
                     };
                     let bytes = store.on_disk(read).await?;
                     store.0.throttle.pace(bytes.len(), urgency).await;
-                    Ok(bytes)
+                    let rest = rest.start + bytes.len() as u64..rest.end;
+                    Ok(Some((bytes, rest)))
                 }
             }))
         };

@@ -68,6 +68,8 @@ pub struct Plan {
     /// New holders, for the files at these positions in the survey.
     pub relistings: Vec<(usize, Vec<DiskId>)>,
     pub transfers: Vec<(usize, Transfer)>,
+    /// Files whose only copies are the damaged ones on these disks. Together they may be whole.
+    pub salvages: Vec<(usize, Vec<DiskId>)>,
     pub surplus: Vec<(DiskId, FileId)>,
     /// Copies of files that the survey does not list.
     pub strays: Vec<(DiskId, FileId)>,
@@ -270,6 +272,10 @@ impl<'a> Round<'a> {
             let state = self.survey.disks.get(disk);
             state.is_some_and(|it| matches!(it.presence, Presence::Away) && !it.retiring)
         };
+        if copies.found.len() > 1 && copies.found.iter().all(|it| it.health == Health::Damaged) {
+            let disks = copies.found.iter().map(|found| found.disk).collect();
+            self.plan.salvages.push((copies.position, disks));
+        }
         let mut taken: Vec<_> = self.underway(file.id).map(|transfer| transfer.target).collect();
         let have = self.firm(copies).count() + copies.listed.iter().filter(expected).count();
         for _ in have + taken.len()..file.copies {

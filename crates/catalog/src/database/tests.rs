@@ -33,10 +33,13 @@ fn statements_that_are_sent_at_once_run_in_order_and_commit_all_or_none() {
         };
         let insert = |names| runs("INSERT INTO counters VALUES ($1, 1)", names);
         let double = runs("UPDATE counters SET value = 2 * value WHERE name = $1", &["b", "z"]);
-        let changed =
-            database.write_at_once(|| vec![insert(&["a", "b"]), insert(&[]), double.clone()]);
+        let changed = database.write_at_once(Durability::Soon, || {
+            vec![insert(&["a", "b"]), insert(&[]), double.clone()]
+        });
         assert_eq!(changed.unwrap(), [vec![1, 1], vec![], vec![1, 0]]);
-        database.write_at_once(|| vec![double.clone(), insert(&["c", "a"])]).unwrap_err();
+        database
+            .write_at_once(Durability::Soon, || vec![double.clone(), insert(&["c", "a"])])
+            .unwrap_err();
         database.observe().unwrap();
         assert_eq!(["b", "c"].map(|name| database.observed(name)), [2, 0]);
     });

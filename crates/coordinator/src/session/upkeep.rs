@@ -4,7 +4,7 @@ use datafusion::sql::sqlparser::tokenizer::Token;
 use pivotwell_protocol::{Error, Result, SqlState};
 use serde::{Deserialize, Serialize};
 
-use super::Session;
+use super::{Answer, Session};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(super) enum Upkeep {
@@ -34,14 +34,19 @@ impl Upkeep {
     }
 }
 
+/// Of the answer to `ACCEPT CATALOG`, which has a row for each table that it cannot bring back.
+pub(super) const INCOMPLETE_TABLES: [&str; 2] = ["incomplete_table", "missing_files"];
+
 impl Session {
-    pub(super) async fn upkeep(&self, upkeep: Upkeep) -> Result<&'static str> {
-        let storage = &self.engine.storage;
-        match upkeep {
-            Upkeep::Retire { worker, retiring } => {
-                storage.set_retiring(worker, retiring).await.map(|()| "ALTER WORKER")
-            }
-            Upkeep::AcceptCatalog => storage.accept_catalog().await.map(|()| "ALTER SYSTEM"),
-        }
+    pub(super) async fn retire(&self, worker: String, retiring: bool) -> Result<&'static str> {
+        self.engine.storage.set_retiring(worker, retiring).await.map(|()| "ALTER WORKER")
+    }
+
+    pub(super) async fn accept_catalog(&self) -> Result<Answer> {
+        self.engine.storage.accept_catalog().await?;
+        let incomplete = self.engine.storage.incomplete_tables().await?.into_iter();
+        let (tables, files) = incomplete.map(|(table, files)| (table, files.to_string())).unzip();
+        let columns = INCOMPLETE_TABLES.into_iter().zip([tables, files]);
+        Ok(Answer::of_text("ALTER SYSTEM", columns.collect()))
     }
 }

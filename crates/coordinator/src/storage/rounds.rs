@@ -29,6 +29,8 @@ const IDLE: Pause = Pause { least: Duration::from_secs(1), a_disk_micros: 10_000
 const BUSY: Pause = Pause { least: Duration::from_millis(5), a_disk_micros: 1_000, costs: 3 };
 /// A disk to which a transfer has failed is given no other for this long.
 const SHUNNED: Duration = Duration::from_secs(2);
+/// Copies that are damaged in the same block stay so, and are read again only this seldom.
+const BETWEEN_SALVAGES: Duration = Duration::from_secs(60);
 
 struct Pause {
     least: Duration,
@@ -148,6 +150,7 @@ impl Storage {
         if asked.keeper {
             errands.add_removals(&plan, &epochs);
             errands.transfers = self.routes(&plan, &entries, &manifests);
+            errands.transfers.extend(self.salvages(&plan, &entries, &manifests));
         }
         errands.calls.retain(|_, call| call.is_behind || call.removes());
         if !errands.calls.is_empty() {
@@ -289,6 +292,29 @@ impl Storage {
             let (table, entry) = entries[position];
             let mut file = file_of(&manifests.tables.get(&table)?.name, entry, manifests, &roster);
             file.stored.as_mut()?.holders.sort_by_key(|holder| holder.disk != transfer.source);
+            Some((transfer, roster.members.get(&transfer.target)?.holder.clone(), Arc::new(file)))
+        });
+        routes.collect()
+    }
+
+    /// The first disk of each is to make a good copy of the blocks that any of them can read.
+    fn salvages(
+        &self,
+        plan: &Plan,
+        entries: &[(i64, &Entry)],
+        manifests: &Manifests,
+    ) -> Vec<(Transfer, Arc<Holder>, Arc<File>)> {
+        let (roster, mut tried) = (self.0.roster.borrow(), self.0.salvaged.lock());
+        tried.retain(|_, at| at.elapsed() < BETWEEN_SALVAGES);
+        let routes = plan.salvages.iter().filter_map(|(position, disks)| {
+            let (table, entry) = entries[*position];
+            let transfer = Transfer { file: entry.id, target: disks[0], source: disks[1] };
+            if tried.contains_key(&transfer) || self.0.underway.lock().contains(&transfer) {
+                return None;
+            }
+            tried.insert(transfer, Instant::now());
+            let damaged = Entry { holders: disks.clone(), ..entry.clone() };
+            let file = file_of(&manifests.tables.get(&table)?.name, &damaged, manifests, &roster);
             Some((transfer, roster.members.get(&transfer.target)?.holder.clone(), Arc::new(file)))
         });
         routes.collect()

@@ -1,11 +1,12 @@
 //! The catalog's own upkeep, and what an administrator can ask for.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::time::Duration;
 
+use futures::future::join_all;
 use pivotwell_catalog::is_uncommitted;
 use pivotwell_keeper::Fate;
-use pivotwell_protocol::{Error, Result, SqlState};
+use pivotwell_protocol::{Error, FileReply, FileRequest, Health, Inventory, Result, SqlState};
 
 use super::Storage;
 
@@ -122,5 +123,26 @@ impl Storage {
         })
         .await;
         Ok(())
+    }
+
+    /// The tables that have files which no live worker has a copy of, with the number of those.
+    pub async fn incomplete_tables(&self) -> Result<BTreeMap<String, usize>> {
+        let manifests = self.blocking(|storage| storage.0.catalog.manifests()).await?;
+        let members = self.0.roster.borrow().members.clone();
+        let asking = members.values().filter(|member| member.live).map(|member| {
+            self.0.workers.ask(&member.holder, FileRequest::Inventory { fence: false })
+        });
+        let mut found = HashSet::new();
+        for answer in join_all(asking).await {
+            if let Ok(FileReply::Inventory(Inventory { copies, .. })) = answer {
+                found.extend(copies.iter().filter(|it| it.2 != Health::Damaged).map(|it| it.0));
+            }
+        }
+        let tables = self.0.catalog.tables().into_iter().filter_map(|table| {
+            let files = manifests.tables.get(&table.id)?.files();
+            let missing = files.filter(|entry| !found.contains(&entry.id)).count();
+            (missing > 0).then(|| (table.definition.name.clone(), missing))
+        });
+        Ok(tables.collect())
     }
 }
