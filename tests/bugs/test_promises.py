@@ -23,7 +23,6 @@ from harness.folder_store import FolderStore
 from harness.postgres import Postgres
 from harness.preload import preloading
 from harness.shell import Shell
-from tests.bugs import known_issue
 from tests.checker import network
 
 ROWS, GATED_ROWS = 1000, 200_000
@@ -233,7 +232,6 @@ def test_p5_two_short_cuts_and_an_emptied_worker_fail_no_write(tmp_path):
         assert outcome == [] or lapsed and outcome.startswith(("40001", "55006")), outcome
 
 
-@known_issue("a query fails when its table is replaced as it begins", strict=False)
 def test_p6_a_query_reads_a_table_that_is_replaced_as_it_begins(tmp_path):
     """Its coordinator has just started, and waits for a first worker."""
     with stage(tmp_path, coordinators=2, catalog="postgres") as it:
@@ -391,3 +389,21 @@ def test_p14_no_work_is_done_under_a_pivot_that_is_not_on_disk(tmp_path):
         finally:
             hold.unlink()
         assert running.result() == [(300_000,)]
+
+
+def test_p15_a_write_whose_commit_is_not_answered_happens_once_and_is_confirmed(tmp_path):
+    with contextlib.closing(Postgres()) as database:
+        relay = Relay(database.url)
+        with stage(tmp_path, workers=2, catalog="", flags=["--catalog", relay.url]) as it:
+            assert it.run("CREATE TABLE t AS SELECT 1 AS n") == []
+            # Only a commit sends a new table's or a new view's name by itself.
+            for name, sql in [
+                ("lost_u", "CREATE TABLE lost_u AS SELECT 1 AS n"),
+                ("lost_v", "INSERT INTO t VALUES (2); CREATE VIEW lost_v AS SELECT 1"),
+            ]:
+                relay.doomed = len(name).to_bytes(4, "big") + name.encode()
+                assert (it.run(sql), relay.doomed) == ([], None)
+            everything = " UNION ALL ".join(
+                f"SELECT * FROM {name}" for name in ["t", "lost_u", "lost_v"]
+            )
+            assert sorted(it.run(everything)) == [(1,)] * 3 + [(2,)]

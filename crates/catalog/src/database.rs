@@ -25,9 +25,9 @@ use std::collections::HashMap;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use parking_lot::{Mutex, RwLock};
+use parking_lot::{Mutex, MutexGuard, RwLock};
 use pivotwell_protocol::{Error, Result, SqlState};
 
 pub use scribe::{SCRIBE_COMMAND, serve_as_scribe};
@@ -35,10 +35,14 @@ pub use value::{FromValue, Row, ToValue, Value};
 
 /// How long a caller waits for its turn, for a connection, or for a server to come back.
 const PATIENCE: Duration = Duration::from_secs(5);
+const TIME_BETWEEN_TRIES: Duration = Duration::from_millis(100);
 /// How long closing waits for the calls that are under way.
 const TIME_TO_CLOSE: Duration = Duration::from_millis(500);
 /// The counters that only ever rise, unless the database loses commits.
 const RISING: [&str; 6] = ["tables", "views", "users", "storage", "coordinators", "query_ids"];
+
+/// The counter of writes that are made only to be waited for.
+pub(crate) const SYNCS: &str = "syncs";
 
 /// When a write reaches the disk. Either way it survives this process once it returns.
 #[derive(Clone, Copy, PartialEq)]
@@ -212,6 +216,40 @@ impl Database {
         self.write_with(Access::Serial, durability, change)
     }
 
+    /// Like [`Self::write`]. If the answer to its commit is lost, `has_committed` says what became of
+    /// it, before this process writes anything else. So it is in doubt only if the database stays away.
+    pub(crate) fn write_for_certain<T>(
+        &self,
+        change: impl Fn(&Transaction) -> Result<T>,
+        has_committed: impl Fn(&Transaction, &T) -> Result<bool>,
+    ) -> Result<T> {
+        let turn = self.take_turn()?;
+        let mut made = None;
+        repeated(|| {
+            let outcome = self.transact(Access::Serial, |db| change(db).map(|it| made = Some(it)));
+            let (Err(doubt), Some(value)) = (&outcome, &made) else { return Ok(outcome) };
+            if !is_in_doubt(doubt) {
+                return Ok(outcome);
+            }
+            // It gets the lock only once the other has ended. It writes, so that what it has found
+            // is as durable as any commit.
+            let look =
+                |db: &Transaction| db.advance(SYNCS, 1).and_then(|_| has_committed(db, value));
+            match repeated(|| self.transact(Access::Serial, look)) {
+                Ok(true) => {
+                    // If this fails, the next statement's refresh sees the change.
+                    let _ = self.observe();
+                    Ok(Ok(()))
+                }
+                Ok(false) => Err(doubt.clone()),
+                Err(_) => Ok(outcome),
+            }
+        })??;
+        drop(turn);
+        self.0.backend.sync(Durability::Now)?;
+        made.ok_or_else(|| Error::internal("a write has no value"))
+    }
+
     /// Like [`Self::write`], but beside other writes: only the rows that it changes are locked. It
     /// is for bookkeeping, and must be [safe to repeat](repeated).
     pub fn write_rows<T>(
@@ -276,14 +314,17 @@ impl Database {
         change: impl FnMut(&Transaction) -> Result<T>,
     ) -> Result<T> {
         let value = if access == Access::Serial || self.0.backend.has_one_writer() {
-            let turn = patiently(2 * PATIENCE, |time| self.0.turn.try_lock_for(time));
-            let _turn = turn.ok_or_else(|| self.crowded())?;
+            let _turn = self.take_turn()?;
             self.transact(access, change)?
         } else {
             self.transact(access, change)?
         };
         // With the turn given up, so that other writes do not wait for the disk too.
         self.0.backend.sync(durability).map(|()| value)
+    }
+
+    fn take_turn(&self) -> Result<MutexGuard<'_, ()>> {
+        patiently(2 * PATIENCE, |time| self.0.turn.try_lock_for(time)).ok_or_else(|| self.crowded())
     }
 
     fn crowded(&self) -> Error {
@@ -397,18 +438,23 @@ pub fn patiently<T>(total: Duration, mut wait: impl FnMut(Duration) -> Option<T>
 /// Makes a write that does no harm if it happens twice, again if the answer to its commit is lost.
 /// Its caller is never left in doubt: at worst the database is unavailable.
 pub(crate) fn repeated<T>(mut write: impl FnMut() -> Result<T>) -> Result<T> {
-    const MOST_TRIES: usize = 4;
-    let in_doubt = |error: &Error| error.state == SqlState::TRANSACTION_RESOLUTION_UNKNOWN;
+    let began = Instant::now();
     let mut outcome = write();
-    for _ in 1..MOST_TRIES {
-        if outcome.as_ref().is_err_and(in_doubt) {
-            outcome = write();
-        }
+    let mut pause = Duration::ZERO;
+    while outcome.as_ref().is_err_and(is_in_doubt)
+        && (pause.is_zero() || began.elapsed() < PATIENCE)
+    {
+        std::thread::sleep(std::mem::replace(&mut pause, TIME_BETWEEN_TRIES));
+        outcome = write();
     }
-    outcome.map_err(|error| match in_doubt(&error) {
+    outcome.map_err(|error| match is_in_doubt(&error) {
         true => Error { state: SqlState::CANNOT_CONNECT_NOW, detail: None, ..error },
         false => error,
     })
+}
+
+fn is_in_doubt(error: &Error) -> bool {
+    error.state == SqlState::TRANSACTION_RESOLUTION_UNKNOWN
 }
 
 pub(crate) fn unavailable(place: &str, cause: &str) -> Error {

@@ -13,6 +13,8 @@ use pivotwell_protocol::{Error, Format, Result, SqlState};
 use serde::{Deserialize, Serialize};
 
 use crate::contents::Edit;
+use crate::database::repeated;
+use crate::manifests::{REVISION, mark_dropped};
 use crate::statistics::{decode_schema, encode_schema};
 use crate::{Catalog, Database, Durability, Row, Statistics, Transaction, values};
 
@@ -133,11 +135,7 @@ impl Catalog {
         definition: TableDefinition,
         statistics: Statistics,
     ) -> Result<Arc<Table>> {
-        let taken = self.database().write(Durability::Soon, |db| db.advance(VERSION, 1));
-        let id = taken.map_err(|error| match error.state {
-            SqlState::TRANSACTION_RESOLUTION_UNKNOWN => self.away(),
-            _ => error,
-        })?;
+        let id = repeated(|| self.database().write(Durability::Soon, |db| db.advance(VERSION, 1)))?;
         Ok(Arc::new(Table { id: id as i64, definition, statistics, analyzed_at: None }))
     }
 
@@ -211,6 +209,8 @@ pub(crate) fn save(db: &Transaction, before: &Arc<ByName>, after: &Arc<ByName>) 
     let gone = before.values().filter(is_gone).map(|table| values![table.id]);
     if db.execute_each("DELETE FROM tables WHERE id = $1", gone)? > 0 {
         db.execute("DELETE FROM table_counts WHERE table_id NOT IN (SELECT id FROM tables)", &[])?;
+        // So a query that finds all its tables in the manifests has them as of one moment.
+        mark_dropped(db, db.advance(REVISION, 1)?)?;
     }
     let is_changed =
         |it: &&Arc<Table>| before.get(&it.definition.name).is_none_or(|was| !Arc::ptr_eq(was, it));

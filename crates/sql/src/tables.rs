@@ -152,11 +152,28 @@ impl Tables {
 
     /// Names that are no tables are passed over.
     async fn pin_named(&self, names: &[String]) -> Result<Vec<PinnedTable>> {
-        let named = names.iter().filter_map(|name| self.0.catalog.table(name));
-        let (stored, external): (Vec<_>, Vec<_>) = named.partition(|it| it.definition.is_stored());
-        let mut pinned = try_join_all(external.into_iter().map(|table| self.pin(table))).await?;
-        pinned.extend(self.pin_stored(stored).await?);
-        Ok(pinned)
+        let catalog = &self.0.catalog;
+        loop {
+            let named = names.iter().filter_map(|name| catalog.table(name));
+            let (stored, external): (Vec<_>, Vec<_>) =
+                named.partition(|it| it.definition.is_stored());
+            let mut pinned =
+                try_join_all(external.into_iter().map(|table| self.pin(table))).await?;
+            let error = match self.pin_stored(stored.clone()).await {
+                Ok(stored) => {
+                    pinned.extend(stored);
+                    return Ok(pinned);
+                }
+                Err(error) if error.state == SqlState::SERIALIZATION_FAILURE => error,
+                Err(error) => return Err(error),
+            };
+            // If a table was dropped or replaced since its name was looked up, all are looked up again.
+            catalog.refresh()?;
+            let id = |table: &Table| catalog.table(&table.definition.name).map(|now| now.id);
+            if stored.iter().all(|table| id(table) == Some(table.id)) {
+                return Err(error);
+            }
+        }
     }
 
     pub(crate) fn schema_named(&self, name: &str) -> Option<Arc<dyn SchemaProvider>> {

@@ -19,11 +19,10 @@ use tokio_postgres::{Client, Config, Statement};
 use tokio_postgres_rustls::MakeRustlsConnect;
 
 use super::{
-    Access, Backend, Connection, Durability, PATIENCE, Row, Runs, Value, address, patiently,
-    unavailable,
+    Access, Backend, Connection, Durability, PATIENCE, Row, Runs, TIME_BETWEEN_TRIES, Value,
+    address, patiently, unavailable,
 };
 
-const TIME_BETWEEN_TRIES: Duration = Duration::from_millis(100);
 const TIME_TO_ANSWER: Duration = Duration::from_secs(10);
 /// A connection that has answered within this time is not tried before it is used.
 const FRESH: Duration = Duration::from_millis(500);

@@ -96,7 +96,7 @@ impl Catalog {
         })
     }
 
-    /// Notes which stored tables have been dropped or replaced. No query pins one from then on.
+    /// Notes the stored tables that an earlier version has dropped or replaced. A commit notes its own.
     pub fn note_dropped(&self, epoch: EpochId) -> Result<()> {
         self.database().write(Durability::Now, |db| mark_dropped(db, stamp(db, epoch)?.revision))
     }
@@ -151,7 +151,7 @@ pub(crate) fn save_written(
     db.execute(sql, &values![revision, table]).map(drop)
 }
 
-pub(super) fn mark_dropped(db: &Transaction, revision: u64) -> Result<()> {
+pub(crate) fn mark_dropped(db: &Transaction, revision: u64) -> Result<()> {
     let sql = "UPDATE stored_tables SET dropped = $1, changed = $1
                WHERE dropped IS NULL AND id NOT IN (SELECT id FROM tables)";
     db.execute(sql, &values![revision]).map(drop)

@@ -3,10 +3,11 @@
 use std::time::Duration;
 
 use pivotwell_keeper::{Activity, Epoch, Epochs};
-use pivotwell_protocol::{EpochId, Result, Stamp};
+use pivotwell_protocol::{EpochId, Error, Result, Stamp};
 
 use super::changes::stamp;
 use super::{REVISION, decode, encode};
+use crate::database::{SYNCS, repeated};
 use crate::{Catalog, Durability, Transaction, values};
 
 /// A restored catalog goes on from this far ahead, beyond any revision that a disk remembers.
@@ -40,9 +41,15 @@ impl Catalog {
             let sql = "UPDATE epochs SET committed = $1 WHERE id = $2";
             db.execute(sql, &values![revision, epoch.0 as i64]).map(|_| Stamp { revision, epoch })
         };
-        let (stamp, value) = self.database().write(Durability::Now, |db| {
-            Ok((epoch.map(|epoch| leave_stamp(db, epoch)).transpose()?, change(db)?))
-        })?;
+        let has_committed = |db: &Transaction, (stamp, _): &(Option<Stamp>, T)| {
+            let stamp = stamp.ok_or_else(|| Error::internal("it has left no stamp"))?;
+            let sql = "SELECT committed FROM epochs WHERE id = $1";
+            Ok(db.value(sql, &values![stamp.epoch.0 as i64])? >= Some(stamp.revision))
+        };
+        let (stamp, value) = self.database().write_for_certain(
+            |db| Ok((epoch.map(|epoch| leave_stamp(db, epoch)).transpose()?, change(db)?)),
+            has_committed,
+        )?;
         let mut stamps = self.0.stamps.lock();
         stamps.last = stamps.last.max(stamp);
         Ok(value)
@@ -98,7 +105,7 @@ impl Catalog {
 
     /// Returns once all that has been read so far would outlast a loss of power.
     pub fn make_durable(&self) -> Result<()> {
-        self.database().write(Durability::Now, |db| db.advance("syncs", 1).map(drop))
+        repeated(|| self.database().write(Durability::Now, |db| db.advance(SYNCS, 1).map(drop)))
     }
 
     /// Declares that this catalog is the cluster's, though disks remember the later commits `ahead`.

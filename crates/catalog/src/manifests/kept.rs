@@ -6,7 +6,7 @@
 
 use pivotwell_protocol::{Result, WriteId, WrittenFile};
 
-use super::changes::{add, mark_dropped, touch};
+use super::changes::{add, touch};
 use super::{Entry, Layout, Manifest, Manifests, REVISION, encode};
 use crate::{Catalog, Transaction, values};
 
@@ -94,8 +94,6 @@ pub(super) fn release(db: &Transaction, writes: impl IntoIterator<Item = WriteId
 /// From now on, keeps every file that a backup could name. Returns what to end it with.
 pub(crate) fn begin_backup(db: &Transaction) -> Result<u64> {
     let began = db.advance(REVISION, 1)?;
-    // Else a table that was dropped a moment ago would be kept for this backup.
-    mark_dropped(db, began)?;
     db.execute("INSERT INTO backups VALUES ($1, NULL)", &values![began]).map(|_| began)
 }
 
