@@ -25,14 +25,19 @@ pub const ALL: [&Function; 2] = [&CAST_TIME, &TRY_CAST_TIME];
 
 /// `cast_time(value, like, zone)` has the type of `like`.
 pub static CAST_TIME: Function = LazyLock::new(|| {
-    define("cast_time", as_given, |types| Ok(types[1].clone()), |args, to| in_zone(args, to, false))
+    define("cast_time", as_given, type_of_like, |args, to| in_zone(args, to, false))
 });
 
 /// Yields NULL where [`CAST_TIME`] fails.
 pub static TRY_CAST_TIME: Function = LazyLock::new(|| {
-    let returns = |types: &[DataType]| Ok(types[1].clone());
-    define("try_cast_time", as_given, returns, |args, to| in_zone(args, to, true))
+    define("try_cast_time", as_given, type_of_like, |args, to| in_zone(args, to, true))
 });
+
+fn type_of_like(types: &[DataType]) -> Result<DataType> {
+    let missing =
+        || raise(Error::new(SqlState::UNDEFINED_FUNCTION, "cast_time takes more arguments"));
+    types.get(1).cloned().ok_or_else(missing)
+}
 
 fn in_zone(args: &[ArrayRef], to: &DataType, is_attempt: bool) -> Result<ArrayRef> {
     let zone = args.get(2).and_then(|zone| zone.as_string_view_opt()?.iter().next().flatten());
