@@ -4,12 +4,12 @@ import { memo, useState } from "react";
 import { Link } from "wouter";
 import { useQueryDetail } from "../api/hooks";
 import type { Column, Row } from "../api/types";
-import { duration, exact, plural } from "../format";
+import { duration, plural } from "../format";
 import { Choice } from "../parts/Controls";
 import { ProblemNote } from "../parts/Notes";
 import { Plans } from "../plan/Plans";
 import { Slices, Waiting } from "../queries/Status";
-import { MOST_ROWS, type Script } from "./useScript";
+import type { Script } from "./useScript";
 
 export function Answer({ script }: { script: Script }) {
   const { data: detail } = useQueryDetail(script.query);
@@ -56,7 +56,7 @@ function summary({ running, problem, columns, rows, truncated, tags, seconds }: 
   if (running) return "Running…";
   if (problem) return `Stopped after ${duration(seconds)}`;
   if (truncated)
-    return `The first ${exact(MOST_ROWS)} rows, in ${duration(seconds)}. There are more.`;
+    return `The first ${plural(rows.length, "row")}, in ${duration(seconds)}. There are more.`;
   const what = columns ? plural(rows.length, "row") : tags.join(", ") || "Nothing";
   return `${what} in ${duration(seconds)}`;
 }

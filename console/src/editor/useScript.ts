@@ -3,7 +3,7 @@ import { problemOf, runScript } from "../api/client";
 import { cache } from "../api/hooks";
 import type { Column, Problem, Row } from "../api/types";
 
-export const MOST_ROWS = 1000;
+const MOST_ROWS = 1000;
 
 /** A script as far as it has come. Of several answers, the last is shown. */
 export interface Script {
@@ -46,9 +46,10 @@ export function useScript() {
     update({});
     try {
       for await (const it of runScript(sql, MOST_ROWS, control.signal)) {
-        if (it.event === "columns") update({ columns: it.columns, query: it.query, rows: [] });
+        if (it.event === "columns")
+          update({ columns: it.columns, query: it.query, rows: [], truncated: false });
         else if (it.event === "rows") update({ rows: [...state.rows, ...it.rows] });
-        else update({ tags: [...state.tags, it.tag], truncated: it.truncated });
+        else update({ tags: [...state.tags, it.tag], truncated: state.truncated || it.truncated });
       }
     } catch (error) {
       update({ problem: control.signal.aborted ? { message: "Cancelled." } : problemOf(error) });
