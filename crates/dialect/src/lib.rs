@@ -50,7 +50,7 @@ pub use limits::check_length;
 pub use local_time::{in_time_zone, set_time_zone, set_transaction_time};
 pub use names::{column_names, folded, of_item as item_name, quote_identifier};
 pub use optimize::optimize;
-pub use parse::{parse, tokenize};
+pub use parse::{parse, tokenize, tokens_until_error};
 pub use plan::plan;
 pub use sampling::split_sample;
 pub use session::{CATALOG, SCHEMA, session_state};

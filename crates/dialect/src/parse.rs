@@ -20,7 +20,7 @@ use pivotwell_protocol::{Error, Result};
 
 use self::steps::Counted;
 use self::tokens::respell;
-pub use self::tokens::tokenize;
+pub use self::tokens::{tokenize, tokens_until_error};
 use crate::accepted::{self, Keywords};
 use crate::algebra::balanced;
 use crate::error::position;

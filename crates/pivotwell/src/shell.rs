@@ -7,6 +7,7 @@
 mod assistant;
 mod client;
 mod complaint;
+mod ctrl_c;
 mod format;
 mod link;
 mod progress;
@@ -129,11 +130,12 @@ async fn connect(flags: Flags) -> Result<Client> {
 
 impl Shell {
     async fn run_script(&mut self, script: &str) -> Result<()> {
+        ctrl_c::listen();
         for statement in script::split(script).statements {
             let start = statement.as_ptr().addr() - script.as_ptr().addr();
             self.print(statement).await.map_err(|error| Complaint::about(error, script, start))?;
         }
-        Ok(())
+        ctrl_c::check().map_err(|error| Complaint::about(error.into(), "", 0))
     }
 
     /// Runs one statement, and writes its rows as they arrive.

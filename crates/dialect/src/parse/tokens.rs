@@ -3,7 +3,7 @@
 use datafusion::sql::sqlparser::keywords::Keyword;
 use datafusion::sql::sqlparser::parser::ParserError;
 use datafusion::sql::sqlparser::tokenizer::{
-    Location, Span, Token, TokenWithSpan, Tokenizer, Word,
+    Location, Span, Token, TokenWithSpan, Tokenizer, Whitespace, Word,
 };
 use pivotwell_protocol::Result;
 
@@ -16,16 +16,43 @@ const COLLATIONS: [&str; 4] = ["C", "POSIX", "default", "ucs_basic"];
 /// Each token is located on line 1, in the column that counts all characters up to it.
 pub fn tokenize(sql: &str) -> Result<Vec<TokenWithSpan>> {
     limits::check_length(sql.len())?;
+    let (tokens, outcome) = tokens_until_error(sql);
+    outcome.map(|()| tokens)
+}
+
+/// Like [`tokenize`], for a text of any length, whose end may be unreadable.
+pub fn tokens_until_error(sql: &str) -> (Vec<TokenWithSpan>, Result<()>) {
+    if sql.split('\r').skip(1).all(|rest| rest.starts_with('\n')) {
+        return read(sql);
+    }
+    // A carriage return ends a `--` comment too. Only those in a constant or a name must stay.
+    let (tokens, _) = read(&sql.replace('\r', "\n"));
+    let is_comment = |it: &&TokenWithSpan| {
+        matches!(it.token, Token::Whitespace(Whitespace::SingleLineComment { .. }))
+    };
+    let mut comments = tokens.iter().filter(is_comment).map(|it| it.span).peekable();
+    let respelled = sql.chars().zip(1..).map(|(character, column)| {
+        while comments.next_if(|it| it.end.column < column).is_some() {}
+        let ends_comment =
+            character == '\r' && comments.peek().is_some_and(|it| it.start.column < column);
+        if ends_comment { '\n' } else { character }
+    });
+    read(&respelled.collect::<String>())
+}
+
+fn read(sql: &str) -> (Vec<TokenWithSpan>, Result<()>) {
     let ends = sql.chars().zip(1..).filter(|(character, _)| *character == '\n');
     let before_line: Vec<u64> = [0, 0].into_iter().chain(ends.map(|(_, count)| count)).collect();
     let flat = |at: Location| {
         Location::new(1, before_line.get(at.line as usize).map_or(0, |before| before + at.column))
     };
-    let tokens = Tokenizer::new(&Counted::new(0), sql).tokenize_with_location();
-    let mut tokens = tokens.map_err(|mut error| {
+    let mut tokens = Vec::new();
+    let outcome =
+        Tokenizer::new(&Counted::new(0), sql).tokenize_with_location_into_buf(&mut tokens);
+    let outcome = outcome.map_err(|mut error| {
         error.location = flat(error.location);
         to_error(ParserError::from(error).into())
-    })?;
+    });
     for token in &mut tokens {
         token.span = Span::new(flat(token.span.start), flat(token.span.end));
         // `0x1F` is a number. Only its length tells it from `X'1F'`.
@@ -35,7 +62,7 @@ pub fn tokenize(sql: &str) -> Result<Vec<TokenWithSpan>> {
             token.token = Token::Number(format!("0x{digits}"), false);
         }
     }
-    Ok(tokens)
+    (tokens, outcome)
 }
 
 pub fn respell(tokens: Vec<TokenWithSpan>) -> Result<Vec<TokenWithSpan>> {

@@ -22,7 +22,7 @@ use tonic::{Code, Status};
 
 use super::link::{Link, Login, Pass, Server};
 use super::reminder::remind;
-use super::script;
+use super::{ctrl_c, script};
 
 /// How long a ping may go unanswered if there is another coordinator to turn to, and if not.
 const SILENCE: Duration = Duration::from_secs(2);
@@ -104,6 +104,13 @@ impl Client {
             client.move_on();
         }
         Err(failure.context(format!("could not connect to {}", addresses.join(" or "))))
+    }
+
+    /// A client with a session of its own, which connects when it is first used.
+    pub fn another(&self) -> Self {
+        let (pass, link) = Default::default();
+        let (servers, login) = (self.servers.clone(), self.login.clone());
+        Self { servers, current: self.current, login, pass, link }
     }
 
     /// The link of the moment, for those who ask about a statement while it runs.
@@ -191,7 +198,10 @@ impl Client {
                 reading.send_replace(true);
             }
         }
-        Ok(())
+        match held.is_empty() {
+            true => Ok(()),
+            false => Err(Trouble::Passing(anyhow!("the answer ended in the middle of a page"))),
+        }
     }
 
     async fn linked(&mut self, say: &dyn Fn(&str)) -> Result<Link, Trouble> {
@@ -235,6 +245,8 @@ impl Journey {
             // It has one try, which a link that broke while idle would waste.
             link.greet().await?;
         }
+        ctrl_c::check()
+            .map_err(|error| fatal(if self.sent { Error::cancelled() } else { error }))?;
         self.sent = true;
         let info = link.start(sql).await?;
         let Some(ticket) = info.endpoint.iter().find_map(|it| it.ticket.as_ref()) else {

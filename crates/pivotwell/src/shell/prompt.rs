@@ -11,7 +11,7 @@ use rustyline::history::FileHistory;
 use rustyline::{CompletionType, Config};
 
 use super::assistant::Assistant;
-use super::{Format, Shell, script};
+use super::{Format, Shell, ctrl_c, script};
 
 const HELP: &str = r"End a statement with a semicolon. Tab completes, Ctrl-R searches, Ctrl-C cancels.
 
@@ -35,10 +35,12 @@ pub async fn converse(mut shell: Shell) -> Result<()> {
     let mut names_changed = true;
     loop {
         if let Some(assistant) = editor.helper_mut().filter(|_| names_changed) {
-            let _ = assistant.learn(&mut shell.client).await;
+            // In the user's session, the questions would be a part of their transaction.
+            let _ = assistant.learn(&mut shell.client.another()).await;
             names_changed = false;
         }
         let Some(entry) = read_entry(&mut editor)? else { return Ok(()) };
+        ctrl_c::forget();
         if !entry.to_lowercase().contains("password") {
             let _ = editor.add_history_entry(&entry).and_then(|_| editor.append_history(&history));
         }
@@ -57,6 +59,7 @@ pub async fn converse(mut shell: Shell) -> Result<()> {
                     }
                     Err(error) => crate::report(&error),
                 }
+                ctrl_c::forget();
                 eprintln!();
             }
         }

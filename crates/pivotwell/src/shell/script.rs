@@ -1,7 +1,9 @@
 //! Cutting text into statements, at the semicolons that are not in a string or a comment.
+//!
+//! It is read as the server reads it, or the server would take several statements for one.
 
-use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
-use datafusion::sql::sqlparser::tokenizer::{Location, Token, Tokenizer};
+use datafusion::sql::sqlparser::tokenizer::Token;
+use pivotwell_dialect::tokens_until_error;
 
 pub struct Script<'a> {
     pub statements: Vec<&'a str>,
@@ -11,31 +13,23 @@ pub struct Script<'a> {
 
 /// Text that cannot be read is left in the last statement, for the server to say what is wrong.
 pub fn split(text: &str) -> Script<'_> {
-    let mut tokens = Vec::new();
-    let readable = Tokenizer::new(&PostgreSqlDialect {}, text)
-        .tokenize_with_location_into_buf(&mut tokens)
-        .is_ok();
-    let mut offsets = text.char_indices().scan(Location::new(1, 1), |next, (offset, character)| {
-        let here = *next;
-        *next = match character {
-            '\n' => Location::new(here.line + 1, 1),
-            _ => Location::new(here.line, here.column + 1),
-        };
-        Some((here, offset))
-    });
+    let (tokens, readable) = tokens_until_error(text);
+    let mut offsets = (1..).zip(text.char_indices().map(|(offset, _)| offset));
     let (mut statements, mut start, mut has_words) = (Vec::new(), 0, false);
     for token in tokens {
         match token.token {
             Token::Whitespace(_) => {}
             Token::SemiColon => {
-                let Some((_, end)) = offsets.find(|(at, _)| *at == token.span.start) else { break };
+                let Some((_, end)) = offsets.find(|(at, _)| *at == token.span.start.column) else {
+                    break;
+                };
                 statements.extend(has_words.then(|| text[start..end].trim()));
                 (start, has_words) = (end + 1, false);
             }
             _ => has_words = true,
         }
     }
-    let is_open = has_words || !readable;
+    let is_open = has_words || readable.is_err();
     statements.extend(is_open.then(|| text[start..].trim()));
     Script { statements, is_open }
 }
@@ -45,8 +39,7 @@ pub fn is_repeatable(statement: &str) -> bool {
     const VERBS: [&str; 8] =
         ["SELECT", "WITH", "VALUES", "TABLE", "EXPLAIN", "SHOW", "SET", "RESET"];
     const WRITING: [&str; 4] = ["INTO", "INSERT", "CREATE", "COPY"];
-    let tokens = Tokenizer::new(&PostgreSqlDialect {}, statement).tokenize().unwrap_or_default();
-    let mut words = tokens.into_iter().filter_map(|token| match token {
+    let mut words = tokens_until_error(statement).0.into_iter().filter_map(|it| match it.token {
         Token::Word(word) if word.quote_style.is_none() => Some(word.value.to_uppercase()),
         _ => None,
     });
