@@ -90,7 +90,8 @@ fn files(parser: &mut Parser) -> Result<(String, Format)> {
             ));
         }
     };
-    let stored_as = parser.parse_keywords(&[K::STORED, K::AS]).then(|| value(parser));
+    let stored_as =
+        parser.parse_keywords(&[K::STORED, K::AS]).then(|| value(parser)).transpose()?;
     let mut options = Options::new(options(parser)?);
     let has_header = stored_as.is_some();
     let format = stored_as.or_else(|| options.take("format"));
@@ -118,13 +119,13 @@ fn options(parser: &mut Parser) -> Result<Vec<(String, String)>> {
     let (is_list, mut given) = (parser.consume_token(&Token::LParen), Vec::<(String, _)>::new());
     let ends = |parser: &Parser| matches!(parser.peek_token().token, Token::EOF | Token::RParen);
     while !ends(parser) {
-        let name = value(parser).to_lowercase();
+        let name = value(parser)?.to_lowercase();
         let _ = parser.parse_keyword(K::AS);
         let stands_alone = !is_list || ends(parser) || parser.peek_token() == Token::Comma;
         given.push(match &*name {
             "csv" if stands_alone => ("format".into(), name),
             "header" if stands_alone => (name, "true".into()),
-            _ => (name, value(parser)),
+            _ => (name, value(parser)?),
         });
         let _ = is_list && parser.consume_token(&Token::Comma);
     }
@@ -134,11 +135,10 @@ fn options(parser: &mut Parser) -> Result<Vec<(String, String)>> {
     check_distinct(given.iter().map(|(name, _)| name)).map(|()| given)
 }
 
-fn value(parser: &mut Parser) -> String {
+fn value(parser: &mut Parser) -> Result<String> {
     match parser.next_token().token {
-        Token::SingleQuotedString(text) | Token::EscapedStringLiteral(text) => text,
-        Token::Word(word) => word.value,
-        other => other.to_string(),
+        Token::Word(word) => Ok(word.value),
+        other => super::utility::text_of(other),
     }
 }
 

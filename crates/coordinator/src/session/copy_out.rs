@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use super::script::Piece;
 use super::statement::Command;
-use super::utility::{query_in, syntax};
+use super::utility::{query_in, syntax, text_of};
 use super::{Statement, copy_files};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -98,20 +98,17 @@ fn options(parser: &mut Parser) -> Result<CopyOptions> {
         let _ = parser.parse_keyword(K::AS);
         let has_value =
             is_list && !matches!(parser.peek_token().token, Token::Comma | Token::RParen);
-        let mut value = || match parser.next_token().token {
-            Token::SingleQuotedString(text) | Token::EscapedStringLiteral(text) => text,
-            other => other.to_string(),
-        };
+        let mut value = || text_of(parser.next_token().token);
         match &*name {
-            "format" => given.format = format_named(&value().trim_matches('"').to_lowercase())?,
+            "format" => given.format = format_named(&value()?.to_lowercase())?,
             "csv" | "binary" if !is_list => given.format = format_named(&name)?,
-            "header" if has_value => given.header = switch(&value())?,
+            "header" if has_value => given.header = switch(&value()?)?,
             "header" => given.header = true,
-            "delimiter" => given.delimiter = Some(value()),
-            "null" => given.null = Some(value()),
-            "quote" => given.quote = Some(value()),
-            "escape" => given.escape = Some(value()),
-            "encoding" if ["utf8", "utf-8"].contains(&&*value().to_lowercase()) => {}
+            "delimiter" => given.delimiter = Some(value()?),
+            "null" => given.null = Some(value()?),
+            "quote" => given.quote = Some(value()?),
+            "escape" => given.escape = Some(value()?),
+            "encoding" if ["utf8", "utf-8"].contains(&&*value()?.to_lowercase()) => {}
             "force_quote" | "force" => given.force_quote = columns(parser)?,
             _ => {
                 return Err(invalid(format!(

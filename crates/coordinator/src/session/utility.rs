@@ -2,10 +2,11 @@
 
 use std::ops::Range;
 
+use datafusion::sql::sqlparser::ast::DollarQuotedString;
 use datafusion::sql::sqlparser::dialect::GenericDialect;
 use datafusion::sql::sqlparser::keywords::Keyword as K;
 use datafusion::sql::sqlparser::parser::{Parser, ParserError};
-use datafusion::sql::sqlparser::tokenizer::Token;
+use datafusion::sql::sqlparser::tokenizer::{Span, Token};
 use pivotwell_dialect::{folded, to_error};
 use pivotwell_protocol::{Error, Result, SqlState};
 
@@ -89,9 +90,26 @@ fn set(parser: &mut Parser) -> Result<Command> {
         match parser.next_token().token {
             Token::EOF => return Ok(Command::Set { name, value: Some(value), local }),
             Token::Comma => value += ", ",
-            Token::Word(word) => value += &folded(&word.into_ident(parser.peek_token().span)),
-            Token::SingleQuotedString(text) | Token::EscapedStringLiteral(text) => value += &text,
-            other => value += &other.to_string(),
+            other => value += &text_of(other)?,
+        }
+    }
+}
+
+/// What a token says as the value of a setting or an option, however it is quoted.
+pub fn text_of(token: Token) -> Result<String> {
+    match token {
+        Token::Word(word) => Ok(folded(&word.into_ident(Span::empty()))),
+        Token::SingleQuotedString(text)
+        | Token::EscapedStringLiteral(text)
+        | Token::UnicodeStringLiteral(text)
+        | Token::NationalStringLiteral(text)
+        | Token::DollarQuotedString(DollarQuotedString { value: text, .. })
+        | Token::Number(text, _) => Ok(text),
+        sign @ (Token::Minus | Token::Plus | Token::Period | Token::Div | Token::Colon) => {
+            Ok(sign.to_string())
+        }
+        other => {
+            Err(Error::new(SqlState::SYNTAX_ERROR, format!("syntax error at or near \"{other}\"")))
         }
     }
 }

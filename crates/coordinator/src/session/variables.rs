@@ -238,7 +238,7 @@ const VARIABLES: &[Variable] = &[
     fixed("transform_null_equals", "off", &["false"]),
     fixed("bytea_output", "hex", &[]),
     fixed("client_encoding", "UTF8", &["utf-8", "'utf-8'", "'utf8'", "unicode", "sql_ascii"]),
-    fixed("DateStyle", "ISO, MDY", &["iso", "mdy", "iso,mdy", "mdy, iso", "iso, us", "iso, ymd"]),
+    fixed("DateStyle", "ISO, MDY", &["iso", "mdy", "iso,mdy", "mdy, iso", "iso, us"]),
     fixed("default_table_access_method", "heap", &[]),
     fixed("default_tablespace", "", &[]),
     fixed("integer_datetimes", "on", &[]),
