@@ -167,7 +167,6 @@ def test_k2_a_flight_update_that_fails_changes_nothing(cluster, db):
 # k3: a prepared statement whose table has been replaced.
 
 
-@known_issue("a prepared statement sends a replaced table's rows under its old description")
 def test_k3_rows_have_the_types_that_a_portal_was_described_with(cluster, db):
     """The messages of JDBC, which describes only its first portal and then asks for binary."""
     db.execute("CREATE OR REPLACE TABLE r AS SELECT 42::bigint AS kg")
@@ -191,7 +190,6 @@ def test_k3_rows_have_the_types_that_a_portal_was_described_with(cluster, db):
     assert row is None or struct.unpack("!q", row[6:]) == (42,)
 
 
-@known_issue("a prepared statement sends a replaced table's rows under its old description")
 def test_k3_values_stay_under_their_names_when_columns_move(cluster, db):
     async def work(connection):
         db.execute("CREATE OR REPLACE TABLE r AS SELECT 10 AS debit, 99 AS credit")
@@ -203,7 +201,6 @@ def test_k3_values_stay_under_their_names_when_columns_move(cluster, db):
     assert with_asyncpg(cluster, work) in (None, {"debit": 10, "credit": 99})
 
 
-@known_issue("a prepared statement sends a replaced table's rows under its old description")
 def test_k3_a_driver_is_told_to_prepare_again(cluster, db):
     async def work(connection):
         db.execute("CREATE OR REPLACE TABLE r AS SELECT 1 AS a")
@@ -250,14 +247,12 @@ def test_k4_a_local_setting_ends_with_its_transaction(pair):
     assert "2020-01-02" not in lines
 
 
-@known_issue("SQL that is not UTF-8 is stored with U+FFFD")
 def test_k5_text_that_is_not_utf8_is_refused(db):
     db.execute("CREATE OR REPLACE TABLE r (name TEXT)")
     db.pgconn.exec_("INSERT INTO r VALUES ('Müller'), ('Möller')".encode("latin-1"))
     assert db.execute("SELECT name FROM r").fetchall() == []
 
 
-@known_issue("a numeric parameter with an exponent goes through a double")
 def test_k6_a_numeric_parameter_is_stored_with_all_its_digits(db):
     given = Decimal("0.000000123456789012345678901")  # Python writes it with an exponent.
     db.execute("CREATE OR REPLACE TABLE r (a NUMERIC(38, 30))")
@@ -265,7 +260,6 @@ def test_k6_a_numeric_parameter_is_stored_with_all_its_digits(db):
     assert db.execute("SELECT a FROM r").fetchall() == [(given,)]
 
 
-@known_issue("a parameter is given a narrower type than PostgreSQL gives it")
 @pytest.mark.parametrize(
     ("sql", "value", "expected"),
     [
@@ -288,14 +282,12 @@ def test_k7_a_parameter_gets_the_type_that_postgres_gives_it(db, sql, value, exp
     assert answer(db, sql, {"p": value}) in (expected, REFUSED)
 
 
-@known_issue("a parameter is given a narrower type than PostgreSQL gives it")
 def test_k7_a_parameter_that_is_stored_twice_keeps_its_time(db):
     db.execute("CREATE OR REPLACE TABLE r (day DATE, at TIMESTAMP)")
     answer(db, "INSERT INTO r VALUES (%(p)s, %(p)s)", {"p": "2020-01-02 12:30"})
     assert answer(db, "SELECT at::text FROM r") in ([], [("2020-01-02 12:30:00",)])
 
 
-@known_issue("a bound timestamp loses its nanoseconds, and finds another row")
 def test_k8_a_bound_timestamp_of_nanoseconds_finds_its_own_row(cluster, db, files):
     at = pyarrow.array([1577934245678901234, 1577934245678901000], pyarrow.timestamp("ns"))
     pyarrow.parquet.write_table(pyarrow.table({"id": [1, 2], "at": at}), files / "ns.parquet")
@@ -312,7 +304,6 @@ def test_k8_a_bound_timestamp_of_nanoseconds_finds_its_own_row(cluster, db, file
         assert sorted(cursor.fetchall()) == sorted(written)
 
 
-@known_issue("the arguments of EXECUTE are pasted in as SQL")
 @pytest.mark.parametrize(
     ("prepared", "arguments", "expected"),
     [
@@ -354,7 +345,6 @@ def test_k10_the_shell_keeps_its_time_zone_or_fails(pair, trouble):
     assert "2020-01-01" not in printed[-30:]
 
 
-@known_issue("the console shows a cut answer as whole", strict=False)
 def test_k11_the_console_says_that_an_answer_was_cut(cluster):
     with chromium() as browser:
         page = browser.new_page()
@@ -366,7 +356,6 @@ def test_k11_the_console_says_that_an_answer_was_cut(cluster):
         assert not page.get_by_role("status").inner_text().startswith("1,000 rows")
 
 
-@known_issue("the shell drops whole answers, and exits with 0")
 def test_k12_the_shell_prints_the_answer_of_every_statement(cluster):
     script = "SELECT 'x' ||-- the depot's name\n 'y' AS a; SELECT 2 AS b; SELECT 3 AS c"
     with shell(cluster, script) as process:
@@ -374,12 +363,10 @@ def test_k12_the_shell_prints_the_answer_of_every_statement(cluster):
     assert process.returncode != 0 or lines == ["a", "xy", "b", "2", "c", "3"]
 
 
-@known_issue("a carriage return does not end a -- comment")
 def test_k13_a_carriage_return_ends_a_comment(db):
     assert answer(db, "SELECT a FROM t -- only the first\rWHERE a = 1") in ([(1,)], REFUSED)
 
 
-@known_issue("DateStyle = 'ISO, YMD' is accepted and not obeyed")
 def test_k14_a_date_style_that_is_accepted_is_obeyed(db):
     if answer(db, "SET DateStyle = 'ISO, YMD'") is not REFUSED:
         assert answer(db, "SELECT '01-02-03'::date::text") in ([("2001-02-03",)], REFUSED)
@@ -431,7 +418,6 @@ def test_k17_a_cursor_has_the_rows_of_when_it_was_opened(cluster, db):
     assert with_asyncpg(cluster, work) == [1, 2]
 
 
-@known_issue("over Flight SQL, nothing interrupts a FETCH or a MOVE")
 def test_k18_a_fetch_over_flight_obeys_the_statement_timeout(cluster, db):
     endless = "SELECT count(*) FROM generate_series(1, 1000000000000) s(g) WHERE g % 1000003 = 5"
     script = f"SET statement_timeout = '2s'; BEGIN; DECLARE c CURSOR FOR {endless}; FETCH ALL c"
@@ -446,7 +432,6 @@ def test_k18_a_fetch_over_flight_obeys_the_statement_timeout(cluster, db):
     assert status == 1
 
 
-@known_issue("a described parameter is text in COALESCE, CASE, GREATEST, NULLIF, UNION and ARRAY")
 @pytest.mark.parametrize(
     "item", ["coalesce(a, $1)", "CASE WHEN a = 1 THEN a ELSE $1 END", "greatest(a, $1)"]
 )
@@ -455,7 +440,6 @@ def test_k19_a_described_parameter_takes_the_type_of_what_it_meets(cluster, db, 
     assert with_asyncpg(cluster, lambda connection: connection.fetchval(sql, 0)) == 1
 
 
-@known_issue("the shell swallows Ctrl-C, and runs the rest of its script", strict=False)
 def test_k20_no_statement_of_a_script_starts_after_ctrl_c(cluster, db):
     with shell(cluster, "SELECT repeat('x', 1000000); DROP TABLE t") as process:
         process.stdout.read(100)  # The rest does not fit the pipe, so the shell waits for us.
@@ -465,9 +449,6 @@ def test_k20_no_statement_of_a_script_starts_after_ctrl_c(cluster, db):
     assert answer(db, "SELECT a FROM t ORDER BY a") == [(1,), (2,)]
 
 
-@known_issue(
-    "a query that the shell runs by EXECUTE or COPY … TO STDOUT is not taken over", strict=False
-)
 def test_k21_a_prepared_query_of_the_shell_outlives_its_coordinator(pair):
     query = "SELECT g, repeat('x', 100) FROM generate_series(1, 200000) s(g) WHERE g > $1"
     with shell(pair, f"PREPARE p(int) AS {query}; EXECUTE p(0)") as process:
@@ -477,7 +458,6 @@ def test_k21_a_prepared_query_of_the_shell_outlives_its_coordinator(pair):
     assert (process.returncode, rows) == (0, 200000)
 
 
-@known_issue("a cancel of an idle session fails its next statement", strict=False)
 def test_k22_a_cancel_of_an_idle_session_misses_its_next_statement(cluster, db):
     async def work(connection):
         await connection.prepare("SELECT a FROM t")
@@ -488,7 +468,6 @@ def test_k22_a_cancel_of_an_idle_session_misses_its_next_statement(cluster, db):
     assert with_asyncpg(cluster, work) == 5
 
 
-@known_issue("FETCH 0 gives no row")
 def test_k23_fetch_0_repeats_the_current_row(db):
     db.execute("BEGIN; DECLARE c CURSOR FOR SELECT a FROM t ORDER BY a; FETCH 1 c")
     assert answer(db, "FETCH 0 c") in ([(1,)], REFUSED)
@@ -499,7 +478,6 @@ def test_k24_now_is_the_same_throughout_a_transaction(db):
     assert answer(db, "SELECT now()") == answer(db, "SELECT now()")
 
 
-@known_issue("an option of COPY keeps its quotes")
 @pytest.mark.parametrize("spelling", ['"NA"', "$$NA$$"])
 def test_k25_an_option_of_copy_loses_its_quotes(db, spelling):
     sql = f"COPY (SELECT NULL::int) TO STDOUT (FORMAT csv, NULL {spelling})"
@@ -507,7 +485,6 @@ def test_k25_an_option_of_copy_loses_its_quotes(db, spelling):
         assert b"".join(copy) == b"NA\n"
 
 
-@known_issue("a binary parameter of no stated type is read as text")
 def test_k26_a_binary_parameter_of_no_stated_type_is_stored_as_it_is(db):
     given = rb"C:\\new\101"
     db.execute("CREATE OR REPLACE TABLE r (b BYTEA)")
@@ -515,7 +492,6 @@ def test_k26_a_binary_parameter_of_no_stated_type_is_stored_as_it_is(db):
     assert answer(db, "SELECT b FROM r") in ([], [(given,)])
 
 
-@known_issue("DEFAULT $1 and SET x = $1 are taken as text")
 def test_k27_a_default_is_not_a_parameter_of_a_later_statement(db):
     db.execute("DROP TABLE IF EXISTS r")
     if answer(db, "CREATE TABLE r (a INT, b TEXT DEFAULT %s)", ["first"]) is not REFUSED:
@@ -523,13 +499,11 @@ def test_k27_a_default_is_not_a_parameter_of_a_later_statement(db):
         assert answer(db, "SELECT b FROM r") == [("first",)]
 
 
-@known_issue("DEFAULT $1 and SET x = $1 are taken as text")
 def test_k27_set_does_not_take_a_placeholder_for_its_value(db):
     answer(db, "SET application_name = %s", ["report"])
     assert answer(db, "SHOW application_name") != [("$1",)]
 
 
-@known_issue("the shell's completions start the user's transaction", strict=False)
 def test_k28_a_transaction_can_be_made_repeatable_at_a_terminal(cluster, tmp_path):
     command = [paths.PROGRAM, "sql", "--server", cluster.addresses["flight"]]
     with Terminal(command, tmp_path) as terminal:
@@ -539,7 +513,62 @@ def test_k28_a_transaction_can_be_made_repeatable_at_a_terminal(cluster, tmp_pat
         assert "ERROR" not in terminal.text
 
 
-@known_issue("MOVE and FETCH do not see portals")
+def test_k3_a_client_that_asks_each_time_is_told_of_the_new_columns(cluster, db):
+    with cluster.connect(prepare_threshold=0) as connection:
+        for value in ("1", "'a'", "1"):
+            db.execute(f"CREATE OR REPLACE TABLE r AS SELECT {value} AS a")
+            assert str(connection.execute("SELECT a FROM r").fetchone()[0]) == value.strip("'")
+
+
+def test_k3_the_columns_of_a_statement_do_not_change_with_its_values(cluster):
+    async def work(connection):
+        statement = await connection.prepare("SELECT $1::text[], $2 * 1.5, $3, (SELECT $3)")
+        values = [([], Decimal("1.25"), None), (["a"], Decimal("1E+30"), "a"), (None, None, "b")]
+        return [(await statement.fetchrow(*it))[0] for it in values]
+
+    assert with_asyncpg(cluster, work) == [[], ["a"], None]
+
+
+def test_k5_no_string_of_any_message_is_read_lossily(db):
+    latin = "SELECT 'ü'".encode("latin-1")
+    for send in (
+        lambda: db.pgconn.exec_params(latin, []),
+        lambda: db.pgconn.prepare(b"\xfc", b"SELECT 1"),
+        lambda: db.pgconn.exec_params(b"SELECT $1", [b"\xfc"]),
+        lambda: db.pgconn.exec_params(b"SELECT $1", [b"a\0b"], [25], [1]),
+    ):
+        assert send().error_field(psycopg.pq.DiagnosticField.SQLSTATE) == b"22021"
+
+
+def test_k13_a_carriage_return_stays_in_a_constant(cluster, db):
+    sql = "SELECT 'a\rb' -- it's\r, 2 --\r, $$--\r$$"
+    assert answer(db, sql) == [("a\rb", 2, "--\r")]
+    with shell(cluster, "SELECT 1 AS a --\r; SELECT 2 AS b") as process:
+        assert process.stdout.read().split() == ["a", "1", "b", "2"]
+
+
+def test_k23_a_cursor_has_a_current_row_only_between_its_ends(db):
+    db.execute("BEGIN; DECLARE c CURSOR FOR SELECT a FROM t ORDER BY a")
+    steps = ["FETCH 0", "MOVE 2", "MOVE 0", "FETCH 0", "FETCH 1", "FETCH 0"]
+    assert [db.execute(f"{step} c").statusmessage[-1] for step in steps] == list("021100")
+
+
+def test_k25_a_setting_loses_its_quotes(db):
+    for spelling in ("$$a b$$", "$x$a b$x$", '"a b"', "U&'a b'"):
+        db.execute(f"SET application_name = {spelling}")
+        assert answer(db, "SHOW application_name") == [("a b",)]
+
+
+def test_k29_a_portal_can_be_fetched_from_in_sql(cluster, db):
+    async def work(connection):
+        async with connection.transaction():
+            cursor = await connection.cursor("SELECT unnest(ARRAY[1, 2, 3])")
+            first = await connection.fetchval(f"FETCH 1 {cursor._portal_name}")
+            return [first, *(n for (n,) in await cursor.fetch(5))]
+
+    assert with_asyncpg(cluster, work) == [1, 2, 3]
+
+
 def test_k29_a_portal_can_be_moved(cluster, db):
     async def work(connection):
         async with connection.transaction():

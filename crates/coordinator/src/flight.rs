@@ -23,6 +23,7 @@ mod results;
 mod service;
 mod visit;
 
+pub(crate) use self::parameters::parameters_in;
 use std::sync::Arc;
 
 use hyper::server::conn::http2;

@@ -106,7 +106,7 @@ async fn read_messages(
 ) -> Error {
     loop {
         match inbox.receive(account).await {
-            None | Some(Ok((PgWireFrontendMessage::Terminate(_), _))) => return client_gone(),
+            None | Some(Ok((PgWireFrontendMessage::Terminate(_), ..))) => return client_gone(),
             Some(Err(violation)) => return violation,
             Some(Ok(message)) => {
                 let _ = messages.send(message).await;

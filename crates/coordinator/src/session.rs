@@ -93,6 +93,8 @@ pub struct Session {
     /// What the client has lost with its last session, until it has been told.
     loss: Option<Error>,
     cursors: HashMap<String, Cursor>,
+    /// The portal that the statement at hand reads as a cursor.
+    lent: Option<(String, Answer)>,
     /// Its client follows a query to another coordinator.
     resumable: bool,
     prepared: HashMap<String, (Prepared, Charge)>,
@@ -158,6 +160,7 @@ impl Session {
             commit_is_in_doubt: false,
             loss: None,
             cursors,
+            lent: None,
             resumable,
             prepared,
             assignments,
@@ -249,8 +252,8 @@ impl Session {
             Command::Upkeep(Upkeep::AcceptCatalog) => Some(text_schema(INCOMPLETE_TABLES)),
             Command::Show(name) => Some(self.show(name.as_deref())?.schema().clone()),
             Command::Execute { name, arguments } => {
-                let (query, parameters) = self.prepared_query(name, arguments)?;
-                Some(self.describe_bound(&query, parameters).await?.1)
+                let Prepared { query, parameters, .. } = self.prepared_for(name, arguments)?;
+                Some(self.describe_bound(&query.clone().unlocated(), parameters.clone()).await?.1)
             }
             Command::Fetch { name, .. } => Some(self.fetch(name, 0)?.schema().clone()),
             _ => schema,
@@ -298,7 +301,7 @@ impl Session {
                 return answer.await.map(Outcome::Rows);
             }
             Command::CopyOut { query, options } => {
-                let answer = self.query(&query, &statement.text, parameters).await;
+                let answer = self.select(&query, &statement.text, parameters, self.resumable).await;
                 let mut answer = answer.map_err(|it| query.locate(it))?;
                 if let Err(error) = options.check_columns(answer.schema()) {
                     answer.fail(&error).await;
@@ -307,8 +310,10 @@ impl Session {
                 return Ok(Outcome::Rows(answer.copied(options)));
             }
             Command::Execute { name, arguments } => {
-                let (query, parameters) = self.prepared_query(&name, &arguments)?;
-                let answer = self.query(&query, &query.text, parameters).await;
+                let prepared = self.prepared_for(&name, &arguments)?;
+                let parameters = self.compute_arguments(prepared, &arguments, parameters).await?;
+                let query = prepared.query.clone().unlocated();
+                let answer = self.select(&query, &query.text, parameters, self.resumable).await;
                 return answer.map(Outcome::Rows).map_err(|it| query.locate(it));
             }
             Command::Prepare { name, prepared } => self.prepare(name, *prepared).await?,

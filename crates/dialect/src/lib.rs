@@ -49,12 +49,13 @@ pub use functions::{
 pub use limits::check_length;
 pub use local_time::{in_time_zone, set_time_zone, set_transaction_time};
 pub use names::{column_names, folded, of_item as item_name, quote_identifier};
-pub use optimize::optimize;
+pub use optimize::{optimize, parameter_types};
 pub use parse::{parse, tokenize, tokens_until_error};
 pub use plan::plan;
 pub use sampling::split_sample;
 pub use session::{CATALOG, SCHEMA, session_state};
 pub use syntax::{call, macro_names, name_with_queries_in};
+pub use typing::ParameterTypes;
 pub use views::{
     Definition, Relations, SealedViews, StoredView, UsedViews, relations_of_view, table_name,
 };

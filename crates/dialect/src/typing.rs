@@ -12,6 +12,7 @@ mod implicit;
 mod keys;
 mod math;
 mod numbers;
+mod parameters;
 mod recursion;
 mod sets;
 mod text;
@@ -34,13 +35,22 @@ use pivotwell_protocol::SqlState;
 
 pub use self::expr::{coerce, compare, convert, has_order};
 pub use self::numbers::is_integer_series;
+pub use self::parameters::ParameterTypes;
 use crate::algebra::{contains, map_exprs, map_inputs, refresh, take};
 use crate::functions::{NAMED_CAST, UNTYPED, failure};
 use crate::simplify::Simplifier;
 use crate::subquery::{is_outer, is_subquery, may_be_lateral};
 
 pub fn resolve(plan: LogicalPlan, simplifier: &Simplifier) -> Result<LogicalPlan> {
-    Typing { scopes: vec![], subqueries: 0, simplifier }.plan(plan)
+    Typing { scopes: vec![], subqueries: 0, simplifier, parameters: None }.plan(plan)
+}
+
+/// As far as the plan can be typed without their values.
+pub fn of_parameters(plan: LogicalPlan, simplifier: &Simplifier) -> ParameterTypes {
+    let parameters = Some(ParameterTypes::default());
+    let mut typing = Typing { scopes: vec![], subqueries: 0, simplifier, parameters };
+    let _ = typing.plan(plan);
+    typing.parameters.unwrap_or_default()
 }
 
 /// The final type of an expression that reads no column and no subquery.
@@ -49,7 +59,8 @@ pub fn type_of_constant(constant: Expr) -> Result<DataType> {
         Simplifier::new(Arc::default(), pivotwell_calendar::Zone::UTC, chrono::Utc::now()),
         Arc::new(DFSchema::empty()),
     );
-    let mut typing = Typing { scopes: vec![], subqueries: 0, simplifier: &simplifier };
+    let mut typing =
+        Typing { scopes: vec![], subqueries: 0, simplifier: &simplifier, parameters: None };
     typing.expr(constant, &schema)?.get_type(&schema)
 }
 
@@ -67,6 +78,8 @@ struct Typing<'a> {
     /// How many subqueries enclose the node at hand.
     subqueries: usize,
     simplifier: &'a Simplifier,
+    /// What has been found so far, if the plan is typed only to learn that.
+    parameters: Option<ParameterTypes>,
 }
 
 impl Typing<'_> {
@@ -95,6 +108,9 @@ impl Typing<'_> {
             }
             other => map_inputs(other, |input| self.plan(input))?,
         };
+        if let Some(parameters) = &mut self.parameters {
+            parameters.look_over(&plan);
+        }
         let typed = match plan {
             LogicalPlan::TableScan(_) => self.exprs(plan).and_then(time::read_as_intervals),
             LogicalPlan::Union(node) => sets::union_all(node),
@@ -137,6 +153,9 @@ impl Typing<'_> {
 
         // Only INTERSECT and EXCEPT arrive with null-safe keys.
         if join.null_equality == NullEquality::NullEqualsNull {
+            if let Some(parameters) = &mut self.parameters {
+                parameters.unify_columns(&[join.left.clone(), join.right.clone()]);
+            }
             return sets::intersect_or_except(join);
         }
         let keys = join.on.drain(..).map(|(left, right)| binary_expr(left, Operator::Eq, right));
@@ -167,7 +186,21 @@ impl Typing<'_> {
     }
 
     fn expr(&mut self, expr: Expr, schema: &DFSchemaRef) -> Result<Expr> {
-        Ok(expr.transform_up(|part| self.part(part, schema).map(Transformed::yes))?.data)
+        let typed = expr.transform_up(|part| match self.parameters {
+            None => self.part(part, schema).map(Transformed::yes),
+            Some(_) => Ok(Transformed::yes(self.part_with_parameters(part, schema))),
+        });
+        Ok(typed?.data)
+    }
+
+    /// What cannot be typed without values counts as NULL, so that the rest of the plan still is.
+    fn part_with_parameters(&mut self, mut expr: Expr, schema: &DFSchemaRef) -> Expr {
+        if let Some(parameters) = &mut self.parameters {
+            expr = parameters.look_into(expr, schema);
+        }
+        let typed = self.part(expr, schema).unwrap_or(lit(ScalarValue::Null));
+        self.parameters.iter_mut().for_each(|parameters| parameters.look_back_at(&typed));
+        typed
     }
 
     /// The column of the innermost scope that has it. Of a `USING` join's, the first is meant.

@@ -109,6 +109,7 @@ impl SqlState {
     pub const INVALID_LOGARITHM: Self = Self(*b"2201E");
     pub const INVALID_POWER: Self = Self(*b"2201F");
     pub const INVALID_WIDTH_BUCKET: Self = Self(*b"2201G");
+    pub const CHARACTER_NOT_IN_REPERTOIRE: Self = Self(*b"22021");
     pub const INVALID_PARAMETER_VALUE: Self = Self(*b"22023");
     pub const NULL_VALUE_NOT_ALLOWED: Self = Self(*b"22004");
     pub const INVALID_USE_OF_ESCAPE_CHARACTER: Self = Self(*b"2200C");
@@ -153,6 +154,7 @@ impl SqlState {
     pub const RESERVED_NAME: Self = Self(*b"42939");
     pub const UNDEFINED_TABLE: Self = Self(*b"42P01");
     pub const UNDEFINED_PARAMETER: Self = Self(*b"42P02");
+    pub const AMBIGUOUS_PARAMETER: Self = Self(*b"42P08");
     pub const DUPLICATE_CURSOR: Self = Self(*b"42P03");
     pub const DUPLICATE_PREPARED_STATEMENT: Self = Self(*b"42P05");
     pub const DUPLICATE_TABLE: Self = Self(*b"42P07");

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use arrow::array::{Array, ArrayRef, AsArray, RecordBatch};
 use arrow::buffer::Buffer;
 use arrow::compute::cast;
-use arrow::datatypes::{DataType, SchemaRef};
+use arrow::datatypes::{DataType, Int64Type, SchemaRef, TimeUnit};
 use arrow::ipc::convert::fb_to_schema;
 use arrow::ipc::reader::{read_dictionary, read_record_batch};
 use arrow::ipc::root_as_message;
@@ -28,7 +28,7 @@ const VALUE_BYTES: usize = 64;
 /// One list of values for each time that the statement is to run.
 pub fn decode(messages: &[FlightData]) -> Result<Vec<Vec<Parameter>>> {
     // Arrow panics on some messages that contradict themselves.
-    let decoded = catch_unwind(AssertUnwindSafe(|| rows(&batches(messages)?)));
+    let decoded = catch_unwind(AssertUnwindSafe(|| parameters_in(&batches(messages)?)));
     decoded.unwrap_or_else(|_| Err(malformed("the parameters are not valid Arrow")))
 }
 
@@ -75,7 +75,7 @@ fn check(data_type: &DataType) -> Result<()> {
     }
 }
 
-fn rows(batches: &[RecordBatch]) -> Result<Vec<Vec<Parameter>>> {
+pub fn parameters_in(batches: &[RecordBatch]) -> Result<Vec<Vec<Parameter>>> {
     let (mut rows, mut room) = (Vec::new(), Room(MAX_BYTES));
     for batch in batches.iter().filter(|batch| batch.num_columns() > 0) {
         for row in 0..batch.num_rows() {
@@ -117,19 +117,45 @@ fn value(one: &ArrayRef, room: &mut Room) -> Result<Value> {
         // Its nanoseconds are a client's, and do not count blocks of days as ours do.
         Interval(arrow::datatypes::IntervalUnit::MonthDayNano) => {
             let given = one.as_primitive::<arrow::datatypes::IntervalMonthDayNanoType>().value(0);
-            let micros = given.nanoseconds / 1_000;
+            let micros = whole_microseconds(given.nanoseconds)?;
             let text = format!("{} mons {} days {micros} us", given.months, given.days);
             return room.take(text.len()).map(|()| Value::Text(text));
         }
         _ => {
             let mut text = Vec::new();
             TextColumn::new(one)?.write(0, &mut text);
+            add_nanoseconds(one, &mut text)?;
             room.take(text.len())?;
             return String::from_utf8(text).map(Value::Text).map_err(malformed);
         }
     };
     let elements = (0..elements.len()).map(|at| value(&elements.slice(at, 1), room));
     elements.collect::<Result<_>>().map(Value::List)
+}
+
+/// A timestamp is printed in microseconds. This puts the digits that it has beyond those after them.
+fn add_nanoseconds(one: &ArrayRef, text: &mut Vec<u8>) -> Result<()> {
+    use {DataType::*, TimeUnit::Nanosecond};
+    let (Timestamp(Nanosecond, _) | Time64(Nanosecond) | Duration(Nanosecond)) = one.data_type()
+    else {
+        return Ok(());
+    };
+    let nanos = cast(one, &Int64).map_err(malformed)?.as_primitive::<Int64Type>().value(0);
+    if nanos % 1_000 == 0 || !matches!(one.data_type(), Timestamp(..)) {
+        return whole_microseconds(nanos).map(drop);
+    }
+    // The fraction follows `HH:MM:SS`, and a zone may follow that.
+    let start = text.iter().position(|byte| *byte == b':').map_or(0, |at| at + 6).min(text.len());
+    let length = text[start..].iter().take_while(|it| it.is_ascii_digit() || **it == b'.').count();
+    text.splice(start..start + length, format!(".{:09}", nanos.rem_euclid(1_000_000_000)).bytes());
+    Ok(())
+}
+
+fn whole_microseconds(nanos: i64) -> Result<i64> {
+    let message = "a time of day or an interval cannot be finer than microseconds";
+    (nanos % 1_000 == 0)
+        .then_some(nanos / 1_000)
+        .ok_or(Error::new(SqlState::FEATURE_NOT_SUPPORTED, message))
 }
 
 struct Room(usize);

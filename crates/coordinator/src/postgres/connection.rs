@@ -44,7 +44,7 @@ impl Connection {
             if next.is_none() {
                 next = terminated.run_until_cancelled(messages.recv()).await.flatten();
             }
-            let Some((message, _room)) = next.take() else { break };
+            let Some((message, is_text, _room)) = next.take() else { break };
             if matches!(message, PgWireFrontendMessage::Execute(_)) {
                 self.session.begin_statement();
                 next = tokio::time::timeout(FOR_THE_NEXT_MESSAGE, messages.recv())
@@ -52,7 +52,12 @@ impl Connection {
                     .ok()
                     .flatten();
             }
-            self.handle(message, matches!(next, Some((PgWireFrontendMessage::Sync(_), _)))).await;
+            self.handle(
+                message,
+                is_text,
+                matches!(next, Some((PgWireFrontendMessage::Sync(_), ..))),
+            )
+            .await;
             if self.outbox.is_full() {
                 let _ = self.outbox.flush().await;
             }
@@ -72,14 +77,19 @@ impl Connection {
     }
 
     /// It `is_last` if a `Sync` is known to follow.
-    async fn handle(&mut self, message: PgWireFrontendMessage, is_last: bool) {
+    async fn handle(&mut self, message: PgWireFrontendMessage, is_text: Result<()>, is_last: bool) {
         use PgWireFrontendMessage::*;
         let extended = message.is_extended_query();
         let handled = match message {
             Sync(_) => return self.ready().await,
             // An error is due as soon as the client asks, even among the ignored messages.
-            Flush(_) => return drop(self.outbox.flush().await),
+            Flush(_) => {
+                // The client may be idle for long now, and a cancel must not wait for its next statement.
+                self.session.end_statement();
+                return drop(self.outbox.flush().await);
+            }
             _ if self.skipping => return,
+            _ if is_text.is_err() => is_text,
             Query(query) => self.query(&query.query).await,
             Parse(parse) => self.parse(parse).await,
             Bind(bind) => self.bind(bind).await,
@@ -150,7 +160,7 @@ impl Connection {
             }
             self.session.begin_statement();
             let is_last = number == statements.len();
-            let tag = match self.session.execute(statement, Vec::new(), is_last).await? {
+            let tag = match self.run(statement, Vec::new(), is_last).await? {
                 Outcome::Done(done) => self.apply(done).await,
                 Outcome::Rows(mut answer) if let Some(options) = answer.copy_options() => {
                     self.copy_out(&mut answer, &options).await?
@@ -166,6 +176,10 @@ impl Connection {
                 self.session.conclude().await?;
             }
             self.outbox.push(CommandComplete::new(tag));
+            // A cancel that came too late for this statement still stops those after it.
+            if !is_last && self.session.interrupt().is_cancelled() {
+                return Err(Error::cancelled());
+            }
             self.session.end_statement();
         }
         Ok(())

@@ -1,9 +1,13 @@
 //! The extended protocol: prepared statements and portals.
 //!
 //! A prepared statement holds no plan. Each portal is planned with its own parameters, and sees
-//! the tables as they are when it is bound.
+//! the tables as they are when it is bound. So its columns may no longer be those that the client was
+//! told of, and then it sends no row.
 
-use arrow::datatypes::Schema;
+use std::sync::Arc;
+
+use arrow::datatypes::{Schema, SchemaRef};
+use parking_lot::Mutex;
 use pgwire::api::Type;
 use pgwire::messages::data::{NoData, ParameterDescription};
 use pgwire::messages::extendedquery::*;
@@ -12,18 +16,18 @@ use pivotwell_protocol::{Error, Result, SqlState};
 
 use super::connection::Connection;
 use super::parameters;
-use super::types::{Format, arrow_type, column_types, postgres_type, row_description};
-use super::wire::{SMALL_MESSAGE_BYTES, violation};
+use super::types::{Columns, Format, arrow_type, postgres_type, row_description};
+use super::wire::{SMALL_MESSAGE_BYTES, changed_columns, violation};
 use crate::session::{
-    Answer, Charge, Done, Outcome, Parameter, Release, Statement, duplicate_statement, no_statement,
+    Answer, Charge, Done, Outcome, Parameter, Release, Session, Statement, duplicate_statement,
+    no_statement,
 };
 
 pub struct Prepared {
     /// `None` if the text held no statement.
     statement: Option<Statement>,
     parameters: Vec<Type>,
-    /// The types of the result's columns, once the client has been told them.
-    promised: Option<Vec<Type>>,
+    promise: Promise,
     bytes: usize,
     _charge: Option<Charge>,
 }
@@ -31,8 +35,43 @@ pub struct Prepared {
 pub struct Portal {
     state: PortalState,
     format_codes: Vec<i16>,
-    promised: Option<Vec<Type>>,
+    /// Its statement's, until the portal is known to keep it.
+    promise: Option<Promise>,
     _charge: Option<Charge>,
+}
+
+/// What the client has been told of a statement's columns. Its portals share it.
+#[derive(Clone)]
+struct Promise {
+    told: Arc<Mutex<Told>>,
+    has_arguments: bool,
+}
+
+#[derive(Default)]
+enum Told {
+    #[default]
+    Nothing,
+    OfStatement(Columns),
+    /// It holds for the later portals that the client does not ask about.
+    OfPortal(Columns),
+    /// Two portals differed, and the client may go by either.
+    Contradicted,
+}
+
+impl Promise {
+    /// Fails unless the client will read rows of `schema` for what they are. If it `is_asking`, it
+    /// is about to be told.
+    fn keep(&self, schema: &Schema, is_asking: bool) -> Result<()> {
+        let (columns, mut told) = (Columns::of(schema, self.has_arguments), self.told.lock());
+        match &*told {
+            Told::Nothing if is_asking => *told = Told::OfPortal(columns),
+            Told::Nothing => {}
+            Told::OfStatement(before) | Told::OfPortal(before) if *before == columns => {}
+            Told::OfPortal(_) | Told::Contradicted if is_asking => *told = Told::Contradicted,
+            _ => return Err(changed_columns()),
+        }
+        Ok(())
+    }
 }
 
 enum PortalState {
@@ -64,8 +103,9 @@ impl Connection {
         let bytes = name.len() + parse.query.len() + size_of_val(&parameters[..]);
         let _charge =
             counts(&name, bytes).then(|| self.session.charge_prepared(bytes)).transpose()?;
-        self.prepared
-            .insert(name, Prepared { statement, parameters, promised: None, bytes, _charge });
+        let has_arguments = statement.as_ref().is_some_and(Statement::has_arguments);
+        let promise = Promise { told: Arc::default(), has_arguments };
+        self.prepared.insert(name, Prepared { statement, parameters, promise, bytes, _charge });
         self.outbox.push(ParseComplete::new());
         Ok(())
     }
@@ -80,10 +120,24 @@ impl Connection {
             )));
         }
         let formats = Format::expand(&bind.parameter_format_codes, given)?;
-        let values: Vec<Parameter> =
-            (prepared.parameters.iter().zip(formats).zip(&bind.parameters))
-                .map(|((of, format), bytes)| parameters::decode(of, format, bytes.as_deref()))
-                .collect::<Result<_>>()?;
+        let mut types = prepared.parameters.clone();
+        // Bytes say nothing without a type.
+        if let Some(statement) = &prepared.statement
+            && types.iter().zip(&formats).any(|it| it == (&Type::UNKNOWN, &Format::Binary))
+        {
+            self.session.begin_statement();
+            describe(&self.session, statement, &mut types).await?;
+            // PostgreSQL has an `integer` in some places where we have a `bigint`.
+            for (at, own) in types.iter_mut().enumerate().filter(|(_, own)| **own == Type::INT8) {
+                let is_short = bind.parameters[at].as_ref().is_some_and(|it| it.len() == 4);
+                if is_short && prepared.parameters[at] != *own && formats[at] == Format::Binary {
+                    *own = Type::INT4;
+                }
+            }
+        }
+        let values: Vec<Parameter> = (types.iter().zip(formats).zip(&bind.parameters))
+            .map(|((of, format), bytes)| parameters::decode(of, format, bytes.as_deref()))
+            .collect::<Result<_>>()?;
         let statement = prepared.statement.clone();
         statement.iter().try_for_each(|statement| self.session.check_usable(Some(statement)))?;
         let name = bind.portal_name.unwrap_or_default();
@@ -94,7 +148,7 @@ impl Connection {
             _charge: counts(&name, bytes).then(|| self.session.charge_cursor(bytes)).transpose()?,
             state: statement.map_or(PortalState::Empty, |bound| PortalState::Bound(bound, values)),
             format_codes: bind.result_column_format_codes,
-            promised: prepared.promised.clone(),
+            promise: Some(prepared.promise.clone()),
         };
         if let Some(replaced) = self.portals.remove(&name) {
             replaced.close().await;
@@ -112,13 +166,18 @@ impl Connection {
         let name = describe.name.unwrap_or_default();
         self.session.begin_statement();
         if describe.target_type == TARGET_TYPE_BYTE_STATEMENT {
-            return self.describe_statement(&name).await;
+            let statement = self.prepared.get(&name).and_then(|it| it.statement.as_ref());
+            self.lend_portal(statement.and_then(Statement::cursor).map(String::from)).await?;
+            let described = self.describe_statement(&name).await;
+            self.session.lend(None);
+            return described;
         }
         let mut portal = self.take_portal(&name)?;
         // Planning it now, for good, saves planning it once to describe it and again to run it.
         if matches!(&portal.state, PortalState::Bound(statement, _) if statement.has_rows()) {
             self.open(&mut portal, false).await?;
         }
+        portal.keep_promise(true).await?;
         let described = match &portal.state {
             PortalState::Open(answer) => self.describe_rows(answer.schema(), &portal.format_codes),
             _ => {
@@ -132,19 +191,17 @@ impl Connection {
 
     async fn describe_statement(&mut self, name: &str) -> Result<()> {
         let prepared = self.prepared.get_mut(name).ok_or_else(|| no_statement(name))?;
-        let mut columns = None;
-        if let Some(statement) = &prepared.statement {
-            let declared = prepared.parameters.iter().map(arrow_type).collect();
-            let description = self.session.describe(statement, declared).await?;
-            for (parameter, inferred) in prepared.parameters.iter_mut().zip(&description.parameters)
-            {
-                if *parameter == Type::UNKNOWN {
-                    *parameter = postgres_type(inferred);
-                }
+        let columns = match &prepared.statement {
+            Some(statement) => {
+                let (session, types) = (&self.session, &mut prepared.parameters);
+                describe(session, statement, types).await?
             }
-            columns = description.columns;
+            None => None,
+        };
+        if let Some(columns) = &columns {
+            let Promise { told, has_arguments } = &prepared.promise;
+            *told.lock() = Told::OfStatement(Columns::of(columns, *has_arguments));
         }
-        prepared.promised = columns.as_deref().map(column_types);
         let oids = prepared.parameters.iter().map(Type::oid).collect();
         self.outbox.push(ParameterDescription::new(oids));
         match columns {
@@ -169,6 +226,7 @@ impl Connection {
             self.session.check_usable(None)?;
         }
         self.open(&mut portal, is_last).await?;
+        portal.keep_promise(false).await?;
         match &mut portal.state {
             PortalState::Empty | PortalState::Bound(..) => {
                 self.outbox.push(EmptyQueryResponse::new());
@@ -192,24 +250,41 @@ impl Connection {
     /// Runs the portal's statement, if that is still to do.
     async fn open(&mut self, portal: &mut Portal, is_last: bool) -> Result<()> {
         let PortalState::Bound(statement, parameters) = &mut portal.state else { return Ok(()) };
-        portal.state =
-            match self.session.execute(statement, std::mem::take(parameters), is_last).await? {
-                Outcome::Done(done) => PortalState::Done(self.apply(done).await),
-                Outcome::Rows(mut answer) if let Some(options) = answer.copy_options() => {
-                    PortalState::Done(self.copy_out(&mut answer, &options).await?)
-                }
-                Outcome::Rows(mut answer) => {
-                    let types = column_types(answer.schema());
-                    if portal.promised.as_ref().is_some_and(|promised| *promised != types) {
-                        let message = "cached plan must not change result type";
-                        let error = Error::new(SqlState::FEATURE_NOT_SUPPORTED, message)
-                            .with_hint("Prepare the statement again.");
-                        answer.fail(&error).await;
-                        return Err(error);
-                    }
-                    PortalState::Open(answer)
-                }
-            };
+        portal.state = match self.run(statement, std::mem::take(parameters), is_last).await? {
+            Outcome::Done(done) => PortalState::Done(self.apply(done).await),
+            Outcome::Rows(mut answer) if let Some(options) = answer.copy_options() => {
+                PortalState::Done(self.copy_out(&mut answer, &options).await?)
+            }
+            Outcome::Rows(answer) => PortalState::Open(answer),
+        };
+        Ok(())
+    }
+
+    /// Runs a statement in the session, to which a portal is a cursor.
+    pub(super) async fn run(
+        &mut self,
+        statement: &Statement,
+        parameters: Vec<Parameter>,
+        is_last: bool,
+    ) -> Result<Outcome> {
+        self.lend_portal(statement.cursor().map(String::from)).await?;
+        let outcome = self.session.execute(statement, parameters, is_last).await;
+        self.session.lend(None);
+        outcome
+    }
+
+    async fn lend_portal(&mut self, name: Option<String>) -> Result<()> {
+        let Some((name, mut portal)) = name.and_then(|it| self.portals.remove_entry(&it)) else {
+            return Ok(());
+        };
+        if matches!(&portal.state, PortalState::Bound(it, _) if it.has_rows() && it.cursor().is_none())
+        {
+            Box::pin(self.open(&mut portal, false)).await?;
+        }
+        if let PortalState::Open(answer) = &portal.state {
+            self.session.lend(Some((&name, answer)));
+        }
+        self.portals.insert(name, portal);
         Ok(())
     }
 
@@ -248,7 +323,7 @@ impl Connection {
             return Ok(portal);
         }
         let state = PortalState::Open(self.session.fetch(name, u64::MAX)?);
-        Ok(Portal { state, format_codes: Vec::new(), promised: None, _charge: None })
+        Ok(Portal { state, format_codes: Vec::new(), promise: None, _charge: None })
     }
 
     fn put_portal(&mut self, name: String, portal: Portal) {
@@ -264,7 +339,33 @@ fn counts(name: &str, bytes: usize) -> bool {
     !name.is_empty() || bytes > SMALL_MESSAGE_BYTES
 }
 
+/// Gives the parameters that have no type theirs, and returns the columns.
+async fn describe(
+    session: &Session,
+    statement: &Statement,
+    types: &mut [Type],
+) -> Result<Option<SchemaRef>> {
+    let description = session.describe(statement, types.iter().map(arrow_type).collect()).await?;
+    for (own, inferred) in types.iter_mut().zip(&description.parameters) {
+        if *own == Type::UNKNOWN {
+            *own = postgres_type(inferred);
+        }
+    }
+    Ok(description.columns)
+}
+
 impl Portal {
+    async fn keep_promise(&mut self, is_asking: bool) -> Result<()> {
+        if let PortalState::Open(answer) = &mut self.state
+            && let Some(promise) = self.promise.take()
+            && let Err(error) = promise.keep(answer.schema(), is_asking)
+        {
+            answer.fail(&error).await;
+            return Err(error);
+        }
+        Ok(())
+    }
+
     async fn close(self) {
         if let PortalState::Open(answer) = self.state {
             answer.close().await;

@@ -6,6 +6,7 @@ use pivotwell_calendar::{Zone, print};
 use pivotwell_protocol::{Error, Result, SqlState};
 
 use super::types::{EPOCH_DAYS, Format, MICROS_PER_DAY, array_element, arrow_type};
+use super::wire::check_text;
 use super::{numeric, text};
 use crate::session::{Parameter, Value};
 
@@ -13,6 +14,10 @@ pub fn decode(postgres: &Type, format: Format, bytes: Option<&[u8]>) -> Result<P
     // Its elements take many times the memory of their text, and are planned as if written out.
     if array_element(postgres).is_some() {
         pivotwell_dialect::check_length(bytes.map_or(0, <[u8]>::len))?;
+    }
+    let is_text = [Type::TEXT, Type::VARCHAR, Type::BPCHAR, Type::NAME].contains(postgres);
+    if format == Format::Text || is_text {
+        bytes.map_or(Ok(()), check_text)?;
     }
     let value = match (bytes, format) {
         (None, _) => Some(Value::Null),
@@ -46,7 +51,7 @@ fn from_binary(postgres: &Type, mut bytes: &[u8]) -> Option<Value> {
     match *postgres {
         Type::BYTEA => return Some(Value::Bytes(bytes.into())),
         Type::NUMERIC => return numeric::decode(bytes).map(Value::Text),
-        Type::TEXT | Type::VARCHAR | Type::BPCHAR | Type::NAME | Type::JSON | Type::UNKNOWN => {
+        Type::TEXT | Type::VARCHAR | Type::BPCHAR | Type::NAME | Type::JSON => {
             out.extend_from_slice(std::mem::take(&mut bytes));
         }
         Type::JSONB => out.extend_from_slice(std::mem::take(&mut bytes).strip_prefix(&[1])?),
@@ -81,11 +86,15 @@ fn from_binary(postgres: &Type, mut bytes: &[u8]) -> Option<Value> {
 fn list_from_binary(element: &Type, mut bytes: &[u8]) -> Option<Value> {
     let mut word = || bytes.try_get_i32().ok();
     let (dimensions, _has_nulls, _element_type) = (word()?, word()?, word()?);
-    let (count, _lower_bound) = match dimensions {
+    let (count, lower_bound) = match dimensions {
         0 => (0, 1),
         1 => (word()?, word()?),
         _ => return None,
     };
+    // Every array here counts from 1. Some drivers write 0 for no reason.
+    if !matches!(lower_bound, 0 | 1) {
+        return None;
+    }
     let elements = (0..count).map(|_| match usize::try_from(bytes.try_get_i32().ok()?) {
         Ok(length) => from_binary(element, bytes.split_off(..length)?),
         Err(_) => Some(Value::Null),

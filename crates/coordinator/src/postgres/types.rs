@@ -109,6 +109,21 @@ pub fn column_types(schema: &Schema) -> Vec<Type> {
     schema.fields().iter().map(|field| postgres_type(field.data_type())).collect()
 }
 
+/// What a client is told of each column: its name, its type and that type's modifier.
+#[derive(Clone, PartialEq)]
+pub struct Columns(Vec<(String, Type, Option<i32>)>);
+
+impl Columns {
+    /// Where the digits of a value may decide a modifier, that is no part of the promise.
+    pub fn of(schema: &Schema, has_arguments: bool) -> Self {
+        let columns = schema.fields().iter().map(|field| {
+            let modifier = (!has_arguments).then(|| type_modifier(field.data_type()));
+            (field.name().clone(), postgres_type(field.data_type()), modifier)
+        });
+        Self(columns.collect())
+    }
+}
+
 /// The element type of an array type.
 pub fn array_element(array: &Type) -> Option<Type> {
     TYPES.iter().find(|(_, candidate, _)| candidate == array).map(|(scalar, ..)| scalar.clone())

@@ -15,8 +15,12 @@ const MAX_MESSAGE_BYTES: usize = 64 << 20;
 /// Replies are sent once there are this many, whether or not the client has asked for them.
 const FULL_BYTES: usize = 128 << 10;
 
-/// A message, with the room that it takes until it has been handled.
-pub type Received = (PgWireFrontendMessage, Option<OwnedSemaphorePermit>);
+/// Drivers prepare a statement again if its error names this routine of PostgreSQL's.
+const REVALIDATION: &str = "RevalidateCachedQuery";
+const CHANGED_COLUMNS: &str = "cached plan must not change result type";
+
+/// A message, whether its strings were text, and the room that it takes until it has been handled.
+pub type Received = (PgWireFrontendMessage, Result<()>, Option<OwnedSemaphorePermit>);
 
 pub struct Inbox {
     socket: ReadHalf<Socket>,
@@ -43,7 +47,8 @@ impl Inbox {
                         // The rest would keep the large buffer alive.
                         self.received = self.received[..].into();
                     }
-                    return Some(decode(frame).map(|message| (message, room)));
+                    let is_text = check_strings(frame[0], &frame[5..]);
+                    return Some(decode(frame).map(|message| (message, is_text, room)));
                 }
                 if length > SMALL_MESSAGE_BYTES && room.is_none() {
                     room = account.room_for(length).await;
@@ -102,6 +107,25 @@ fn check_fields(kind: u8, mut body: &[u8]) -> Option<()> {
         _ => return None,
     }
     body.is_empty().then_some(())
+}
+
+/// pgwire would put U+FFFD for what is not UTF-8.
+fn check_strings(kind: u8, body: &[u8]) -> Result<()> {
+    let count = match kind {
+        b'P' | b'B' => 2,
+        b'Q' | b'C' | b'D' | b'E' => 1,
+        _ => 0,
+    };
+    body.split(|byte| *byte == 0).take(count).try_for_each(check_text)
+}
+
+/// Nothing is read in place of bytes that are no text.
+pub fn check_text(bytes: &[u8]) -> Result<()> {
+    let unreadable = str::from_utf8(bytes).err().map(|error| bytes[error.valid_up_to()]);
+    unreadable.or(bytes.contains(&0).then_some(0)).map_or(Ok(()), |byte| {
+        let message = format!("invalid byte sequence for encoding \"UTF8\": {byte:#04x}");
+        Err(Error::new(SqlState::CHARACTER_NOT_IN_REPERTOIRE, message))
+    })
 }
 
 pub fn violation(message: impl Into<String>) -> Error {
@@ -165,6 +189,11 @@ impl Outbox {
     }
 }
 
+pub fn changed_columns() -> Error {
+    Error::new(SqlState::FEATURE_NOT_SUPPORTED, CHANGED_COLUMNS)
+        .with_hint("Prepare the statement again.")
+}
+
 pub fn client_gone() -> Error {
     Error::new(SqlState::QUERY_CANCELED, "canceling statement because the client disconnected")
 }
@@ -180,6 +209,7 @@ pub fn error_response(severity: &str, error: &Error) -> ErrorResponse {
         (b'D', error.detail.as_deref()),
         (b'H', error.hint.as_deref()),
         (b'P', position.as_deref()),
+        (b'R', (error.message == CHANGED_COLUMNS).then_some(REVALIDATION)),
     ];
     let fields = fields.into_iter().filter_map(|(code, text)| {
         let text = text?;

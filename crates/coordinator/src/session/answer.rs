@@ -26,6 +26,8 @@ pub struct Answer {
     copy: Option<Arc<CopyOptions>>,
     reader: Arc<Mutex<Reader>>,
     origin: Option<Origin>,
+    /// That of the statement which reads it.
+    interrupt: Interrupt,
 }
 
 #[derive(Clone, Copy)]
@@ -35,7 +37,17 @@ pub(super) enum Verb {
     Fetch {
         remaining: u64,
     },
+    /// `FETCH 0`, which gives a cursor's current row again.
+    Refetch {
+        is_done: bool,
+    },
     Other(&'static str),
+}
+
+impl Verb {
+    fn reads_cursor(self) -> bool {
+        matches!(self, Self::Fetch { .. } | Self::Refetch { .. })
+    }
 }
 
 pub(super) enum Source {
@@ -44,7 +56,8 @@ pub(super) enum Source {
 }
 
 struct Reader {
-    interrupt: Interrupt,
+    /// The row that a cursor stands on.
+    current: Option<RecordBatch>,
     /// Rows that were read ahead, or the rest of a batch of which fewer were asked for.
     held: VecDeque<RecordBatch>,
     state: State,
@@ -67,12 +80,20 @@ impl Answer {
     ) -> Self {
         let query = record.as_ref().map(|record| record.id);
         let reader = Reader {
-            interrupt,
+            current: None,
             held: VecDeque::new(),
             charge: None,
             state: State::Open { source, record },
         };
-        Self { schema, verb, query, copy: None, reader: Arc::new(Mutex::new(reader)), origin: None }
+        Self {
+            schema,
+            verb,
+            query,
+            copy: None,
+            reader: Arc::new(Mutex::new(reader)),
+            origin: None,
+            interrupt,
+        }
     }
 
     /// Columns of text, each with its name.
@@ -87,8 +108,12 @@ impl Answer {
     }
 
     /// The next `count` rows.
-    pub(super) fn fetch(&self, count: u64) -> Self {
-        let verb = Verb::Fetch { remaining: count };
+    pub(super) fn fetch(&self, count: u64, interrupt: Interrupt) -> Self {
+        let verb = if count == 0 {
+            Verb::Refetch { is_done: false }
+        } else {
+            Verb::Fetch { remaining: count }
+        };
         Self {
             schema: self.schema.clone(),
             verb,
@@ -96,6 +121,7 @@ impl Answer {
             copy: None,
             reader: self.reader.clone(),
             origin: None,
+            interrupt,
         }
     }
 
@@ -111,7 +137,7 @@ impl Answer {
     /// Finds any error among the first `bytes` of its rows now. No other coordinator can go on
     /// with it afterwards.
     pub async fn read_ahead(&mut self, bytes: usize) -> Result<()> {
-        if matches!(self.verb, Verb::Fetch { .. }) {
+        if self.verb.reads_cursor() {
             return Ok(());
         }
         let (mut batches, mut size) = (VecDeque::new(), 0);
@@ -142,7 +168,7 @@ impl Answer {
 
     /// It counts as a cursor until it ends, unless it is a part of one.
     pub async fn count_as(&mut self, cursor: Charge) {
-        if !matches!(self.verb, Verb::Fetch { .. }) {
+        if !self.verb.reads_cursor() {
             self.reader.lock().await.charge = Some(cursor);
         }
     }
@@ -151,7 +177,7 @@ impl Answer {
     pub async fn prefer(&mut self, schema: &SchemaRef) {
         if let State::Open { source: Source::Cluster(running), .. } =
             &mut self.reader.lock().await.state
-            && !matches!(self.verb, Verb::Fetch { .. })
+            && !self.verb.reads_cursor()
         {
             running.retype(schema.clone());
         }
@@ -173,21 +199,30 @@ impl Answer {
     pub fn tag(&self, rows: u64) -> String {
         match self.verb {
             Verb::Select => format!("SELECT {rows}"),
-            Verb::Fetch { .. } => format!("FETCH {rows}"),
+            Verb::Fetch { .. } | Verb::Refetch { .. } => format!("FETCH {rows}"),
             Verb::Other(tag) => tag.into(),
         }
     }
 
     /// From one row to `most`. `None` at the end, or if `most` is 0.
     pub async fn next(&mut self, most: u64) -> Result<Option<RecordBatch>> {
-        let remaining = if let Verb::Fetch { remaining } = self.verb { remaining } else { most };
-        let batch = self.reader.lock().await.next(most.min(remaining)).await;
+        let mut reader = self.reader.lock().await;
+        let remaining = match &mut self.verb {
+            Verb::Fetch { remaining } => *remaining,
+            Verb::Refetch { is_done } => {
+                let is_due = most > 0 && !std::mem::replace(is_done, true);
+                return Ok(reader.current.clone().filter(|_| is_due));
+            }
+            _ => most,
+        };
+        let batch = reader.next(most.min(remaining), &self.interrupt).await;
         // Drivers cancel an answer of which they have read enough.
         if batch.as_ref().is_err_and(|error| ![Error::cancelled(), abandoned()].contains(error)) {
             self.origin.as_ref().inspect(|origin| origin.fail());
         }
         if let (Verb::Fetch { remaining }, Ok(Some(batch))) = (&mut self.verb, &batch) {
             *remaining -= batch.num_rows() as u64;
+            reader.current = Some(batch.slice(batch.num_rows() - 1, 1));
         }
         batch
     }
@@ -199,7 +234,7 @@ impl Answer {
 
     /// Stops the query, if its client has not taken all rows.
     pub async fn close(self) {
-        if matches!(self.verb, Verb::Fetch { .. }) {
+        if self.verb.reads_cursor() {
             return;
         }
         let reader = &mut *self.reader.lock().await;
@@ -212,10 +247,11 @@ impl Answer {
 }
 
 impl Reader {
-    async fn next(&mut self, most: u64) -> Result<Option<RecordBatch>> {
+    async fn next(&mut self, most: u64, interrupt: &Interrupt) -> Result<Option<RecordBatch>> {
         if most == 0 {
             return Ok(None);
         }
+        self.current = None;
         loop {
             if let Some(batch) = self.held.pop_front() {
                 let (rows, taken) = (batch.num_rows(), most.min(batch.num_rows() as u64) as usize);
@@ -228,7 +264,7 @@ impl Reader {
                 State::Open { source, .. } => source,
                 State::Ended(outcome) => return outcome.clone().map(|()| None),
             };
-            match self.interrupt.guard(source.next()).await {
+            match interrupt.guard(source.next()).await {
                 Ok(Some(batch)) => self.held.extend(Some(batch).filter(|it| it.num_rows() > 0)),
                 outcome => self.end(outcome.map(drop)).await,
             }

@@ -15,8 +15,15 @@ pub struct Cursor {
 impl Session {
     /// The next `count` rows of a cursor.
     pub fn fetch(&self, name: &str, count: u64) -> Result<Answer> {
-        let cursor = self.cursors.get(name).ok_or_else(|| no_cursor(name))?;
-        Ok(cursor.answer.fetch(count))
+        let lent = self.lent.as_ref().filter(|(own, _)| own == name).map(|(_, answer)| answer);
+        let answer = self.cursors.get(name).map(|cursor| &cursor.answer).or(lent);
+        Ok(answer.ok_or_else(|| no_cursor(name))?.fetch(count, self.interrupt.clone()))
+    }
+
+    /// Lets `FETCH` and `MOVE` read an answer that the protocol holds, until the next call.
+    pub fn lend(&mut self, portal: Option<(&str, &Answer)>) {
+        self.lent =
+            portal.map(|(name, it)| (name.into(), it.fetch(u64::MAX, self.interrupt.clone())));
     }
 
     /// Stops the queries of all cursors.

@@ -40,6 +40,10 @@ impl Interrupt {
         matches!(*self.0.borrow(), State::Running { .. })
     }
 
+    pub fn is_cancelled(&self) -> bool {
+        matches!(*self.0.borrow(), State::Cancelled)
+    }
+
     /// Does nothing between statements, so that a late request cannot hit the next one.
     pub fn cancel(&self) {
         self.change(|state| matches!(state, State::Running { .. }).then_some(State::Cancelled));

@@ -3,20 +3,24 @@
 //! So a query means and is planned the same whether its values were written out or bound, and a
 //! parameter may stand wherever a literal may. A parameter of no type is a quoted literal.
 
-use std::collections::HashSet;
+mod inference;
+
 use std::ops::ControlFlow;
 
-use arrow::datatypes::DataType;
-use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
-use datafusion::logical_expr::{Expr as PlannedExpr, LogicalPlan};
-use datafusion::sql::sqlparser::ast::{self, Expr};
+use arrow::datatypes::{DataType, TimeUnit};
+use datafusion::sql::sqlparser::ast::{
+    self, BinaryOperator, Expr, SelectItem, VisitMut, VisitorMut,
+};
 use datafusion::sql::sqlparser::dialect::GenericDialect;
 use datafusion::sql::sqlparser::parser::Parser;
-use pivotwell_dialect::Json;
+use pivotwell_dialect::{Json, item_name};
 use pivotwell_protocol::{Error, Result, SqlState};
 use serde::{Deserialize, Serialize};
 
-use super::Statement;
+pub use self::inference::infer;
+
+/// The most that a decimal has.
+const MAX_DIGITS: usize = 76;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Parameter {
@@ -33,8 +37,6 @@ pub enum Value {
     Text(String),
     Bytes(Vec<u8>),
     List(Vec<Value>),
-    /// An argument of `EXECUTE`, in SQL.
-    Expression(String),
 }
 
 impl Value {
@@ -50,7 +52,7 @@ impl Value {
         size_of::<Self>()
             + match self {
                 Self::Null => 0,
-                Self::Text(text) | Self::Expression(text) => text.len(),
+                Self::Text(text) => text.len(),
                 Self::Bytes(bytes) => bytes.len(),
                 Self::List(values) => values.iter().map(Self::bytes).sum(),
             }
@@ -69,70 +71,93 @@ pub fn index(placeholder: &str) -> Option<usize> {
 }
 
 pub fn bind(query: &mut ast::Query, parameters: &[Parameter]) -> Result<()> {
-    rewrite(query, |expr| {
-        if let Some(Parameter { data_type, value }) = parameter(expr, parameters)? {
+    let visited = query.visit(&mut Binder { parameters, names: Vec::new() });
+    visited.break_value().map_or(Ok(()), Err)
+}
+
+struct Binder<'a> {
+    parameters: &'a [Parameter],
+    /// Of the columns of each `SELECT` that is being bound, as it was written.
+    names: Vec<Vec<Option<String>>>,
+}
+
+impl Binder<'_> {
+    /// Binds the operands whose literal depends on what takes them.
+    fn bind_operands(&self, expr: &mut Expr) -> Result<()> {
+        match expr {
+            // A quoted constant beside an array would be read as an array.
+            Expr::BinaryOp { left, op: BinaryOperator::StringConcat, right }
+                if !is_other_operator(left) && !is_other_operator(right) =>
+            {
+                for operand in [left, right] {
+                    if let Some(Parameter { data_type: Some(own), value }) =
+                        parameter(operand, self.parameters)?
+                        && own.is_string()
+                    {
+                        **operand = cast(literal(value, None)?, "TEXT")?;
+                    }
+                }
+            }
+            // A cast reads any number of digits.
+            Expr::Cast { expr: operand, .. } => {
+                if let Some(Parameter { data_type: Some(own), value: value @ Value::Text(text) }) =
+                    parameter(operand, self.parameters)?
+                    && own.is_decimal()
+                    && decimal(text).is_err()
+                {
+                    **operand = literal(value, None)?;
+                }
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    fn bind_whole(&self, expr: &mut Expr) -> Result<()> {
+        if let Some(Parameter { data_type, value }) = parameter(expr, self.parameters)? {
             *expr = literal(value, data_type.as_ref())?;
         }
         Ok(())
-    })
+    }
 }
 
-/// Gives each parameter of no type the one that its place in the query calls for, if any. A query
-/// that cannot be planned around its placeholders tells nothing, and may still be right with values.
-pub async fn infer<Planning>(
-    mut query: Box<ast::Query>,
-    parameters: &mut [Parameter],
-    plan: impl FnOnce(Box<ast::Query>) -> Planning,
-) -> Result<()>
-where
-    Planning: Future<Output = Result<LogicalPlan>>,
-{
-    let mut lists = HashSet::new();
-    rewrite(&mut query, |expr| {
-        if let Some(Parameter { data_type, value }) = parameter(expr, parameters)?
-            && (data_type.is_some() || matches!(value, Value::Expression(_)))
-        {
-            *expr = literal(value, data_type.as_ref())?;
-        } else if let Expr::AnyOp { left, compare_op, right, .. }
-        | Expr::AllOp { left, compare_op, right } = expr
-            && let Some(index) = placeholder(right).and_then(index)
-        {
-            // In `x = ANY($1)`, the elements have the type that `$1` has in `x = $1`.
-            lists.insert(index);
-            let (left, op, right) = (left.clone(), compare_op.clone(), right.clone());
-            *expr = Expr::BinaryOp { left, op, right };
-        }
-        Ok(())
-    })?;
-    if let Ok(plan) = plan(query).await {
-        adopt_types(&plan, parameters);
+/// The dialect spells `a -> b` as `a || "->" || b` until it plans it.
+fn is_other_operator(operand: &Expr) -> bool {
+    match operand {
+        Expr::BinaryOp { right, .. } => is_other_operator(right),
+        Expr::Identifier(name) => name.quote_style.is_none() && name.value.ends_with(['>', '@']),
+        _ => false,
     }
-    for index in lists {
-        let data_type = &mut parameters[index].data_type;
-        *data_type = Some(DataType::new_list(data_type.take().unwrap_or(DataType::Utf8), true));
-    }
-    Ok(())
 }
 
-fn adopt_types(plan: &LogicalPlan, parameters: &mut [Parameter]) {
-    let mut adopt = |node: &LogicalPlan, expr: &PlannedExpr| {
-        let (inner, demanded) = match (node, expr) {
-            (_, PlannedExpr::Cast(cast)) => (&*cast.expr, Some(cast.field.data_type())),
-            (LogicalPlan::Limit(_), _) => (expr, Some(&DataType::Int64)),
-            _ => (expr, None),
-        };
-        if let PlannedExpr::Placeholder(placeholder) = inner
-            && let Some(found) = demanded.or(placeholder.field.as_ref().map(|it| it.data_type()))
-            && let Some(parameter) = index(&placeholder.id).and_then(|at| parameters.get_mut(at))
-            && sql_type(found).is_some()
-        {
-            parameter.data_type.get_or_insert_with(|| found.clone());
+impl VisitorMut for Binder<'_> {
+    type Break = Error;
+
+    fn pre_visit_select(&mut self, select: &mut ast::Select) -> ControlFlow<Error> {
+        self.names.push(select.projection.iter().map(item_name).collect());
+        ControlFlow::Continue(())
+    }
+
+    /// A column's name does not depend on the values.
+    fn post_visit_select(&mut self, select: &mut ast::Select) -> ControlFlow<Error> {
+        for (item, name) in select.projection.iter_mut().zip(self.names.pop().unwrap_or_default()) {
+            if let Some(name) = name.filter(|name| item_name(item).as_ref() != Some(name))
+                && let SelectItem::UnnamedExpr(expr) = item
+            {
+                let alias = ast::Ident::with_quote('"', name);
+                *item = SelectItem::ExprWithAlias { expr: expr.clone(), alias };
+            }
         }
-        Ok(TreeNodeRecursion::Continue)
-    };
-    let _ = plan.apply_with_subqueries(|node| {
-        node.apply_expressions(|root| root.apply(|expr| adopt(node, expr)))
-    });
+        ControlFlow::Continue(())
+    }
+
+    fn pre_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<Error> {
+        self.bind_operands(expr).map_or_else(ControlFlow::Break, ControlFlow::Continue)
+    }
+
+    fn post_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<Error> {
+        self.bind_whole(expr).map_or_else(ControlFlow::Break, ControlFlow::Continue)
+    }
 }
 
 /// Changes each expression, after those inside it.
@@ -152,12 +177,20 @@ fn placeholder(expr: &Expr) -> Option<&str> {
 
 /// `None` if `expr` is no placeholder.
 fn parameter<'a>(expr: &Expr, parameters: &'a [Parameter]) -> Result<Option<&'a Parameter>> {
-    let find = |name| {
-        index(name).and_then(|at| parameters.get(at)).ok_or_else(|| {
-            Error::new(SqlState::UNDEFINED_PARAMETER, format!("there is no parameter {name}"))
-        })
-    };
+    let find = |name| index(name).and_then(|at| parameters.get(at)).ok_or_else(|| undefined(name));
     placeholder(expr).map(find).transpose()
+}
+
+/// For what outlives its statement, as a default does.
+pub fn check_none(part: &impl ast::Visit) -> Result<()> {
+    let found = ast::visit_expressions(part, |expr| {
+        placeholder(expr).map(undefined).map_or(ControlFlow::Continue(()), ControlFlow::Break)
+    });
+    found.break_value().map_or(Ok(()), Err)
+}
+
+fn undefined(name: &str) -> Error {
+    Error::new(SqlState::UNDEFINED_PARAMETER, format!("there is no parameter {name}"))
 }
 
 fn literal(value: &Value, data_type: Option<&DataType>) -> Result<Expr> {
@@ -167,7 +200,6 @@ fn literal(value: &Value, data_type: Option<&DataType>) -> Result<Expr> {
         _ => None,
     };
     let bare = match value {
-        Value::Expression(sql) => return expression(sql),
         Value::Null => Expr::value(ast::Value::Null),
         Value::Text(text) if element.is_some() => {
             let list = Value::parse_list(text, |item| Some(Value::Text(item.into())));
@@ -176,12 +208,17 @@ fn literal(value: &Value, data_type: Option<&DataType>) -> Result<Expr> {
             return literal(&list, data_type);
         }
         Value::Text(text) if data_type.is_some_and(DataType::is_decimal) => {
-            let (plain, exact_type) = decimal(text);
+            let (plain, exact_type) = decimal(text)?;
             name = Some(exact_type);
             Expr::value(ast::Value::SingleQuotedString(plain))
         }
         Value::Text(text) => {
             name = name.filter(|_| !data_type.is_some_and(DataType::is_string));
+            if matches!(data_type, Some(DataType::Timestamp(TimeUnit::Nanosecond, _)))
+                && has_nanoseconds(text)
+            {
+                name = name.map(|name| name.replace("(6)", "(9)"));
+            }
             Expr::value(ast::Value::SingleQuotedString(text.clone()))
         }
         Value::Bytes(bytes) => Expr::value(ast::Value::HexStringLiteral(
@@ -194,47 +231,61 @@ fn literal(value: &Value, data_type: Option<&DataType>) -> Result<Expr> {
             Expr::Array(ast::Array { elem, named: true })
         }
     };
-    let Some(name) = name else { return Ok(bare) };
-    let parsed = Parser::new(&GenericDialect).try_with_sql(&name);
-    let data_type = parsed.and_then(|mut name| name.parse_data_type()).map_err(Error::internal)?;
-    let kind = ast::CastKind::Cast;
-    Ok(Expr::Cast { kind, expr: Box::new(bare), data_type, array: false, format: None })
+    match name {
+        Some(name) => cast(bare, &name),
+        None => Ok(bare),
+    }
 }
 
-/// It may read no table, since nothing has checked that its user may.
-fn expression(sql: &str) -> Result<Expr> {
-    let query = Statement::parse_all(&format!("SELECT {sql}"))?.pop().map(|it| it.query());
-    let query = query
-        .transpose()?
-        .filter(|query| ast::visit_relations(query, |_| ControlFlow::Break(())).is_continue());
-    if let Some(ast::SetExpr::Select(mut select)) = query.map(|query| *query.body)
-        && let Some(ast::SelectItem::UnnamedExpr(expr)) = select.projection.pop()
-    {
-        return Ok(expr);
-    }
-    Err(Error::new(SqlState::SYNTAX_ERROR, format!("{sql} cannot be an argument of EXECUTE")))
+fn cast(value: Expr, type_name: &str) -> Result<Expr> {
+    let parsed = Parser::new(&GenericDialect).try_with_sql(type_name);
+    let data_type = parsed.and_then(|mut name| name.parse_data_type()).map_err(Error::internal)?;
+    let kind = ast::CastKind::Cast;
+    Ok(Expr::Cast { kind, expr: Box::new(value), data_type, array: false, format: None })
+}
+
+/// Other times stay in microseconds, whose range is wider.
+fn has_nanoseconds(time: &str) -> bool {
+    let fraction = time.rsplit_once('.').unwrap_or_default().1;
+    fraction.chars().take_while(char::is_ascii_digit).skip(6).any(|digit| digit != '0')
 }
 
 /// The number without an exponent, and a type that holds all of its digits.
-fn decimal(text: &str) -> (String, String) {
-    const MAX_DIGITS: usize = 76;
-    let plain = match text.contains(['e', 'E']).then(|| text.trim().parse::<f64>()) {
-        Some(Ok(number)) => number.to_string(),
-        _ => text.trim().to_owned(),
+fn decimal(text: &str) -> Result<(String, String)> {
+    let written = text.trim();
+    let (sign, unsigned) = written.split_at(usize::from(written.starts_with(['-', '+'])));
+    let (mantissa, exponent) = unsigned.split_once(['e', 'E']).unwrap_or((unsigned, "0"));
+    let (whole, fraction) = mantissa.split_once('.').unwrap_or((mantissa, ""));
+    let digits = [whole, fraction].concat();
+    let is_number = !digits.is_empty() && digits.bytes().all(|it| it.is_ascii_digit());
+    let Some(exponent) = exponent.parse::<i32>().ok().filter(|_| is_number) else {
+        // Only a double can be NaN or infinite. Anything else is for the cast to refuse.
+        let is_special = ["nan", "inf", "infinity"].contains(&&*unsigned.to_lowercase());
+        return Ok((written.into(), if is_special { "DOUBLE" } else { "NUMERIC" }.into()));
     };
-    let unsigned = plain.trim_start_matches(['-', '+']);
-    let (whole, fraction) = unsigned.split_once('.').unwrap_or((unsigned, ""));
-    let digits = whole.len() + fraction.len();
-    let exact = digits <= MAX_DIGITS && !unsigned.contains(char::is_alphabetic);
-    let name = match exact {
-        true => format!("DECIMAL({}, {})", digits.max(1), fraction.len()),
-        false => "DOUBLE".into(),
-    };
-    (plain, name)
+    let mut digits = digits.trim_start_matches('0');
+    let mut scale = fraction.len() as i64 - i64::from(exponent);
+    if digits.is_empty() {
+        scale = scale.clamp(0, MAX_DIGITS as i64);
+    }
+    let width = |digits: &str, scale: i64| (digits.len() as i64 - scale.min(0)).max(scale);
+    while width(digits, scale) > MAX_DIGITS as i64 {
+        digits = digits.strip_suffix('0').filter(|_| scale > 0).ok_or_else(|| {
+            let message = format!("a numeric parameter has more than {MAX_DIGITS} digits");
+            Error::new(SqlState::NUMERIC_VALUE_OUT_OF_RANGE, message)
+                .with_hint("Round it, or cast it to the type that it is meant to have.")
+        })?;
+        scale -= 1;
+    }
+    let (zeros, scale) = ("0".repeat(scale.min(0).unsigned_abs() as usize), scale.max(0) as usize);
+    let digits = format!("{:0>1$}", [digits, &zeros].concat(), scale + 1);
+    let (whole, fraction) = digits.split_at(digits.len() - scale);
+    let plain = format!("{sign}{whole}{}{fraction}", if scale > 0 { "." } else { "" });
+    Ok((plain, format!("DECIMAL({}, {scale})", digits.len().min(MAX_DIGITS))))
 }
 
 /// The type as SQL spells it, or a wider one of the same kind. Binding never narrows a value.
-fn sql_type(data_type: &DataType) -> Option<String> {
+pub(super) fn sql_type(data_type: &DataType) -> Option<String> {
     use DataType::*;
     let name = match data_type {
         List(element) => return sql_type(element.data_type()).map(|name| name + "[]"),
@@ -253,7 +304,7 @@ fn sql_type(data_type: &DataType) -> Option<String> {
         Int16 => "SMALLINT",
         Int32 => "INTEGER",
         other if other.is_integer() => "BIGINT",
-        other if other.is_decimal() => "DECIMAL(38, 10)",
+        other if other.is_decimal() => "NUMERIC",
         other if other.is_string() => "TEXT",
         _ => return None,
     };

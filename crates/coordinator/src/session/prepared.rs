@@ -1,6 +1,7 @@
-//! `PREPARE` and `EXECUTE`. A prepared query holds no plan: its arguments are put in the places of
-//! its parameters, and it is planned as if it had been written so.
+//! `PREPARE` and `EXECUTE`. A prepared query holds no plan: its arguments are computed, each once,
+//! and it is planned with their values as its parameters.
 
+use arrow::datatypes::{DataType, TimeUnit};
 use datafusion::sql::sqlparser::keywords::Keyword as K;
 use datafusion::sql::sqlparser::parser::Parser;
 use datafusion::sql::sqlparser::tokenizer::Token;
@@ -11,13 +12,16 @@ use serde::{Deserialize, Serialize};
 use super::script::Piece;
 use super::statement::{Command, Place};
 use super::utility::{query_after, syntax};
-use super::{Parameter, Session, Statement, Value};
+use super::{Parameter, Session, Statement, parameters, planning};
+use crate::flight::parameters_in;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(super) struct Prepared {
     pub query: Statement,
-    /// Those of the first parameters, in SQL.
-    types: Vec<String>,
+    /// The types of the first parameters, as they were written.
+    declared: Vec<String>,
+    /// A NULL for each parameter, once it has been prepared.
+    pub parameters: Vec<Parameter>,
 }
 
 /// `None` if the statement is neither of these.
@@ -50,43 +54,33 @@ pub fn parse(parser: &mut Parser, piece: &Piece) -> Result<Option<Command>> {
     Ok(Some(match verb {
         K::EXECUTE => Command::Execute { name, arguments: list },
         _ => {
-            let prepared = Box::new(Prepared { query: query_after(parser, piece)?, types: list });
+            let query = query_after(parser, piece)?;
+            let prepared = Box::new(Prepared { query, declared: list, parameters: Vec::new() });
             Command::Prepare { name, prepared }
         }
     }))
-}
-
-impl Prepared {
-    fn parameter_count(&self) -> usize {
-        self.types.len().max(self.query.parameter_count())
-    }
-
-    fn bind(&self, arguments: impl Iterator<Item = impl AsRef<str>>) -> Vec<Parameter> {
-        let bound = arguments.enumerate().map(|(at, argument)| {
-            let value = match self.types.get(at) {
-                Some(name) => format!("CAST({} AS {name})", argument.as_ref()),
-                None => argument.as_ref().into(),
-            };
-            Parameter { data_type: None, value: Value::Expression(value) }
-        });
-        bound.collect()
-    }
 }
 
 impl Session {
     pub(super) async fn prepare(
         &mut self,
         name: String,
-        prepared: Prepared,
+        mut prepared: Prepared,
     ) -> Result<&'static str> {
         if self.prepared.contains_key(&name) {
             return Err(duplicate_statement(&name));
         }
-        let texts = prepared.types.iter().chain([&name]).map(String::len);
+        let texts = prepared.declared.iter().chain([&name]).map(String::len);
         let charge = self.charge_prepared(texts.sum::<usize>() + prepared.query.text.len())?;
-        let mut parameters = prepared.bind(prepared.types.iter().map(|_| "NULL"));
-        parameters.resize(prepared.parameter_count(), Parameter::null(None));
-        self.describe_bound(&prepared.query, parameters).await?;
+        let mut types = Vec::new();
+        if !prepared.declared.is_empty() {
+            let nulls = prepared.declared.iter().map(|name| format!("CAST(NULL AS {name})"));
+            let (_, columns) = self.describe_query(&self.row_of(nulls).await?, Vec::new()).await?;
+            types.extend(columns.fields().iter().map(|it| Some(it.data_type().clone())));
+        }
+        types.resize(types.len().max(prepared.query.parameter_count()), None);
+        let (types, _) = self.describe_query(&prepared.query, types).await?;
+        prepared.parameters = types.into_iter().map(|it| Parameter::null(Some(it))).collect();
         self.prepared.insert(name, (prepared, charge));
         Ok("PREPARE")
     }
@@ -102,21 +96,67 @@ impl Session {
         }
     }
 
-    /// The query that `EXECUTE` stands for, and its parameters.
-    pub(super) fn prepared_query(
-        &self,
-        name: &str,
-        arguments: &[String],
-    ) -> Result<(Statement, Vec<Parameter>)> {
+    /// What `EXECUTE` stands for.
+    pub(super) fn prepared_for(&self, name: &str, arguments: &[String]) -> Result<&Prepared> {
         let (prepared, _) = self.prepared.get(name).ok_or_else(|| no_statement(name))?;
-        let (given, needed) = (arguments.len(), prepared.parameter_count());
+        let (given, needed) = (arguments.len(), prepared.parameters.len());
         if given != needed {
             let message = format!("wrong number of parameters for prepared statement \"{name}\"");
             return Err(Error::new(SqlState::SYNTAX_ERROR, message)
                 .with_detail(format!("Expected {needed} parameters but got {given}.")));
         }
-        Ok((prepared.query.clone().unlocated(), prepared.bind(arguments.iter())))
+        Ok(prepared)
     }
+
+    /// The values of the `arguments`, in the types of their parameters. They may use `bound` ones.
+    pub(super) async fn compute_arguments(
+        &self,
+        prepared: &Prepared,
+        arguments: &[String],
+        bound: Vec<Parameter>,
+    ) -> Result<Vec<Parameter>> {
+        if arguments.is_empty() {
+            return Ok(Vec::new());
+        }
+        let assigned = arguments.iter().zip(&prepared.parameters).map(|(argument, parameter)| {
+            match parameter.data_type.as_ref().and_then(parameters::sql_type) {
+                // Its digits are kept: they count only if it meets nanoseconds.
+                Some(_)
+                    if matches!(
+                        parameter.data_type,
+                        Some(DataType::Timestamp(TimeUnit::Nanosecond, _))
+                    ) =>
+                {
+                    format!("CAST(({argument}) AS TEXT)")
+                }
+                Some(name) => format!("CAST(({argument}) AS {name})"),
+                None => format!("({argument})"),
+            }
+        });
+        let query = self.row_of(assigned).await?;
+        let mut answer = self.query(&query, &query.text, bound).await.map_err(Error::unlocated)?;
+        let (row, more) = (answer.next(1).await?, answer.next(1).await?);
+        answer.close().await;
+        let row = row.filter(|_| more.is_none()).ok_or_else(|| no_argument("a set of rows"))?;
+        let mut values = parameters_in(&[row])?.concat();
+        for (value, parameter) in values.iter_mut().zip(&prepared.parameters) {
+            value.data_type.clone_from(&parameter.data_type);
+        }
+        Ok(values)
+    }
+
+    /// A query for these values.
+    async fn row_of(&self, values: impl Iterator<Item = String>) -> Result<Statement> {
+        let sql = format!("SELECT {}", values.collect::<Vec<_>>().join(", "));
+        let parsing = planning::parse(&self.engine, &self.identity, &sql, false);
+        let query = self.interrupt.guard(parsing).await.map_err(Error::unlocated)?.pop();
+        let query = query.filter(|query| query.place() == Some(Place::Coordinator));
+        query.map(Statement::unlocated).ok_or_else(|| no_argument("what reads a table"))
+    }
+}
+
+fn no_argument(what: &str) -> Error {
+    Error::new(SqlState::SYNTAX_ERROR, format!("{what} cannot be an argument of EXECUTE"))
 }
 
 pub fn duplicate_statement(name: &str) -> Error {

@@ -12,7 +12,7 @@ use datafusion::logical_expr::LogicalPlan;
 use datafusion::sql::parser::Statement as Parsed;
 use datafusion::sql::sqlparser::ast;
 use futures::future::BoxFuture;
-use futures::{FutureExt, TryStreamExt};
+use futures::{FutureExt, TryFutureExt, TryStreamExt};
 use pivotwell_catalog::Reads;
 use pivotwell_catalog::encoding::{SentBatch, SentSchema};
 use pivotwell_dialect::barrier::{conceal, conceal_for, outline};
@@ -39,6 +39,10 @@ pub struct Request {
     pub viewer: Viewer,
     /// What was pinned last: a query, and those of its views.
     pub pinned: Vec<Parsed>,
+    /// The types of the columns that its rows are stored in, if it is an `INSERT`.
+    stored_in: Vec<DataType>,
+    /// What to tell the client of each parameter, if any had no type.
+    inferred: Vec<Result<DataType>>,
 }
 
 /// A query that its user may run, with stand-ins for its views.
@@ -70,7 +74,8 @@ impl Request {
         parameters: Vec<Parameter>,
         viewer: Viewer,
     ) -> Self {
-        Self { host, statement, parameters, viewer, pinned: Vec::new() }
+        let (pinned, stored_in, inferred) = Default::default();
+        Self { host, statement, parameters, viewer, pinned, stored_in, inferred }
     }
 
     /// The types of its parameters, whose values are NULL, and of its columns.
@@ -80,10 +85,16 @@ impl Request {
 
     async fn describe_once(&mut self) -> Result<(Vec<DataType>, SchemaRef)> {
         let pinned = self.pin().await?;
-        let untyped_is_text =
-            |it: &mut Parameter| it.data_type.get_or_insert(DataType::Utf8).clone();
-        let types = self.parameters.iter_mut().map(untyped_is_text).collect();
+        let types = self.settle_parameters()?;
         Ok((types, self.plan(pinned).await?.schema))
+    }
+
+    /// Gives a type to each parameter that its query has left without one.
+    fn settle_parameters(&mut self) -> Result<Vec<DataType>> {
+        for (parameter, inferred) in self.parameters.iter_mut().zip(self.inferred.drain(..)) {
+            parameter.data_type = Some(inferred?);
+        }
+        Ok(self.parameters.iter().filter_map(|it| it.data_type.clone()).collect())
     }
 
     /// The columns of a view of this query, and those of the relations that it names.
@@ -187,8 +198,12 @@ impl Request {
         pg_catalog::provide(&mut state, named, &self.host, &self.viewer).await?;
         let views = views.seal(&state).await?;
         if self.parameters.iter().any(|parameter| parameter.data_type.is_none()) {
-            let plan = |query| views.plan(&state, query);
-            parameters::infer(query.clone(), &mut self.parameters, plan).await?;
+            let types_in = |query| {
+                views.plan(&state, query).map_ok(|plan| dialect::parameter_types(&state, plan))
+            };
+            self.inferred =
+                parameters::infer(query.clone(), &mut self.parameters, &self.stored_in, types_in)
+                    .await?;
         }
         Ok(Pinned { query, views, state })
     }

@@ -174,6 +174,16 @@ impl Statement {
         self.parameter_count
     }
 
+    /// The cursor that it fetches from or moves.
+    pub fn cursor(&self) -> Option<&str> {
+        if let Command::Fetch { name, .. } = &self.command { Some(name) } else { None }
+    }
+
+    /// Whether it is planned for values that are not in its own query.
+    pub fn has_arguments(&self) -> bool {
+        self.parameter_count > 0 || matches!(self.command, Command::Execute { .. })
+    }
+
     pub fn has_rows(&self) -> bool {
         use Command::*;
         matches!(

@@ -119,6 +119,9 @@ impl ExprPlanner for Hooks {
         schema: &DFSchema,
     ) -> Result<PlannerResult<RawBinaryExpr>> {
         use BinaryOperator::{Custom, Eq, Gt, GtEq, Lt, LtEq, NotEq};
+        let left = typed_placeholder(pair.left, &pair.op, &pair.right, schema);
+        let right = typed_placeholder(pair.right, &pair.op, &left, schema);
+        let pair = RawBinaryExpr { left, right, ..pair };
         let scale = |operand: &Expr| match operand.get_type(schema) {
             Ok(DataType::Decimal128(_, scale)) => i32::from(scale),
             _ => 0,
@@ -176,6 +179,21 @@ impl ExprPlanner for Hooks {
     fn plan_window(&self, mut call: RawWindowExpr) -> Result<PlannerResult<RawWindowExpr>> {
         call.args.iter_mut().filter(|arg| arg.any_column_refs()).for_each(tell_apart);
         Ok(PlannerResult::Original(call))
+    }
+}
+
+/// Where the operator that is planned depends on a placeholder's type, that must be known first.
+fn typed_placeholder(operand: Expr, op: &BinaryOperator, other: &Expr, schema: &DFSchema) -> Expr {
+    use BinaryOperator::{ArrowAt, AtArrow, Plus, StringConcat};
+    if !matches!(operand, Expr::Placeholder(_)) {
+        return operand;
+    }
+    match (op, other.get_type(schema)) {
+        (Plus, Ok(DataType::Timestamp(..) | DataType::Time32(_) | DataType::Time64(_))) => {
+            cast(operand, INTERVAL)
+        }
+        (StringConcat | AtArrow | ArrowAt, Ok(list @ DataType::List(_))) => cast(operand, list),
+        _ => operand,
     }
 }
 

@@ -11,7 +11,7 @@ use datafusion::logical_expr::planner::{PlannedRelation, RelationPlannerContext}
 use datafusion::logical_expr::{self, LogicalPlan, LogicalPlanBuilder, try_cast};
 use datafusion::sql::parser::Statement;
 use datafusion::sql::sqlparser::ast::{
-    Expr, FunctionArg, Ident, Interval, ObjectName, Query, Select, SelectItem,
+    self, Expr, FunctionArg, Ident, Interval, ObjectName, Query, Select, SelectItem,
     SelectItemQualifiedWildcardKind, SetExpr, TableAlias, TableAliasColumnDef, TableFactor, Value,
     Visit, VisitMut, VisitorMut, visit_expressions,
 };
@@ -28,11 +28,30 @@ use crate::typing::{is_integer_series, type_of_constant};
 
 const SERIES: &str = "generate_series";
 
+/// DataFusion refuses a NULL of an integer type as a bound, and a statement is described with those.
+/// Such a series is empty, as is the one from 1 to 0, which keeps the types.
+fn empty_if_null(args: &mut [FunctionArg]) {
+    use ast::DataType::{BigInt, Int, Integer, SmallInt};
+    let is_null = |arg: &mut Expr| {
+        matches!(arg, Expr::Cast { expr, data_type: SmallInt(_) | Int(_) | Integer(_) | BigInt(_), .. }
+            if expr.to_string() == "NULL" || expr.to_string().starts_with("CAST(NULL AS"))
+    };
+    if args.iter_mut().filter_map(unnamed).any(is_null) {
+        for (arg, bound) in args.iter_mut().filter_map(unnamed).zip(["1", "0", "1"]) {
+            let bound = Expr::value(ast::Value::Number(bound.into(), false));
+            *arg = call("coalesce", vec![bound, take(arg)]);
+        }
+    }
+}
+
 /// Only `UNNEST` can read the tables to its left, and it cannot number its rows.
 pub fn as_unnest(table: &mut TableFactor) {
     let list = |name: &ObjectName, args: &mut [FunctionArg], numbered: bool| {
         if let (Some(SERIES), [_, _, step]) = (last_part(name).as_deref(), &mut *args) {
             unnamed(step).into_iter().for_each(read_step);
+        }
+        if matches!(last_part(name).as_deref(), Some(SERIES | "range")) {
+            empty_if_null(args);
         }
         let args: Vec<Expr> = args.iter_mut().filter_map(unnamed).map(|arg| arg.clone()).collect();
         match last_part(name)?.as_str() {

@@ -295,7 +295,7 @@ pub fn compare(
     Ok((key(convert(left, &types[0], &wanted.0)), key(convert(right, &types[1], &wanted.1))))
 }
 
-fn is_comparison(op: Operator) -> bool {
+pub fn is_comparison(op: Operator) -> bool {
     use Operator::*;
     matches!(op, Eq | NotEq | Lt | LtEq | Gt | GtEq | IsDistinctFrom | IsNotDistinctFrom)
 }

@@ -89,6 +89,11 @@ impl Insertion {
         Self { table: Arc::new(table), layout, positions, are_listed: true }
     }
 
+    /// Of the columns that the query fills, in its order.
+    pub fn column_types(&self) -> Vec<DataType> {
+        self.positions.iter().map(|&at| self.field(at).data_type().clone()).collect()
+    }
+
     fn field(&self, position: usize) -> &Field {
         self.table.definition.schema.field(position)
     }

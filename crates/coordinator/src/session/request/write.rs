@@ -11,6 +11,7 @@ use pivotwell_sql::tables::{Creation, Insertion, Source};
 
 use super::{Planned, Request};
 use crate::session::jobs::SentWrite;
+use crate::session::parameters;
 use crate::session::statement::as_statement;
 
 enum Kind {
@@ -23,10 +24,14 @@ impl Request {
     pub async fn describe_write(mut self) -> Result<Vec<DataType>> {
         let query = match self.kind()? {
             Kind::Create(_, Source::Listed { columns, rows }) => rows.unwrap_or(columns),
-            Kind::Create(_, Source::Query(query)) | Kind::Insert(_, query) => query,
+            Kind::Create(_, Source::Query(query)) => query,
+            Kind::Insert(insertion, query) => {
+                self.stored_in = insertion.column_types();
+                query
+            }
         };
         self.pin_query(query).await?;
-        Ok(self.parameters.into_iter().map(|it| it.data_type.unwrap_or(DataType::Utf8)).collect())
+        self.settle_parameters()
     }
 
     /// `None` if the table exists, and the statement is content with that.
@@ -72,6 +77,7 @@ impl Request {
     }
 
     async fn assigned(&mut self, insertion: &Insertion, query: Box<ast::Query>) -> Result<Lowered> {
+        self.stored_in = insertion.column_types();
         let pinned = self.pin_query(query).await?;
         let (state, plan) = self.bind(pinned).await?;
         let mut existing = None;
@@ -90,6 +96,7 @@ impl Request {
         let Parsed::Statement(statement) = self.statement.syntax()? else { return Err(no_write()) };
         match *statement {
             ast::Statement::CreateTable(create) => {
+                parameters::check_none(&create.columns)?;
                 Creation::of(create).map(|(it, source)| Kind::Create(it, source))
             }
             ast::Statement::Insert(insert) => {

@@ -1,0 +1,209 @@
+//! Finds the types of the parameters that were given none.
+//!
+//! As in PostgreSQL, the first use that calls for a type decides: that of `WITH`, then of `FROM`,
+//! then in the order of the text. The column that an `INSERT` stores it in comes last.
+
+use std::ops::ControlFlow;
+
+use arrow::datatypes::DataType;
+use datafusion::sql::sqlparser::ast::{
+    self, Expr, FunctionArg, FunctionArgExpr, SelectItem, SetExpr, VisitMut, VisitorMut,
+};
+use itertools::Itertools;
+use pivotwell_dialect::ParameterTypes;
+use pivotwell_protocol::{Error, Result, SqlState};
+
+use super::{Parameter, index, literal, parameter, placeholder, rewrite, sql_type};
+
+/// One placeholder in the text.
+struct Use {
+    parameter: usize,
+    /// What it is called in the query that is planned.
+    name: String,
+    /// In `x = ANY($1)`, the elements have the type that `$1` has in `x = $1`.
+    is_list: bool,
+    /// The type of the column whose whole value it is.
+    stored_as: Option<DataType>,
+    /// It is an argument that the planner must see an integer for.
+    is_count: bool,
+}
+
+/// Gives each use a name of its own, so that each is typed by itself.
+#[derive(Default)]
+struct Uses(Vec<Use>);
+
+/// Begins the name of a use until all have one.
+const NAMED: char = '#';
+
+/// Gives each parameter of no type the one that its uses demand, if any. Returns the type to describe
+/// each by. `columns` are those that the query's rows are stored in.
+///
+/// A query that cannot be planned around its placeholders tells nothing, and may still be right with
+/// values.
+pub async fn infer<Typing: Future<Output = Result<ParameterTypes>>>(
+    mut query: Box<ast::Query>,
+    parameters: &mut [Parameter],
+    columns: &[DataType],
+    types_in: impl Fn(Box<ast::Query>) -> Typing,
+) -> Result<Vec<Result<DataType>>> {
+    rewrite(&mut query, |expr| {
+        if let Some(Parameter { data_type: Some(declared), value }) = parameter(expr, parameters)? {
+            *expr = literal(value, Some(declared))?;
+        }
+        Ok(())
+    })?;
+    let mut uses = Uses::default();
+    let _ = query.visit(&mut uses);
+    uses.note_columns(&query, columns);
+    let mut found = types_in(uses.spelled(query.clone())?).await;
+    if found.is_err() && !uses.0.iter().map(|it| it.parameter).all_unique() {
+        // `GROUP BY` must have the same expression as the select list.
+        uses.0.iter_mut().for_each(|it| it.name = format!("${}", it.parameter + 1));
+        found = types_in(uses.spelled(query)?).await;
+    }
+    let found = found.unwrap_or_default();
+    let mut by_parameter = uses.0.into_iter().into_group_map_by(|it| it.parameter);
+    let settled = parameters.iter_mut().enumerate().map(|(at, parameter)| {
+        settle(parameter, &by_parameter.remove(&at).unwrap_or_default(), &found)
+    });
+    Ok(settled.collect())
+}
+
+fn settle(parameter: &mut Parameter, uses: &[Use], found: &ParameterTypes) -> Result<DataType> {
+    let of =
+        |it: &Use, element: Option<&DataType>| match element.filter(|it| sql_type(it).is_some()) {
+            element if it.is_list => {
+                Some(DataType::new_list(element.cloned().unwrap_or(DataType::Utf8), true))
+            }
+            own => own.cloned(),
+        };
+    let demanded = |it: &Use| {
+        let fallback = || found.accepted.get(&it.name).filter(|_| it.is_list);
+        of(it, found.demanded.get(&it.name).or_else(fallback))
+            .or(it.is_count.then_some(DataType::Int32))
+    };
+    let (stored, computed): (Vec<_>, Vec<_>) = uses.iter().partition(|it| it.stored_as.is_some());
+    parameter.data_type = parameter.data_type.take().or(computed.into_iter().find_map(demanded));
+    if let Some(known) = &parameter.data_type {
+        return Ok(known.clone());
+    }
+    // Left without a type, a text is read anew for each column that it is stored in.
+    let stored = stored.into_iter().filter_map(|it| demanded(it).or(of(it, it.stored_as.as_ref())));
+    let kind = |it: &DataType| if it.is_integer() { None } else { sql_type(it) };
+    match stored.unique_by(kind).at_most_one() {
+        Ok(Some(only)) => Ok(parameter.data_type.insert(only).clone()),
+        Ok(None) => {
+            let accepted = uses.iter().find_map(|it| of(it, found.accepted.get(&it.name)));
+            Ok(accepted.unwrap_or(DataType::Utf8))
+        }
+        Err(_) => {
+            let number = uses.first().map_or(0, |it| it.parameter + 1);
+            let message = format!("inconsistent types deduced for parameter ${number}");
+            Err(Error::new(SqlState::AMBIGUOUS_PARAMETER, message))
+        }
+    }
+}
+
+impl Uses {
+    fn find(&mut self, expr: &Expr) -> Option<&mut Use> {
+        self.0.get_mut(placeholder(expr)?.strip_prefix(NAMED)?.parse::<usize>().ok()?)
+    }
+
+    fn note_columns(&mut self, query: &ast::Query, columns: &[DataType]) {
+        let cells: Vec<_> = match &*query.body {
+            SetExpr::Values(values) => {
+                values.rows.iter().flat_map(|row| row.iter().zip(columns)).collect()
+            }
+            SetExpr::Select(select) => (select.projection.iter().zip(columns))
+                .filter_map(|(item, column)| match item {
+                    SelectItem::UnnamedExpr(expr) | SelectItem::ExprWithAlias { expr, .. } => {
+                        Some((expr, column))
+                    }
+                    _ => None,
+                })
+                .collect(),
+            _ => Vec::new(),
+        };
+        for (mut cell, column) in cells {
+            while let Expr::Nested(inner) | Expr::Cast { expr: inner, .. } = cell {
+                cell = inner;
+            }
+            self.find(cell).into_iter().for_each(|it| it.stored_as = Some(column.clone()));
+        }
+    }
+
+    fn note_counts(&mut self, function: &ast::ObjectName, arguments: &[FunctionArg]) {
+        let arguments = arguments.iter().filter_map(|argument| match argument {
+            FunctionArg::Unnamed(FunctionArgExpr::Expr(expr)) => Some(expr),
+            _ => None,
+        });
+        let is_count =
+            |it: &Expr| placeholder(it).is_some() || it.to_string().parse::<i64>().is_ok();
+        let first = match &*function.to_string().to_lowercase() {
+            "round" | "trunc" => 1,
+            "generate_series" | "range" if arguments.clone().all(is_count) => 0,
+            _ => return,
+        };
+        for argument in arguments.skip(first) {
+            self.find(argument).into_iter().for_each(|it| it.is_count = true);
+        }
+    }
+
+    /// The query to plan.
+    fn spelled(&mut self, mut query: Box<ast::Query>) -> Result<Box<ast::Query>> {
+        rewrite(&mut query, |expr| {
+            if let Some(it) = self.find(expr) {
+                *expr = Expr::value(match it.is_count {
+                    true => ast::Value::Number("1".into(), false),
+                    false => ast::Value::Placeholder(it.name.clone()),
+                });
+            }
+            Ok(())
+        })?;
+        Ok(query)
+    }
+}
+
+impl VisitorMut for Uses {
+    type Break = ();
+
+    fn pre_visit_select(&mut self, select: &mut ast::Select) -> ControlFlow<()> {
+        // The visit comes to it again, which would double the work at each level of subqueries.
+        let is_unnamed = |expr: &Expr| match placeholder(expr).and_then(index) {
+            Some(_) => ControlFlow::Break(()),
+            None => ControlFlow::Continue(()),
+        };
+        match ast::visit_expressions(&select.from, is_unnamed) {
+            ControlFlow::Break(()) => select.from.visit(self),
+            none => none,
+        }
+    }
+
+    fn post_visit_table_factor(&mut self, table: &mut ast::TableFactor) -> ControlFlow<()> {
+        if let ast::TableFactor::Table { name, args: Some(list), .. } = table {
+            self.note_counts(name, &list.args);
+        }
+        ControlFlow::Continue(())
+    }
+
+    fn post_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<()> {
+        if let Expr::Function(call) = expr
+            && let ast::FunctionArguments::List(list) = &call.args
+        {
+            self.note_counts(&call.name, &list.args);
+        }
+        if let Some(parameter) = placeholder(expr).and_then(index) {
+            let name = format!("${}", self.0.len() + 1);
+            *expr = Expr::value(ast::Value::Placeholder(format!("{NAMED}{}", self.0.len())));
+            self.0.push(Use { parameter, name, is_list: false, stored_as: None, is_count: false });
+        } else if let Expr::AnyOp { left, compare_op, right, .. }
+        | Expr::AllOp { left, compare_op, right } = expr
+            && let Some(list) = self.find(right)
+        {
+            list.is_list = true;
+            let (left, op, right) = (left.clone(), compare_op.clone(), right.clone());
+            *expr = Expr::BinaryOp { left, op, right };
+        }
+        ControlFlow::Continue(())
+    }
+}

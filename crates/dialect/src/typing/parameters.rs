@@ -1,0 +1,191 @@
+//! The type that each placeholder's place calls for, as PostgreSQL infers it.
+//!
+//! It is found while the plan is typed, so that a placeholder meets the final type of its neighbours.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use datafusion::arrow::datatypes::{DataType, Field};
+use datafusion::common::DFSchema;
+use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
+use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan, Operator};
+
+use super::expr::is_comparison;
+use super::implicit::{is_quoted, is_untyped};
+use super::sets::without_planners_cast;
+use super::type_of_constant;
+use super::unify::common_type;
+use crate::functions::MULTIPLY;
+
+/// By the placeholders' names.
+#[derive(Default)]
+pub struct ParameterTypes {
+    /// Those that a rule fixes.
+    pub demanded: HashMap<String, DataType>,
+    /// Those that merely do, as the type that a function takes a NULL for.
+    pub accepted: HashMap<String, DataType>,
+}
+
+impl ParameterTypes {
+    /// Types the placeholders among the operands of `node`. The other operands are typed already.
+    pub(super) fn look_into(&mut self, node: Expr, schema: &DFSchema) -> Expr {
+        match &node {
+            Expr::Cast(cast) => self.demand([&*cast.expr], cast.field.data_type()),
+            Expr::BinaryExpr(pair) => self.operands(&pair.left, pair.op, &pair.right, schema),
+            Expr::Between(range) => self.unify([&*range.expr, &range.low, &range.high], schema),
+            Expr::InList(test) => self.unify([&*test.expr].into_iter().chain(&test.list), schema),
+            Expr::Not(operand) | Expr::IsTrue(operand) | Expr::IsFalse(operand) => {
+                self.demand([&**operand], &DataType::Boolean)
+            }
+            Expr::Case(case) => {
+                let tests = case.when_then_expr.iter().map(|(test, _)| &**test);
+                match case.expr.as_deref() {
+                    Some(operand) => self.unify(tests.chain([operand]), schema),
+                    None => self.demand(tests, &DataType::Boolean),
+                }
+                let results = case.when_then_expr.iter().map(|(_, result)| &**result);
+                self.unify(results.chain(case.else_expr.as_deref()), schema)
+            }
+            Expr::ScalarFunction(call) => match (call.name(), &call.args[..]) {
+                (_, [left, right]) if call.func == *MULTIPLY => {
+                    self.operands(left, Operator::Multiply, right, schema)
+                }
+                ("coalesce" | "greatest" | "least" | "nullif" | "make_array", all) => {
+                    self.unify(all, schema)
+                }
+                _ => {}
+            },
+            Expr::WindowFunction(call) => {
+                if let ("lag" | "lead", [value, _, default]) =
+                    (call.fun.name(), &call.params.args[..])
+                {
+                    self.unify([value, default], schema)
+                }
+            }
+            _ => {}
+        }
+        let typed = node.map_children(|operand| Ok(Transformed::yes(self.with_type(operand))));
+        typed.map(|it| it.data).unwrap_or_default()
+    }
+
+    /// Notes what the remaining placeholders meet, now that their node is typed.
+    pub(super) fn look_back_at(&mut self, typed: &Expr) {
+        if let Expr::InSubquery(test) = typed
+            && let Some(column) = test.subquery.subquery.schema().fields().first()
+        {
+            self.demand([&*test.expr], column.data_type());
+        }
+        let _ = typed.apply(|part| {
+            if let Expr::Cast(cast) = part
+                && let Some(name) = name_of(&cast.expr)
+            {
+                self.accepted.entry(name.into()).or_insert_with(|| cast.field.data_type().clone());
+            }
+            Ok(TreeNodeRecursion::Continue)
+        });
+    }
+
+    /// Types the placeholders that are whole expressions of `node`, or whole columns of its inputs.
+    pub(super) fn look_over(&mut self, node: &LogicalPlan) {
+        match node {
+            LogicalPlan::Filter(filter) => self.demand([&filter.predicate], &DataType::Boolean),
+            LogicalPlan::Limit(limit) => {
+                self.demand(limit.skip.iter().chain(&limit.fetch).map(|it| &**it), &DataType::Int64)
+            }
+            LogicalPlan::Union(union) => self.unify_columns(&union.inputs),
+            LogicalPlan::Values(list) => {
+                for at in 0..list.schema.fields().len() {
+                    let cells =
+                        list.values.iter().map(|row| without_planners_cast(row[at].clone()));
+                    let (open, others): (Vec<_>, Vec<_>) =
+                        cells.partition(|it| name_of(it).is_some());
+                    let known = others.into_iter().filter(|it| !open.is_empty() && !is_quoted(it));
+                    let common = common(known.filter_map(|it| type_of_constant(it).ok()));
+                    common.inspect(|common| self.demand(&open, common));
+                }
+            }
+            _ => {}
+        }
+    }
+
+    /// Of the inputs of a set operation.
+    pub(super) fn unify_columns(&mut self, inputs: &[Arc<LogicalPlan>]) {
+        for at in 0..inputs.iter().map(|it| it.schema().fields().len()).min().unwrap_or(0) {
+            let types = inputs.iter().map(|it| it.schema().field(at).data_type());
+            let known = types.filter(|it| **it != DataType::Utf8).cloned();
+            let items = inputs.iter().filter_map(|input| match &**input {
+                LogicalPlan::Projection(list) => list.expr.get(at),
+                _ => None,
+            });
+            common(known).inspect(|common| self.demand(items, common));
+        }
+    }
+
+    fn operands(&mut self, left: &Expr, op: Operator, right: &Expr, schema: &DFSchema) {
+        use {DataType::*, Operator::*};
+        if op.is_logic_operator() {
+            return self.demand([left, right], &Boolean);
+        }
+        let Some(other) = self.known_type(left, schema).or(self.known_type(right, schema)) else {
+            return;
+        };
+        // A column of whole constants is compared with a `bigint`, which finds the same rows.
+        let is_wide = |one: &Expr, other: &Expr| {
+            matches!((one, other), (Expr::Placeholder(it), Expr::Column(_))
+                if it.field.as_ref().is_some_and(|guess| *guess.data_type() == Int64))
+        };
+        let wanted = match (op, &other) {
+            (Eq, Int32) if is_wide(left, right) || is_wide(right, left) => Int64,
+            (Multiply | Divide, Interval(_) | Duration(_)) => Float64,
+            (Plus, Date32) => return,
+            (StringConcat, it) if it.is_binary() => other,
+            (StringConcat, _) => Utf8,
+            _ if is_comparison(op) || op.is_numerical_operators() || other.is_integer() => other,
+            _ => return,
+        };
+        self.demand([left, right], &wanted);
+    }
+
+    fn unify<'a>(&mut self, operands: impl IntoIterator<Item = &'a Expr>, schema: &DFSchema) {
+        let operands: Vec<_> = operands.into_iter().collect();
+        let common = common(operands.iter().filter_map(|it| self.known_type(it, schema)));
+        common.inspect(|common| self.demand(operands, common));
+    }
+
+    fn known_type(&self, operand: &Expr, schema: &DFSchema) -> Option<DataType> {
+        match name_of(operand) {
+            Some(name) => self.demanded.get(name).cloned(),
+            None => operand.get_type(schema).ok().filter(|own| !is_untyped(operand, own)),
+        }
+    }
+
+    fn demand<'a>(&mut self, operands: impl IntoIterator<Item = &'a Expr>, wanted: &DataType) {
+        for name in operands.into_iter().filter_map(name_of).filter(|_| !wanted.is_null()) {
+            self.demanded.entry(name.into()).or_insert_with(|| wanted.clone());
+        }
+    }
+
+    /// The planner's own guess gives way, to the type that was found or to that of NULL.
+    fn with_type(&mut self, mut operand: Expr) -> Expr {
+        if let Expr::Placeholder(it) = &mut operand {
+            if let Some(guess) = it.field.take().filter(|guess| !guess.data_type().is_null()) {
+                self.accepted.entry(it.id.clone()).or_insert_with(|| guess.data_type().clone());
+            }
+            let found = self.demanded.get(&it.id);
+            it.field = found.map(|found| Arc::new(Field::new("", found.clone(), true)));
+        }
+        operand
+    }
+}
+
+fn common(mut types: impl Iterator<Item = DataType>) -> Option<DataType> {
+    types.try_fold(DataType::Null, |one, other| common_type(&one, &other))
+}
+
+fn name_of(expr: &Expr) -> Option<&str> {
+    match expr {
+        Expr::Placeholder(placeholder) => Some(&placeholder.id),
+        Expr::Alias(alias) => name_of(&alias.expr),
+        _ => None,
+    }
+}

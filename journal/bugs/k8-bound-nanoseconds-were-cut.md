@@ -1,0 +1,13 @@
+# k8: a bound timestamp lost its nanoseconds
+
+**How it showed.** Bound over Flight SQL, a value that had just been read found another row.
+
+**Cause.** It was printed in microseconds, and cast to `TIMESTAMP(6)`.
+
+**Fix.** It keeps nine digits if it has them. A time of day or an interval that is finer than microseconds is
+refused, since constants of those types are not. Timestamps with a zone are compared in microseconds, bound or
+written.
+
+**Test.** `test_k8_…` in `tests/bugs/test_clients.py` and `test_parameters.py`.
+
+**Cost.** None.

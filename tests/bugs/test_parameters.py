@@ -1,0 +1,198 @@
+"""Parameters, bound in every way, against a real PostgreSQL."""
+
+import contextlib
+from decimal import Decimal
+
+import adbc_driver_flightsql.dbapi as adbc
+import psycopg
+import pyarrow
+import pyarrow.parquet
+import pytest
+
+from harness.cluster import Cluster
+from harness.postgres import Postgres
+
+TABLE = """
+CREATE TABLE r (id INT, small SMALLINT, big BIGINT, kg REAL, km FLOAT8, price NUMERIC(10, 2),
+    name TEXT, day DATE, at TIMESTAMP, span INTERVAL, ok BOOLEAN, raw BYTEA, tags TEXT[]);
+INSERT INTO r VALUES
+    (1, 1, 10, 0.1, 1.5, 9.99, 'a', '2020-01-02', '2020-01-02 03:00', '1 day', true, 'x', '{a}'),
+    (2, 2, 20, 5, 2.5, 0.5, 'bc', '2020-01-02', '2020-01-02 15:00', '2 hours', false, 'y', '{b}'),
+    (3, NULL, NULL, NULL, NULL, NULL, NULL, NULL, NULL, NULL, NULL, NULL, NULL)
+"""
+NOON = "2020-01-02 12:00"
+#: Each has the parameters' types that PostgreSQL gives it, and its rows.
+PLACES = [
+    ("SELECT coalesce(small, $1), coalesce($2, at) FROM r", "7", NOON),
+    ("SELECT CASE WHEN id = 1 THEN big ELSE $1 END FROM r", "7"),
+    ("SELECT CASE id WHEN $1 THEN $2 ELSE day END FROM r", "1", "2021-01-01"),
+    ("SELECT CASE WHEN $1 THEN id END FROM r", "t"),
+    ("SELECT greatest(id, $1), least($2, km), nullif(day, $3) FROM r", "2", "2", "2020-01-02"),
+    ("SELECT id FROM r UNION SELECT $1", "7"),
+    ("SELECT $1 UNION ALL SELECT at FROM r", NOON),
+    ("SELECT ARRAY[id, $1] FROM r", "7"),
+    ("SELECT id FROM r WHERE id IN ($1, $2) OR day BETWEEN $3 AND $3", "1", "3", "2021-01-01"),
+    ("SELECT id FROM r WHERE id = ANY($1) AND name <> ALL($2)", "{1,2}", "{a}"),
+    ("SELECT id FROM r WHERE $1 = ANY(tags)", "a"),
+    ("SELECT id FROM r WHERE $1 IN (SELECT big FROM r)", "10"),
+    ("SELECT id FROM r WHERE $1 AND NOT $2", "t", "f"),
+    ("SELECT id FROM r WHERE $1", "t"),
+    ("SELECT id FROM r WHERE ok = $1 OR raw = $2 OR span > $3", "t", "y", "3 days"),
+    ("SELECT id FROM r ORDER BY id LIMIT $1 OFFSET $2", "1", "1"),
+    ("SELECT id / $1, big * $2, km - $3, id % $4 FROM r", "2", "3", "0.25", "2"),
+    ("SELECT id FROM r WHERE price * $1 > $2", "1.005", "10.03"),
+    ("SELECT at + $1, at - $2, day - $3, span * $4 FROM r", "1 day", NOON, "2020-01-01", "1.5"),
+    ("SELECT name || $1, tags || $2, raw || $3 FROM r", "z", "{y,z}", "z"),
+    ("SELECT id FROM r WHERE name LIKE $1", "b%"),
+    ("SELECT id FROM r GROUP BY id HAVING sum(kg) > $1", "0.1"),
+    ("SELECT id FROM r GROUP BY id HAVING avg(id) > $1 AND count(*) = $2", "1.5", "1"),
+    ("SELECT id FROM r WHERE id / 2 = $1 OR big / 3.0 > $2", "1", "3.3"),
+    ("SELECT id + $1, count(*) FROM r GROUP BY id + $1", "1"),
+    ("SELECT lag(id, 1, $1) OVER (ORDER BY id) FROM r", "0"),
+    ("SELECT id FROM r WHERE at >= $1 AND day = $1::date", NOON),
+    ("SELECT id FROM r WHERE day = $1::date AND at >= $1", NOON),
+    ("WITH l AS (SELECT * FROM r WHERE at >= $1) SELECT id FROM l WHERE day = $1::date", NOON),
+    ("SELECT id, $1::date FROM (SELECT * FROM r WHERE at >= $1) l", NOON),
+    ("SELECT id, $1::date FROM r WHERE at >= $1", NOON),
+    ("SELECT id FROM r WHERE EXISTS (SELECT FROM r s WHERE s.id = r.id + $1)", "1"),
+    ("SELECT a.id FROM r a JOIN r b ON a.id = b.id + $1 AND b.at < $2", "1", NOON),
+    ("SELECT id FROM r WHERE $1::int IS NULL OR id = $1", "2"),
+    ("SELECT $1, $2::numeric, ($3::text)", "x", "1.50", "abc"),
+    ("SELECT id FROM r INTERSECT SELECT $1", "1"),
+    ("VALUES (1, $1), ($2, DATE '2020-01-01')", "2021-01-01", "2"),
+    ("SELECT g, round(1.25, $2) FROM generate_series(1, $1) s(g) WHERE g < $3", "3", "1", "3"),
+    ("SELECT id FROM r WHERE tags @> $1", "{a}"),
+    ("SELECT upper($1), length($2), sqrt($3)", "x", "abc", "4"),
+    ("SELECT id FROM r WHERE date_trunc($1, at) = $2", "day", "2020-01-02"),
+]
+EDGES = {
+    "int2": ["-32768", "32767"],
+    "int4": ["-2147483648", "825373492"],
+    "int8": ["-9223372036854775808", "9007199254740993"],
+    "float4": ["0.1", "-0", "NaN", "1e-45", "-Infinity"],
+    "float8": ["0.1", "5e-324", "1.7976931348623157e308", "Infinity"],
+    "numeric(38, 30)": ["1.23456789012345678901E-7", "-0.5", "0E-40", "12e+2"],
+    "numeric(20, 0)": ["9007199254740993E+1", "1E+19", "+.5e1"],
+    "text": ["", "a'b\\c", "{b,c}", "NULL", "ü"],
+    "bytea": ["\\x", "\\x5c783431", "\\x00ff"],
+    "boolean": ["t", "f"],
+    "date": ["0044-03-15 BC", "9999-12-31"],
+    "time": ["23:59:59.999999"],
+    "timestamp": ["1969-12-31 23:59:59.999999", "0001-01-01"],
+    "timestamptz": ["2020-06-01 12:00:00.000001+05:30"],
+    "interval": ["-1 mon 2 days -00:00:00.000001"],
+    "uuid": ["a0eebc99-9c0b-4ef8-bb6d-6bb9bd380a11"],
+    "jsonb": ['{"a": [1, null]}'],
+    "int4[]": ["{}", "{1,NULL}", "{NULL}"],
+    "text[]": ['{"",NULL,"a, b"}'],
+}
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    folder = tmp_path_factory.mktemp("cluster")
+    with Cluster(folder / "cluster", allow=[folder], workers=2, memory="512MiB") as cluster:
+        yield cluster
+
+
+@pytest.fixture(scope="module")
+def both(cluster):
+    """Ours, and then PostgreSQL."""
+    with (
+        contextlib.closing(Postgres(timezone="UTC")) as server,
+        psycopg.connect(server.url, autocommit=True, client_encoding="utf8") as postgres,
+        cluster.connect() as ours,
+    ):
+        for connection in (ours, postgres):
+            connection.execute(TABLE)
+        yield ours, postgres
+
+
+def rows_of(result) -> list | str:
+    if error := result.error_message:
+        return error.decode()
+    cells = range(result.nfields)
+    rows = [[result.get_value(row, at) for at in cells] for row in range(result.ntuples)]
+    return [[result.fname(at) for at in cells], *sorted(rows, key=repr)]
+
+
+@pytest.mark.parametrize("case", PLACES, ids=[case[0] for case in PLACES])
+def test_k7_k9_k19_a_parameter_has_the_type_of_its_place(both, case):
+    sql, *values = (it.encode() for it in case)
+
+    def outcomes(link) -> dict:
+        link.exec_(b"DEALLOCATE ALL")
+        link.prepare(b"described", sql)
+        described = link.describe_prepared(b"described")
+        link.exec_(b"PREPARE written AS " + sql)
+        return {
+            "types": [described.param_type(at) for at in range(described.nparams)],
+            "described": rows_of(link.exec_prepared(b"described", values)),
+            "at once": rows_of(link.exec_params(sql, values)),
+            "in SQL": rows_of(link.exec_(b"EXECUTE written('" + b"', '".join(values) + b"')")),
+        }
+
+    ours, expected = (outcomes(connection.pgconn) for connection in both)
+    assert ours == expected
+
+
+@pytest.mark.parametrize("name", EDGES)
+def test_k6_k26_an_edge_value_is_stored_as_it_was_sent(both, name):
+    ours, postgres = both
+    sent = []
+    for text in (it.encode() for it in EDGES[name]):
+        binary = postgres.pgconn.exec_params(f"SELECT $1::{name}".encode(), [text], result_format=1)
+        for oid in (0, binary.ftype(0)):
+            sent += [(text, oid, 0), (binary.get_value(0, 0), oid, 1)]
+    for connection in both:
+        connection.execute(f"DROP TABLE IF EXISTS e; CREATE TABLE e (n INT, x {name})")
+        for n, (value, oid, form) in enumerate(sent):
+            sql = f"INSERT INTO e {'VALUES ({}, $1)' if n % 3 else 'SELECT {}, $1'}".format(n)
+            result = connection.pgconn.exec_params(sql.encode(), [value], [oid], [form])
+            assert not result.error_message, (sql, value, oid, form)
+    stored, expected = (rows_of(it.pgconn.exec_(b"SELECT * FROM e")) for it in both)
+    assert stored == expected
+
+
+def test_k6_a_number_that_no_decimal_holds_is_not_rounded_unasked(both):
+    ours, tiny = both[0], Decimal("1E-400")
+    with pytest.raises(psycopg.errors.NumericValueOutOfRange):
+        ours.execute("SELECT %s = 0", [tiny])
+    assert ours.execute("SELECT %s::numeric(5, 2)", [tiny]).fetchall() == [(0,)]
+
+
+def test_k7_a_text_that_is_declared_is_one_item_of_an_array(both):
+    sql = b"SELECT ARRAY['a'] || $1, $1 || tags FROM r WHERE id = 1"
+    ours, expected = (rows_of(it.pgconn.exec_params(sql, [b"{b,c}"], [25])) for it in both)
+    assert ours == expected
+
+
+@pytest.mark.parametrize(
+    "sql",
+    [
+        "PREPARE p(char(2), numeric(3, 1)) AS SELECT length($1), $2; EXECUTE p('abcd', 1.25)",
+        "PREPARE p(float8) AS SELECT $1 = $1 FROM r; EXECUTE p(random())",
+        "PREPARE p AS SELECT id / $1 FROM r; EXECUTE p(1.5 + 0.25)",
+        "PREPARE p(int[], bytea, date) AS SELECT $1, $2, $3; EXECUTE p(ARRAY[1], 'a', NULL)",
+        "PREPARE p(interval, jsonb) AS SELECT $1, $2 -> 'a'; EXECUTE p('1 mon', '{\"a\": 1}')",
+    ],
+)
+def test_k9_an_argument_is_computed_once_and_keeps_its_value(both, sql):
+    ours, expected = (rows_of(it.pgconn.exec_(f"DEALLOCATE ALL; {sql}".encode())) for it in both)
+    assert ours == expected
+
+
+def test_k8_nanoseconds_are_kept_or_refused(cluster, both):
+    nanos, path = [-3_678_901_234, -3_678_902_000, 1_000_000_001], cluster.folder / "ns.parquet"
+    at = pyarrow.array(nanos, pyarrow.timestamp("ns"))
+    pyarrow.parquet.write_table(pyarrow.table({"id": [0, 1, 2], "at": at}), path)
+    both[0].execute(f"CREATE EXTERNAL TABLE ns STORED AS PARQUET LOCATION '{path}'")
+    sql, url = "SELECT id FROM ns WHERE at = {}", f"grpc://{cluster.addresses['flight']}"
+    assert both[0].execute(sql.format("%s"), ["1970-01-01 00:00:01.000000001"]).fetchall() == [(2,)]
+    with adbc.connect(url, autocommit=True) as connection, connection.cursor() as cursor:
+        for row in range(len(at)):
+            cursor.execute(sql.format("?"), pyarrow.record_batch({"p": at[row : row + 1]}))
+            assert cursor.fetchall() == [(row,)]
+        for kind in (pyarrow.time64("ns"), pyarrow.duration("ns")):
+            with pytest.raises(adbc.Error, match="finer than microseconds"):
+                cursor.execute("SELECT ?", pyarrow.record_batch({"p": pyarrow.array([1], kind)}))
