@@ -262,7 +262,6 @@ def test_c6_a_default_in_copy_from_is_bounded_as_in_insert(tmp_path):
         assert_serves_others(cluster, 2)
 
 
-@known_issue("a file that never opens stops the cluster for good", strict=False)
 def test_c7_a_file_that_never_opens_holds_up_only_its_query(tmp_path):
     """A FIFO stands for a mount that hangs."""
     (folder := tmp_path / "files").mkdir()

@@ -2,7 +2,7 @@
 //!
 //! Tokio cannot do without one of its threads, so this keeps a queue of its own. A future still finds
 //! Tokio's timers. The executor's *width* is how many threads it has. That is one for each core, and
-//! more while the [watchdog](crate::watchdog) finds that some are lost or all are in long calls.
+//! more while the [watchdog](crate::watchdog) finds that some are lost or blocked, or all are in long calls.
 
 use std::collections::VecDeque;
 use std::io;

@@ -24,6 +24,22 @@ async fn lost_by(executor: &Executor) -> Lost {
     executor.lost()
 }
 
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn a_blocked_turn_gives_up_its_core_and_is_lost_once_it_is_unwanted() {
+    let (executor, sandbox) = (executor(), Sandbox::new(None));
+    let (_never, waiting) = std::sync::mpsc::channel::<()>();
+    let blocked = executor.run(&sandbox, async move { waiting.recv() });
+    let others = async {
+        assert_it_still_works(&executor).await;
+        assert_eq!(executor.lost().threads, 0);
+        sandbox.stop();
+    };
+    let both =
+        tokio::time::timeout(Duration::from_secs(120), futures::future::join(blocked, others));
+    assert_eq!(both.await.unwrap().0, Err(Breach::Stuck));
+}
+
 #[test]
 fn an_allocation_past_the_limit_unwinds_and_frees_all() {
     let (sandbox, shared) = (Sandbox::new(Some(8 * MIB)), Arc::new(()));

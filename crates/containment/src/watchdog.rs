@@ -1,7 +1,8 @@
 //! Looks at an executor's threads a few times a second, and deals with turns that do not end.
 //!
 //! A turn is judged by the processor time that it has used, so one that waits for a disk, or for a
-//! core on a busy machine, is left alone. No bound on memory depends on the watchdog's being
+//! core on a busy machine, is left alone. One that uses none at all for long is blocked, as on a mount
+//! that hangs: another thread gets its core, and it is given up if it is no longer wanted. No bound on memory depends on the watchdog's being
 //! punctual, except for what the allocator never sees: stacks, and the heap of C libraries.
 
 use std::sync::Arc;
@@ -28,6 +29,12 @@ const REFUSE_AFTER: Duration = Duration::from_millis(100);
 /// ... and for so long before its thread is given up.
 const GIVE_UP_AFTER: Duration = Duration::from_millis(400);
 
+/// A turn whose clock has stood still for so many ticks is blocked. Ticks, unlike seconds, do not
+/// pass while the whole process is paused.
+const TICKS_UNTIL_BLOCKED: u32 = 20;
+/// After a stop, it may stay blocked for so many before its thread is given up.
+const TICKS_UNTIL_GIVEN_UP: u32 = 100;
+
 /// A thread's present turn, if it is in one. Times are readings of the thread's processor clock.
 #[derive(Default)]
 pub(crate) struct Watched {
@@ -35,6 +42,9 @@ pub(crate) struct Watched {
     first_seen: Option<Duration>,
     stop_seen: Option<Duration>,
     hoard_seen: Option<Duration>,
+    last_seen: Duration,
+    /// For how many ticks it has not computed, and how many of those came after a stop.
+    still_ticks: (u32, u32),
 }
 
 impl Watched {
@@ -47,6 +57,7 @@ enum Activity {
     Idle,
     Turn,
     LongTurn,
+    Blocked,
     Lost { bytes: usize },
 }
 
@@ -86,12 +97,13 @@ impl Watchdog {
     /// Returns the width that the executor should have.
     fn tick(&mut self) -> usize {
         let (threads, cores) = (self.executor.threads.lock(), self.executor.options.cores);
-        let (mut lost, mut computing) = (Lost::default(), 0);
+        let (mut lost, mut computing, mut blocked) = (Lost::default(), 0, 0);
         self.long.clear();
         for &thread in threads.iter() {
             match inspect(thread) {
                 Activity::Idle => {}
                 Activity::Turn => computing += 1,
+                Activity::Blocked => blocked += 1,
                 Activity::LongTurn => self.long.push(thread),
                 Activity::Lost { bytes } => {
                     (lost.threads, lost.bytes) = (lost.threads + 1, lost.bytes + bytes);
@@ -114,7 +126,7 @@ impl Watchdog {
         }
         *self.executor.lost.lock() = lost;
         self.executor.stalled.store(long > 0, Relaxed);
-        lost.threads + cores.max(long + 1)
+        lost.threads + blocked + cores.max(long + 1)
     }
 }
 
@@ -123,8 +135,14 @@ fn pause(thread: &Thread) {
 }
 
 fn inspect(thread: &Thread) -> Activity {
-    let Watched { sandbox: Some(sandbox), first_seen, stop_seen, hoard_seen } =
-        &mut *thread.turn.lock()
+    let Watched {
+        sandbox: Some(sandbox),
+        first_seen,
+        stop_seen,
+        hoard_seen,
+        last_seen,
+        still_ticks,
+    } = &mut *thread.turn.lock()
     else {
         return Activity::Idle;
     };
@@ -134,6 +152,10 @@ fn inspect(thread: &Thread) -> Activity {
         let told_to_stop = sandbox.told_to_stop.load(Relaxed);
         let since_stop = if told_to_stop { since(stop_seen) } else { Duration::ZERO };
         sandbox.overdue.fetch_or(since_stop > REFUSE_AFTER, Relaxed);
+        *still_ticks = match std::mem::replace(last_seen, now) == now {
+            true => (still_ticks.0 + 1, still_ticks.1 + u32::from(told_to_stop)),
+            false => (0, 0),
+        };
         let length = since(first_seen);
         sandbox.stalled.fetch_or(length > VERY_LONG_TURN, Relaxed);
         if length <= VERY_LONG_TURN || !budget::is_crowded_by(held(sandbox, thread)) {
@@ -145,6 +167,8 @@ fn inspect(thread: &Thread) -> Activity {
             Some(Crash::Fault) => Breach::Fault,
             None if since_stop > GIVE_UP_AFTER => Breach::Stuck,
             None if since(hoard_seen) > LONGEST_HOARDING => Breach::Hoarding,
+            None if still_ticks.1 > TICKS_UNTIL_GIVEN_UP => Breach::Stuck,
+            None if still_ticks.0 > TICKS_UNTIL_BLOCKED => return Activity::Blocked,
             None if length > LONG_TURN => return Activity::LongTurn,
             None => return Activity::Turn,
         };

@@ -12,6 +12,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::future::{BoxFuture, ready};
 use pivotwell_protocol::{Error, Failure, File, SqlState};
+use rustix::fs::{Mode, OFlags, open};
 
 use super::{Ranges, Storage, changed, is_in_bucket, own_files, vanished};
 use crate::disk::read_range;
@@ -49,9 +50,13 @@ impl Storage for Folders {
 
     fn open(&self, file: &Arc<File>) -> Result<Arc<dyn Ranges>, Failure> {
         let path = self.resolve(&file.location)?;
-        let opened = std::fs::File::open(&path).map_err(|e| unreadable(&file.location, &e))?;
+        // What has become a FIFO since it was listed must not be waited for.
+        let opened =
+            open(&path, OFlags::RDONLY | OFlags::CLOEXEC | OFlags::NONBLOCK, Mode::empty());
+        let opened =
+            std::fs::File::from(opened.map_err(|e| unreadable(&file.location, &e.into()))?);
         let found = opened.metadata().map_err(|e| unreadable(&file.location, &e))?;
-        if !has_same_write(file, &found) || !has_same_status(file, &found) {
+        if !found.is_file() || !has_same_write(file, &found) || !has_same_status(file, &found) {
             return Err(changed(file));
         }
         Ok(Arc::new(OnDisk { listed: file.clone(), opened, links: found.nlink() }))
