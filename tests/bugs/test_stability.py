@@ -378,7 +378,6 @@ def file_of_one_group(name: bytes, columns: int, padding: int) -> bytes:
     return b"PAR1" + bytes(padding) + footer + struct.pack("<I", len(footer)) + b"PAR1"
 
 
-@known_issue("footers are bounded one by one, and not together", strict=False)
 @pytest.mark.alone
 def test_c13_footers_that_are_decoded_at_once_are_bounded_together(tmp_path):
     """As on a coordinator with 24 cores."""

@@ -4,7 +4,8 @@
 //! are given a nominal count of rows, which the workers scale to the true one.
 
 use std::collections::{HashMap, HashSet};
-use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::{Arc, LazyLock};
 use std::task::Poll;
 
 use arrow::datatypes::SchemaRef;
@@ -15,13 +16,16 @@ use parquet::basic::{ConvertedType, LogicalType, TimeUnit};
 use parquet::errors::ParquetError;
 use parquet::file::metadata::{ColumnChunkMetaData, PageIndexPolicy, ParquetMetaData};
 use parquet::file::statistics::Statistics;
-use pivotwell_containment::{Breach, Sandbox};
+use pivotwell_containment::{Breach, Sandbox, shield};
 use pivotwell_operators::storage::{self, FooterError, is_in_bucket};
 use pivotwell_operators::write::value_bytes;
 use pivotwell_operators::{footer, zones};
 use pivotwell_planner::query::ListedFile;
 use pivotwell_protocol::{Bytes, Error, File, Result, Rows, SqlState, Zone};
 use rayon::prelude::*;
+use rayon::{ThreadPool, ThreadPoolBuilder};
+use tokio::runtime::Handle;
+use tokio_util::sync::CancellationToken;
 
 use super::access::Places;
 
@@ -36,13 +40,16 @@ const LARGE_FILE: Bytes = Bytes::mib(16);
 const LEAST_MEMORY: Bytes = Bytes::mib(64);
 const MEMORY_A_BYTE: u64 = 64;
 const MOST_MEMORY: Bytes = Bytes::mib(512);
+/// Footers that take no more than this are decoded side by side.
+const USUAL_MEMORY: Bytes = Bytes::mib(16);
+const MOST_ZONE_BYTES: usize = 512 << 20;
 /// As many as PostgreSQL's protocol can count. Columns are looked up by name, one by one.
 const MOST_COLUMNS: usize = i16::MAX as usize;
 
 pub struct Footer {
     pub file: Arc<File>,
     pub row_groups: Vec<(Rows, Bytes)>,
-    zones: Arc<[Zone]>,
+    zones: KeptZones,
     /// In the file's own types.
     pub schema: SchemaRef,
     /// For each field, the bytes of its values once decoded, as nearly as the footer tells.
@@ -119,37 +126,116 @@ fn worth_reading<'a>(mut unknown: Vec<&'a File>, all: &'a [File]) -> Vec<File> {
     unknown.into_iter().cloned().collect()
 }
 
-/// In the order of `files`.
+/// In the order of `files`. The work ends at the first error, or when nobody waits for it.
+///
+/// A few bytes of a footer can stand for very many: each column has a copy of its groups' names. So
+/// footers are decoded side by side in little memory, and those that prove large one after another.
 pub async fn read_all(files: Vec<File>, places: &Arc<Places>) -> Result<Vec<Arc<Footer>>> {
-    let footers: Vec<Footer> = if files.iter().any(|file| is_in_bucket(&file.location)) {
-        let reads = files.into_iter().map(|file| Footer::read(file, places.clone()).boxed());
-        futures::stream::iter(reads.collect::<Vec<_>>()).buffered(MOST_FAR).try_collect().await?
-    } else if files.is_empty() {
-        Vec::new()
+    let abandoned = CancellationToken::new();
+    let _on_leaving = abandoned.clone().drop_guard();
+    let reader = Arc::new(Reader { places: places.clone(), abandoned, kept: Mutex::default() });
+    let usual: Vec<_> = if files.iter().all(|file| is_in_bucket(&file.location)) {
+        let reads = files.iter().map(|file| reader.clone().unless_large(file.clone()).boxed());
+        futures::stream::iter(reads.collect_vec()).buffered(MOST_FAR).try_collect().await?
     } else {
-        let places = places.clone();
-        let read = move |file| futures::executor::block_on(Footer::read(file, places.clone()));
-        let reading = move || files.into_par_iter().map(read).collect::<Vec<_>>();
-        let read = tokio::task::spawn_blocking(reading).await.map_err(Error::internal)?;
-        read.into_iter().try_collect()?
+        let (reader, files, runtime) = (reader.clone(), files.clone(), Handle::current());
+        let read = move |file| runtime.block_on(reader.clone().unless_large(file));
+        let reading = move || files.into_par_iter().map(read).collect::<Result<_>>();
+        tokio::task::spawn_blocking(reading).await.map_err(Error::internal)??
     };
-    // Thousands of files have the same schema, and one copy serves them all.
-    let mut schemas = HashSet::new();
-    let share = |mut footer: Footer| {
+    let mut footers = Vec::new();
+    for (file, footer) in files.into_iter().zip(usual) {
+        footers.push(match footer {
+            Some(footer) => footer,
+            None => reader.clone().alone(file).await?,
+        });
+    }
+    Ok(footers)
+}
+
+/// Reads the footers of one statement.
+struct Reader {
+    places: Arc<Places>,
+    abandoned: CancellationToken,
+    /// The distinct schemas so far, and the bytes of all that is kept but zones.
+    kept: Mutex<(HashSet<SchemaRef>, usize)>,
+}
+
+impl Reader {
+    async fn unless_large(self: Arc<Self>, file: File) -> Result<Option<Arc<Footer>>> {
+        match self.within(USUAL_MEMORY, file).await {
+            Err(error) if error.state == SqlState::PROGRAM_LIMIT_EXCEEDED => Ok(None),
+            usual => self.keep(usual?).map(Some),
+        }
+    }
+
+    /// Always on the same thread, since the allocator gives what one has freed only slowly to others.
+    async fn alone(self: Arc<Self>, file: File) -> Result<Arc<Footer>> {
+        static THREAD: LazyLock<Result<ThreadPool>> = LazyLock::new(|| {
+            ThreadPoolBuilder::new().num_threads(1).build().map_err(Error::internal)
+        });
+        let memory = file.size.0.saturating_mul(MEMORY_A_BYTE).saturating_add(LEAST_MEMORY.0);
+        let read =
+            async move { self.keep(self.within(Bytes(memory).min(MOST_MEMORY), file).await?) };
+        let ((read, footer), runtime) = (read.remote_handle(), Handle::current());
+        THREAD.as_ref().map_err(Error::clone)?.spawn(move || runtime.block_on(read));
+        footer.await
+    }
+
+    async fn within(&self, memory: Bytes, file: File) -> Result<Footer> {
+        let read = Footer::read(memory, file, self.places.clone());
+        self.abandoned.run_until_cancelled(read).await.unwrap_or_else(|| Err(Error::cancelled()))
+    }
+
+    /// Thousands of files have the same schema, and one copy serves them all.
+    fn keep(&self, mut footer: Footer) -> Result<Arc<Footer>> {
+        let (schemas, bytes) = &mut *self.kept.lock();
         match schemas.get(&footer.schema) {
             Some(same) => footer.schema = Arc::clone(same),
-            None => drop(schemas.insert(Arc::clone(&footer.schema))),
+            None => {
+                *bytes += footer.schema.fields().size();
+                schemas.insert(Arc::clone(&footer.schema));
+            }
         }
-        Arc::new(footer)
-    };
-    Ok(footers.into_iter().map(share).collect())
+        *bytes += size_of_val(&footer.row_groups[..]) + size_of_val(&footer.field_bytes[..]);
+        if *bytes as u64 <= MOST_MEMORY.0 {
+            return Ok(Arc::new(footer));
+        }
+        let detail = format!("With those of the other files, it would take over {MOST_MEMORY}.");
+        Err(too_large(footer.location(), &detail))
+    }
+}
+
+/// Zones only save work, and are most of what is kept of a footer. So the process keeps only so many.
+#[derive(Default)]
+struct KeptZones(Arc<[Zone]>);
+
+static ZONE_BYTES: AtomicUsize = AtomicUsize::new(0);
+
+impl KeptZones {
+    fn if_there_is_room(zones: Vec<Zone>) -> Self {
+        let bytes = Self::bytes_of(&zones);
+        let grown = |all: usize| Some(all + bytes).filter(|all| *all <= MOST_ZONE_BYTES);
+        match ZONE_BYTES.fetch_update(Relaxed, Relaxed, grown) {
+            Ok(_) => Self(shield(|| zones.into())),
+            Err(_) => Self::default(),
+        }
+    }
+
+    fn bytes_of(zones: &[Zone]) -> usize {
+        size_of_val(zones) + zones.iter().map(|zone| size_of_val(&zone.0[..])).sum::<usize>()
+    }
+}
+
+impl Drop for KeptZones {
+    fn drop(&mut self) {
+        ZONE_BYTES.fetch_sub(Self::bytes_of(&self.0), Relaxed);
+    }
 }
 
 impl Footer {
-    /// A few bytes of a footer can stand for very many: each column has a copy of its groups' names.
-    async fn read(file: File, places: Arc<Places>) -> Result<Self> {
-        let memory = file.size.0.saturating_mul(MEMORY_A_BYTE).saturating_add(LEAST_MEMORY.0);
-        let (memory, location) = (Bytes(memory).min(MOST_MEMORY), file.location.clone());
+    async fn read(memory: Bytes, file: File, places: Arc<Places>) -> Result<Self> {
+        let location = file.location.clone();
         let sandbox = Sandbox::new(Some(memory.0 as usize));
         let mut decoding = Self::decode(file, places).boxed();
         let poll = |context: &mut std::task::Context<'_>| match sandbox
@@ -194,7 +280,10 @@ impl Footer {
         Ok(Self {
             row_groups: row_groups(loaded.metadata())
                 .ok_or_else(|| corrupt(&file, &"its footer has a negative count"))?,
-            zones: zones::of_footer(loaded.metadata(), loaded.schema()).into(),
+            zones: KeptZones::if_there_is_room(zones::of_footer(
+                loaded.metadata(),
+                loaded.schema(),
+            )),
             schema: footer::meant(&loaded),
             field_bytes: value_bytes(loaded.metadata()),
             beyond_nanoseconds: beyond_nanoseconds(loaded.metadata()),
@@ -213,7 +302,7 @@ impl Footer {
     fn list(&self, file: File) -> ListedFile {
         let file = File { nominal_rows: None, ..file };
         let file = if file == *self.file { self.file.clone() } else { Arc::new(file) };
-        ListedFile { file, row_groups: self.row_groups.clone(), zones: self.zones.clone() }
+        ListedFile { file, row_groups: self.row_groups.clone(), zones: self.zones.0.clone() }
     }
 }
 
