@@ -762,3 +762,27 @@ def test_f4_nanoseconds_are_exported_in_full(db, tmp_path):
 def test_f4_what_no_text_is_cast_to_is_refused(db, tmp_path, target, value):
     with pytest.raises(psycopg.errors.FeatureNotSupported):
         db.execute(f"COPY (SELECT {value}) TO '{tmp_path}/{target}' (FORMAT csv)")
+
+
+def test_f29_a_chunk_whose_size_leaves_out_its_dictionarys_header_is_read(db, tmp_path):
+    """So wrote parquet-mr before 1.2.9."""
+    table = pa.table({"v": ["AMS", "OSL", "AMS"]})
+    file = parquet.written(table, store_schema=False, compression="none", write_statistics=False)
+    size = pq.read_metadata(pa.BufferReader(file)).row_group(0).column(0).total_compressed_size
+    sizes = [
+        b"\x16" + parquet.varint(2 * it) for it in (size, size - len(parquet.pages(file)[0].header))
+    ]
+    (tmp_path / "a.parquet").write_bytes(forged(file, tuple(sizes), writer=b"parquet-mr"))
+    attach(db, tmp_path)
+    assert rows(db, "SELECT v FROM t ORDER BY v") == [("AMS",), ("AMS",), ("OSL",)]
+
+
+def test_f29_a_field_that_a_writer_has_added_to_its_footer_is_passed_over(db, tmp_path):
+    """Dremio's list has the id that the length of a Bloom filter got later."""
+    file = parquet.written(pa.table({"v": [7]}), use_dictionary=False, write_statistics=False)
+    encodings = b"\x1c\x15\x00\x15\x00\x15\x02\x00"
+    foreign = b"\x29\x1c\x15\x02\x00"
+    (tmp_path / "a.parquet").write_bytes(forged(file, (encodings, encodings + foreign)))
+    assert pq.read_table(tmp_path / "a.parquet").to_pylist() == [{"v": 7}]
+    attach(db, tmp_path)
+    assert rows(db, "SELECT v FROM t") == [(7,)]

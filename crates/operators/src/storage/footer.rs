@@ -3,6 +3,8 @@
 //! A footer has no checksum, and the library allocates for some of its counts before it has seen
 //! what they count. Those are checked here first, since a failed allocation aborts the process.
 
+use std::cell::Cell;
+use std::io::Read;
 use std::ops::{ControlFlow, Range};
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
@@ -30,6 +32,7 @@ const FOOTER_STARTS: [[u8; 2]; 2] = [[0x15, 0x02], [0x15, 0x04]];
 const MOST_INDEX_BYTES: u64 = 16 << 20;
 /// The library walks a schema by recursion.
 const DEEPEST_SCHEMA: usize = 200;
+const LONGEST_DICTIONARY_HEADER: i64 = 100;
 
 pub enum FooterError {
     Unreadable(Failure),
@@ -70,7 +73,10 @@ pub async fn read_footer(
     }
     let bytes = source.read(start..end).await?;
     check_counts(&bytes).ok_or_else(nonsense)?;
-    let mut footer = guarded(|| ParquetMetaDataReader::decode_metadata(&bytes))?;
+    let decode = |bytes: &[u8]| guarded(|| ParquetMetaDataReader::decode_metadata(bytes));
+    let footer =
+        decode(&bytes).or_else(|cause| decode(&without_foreign_fields(&bytes).ok_or(cause)?))?;
+    let mut footer = with_whole_chunks(footer, start)?;
     if page_index != PageIndexPolicy::Skip {
         footer = with_page_indexes(footer, page_index, &source).await?;
     }
@@ -158,6 +164,57 @@ fn check_counts(footer: &[u8]) -> Option<()> {
         ControlFlow::Continue(())
     });
     is_sound.ok()??.then_some(())
+}
+
+/// Dremio had a list of its own as field 15 of a column's metadata, before the format gave that id to
+/// a number. The library does not look at a field's type, so the list gets an id that it passes over.
+fn without_foreign_fields(footer: &[u8]) -> Option<Vec<u8>> {
+    struct Shared<'a>(&'a Cell<&'a [u8]>);
+    impl Read for Shared<'_> {
+        fn read(&mut self, into: &mut [u8]) -> std::io::Result<usize> {
+            let mut rest = self.0.get();
+            rest.read(into).inspect(|_| self.0.set(rest))
+        }
+    }
+    let (rest, mut mended) = (Cell::new(footer), footer.to_vec());
+    let walked = thrift::walk(&mut Shared(&rest), |path, item| {
+        if let ([4, 1, 3, 15], Item::List(count)) = (path, item) {
+            // A field's tag has the step from the last id in its high bits. The list's head follows.
+            let head = if count < 15 { 1 } else { 2 + count.ilog2() as usize / 7 };
+            mended[footer.len() - rest.get().len() - head - 1] |= 0xf0;
+        }
+        ControlFlow::<()>::Continue(())
+    });
+    (walked.is_ok() && mended != footer).then_some(mended)
+}
+
+/// Before version 1.2.9, parquet-mr left the header of a dictionary out of its chunk's size
+/// (PARQUET-816). Such a chunk ends where the next begins, and the last where the footer does.
+fn with_whole_chunks(
+    footer: ParquetMetaData,
+    data_end: u64,
+) -> Result<ParquetMetaData, ParquetError> {
+    let version = footer.file_metadata().created_by().and_then(|it| it.strip_prefix("parquet-mr"));
+    let is_early = |version: &str| {
+        version.is_empty()
+            || ["1.0.", "1.1.", "1.2."]
+                .iter()
+                .any(|it| version.starts_with(&format!(" version {it}")))
+    };
+    if !version.is_some_and(is_early) {
+        return Ok(footer);
+    }
+    let mut builder = footer.into_builder();
+    let (mut groups, mut end) = (builder.take_row_groups(), data_end as i64);
+    for chunk in groups.iter_mut().flat_map(|group| group.columns_mut()).rev() {
+        let start =
+            chunk.dictionary_page_offset().filter(|at| *at > 0).unwrap_or(chunk.data_page_offset());
+        let size = std::mem::replace(&mut end, start).saturating_sub(start);
+        if (1..=LONGEST_DICTIONARY_HEADER).contains(&size.saturating_sub(chunk.compressed_size())) {
+            *chunk = chunk.clone().into_builder().set_total_compressed_size(size).build()?;
+        }
+    }
+    Ok(builder.set_row_groups(groups).build())
 }
 
 /// The decoder panics on some damaged footers.
