@@ -786,3 +786,24 @@ def test_f29_a_field_that_a_writer_has_added_to_its_footer_is_passed_over(db, tm
     assert pq.read_table(tmp_path / "a.parquet").to_pylist() == [{"v": 7}]
     attach(db, tmp_path)
     assert rows(db, "SELECT v FROM t") == [(7,)]
+
+
+@pytest.mark.parametrize("target", ["one.parquet", "many/"])
+def test_f30_damage_in_a_parquet_export_is_found(db, tmp_path, target):
+    """Other readers agree with the checksums, and the index of pages still leads to them."""
+    source = (
+        "SELECT i, (i % 7)::text AS s, ARRAY[i] AS l FROM generate_series(1::int8, 600000) g(i)"
+    )
+    db.execute(f"COPY ({source}) TO '{tmp_path}/{target}'")
+    files = sorted(tmp_path.rglob("*.parquet"))
+    assert sum(len(pq.read_table(it, page_checksum_verification=True)) for it in files) == 600_000
+    assert duckdb.sql(f"SELECT sum(i) FROM '{tmp_path}/**/*.parquet'").fetchall() == [
+        (180000300000,)
+    ]
+    attach(db, tmp_path)
+    assert rows(db, "SELECT s, l FROM t WHERE i = 500001") == [("5", [500_001])]
+    file = bytearray(files[0].read_bytes())
+    file[parquet.pages(bytes(file))[0].body[-1]] ^= 1
+    files[0].write_bytes(file)
+    with pytest.raises(psycopg.errors.DataCorrupted, match="checksum"):
+        db.execute("SELECT sum(i) FROM t")

@@ -392,7 +392,6 @@ def test_c13_footers_that_are_decoded_at_once_are_bounded_together(tmp_path):
         assert_serves_others(cluster, 2)
 
 
-@known_issue("COPY … TO one wide Parquet file grows the coordinator without bound", strict=False)
 @pytest.mark.alone
 def test_c14_copy_to_one_wide_file_does_not_fill_the_coordinator(tmp_path):
     """All exports together are meant to have 1 GiB."""

@@ -103,6 +103,15 @@ pub fn signed(zigzag: u64) -> i64 {
     (zigzag >> 1) as i64 ^ -((zigzag & 1) as i64)
 }
 
+pub fn write_number(number: i32, into: &mut Vec<u8>) {
+    let mut zigzag = ((number << 1) ^ (number >> 31)).cast_unsigned();
+    while zigzag >= 0x80 {
+        into.push(zigzag as u8 | 0x80);
+        zigzag >>= 7;
+    }
+    into.push(zigzag as u8);
+}
+
 pub fn varint(input: &mut impl Read) -> io::Result<u64> {
     let mut value = 0;
     for shift in (0..64).step_by(7) {

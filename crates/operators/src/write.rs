@@ -4,6 +4,8 @@
 //! once, so the files that the result names hold every row exactly once. Whatever other attempts
 //! have written is named nowhere.
 
+mod checksums;
+
 use std::io::{self, Write};
 use std::sync::Arc;
 
@@ -17,10 +19,12 @@ use futures::future::BoxFuture;
 use parquet::arrow::{ArrowSchemaConverter, ArrowWriter};
 use parquet::basic::{Compression, Encoding, Type};
 use parquet::errors::ParquetError;
-use parquet::file::metadata::{ColumnChunkMetaData, ParquetMetaData};
+use parquet::file::metadata::{ColumnChunkMetaData, ParquetMetaData, RowGroupMetaData};
 use parquet::file::properties::{WriterProperties, WriterPropertiesBuilder, WriterVersion};
+use parquet::schema::types::SchemaDescriptor;
 use pivotwell_protocol::{Bytes, Csv, Error, Failure, File, Rows, SqlState, WrittenFile};
 
+use self::checksums::CheckedWriter;
 use crate::batch::cast_strictly;
 use crate::csv::{Print, encode_header, encode_rows};
 use crate::disk::unwritable;
@@ -36,6 +40,12 @@ const LARGEST_FILE_BYTES: usize = 128 << 20;
 const ROW_GROUP_ROWS: usize = 1 << 18;
 /// A row group is held in memory until it is complete.
 const ROW_GROUP_BYTES: usize = 32 << 20;
+/// About what a file's footer holds for one column of one row group, until the file ends.
+const CHUNK_FOOTER_BYTES: usize = 1 << 10;
+/// A slice also goes on in another file once the footer holds so much.
+const LARGEST_FOOTER_BYTES: usize = 8 << 20;
+/// Each dictionary takes some 70 KiB while it is empty. More would leave a row group no room for rows.
+const MOST_DICTIONARIES: usize = 256;
 const DICTIONARY_BYTES: usize = 128 << 10;
 const INTEGER_DICTIONARY_BYTES: usize = 16 << 10;
 /// A stored page is compressed only if that leaves less than this share of it.
@@ -91,7 +101,9 @@ pub async fn write_files(
         }
         let mut writer = open.take().map_or_else(begin, Ok)?;
         writer.append(&named(batch, &schema)?, &reservation)?;
-        if writer.bytes_written() < LARGEST_FILE_BYTES {
+        if writer.bytes_written() < LARGEST_FILE_BYTES
+            && writer.footer_bytes() < LARGEST_FOOTER_BYTES
+        {
             open = Some(writer);
         } else {
             written.push(writer.finish(&reservation).await?);
@@ -134,7 +146,7 @@ pub fn value_bytes(footer: &ParquetMetaData) -> Vec<Bytes> {
 pub struct Writer(Encoder);
 
 enum Encoder {
-    Parquet(Box<Parquet>, SchemaRef, Form),
+    Parquet(Parquet, SchemaRef, Form),
     Csv { draft: Box<dyn Draft>, csv: Csv, print: Print, rows: Rows, bytes: usize },
 }
 
@@ -148,7 +160,7 @@ impl Writer {
         let Some(csv) = csv.cloned() else {
             let form = if draft.is_for_scans() { Form::Stored } else { Form::Portable };
             let schema = form.schema(schema)?;
-            return Ok(Self(Encoder::Parquet(Box::new(begin(draft, &schema)?), schema, form)));
+            return Ok(Self(Encoder::Parquet(begin(draft, &schema)?, schema, form)));
         };
         let mut header = Vec::new();
         encode_header(schema, &csv, &mut header);
@@ -175,15 +187,22 @@ impl Writer {
 
     fn bytes_written(&self) -> usize {
         match &self.0 {
-            Encoder::Parquet(writer, ..) => writer.bytes_written(),
+            Encoder::Parquet(writer, ..) => writer.written().1,
             Encoder::Csv { bytes, .. } => *bytes,
         }
+    }
+
+    /// What it holds of the row groups that are complete. That is not in its reservation.
+    pub fn footer_bytes(&self) -> usize {
+        let Encoder::Parquet(writer, ..) = &self.0 else { return 0 };
+        let (groups, _) = writer.written();
+        groups.len() * groups.first().map_or(0, |it| it.num_columns()) * CHUNK_FOOTER_BYTES
     }
 
     /// Publishes the file.
     pub async fn finish(self, reservation: &MemoryReservation) -> Result<WrittenFile> {
         match self.0 {
-            Encoder::Parquet(writer, schema, _) => finish(*writer, &schema, reservation).await,
+            Encoder::Parquet(writer, schema, _) => finish(writer, &schema, reservation).await,
             Encoder::Csv { draft, rows, bytes, .. } => {
                 let (file, row_groups) =
                     (draft.publish().await?, vec![(rows, Bytes(bytes as u64))]);
@@ -201,7 +220,48 @@ impl Writer {
 /// The writer gives no way to take its file back together with the footer, so this lends it.
 struct Lent(Option<Box<dyn Draft>>);
 
-type Parquet = ArrowWriter<Lent>;
+enum Parquet {
+    Stored(Box<ArrowWriter<Lent>>),
+    Exported(Box<CheckedWriter<Lent>>),
+}
+
+impl Parquet {
+    /// Returns the bytes that the row group now holds.
+    fn write(&mut self, batch: &RecordBatch) -> Result<usize, ParquetError> {
+        match self {
+            Self::Stored(writer) => writer.write(batch).map(|()| writer.memory_size()),
+            Self::Exported(writer) => writer.write(batch).map(|()| writer.memory_size()),
+        }
+    }
+
+    fn end_row_group(&mut self) -> Result<(), ParquetError> {
+        match self {
+            Self::Stored(writer) => writer.flush(),
+            Self::Exported(writer) => writer.flush(),
+        }
+    }
+
+    /// The row groups that are complete, and the bytes of the file so far.
+    fn written(&self) -> (&[RowGroupMetaData], usize) {
+        match self {
+            Self::Stored(writer) => (writer.flushed_row_groups(), writer.bytes_written()),
+            Self::Exported(writer) => {
+                (writer.file.flushed_row_groups(), writer.file.bytes_written())
+            }
+        }
+    }
+
+    fn finish(mut self) -> Result<(ParquetMetaData, Option<Box<dyn Draft>>), ParquetError> {
+        self.end_row_group()?;
+        let mut file = match self {
+            Self::Stored(writer) => writer.into_serialized_writer()?.0,
+            Self::Exported(writer) => writer.file,
+        };
+        let footer = file.finish()?;
+        file.flush()?;
+        Ok((footer, file.inner_mut().0.take()))
+    }
+}
 
 impl Write for Lent {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
@@ -214,22 +274,30 @@ impl Write for Lent {
 }
 
 fn begin(draft: Box<dyn Draft>, schema: &SchemaRef) -> Result<Parquet> {
+    let leaves = ArrowSchemaConverter::new().convert(schema).map_err(failed)?;
     let portable = WriterProperties::builder()
+        .set_dictionary_enabled(leaves.num_columns() <= MOST_DICTIONARIES)
         .set_compression(Compression::SNAPPY)
         .set_max_row_group_row_count(Some(ROW_GROUP_ROWS))
         .set_dictionary_page_size_limit(DICTIONARY_BYTES);
-    let properties = if draft.is_for_scans() { for_scans(portable, schema)? } else { portable };
-    ArrowWriter::try_new(Lent(Some(draft)), schema.clone(), Some(properties.build()))
-        .map_err(failed)
+    let (is_for_scans, out, schema) = (draft.is_for_scans(), Lent(Some(draft)), schema.clone());
+    let writer = match is_for_scans {
+        true => ArrowWriter::try_new(out, schema, Some(for_scans(portable, &leaves).build()))
+            .map(Box::new)
+            .map(Parquet::Stored),
+        false => {
+            CheckedWriter::new(out, schema, portable.build()).map(Box::new).map(Parquet::Exported)
+        }
+    };
+    writer.map_err(failed)
 }
 
 /// Integers of many values are smaller and quicker to decode as differences. Those of 32 bits are
 /// left alone: the scan must look each such page over before it is decoded.
 fn for_scans(
     portable: WriterPropertiesBuilder,
-    schema: &SchemaRef,
-) -> Result<WriterPropertiesBuilder> {
-    let leaves = ArrowSchemaConverter::new().convert(schema).map_err(failed)?;
+    leaves: &SchemaDescriptor,
+) -> WriterPropertiesBuilder {
     let integers = leaves.columns().iter().filter(|it| it.physical_type() == Type::INT64);
     // Only a page of the second version can stay uncompressed, as packed numbers mostly should.
     let quick = portable
@@ -237,11 +305,11 @@ fn for_scans(
         .set_writer_version(WriterVersion::PARQUET_2_0)
         .set_encoding(Encoding::PLAIN)
         .set_data_page_v2_compression_ratio_threshold(WORTH_COMPRESSING);
-    Ok(integers.fold(quick, |properties, leaf| {
+    integers.fold(quick, |properties, leaf| {
         properties
             .set_column_encoding(leaf.path().clone(), Encoding::DELTA_BINARY_PACKED)
             .set_column_dictionary_page_size_limit(leaf.path().clone(), INTEGER_DICTIONARY_BYTES)
-    }))
+    })
 }
 
 fn named(batch: RecordBatch, schema: &SchemaRef) -> Result<RecordBatch> {
@@ -264,25 +332,21 @@ fn append(
     batch: &RecordBatch,
     reservation: &MemoryReservation,
 ) -> Result<()> {
-    writer.write(batch).map_err(failed)?;
-    let held = writer.memory_size();
+    let held = writer.write(batch).map_err(failed)?;
     if held > ROW_GROUP_BYTES || reservation.try_resize(held).is_err() {
-        writer.flush().map_err(failed)?;
+        writer.end_row_group().map_err(failed)?;
         reservation.free();
     }
     Ok(())
 }
 
 async fn finish(
-    mut writer: Parquet,
+    writer: Parquet,
     schema: &SchemaRef,
     reservation: &MemoryReservation,
 ) -> Result<WrittenFile> {
-    let footer = writer.finish().map_err(failed)?;
-    writer.sync().map_err(|cause| failed(cause.into()))?;
-    let draft = writer.inner_mut().0.take();
+    let (footer, draft) = writer.finish().map_err(failed)?;
     let draft = draft.ok_or_else(|| DataFusionError::Internal("a file ended twice".into()))?;
-    drop(writer);
     reservation.free();
     let row_groups = footer.row_groups().iter();
     let row_groups =

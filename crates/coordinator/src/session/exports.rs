@@ -13,7 +13,9 @@ use itertools::Itertools;
 use pivotwell_dialect::to_error;
 use pivotwell_operators::batch::is_json;
 use pivotwell_operators::write::Writer as FileWriter;
-use pivotwell_protocol::{Error, FolderTarget, Result, Rows, Target, Totals, WrittenFile};
+use pivotwell_protocol::{
+    Error, FolderTarget, Result, Rows, SqlState, Target, Totals, WrittenFile,
+};
 use pivotwell_sql::lower::Lowered;
 use pivotwell_sql::tables::{Outlet, Staging, print};
 use tokio_util::sync::CancellationToken;
@@ -81,11 +83,12 @@ impl Exporter {
     }
 
     async fn one_file(&self, rows: Lowered, outlet: &Outlet, totals: &mut Totals) -> Result<Rows> {
-        let mut file = self.begin(outlet)?;
+        let (mut file, footer) = (self.begin(outlet)?, self.reservation.new_empty());
         let mut running = self.writer.submit(rows).await?;
         let writing = self.writer.interrupt.guard(async {
             while let Some(batch) = running.try_next().await? {
                 file.append(&batch, &self.reservation).map_err(to_error)?;
+                footer.try_resize(file.footer_bytes()).map_err(|_| footer_too_large())?;
                 tokio::task::yield_now().await;
             }
             Ok(())
@@ -131,4 +134,9 @@ impl Exporter {
     async fn while_wanted<T>(&self, work: impl Future<Output = Result<T>>) -> Result<T> {
         self.unwanted.run_until_cancelled(work).await.unwrap_or_else(|| Err(abandoned()))
     }
+}
+
+fn footer_too_large() -> Error {
+    Error::new(SqlState::OUT_OF_MEMORY, "the coordinator has no room for the footer of this file")
+        .with_hint("Copy to a folder, which the workers write.")
 }
