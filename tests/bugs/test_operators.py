@@ -245,7 +245,6 @@ def make_code_resident(pid: int, wanted: int) -> None:
                         os.pread(memory.fileno(), min(1 << 20, end - address), address)
 
 
-@known_issue("grouping() fails beside more than 32 keys")
 def test_o10_grouping_works_beside_more_than_32_keys(roomy):
     keys = ", ".join(f"i % {n}" for n in range(2, 35))
     rows = f"""SELECT grouping(i % 2, i % 34) AS g

@@ -330,7 +330,6 @@ def test_a13_bit_xor_of_distinct_values_can_be_grouped(tmp_path):
         rows_or_refusal(client, sql, [(0, 7, True), (1, 7, True)])
 
 
-@known_issue("a derived table with unnest cannot name a result after its input")
 def test_a14_a_derived_table_with_unnest_can_name_a_result_after_its_input(tmp_path):
     inner = "SELECT unnest(ARRAY[k, k]) AS u, k + 1 AS k FROM depots"
     with running(tmp_path, depots=DEPOTS) as (_, client):

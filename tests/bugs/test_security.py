@@ -456,7 +456,6 @@ def test_x15_no_value_or_name_in_an_answer_commands_the_terminal(cluster, form):
     assert form != "csv" or "\x1b]52\x9b" in piped.stdout
 
 
-@known_issue("ARRAY[…] sees no outer column and no WITH query")
 @pytest.mark.parametrize(
     "sql",
     [

@@ -98,7 +98,6 @@ def test_q1_a_row_of_an_insert_is_not_changed_by_the_types_of_the_others(agree, 
     agree(sql)
 
 
-@known_issue("VALUES that read a column or a subquery round to 6 decimals")
 @cases(
     quotient="SELECT x FROM t, LATERAL (VALUES (n / 3), (0)) v (x) WHERE id = 2 ORDER BY x",
     stored="""CREATE TABLE q43 (x numeric(20,10));
@@ -110,7 +109,6 @@ def test_q43_values_that_are_not_constant_are_typed_as_constant_ones_are(agree, 
     agree(sql)
 
 
-@known_issue("inside an expression of ORDER BY or HAVING, an alias hides the column")
 @cases(
     order_by="SELECT id, b AS a FROM t ORDER BY coalesce(a, 0), id LIMIT 2",
     nested="""WITH near AS (SELECT id, round(n) AS n FROM t ORDER BY abs(n - 2.49), id LIMIT 1)
@@ -120,12 +118,13 @@ def test_q43_values_that_are_not_constant_are_typed_as_constant_ones_are(agree, 
         HAVING a < 2""",
     having_outer="""SELECT id, (SELECT max(u.b) AS c FROM u HAVING max(u.b) > c * 5) FROM t
         ORDER BY id""",
+    distinct_on="SELECT DISTINCT ON (a + 1) b AS a FROM t ORDER BY a + 1, id",
+    subquery="SELECT id, b AS a FROM t ORDER BY (SELECT max(x) FROM (SELECT a AS x) z), id",
 )
 def test_q2_a_name_inside_order_by_or_having_is_the_column_and_not_an_alias(agree, sql):
     agree(sql)
 
 
-@known_issue("DISTINCT ON loses its ORDER BY if the select list has a subquery", strict=False)
 @cases(
     order="""SELECT DISTINCT ON (c) c, id, (SELECT max(u.b) FROM u WHERE u.a = t.a) FROM t
         ORDER BY c DESC, id""",
@@ -167,7 +166,6 @@ def test_q5_a_view_keeps_its_columns_when_its_table_is_replaced(ours, name, view
     assert after == before or isinstance(after, str) and after != "XX000"
 
 
-@known_issue("beside generate_series or unnest, a volatile call is made once")
 @cases(
     series="""CREATE TABLE q6 AS SELECT generate_series(1, 100) AS id, gen_random_uuid() AS key;
         SELECT count(DISTINCT key) FROM q6""",
@@ -187,7 +185,6 @@ def test_q7_a_correlated_subquery_draws_anew_for_each_outer_row(agree, sql):
     agree(sql, or_refused=NOT_SUPPORTED)
 
 
-@known_issue("expressions that differ only in a cast, brackets or a subquery are taken for one")
 @cases(
     unnest_cast="SELECT unnest(ARRAY[n::int]) AS x, unnest(ARRAY[n]) AS y FROM t WHERE id = 1",
     unnest_brackets="""SELECT unnest(ARRAY[(a + b) * c]) AS x, unnest(ARRAY[a + b * c]) AS y FROM t
@@ -197,6 +194,14 @@ def test_q7_a_correlated_subquery_draws_anew_for_each_outer_row(agree, sql):
     groups="""SELECT EXISTS (SELECT 1 FROM u WHERE u.a = t.a) AS x,
         EXISTS (SELECT 1 FROM u WHERE u.b = t.b) AS y, count(*)
         FROM t GROUP BY 1, 2 ORDER BY 1, 2""",
+    windows="""SELECT rank() OVER (ORDER BY a), rank() OVER (ORDER BY a::text)
+        FROM t ORDER BY id""",
+    grouping_sets="""SELECT a::text AS x, a, grouping(a::text) FROM u
+        GROUP BY ROLLUP (a, a::text) ORDER BY 1, 2, 3""",
+    equal_items="SELECT id AS p, id AS q FROM u GROUP BY p, ROLLUP (q) ORDER BY 1, 2",
+    repeated="""SELECT (SELECT max(k) FROM (SELECT a AS k) x FULL JOIN (SELECT b AS k) y
+        USING (k)) FROM u GROUP BY (SELECT max(k) FROM (SELECT a AS k) x FULL JOIN
+        (SELECT b AS k) y USING (k)) ORDER BY 1""",
 )
 def test_q8_expressions_that_differ_in_a_cast_brackets_or_a_subquery_stay_apart(agree, sql):
     agree(sql)
@@ -222,34 +227,35 @@ def test_q9_a_query_of_no_table_is_as_right_as_any_other(agree, sql):
     agree(sql)
 
 
-@known_issue("generate_series inside an expression is an array")
 @cases(
     cast="SELECT generate_series(1, 3)::text",
     brackets="SELECT count(*) FROM (SELECT (generate_series(1, 3)) AS g) z",
     argument="SELECT format('depot %s', generate_series(1, 2))",
+    date="SELECT generate_series('2020-01-01'::date, '2020-01-03', '1 day')::date",
+    nested="SELECT generate_series(1, generate_series(1, 3)) + 1",
+    key="SELECT id FROM t WHERE id = 1 ORDER BY generate_series(1, 2)",
 )
 def test_q10_generate_series_yields_rows_inside_an_expression(agree, sql):
-    agree(sql, or_refused=NOT_SUPPORTED)
+    agree(sql)
 
 
-@known_issue("USING with LATERAL or unnest shows the wrong side's column")
 @cases(
     value="""SELECT * FROM (SELECT a FROM t) z
         LEFT JOIN LATERAL (SELECT a, b FROM u WHERE u.a = z.a) m USING (a) ORDER BY 1, 2""",
     place="SELECT * FROM (SELECT b, a FROM t) z JOIN unnest(ARRAY[1, 77]) zz (a) USING (a)",
 )
 def test_q11_using_shares_its_column_with_a_lateral_table_as_with_any_other(agree, sql):
-    agree(sql, or_refused=NOT_SUPPORTED)
+    agree(sql)
 
 
-@known_issue("positions are miscounted beside *")
 @cases(
     distinct_on="SELECT count(*) FROM (SELECT DISTINCT ON (2) * FROM u) z",
     after_star="SELECT count(*) FROM (SELECT DISTINCT ON (2) u.*, id + 1 AS next FROM u) z",
     brackets="SELECT id FROM t ORDER BY (1) DESC LIMIT 1",
+    rollup="SELECT u.*, count(*) FROM u GROUP BY ROLLUP (1, 2, 3) ORDER BY 1, 2, 3",
 )
 def test_q12_a_position_counts_the_columns_of_the_result(agree, sql):
-    agree(sql, or_refused=NOT_SUPPORTED)
+    agree(sql)
 
 
 @known_issue("a DEFAULT stores another value than was written")
@@ -264,16 +270,16 @@ def test_q13_a_default_stores_the_value_that_was_written(agree, sql):
     agree(sql)
 
 
-@known_issue("an ambiguous name is answered by a guess")
 @cases(
     derived="SELECT b FROM (SELECT * FROM t JOIN u ON t.a = u.a) z",
     order_by="SELECT a, b AS a FROM t ORDER BY a",
+    listed="WITH w (a, a) AS (SELECT 1, 2) SELECT a FROM w",
+    qualified="SELECT z.a FROM (SELECT a, b AS a FROM t) z",
 )
 def test_q14_an_ambiguous_name_is_refused(both_refuse, sql):
     both_refuse(sql)
 
 
-@known_issue("a column called value anywhere takes the name from a series")
 @cases(
     captured="""SELECT g FROM (SELECT 100 AS g, 1 AS value) z
         WHERE EXISTS (SELECT 1 FROM generate_series(1, 3) g WHERE g = z.value)""",
@@ -283,7 +289,6 @@ def test_q15_a_series_is_named_by_its_alias_beside_a_column_called_value(agree, 
     agree(sql)
 
 
-@known_issue("an outer reference is captured by a nearer table of the same alias")
 @cases(
     with_query="""SELECT t.id, (WITH w AS (SELECT * FROM u WHERE u.a = t.a)
         SELECT count(*) FROM u t WHERE EXISTS (SELECT 1 FROM w)) FROM t ORDER BY 1""",
@@ -291,7 +296,7 @@ def test_q15_a_series_is_named_by_its_alias_beside_a_column_called_value(agree, 
         FROM (SELECT 1000 AS c) t""",
 )
 def test_q16_an_outer_reference_is_not_captured_by_a_table_that_it_cannot_see(agree, sql):
-    agree(sql, or_refused=NOT_SUPPORTED)
+    agree(sql)
 
 
 @cases(
@@ -344,7 +349,6 @@ def test_q22_a_recursive_union_takes_equal_jsonb_for_one_row(agree):
     agree(f"{recursion} SELECT count(*) FROM r", NOT_SUPPORTED)
 
 
-@known_issue("an aggregate of a subquery of outer columns is computed for each row")
 def test_q23_an_aggregate_of_a_subquery_of_outer_columns_belongs_to_the_outer_query(agree):
     agree("SELECT (SELECT max((SELECT t.a))) FROM t", NOT_SUPPORTED)
 
@@ -368,7 +372,6 @@ def test_q26_order_by_with_limit_0_does_not_crash(agree, sql):
     agree(sql)
 
 
-@known_issue("the items of an ARRAY see no outer name")
 @cases(
     outer_row="SELECT (SELECT max(x) FROM unnest(ARRAY[a, b]) x) FROM t ORDER BY id",
     earlier_table="SELECT count(*) FROM t, u, unnest(ARRAY[t.a]) x",
@@ -378,7 +381,6 @@ def test_q27_the_items_of_an_array_see_every_name_in_scope(agree, sql):
     agree(sql)
 
 
-@known_issue("the shared column of USING fails under some operators")
 @cases(
     concatenation="SELECT a || 'x' FROM t JOIN u USING (a) ORDER BY 1",
     interval="""SELECT k * 2 FROM (SELECT interval '1 day' AS k) x
@@ -460,7 +462,6 @@ def test_q35_an_instant_in_a_definition_is_the_same_for_everyone(agree, sql):
     agree(sql, or_refused=NOT_SUPPORTED)
 
 
-@known_issue("USING over integer and bigint is an integer")
 def test_q36_using_over_integer_and_bigint_is_a_bigint(agree):
     agree(
         "SELECT k * 2 FROM (SELECT 2000000000 AS k) x LEFT JOIN (SELECT 1::bigint AS k) y USING (k)"

@@ -53,7 +53,9 @@ SELECT id FROM a WHERE 0 NOT IN (SELECT CASE WHEN random() < 0.5 THEN 0 END FROM
 
 -- A sort key that several items are called after.
 -- duckdb: SELECT DISTINCT t::date, t FROM (SELECT TIMESTAMP '2024-01-01' + (id * 7 % 11) * INTERVAL '5 hours' AS t FROM a) s ORDER BY 1, 2 DESC
-SELECT DISTINCT t::date, t FROM (SELECT TIMESTAMP '2024-01-01' + (id * 7 % 11) * INTERVAL '5 hours' AS t FROM a) s ORDER BY t::date, t DESC;
+SELECT DISTINCT t::date, t FROM (SELECT TIMESTAMP '2024-01-01' + (id * 7 % 11) * INTERVAL '5 hours' AS t FROM a) s ORDER BY t::date, 2 DESC;
+-- error: 42702
+SELECT DISTINCT t::date, t FROM (SELECT TIMESTAMP '2024-01-01' AS t FROM a) s ORDER BY t;
 -- error: 42702
 SELECT id::text, id::float FROM a ORDER BY id;
 

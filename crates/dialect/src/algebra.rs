@@ -4,14 +4,18 @@
 
 use std::sync::Arc;
 
+use datafusion::arrow::datatypes::{DataType, Field};
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{Column, DFSchema, JoinConstraint, JoinType, NullEquality, Result};
 use datafusion::functions_window::row_number::row_number_udwf;
 use datafusion::logical_expr::expr::WindowFunction;
 use datafusion::logical_expr::expr_rewriter::NamePreserver;
 use datafusion::logical_expr::{
-    Aggregate, EmptyRelation, Expr, Filter, Join, LogicalPlan, Projection, SortExpr, Union, Window,
+    Aggregate, EmptyRelation, Expr, ExprSchemable, Filter, Join, LogicalPlan, Projection, SortExpr,
+    Union, Values, Window,
 };
+
+use crate::typing::{common_type, is_quoted};
 
 pub fn take(plan: Arc<LogicalPlan>) -> LogicalPlan {
     Arc::unwrap_or_clone(plan)
@@ -101,6 +105,32 @@ pub fn union(inputs: Vec<Arc<LogicalPlan>>, names: &[Column]) -> Result<LogicalP
     });
     let schema = Arc::new(DFSchema::new_with_metadata(fields.collect(), Default::default())?);
     Ok(LogicalPlan::Union(Union { inputs, schema }))
+}
+
+/// `VALUES`, of one or more rows. A column has the type in which its cells meet, if there is one.
+pub fn values(values: Vec<Vec<Expr>>) -> Result<LogicalPlan> {
+    let (no_columns, mut fields) = (DFSchema::empty(), vec![]);
+    for at in 0..values.first().map_or(0, Vec::len) {
+        let (mut common, mut nullable, mut cells) = (None, false, vec![]);
+        for row in &values {
+            let (_, cell) = row[at].to_field(&no_columns)?;
+            if !is_quoted(&row[at]) && !cell.data_type().is_null() {
+                let own = common.unwrap_or_else(|| cell.data_type().clone());
+                common = common_type(&own, cell.data_type()).or(Some(own));
+            }
+            nullable |= cell.is_nullable();
+            cells.push(cell);
+        }
+        let text = cells.iter().map(|cell| cell.data_type()).find(|it| !it.is_null());
+        let data_type = common.or(text.cloned()).unwrap_or(DataType::Null);
+        let field = Field::new(format!("column{}", at + 1), data_type, nullable);
+        fields.push(match cells.iter().all(|cell| cell.metadata() == cells[0].metadata()) {
+            true => field.with_metadata(cells[0].metadata().clone()),
+            false => field,
+        });
+    }
+    let schema = Arc::new(DFSchema::from_unqualified_fields(fields.into(), Default::default())?);
+    Ok(LogicalPlan::Values(Values { schema, values }))
 }
 
 /// Derives a node's schema again, after its inputs or expressions have changed.

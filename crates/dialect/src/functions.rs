@@ -152,7 +152,7 @@ pub static ROW: Function = LazyLock::new(|| {
         .build()
 });
 
-/// `__cast(value, type)` is `value`. It shows a cast in the name of a column, or hides one from
+/// `__cast(value, …)` is `value`. It tells equal expressions apart, or hides a cast from
 /// DataFusion's simplifier, and is in no finished plan.
 pub static NAMED_CAST: Function = LazyLock::new(|| {
     define("__cast", as_given, |types| Ok(types[0].clone()), |args, _| Ok(args[0].clone()))

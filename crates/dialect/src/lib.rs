@@ -4,7 +4,7 @@
 //! | Step         | Modules, in order                                         | Yields              |
 //! |--------------|-----------------------------------------------------------|---------------------|
 //! | [`parse`]    | `parse`, `limits`, `accepted`                             | statements          |
-//! | [`plan`]     | `syntax`, DataFusion's SQL planner, `with`                | the plan as written |
+//! | [`plan`]     | `syntax`, `bind`, `with`                                  | the plan as written |
 //! | [`optimize`] | `typing`, `subquery`, `simplify`, `pushdown`,             | a plan to lower     |
 //! |              | `collecting`, `grouping`, `guards`                        |                     |
 //!
@@ -14,6 +14,7 @@ mod accepted;
 mod aggregates;
 mod algebra;
 pub mod barrier;
+mod bind;
 mod collecting;
 mod empty;
 mod error;

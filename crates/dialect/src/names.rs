@@ -11,18 +11,12 @@ const POSITION_MARK: char = '\u{2032}';
 
 /// PostgreSQL's names for the result of a plan from [`crate::plan`]. They may repeat.
 pub fn column_names(plan: &LogicalPlan) -> Vec<String> {
-    let mut names: Vec<String> = vec![];
-    for field in plan.schema().fields() {
-        let without_number = |mark| {
-            let (name, number) = field.name().rsplit_once(mark)?;
-            number.parse::<usize>().is_ok().then_some(name)
-        };
-        // DataFusion numbers the repeated names of a derived table in its own way.
-        let repeated =
-            without_number(':').filter(|name| names.iter().any(|earlier| earlier == name));
-        names.push(without_number(POSITION_MARK).or(repeated).unwrap_or(field.name()).to_owned());
-    }
-    names
+    plan.schema().fields().iter().map(|field| unnumbered(field.name()).to_owned()).collect()
+}
+
+pub fn unnumbered(name: &str) -> &str {
+    let parts = name.rsplit_once(POSITION_MARK);
+    parts.filter(|(_, number)| number.parse::<usize>().is_ok()).map_or(name, |(name, _)| name)
 }
 
 pub fn numbered(name: &str, position: usize) -> String {

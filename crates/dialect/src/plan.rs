@@ -6,10 +6,13 @@ use std::pin::pin;
 use datafusion::execution::SessionState;
 use datafusion::logical_expr::LogicalPlan;
 use datafusion::sql::parser::Statement;
-use pivotwell_protocol::Result;
+use datafusion::sql::sqlparser::ast::{self, SetExpr, TableFactor};
+use pivotwell_protocol::{Error, Result, SqlState};
 
+use crate::algebra::take;
 use crate::limits::with_deep_stack;
-use crate::syntax::{Naming, name_with_queries, reads_table_as_struct, rename_tables, rewrite};
+use crate::parse::standard_part;
+use crate::syntax::{SeriesColumn, all_of, name_with_queries, rewrite};
 use crate::to_error;
 use crate::with::reconcile_with_queries;
 
@@ -19,32 +22,37 @@ use crate::with::reconcile_with_queries;
 /// [`crate::column_names`] says.
 pub async fn plan(state: &SessionState, statement: Statement) -> Result<LogicalPlan> {
     let mut planning = pin!(async {
-        let plain = attempt(state, statement.clone(), Naming::Plain).await;
-        let mut renamed = statement.clone();
-        let is_misread = match &plain {
-            Ok(plan) => reads_table_as_struct(plan, &mut renamed),
-            // A name may clash with a column that only the planner knows of.
-            Err(_) => match attempt(state, statement, Naming::Numbered).await {
-                Ok(plan) if !reads_table_as_struct(&plan, &mut renamed) => return Ok(plan),
-                _ => true,
-            },
-        };
-        if !is_misread {
-            return plain;
+        match attempt(state, statement.clone(), SeriesColumn::Alias).await {
+            Err(error) if error.state == SqlState::UNDEFINED_COLUMN => {
+                attempt(state, statement, SeriesColumn::Value).await.or(Err(error))
+            }
+            planned => planned,
         }
-        rename_tables(&mut renamed);
-        attempt(state, renamed, Naming::Numbered).await.or(plain)
     });
     poll_fn(|context| with_deep_stack(|| planning.as_mut().poll(context))).await
 }
 
+/// DataFusion's planner offers only items of `FROM` to [`crate::bind`], so a query is handed to it as
+/// `SELECT FROM (query)`.
 async fn attempt(
     state: &SessionState,
     mut statement: Statement,
-    naming: Naming,
+    series: SeriesColumn,
 ) -> Result<LogicalPlan> {
-    rewrite(&mut statement, naming)?;
+    rewrite(&mut statement, series)?;
     let with = name_with_queries(&mut statement)?;
-    let plan = state.statement_to_plan(statement).await;
-    plan.and_then(|plan| reconcile_with_queries(plan, &with)).map_err(to_error)
+    let Some(ast::Statement::Query(query)) = standard_part(&mut statement) else {
+        return state.statement_to_plan(statement).await.map_err(to_error);
+    };
+    let (subquery, alias, sample) = (query.clone(), None, None);
+    *query = all_of(TableFactor::Derived { lateral: false, subquery, alias, sample })?;
+    if let SetExpr::Select(select) = query.body.as_mut() {
+        select.projection.clear();
+    }
+    match state.statement_to_plan(statement).await.map_err(to_error)? {
+        LogicalPlan::Projection(none) => {
+            reconcile_with_queries(take(none.input), &with).map_err(to_error)
+        }
+        _ => Err(Error::unsupported("this statement around a query")),
+    }
 }

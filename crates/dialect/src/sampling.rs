@@ -101,8 +101,12 @@ pub fn plan(
             scan.filters.push(marker);
             Ok(LogicalPlan::TableScan(scan))
         }
-        _ => not_impl_err!("TABLESAMPLE can only be applied to stored and external tables"),
+        _ => not_a_table(),
     }
+}
+
+pub fn not_a_table<T>() -> Result<T> {
+    not_impl_err!("TABLESAMPLE can only be applied to stored and external tables")
 }
 
 /// The sample among an optimized scan's `filters`, and the others.

@@ -8,12 +8,11 @@ mod quantified;
 mod scalar;
 
 use std::mem;
-use std::sync::Arc;
 
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{Column, DFSchema, JoinType, Result, not_impl_err};
 use datafusion::logical_expr::utils::split_conjunction_owned;
-use datafusion::logical_expr::{Expr, Filter, Join, LogicalPlan, Operator, Sort, Subquery};
+use datafusion::logical_expr::{Expr, Filter, Join, LogicalPlan, Operator, Subquery};
 
 use crate::algebra::{
     any_node, balanced, columns, contains, filter, join, map_exprs, map_inputs, mentions, narrow,
@@ -116,7 +115,6 @@ impl Unnester {
                 self.filter(take(input), predicate)
             }
             LogicalPlan::Join(join) => self.join(join),
-            LogicalPlan::Sort(sort) => self.sort(sort),
             LogicalPlan::Projection(_) | LogicalPlan::Aggregate(_) => self.values(plan),
             LogicalPlan::Window(_) => {
                 let schema = plan.schema().clone();
@@ -196,25 +194,6 @@ impl Unnester {
             }
         }
         narrow(outer.plan, &schema)
-    }
-
-    /// A subquery in `ORDER BY` may use columns that the select list has dropped.
-    fn sort(&mut self, mut sort: Sort) -> Result<LogicalPlan> {
-        let schema = sort.input.schema().clone();
-        if let LogicalPlan::Projection(select) = sort.input.as_ref() {
-            let mut exprs = select.expr.clone();
-            for key in &sort.expr {
-                for column in references_within(&key.expr)? {
-                    let dropped =
-                        !schema.has_column(&column) && select.input.schema().has_column(&column);
-                    if dropped && !exprs.contains(&Expr::Column(column.clone())) {
-                        exprs.push(Expr::Column(column));
-                    }
-                }
-            }
-            sort.input = Arc::new(project(select.input.as_ref().clone(), exprs)?);
-        }
-        narrow(self.values(LogicalPlan::Sort(sort))?, &schema)
     }
 
     fn join(&mut self, mut written: Join) -> Result<LogicalPlan> {
@@ -316,7 +295,7 @@ pub fn may_be_lateral(join: &Join, enclosing_subqueries: usize) -> bool {
         || any_node(&join.right, |node| matches!(node, LogicalPlan::Subquery(_)))
 }
 
-fn subquery_of(expr: &Expr) -> Option<&Subquery> {
+pub fn subquery_of(expr: &Expr) -> Option<&Subquery> {
     match expr {
         Expr::ScalarSubquery(subquery) => Some(subquery),
         Expr::Exists(exists) => Some(&exists.subquery),

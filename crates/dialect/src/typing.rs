@@ -34,8 +34,10 @@ use datafusion::logical_expr::{
 use pivotwell_protocol::SqlState;
 
 pub use self::expr::{coerce, compare, convert, has_order};
+pub use self::implicit::is_quoted;
 pub use self::numbers::is_integer_series;
 pub use self::parameters::ParameterTypes;
+pub use self::unify::common_type;
 use crate::algebra::{contains, map_exprs, map_inputs, refresh, take};
 use crate::functions::{NAMED_CAST, UNTYPED, failure};
 use crate::simplify::Simplifier;
@@ -64,6 +66,32 @@ pub fn type_of_constant(constant: Expr) -> Result<DataType> {
     typing.expr(constant, &schema)?.get_type(&schema)
 }
 
+/// The type that a column of a plan as written will have, as far as that can be told by itself.
+#[recursive::recursive]
+pub fn final_type(plan: &LogicalPlan, column: &Column) -> Result<DataType> {
+    let at = plan.schema().index_of_column(column)?;
+    let source = match plan {
+        LogicalPlan::Join(join) => [&join.left, &join.right]
+            .into_iter()
+            .find(|side| side.schema().has_column(column))
+            .map(|side| (side, column.clone())),
+        LogicalPlan::SubqueryAlias(alias) => {
+            Some((&alias.input, alias.input.schema().qualified_field(at).into()))
+        }
+        LogicalPlan::Projection(select) => {
+            select.expr[at].clone().unalias().try_as_col().map(|it| (&select.input, it.clone()))
+        }
+        _ => None,
+    };
+    if let Some((input, column)) = source {
+        return final_type(input, &column);
+    }
+    let simplifier =
+        Simplifier::new(Arc::default(), pivotwell_calendar::Zone::UTC, chrono::Utc::now());
+    let typed = resolve(plan.clone(), &simplifier);
+    Ok(typed.as_ref().unwrap_or(plan).schema().field(at).data_type().clone())
+}
+
 /// The columns that a node's expressions can read.
 pub fn input_schema(plan: &LogicalPlan) -> Result<DFSchemaRef> {
     Ok(match plan {
@@ -86,25 +114,19 @@ impl Typing<'_> {
     #[recursive::recursive]
     fn plan(&mut self, plan: LogicalPlan) -> Result<LogicalPlan> {
         let plan = match plan {
-            LogicalPlan::Join(join) if crate::syntax::is_using_marker(&join) => {
-                return self.plan(take(join.left));
-            }
             LogicalPlan::Join(join) => self.join_inputs(join)?,
             LogicalPlan::Subquery(lateral) => {
                 return Ok(LogicalPlan::Subquery(self.subquery(lateral, None)?));
             }
-            LogicalPlan::Distinct(Distinct::On(node)) => {
-                return self.plan(sets::first_of_each(node)?);
-            }
             LogicalPlan::RecursiveQuery(node) => {
                 return keys::plan(recursion::typed(node, |term| self.plan(term))?);
             }
-            LogicalPlan::Repartition(node) => return self.plan(take(node.input)),
             LogicalPlan::Values(node) if node.values.iter().flatten().any(varies) => {
                 return self.plan(sets::select_each(node)?);
             }
             LogicalPlan::Aggregate(node) if sets::calls_grouping(&node) => {
-                return self.plan(sets::resolve_grouping(node)?);
+                // Its shifts and masks have their types, which no `numeric` may take the place of.
+                return refresh(map_inputs(sets::resolve_grouping(node)?, |it| self.plan(it))?);
             }
             other => map_inputs(other, |input| self.plan(input))?,
         };
@@ -203,7 +225,7 @@ impl Typing<'_> {
         typed
     }
 
-    /// The column of the innermost scope that has it. Of a `USING` join's, the first is meant.
+    /// The column of the innermost scope that has it.
     fn outer(&self, field: FieldRef, column: Column) -> Result<Expr> {
         let is_meant = |(table, own): &(Option<&TableReference>, &FieldRef)| {
             *own.name() == column.name
@@ -250,11 +272,6 @@ impl Typing<'_> {
             Expr::Alias(alias) => *alias.expr,
             Expr::Column(column) => schema.qualified_field_from_column(&column)?.into(),
             Expr::OuterReferenceColumn(field, column) => self.outer(field, column)?,
-            Expr::AggregateFunction(_) if reads_only_outer(&expr) => {
-                return not_impl_err!(
-                    "an aggregate of an enclosing query's columns must be written in that query"
-                );
-            }
             Expr::Literal(value, _) => numbers::constant(value)?,
             Expr::ScalarSubquery(subquery) => Expr::ScalarSubquery(self.subquery(subquery, scope)?),
             Expr::Exists(mut test) => {
@@ -282,11 +299,6 @@ impl Typing<'_> {
             }
         })
     }
-}
-
-/// By the standard, such a call aggregates the rows of the enclosing query.
-fn reads_only_outer(call: &Expr) -> bool {
-    contains(call, is_outer) && !call.any_column_refs() && !contains(call, is_subquery)
 }
 
 fn varies(expr: &Expr) -> bool {

@@ -15,8 +15,7 @@ use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::common::{Column, Result, TableReference, not_impl_err};
 use datafusion::datasource::source_as_provider;
 use datafusion::logical_expr::{
-    Distinct, Expr, LogicalPlan, Sort, SortExpr, SubqueryAlias, WindowFrameUnits,
-    WindowFunctionDefinition,
+    Expr, LogicalPlan, Sort, SortExpr, SubqueryAlias, WindowFrameUnits, WindowFunctionDefinition,
 };
 
 use crate::algebra::{any_node, columns, map_exprs, map_inputs, mentions, named, project};
@@ -109,7 +108,6 @@ pub fn repeatable(plan: LogicalPlan, name: &str) -> Result<LogicalPlan> {
             let ties = tie_breakers(&window.input);
             map_exprs(plan, |call| without_ties(call, &ties))
         }
-        LogicalPlan::Distinct(Distinct::On(_)) => unrepeatable(),
         other => Ok(other),
     }
 }
@@ -173,10 +171,7 @@ fn without_ties(mut call: Expr, ties: &[SortExpr]) -> Result<Expr> {
 /// Whether copies of `plan` can disagree.
 pub fn can_vary(plan: &LogicalPlan) -> bool {
     let search = plan.apply_with_subqueries(|node| {
-        let picks = matches!(
-            node,
-            LogicalPlan::Limit(_) | LogicalPlan::Window(_) | LogicalPlan::Distinct(Distinct::On(_))
-        );
+        let picks = matches!(node, LogicalPlan::Limit(_) | LogicalPlan::Window(_));
         let is_varying_view = || plan_behind(node).is_some_and(|view| can_vary(&view));
         Ok(match picks || is_varying_view() || mentions(node, is_unsteady) {
             true => TreeNodeRecursion::Stop,

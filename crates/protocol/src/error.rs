@@ -155,6 +155,8 @@ impl SqlState {
     pub const UNDEFINED_TABLE: Self = Self(*b"42P01");
     pub const UNDEFINED_PARAMETER: Self = Self(*b"42P02");
     pub const AMBIGUOUS_PARAMETER: Self = Self(*b"42P08");
+    pub const INVALID_COLUMN_REFERENCE: Self = Self(*b"42P10");
+    pub const WINDOWING_ERROR: Self = Self(*b"42P20");
     pub const DUPLICATE_CURSOR: Self = Self(*b"42P03");
     pub const DUPLICATE_PREPARED_STATEMENT: Self = Self(*b"42P05");
     pub const DUPLICATE_TABLE: Self = Self(*b"42P07");

@@ -12,7 +12,7 @@ use pivotwell_protocol::{Error, Result, SqlState};
 
 use super::macros::quoted;
 use super::rows::{self, compare_rows, in_subquery, is_written_out, membership, row_in_list};
-use crate::functions::{NAMED_CAST, PERCENTILE_RANK, SORT_LIST, TO_CHARACTER, TO_NUMERIC, UNTYPED};
+use crate::functions::{PERCENTILE_RANK, SORT_LIST, TO_CHARACTER, TO_NUMERIC, UNTYPED};
 use crate::names::folded;
 use crate::parse::take;
 
@@ -53,11 +53,6 @@ pub fn respell(expr: &mut Expr) -> Result<()> {
         },
         Expr::InList { expr: row, list, negated } if matches!(*row, Expr::Tuple(_)) => {
             row_in_list(&row, list, negated)?
-        }
-        Expr::Subquery(subquery) | Expr::InSubquery { subquery, .. }
-            if subquery.body.as_select().is_some_and(|select| select.projection.is_empty()) =>
-        {
-            return Err(Error::new(SqlState::SYNTAX_ERROR, "subquery has too few columns"));
         }
         Expr::InSubquery { expr: row, subquery, negated } => in_subquery(*row, subquery, negated)?,
         Expr::AnyOp { left, compare_op: BinaryOperator::Eq, right, .. }
@@ -147,35 +142,13 @@ fn leave_untyped(expr: &mut Expr) {
 }
 
 /// Keeps the planner from taking the quoted constants among these for text, if others may have a type.
-pub fn hide_quoted(operands: Vec<&mut Expr>) {
+fn hide_quoted(operands: Vec<&mut Expr>) {
     let is_truth =
         |it: &Expr| matches!(it, Expr::Value(it) if matches!(it.value, Value::Boolean(_)));
     if operands.iter().any(|operand| !matches!(operand, Expr::Value(_)) || is_truth(operand)) {
         for constant in operands.into_iter().filter(|operand| quoted(operand).is_some()) {
             *constant = call(UNTYPED.name(), vec![take(constant)]);
         }
-    }
-}
-
-/// Doubles a written cast, for the pass that undoes the planner's in `VALUES` and recursive steps.
-pub fn keep_cast(cell: &mut Expr) {
-    match cell {
-        Expr::Nested(inner) => keep_cast(inner),
-        Expr::Cast { data_type, .. } | Expr::TypedString(TypedString { data_type, .. }) => {
-            let data_type = data_type.clone();
-            *cell = cast(take(cell), data_type);
-        }
-        _ => {}
-    }
-}
-
-/// The planner names a cast after its operand, so two casts of one column would be one key.
-pub fn show_cast(expr: &mut Expr) {
-    if let Expr::Cast { expr: operand, data_type, .. } = expr
-        && reads_column(operand)
-    {
-        let name = Expr::value(Value::SingleQuotedString(data_type.to_string().to_lowercase()));
-        *expr = call(NAMED_CAST.name(), vec![take(expr), name]);
     }
 }
 

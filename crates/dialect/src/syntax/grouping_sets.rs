@@ -1,11 +1,10 @@
 //! Spells out the grouping sets that the planner lacks: nested ones, and those whose parts
 //! have several keys or repeat.
 
-use datafusion::sql::sqlparser::ast::{Expr, FunctionArguments, GroupByWithModifier, SelectItem};
+use datafusion::sql::sqlparser::ast::{Expr, FunctionArguments, GroupByWithModifier};
 use pivotwell_protocol::{Error, Result};
 
 use super::exprs::unnamed;
-use super::select_list::resolve_position;
 use crate::limits::too_many;
 
 /// PostgreSQL's limit.
@@ -34,11 +33,11 @@ pub fn apply_modifier(keys: &mut Vec<Expr>, modifier: Option<GroupByWithModifier
     Ok(())
 }
 
-pub fn spell_out(keys: &mut [Expr], items: &[SelectItem]) -> Result<()> {
+pub fn spell_out(keys: &mut [Expr]) -> Result<()> {
     if keys.iter_mut().map(count).fold(1, usize::saturating_mul) > MOST_SETS {
         return Err(too_many(MOST_SETS, "grouping sets"));
     }
-    keys.iter_mut().for_each(|key| spell_out_key(key, items));
+    keys.iter_mut().for_each(spell_out_key);
     Ok(())
 }
 
@@ -62,7 +61,7 @@ fn count(key: &mut Expr) -> usize {
     }
 }
 
-fn spell_out_key(key: &mut Expr, items: &[SelectItem]) {
+fn spell_out_key(key: &mut Expr) {
     let is_composite = |parts: &Sets| {
         parts.iter().enumerate().any(|(at, part)| part.len() != 1 || parts[..at].contains(part))
     };
@@ -81,9 +80,6 @@ fn spell_out_key(key: &mut Expr, items: &[SelectItem]) {
             *sets = std::mem::take(sets).into_iter().flat_map(expanded).collect();
         }
         _ => {}
-    }
-    if let Expr::Rollup(sets) | Expr::Cube(sets) | Expr::GroupingSets(sets) = key {
-        sets.iter_mut().flatten().for_each(|key| resolve_position(key, items));
     }
 }
 

@@ -1,26 +1,22 @@
 //! Where DataFusion's SQL planner asks us first.
 
-use std::hash::{DefaultHasher, Hash, Hasher};
 use std::sync::Arc;
 
 use datafusion::arrow::datatypes::{DataType, Field, FieldRef, TimeUnit};
-use datafusion::common::{DFSchema, Result, not_impl_err};
+use datafusion::common::{DFSchema, Result};
 use datafusion::logical_expr::planner::{
-    ExprPlanner, PlannedRelation, PlannerResult, RawAggregateExpr, RawBinaryExpr,
-    RawFieldAccessExpr, RawWindowExpr, RelationPlanner, RelationPlannerContext, RelationPlanning,
-    TypePlanner,
+    ExprPlanner, PlannedRelation, PlannerResult, RawBinaryExpr, RawFieldAccessExpr,
+    RelationPlanner, RelationPlannerContext, RelationPlanning, TypePlanner,
 };
 use datafusion::logical_expr::{Expr, ExprSchemable, Operator, ScalarUDF, cast};
 use datafusion::sql::sqlparser::ast::{
     self, BinaryOperator, ExactNumberInfo, TableFactor, TimezoneInfo,
 };
 
-use super::{arrays, scopes, select_list, using};
-use crate::algebra::contains;
+use super::arrays;
 use crate::functions::time::{self, INTERVAL};
 use crate::functions::{Json, MOST_DIGITS, MULTIPLY, UNCONSTRAINED, UNTYPED, UUID};
 use crate::names::folded;
-use crate::subquery::is_subquery;
 
 #[derive(Debug)]
 pub struct Hooks;
@@ -61,54 +57,14 @@ impl TypePlanner for Hooks {
 impl RelationPlanner for Hooks {
     fn plan_relation(
         &self,
-        mut relation: TableFactor,
+        relation: TableFactor,
         context: &mut dyn RelationPlannerContext,
     ) -> Result<RelationPlanning> {
-        if let TableFactor::NestedJoin { table_with_joins, alias } = &relation
-            && let Some(plan) = using::plan(table_with_joins, context)?
-        {
-            return Ok(RelationPlanning::Planned(Box::new(PlannedRelation::new(
-                plan,
-                alias.clone(),
-            ))));
-        }
-        if let TableFactor::Table { with_ordinality: true, .. }
-        | TableFactor::Function { with_ordinality: true, .. } = relation
-        {
-            return not_impl_err!("WITH ORDINALITY is not supported for this item of FROM");
-        }
-        if let TableFactor::Table { sample, alias, .. } | TableFactor::Derived { sample, alias, .. } =
-            &mut relation
-            && let Some(sample) = sample.take()
-        {
-            let mut alias = alias.take();
-            let plan = crate::sampling::plan(relation, sample, context)?;
-            alias.iter_mut().for_each(|alias| name_the_rest(alias, plan.schema()));
-            return Ok(RelationPlanning::Planned(Box::new(PlannedRelation::new(plan, alias))));
-        }
-        if let Some(series) = super::tables::integer_series(&relation, context)? {
-            return Ok(RelationPlanning::Planned(Box::new(series)));
-        }
-        let alias = match &mut relation {
-            TableFactor::Derived { alias, .. } => alias.take(),
-            TableFactor::Table { alias, .. } => alias.take_if(|alias| !alias.columns.is_empty()),
-            _ => None,
-        };
-        let Some(mut alias) = alias else {
+        let TableFactor::Derived { subquery, alias, .. } = relation else {
             return Ok(RelationPlanning::Original(Box::new(relation)));
         };
-        let plan = using::without_markers(context.plan(relation)?)?;
-        name_the_rest(&mut alias, plan.schema());
-        Ok(RelationPlanning::Planned(Box::new(PlannedRelation::new(plan, Some(alias)))))
-    }
-}
-
-/// An alias may rename only the first of a table's columns.
-fn name_the_rest(alias: &mut ast::TableAlias, table: &DFSchema) {
-    if !alias.columns.is_empty() {
-        let rest = table.fields().iter().skip(alias.columns.len());
-        let names = rest.map(|field| ast::Ident::with_quote('"', field.name()));
-        alias.columns.extend(names.map(|name| ast::TableAliasColumnDef { name, data_type: None }));
+        let plan = crate::bind::bind(*subquery, context)?;
+        Ok(RelationPlanning::Planned(Box::new(PlannedRelation::new(plan, alias))))
     }
 }
 
@@ -118,7 +74,7 @@ impl ExprPlanner for Hooks {
         pair: RawBinaryExpr,
         schema: &DFSchema,
     ) -> Result<PlannerResult<RawBinaryExpr>> {
-        use BinaryOperator::{Custom, Eq, Gt, GtEq, Lt, LtEq, NotEq};
+        use BinaryOperator::{Eq, Gt, GtEq, Lt, LtEq, NotEq};
         let left = typed_placeholder(pair.left, &pair.op, &pair.right, schema);
         let right = typed_placeholder(pair.right, &pair.op, &left, schema);
         let pair = RawBinaryExpr { left, right, ..pair };
@@ -127,13 +83,6 @@ impl ExprPlanner for Hooks {
             _ => 0,
         };
         Ok(PlannerResult::Planned(match &pair.op {
-            Custom(name) if name == using::SHARED => using::shared_column(pair.left, schema),
-            Custom(name) if name == select_list::REPLACING => {
-                pair.right.get_type(schema).map(|_| pair.left)?
-            }
-            Custom(name) if name == scopes::PLAIN => scopes::plain(pair.left, schema),
-            Custom(name) if name == scopes::MAYBE_SHARED => scopes::maybe_shared(pair.left, schema),
-            Custom(name) if name == scopes::SELECTED => scopes::selected(pair.left),
             Eq | NotEq | Lt | LtEq | Gt | GtEq => {
                 let left = read_as(pair.left, &pair.right, schema);
                 let right = read_as(pair.right, &left, schema);
@@ -163,22 +112,6 @@ impl ExprPlanner for Hooks {
         schema: &DFSchema,
     ) -> Result<PlannerResult<RawFieldAccessExpr>> {
         arrays::subscript(access, schema)
-    }
-
-    fn plan_aggregate(
-        &self,
-        mut call: RawAggregateExpr,
-    ) -> Result<PlannerResult<RawAggregateExpr>> {
-        // The arguments of `grouping` must stay equal to the keys that they name.
-        if call.func.name() != "grouping" {
-            call.args.iter_mut().chain(call.filter.as_deref_mut()).for_each(tell_apart);
-        }
-        Ok(PlannerResult::Original(call))
-    }
-
-    fn plan_window(&self, mut call: RawWindowExpr) -> Result<PlannerResult<RawWindowExpr>> {
-        call.args.iter_mut().filter(|arg| arg.any_column_refs()).for_each(tell_apart);
-        Ok(PlannerResult::Original(call))
     }
 }
 
@@ -230,21 +163,5 @@ fn untyped_beside_number(operand: Expr, other: &Expr, schema: &DFSchema) -> Expr
     match is_quoted && other.get_type(schema).is_ok_and(|other| other.is_numeric()) {
         true => UNTYPED.call(vec![operand]),
         false => operand,
-    }
-}
-
-/// A call's column is named after its text, less casts and subqueries, so `sum(x)` and
-/// `sum(x::float)` would be the same column.
-fn tell_apart(argument: &mut Expr) {
-    if contains(argument, |part| {
-        is_subquery(part) || matches!(part, Expr::Cast(_) | Expr::TryCast(_))
-    }) {
-        let mut hasher = DefaultHasher::new();
-        argument.hash(&mut hasher);
-        let name = crate::names::numbered(
-            &argument.schema_name().to_string(),
-            hasher.finish() as u32 as usize,
-        );
-        *argument = std::mem::take(argument).alias(name);
     }
 }

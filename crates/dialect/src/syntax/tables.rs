@@ -1,19 +1,14 @@
-//! Items of `FROM`: functions that yield rows, and names that the planner would misread.
+//! Functions that yield rows, as items of `FROM`.
 
-use std::collections::HashSet;
-use std::convert::Infallible;
 use std::ops::ControlFlow;
 
 use datafusion::arrow::datatypes::DataType::{Int32, Int64};
-use datafusion::common::tree_node::TreeNodeRecursion;
 use datafusion::common::{Column, DFSchema};
-use datafusion::logical_expr::planner::{PlannedRelation, RelationPlannerContext};
+use datafusion::logical_expr::planner::RelationPlannerContext;
 use datafusion::logical_expr::{self, LogicalPlan, LogicalPlanBuilder, try_cast};
-use datafusion::sql::parser::Statement;
 use datafusion::sql::sqlparser::ast::{
-    self, Expr, FunctionArg, Ident, Interval, ObjectName, Query, Select, SelectItem,
-    SelectItemQualifiedWildcardKind, SetExpr, TableAlias, TableAliasColumnDef, TableFactor, Value,
-    Visit, VisitMut, VisitorMut, visit_expressions,
+    self, Expr, FunctionArg, Interval, ObjectName, Query, SetExpr, TableAlias, TableAliasColumnDef,
+    TableFactor, Value, Visit, visit_expressions,
 };
 use datafusion::sql::sqlparser::dialect::GenericDialect;
 use datafusion::sql::sqlparser::parser::Parser;
@@ -21,9 +16,9 @@ use pivotwell_protocol::Error;
 
 use super::exprs::{call, reads_column, unnamed};
 use super::macros::quoted;
-use crate::algebra::{mentions, named, project};
-use crate::names::{folded, numbered};
-use crate::parse::{standard_part, take};
+use crate::algebra::{named, project};
+use crate::names::folded;
+use crate::parse::take;
 use crate::typing::{is_integer_series, type_of_constant};
 
 const SERIES: &str = "generate_series";
@@ -63,42 +58,43 @@ pub fn as_unnest(table: &mut TableFactor) {
             name => super::macros::rows_of(name, &args).map(|list| vec![list]),
         }
     };
-    if let TableFactor::Table { name, args: Some(args), alias: missing @ None, .. } = table
-        && last_part(name).as_deref() == Some(SERIES)
-        && is_over_time(
-            &args.args.iter_mut().filter_map(unnamed).map(|it| it.clone()).collect::<Vec<_>>(),
-        )
-    {
-        *missing =
-            Some(TableAlias { explicit: true, name: SERIES.into(), columns: vec![], at: None });
-    }
-    let found = match table {
+    let (name, args, alias, numbered) = match table {
         TableFactor::Function { name, args, alias, with_ordinality, .. } => {
-            list(name, args, *with_ordinality).map(|lists| (lists, alias.take(), *with_ordinality))
+            (name, args, alias, *with_ordinality)
         }
         TableFactor::Table { name, args: Some(args), alias, with_ordinality, .. } => {
-            list(name, &mut args.args, *with_ordinality)
-                .map(|lists| (lists, alias.take(), *with_ordinality))
+            (name, &mut args.args, alias, *with_ordinality)
         }
-        _ => None,
+        _ => return number_items(table),
     };
-    if let Some((array_exprs, alias, with_ordinality)) = found {
-        let (with_offset, with_offset_alias) = (false, None);
+    if let Some(array_exprs) = list(name, args, numbered) {
         *table = TableFactor::UNNEST {
-            alias,
+            alias: alias.take().or(last_part(name).filter(|it| it != "unnest").map(called)),
             array_exprs,
-            with_offset,
-            with_offset_alias,
-            with_ordinality,
+            with_offset: false,
+            with_offset_alias: None,
+            with_ordinality: numbered,
         };
     }
-    if let TableFactor::UNNEST { array_exprs, with_ordinality: numbers @ true, .. } = table
+    number_items(table)
+}
+
+fn called(name: String) -> TableAlias {
+    TableAlias { explicit: true, name: name.as_str().into(), columns: vec![], at: None }
+}
+
+/// `WITH ORDINALITY`, as a second list.
+fn number_items(table: &mut TableFactor) {
+    if let TableFactor::UNNEST { array_exprs, alias, with_ordinality: numbers @ true, .. } = table
         && let [list] = array_exprs.as_slice()
     {
         let one = Expr::value(Value::Number("1".into(), false));
         let length = call("array_length", vec![list.clone()]);
         array_exprs.push(call(SERIES, vec![one, length]));
         *numbers = false;
+        let alias = alias.get_or_insert_with(|| called("unnest".into()));
+        let names = [alias.name.clone(), "ordinality".into()].into_iter().skip(alias.columns.len());
+        alias.columns.extend(names.map(|name| TableAliasColumnDef { name, data_type: None }));
     }
 }
 
@@ -134,8 +130,8 @@ fn is_quoted_interval(step: &Expr) -> bool {
 pub fn integer_series(
     table: &TableFactor,
     context: &mut dyn RelationPlannerContext,
-) -> datafusion::common::Result<Option<PlannedRelation>> {
-    let TableFactor::Table { name, args: Some(args), alias, .. } = table else { return Ok(None) };
+) -> datafusion::common::Result<Option<LogicalPlan>> {
+    let TableFactor::Table { name, args: Some(args), .. } = table else { return Ok(None) };
     if last_part(name).as_deref() != Some(SERIES) {
         return Ok(None);
     }
@@ -155,7 +151,7 @@ pub fn integer_series(
     // Every value fits, and a plain cast would be planned around as one that can fail.
     let column = Column::from(series.schema().qualified_field(0));
     let value = named(try_cast(column.clone().into(), Int32), &column);
-    Ok(Some(PlannedRelation::new(project(series, vec![value])?, alias.clone())))
+    project(series, vec![value]).map(Some)
 }
 
 /// A quoted step is an interval, unless it is a number.
@@ -171,24 +167,31 @@ pub fn read_step(step: &mut Expr) {
     }
 }
 
-/// In PostgreSQL the alias of a function names its one column too. DataFusion calls that of a
-/// series `value`, which stays unless the statement `reads` it by the alias.
-pub fn name_only_column(table: &mut TableFactor, reads: impl Fn(&str) -> bool) {
+/// What the column of a series is called, where its alias lists none.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum SeriesColumn {
+    /// As in PostgreSQL.
+    Alias,
+    /// `value`, as in DataFusion. It is for the statements that have no meaning otherwise.
+    Value,
+}
+
+/// In PostgreSQL the alias of a function names its one column too. That of a series without an alias
+/// stays `value`, unless the statement `names_series`.
+pub fn name_only_column(table: &mut TableFactor, series: SeriesColumn, names_series: bool) {
     let alias = match table {
         TableFactor::UNNEST { alias: Some(alias), array_exprs, .. } if array_exprs.len() == 1 => {
             alias
         }
-        TableFactor::Table { name, args: Some(_), alias: Some(alias), .. }
-            if matches!(last_part(name).as_deref(), Some(SERIES | "range"))
-                && reads(&folded(&alias.name)) =>
+        TableFactor::Table { name, args: Some(_), alias, .. }
+        | TableFactor::Function { name, alias, .. }
+            if series == SeriesColumn::Alias =>
         {
-            alias
-        }
-        TableFactor::Table { name, args: Some(_), alias: missing @ None, .. }
-            if last_part(name).as_deref() == Some(SERIES) && reads(SERIES) =>
-        {
-            let name = Ident::new(SERIES);
-            missing.insert(TableAlias { explicit: true, name, columns: vec![], at: None })
+            match (last_part(name).as_deref(), alias) {
+                (Some(SERIES | "range"), Some(alias)) => alias,
+                (Some(SERIES), missing) if names_series => missing.insert(called(SERIES.into())),
+                _ => return,
+            }
         }
         _ => return,
     };
@@ -207,118 +210,17 @@ pub fn all_of(table: TableFactor) -> pivotwell_protocol::Result<Box<Query>> {
     Ok(query)
 }
 
-/// The names of the columns that a statement's expressions read.
-pub fn columns_read(statement: &impl Visit) -> HashSet<String> {
-    let mut names = HashSet::new();
-    let _ = visit_expressions(statement, |expr| {
-        match expr {
-            Expr::Identifier(name) => names.extend([folded(name)]),
-            Expr::CompoundIdentifier(parts) => names.extend(parts.last().map(folded)),
-            _ => {}
+pub fn names_series(statement: &impl Visit) -> bool {
+    let search = visit_expressions(statement, |expr| match expr {
+        Expr::Identifier(name) if folded(name) == SERIES => ControlFlow::Break(()),
+        Expr::CompoundIdentifier(parts) if parts.iter().any(|it| folded(it) == SERIES) => {
+            ControlFlow::Break(())
         }
-        ControlFlow::<()>::Continue(())
+        _ => ControlFlow::Continue(()),
     });
-    names
-}
-
-/// Whether the planner took `t.x` for a field of a column `t`, though a table has that name.
-pub fn reads_table_as_struct(plan: &LogicalPlan, statement: &mut Statement) -> bool {
-    let tables = table_names(statement);
-    let is_misread = |expr: &logical_expr::Expr| match expr {
-        logical_expr::Expr::ScalarFunction(call) if call.name() == "get_field" => {
-            let column = call.args.first().and_then(|arg| arg.try_as_col());
-            column.is_some_and(|column| tables.contains(&column.name))
-        }
-        _ => false,
-    };
-    let search = plan.apply_with_subqueries(|node| match mentions(node, is_misread) {
-        true => Ok(TreeNodeRecursion::Stop),
-        false => Ok(TreeNodeRecursion::Continue),
-    });
-    matches!(search, Ok(TreeNodeRecursion::Stop))
-}
-
-/// Gives each table an alias that is no column's name.
-pub fn rename_tables(statement: &mut Statement) {
-    let mut renamer = Renamer(table_names(statement));
-    if let Some(statement) = standard_part(statement) {
-        let _ = statement.visit(&mut renamer);
-    }
-}
-
-fn table_names(statement: &mut Statement) -> HashSet<String> {
-    struct Names(HashSet<String>);
-
-    impl VisitorMut for Names {
-        type Break = Infallible;
-
-        fn pre_visit_table_factor(&mut self, table: &mut TableFactor) -> ControlFlow<Infallible> {
-            self.0.extend(name_of(table).map(|(name, _)| name));
-            ControlFlow::Continue(())
-        }
-    }
-
-    let mut names = Names(HashSet::new());
-    if let Some(statement) = standard_part(statement) {
-        let _ = statement.visit(&mut names);
-    }
-    names.0
-}
-
-/// What qualifies a table's columns, and where its alias goes.
-fn name_of(table: &mut TableFactor) -> Option<(String, &mut Option<TableAlias>)> {
-    let (own, alias) = match table {
-        TableFactor::Table { name, alias, args: None, .. } => (last_part(name), alias),
-        TableFactor::Derived { alias, .. } => (None, alias),
-        _ => return None,
-    };
-    Some((alias.as_ref().map(|alias| folded(&alias.name)).or(own)?, alias))
+    search.is_break()
 }
 
 fn last_part(name: &ObjectName) -> Option<String> {
     name.0.last()?.as_ident().map(folded)
-}
-
-struct Renamer(HashSet<String>);
-
-impl Renamer {
-    fn renamed(&self, name: String) -> Option<Ident> {
-        self.0.contains(&name).then(|| Ident::with_quote('"', numbered(&name, 0)))
-    }
-}
-
-impl VisitorMut for Renamer {
-    type Break = Infallible;
-
-    fn pre_visit_table_factor(&mut self, table: &mut TableFactor) -> ControlFlow<Infallible> {
-        if let Some((name, alias)) = name_of(table)
-            && let Some(name) = self.renamed(name)
-        {
-            let columns = alias.take().map(|alias| alias.columns).unwrap_or_default();
-            *alias = Some(TableAlias { explicit: true, name, columns, at: None });
-        }
-        ControlFlow::Continue(())
-    }
-
-    fn pre_visit_select(&mut self, select: &mut Select) -> ControlFlow<Infallible> {
-        for item in &mut select.projection {
-            if let SelectItem::QualifiedWildcard(SelectItemQualifiedWildcardKind::ObjectName(of), _) =
-                item
-                && let Some(name) = last_part(of).and_then(|name| self.renamed(name))
-            {
-                *of = ObjectName::from(vec![name]);
-            }
-        }
-        ControlFlow::Continue(())
-    }
-
-    fn pre_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<Infallible> {
-        if let Expr::CompoundIdentifier(parts) = expr
-            && let Some(first) = parts.first_mut()
-            && let Some(name) = self.renamed(folded(first))
-        {
-            *first = name;
-        }
-        ControlFlow::Continue(())
-    }
 }

@@ -6,7 +6,7 @@ use datafusion::sql::sqlparser::ast::{
 use pivotwell_calendar::{Field, Interval, read_interval};
 use pivotwell_protocol::{Error, Result, SqlState};
 
-use super::exprs::{self, call};
+use super::exprs::{call, cast};
 use super::macros::fill;
 use crate::functions::time::PERIOD_END;
 use crate::names::folded;
@@ -14,11 +14,6 @@ use crate::parse::take;
 
 fn text(text: String) -> Expr {
     Expr::value(Value::SingleQuotedString(text))
-}
-
-/// Doubled as a written one is, since in `VALUES` the outermost cast is taken for the planner's.
-fn cast(value: Expr, data_type: DataType) -> Expr {
-    exprs::cast(exprs::cast(value, data_type.clone()), data_type)
 }
 
 fn name_of(field: &DateTimeField) -> String {

@@ -37,11 +37,6 @@ pub fn check_cast(from: &DataType, to: &DataType) -> Result<()> {
 /// A document is held in a struct, which DataFusion would take apart. And PostgreSQL unnests all
 /// dimensions of an `ARRAY[…]` at once.
 pub fn check_unnest(node: &Unnest) -> Result<()> {
-    let is_json = |at: &usize| Json::of(node.input.schema().field(*at).data_type()).is_some();
-    if node.struct_type_columns.iter().any(is_json) {
-        let message = "unnest takes an array. For JSON there is jsonb_array_elements";
-        return Err(failure(SqlState::UNDEFINED_FUNCTION, message));
-    }
     let LogicalPlan::Projection(input) = node.input.as_ref() else { return Ok(()) };
     for (at, _) in node.list_type_columns.iter().filter(|(_, column)| column.depth == 1) {
         if let Expr::ScalarFunction(list) = input.expr[*at].clone().unalias()

@@ -13,8 +13,8 @@ use datafusion::datasource::{provider_as_source, source_as_provider};
 use datafusion::logical_expr::{LogicalPlan, LogicalPlanBuilder, RecursiveQuery};
 
 use super::implicit::Meeting;
-use super::sets::{conform, widen, without_planners_cast};
-use crate::algebra::{map_exprs, take};
+use super::sets::{conform, widen};
+use crate::algebra::take;
 use crate::functions::{MOST_DIGITS, QUOTIENT_SCALE};
 
 pub fn typed(
@@ -25,12 +25,7 @@ pub fn typed(
         term.schema().fields().iter().map(|field| field.data_type().clone()).collect()
     };
     let seed = type_term(take(node.static_term))?;
-    let written = match take(node.recursive_term) {
-        select @ LogicalPlan::Projection(_) => {
-            map_exprs(select, |it| Ok(without_planners_cast(it)))?
-        }
-        other => other,
-    };
+    let written = take(node.recursive_term);
     let mut types = types_of(&seed);
     loop {
         let step = type_term(reading(written.clone(), &node.name, &types)?)?;

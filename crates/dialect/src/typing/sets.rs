@@ -4,11 +4,11 @@ use std::sync::Arc;
 
 use datafusion::arrow::datatypes::{DataType, TimeUnit};
 use datafusion::common::config::ConfigOptions;
-use datafusion::common::{Column, DFSchema, Result, ScalarValue};
+use datafusion::common::{Column, DFSchema, Result};
 use datafusion::functions_aggregate::expr_fn::count;
 use datafusion::logical_expr::{
-    Aggregate, DistinctOn, EmptyRelation, Expr, ExprSchemable, Join, LogicalPlan,
-    LogicalPlanBuilder, Operator, Sort, Union, Values, binary_expr, cast, lit,
+    Aggregate, EmptyRelation, Expr, ExprSchemable, Join, LogicalPlan, LogicalPlanBuilder, Operator,
+    Union, Values, binary_expr, cast, lit,
 };
 use datafusion::optimizer::AnalyzerRule;
 use datafusion::optimizer::analyzer::resolve_grouping_function::ResolveGroupingFunction;
@@ -18,8 +18,8 @@ use super::implicit::{Meeting, is_quoted};
 use super::keys::key_of;
 use super::unify::{common_type, is_coarse, meet};
 use crate::algebra::{
-    aggregate, columns, contains, filter, join, map_inputs, named, narrow, number_rows, one_row,
-    project, take, union,
+    aggregate, columns, contains, join, map_inputs, named, narrow, number_rows, one_row, project,
+    take, union,
 };
 
 pub fn distinct(input: LogicalPlan) -> Result<LogicalPlan> {
@@ -27,21 +27,6 @@ pub fn distinct(input: LogicalPlan) -> Result<LogicalPlan> {
         none if none.is_empty() => LogicalPlanBuilder::from(input).limit(0, Some(1))?.build(),
         all => aggregate(input, all, vec![]),
     }
-}
-
-/// `DISTINCT ON` takes all of its columns from one row, also where the order has ties.
-pub fn first_of_each(node: DistinctOn) -> Result<LogicalPlan> {
-    const POSITION: &str = "__position";
-    let order = node.sort_expr.unwrap_or_default();
-    let within_group =
-        order.iter().filter(|key| !node.on_expr.contains(&key.expr)).cloned().collect();
-    let numbered = number_rows(take(node.input), node.on_expr, within_group, POSITION)?;
-    let mut first =
-        filter(numbered, vec![Expr::Column(Column::from_name(POSITION)).eq(lit(1_u64))]);
-    if !order.is_empty() {
-        first = LogicalPlan::Sort(Sort { expr: order, input: Arc::new(first), fetch: None });
-    }
-    project(first, node.select_expr)
 }
 
 pub fn calls_grouping(node: &Aggregate) -> bool {
@@ -116,26 +101,13 @@ pub fn select_each(node: Values) -> Result<LogicalPlan> {
     if rows.len() == 1 { Ok(take(rows.remove(0))) } else { union(rows, &names) }
 }
 
-/// The planner has cast numbers, text and times to a type of its own choice, which would round
-/// quotients, make text of numbers, and lose a zone. A written cast has been doubled, so one is left.
-pub fn without_planners_cast(value: Expr) -> Expr {
-    let is_chosen = |it: &DataType| it.is_numeric() || it.is_string() || it.is_temporal();
-    match value {
-        Expr::Cast(node) if is_chosen(node.field.data_type()) => *node.expr,
-        Expr::Literal(null, _) if null.is_null() && is_chosen(&null.data_type()) => {
-            lit(ScalarValue::Null)
-        }
-        other => other,
-    }
-}
-
 pub fn values(node: Values, mut typed: impl FnMut(Expr) -> Result<Expr>) -> Result<LogicalPlan> {
     let mut rows = node.values;
     let no_columns = DFSchema::empty();
     for at in 0..node.schema.fields().len() {
         let mut types = vec![];
         for row in &mut rows {
-            row[at] = typed(without_planners_cast(std::mem::take(&mut row[at])))?;
+            row[at] = typed(std::mem::take(&mut row[at]))?;
             types.push(row[at].get_type(&no_columns)?);
         }
         meet(rows.iter_mut().map(|row| &mut row[at]).collect(), &types, Meeting::Choice("VALUES"))?;
@@ -148,7 +120,7 @@ pub fn values(node: Values, mut typed: impl FnMut(Expr) -> Result<Expr>) -> Resu
             row[at] = convert(std::mem::take(&mut row[at]), &from, &common);
         }
     }
-    LogicalPlanBuilder::values(rows)?.build()
+    crate::algebra::values(rows)
 }
 
 /// Reads each quoted constant that an input selects as the type of the others' column.

@@ -1,14 +1,12 @@
-//! `UNNEST`. A list becomes rows, and a struct becomes a projection of its fields.
+//! `UNNEST`. A list becomes rows.
 
 use arrow::datatypes::DataType;
 use datafusion::common::{NullHandling, Result, internal_err, not_impl_err};
-use datafusion::functions::core::expr_fn::get_field;
 use datafusion::logical_expr::Unnest;
 use pivotwell_planner::query::Relation;
 use pivotwell_protocol::{ColumnId, UnnestList, Value};
 
 use super::{Lowering, Node, project};
-use crate::program;
 use crate::selectivity::Profile;
 
 impl Lowering {
@@ -22,7 +20,7 @@ impl Lowering {
         };
         let input = self.lower(&plan.input)?;
         let (mut columns, mut lists) = (Vec::new(), Vec::new());
-        let (mut copies, mut struct_fields) = (Vec::new(), Vec::new());
+        let mut copies = Vec::new();
         for (position, &id) in input.columns.iter().enumerate() {
             let unnested = plan.list_type_columns.iter().filter(|(at, _)| *at == position);
             let before = columns.len();
@@ -34,9 +32,7 @@ impl Lowering {
                 lists.push(UnnestList { list, depth: unnesting.depth, element });
                 columns.push(element);
             }
-            if plan.struct_type_columns.contains(&position) {
-                columns.extend(self.fields_of(id, &mut struct_fields)?);
-            } else if columns.len() == before {
+            if columns.len() == before {
                 columns.push(id);
             }
         }
@@ -44,7 +40,7 @@ impl Lowering {
         if !lists.is_empty() {
             relation = Relation::Unnest { input: Box::new(relation), lists, preserve_nulls };
         }
-        Ok(Node { relation: project(relation, &columns, struct_fields), columns })
+        Ok(Node { relation: project(relation, &columns, Vec::new()), columns })
     }
 
     fn element_of(&mut self, list: ColumnId, depth: usize) -> Result<ColumnId> {
@@ -61,17 +57,5 @@ impl Lowering {
         }
         let name = format!("unnest({})", self.definitions.columns[list.index()].name);
         self.definitions.column(&name, &element, Profile::of_type(&element))
-    }
-
-    fn fields_of(
-        &mut self,
-        record: ColumnId,
-        computed: &mut Vec<(ColumnId, Value)>,
-    ) -> Result<Vec<ColumnId>> {
-        let DataType::Struct(fields) = self.definitions.program.data_type(record)?.clone() else {
-            return internal_err!("{record} is not a struct");
-        };
-        let reads = fields.iter().map(|f| get_field(program::column(record), f.name().as_str()));
-        reads.map(|read| self.definitions.compute(read, None, computed)).collect()
     }
 }

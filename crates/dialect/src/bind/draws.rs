@@ -1,0 +1,64 @@
+//! Each item, aggregate and window call of a volatile function draws its own values.
+//!
+//! Equal expressions are computed once, so one that repeats an earlier one is made to differ. A key that
+//! repeats an item then means the first such item, as in PostgreSQL.
+
+use datafusion::common::Result;
+use datafusion::common::tree_node::{Transformed, TreeNode};
+use datafusion::logical_expr::{Expr, lit};
+
+use crate::algebra::contains;
+use crate::functions::NAMED_CAST;
+use crate::subquery::subquery_of;
+use crate::with::can_vary;
+
+/// The volatile expressions of one `SELECT` so far.
+#[derive(Default)]
+pub struct Draws(Vec<Expr>);
+
+impl Draws {
+    pub fn keep_apart(&mut self, value: Expr) -> Result<Expr> {
+        if !is_drawn(&value) {
+            return Ok(value);
+        }
+        let calls_apart = value.transform_up(|mut part| {
+            if matches!(
+                part,
+                Expr::AggregateFunction(_) | Expr::WindowFunction(_) | Expr::Unnest(_)
+            ) && let Some(number) = self.repeats(&part)
+                && let Some(first) = first_argument(&mut part)
+            {
+                *first = NAMED_CAST.call(vec![std::mem::take(first), number]);
+            }
+            Ok(Transformed::yes(part))
+        });
+        let mut value = calls_apart?.data;
+        if first_argument(&mut value).is_none()
+            && let Some(number) = self.repeats(&value)
+        {
+            value = NAMED_CAST.call(vec![value, number]);
+        }
+        Ok(value)
+    }
+
+    /// A number of its own, if an equal one has been drawn before.
+    fn repeats(&mut self, value: &Expr) -> Option<Expr> {
+        let is_repeated = self.0.contains(value);
+        self.0.extend(is_drawn(value).then(|| value.clone()));
+        is_repeated.then(|| lit(self.0.len() as i64))
+    }
+}
+
+fn is_drawn(value: &Expr) -> bool {
+    let varies = |part: &Expr| subquery_of(part).is_some_and(|it| can_vary(&it.subquery));
+    contains(value, |part| part.is_volatile_node() || varies(part))
+}
+
+fn first_argument(call: &mut Expr) -> Option<&mut Expr> {
+    match call {
+        Expr::AggregateFunction(call) => call.params.args.first_mut(),
+        Expr::WindowFunction(call) => call.params.args.first_mut(),
+        Expr::Unnest(call) => Some(&mut call.expr),
+        _ => None,
+    }
+}

@@ -1,0 +1,204 @@
+//! Expressions. Their names and subqueries are bound here, and DataFusion's planner does the rest.
+//!
+//! It is shown each bound part as a column of a made-up row, and the parts are then put back.
+
+use std::collections::HashMap;
+use std::ops::ControlFlow;
+use std::sync::Arc;
+
+use datafusion::arrow::datatypes::Field;
+use datafusion::common::tree_node::TreeNode;
+use datafusion::common::{DFSchema, DataFusionError, Result, Spans, not_impl_err};
+use datafusion::logical_expr::expr::{Exists, InSubquery, SetComparison, SetQuantifier};
+use datafusion::logical_expr::{Expr, ExprSchemable, Operator, Subquery};
+use datafusion::sql::sqlparser::ast::{
+    self, AccessExpr, BinaryOperator, Ident, Query, Value, VisitMut, VisitorMut,
+};
+use pivotwell_protocol::SqlState;
+
+use super::{Binder, syntax_error};
+use crate::algebra::replace;
+use crate::functions::failure;
+use crate::names::{folded, numbered};
+use crate::parse::take;
+
+/// The quote around the name of a bound part. No statement can write it.
+const BOUND: char = '\0';
+
+impl Binder<'_> {
+    #[recursive::recursive]
+    pub(super) fn expr(&mut self, mut written: ast::Expr) -> Result<Expr> {
+        let mut parts = Parts { binder: self, fields: vec![], values: HashMap::new() };
+        written.visit(&mut parts).break_value().map_or(Ok(()), Err)?;
+        let Parts { fields, values, .. } = parts;
+        let row = DFSchema::from_unqualified_fields(fields.into(), HashMap::new())?;
+        let planned = self.context.sql_to_expr(written, &row)?.unalias_nested().data;
+        replace(planned, |part| values.get(&part.try_as_col()?.name).cloned())
+    }
+
+    /// An expression of one row, in a `clause` that has neither groups nor windows.
+    pub(super) fn scalar(&mut self, written: ast::Expr, clause: &str) -> Result<Expr> {
+        let bound = self.expr(written)?;
+        refuse(&bound, clause, &[Call::Aggregate, Call::Window, Call::Rows]).map(|()| bound)
+    }
+
+    /// Its `outer_ref_columns` are exactly the references that leave it.
+    fn subquery(&mut self, query: Query) -> Result<Subquery> {
+        let since = self.references.len();
+        let subquery = Arc::new(self.query(query)?);
+        let outer_ref_columns = self.open_references(since).map(|it| it.1.clone()).collect();
+        Ok(Subquery { subquery, outer_ref_columns, spans: Spans::new() })
+    }
+
+    fn column_subquery(&mut self, query: Query) -> Result<Subquery> {
+        let subquery = self.subquery(query)?;
+        match subquery.subquery.schema().fields().len() {
+            1 => Ok(subquery),
+            0 => Err(syntax_error("subquery has too few columns")),
+            _ => Err(syntax_error("subquery must return only one column")),
+        }
+    }
+
+    /// `value op ANY (query)`, or `ALL`.
+    fn quantified(
+        &mut self,
+        value: ast::Expr,
+        op: &BinaryOperator,
+        quantifier: SetQuantifier,
+        query: Query,
+    ) -> Result<Expr> {
+        let op = match op {
+            BinaryOperator::Eq => Operator::Eq,
+            BinaryOperator::NotEq => Operator::NotEq,
+            BinaryOperator::Lt => Operator::Lt,
+            BinaryOperator::LtEq => Operator::LtEq,
+            BinaryOperator::Gt => Operator::Gt,
+            BinaryOperator::GtEq => Operator::GtEq,
+            other => return not_impl_err!("{other} {quantifier} of a subquery is not supported"),
+        };
+        let (value, rows) = (self.expr(value)?, self.column_subquery(query)?);
+        Ok(Expr::SetComparison(SetComparison::new(value.into(), rows, op, quantifier)))
+    }
+}
+
+/// The calls that only some clauses can have.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Call {
+    Aggregate,
+    Window,
+    /// Of a function that yields rows.
+    Rows,
+}
+
+pub fn refuse(expr: &Expr, clause: &str, refused: &[Call]) -> Result<()> {
+    let check = |part: &Expr| {
+        let (call, state, kind) = match part {
+            Expr::AggregateFunction(_) => (Call::Aggregate, SqlState::GROUPING_ERROR, "aggregate"),
+            Expr::WindowFunction(_) => (Call::Window, SqlState::WINDOWING_ERROR, "window"),
+            Expr::Unnest(_) => (Call::Rows, SqlState::FEATURE_NOT_SUPPORTED, "set-returning"),
+            _ => return Ok(false),
+        };
+        match refused.contains(&call) {
+            true => Err(failure(state, format!("{kind} functions are not allowed in {clause}"))),
+            false => Ok(false),
+        }
+    };
+    expr.exists(check).map(drop)
+}
+
+/// Replaces the names and subqueries of an expression by columns of the made-up row.
+struct Parts<'b, 'a> {
+    binder: &'b mut Binder<'a>,
+    fields: Vec<Field>,
+    values: HashMap<String, Expr>,
+}
+
+impl Parts<'_, '_> {
+    /// It is named after its value, since an error may quote it.
+    fn column(&mut self, value: Expr) -> Result<ast::Expr> {
+        let mut name = value.schema_name().to_string();
+        if self.values.get(&name).is_some_and(|other| *other != value) {
+            name = numbered(&name, self.fields.len());
+        }
+        if !self.values.contains_key(&name) {
+            let (_, field) = value.to_field(&self.binder.own_scope()?.schema)?;
+            self.fields.push(Field::clone(&field).with_name(&name).with_nullable(true));
+            self.values.insert(name.clone(), value);
+        }
+        let mut name = Ident::new(name);
+        name.quote_style = Some(BOUND);
+        Ok(ast::Expr::Identifier(name))
+    }
+
+    /// A dotted name, and the subscripts and fields that follow it.
+    fn path(&mut self, names: &[Ident], rest: Vec<AccessExpr>) -> Result<ast::Expr> {
+        let (value, fields) = self.binder.resolve(names)?;
+        let root = self.column(value)?;
+        let field = |it| AccessExpr::Dot(ast::Expr::value(Value::SingleQuotedString(folded(it))));
+        let access_chain: Vec<_> = fields.iter().map(field).chain(rest).collect();
+        Ok(match access_chain.is_empty() {
+            true => root,
+            false => ast::Expr::CompoundFieldAccess { root: Box::new(root), access_chain },
+        })
+    }
+
+    fn bind(&mut self, written: ast::Expr) -> Result<ast::Expr> {
+        use ast::Expr as Sql;
+        let binder = &mut *self.binder;
+        let subquery = match written {
+            Sql::Identifier(name) if name.quote_style != Some(BOUND) => {
+                return self.path(&[name], vec![]);
+            }
+            Sql::CompoundIdentifier(names) => return self.path(&names, vec![]),
+            Sql::CompoundFieldAccess { root, access_chain } => {
+                let mut names = match *root {
+                    Sql::Identifier(name) => vec![name],
+                    Sql::CompoundIdentifier(names) => names,
+                    _ => return Ok(Sql::CompoundFieldAccess { root, access_chain }),
+                };
+                let mut rest = access_chain.into_iter().peekable();
+                while let Some(AccessExpr::Dot(Sql::Identifier(name))) = rest.peek() {
+                    names.push(name.clone());
+                    rest.next();
+                }
+                return self.path(&names, rest.collect());
+            }
+            Sql::Subquery(query) => Expr::ScalarSubquery(binder.column_subquery(*query)?),
+            Sql::Exists { subquery, negated } => {
+                Expr::Exists(Exists::new(binder.subquery(*subquery)?, negated))
+            }
+            Sql::InSubquery { expr, subquery, negated } => {
+                let (value, rows) = (binder.expr(*expr)?, binder.column_subquery(*subquery)?);
+                Expr::InSubquery(InSubquery::new(value.into(), rows, negated))
+            }
+            Sql::AnyOp { left, compare_op, right, is_some } => match *right {
+                Sql::Subquery(query) => {
+                    binder.quantified(*left, &compare_op, SetQuantifier::Any, *query)?
+                }
+                _ => return Ok(Sql::AnyOp { left, compare_op, right, is_some }),
+            },
+            Sql::AllOp { left, compare_op, right } => match *right {
+                Sql::Subquery(query) => {
+                    binder.quantified(*left, &compare_op, SetQuantifier::All, *query)?
+                }
+                _ => return Ok(Sql::AllOp { left, compare_op, right }),
+            },
+            other => return Ok(other),
+        };
+        let (subquery, _) = subquery.infer_placeholder_types(&binder.own_scope()?.schema)?;
+        self.column(subquery)
+    }
+}
+
+impl VisitorMut for Parts<'_, '_> {
+    type Break = DataFusionError;
+
+    fn pre_visit_expr(&mut self, expr: &mut ast::Expr) -> ControlFlow<DataFusionError> {
+        let bound = self.bind(take(expr)).map(|bound| *expr = bound);
+        bound.map_or_else(ControlFlow::Break, ControlFlow::Continue)
+    }
+
+    fn pre_visit_query(&mut self, _: &mut Query) -> ControlFlow<DataFusionError> {
+        ControlFlow::Break(syntax_error("a subquery must have brackets of its own"))
+    }
+}

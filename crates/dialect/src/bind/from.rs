@@ -1,0 +1,302 @@
+//! `FROM`: tables, derived tables, `unnest`, and the joins between them.
+
+use std::sync::Arc;
+
+use datafusion::arrow::datatypes::DataType;
+use datafusion::common::{
+    Column, ExprSchema, JoinType, Result, Spans, TableReference, not_impl_err,
+};
+use datafusion::functions::expr_fn::coalesce;
+use datafusion::logical_expr::{Expr, LogicalPlan, LogicalPlanBuilder, Subquery, lit, when};
+use datafusion::sql::sqlparser::ast::{
+    self, Ident, JoinConstraint, JoinOperator, TableAlias, TableFactor, TableWithJoins,
+};
+use pivotwell_protocol::{Error, SqlState};
+
+use super::scope::{Entry, Scope};
+use super::select::Clauses;
+use super::{Binder, distinctly_named};
+use crate::algebra::{columns, extend, join, named, one_row, project};
+use crate::error::raise;
+use crate::functions::failure;
+use crate::names::{folded, numbered, type_name, unnumbered};
+use crate::syntax::{call, integer_series};
+use crate::typing::{common_type, final_type};
+
+/// Rows, and the names that they bring into scope.
+pub struct Relation {
+    pub plan: LogicalPlan,
+    pub scope: Scope,
+}
+
+impl Relation {
+    pub fn of(plan: LogicalPlan) -> Self {
+        Self { scope: Scope::of(plan.schema()), plan }
+    }
+
+    /// `SELECT *`.
+    pub fn into_plan(self) -> Result<LogicalPlan> {
+        let shown = self.scope.columns.into_iter().map(|it| (it.name, it.column.into()));
+        project(self.plan, distinctly_named(shown))
+    }
+}
+
+/// An alias may rename only the first of a table's columns.
+pub fn renamed(plan: LogicalPlan, alias: &TableAlias) -> Result<LogicalPlan> {
+    let (given, schema) = (alias.columns.len(), plan.schema().clone());
+    if given > schema.fields().len() {
+        let (name, width) = (folded(&alias.name), schema.fields().len());
+        let name = unnumbered(&name);
+        let message = format!("\"{name}\" has {width} columns available but {given} specified");
+        return Err(failure(SqlState::INVALID_COLUMN_REFERENCE, message));
+    }
+    if given == 0 {
+        return Ok(plan);
+    }
+    let rest = schema.fields()[given..].iter().map(|field| unnumbered(field.name()).to_owned());
+    let names = alias.columns.iter().map(|it| folded(&it.name)).chain(rest);
+    project(plan, distinctly_named(names.zip(columns(&schema))))
+}
+
+impl Binder<'_> {
+    pub(super) fn from(&mut self, from: Vec<TableWithJoins>) -> Result<Relation> {
+        let mut items = from.into_iter();
+        let Some(first) = items.next() else { return Ok(Relation::of(one_row())) };
+        items.try_fold(self.joined(first, &[])?, |left, item| {
+            let right = self.joined(item, &[&left.scope])?;
+            self.join_on(left, JoinType::Inner, right, None)
+        })
+    }
+
+    /// The tables `before` it are those that `LATERAL` can read.
+    #[recursive::recursive]
+    fn joined(&mut self, from: TableWithJoins, before: &[&Scope]) -> Result<Relation> {
+        let first = self.table(from.relation, before)?;
+        from.joins.into_iter().try_fold(first, |left, next| self.join(left, next, before))
+    }
+
+    pub(super) fn join(
+        &mut self,
+        left: Relation,
+        written: ast::Join,
+        before: &[&Scope],
+    ) -> Result<Relation> {
+        use JoinOperator as Op;
+        let (kind, constraint) = match written.join_operator {
+            Op::Join(on) | Op::Inner(on) | Op::CrossJoin(on) => (JoinType::Inner, on),
+            Op::Left(on) | Op::LeftOuter(on) => (JoinType::Left, on),
+            Op::Right(on) | Op::RightOuter(on) => (JoinType::Right, on),
+            Op::FullOuter(on) => (JoinType::Full, on),
+            Op::LeftSemi(on) => (JoinType::LeftSemi, on),
+            Op::RightSemi(on) => (JoinType::RightSemi, on),
+            Op::LeftAnti(on) => (JoinType::LeftAnti, on),
+            Op::RightAnti(on) => (JoinType::RightAnti, on),
+            _ => return not_impl_err!("this kind of join is not supported"),
+        };
+        let right = self.table(written.relation, &[before, &[&left.scope]].concat())?;
+        let shared = match constraint {
+            JoinConstraint::On(on) => return self.join_on(left, kind, right, Some(on)),
+            JoinConstraint::None => vec![],
+            JoinConstraint::Using(listed) => {
+                let name = |it: ast::ObjectName| match &it.0[..] {
+                    [ast::ObjectNamePart::Identifier(name)] => Ok(name.clone()),
+                    _ => Err(super::syntax_error(format!("USING takes bare names, not {it}"))),
+                };
+                listed.into_iter().map(name).collect::<Result<_>>()?
+            }
+            JoinConstraint::Natural => {
+                let is_shared =
+                    |own: &&Entry| right.scope.columns.iter().any(|it| it.name == own.name);
+                let shared = left.scope.columns.iter().filter(is_shared);
+                shared.map(|it| Ident::with_quote('"', &it.name)).collect()
+            }
+        };
+        self.join_using(left, kind, right, &shared)
+    }
+
+    fn join_on(
+        &mut self,
+        left: Relation,
+        kind: JoinType,
+        right: Relation,
+        on: Option<ast::Expr>,
+    ) -> Result<Relation> {
+        let condition = on.map(|on| {
+            let mut both = left.scope.clone();
+            both.extend(right.scope.clone());
+            both.schema = Arc::new(left.plan.schema().join(right.plan.schema())?);
+            self.within(both, |binder| binder.scalar(on, "JOIN conditions"))
+        });
+        joined(left, kind, right, condition.into_iter().collect::<Result<_>>()?)
+    }
+
+    /// The shared columns come first, and take the value of whichever side has a row.
+    fn join_using(
+        &mut self,
+        left: Relation,
+        kind: JoinType,
+        right: Relation,
+        names: &[Ident],
+    ) -> Result<Relation> {
+        let key = |side: &Relation, name: &Ident| match side.scope.column(name)? {
+            Some(entry) => Ok(entry.column.clone()),
+            None => Err(side.scope.unknown(std::slice::from_ref(name))),
+        };
+        let (mut keys, mut equalities, mut shared) = (vec![], vec![], vec![]);
+        for name in names {
+            let (own, other) = (key(&left, name)?, key(&right, name)?);
+            if keys.contains(&own) {
+                return Err(raise(Error::duplicate_column(&folded(name))));
+            }
+            equalities.push(Expr::from(own.clone()).eq(other.clone().into()));
+            let tables = [&own, &other].map(|it| it.relation.as_ref().map_or("", |it| it.table()));
+            let value = merged(kind, [(&left.plan, &own), (&right.plan, &other)])?;
+            shared.push((folded(name), tables.join(" and "), value));
+            keys.extend([own, other]);
+        }
+        let Relation { mut plan, mut scope } = joined(left, kind, right, equalities)?;
+        if kind != JoinType::Inner && !kind.is_outer() {
+            return Ok(Relation { plan, scope });
+        }
+        scope.columns.retain(|entry| !keys.contains(&entry.column));
+        for (at, (name, tables, value)) in shared.into_iter().enumerate() {
+            let column = match value {
+                Expr::Column(column) => column,
+                computed => {
+                    let column = Column::new(Some(TableReference::bare(tables)), &name);
+                    plan = extend(plan, vec![named(computed, &column)])?;
+                    column
+                }
+            };
+            let field = plan.schema().field_from_column(&column)?.clone();
+            scope.columns.insert(at, Entry { name, column, field });
+        }
+        scope.schema = plan.schema().clone();
+        Ok(Relation { plan, scope })
+    }
+
+    fn table(&mut self, mut table: TableFactor, before: &[&Scope]) -> Result<Relation> {
+        let (plan, alias) = match table {
+            TableFactor::NestedJoin { table_with_joins, alias: None } => {
+                return self.joined(*table_with_joins, before);
+            }
+            TableFactor::NestedJoin { table_with_joins, alias } => {
+                (self.joined(*table_with_joins, before)?.into_plan()?, alias)
+            }
+            TableFactor::Derived { lateral: false, subquery, alias, sample: None } => {
+                (self.query(*subquery)?, alias)
+            }
+            TableFactor::Derived { lateral: true, subquery, alias, sample: None } => {
+                (self.lateral(before, |binder| binder.query(*subquery))?, alias)
+            }
+            TableFactor::Derived { .. } => return crate::sampling::not_a_table(),
+            TableFactor::UNNEST { array_exprs, alias, with_ordinality: false, .. } => {
+                let rows = |list| ast::SelectItem::UnnamedExpr(call("unnest", vec![list]));
+                let items = array_exprs.into_iter().map(rows).collect();
+                let (row, clauses) = (Relation::of(one_row()), Clauses { items, ..Clauses::all() });
+                (self.lateral(before, |binder| binder.select_from(row, clauses))?, alias)
+            }
+            TableFactor::Table { ref mut alias, with_ordinality: false, .. }
+            | TableFactor::Function { ref mut alias, with_ordinality: false, .. } => {
+                let alias = alias.take();
+                let plan = self.named_table(table)?;
+                let own = plan.schema().iter().find_map(|(name, _)| name.cloned());
+                match (alias, own) {
+                    (None, Some(name)) if self.numbers_tables => return self.called(name, plan),
+                    (None, _) => return Ok(Relation::of(plan)),
+                    (alias, _) => (plan, alias),
+                }
+            }
+            _ => return not_impl_err!("WITH ORDINALITY is not supported for this item of FROM"),
+        };
+        let (name, plan) = match alias {
+            Some(alias) => (folded(&alias.name), renamed(plan, &alias)?),
+            None => {
+                let earlier: usize = before.iter().map(|scope| scope.tables.len()).sum();
+                (format!("unnamed_{}", earlier + 1), plan)
+            }
+        };
+        self.called(TableReference::bare(name), plan)
+    }
+
+    /// A table of the catalog, a `WITH` query or a table function, without its alias.
+    fn named_table(&mut self, mut table: TableFactor) -> Result<LogicalPlan> {
+        if let TableFactor::Table { name, args: None, sample, .. } = &mut table {
+            let is_named = |own: &str| match &name.0[..] {
+                [ast::ObjectNamePart::Identifier(name)] => folded(name) == own,
+                _ => false,
+            };
+            if let Some(query) = self.with_queries.iter_mut().rfind(|it| is_named(&it.name)) {
+                query.is_read = true;
+                self.references.extend(query.references.iter().cloned());
+                return sample
+                    .as_ref()
+                    .map_or(Ok(query.plan.clone()), |_| crate::sampling::not_a_table());
+            }
+            if let Some(sample) = sample.take() {
+                return crate::sampling::plan(table, sample, self.context);
+            }
+        }
+        integer_series(&table, self.context)?.map_or_else(|| self.context.plan(table), Ok)
+    }
+
+    pub(super) fn called(&mut self, name: TableReference, plan: LogicalPlan) -> Result<Relation> {
+        let own = if self.numbers_tables {
+            numbered(name.table(), self.scopes.len())
+        } else {
+            name.table().into()
+        };
+        let plan = LogicalPlanBuilder::from(plan).alias(TableReference::bare(own))?.build()?;
+        let mut table = Relation::of(plan);
+        table.scope.tables = vec![(name, table.scope.columns.clone())];
+        Ok(table)
+    }
+
+    /// If it does read the tables `before` it, it is marked as a subquery.
+    fn lateral(
+        &mut self,
+        before: &[&Scope],
+        bind: impl FnOnce(&mut Self) -> Result<LogicalPlan>,
+    ) -> Result<LogicalPlan> {
+        let (mut scope, since, own) = (Scope::default(), self.references.len(), self.scopes.len());
+        before.iter().for_each(|&it| scope.extend(it.clone()));
+        let plan = self.within(scope, bind)?;
+        if !self.references[since..].iter().any(|(scope, _)| *scope == own) {
+            return Ok(plan);
+        }
+        let (subquery, outer_ref_columns) = (Arc::new(plan), vec![]);
+        Ok(LogicalPlan::Subquery(Subquery { subquery, outer_ref_columns, spans: Spans::new() }))
+    }
+}
+
+fn joined(left: Relation, kind: JoinType, right: Relation, on: Vec<Expr>) -> Result<Relation> {
+    let (plan, mut scope) = (join(left.plan, kind, right.plan, on)?, left.scope);
+    match kind {
+        JoinType::LeftSemi | JoinType::LeftAnti => {}
+        JoinType::RightSemi | JoinType::RightAnti => scope = right.scope,
+        _ => scope.extend(right.scope),
+    }
+    scope.schema = plan.schema().clone();
+    Ok(Relation { plan, scope })
+}
+
+/// The value of a shared column. It is one side's own column if that has the type of both.
+fn merged(kind: JoinType, sides: [(&LogicalPlan, &Column); 2]) -> Result<Expr> {
+    let [left, right] = sides.map(|(_, key)| Expr::from(key.clone()));
+    if kind == JoinType::Full {
+        return Ok(coalesce(vec![left, right]));
+    }
+    let [first, second] = sides.map(|(rows, key)| final_type(rows, key));
+    let (first, second) = (first?, second?);
+    let common = common_type(&first, &second).filter(|it| it.is_numeric() || it.is_temporal());
+    let suffices =
+        |own: &DataType| common.as_ref().is_none_or(|it| type_name(it) == type_name(own));
+    // Typing gives it the type of both, and then only the first branch is left.
+    let widened = |own, other| when(lit(true), own).otherwise(other);
+    match kind {
+        JoinType::Inner | JoinType::Left if suffices(&first) => Ok(left),
+        JoinType::Inner | JoinType::Right if suffices(&second) => Ok(right),
+        JoinType::Right => widened(right, left),
+        _ => widened(left, right),
+    }
+}
