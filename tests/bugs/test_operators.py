@@ -12,7 +12,6 @@ import pyarrow.parquet as pq
 import pytest
 
 from harness.cluster import Cluster
-from tests.bugs import known_issue
 
 SMALLEST = "192MiB"
 NOT_SUPPORTED = "0A000"

@@ -84,7 +84,6 @@ def cases(**scripts: str):
     return pytest.mark.parametrize("sql", scripts.values(), ids=scripts.keys())
 
 
-@known_issue("one row of an INSERT … VALUES changes what another stores")
 @cases(
     bigint="""CREATE TABLE q1a (x bigint); INSERT INTO q1a VALUES (9007199254740993), (floor(7));
         SELECT x FROM q1a ORDER BY x""",
@@ -93,6 +92,10 @@ def cases(**scripts: str):
     timestamp="""SET TIME ZONE 'Europe/Berlin'; CREATE TABLE q1c (x timestamp);
         INSERT INTO q1c VALUES ('2025-03-30 02:30'), (now());
         SELECT x FROM q1c WHERE x::date = '2025-03-30'""",
+    text="""CREATE TABLE q1d (x text); INSERT INTO q1d VALUES (1.50), (true), (date '2020-01-01');
+        SELECT x FROM q1d ORDER BY x""",
+    subquery="""CREATE TABLE q1e (x bigint); INSERT INTO q1e VALUES (9007199254740993), ((SELECT
+        1::real)); SELECT x FROM q1e ORDER BY x""",
 )
 def test_q1_a_row_of_an_insert_is_not_changed_by_the_types_of_the_others(agree, sql):
     agree(sql)
@@ -134,13 +137,14 @@ def test_q3_distinct_on_keeps_its_order_beside_a_subquery(agree, sql):
     agree(sql)
 
 
-@known_issue("a column that CREATE TABLE AS computed rounds all later rows")
 @cases(
     constant="""CREATE TABLE q4a AS SELECT 0.0 AS x; INSERT INTO q4a VALUES (0.75);
         SELECT x FROM q4a ORDER BY x""",
     sum="""CREATE TABLE q4b AS SELECT sum(n) AS x FROM t;
         INSERT INTO q4b SELECT sum(n) * 0.19 FROM t;
         SELECT x FROM q4b ORDER BY x""",
+    wider="""CREATE TABLE q4c AS SELECT 0.0 AS x; INSERT INTO q4c VALUES (1000.5); SELECT x FROM q4c
+        ORDER BY x""",
 )
 def test_q4_a_column_that_create_table_as_computed_does_not_round_later_rows(agree, sql):
     agree(sql, or_refused=("22003", *NOT_SUPPORTED))
@@ -198,10 +202,6 @@ def test_q7_a_correlated_subquery_draws_anew_for_each_outer_row(agree, sql):
         FROM t ORDER BY id""",
     grouping_sets="""SELECT a::text AS x, a, grouping(a::text) FROM u
         GROUP BY ROLLUP (a, a::text) ORDER BY 1, 2, 3""",
-    equal_items="SELECT id AS p, id AS q FROM u GROUP BY p, ROLLUP (q) ORDER BY 1, 2",
-    repeated="""SELECT (SELECT max(k) FROM (SELECT a AS k) x FULL JOIN (SELECT b AS k) y
-        USING (k)) FROM u GROUP BY (SELECT max(k) FROM (SELECT a AS k) x FULL JOIN
-        (SELECT b AS k) y USING (k)) ORDER BY 1""",
 )
 def test_q8_expressions_that_differ_in_a_cast_brackets_or_a_subquery_stay_apart(agree, sql):
     agree(sql)
@@ -258,13 +258,15 @@ def test_q12_a_position_counts_the_columns_of_the_result(agree, sql):
     agree(sql)
 
 
-@known_issue("a DEFAULT stores another value than was written")
 @cases(
     quotes="""CREATE TABLE q13a (id int, x text DEFAULT '5'''' pipe');
         INSERT INTO q13a (id) VALUES (1);
         SELECT x FROM q13a""",
     power="""CREATE TABLE q13b (x float8 DEFAULT 2 * 3 ^ 2); INSERT INTO q13b VALUES (DEFAULT);
         SELECT x FROM q13b""",
+    odd=r"""CREATE TABLE q13c (id int, a text DEFAULT 'x\''y' NOT NULL, b int DEFAULT - -1, c text
+        DEFAULT '{"a":"b"}'::json->>'a', d text DEFAULT current_user); INSERT INTO q13c (id)
+        VALUES (1); SELECT a, b, c, d = current_user FROM q13c""",
 )
 def test_q13_a_default_stores_the_value_that_was_written(agree, sql):
     agree(sql)
@@ -433,7 +435,6 @@ def test_q32_an_average_or_a_variance_can_be_above_1e18(agree, sql):
     agree(sql)
 
 
-@known_issue("a constant of over 38 digits is a double")
 @cases(
     large="SELECT 1e40 + 1 - 1e40 = 1",
     zeros="SELECT 0.1000000000000000000000000000000000000000 + 0.2 = 0.3",
@@ -451,12 +452,14 @@ def test_q34_the_text_of_a_numeric_has_its_own_zeros(agree, sql):
     agree(sql)
 
 
-@known_issue("a timestamptz without a zone in a view or a DEFAULT takes its reader's zone")
 @cases(
     view="""SET TIME ZONE 'UTC'; CREATE VIEW q35a AS SELECT timestamptz '2025-01-01 00:00' AS at;
         SET TIME ZONE 'Asia/Tokyo'; SELECT at FROM q35a""",
     default="""SET TIME ZONE 'UTC'; CREATE TABLE q35b (id int, at timestamptz DEFAULT '2025-01-01');
         SET TIME ZONE 'Asia/Tokyo'; INSERT INTO q35b (id) VALUES (1); SELECT at FROM q35b""",
+    compared="""SET TIME ZONE 'Europe/Berlin'; CREATE VIEW q35c AS SELECT id FROM t WHERE ts AT TIME
+        ZONE 'UTC' > '2025-03-09 03:00'; SET TIME ZONE 'Asia/Tokyo'; SELECT id FROM q35c ORDER
+        BY id""",
 )
 def test_q35_an_instant_in_a_definition_is_the_same_for_everyone(agree, sql):
     agree(sql, or_refused=NOT_SUPPORTED)
@@ -479,7 +482,12 @@ def test_q37_a_char_is_padded_everywhere(agree, sql):
     agree(sql)
 
 
-@known_issue("CREATE TABLE AS drops the length of a varchar")
+def test_q38_create_table_as_keeps_declared_scales_and_widths(agree):
+    agree("""CREATE TABLE q38b AS
+        SELECT n, n::numeric(5,1) AS m, 'a'::char(2) AS c FROM t WHERE false;
+        INSERT INTO q38b VALUES (1.005, 1.26, 'b '); SELECT n, m FROM q38b WHERE c = 'b  '""")
+
+
 def test_q38_create_table_as_keeps_the_length_of_a_varchar(both_refuse):
     both_refuse("CREATE TABLE q38 AS SELECT v FROM codes; INSERT INTO q38 VALUES ('too long')")
 

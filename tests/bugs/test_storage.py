@@ -14,7 +14,6 @@ from harness import disks, paths
 from harness.cluster import Cluster, Node, wait_until
 from harness.postgres import Postgres
 from harness.preload import preloading
-from tests.bugs import known_issue
 
 ROWS = 10_000_000
 #: It takes some seconds, and its files come one after another.
@@ -385,7 +384,6 @@ def test_s14_a_restored_table_is_as_it_was_at_the_backup(cluster, tmp_path, sinc
     assert run(cluster, "SELECT n FROM t") == [(1,)] * 5
 
 
-@known_issue("a row of VALUES is changed by the other rows")
 @pytest.mark.parametrize(
     ("column", "rows", "expected"),
     [
@@ -397,7 +395,6 @@ def test_s15_a_row_of_values_is_not_changed_by_the_other_rows(cluster, column, r
     stores(cluster, [f"CREATE TABLE t (x {column})", f"INSERT INTO t VALUES {rows}"], expected)
 
 
-@known_issue("a DEFAULT changes its value")
 @pytest.mark.parametrize(
     ("column", "expected"),
     [
@@ -412,7 +409,6 @@ def test_s16_a_default_keeps_the_value_that_it_was_written_with(cluster, column,
     stores(cluster, script, [expected] * 2)
 
 
-@known_issue("a numeric is rounded to a scale that nobody declared")
 @pytest.mark.parametrize(
     ("table", "value", "expected"),
     [
@@ -426,7 +422,6 @@ def test_s17_a_numeric_is_rounded_only_as_its_column_was_declared(cluster, table
     stores(cluster, [f"CREATE TABLE t {table}", f"INSERT INTO t VALUES ({value})"], [expected])
 
 
-@known_issue("a constant of over 38 digits is stored by way of a double")
 def test_s18_a_long_constant_is_stored_exactly(cluster):
     insert = "INSERT INTO t VALUES (123456789012345678.91000000000000000000000)"
     stores(cluster, ["CREATE TABLE t (x NUMERIC(20, 2))", insert], ["123456789012345678.91"])
@@ -492,7 +487,6 @@ def test_s24_a_copy_on_a_disk_that_cannot_be_read_is_not_counted(cluster):
     wait_until(lambda: run(cluster, short) == [(1,)], "the lost copy to be shown", 30)
 
 
-@known_issue("an INSERT drops the fields of a struct that its column lacks")
 def test_s25_an_insert_drops_no_field_of_a_struct(cluster):
     run(cluster, "CREATE TABLE t AS SELECT named_struct('depot', 1, 'weight', 2) AS x WHERE false")
     if not error_of(cluster, "INSERT INTO t SELECT named_struct('depot', 7, 'wieght', 8)"):

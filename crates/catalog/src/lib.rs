@@ -45,7 +45,7 @@ pub use history::{
 };
 pub use manifests::{
     Change, Checked, ColumnRule, Constraints, Entry, Layout, Manifest, Manifests, Relisting,
-    disks_changed, is_uncommitted,
+    Rounding, disks_changed, is_uncommitted,
 };
 pub use ownership::{Coordinator, DISTINCT_IDS, LEASE, Member, Roll, Unfinished};
 pub use recorder::QueryChange;

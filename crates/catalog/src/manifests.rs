@@ -69,6 +69,16 @@ pub struct Constraints {
     pub keys: Vec<Vec<usize>>,
     /// The most characters of each column's values.
     pub lengths: Vec<Option<u32>>,
+    pub conversions: Box<Conversions>,
+}
+
+/// How the values that are given become those that are stored.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Conversions {
+    /// One for each column, or none in a table that is older than they are.
+    pub roundings: Vec<Rounding>,
+    /// The time zone that its defaults were written in, unless it is that old too.
+    pub zone: Option<String>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -76,6 +86,18 @@ pub struct ColumnRule {
     pub required: bool,
     /// An expression, in SQL.
     pub default: Option<String>,
+}
+
+/// What a `numeric` column does with a value that has more decimals than the column's type.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub enum Rounding {
+    /// Its type tells. That of a plain `numeric` refuses the value, and any other rounds it.
+    #[default]
+    ByType,
+    /// Nobody declared its scale, so it refuses the value.
+    Never,
+    /// To a declared scale that its type does not show.
+    To(i8),
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -180,11 +202,15 @@ fn catch_up(db: &Transaction, old: &Manifests) -> Result<Manifests> {
     Ok(Manifests { revision, tables, disks, backups })
 }
 
-/// The constraints follow the rules, unless the table is older than they are.
+/// Each part follows the earlier ones, unless the table is older than that part is.
 fn read_layout(copies: usize, encoded: &[u8]) -> postcard::Result<Layout> {
+    fn next<T: Default + DeserializeOwned>(rest: &[u8]) -> postcard::Result<(T, &[u8])> {
+        if rest.is_empty() { Ok((T::default(), rest)) } else { postcard::take_from_bytes(rest) }
+    }
     let (rules, rest) = postcard::take_from_bytes(encoded)?;
-    let constraints =
-        if rest.is_empty() { Constraints::default() } else { postcard::from_bytes(rest)? };
+    let ((keys, lengths), rest) = next(rest)?;
+    let (conversions, _) = next(rest)?;
+    let constraints = Constraints { keys, lengths, conversions };
     Ok(Layout { copies, rules, constraints })
 }
 

@@ -15,6 +15,7 @@ use datafusion::logical_expr::{
     Union, Values, Window,
 };
 
+use crate::functions::{padded, padded_width};
 use crate::typing::{common_type, is_quoted};
 
 pub fn take(plan: Arc<LogicalPlan>) -> LogicalPlan {
@@ -124,10 +125,9 @@ pub fn values(values: Vec<Vec<Expr>>) -> Result<LogicalPlan> {
         let text = cells.iter().map(|cell| cell.data_type()).find(|it| !it.is_null());
         let data_type = common.or(text.cloned()).unwrap_or(DataType::Null);
         let field = Field::new(format!("column{}", at + 1), data_type, nullable);
-        fields.push(match cells.iter().all(|cell| cell.metadata() == cells[0].metadata()) {
-            true => field.with_metadata(cells[0].metadata().clone()),
-            false => field,
-        });
+        let width = padded_width(&cells[0]);
+        let width = width.filter(|_| cells.iter().all(|cell| padded_width(cell) == width));
+        fields.push(width.into_iter().fold(field, padded));
     }
     let schema = Arc::new(DFSchema::from_unqualified_fields(fields.into(), Default::default())?);
     Ok(LogicalPlan::Values(Values { schema, values }))

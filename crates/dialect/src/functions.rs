@@ -48,7 +48,7 @@ pub use self::casts::{
     to_number,
 };
 pub use self::clock::{STATEMENT_TIMESTAMP, instant};
-pub use self::constraints::{CHECK_UNIQUE, FIT_LENGTH};
+pub use self::constraints::{CHECK_UNIQUE, FIT_LENGTH, FIT_SCALE};
 pub use self::conversion::{TO_TEXT, float_text, prints_differently};
 pub use self::decimal::{Computed, Decimal, Fault, MOST_DIGITS, QUOTIENT_SCALE, UNCONSTRAINED};
 pub use self::json::{JSON_SCALAR, Json, TO_JSON};
@@ -57,7 +57,7 @@ pub use self::numeric::{
     ADD, DIVIDE, MAGNITUDE, MULTIPLY, NEGATE, REMAINDER, SUBTRACT, inexact_type, lost_float,
 };
 pub use self::order::{KEYED, OF_KEYED, ORDER_KEY, is_equal_by_key, is_ordered_by_key};
-pub use self::padded::{TO_CHARACTER, padded, padded_width};
+pub use self::padded::{TO_CHARACTER, TO_VARYING, padded, padded_width};
 pub use self::pattern::{LIKE_PATTERN, SIMILAR_PATTERN};
 pub use self::printing::{PRINT, is_printed, is_row, print};
 pub use self::regex::RESPELL_REGEX;
@@ -79,6 +79,7 @@ pub fn all() -> Vec<Arc<ScalarUDF>> {
     let all = all.chain(sorting::ALL).chain(casts::ALL).chain(constraints::ALL);
     let all = all.chain(arrays::ALL).chain(bytes::ALL).chain(order::ALL).chain(printing::ALL);
     let all = all.chain(regex::ALL).chain(strings::ALL).chain([&UNTYPED, &TO_CHARACTER]);
+    let all = all.chain([&LONG_NUMBER, &TO_VARYING]);
     all.map(|function| Arc::clone(function))
         .chain(time::all())
         .chain(clock::all())
@@ -167,6 +168,12 @@ pub static UNTYPED: Function = LazyLock::new(|| {
         |_| Ok(DataType::Null),
         |_, _| plan_err!("a constant has no type"),
     )
+});
+
+/// `__long_number(digits)` is a constant that no `numeric` holds. It is in no finished plan.
+pub static LONG_NUMBER: Function = LazyLock::new(|| {
+    let returns = |_: &[DataType]| Ok(DataType::Float64);
+    define("__long_number", as_given, returns, |_, _| plan_err!("a constant was not read"))
 });
 
 /// `to_char` with one of PostgreSQL's templates. Typing leaves only numbers to it.

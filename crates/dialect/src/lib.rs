@@ -41,14 +41,16 @@ mod views;
 mod with;
 
 pub use aggregates::is_exact_aggregate;
+pub use algebra::values;
 pub use empty::assume_empty;
 pub use error::{raise, to_error};
 pub use functions::{
-    CHECK_UNIQUE, FIT_LENGTH, Json, TO_CHARACTER, UNCONSTRAINED, UUID, array_items, as_cast,
-    float_text, is_row, operator_of, padded, padded_width, print, quote_name, read_bytea,
+    CHECK_UNIQUE, FIT_LENGTH, FIT_SCALE, Json, TO_CHARACTER, TO_VARYING, UNCONSTRAINED, UUID,
+    array_items, as_cast, float_text, is_row, operator_of, padded, padded_width, print, quote_name,
+    read_bytea,
 };
 pub use limits::check_length;
-pub use local_time::{in_time_zone, set_time_zone, set_transaction_time};
+pub use local_time::{WRITTEN_IN, in_time_zone, set_time_zone, set_transaction_time, written_in};
 pub use names::{column_names, folded, of_item as item_name, quote_identifier};
 pub use optimize::{optimize, parameter_types};
 pub use parse::{parse, tokenize, tokens_until_error};

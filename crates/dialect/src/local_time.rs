@@ -8,6 +8,7 @@
 //! written or implied, of a constant or of a column.
 
 mod bounds;
+mod written;
 
 use std::sync::Arc;
 
@@ -22,6 +23,7 @@ use pivotwell_calendar::{DAY, Zone, print};
 use pivotwell_protocol::Error;
 
 pub use self::bounds::on_the_column;
+pub use self::written::{WRITTEN_IN, read_instants, written_in};
 use crate::algebra::{named, project};
 use crate::error::raise;
 use crate::functions::time::{

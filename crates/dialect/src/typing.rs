@@ -10,6 +10,7 @@ mod expr;
 mod floats;
 mod implicit;
 mod keys;
+mod long;
 mod math;
 mod numbers;
 mod parameters;
@@ -40,11 +41,13 @@ pub use self::parameters::ParameterTypes;
 pub use self::unify::common_type;
 use crate::algebra::{contains, map_exprs, map_inputs, refresh, take};
 use crate::functions::{NAMED_CAST, UNTYPED, failure};
+use crate::local_time::read_instants;
 use crate::simplify::Simplifier;
 use crate::subquery::{is_outer, is_subquery, may_be_lateral};
 
 pub fn resolve(plan: LogicalPlan, simplifier: &Simplifier) -> Result<LogicalPlan> {
-    Typing { scopes: vec![], subqueries: 0, simplifier, parameters: None }.plan(plan)
+    let mut typing = Typing { scopes: vec![], subqueries: 0, simplifier, parameters: None };
+    typing.plan(plan).and_then(read_instants)
 }
 
 /// As far as the plan can be typed without their values.
@@ -212,7 +215,7 @@ impl Typing<'_> {
             None => self.part(part, schema).map(Transformed::yes),
             Some(_) => Ok(Transformed::yes(self.part_with_parameters(part, schema))),
         });
-        Ok(typed?.data)
+        long::alone(typed?.data)
     }
 
     /// What cannot be typed without values counts as NULL, so that the rest of the plan still is.
@@ -268,8 +271,11 @@ impl Typing<'_> {
     /// Types one node of an expression, whose operands are done.
     fn part(&mut self, expr: Expr, schema: &DFSchemaRef) -> Result<Expr> {
         let scope = Some(schema);
-        Ok(match expr {
-            Expr::Alias(alias) => *alias.expr,
+        if let Expr::Alias(alias) = expr {
+            return Ok(*alias.expr);
+        }
+        Ok(match long::operands(expr, schema)? {
+            constant if is_quoted(&constant) || long::digits_of(&constant).is_some() => constant,
             Expr::Column(column) => schema.qualified_field_from_column(&column)?.into(),
             Expr::OuterReferenceColumn(field, column) => self.outer(field, column)?,
             Expr::Literal(value, _) => numbers::constant(value)?,

@@ -11,6 +11,8 @@ mod create;
 mod creation;
 mod csv;
 mod ddl;
+mod declared;
+mod defaults;
 mod export;
 mod footer;
 mod growth;

@@ -145,13 +145,15 @@ async fn plan_load(tables: Tables, load: Load, zone: pivotwell_calendar::Zone) -
     let (insertion, mut state, files) =
         tables.load(&table, &columns, &location, format, zone.is_utc()).await?;
     pivotwell_dialect::set_time_zone(&mut state, zone);
-    let mut existing = None;
+    let (mut defaults, mut existing) = (None, None);
+    if let Some(query) = insertion.defaults(&files)? {
+        defaults = Some(pivotwell_dialect::plan(&state, as_statement(query)).await?);
+    }
     if let Some(query) = insertion.existing_rows()? {
         let query = as_statement(query);
         existing = Some(pivotwell_dialect::plan(&tables.state_for(&query).await?, query).await?);
     }
-    let plan =
-        pivotwell_dialect::optimize(&state, insertion.assign(files, existing, &state).await?)?;
+    let plan = pivotwell_dialect::optimize(&state, insertion.assign(files, defaults, existing)?)?;
     let (Insertion { table, layout, .. }, rows) = (insertion, Some(lower(&plan, &state).await?));
     Ok(Writing {
         change: Change::Append(table),

@@ -3,14 +3,19 @@
 use std::sync::{Arc, LazyLock};
 
 use datafusion::arrow::array::{Array, AsArray, BooleanArray, StringViewArray};
-use datafusion::arrow::datatypes::{DataType, Int64Type};
+use datafusion::arrow::datatypes::{DataType, Float64Type, Int64Type};
 use datafusion::arrow::util::display::array_value_to_string;
-use datafusion::common::Result;
-use pivotwell_protocol::SqlState;
+use datafusion::common::{Result, plan_err};
+use pivotwell_protocol::{Error, SqlState};
 
-use super::{Definition, Function, TEXT, define, failure};
+use super::conversion::cast;
+use super::{
+    Decimal, Definition, Function, TEXT, UNCONSTRAINED, cast_like, define, failure, float_digits,
+    read_decimal, to_number,
+};
+use crate::error::raise;
 
-pub const ALL: [&Function; 2] = [&FIT_LENGTH, &CHECK_UNIQUE];
+pub const ALL: [&Function; 3] = [&FIT_LENGTH, &FIT_SCALE, &CHECK_UNIQUE];
 
 /// `__fit_length(text, characters)` is the text. Only spaces may be cut off to make it fit.
 pub static FIT_LENGTH: Function = LazyLock::new(|| {
@@ -32,6 +37,42 @@ pub static FIT_LENGTH: Function = LazyLock::new(|| {
             Ok(Arc::new(fitted.collect::<Result<StringViewArray>>()?))
         },
     )
+});
+
+/// `__fit_scale(number, like)` is the cast to the decimal type of `like`, and fails where that would
+/// round. A float has no exact decimals, so a plain `numeric` need only keep the first of them.
+pub static FIT_SCALE: Function = LazyLock::new(|| {
+    cast_like("__fit_scale", |args, to| {
+        let &DataType::Decimal128(_, scale) = to else { return plan_err!("{to} has no scale") };
+        let (given, stored) = (&args[0], to_number(&args[0], to)?);
+        let fits = |value: Decimal| value.trimmed().scale <= scale.into();
+        let all_fit = match given.data_type() {
+            whole if whole.is_integer() || whole.is_null() => true,
+            &DataType::Decimal128(_, own) if own <= scale => true,
+            float if float.is_floating() => {
+                let trusted = if *float == DataType::Float64 { f64::DIGITS } else { f32::DIGITS };
+                let doubles = cast(given, &DataType::Float64)?;
+                let mut doubles = doubles.as_primitive::<Float64Type>().iter().flatten();
+                doubles.all(|it| {
+                    let is_near = |it: Decimal| *to == UNCONSTRAINED && it.survives(scale.into());
+                    float_digits(it, trusted).is_ok_and(|it| fits(it) || is_near(it))
+                })
+            }
+            _ => {
+                let texts = cast(given, &TEXT)?;
+                let mut texts = texts.as_string_view().iter().flatten();
+                texts.all(|it| read_decimal(it).is_ok_and(|it| it.is_exact && fits(it.value)))
+            }
+        };
+        if all_fit {
+            return Ok(stored);
+        }
+        let message =
+            format!("a value has more than the {scale} decimals that its column can hold");
+        Err(raise(Error::new(SqlState::NUMERIC_VALUE_OUT_OF_RANGE, message).with_hint(
+            "Round the value, or create the column as a numeric with the scale that it needs.",
+        )))
+    })
 });
 
 /// `__check_unique(is_repeated, columns, key, …)` is true, or fails for a key that is repeated and has

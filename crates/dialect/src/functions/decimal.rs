@@ -20,6 +20,8 @@ pub const QUOTIENT_SCALE: i8 = 20;
 /// A `numeric` whose values each have their own scale. Its trailing zeros are not printed.
 pub const UNCONSTRAINED: DataType = DataType::Decimal128(MOST_DIGITS as u8, QUOTIENT_SCALE);
 const SIGNIFICANT_DIGITS: i32 = 16;
+/// A tiny value that has no room for this many is an error.
+const FEWEST_DIGITS: i32 = 8;
 /// PostgreSQL's digits are in base 10,000, and its choice of a scale shows it.
 const GROUP: i32 = 4;
 
@@ -172,6 +174,11 @@ impl Decimal {
             self = Self { digits: self.digits / 10, scale: self.scale - 1 };
         }
         self
+    }
+
+    /// Whether a column of this scale holds it exactly, or keeps enough of its first digits.
+    pub fn survives(self, scale: i32) -> bool {
+        self.length() - self.scale + scale >= FEWEST_DIGITS || self.trimmed().scale <= scale
     }
 
     /// With no more than `scale` decimals. A negative scale rounds to tens, hundreds and so on.

@@ -19,13 +19,27 @@ pub static TO_CHARACTER: Function = LazyLock::new(|| {
         |_| Ok(TEXT),
         |args, _| {
             strictly::<StringViewArray, _>(args, |row| {
-                let text = row.text(0);
-                let cut = text.char_indices().nth(row.integer(1) as usize);
-                Ok(Some(cut.map_or(text, |(at, _)| &text[..at]).trim_end_matches(' ')))
+                Ok(Some(first(row.text(0), row.integer(1)).trim_end_matches(' ')))
             })
         },
     )
 });
+
+/// `__varying(text, n)` is the cast to `varchar(n)`.
+pub static TO_VARYING: Function = LazyLock::new(|| {
+    define(
+        "__varying",
+        |types| taking(types, &[TEXT, INTEGER], 2),
+        |_| Ok(TEXT),
+        |args, _| {
+            strictly::<StringViewArray, _>(args, |row| Ok(Some(first(row.text(0), row.integer(1)))))
+        },
+    )
+});
+
+fn first(text: &str, characters: i64) -> &str {
+    text.char_indices().nth(characters as usize).map_or(text, |(at, _)| &text[..at])
+}
 
 pub fn padded(field: Field, width: u32) -> Field {
     field.with_metadata([(WIDTH.to_owned(), width.to_string())].into())

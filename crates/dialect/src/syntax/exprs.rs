@@ -12,7 +12,9 @@ use pivotwell_protocol::{Error, Result, SqlState};
 
 use super::macros::quoted;
 use super::rows::{self, compare_rows, in_subquery, is_written_out, membership, row_in_list};
-use crate::functions::{PERCENTILE_RANK, SORT_LIST, TO_CHARACTER, TO_NUMERIC, UNTYPED};
+use crate::functions::{
+    Decimal, LONG_NUMBER, PERCENTILE_RANK, SORT_LIST, TO_CHARACTER, TO_NUMERIC, TO_VARYING, UNTYPED,
+};
 use crate::names::folded;
 use crate::parse::take;
 
@@ -112,10 +114,7 @@ pub fn respell(expr: &mut Expr) -> Result<()> {
         }
         Expr::Interval(interval) => super::time::interval(interval)?,
         Expr::Extract { field, expr, .. } => super::time::extract(&field, *expr),
-        Expr::Value(constant) if is_beyond_numeric(&constant.value) => {
-            let digits = Expr::value(Value::SingleQuotedString(constant.value.to_string()));
-            cast(digits, DataType::DoublePrecision)
-        }
+        Expr::Value(constant) => long_number(&constant.value).unwrap_or(Expr::Value(constant)),
         other => other,
     };
     Ok(())
@@ -229,7 +228,7 @@ fn convert(value: Expr, data_type: DataType) -> Expr {
         DataType::Varchar(Some(CharacterLength::IntegerLength { length, .. }))
         | DataType::CharVarying(Some(CharacterLength::IntegerLength { length, .. }))
         | DataType::CharacterVarying(Some(CharacterLength::IntegerLength { length, .. })) => {
-            cut_short("left", value, length)
+            cut_short(TO_VARYING.name(), value, length)
         }
         DataType::Char(length) | DataType::Character(length) => match length {
             Some(CharacterLength::IntegerLength { length, .. }) => {
@@ -251,11 +250,24 @@ fn cut_short(function: &str, value: Expr, length: u64) -> Expr {
     call(function, vec![cast(value, DataType::Text), length])
 }
 
-fn is_beyond_numeric(value: &Value) -> bool {
-    let Value::Number(digits, _) = value else { return false };
-    let exponent =
-        digits.split_once(['e', 'E']).and_then(|(_, exponent)| exponent.parse::<i32>().ok());
-    digits.len() as u32 + exponent.map_or(0, i32::unsigned_abs) > 40
+/// `None` if a `numeric` holds the constant as it is written. It may do so without its last zeros.
+fn long_number(constant: &Value) -> Option<Expr> {
+    let Value::Number(digits, _) = constant else { return None };
+    let exponent = digits.split_once(['e', 'E']).map(|(_, exponent)| exponent.parse::<i16>());
+    let exponent = exponent.map_or(0, |it| it.map_or(usize::MAX, |it| it.unsigned_abs().into()));
+    if digits.len().saturating_add(exponent) <= 38 {
+        return None;
+    }
+    let exact =
+        Decimal::parse(digits).filter(|read| read.is_exact).map(|read| read.value.trimmed());
+    Some(match exact.filter(|value| value.to_scalar().is_some()) {
+        Some(Decimal { digits, scale }) => {
+            Expr::value(Value::Number(format!("{digits}e{}", -scale), false))
+        }
+        None => {
+            call(LONG_NUMBER.name(), vec![Expr::value(Value::SingleQuotedString(digits.into()))])
+        }
+    })
 }
 
 fn function_call(mut function: Function) -> Result<Expr> {

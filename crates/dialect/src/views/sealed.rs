@@ -24,7 +24,7 @@ use pivotwell_protocol::{Error, Result};
 
 use super::{STAND_INS, Use, UsedViews, columns, name_in, relations_in};
 use crate::barrier::{self, conceal};
-use crate::{CATALOG, SCHEMA, to_error};
+use crate::{CATALOG, SCHEMA, WRITTEN_IN, to_error, written_in};
 
 /// The plans of a statement's views, by the names of their stand-ins.
 #[derive(Default)]
@@ -73,6 +73,10 @@ impl SealedViews {
                 let now = self.reads(state, query).await?;
                 return Err(columns::first_lost(name, view, &now).unwrap_or(error));
             }
+        };
+        let plan = match view.columns.metadata().get(WRITTEN_IN) {
+            Some(zone) => written_in(plan, zone).map_err(to_error)?,
+            None => plan,
         };
         let plan = unseal(plan).and_then(|plan| columns::of_view(plan, view)).map_err(to_error)?;
         // Typing resolves the last names. Those that resolve here never look further out.

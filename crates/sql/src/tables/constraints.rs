@@ -12,12 +12,11 @@ use datafusion::sql::sqlparser::ast::{
     NullsDistinctOption, TableConstraint,
 };
 use itertools::Itertools;
-use pivotwell_catalog::Constraints;
 use pivotwell_dialect::{CHECK_UNIQUE, folded};
 use pivotwell_protocol::{Error, Result, SqlState};
 
-/// The constraints, and the positions of the primary key's columns.
-pub fn of(create: &CreateTable) -> Result<(Constraints, Vec<usize>)> {
+/// The keys, and the positions of the primary key's columns.
+pub fn of(create: &CreateTable) -> Result<(Vec<Vec<usize>>, Vec<usize>)> {
     let position = |key: &IndexColumn| {
         let ast::Expr::Identifier(name) = &key.column.expr else {
             return Err(Error::unsupported("an expression in a key"));
@@ -52,8 +51,7 @@ pub fn of(create: &CreateTable) -> Result<(Constraints, Vec<usize>)> {
             other => return Err(Error::unsupported(format!("the constraint {other}"))),
         }
     }
-    let lengths = create.columns.iter().map(|column| length(&column.data_type)).collect();
-    Ok((Constraints { keys: keys.unique.into_iter().unique().collect(), lengths }, keys.primary))
+    Ok((keys.unique.into_iter().unique().collect(), keys.primary))
 }
 
 #[derive(Default)]
@@ -88,12 +86,6 @@ fn check_foreign(key: &ast::ForeignKeyConstraint) -> Result<()> {
 /// To defer a check would change nothing, since no later statement can remove a row.
 fn is_enforced(characteristics: &Option<ConstraintCharacteristics>) -> bool {
     characteristics.is_none_or(|it| it.enforced != Some(false))
-}
-
-/// The `n` of a `char(n)`.
-pub fn padded_width(data_type: &ast::DataType) -> Option<u32> {
-    length(data_type)
-        .filter(|_| matches!(data_type, ast::DataType::Char(_) | ast::DataType::Character(_)))
 }
 
 pub fn length(data_type: &ast::DataType) -> Option<u32> {

@@ -71,7 +71,7 @@ fn with_rules(table: &TableDefinition, written: &[ColumnDef]) -> SchemaRef {
             Some(column) => Rules {
                 is_required: column.options.iter().any(|it| it.option == ColumnOption::NotNull),
                 length: constraints::length(&column.data_type),
-                is_padded: constraints::padded_width(&column.data_type).is_some(),
+                is_padded: super::declared::Declared::as_type(&column.data_type).is_padded,
                 is_inferred_from_folders: false,
             },
             None => Rules {

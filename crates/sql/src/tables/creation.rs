@@ -1,20 +1,21 @@
 //! `CREATE TABLE`, with columns, a query or both. Either way a query says what the columns are.
 
-use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use arrow::datatypes::{DataType, Field, IntervalUnit, Schema};
+use datafusion::logical_expr::LogicalPlan;
 use datafusion::sql::parser::Statement;
 use datafusion::sql::sqlparser::ast::helpers::stmt_create_table::CreateTableBuilder;
 use datafusion::sql::sqlparser::ast::{
-    self, ColumnDef, ColumnOption, CreateTable, CreateTableOptions, Expr, SqlOption,
+    self, ColumnDef, ColumnOption, CreateTable, CreateTableOptions, SqlOption,
 };
-use pivotwell_catalog::{ColumnRule, Constraints, Layout, TableDefinition};
+use pivotwell_catalog::{ColumnRule, Constraints, Layout, Rounding, TableDefinition};
 use pivotwell_dialect::folded;
 use pivotwell_protocol::{Error, Result, SqlState};
 
-use super::constraints::padded_width;
 use super::ddl::{count, parse_name};
+use super::declared::{Declared, Layouts};
+use super::defaults::Written;
 use super::schema::column_type;
 
 const DEFAULT_COPIES: usize = 2;
@@ -25,10 +26,9 @@ pub struct Creation {
     pub replace: bool,
     pub copies: usize,
     /// Those that the statement lists, if it does.
-    columns: Vec<(String, ColumnRule)>,
-    /// For each of them that is a `char(n)`, its `n`.
-    padded_widths: Vec<Option<u32>>,
-    constraints: Constraints,
+    columns: Vec<(String, ColumnRule, Declared)>,
+    keys: Vec<Vec<usize>>,
+    zone: String,
 }
 
 /// Where a new table's columns and rows come from.
@@ -42,13 +42,15 @@ pub enum Source {
 }
 
 impl Creation {
-    pub fn of(mut create: CreateTable) -> Result<(Self, Source)> {
+    /// `text` is that of the statement, which was written in the time `zone`.
+    pub fn of(mut create: CreateTable, text: &str, zone: &str) -> Result<(Self, Source)> {
         check_clauses(&create)?;
-        let (constraints, primary_key) = super::constraints::of(&create)?;
+        let (keys, primary_key) = super::constraints::of(&create)?;
+        let mut written = Written::new(text)?;
         let columns = create.columns.iter().enumerate().map(|(position, column)| {
-            let (name, mut rule) = (folded(&column.name), rule(column)?);
+            let (name, mut rule) = (folded(&column.name), rule(column, &mut written)?);
             rule.required |= primary_key.contains(&position);
-            Ok((name, rule))
+            Ok((name, rule, Declared::as_type(&column.data_type)))
         });
         let creation = Self {
             name: parse_name(&create.name)?,
@@ -56,11 +58,12 @@ impl Creation {
             replace: create.or_replace,
             copies: copies(&create.table_options)?,
             columns: columns.collect::<Result<_>>()?,
-            padded_widths: create.columns.iter().map(|it| padded_width(&it.data_type)).collect(),
-            constraints,
+            keys,
+            zone: zone.into(),
         };
         let listed = Some(&create.columns).filter(|columns| !columns.is_empty());
-        let source = match (listed.map(|it| no_rows(it)).transpose()?, create.query.take()) {
+        let source = match (listed.map(|it| creation.no_rows(it)).transpose()?, create.query.take())
+        {
             (Some(columns), rows) => Source::Listed { columns, rows },
             (None, Some(rows)) => Source::Query(rows),
             (None, None) => return Err(Error::unsupported("a table without columns")),
@@ -68,25 +71,51 @@ impl Creation {
         Ok((creation, source))
     }
 
-    /// `query` has the names and the types of the query's columns.
-    pub fn define(&self, query: &Schema) -> Result<(TableDefinition, Layout)> {
+    /// A query with these columns. Planning it also checks their defaults.
+    fn no_rows(&self, columns: &[ColumnDef]) -> Result<Box<ast::Query>> {
+        let values = columns.iter().zip(&self.columns).map(|(column, (_, rule, _))| {
+            format!("CAST(({}) AS {})", rule.default.as_deref().unwrap_or("NULL"), column.data_type)
+        });
+        query(&format!("SELECT {}", values.collect::<Vec<_>>().join(", ")))
+    }
+
+    /// `query` is its plan as written, and `columns` has the names and the types of its result.
+    pub fn define(
+        &self,
+        query: &LogicalPlan,
+        columns: &Schema,
+        layouts: &Layouts,
+    ) -> Result<(TableDefinition, Layout)> {
         let (mut fields, mut rules) = (Vec::new(), Vec::new());
-        for (position, field) in query.fields().iter().enumerate() {
-            let unlisted = || (field.name().clone(), ColumnRule::default());
-            let (name, rule) = self.columns.get(position).cloned().unwrap_or_else(unlisted);
+        let mut constraints = Constraints { keys: self.keys.clone(), ..Constraints::default() };
+        constraints.conversions.zone = Some(self.zone.clone());
+        for (position, field) in columns.fields().iter().enumerate() {
+            let (name, rule, declared) = self.columns.get(position).cloned().unwrap_or_else(|| {
+                let declared = Declared::by_query(query, position, layouts);
+                (field.name().clone(), ColumnRule::default(), declared)
+            });
             if fields.iter().any(|earlier: &Field| *earlier.name() == name) {
                 return Err(Error::duplicate_column(&name));
             }
-            let stored = Field::new(&name, stored_type(&name, field.data_type())?, true);
-            let width = self.padded_widths.get(position).copied().flatten();
-            fields.push(width.into_iter().fold(stored, pivotwell_dialect::padded));
+            let mut stored = stored_type(&name, field.data_type())?;
+            let rounding = match &mut stored {
+                DataType::Decimal128(digits, _) if declared.rounding == Rounding::Never => {
+                    *digits = 38;
+                    Rounding::Never
+                }
+                DataType::Decimal128(..) => declared.rounding,
+                _ => Rounding::ByType,
+            };
+            let width = declared.length.filter(|_| declared.is_padded);
+            fields.push(
+                width.into_iter().fold(Field::new(&name, stored, true), pivotwell_dialect::padded),
+            );
+            constraints.lengths.push(declared.length);
+            constraints.conversions.roundings.push(rounding);
             rules.push(rule);
         }
         let definition = TableDefinition::stored(self.name.clone(), Arc::new(Schema::new(fields)));
-        Ok((
-            definition,
-            Layout { copies: self.copies, rules, constraints: self.constraints.clone() },
-        ))
+        Ok((definition, Layout { copies: self.copies, rules, constraints }))
     }
 }
 
@@ -133,12 +162,12 @@ fn copies(options: &CreateTableOptions) -> Result<usize> {
 }
 
 /// Its keys are among the [constraints](super::constraints).
-fn rule(column: &ColumnDef) -> Result<ColumnRule> {
+fn rule(column: &ColumnDef, written: &mut Written) -> Result<ColumnRule> {
     let mut rule = ColumnRule::default();
     for option in column.options.iter().map(|definition| &definition.option) {
         match option {
             ColumnOption::NotNull => rule.required = true,
-            ColumnOption::Default(value) => rule.default = Some(default(value)?),
+            ColumnOption::Default(value) => rule.default = Some(written.default(value)?),
             ColumnOption::Null
             | ColumnOption::PrimaryKey(_)
             | ColumnOption::Unique(_)
@@ -147,29 +176,6 @@ fn rule(column: &ColumnDef) -> Result<ColumnRule> {
         }
     }
     Ok(rule)
-}
-
-fn default(value: &Expr) -> Result<String> {
-    let reads_rows =
-        |it: &Expr| matches!(it, Expr::Subquery(_) | Expr::InSubquery { .. } | Expr::Exists { .. });
-    let found = ast::visit_expressions(value, |part| match reads_rows(part) {
-        true => ControlFlow::Break(()),
-        false => ControlFlow::Continue(()),
-    });
-    if found.is_break() {
-        Err(Error::unsupported("a subquery in DEFAULT"))
-    } else {
-        Ok(value.to_string())
-    }
-}
-
-/// A query with these columns. Planning it also checks their defaults.
-fn no_rows(columns: &[ColumnDef]) -> Result<Box<ast::Query>> {
-    let values = columns.iter().enumerate().map(|(position, column)| {
-        let default = rule(column)?.default.unwrap_or_else(|| "NULL".into());
-        Ok(format!("CAST({default} AS {}) AS c{position}", column.data_type))
-    });
-    query(&format!("SELECT {}", values.collect::<Result<Vec<_>>>()?.join(", ")))
 }
 
 pub(super) fn query(sql: &str) -> Result<Box<ast::Query>> {

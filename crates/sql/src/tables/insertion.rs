@@ -2,21 +2,22 @@
 //!
 //! Values are converted as PostgreSQL assigns them. Text may become anything, as a literal may.
 
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
 use arrow::datatypes::{DataType, Field};
-use datafusion::execution::SessionState;
-use datafusion::logical_expr::{Cast, Expr, LogicalPlan, Projection, lit};
+use datafusion::common::DFSchema;
+use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan, Projection, cast, lit};
 use datafusion::scalar::ScalarValue;
-use datafusion::sql::parser::Statement;
 use datafusion::sql::sqlparser::ast::{self, Insert, SetExpr, TableObject, Value};
 use datafusion::sql::sqlparser::dialect::GenericDialect;
 use datafusion::sql::sqlparser::parser::Parser;
 use itertools::Itertools;
-use pivotwell_catalog::{Layout, Table, TableDefinition};
+use pivotwell_catalog::{Layout, Rounding, Table, TableDefinition};
 use pivotwell_dialect::Json;
 use pivotwell_dialect::{
-    FIT_LENGTH, SCHEMA, TO_CHARACTER, folded, padded_width, quote_identifier, to_error,
+    FIT_LENGTH, FIT_SCALE, SCHEMA, TO_CHARACTER, UNCONSTRAINED, folded, padded_width,
+    quote_identifier, to_error, written_in,
 };
 use pivotwell_protocol::{Error, Result, SqlState};
 
@@ -35,6 +36,8 @@ pub struct Insertion {
     positions: Vec<usize>,
     /// The statement names them, so the query must have them all.
     are_listed: bool,
+    /// The cells of `VALUES` that say `DEFAULT`, by their row and their column.
+    defaulted: HashSet<(usize, usize)>,
 }
 
 impl Tables {
@@ -56,9 +59,9 @@ impl RemoteTables {
             return Err(Error::internal("INSERT names no table"));
         };
         let names: Vec<_> = insert.columns.iter().map(column_name).try_collect()?;
-        let insertion = Insertion::new(self.stored_table(&parse_name(name)?)?, &names)?;
+        let mut insertion = Insertion::new(self.stored_table(&parse_name(name)?)?, &names)?;
         let mut source = insert.source.map_or_else(|| query("VALUES (DEFAULT)"), Ok)?;
-        insertion.type_values(&mut source)?;
+        insertion.prepare_values(&mut source);
         Ok((insertion, source))
     }
 }
@@ -78,7 +81,13 @@ impl Insertion {
             true => (0..schema.fields().len()).collect(),
             false => columns.iter().map(position).try_collect()?,
         };
-        Ok(Self { layout, positions, are_listed: !columns.is_empty(), table })
+        Ok(Self {
+            layout,
+            positions,
+            are_listed: !columns.is_empty(),
+            table,
+            defaulted: HashSet::new(),
+        })
     }
 
     /// Into all columns of a table that is being created.
@@ -86,7 +95,13 @@ impl Insertion {
         let positions = (0..definition.schema.fields().len()).collect();
         let table =
             Table { id: UNSAVED, definition, statistics: Default::default(), analyzed_at: None };
-        Self { table: Arc::new(table), layout, positions, are_listed: true }
+        Self {
+            table: Arc::new(table),
+            layout,
+            positions,
+            are_listed: true,
+            defaulted: HashSet::new(),
+        }
     }
 
     /// Of the columns that the query fills, in its order.
@@ -98,32 +113,60 @@ impl Insertion {
         self.table.definition.schema.field(position)
     }
 
-    fn default_of(&self, position: usize) -> &str {
-        self.layout.rules.get(position).and_then(|rule| rule.default.as_deref()).unwrap_or("NULL")
-    }
-
-    /// Casts each literal and parameter in `VALUES` to its column's type, so that the rows need
-    /// not agree among themselves.
-    pub fn type_values(&self, source: &mut ast::Query) -> Result<()> {
-        let SetExpr::Values(values) = source.body.as_mut() else { return Ok(()) };
+    /// Notes the cells of `VALUES` that say `DEFAULT`, and gives each parameter its column's type.
+    pub fn prepare_values(&mut self, source: &mut ast::Query) {
+        let SetExpr::Values(values) = source.body.as_mut() else { return };
         for (at, &position) in self.positions.iter().enumerate() {
-            let wanted = self.field(position).data_type();
-            let spelled = spelled(wanted);
-            for cell in values.rows.iter_mut().filter_map(|row| row.get_mut(at)) {
+            let spelled = spelled(self.field(position).data_type());
+            for (row, cells) in values.rows.iter_mut().enumerate() {
+                let Some(cell) = cells.get_mut(at) else { continue };
                 if matches!(cell, ast::Expr::Identifier(word) if word.quote_style.is_none() && folded(word) == "default")
                 {
-                    let parser =
-                        Parser::new(&GenericDialect).try_with_sql(self.default_of(position));
-                    *cell = parser.and_then(|mut it| it.parse_expr()).map_err(Error::internal)?;
-                }
-                if let Some(data_type) = spelled.clone().filter(|_| is_open_to(cell, wanted)) {
+                    self.defaulted.insert((row, at));
+                    *cell = ast::Expr::value(Value::Null);
+                } else if let Some(data_type) = spelled.clone().filter(|_| is_parameter(cell)) {
                     let expr = Box::new(std::mem::replace(cell, ast::Expr::value(Value::Null)));
                     let kind = ast::CastKind::Cast;
                     *cell = ast::Expr::Cast { kind, expr, data_type, array: false, format: None };
                 }
             }
         }
-        Ok(())
+    }
+
+    /// The defaults that a query of so many columns leaves to be filled in, with their positions.
+    fn needed_defaults(&self, given: usize) -> impl Iterator<Item = (usize, &str)> {
+        let defaulted: HashSet<_> = self.defaulted.iter().map(|&(_, at)| at).collect();
+        let filled = self.positions.iter().take(given).enumerate();
+        let filled: HashSet<_> =
+            filled.filter(|it| !defaulted.contains(&it.0)).map(|it| it.1).collect();
+        let rules = self.layout.rules.iter().enumerate().filter(move |it| !filled.contains(&it.0));
+        rules.filter_map(|(position, rule)| Some((position, rule.default.as_deref()?)))
+    }
+
+    /// A query for the defaults that this `source` needs, if it needs any.
+    pub fn defaults(&self, source: &LogicalPlan) -> Result<Option<Box<ast::Query>>> {
+        let needed = self.needed_defaults(source.schema().fields().len());
+        let list = needed.map(|(_, sql)| format!("({sql})")).join(", ");
+        (!list.is_empty()).then(|| query(&format!("SELECT {list}"))).transpose()
+    }
+
+    /// The value of each of the [`defaults`](Self::defaults), by its column's position.
+    fn default_values(
+        &self,
+        given: usize,
+        plan: Option<LogicalPlan>,
+    ) -> Result<HashMap<usize, Expr>> {
+        let Some(mut plan) = plan else { return Ok(HashMap::new()) };
+        if let Some(zone) = &self.layout.constraints.conversions.zone {
+            plan = written_in(plan, zone).map_err(to_error)?;
+        }
+        match plan {
+            LogicalPlan::Projection(select) if select.input.inputs().is_empty() => {
+                let positions = self.needed_defaults(given).map(|(position, _)| position);
+                Ok(positions.zip(select.expr.into_iter().map(Expr::unalias)).collect())
+            }
+            _ => Err(Error::unsupported("a DEFAULT of several rows")),
+        }
     }
 
     /// A query for the table's rows, if new ones must not have their keys.
@@ -133,13 +176,13 @@ impl Insertion {
         is_needed.then(|| query(&format!("SELECT * FROM {SCHEMA}.{name}"))).transpose()
     }
 
-    /// `source` and the [`existing`](Self::existing_rows) rows are plans as written. So is the result,
-    /// which has all of the table's columns.
-    pub async fn assign(
+    /// `source`, the [`defaults`](Self::defaults) and the [`existing`](Self::existing_rows) rows are
+    /// plans as written. So is the result, which has all of the table's columns.
+    pub fn assign(
         &self,
         source: LogicalPlan,
+        defaults: Option<LogicalPlan>,
         existing: Option<LogicalPlan>,
-        state: &SessionState,
     ) -> Result<LogicalPlan> {
         let (given, wanted) = (source.schema().fields().len(), self.positions.len());
         if given > wanted || given < wanted && self.are_listed {
@@ -149,26 +192,25 @@ impl Insertion {
             };
             return Err(Error::new(SqlState::SYNTAX_ERROR, message));
         }
+        let defaults = self.default_values(given, defaults)?;
+        let default = |position| defaults.get(&position).cloned().unwrap_or(lit(ScalarValue::Null));
+        let source = self.convert_all(source, default)?;
         let mut values = Vec::new();
         for (position, field) in self.table.definition.schema.fields().iter().enumerate() {
             let value = match self.positions[..given].iter().position(|&filled| filled == position)
             {
-                Some(at) => {
-                    check_assignable(source.schema().field(at).data_type(), field)?;
-                    Expr::from(source.schema().qualified_field(at))
-                }
-                None => default_value(self.default_of(position), state).await?,
+                Some(at) => Expr::from(source.schema().qualified_field(at)),
+                None => self.convert(default(position), position)?,
             };
-            let converted = Expr::Cast(Cast::new(Box::new(value), field.data_type().clone()));
-            let converted = match self.layout.constraints.lengths.get(position) {
-                Some(&Some(most)) => FIT_LENGTH.call(vec![converted, lit(i64::from(most))]),
-                _ => converted,
+            let value = match self.layout.constraints.lengths.get(position) {
+                Some(&Some(most)) => FIT_LENGTH.call(vec![value, lit(i64::from(most))]),
+                _ => value,
             };
-            let converted = match padded_width(field) {
-                Some(width) => TO_CHARACTER.call(vec![converted, lit(i64::from(width))]),
-                None => converted,
+            let value = match padded_width(field) {
+                Some(width) => TO_CHARACTER.call(vec![value, lit(i64::from(width))]),
+                None => value,
             };
-            values.push(converted.alias(format!("assigned {position}")));
+            values.push(value.alias(format!("assigned {position}")));
         }
         let mut rows = Projection::try_new(values, Arc::new(source)).map(LogicalPlan::Projection);
         for key in &self.layout.constraints.keys {
@@ -177,19 +219,67 @@ impl Insertion {
         }
         rows.map_err(to_error)
     }
-}
 
-async fn default_value(sql: &str, state: &SessionState) -> Result<Expr> {
-    if sql == "NULL" {
-        return Ok(lit(ScalarValue::Null));
+    /// Converts each value where it is written, so that no other row has a say in its type.
+    fn convert_all(
+        &self,
+        source: LogicalPlan,
+        default: impl Fn(usize) -> Expr,
+    ) -> Result<LogicalPlan> {
+        let assigned = |value: Expr, at: usize, input: &DFSchema| {
+            let position = self.positions[at];
+            check_assignable(&value.get_type(input).map_err(to_error)?, self.field(position))?;
+            self.convert(value, position)
+        };
+        let (values, input) = match source {
+            LogicalPlan::Values(mut node) => {
+                let no_columns = DFSchema::empty();
+                for (row, cells) in node.values.iter_mut().enumerate() {
+                    for (at, cell) in cells.iter_mut().enumerate() {
+                        *cell = match self.defaulted.contains(&(row, at)) {
+                            true => {
+                                self.convert(default(self.positions[at]), self.positions[at])?
+                            }
+                            false => assigned(std::mem::take(cell), at, &no_columns)?,
+                        };
+                    }
+                }
+                return pivotwell_dialect::values(node.values).map_err(to_error);
+            }
+            _ if !self.defaulted.is_empty() => {
+                let message = "DEFAULT is not allowed in VALUES with ORDER BY or LIMIT";
+                return Err(Error::new(SqlState::SYNTAX_ERROR, message));
+            }
+            LogicalPlan::Projection(select) => (select.expr, select.input),
+            rows => (rows.schema().iter().map(Expr::from).collect(), Arc::new(rows)),
+        };
+        let values = values.into_iter().enumerate().map(|(at, value)| {
+            Ok(assigned(value.unalias(), at, input.schema())?.alias(format!("given {at}")))
+        });
+        let values = values.collect::<Result<_>>()?;
+        Projection::try_new(values, input).map(LogicalPlan::Projection).map_err(to_error)
     }
-    let statement =
-        Statement::Statement(Box::new(ast::Statement::Query(query(&format!("SELECT {sql}"))?)));
-    match pivotwell_dialect::plan(state, statement).await? {
-        LogicalPlan::Projection(mut select) if select.expr.len() == 1 => {
-            Ok(select.expr.remove(0).unalias())
-        }
-        _ => Err(Error::unsupported(format!("DEFAULT {sql}"))),
+
+    /// A value in its column's type. It is rounded only to a scale that was declared.
+    fn convert(&self, value: Expr, position: usize) -> Result<Expr> {
+        let wanted = self.field(position).data_type();
+        let rounding = self
+            .layout
+            .constraints
+            .conversions
+            .roundings
+            .get(position)
+            .copied()
+            .unwrap_or_default();
+        Ok(match rounding {
+            Rounding::To(scale) => {
+                cast(cast(value, DataType::Decimal128(38, scale)), wanted.clone())
+            }
+            Rounding::ByType if *wanted != UNCONSTRAINED => cast(value, wanted.clone()),
+            Rounding::ByType | Rounding::Never => {
+                FIT_SCALE.call(vec![value, lit(ScalarValue::try_from(wanted).map_err(to_error)?)])
+            }
+        })
     }
 }
 
@@ -200,16 +290,10 @@ fn column_name(name: &ast::ObjectName) -> Result<String> {
     }
 }
 
-/// Whether a cell has no type of its own yet that would forbid this one.
-fn is_open_to(cell: &ast::Expr, wanted: &DataType) -> bool {
+fn is_parameter(cell: &ast::Expr) -> bool {
     match cell {
-        _ if wanted.is_string() => true,
-        ast::Expr::UnaryOp { expr, .. } | ast::Expr::Nested(expr) => is_open_to(expr, wanted),
-        ast::Expr::Value(literal) => match literal.value {
-            Value::Number(..) => wanted.is_numeric(),
-            Value::Boolean(_) => false,
-            _ => true,
-        },
+        ast::Expr::UnaryOp { expr, .. } | ast::Expr::Nested(expr) => is_parameter(expr),
+        ast::Expr::Value(literal) => matches!(literal.value, Value::Placeholder(_)),
         _ => false,
     }
 }
@@ -223,7 +307,7 @@ fn spelled(data_type: &DataType) -> Option<ast::DataType> {
         Int64 => "BIGINT",
         Float32 => "REAL",
         Float64 => "DOUBLE PRECISION",
-        Decimal128(precision, scale @ 0..) => &format!("DECIMAL({precision}, {scale})"),
+        Decimal128(..) => "NUMERIC",
         Utf8View => "TEXT",
         Date32 => "DATE",
         Time64(_) => "TIME",
@@ -248,6 +332,10 @@ fn check_assignable(given: &DataType, column: &Field) -> Result<()> {
         || is_span(given) && is_span(wanted)
         || given.is_binary() && wanted.is_binary()
         || given.is_nested() && wanted.is_nested();
+    if let Some(lost) = lost_field(given, wanted) {
+        let message = format!("column \"{}\" has no field \"{lost}\"", column.name());
+        return Err(Error::new(SqlState::DATATYPE_MISMATCH, message));
+    }
     if alike || given.is_null() || given.is_string() || wanted.is_string() {
         return Ok(());
     }
@@ -261,4 +349,28 @@ fn check_assignable(given: &DataType, column: &Field) -> Result<()> {
         name(given)
     );
     Err(Error::new(SqlState::DATATYPE_MISMATCH, message).with_hint("Cast the expression."))
+}
+
+/// A struct is cast by the names of its fields, which would drop one that the column lacks.
+fn lost_field<'t>(given: &'t DataType, wanted: &DataType) -> Option<&'t str> {
+    use DataType::{FixedSizeList, LargeList, List, Map, Struct};
+    match (given, wanted) {
+        _ if Json::of(given).is_some() && Json::of(wanted).is_some() => None,
+        (Struct(given), Struct(wanted)) => {
+            given.iter().find_map(|own| match wanted.find(own.name()) {
+                Some((_, other)) => lost_field(own.data_type(), other.data_type()),
+                None => Some(own.name()),
+            })
+        }
+        (List(own) | LargeList(own) | FixedSizeList(own, _), List(other)) => {
+            lost_field(own.data_type(), other.data_type())
+        }
+        (Map(own, _), Map(other, _)) => match (own.data_type(), other.data_type()) {
+            (Struct(own), Struct(other)) => {
+                own.iter().zip(other).find_map(|(a, b)| lost_field(a.data_type(), b.data_type()))
+            }
+            _ => None,
+        },
+        _ => None,
+    }
 }

@@ -61,14 +61,22 @@ impl Request {
         }
         let (Source::Query(query) | Source::Listed { columns: query, .. }) = &source;
         let pinned = self.pin_query(query.clone()).await?;
-        let Planned { state, plan, schema } = self.plan(pinned).await?;
-        let (definition, layout) = creation.define(&schema)?;
+        let (state, written) = self.bind(pinned).await?;
+        let Planned { state, plan, schema } = self.optimize(state, written.clone())?;
+        let layouts = |name: &str| {
+            let (table, layout) = self.host.tables.stored_table(name).ok()?;
+            Some((
+                layout,
+                table.definition.schema.fields().iter().map(|it| it.name().clone()).collect(),
+            ))
+        };
+        let (definition, layout) = creation.define(&written, &schema, &layouts)?;
         let rows = match source {
             Source::Query(_) => Some(lower(&plan, &state).await?),
             Source::Listed { rows: None, .. } => None,
             Source::Listed { rows: Some(mut rows), .. } => {
-                let insertion = Insertion::into_new(definition.clone(), layout.clone());
-                insertion.type_values(&mut rows)?;
+                let mut insertion = Insertion::into_new(definition.clone(), layout.clone());
+                insertion.prepare_values(&mut rows);
                 Some(self.assigned(&insertion, rows).await?)
             }
         };
@@ -80,13 +88,17 @@ impl Request {
         self.stored_in = insertion.column_types();
         let pinned = self.pin_query(query).await?;
         let (state, plan) = self.bind(pinned).await?;
-        let mut existing = None;
+        let (mut defaults, mut existing) = (None, None);
+        if let Some(query) = insertion.defaults(&plan)? {
+            let pinned = self.pin_query(query).await?;
+            defaults = Some(self.bind(pinned).await.map_err(Error::unlocated)?.1);
+        }
         if let Some(query) = insertion.existing_rows()? {
             let query = as_statement(query);
             let state = self.host.tables.state_for(std::slice::from_ref(&query))?;
             existing = Some(pivotwell_dialect::plan(&state, query).await?);
         }
-        let plan = insertion.assign(plan, existing, &state).await?;
+        let plan = insertion.assign(plan, defaults, existing)?;
         let Planned { state, plan, .. } = self.optimize(state, plan)?;
         lower(&plan, &state).await
     }
@@ -97,7 +109,9 @@ impl Request {
         match *statement {
             ast::Statement::CreateTable(create) => {
                 parameters::check_none(&create.columns)?;
-                Creation::of(create).map(|(it, source)| Kind::Create(it, source))
+                let zone = self.viewer.variables.time_zone().to_arrow();
+                Creation::of(create, &self.statement.text, &zone)
+                    .map(|(it, source)| Kind::Create(it, source))
             }
             ast::Statement::Insert(insert) => {
                 self.host.tables.insertion(insert).map(|(it, query)| Kind::Insert(it, query))

@@ -1,0 +1,120 @@
+//! What a column's declaration says beyond its Arrow type, and how `CREATE TABLE AS` inherits that.
+//!
+//! As in PostgreSQL, a column that is only copied keeps its length or its scale, and so does a cast.
+//! One that is computed has neither.
+
+use arrow::datatypes::DataType;
+use datafusion::common::Column;
+use datafusion::logical_expr::utils::grouping_set_to_exprlist;
+use datafusion::logical_expr::{Expr, LogicalPlan, TableScan};
+use datafusion::sql::sqlparser::ast::{self, ExactNumberInfo};
+use itertools::Itertools;
+use pivotwell_catalog::{Layout, Rounding};
+use pivotwell_dialect::{SCHEMA, TO_CHARACTER, TO_VARYING, UNCONSTRAINED, padded_width};
+
+use super::constraints;
+
+#[derive(Clone, Copy, Default, PartialEq)]
+pub struct Declared {
+    /// The `n` of `varchar(n)` or `char(n)`.
+    pub length: Option<u32>,
+    pub is_padded: bool,
+    pub rounding: Rounding,
+}
+
+/// The layout of the stored table with this name, and the names of its columns.
+pub type Layouts<'a> = dyn Fn(&str) -> Option<(Layout, Vec<String>)> + 'a;
+
+impl Declared {
+    const COMPUTED: Self = Self { length: None, is_padded: false, rounding: Rounding::Never };
+
+    pub fn as_type(written: &ast::DataType) -> Self {
+        use ast::DataType::{Char, Character, Decimal, Numeric};
+        let rounding = match written {
+            Numeric(ExactNumberInfo::PrecisionAndScale(digits, scale))
+            | Decimal(ExactNumberInfo::PrecisionAndScale(digits, scale)) => {
+                rounding(DataType::Decimal128(*digits as u8, *scale as i8))
+            }
+            _ => Rounding::ByType,
+        };
+        let is_padded = matches!(written, Char(_) | Character(_));
+        Self { length: constraints::length(written), is_padded, rounding }
+    }
+
+    /// Of the column at this position of a plan as written.
+    #[recursive::recursive]
+    pub fn by_query(plan: &LogicalPlan, at: usize, layouts: &Layouts) -> Self {
+        let column = || Expr::Column(Column::from(plan.schema().qualified_field(at)));
+        let value = match plan {
+            LogicalPlan::TableScan(scan) => return Self::by_table(scan, at, layouts),
+            LogicalPlan::Values(node) => {
+                return agreed(node.values.iter().map(|row| Self::by_cast(&row[at])));
+            }
+            LogicalPlan::Union(_) | LogicalPlan::SubqueryAlias(_) | LogicalPlan::Subquery(_) => {
+                let inputs = plan.inputs();
+                let each = inputs
+                    .iter()
+                    .map(|it| (it.schema().field(at), Self::by_query(it, at, layouts)));
+                let same =
+                    each.map(|(field, own)| (field.data_type().clone(), own)).all_equal_value();
+                return same.map_or(Self::COMPUTED, |(_, own)| own);
+            }
+            LogicalPlan::Projection(node) => node.expr[at].clone().unalias(),
+            LogicalPlan::Aggregate(node) => {
+                let keys = grouping_set_to_exprlist(&node.group_expr).unwrap_or_default();
+                let Some(&key) = keys.get(at) else { return Self::COMPUTED };
+                key.clone()
+            }
+            LogicalPlan::RecursiveQuery(_) => return Self::COMPUTED,
+            _ => column(),
+        };
+        let Expr::Column(column) = &value else { return Self::by_cast(&value) };
+        let mut inputs = plan.inputs().into_iter();
+        let source = inputs.find_map(|it| Some((it, it.schema().maybe_index_of_column(column)?)));
+        source.map_or(Self::COMPUTED, |(input, at)| Self::by_query(input, at, layouts))
+    }
+
+    fn by_cast(value: &Expr) -> Self {
+        match value {
+            Expr::Cast(cast) => {
+                Self { rounding: rounding(cast.field.data_type().clone()), ..Self::default() }
+            }
+            Expr::ScalarFunction(call)
+                if call.func == *TO_CHARACTER || call.func == *TO_VARYING =>
+            {
+                let length =
+                    call.args.last().and_then(|it| it.as_literal()?.to_string().parse().ok());
+                Self { length, is_padded: call.func == *TO_CHARACTER, ..Self::default() }
+            }
+            _ => Self::COMPUTED,
+        }
+    }
+
+    fn by_table(scan: &TableScan, at: usize, layouts: &Layouts) -> Self {
+        let field = scan.projected_schema.field(at);
+        let is_public = scan.table_name.schema().is_none_or(|schema| schema == SCHEMA);
+        let stored = layouts(scan.table_name.table()).filter(|_| is_public);
+        let declared = stored.and_then(|(layout, names)| {
+            let at = names.iter().position(|name| name == field.name())?;
+            let length = layout.constraints.lengths.get(at).copied().flatten();
+            let rounding =
+                layout.constraints.conversions.roundings.get(at).copied().unwrap_or_default();
+            Some(Self { length, is_padded: padded_width(field).is_some(), rounding })
+        });
+        declared.unwrap_or_default()
+    }
+}
+
+fn agreed(mut parts: impl Iterator<Item = Declared>) -> Declared {
+    parts.all_equal_value().unwrap_or(Declared::COMPUTED)
+}
+
+/// A negative scale is stored as 0, and `numeric(38, 20)` has the type of a plain `numeric`.
+fn rounding(declared: DataType) -> Rounding {
+    match declared {
+        DataType::Decimal128(_, scale) if scale < 0 || declared == UNCONSTRAINED => {
+            Rounding::To(scale)
+        }
+        _ => Rounding::ByType,
+    }
+}

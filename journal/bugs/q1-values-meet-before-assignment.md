@@ -1,0 +1,11 @@
+# q1: one row of `INSERT … VALUES` changed another
+
+**How it showed.** Beside `(0.5::real)`, 1234567.89 was stored as 1234570.00. The same was found as s15.
+
+**Cause.** Only literals were cast to their column. Other cells first met in a common type.
+
+**Fix.** `Insertion::convert_all` checks and converts each cell of the plan by itself, before typing.
+
+**Test.** `test_q1_…` in `tests/bugs/test_sql.py`, and `test_s15_…` in `test_storage.py`.
+
+**Cost.** None.

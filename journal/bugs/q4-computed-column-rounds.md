@@ -1,0 +1,18 @@
+# q4: a column that `CREATE TABLE AS` computed rounded later rows
+
+**How it showed.** After `AS SELECT 0.0`, 0.75 was stored as 0.8. A plain `numeric` stored 1e-25 as 0, and `numeric(5,
+-2)` stored 1250. The same was found as s17.
+
+**Cause.** The Arrow scale of a column was taken for a declared one.
+
+**Fix.** The layout records how each column rounds. A computed column has room for 38 digits, and it and a plain
+`numeric` fail with 22003 where they would round. A copied column or a cast keeps its declaration.
+
+**Test.** `test_q4_…` in `tests/bugs/test_sql.py`, and `test_s17_…` in `test_storage.py`.
+
+**Cost.** A table's layout in the catalog has one more part at its end. Older layouts are read without it. A value with
+more decimals than a computed column has is refused, where PostgreSQL stores it. Such a column takes 16 bytes a value
+before compression. Tables of earlier versions do not know that a column was computed, and still round.
+
+**Tried and left.** Storing every computed column as a plain `numeric` was considered. It would limit sums to 18 digits,
+and print 7.50 as 7.5.
