@@ -336,10 +336,12 @@ def test_q20_percentile_disc_refuses_a_fraction_beyond_one(ours):
     assert isinstance(got, str) and got != "XX000"
 
 
-@known_issue("IN, BETWEEN and LIKE bind no tighter than =")
 @cases(
     booleans="SELECT id FROM t WHERE o = o IN (true, false) ORDER BY id",
     numbers="SELECT id FROM t WHERE o = a BETWEEN 1 AND 2 ORDER BY id",
+    like="""SELECT o = a::text LIKE '1%', a::text LIKE '1%' = o, o <> a::text ~ '1' FROM
+        t ORDER BY id""",
+    subquery="SELECT o = a IN (SELECT a FROM u) FROM t ORDER BY id",
 )
 def test_q21_in_between_and_like_bind_tighter_than_a_comparison(agree, sql):
     agree(sql)

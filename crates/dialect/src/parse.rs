@@ -1,7 +1,8 @@
 //! Text to statements, with PostgreSQL's precedence of operators.
 //!
-//! The parser lets `IS DISTINCT FROM` swallow everything to its right, and binds `^`, `||` and `&`
-//! differently. Parentheses are nodes of their own, so the tree can be rotated into shape.
+//! The parser lets `IS DISTINCT FROM` swallow everything to its right, and binds `^`, `||`, `&`,
+//! `IN`, `BETWEEN` and `LIKE` differently. Parentheses are nodes of their own, so the tree can be
+//! rotated into shape.
 
 mod constants;
 mod steps;
@@ -103,7 +104,7 @@ fn rotate(expr: &mut Expr) {
     };
     if let (Some(left), _) = operands(expr)
         && looser(left, false)
-        && is_infix(left)
+        && matches!(operands(left), (Some(_), Some(_)))
     {
         let mut top = take(left);
         if let (_, Some(inner)) = operands(&mut top) {
@@ -132,6 +133,11 @@ fn operands(expr: &mut Expr) -> (Option<&mut Expr>, Option<&mut Expr>) {
         Expr::BinaryOp { left, right, .. }
         | Expr::IsDistinctFrom(left, right)
         | Expr::IsNotDistinctFrom(left, right) => (Some(left), Some(right)),
+        Expr::Between { expr, high: last, .. }
+        | Expr::Like { expr, pattern: last, .. }
+        | Expr::ILike { expr, pattern: last, .. }
+        | Expr::SimilarTo { expr, pattern: last, .. } => (Some(expr), Some(last)),
+        Expr::InList { expr, .. } | Expr::InSubquery { expr, .. } => (Some(expr), None),
         Expr::UnaryOp { expr, .. } => (None, Some(expr)),
         _ => (None, None),
     }
@@ -145,11 +151,21 @@ fn precedence(expr: &Expr) -> Option<u8> {
         Expr::UnaryOp { op: UnaryOperator::Not, .. } => 3,
         Expr::IsDistinctFrom(..) | Expr::IsNotDistinctFrom(..) => 4,
         Expr::BinaryOp { op: Eq | NotEq | Lt | LtEq | Gt | GtEq, .. } => 5,
-        Expr::BinaryOp { op: StringConcat | BitwiseAnd | BitwiseOr, .. } => 6,
-        Expr::BinaryOp { op: PGBitwiseShiftLeft | PGBitwiseShiftRight, .. } => 6,
-        Expr::BinaryOp { op: Plus | Minus, .. } => 7,
-        Expr::BinaryOp { op: Multiply | Divide | Modulo, .. } => 8,
-        Expr::BinaryOp { op: BitwiseXor, .. } => 9,
+        Expr::Between { .. } | Expr::InList { .. } | Expr::InSubquery { .. } => 6,
+        Expr::Like { .. } | Expr::ILike { .. } | Expr::SimilarTo { .. } => 6,
+        Expr::BinaryOp {
+            op: PGRegexMatch | PGRegexIMatch | PGRegexNotMatch | PGRegexNotIMatch,
+            ..
+        } => 6,
+        Expr::BinaryOp {
+            op: PGLikeMatch | PGILikeMatch | PGNotLikeMatch | PGNotILikeMatch,
+            ..
+        } => 6,
+        Expr::BinaryOp { op: StringConcat | BitwiseAnd | BitwiseOr, .. } => 7,
+        Expr::BinaryOp { op: PGBitwiseShiftLeft | PGBitwiseShiftRight, .. } => 7,
+        Expr::BinaryOp { op: Plus | Minus, .. } => 8,
+        Expr::BinaryOp { op: Multiply | Divide | Modulo, .. } => 9,
+        Expr::BinaryOp { op: BitwiseXor, .. } => 10,
         _ => return None,
     })
 }
