@@ -394,7 +394,6 @@ def test_q28_the_shared_column_of_using_takes_every_operator(agree, sql):
     agree(sql)
 
 
-@known_issue("some valid SQL is called wrong")
 @cases(
     unselected_key="SELECT unnest(ARRAY[a]) FROM t ORDER BY id",
     list_of_subqueries="SELECT id FROM t WHERE a IN ((SELECT max(a) FROM u), 10)",
@@ -402,7 +401,7 @@ def test_q28_the_shared_column_of_using_takes_every_operator(agree, sql):
         SELECT x FROM q29 ORDER BY x""",
 )
 def test_q29_valid_sql_is_not_called_wrong(agree, sql):
-    agree(sql, or_refused=NOT_SUPPORTED)
+    agree(sql)
 
 
 @known_issue("a row that the query never asks for raises an error", strict=False)

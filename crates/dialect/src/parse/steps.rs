@@ -6,7 +6,9 @@ use std::cell::Cell;
 
 use datafusion::sql::sqlparser::ast::Expr;
 use datafusion::sql::sqlparser::dialect::{Dialect, GenericDialect};
+use datafusion::sql::sqlparser::keywords::Keyword;
 use datafusion::sql::sqlparser::parser::{Parser, ParserError};
+use datafusion::sql::sqlparser::tokenizer::Token;
 
 const FREE_STEPS: usize = 20_000;
 const STEPS_A_TOKEN: usize = 4;
@@ -43,6 +45,25 @@ impl Dialect for Counted {
     fn parse_prefix(&self, _: &mut Parser) -> Option<Result<Expr, ParserError>> {
         self.steps_left.update(|steps| steps.saturating_sub(1));
         self.is_spent().then_some(Err(ParserError::RecursionLimitExceeded))
+    }
+
+    /// The parser takes `IN ((SELECT …), 2)` for one subquery, and stumbles over its comma.
+    fn parse_infix(
+        &self,
+        parser: &mut Parser,
+        left: &Expr,
+        _: u8,
+    ) -> Option<Result<Expr, ParserError>> {
+        let is = |at, keyword| matches!(&parser.peek_nth_token_ref(at).token, Token::Word(it) if it.keyword == keyword);
+        let negated = is(0, Keyword::NOT);
+        let test = usize::from(negated);
+        if !is(test, Keyword::IN)
+            || (1..=2).any(|at| parser.peek_nth_token_ref(test + at).token != Token::LParen)
+        {
+            return None;
+        }
+        (0..test + 2).for_each(|_| parser.advance_token());
+        Some(subquery_or_list(parser, Box::new(left.clone()), negated))
     }
 
     /// Not `#` or `@`, with which an operator and its operand would be read as an alias.
@@ -93,4 +114,20 @@ impl Dialect for Counted {
         supports_key_column_option supports_comma_separated_trim supports_cte_without_as
         supports_select_item_multi_column_alias supports_xml_expressions
     }
+}
+
+/// What follows `IN (`.
+fn subquery_or_list(
+    parser: &mut Parser,
+    expr: Box<Expr>,
+    negated: bool,
+) -> Result<Expr, ParserError> {
+    let whole = |it: &mut Parser| {
+        it.parse_query().and_then(|query| it.expect_token(&Token::RParen).map(|_| query))
+    };
+    if let Some(subquery) = parser.maybe_parse(whole)? {
+        return Ok(Expr::InSubquery { expr, subquery, negated });
+    }
+    let list = parser.parse_comma_separated(Parser::parse_expr)?;
+    parser.expect_token(&Token::RParen).map(|_| Expr::InList { expr, list, negated })
 }
