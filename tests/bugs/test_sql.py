@@ -363,9 +363,8 @@ def test_q24_to_char_follows_its_template(agree, sql):
     agree(sql, or_refused=NOT_SUPPORTED)
 
 
-@known_issue("the precision of an interval constant is ignored")
 def test_q25_the_precision_of_an_interval_constant_is_obeyed(agree):
-    agree("SELECT interval(0) '1.5 seconds'", NOT_SUPPORTED)
+    agree("SELECT interval(0) '1.5 seconds'")
 
 
 @cases(

@@ -154,6 +154,14 @@ fn respell_end(tokens: &mut Vec<TokenWithSpan>) -> Result<()> {
             tokens[count - 2].token =
                 Token::Word(Word { keyword: Keyword::NoKeyword, ..name.clone() });
         }
+        // The parser would drop this precision.
+        [Token::LParen, Token::Number(..), Token::RParen, Token::SingleQuotedString(_)]
+            if is(back(5), "interval") =>
+        {
+            let unit = TokenWithSpan::new(Token::make_keyword("SECOND"), tokens[count - 1].span);
+            tokens.push(unit);
+            tokens[count - 4..].rotate_left(3);
+        }
         // The parser would cast the whole test.
         [escape, constant, Token::DoubleColon, _]
             if is(escape, "escape")

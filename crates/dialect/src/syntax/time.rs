@@ -28,7 +28,7 @@ pub fn extract(field: &DateTimeField, value: Expr) -> Expr {
 }
 
 /// Reads an interval's constant, and spells it in the words that DataFusion's planner reads.
-pub fn interval(written: ast::Interval) -> Result<Expr> {
+pub fn interval(mut written: ast::Interval) -> Result<Expr> {
     let constant = match written.value.as_ref() {
         Expr::Value(constant) => match &constant.value {
             Value::Number(digits, _) => Some(digits.clone()),
@@ -36,9 +36,15 @@ pub fn interval(written: ast::Interval) -> Result<Expr> {
         },
         _ => None,
     };
-    let has_precision =
-        written.leading_precision.or(written.fractional_seconds_precision).is_some();
-    let Some(constant) = constant.filter(|_| !has_precision) else {
+    let decimals = match (&written.leading_field, written.leading_precision) {
+        (Some(DateTimeField::Second), Some(_))
+            if written.fractional_seconds_precision.is_none() =>
+        {
+            written.leading_precision.take()
+        }
+        _ => written.fractional_seconds_precision.take(),
+    };
+    let Some(constant) = constant.filter(|_| written.leading_precision.is_none()) else {
         return Err(Error::unsupported(format!("{written}"))
             .with_hint("Multiply a constant, as in n * INTERVAL '1 day', or cast a text."));
     };
@@ -61,6 +67,8 @@ pub fn interval(written: ast::Interval) -> Result<Expr> {
         }
         _ => read_interval(&constant, first.map(|first| (first, last.unwrap_or(first))))?,
     };
+    let unit = 10_i64.pow(6 - decimals.map_or(6, |it| it.min(6) as u32));
+    let micros = micros.saturating_add(micros.signum() * (unit / 2)) / unit * unit;
     let words = text(format!("{months} months {days} days {micros} microseconds"));
     if micros.unsigned_abs() > 1 << 52 {
         return Ok(cast(words, DataType::Interval { fields: None, precision: None }));
