@@ -357,10 +357,9 @@ def test_q23_an_aggregate_of_a_subquery_of_outer_columns_belongs_to_the_outer_qu
     agree("SELECT (SELECT max((SELECT t.a))) FROM t", NOT_SUPPORTED)
 
 
-@known_issue("to_char misreads SG and keeps a last point")
 @cases(sign="SELECT to_char(1234, '9SG999')", point="SELECT to_char(100, 'FM999.')")
 def test_q24_to_char_follows_its_template(agree, sql):
-    agree(sql, or_refused=NOT_SUPPORTED)
+    agree(sql)
 
 
 def test_q25_the_precision_of_an_interval_constant_is_obeyed(agree):

@@ -29,11 +29,13 @@ struct Picture {
     places: Vec<Place>,
     /// `FM`: no blanks, and no needless zeros.
     is_compact: bool,
+    /// `SG`: the sign stays in its place, also before the digits.
+    is_anchored: bool,
 }
 
 impl Picture {
     fn parse(template: &str) -> Result<Self> {
-        let mut picture = Self { places: vec![], is_compact: false };
+        let mut picture = Self { places: vec![], is_compact: false, is_anchored: false };
         let mut characters = template.chars().peekable();
         while let Some(first) = characters.next() {
             let mut then =
@@ -44,7 +46,10 @@ impl Picture {
                 ',' | 'G' => picture.places.push(Place::Group),
                 'F' if then('M') => picture.is_compact = true,
                 'M' if then('I') => picture.places.push(Place::Sign(' ')),
-                'S' => picture.places.push(Place::Sign('+')),
+                'S' => {
+                    picture.is_anchored |= then('G');
+                    picture.places.push(Place::Sign('+'))
+                }
                 '"' => picture
                     .places
                     .extend(characters.by_ref().take_while(|it| *it != '"').map(Place::Text)),
@@ -92,15 +97,17 @@ impl Picture {
         let is_negative = is_negative || has_sign;
         let floats = match self.places.iter().position(|place| matches!(place, Place::Sign(_))) {
             None => Some(' '),
-            Some(0) if self.places[0] == Place::Sign('+') => Some('+'),
+            Some(0) if self.places[0] == Place::Sign('+') && !self.is_anchored => Some('+'),
             Some(_) => None,
         };
         let sign =
             |otherwise| Some(if is_negative { '-' } else { otherwise }).filter(|it| *it != ' ');
         let (mut digits, mut text, mut has_begun) = (digits.into_iter(), String::new(), false);
         let blank = (!self.is_compact).then_some(' ');
+        let has_point = !self.digits()[1].is_empty() || digits.as_slice().contains(&Some('#'));
         for place in &self.places {
             let shown = match *place {
+                Place::Point if !has_point => continue,
                 Place::Digit(_) => digits.next().flatten(),
                 Place::Point => Some('.'),
                 Place::Group => has_begun.then_some(','),
