@@ -522,6 +522,5 @@ def test_q41_a_type_that_stands_in_for_another_changes_no_value(agree, sql):
     agree(sql, or_refused=NOT_SUPPORTED)
 
 
-@known_issue("NOT ILIKE NULL of an array is an internal error")
 def test_q42_like_on_an_array_is_no_internal_error(both_refuse):
     both_refuse("SELECT ARRAY['a'] NOT ILIKE NULL")

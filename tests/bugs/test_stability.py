@@ -490,7 +490,6 @@ def test_c19_unread_cursors_leave_a_sandbox_for_others(tmp_path):
         assert answer(cluster, "SELECT 1") == [(1,)]
 
 
-@known_issue("three calls end in XX000")
 @pytest.mark.parametrize(
     "value",
     [

@@ -100,6 +100,12 @@ pub fn operator_of(function: &ScalarUDF) -> Option<Operator> {
     named.find(|(name, _)| *name == function.name()).map(|(_, op)| op)
 }
 
+/// Whether only plans may call it. Such a function counts on the arguments that typing gives it.
+pub fn is_internal(name: &str) -> bool {
+    let mut own = casts::ALL.into_iter().chain(numeric::ALL).chain([&SINGLE_VALUE]);
+    name.starts_with("__") || own.any(|function| function.name() == name)
+}
+
 pub fn is_division(expr: &Expr) -> bool {
     match expr {
         Expr::BinaryExpr(pair) => matches!(pair.op, Operator::Divide | Operator::Modulo),

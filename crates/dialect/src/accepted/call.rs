@@ -27,6 +27,10 @@ pub fn call(call: &Function) -> Result<()> {
         within_group,
     } = call;
     let name = name.0.last().and_then(|part| part.as_ident()).map(folded).unwrap_or_default();
+    if crate::functions::is_internal(&name) {
+        let message = format!("function {name} does not exist");
+        return Err(Error::new(SqlState::UNDEFINED_FUNCTION, message));
+    }
     let Clauses { distinct, ordered, treats_nulls, star } = clauses(&name, args)?;
     sort_keys(within_group)?;
     match over {

@@ -9,7 +9,7 @@ use datafusion::logical_expr::{Expr, ExprSchemable, Operator, binary_expr, lit};
 use pivotwell_protocol::SqlState;
 
 use super::expr::{coerce, convert};
-use super::implicit::is_quoted;
+use super::implicit::{Meeting, is_quoted};
 use crate::functions::{
     BYTE_LENGTH, BYTES, LIKE_PATTERN, OVERLAY, PRINT, RESPELL_REGEX, TEXT, failure, is_bytea,
     padded_width,
@@ -61,6 +61,10 @@ pub fn without_padding(value: Expr, schema: &DFSchema) -> Result<Expr> {
 /// What `LIKE` matches. It stays a plain column, by which a scan can skip, if the pattern cannot
 /// tell whether there is padding.
 pub fn like_subject(value: Expr, pattern: &Expr, schema: &DFSchema) -> Result<Expr> {
+    let types = [value.get_type(schema)?, pattern.get_type(schema)?];
+    if !types.iter().all(|it| is_text(it) || is_bytea(it) || it.is_null()) {
+        return Err(Meeting::Operator("LIKE").mismatch(&types[0], &types[1]));
+    }
     match pattern.as_literal().and_then(|it| it.try_as_str().flatten()) {
         Some(text) if text.ends_with('%') && !text.contains([' ', '_', '\\']) => Ok(value),
         _ => with_padding(value, schema),
