@@ -402,11 +402,18 @@ def test_q29_valid_sql_is_not_called_wrong(agree, sql):
     agree(sql)
 
 
-@known_issue("a row that the query never asks for raises an error", strict=False)
 @cases(
     materialized="""WITH kept AS MATERIALIZED (SELECT u.a FROM u JOIN t USING (id))
         SELECT a FROM kept WHERE 10 / (a - 7) < 0 ORDER BY a""",
     subquery="SELECT (SELECT 10 / (u.a - 7) FROM u WHERE u.id = t.id) FROM t ORDER BY id",
+    aggregate="""SELECT (SELECT sum(10 / (u.a - 7)) FROM u WHERE u.id = t.id) FROM t ORDER BY
+        id""",
+    lateral="""SELECT x FROM t, LATERAL (SELECT translate(u.id::text, '7', 'x')::int AS x
+        FROM u WHERE u.id = t.id) z ORDER BY x""",
+    member="""SELECT 5 IN (SELECT -25 / (u.a - 7) FROM u WHERE u.id = t.id) FROM t ORDER
+        BY id""",
+    sorted="""WITH m AS MATERIALIZED (SELECT id FROM t ORDER BY b DESC) SELECT id FROM m
+        LIMIT 2""",
 )
 def test_q30_a_row_that_the_query_never_asks_for_raises_no_error(agree, sql):
     agree(sql)

@@ -37,6 +37,7 @@ use self::select::Clauses;
 use crate::algebra::{any_node, values};
 use crate::functions::failure;
 use crate::names::{folded, numbered};
+use crate::with::materialized;
 
 pub fn bind(query: Query, context: &mut dyn RelationPlannerContext) -> Result<LogicalPlan> {
     let mut binder = Binder::new(context, false);
@@ -139,6 +140,10 @@ impl<'a> Binder<'a> {
         for table in with.cte_tables {
             let (name, since) = (folded(&table.alias.name), self.references.len());
             let plan = self.query_named(*table.query, with.recursive.then_some(&table.alias))?;
+            let plan = match table.materialized {
+                Some(_) => materialized(plan, &name)?,
+                None => plan,
+            };
             let plan = LogicalPlanBuilder::from(renamed(plan, &table.alias)?);
             let plan = plan.alias(TableReference::bare(&*name))?.build()?;
             let references = self.open_references(since).cloned().collect();

@@ -20,7 +20,7 @@ use datafusion::sql::sqlparser::tokenizer::TokenWithSpan;
 use pivotwell_protocol::{Error, Result};
 
 use self::steps::Counted;
-use self::tokens::respell;
+use self::tokens::{MATERIALIZED, respell};
 pub use self::tokens::{tokenize, tokens_until_error};
 use crate::accepted::{self, Keywords};
 use crate::algebra::balanced;
@@ -61,6 +61,7 @@ fn parse_tokens(tokens: Vec<TokenWithSpan>) -> Result<Vec<Statement>> {
     for statement in statements.iter_mut().filter_map(standard_part) {
         let _ = statement.visit(&mut Precedence);
         let _ = statement.visit(&mut Balance);
+        let _ = statement.visit(&mut Materialized);
         limits::check(&*statement)?;
     }
     statements.iter().try_for_each(accepted::check)?;
@@ -82,6 +83,22 @@ pub fn standard_part(statement: &mut Statement) -> Option<&mut ast::Statement> {
 
 pub fn take(expr: &mut Expr) -> Expr {
     mem::replace(expr, Expr::value(Value::Null))
+}
+
+/// Puts back the word that [`respell`] has turned into a mark.
+struct Materialized;
+
+impl VisitorMut for Materialized {
+    type Break = Infallible;
+
+    fn pre_visit_query(&mut self, query: &mut ast::Query) -> ControlFlow<Infallible> {
+        let is_mark = |it: &mut _| matches!(it, ast::PipeOperator::As { alias } if alias.value == MATERIALIZED);
+        for table in query.with.iter_mut().flat_map(|with| &mut with.cte_tables) {
+            let mark = table.query.pipe_operators.pop_if(is_mark);
+            table.materialized = mark.map(|_| ast::CteAsMaterialized::Materialized);
+        }
+        ControlFlow::Continue(())
+    }
 }
 
 struct Precedence;

@@ -91,7 +91,32 @@ pub fn respell(tokens: Vec<TokenWithSpan>) -> Result<Vec<TokenWithSpan>> {
         kept.push(token);
         respell_end(&mut kept)?;
     }
-    Ok(kept)
+    Ok(mark_materialized(kept))
+}
+
+/// The alias that ends the query of `AS MATERIALIZED (…)`, since the parser takes no such word.
+pub const MATERIALIZED: &str = "\0materialized";
+
+fn mark_materialized(tokens: Vec<TokenWithSpan>) -> Vec<TokenWithSpan> {
+    let is = |token: &TokenWithSpan, keyword| matches!(&token.token, Token::Word(it) if it.keyword == keyword);
+    let (mut kept, mut brackets) = (Vec::with_capacity(tokens.len()), vec![]);
+    for token in tokens {
+        match token.token {
+            Token::LParen => {
+                let is_marked = matches!(&kept[..], [.., r#as, hint] if is(r#as, Keyword::AS) && is(hint, Keyword::MATERIALIZED));
+                kept.truncate(kept.len() - usize::from(is_marked));
+                brackets.push(is_marked);
+            }
+            Token::RParen if brackets.pop() == Some(true) => {
+                let alias = Token::make_word(MATERIALIZED, Some('"'));
+                let mark = [Token::VerticalBarRightAngleBracket, Token::make_keyword("AS"), alias];
+                kept.extend(mark.map(|it| TokenWithSpan::new(it, token.span)));
+            }
+            _ => {}
+        }
+        kept.push(token);
+    }
+    kept
 }
 
 /// Within a query, the words that only other systems reserve are names.
@@ -123,9 +148,6 @@ fn respell_end(tokens: &mut Vec<TokenWithSpan>) -> Result<()> {
         {
             tokens.swap(count - 4, count - 2);
             tokens.truncate(count - 3);
-        }
-        [_, r#as, hint, Token::LParen] if is(r#as, "as") && is(hint, "materialized") => {
-            tokens.remove(count - 2);
         }
         [r#as, not, hint, Token::LParen]
             if is(r#as, "as") && is(not, "not") && is(hint, "materialized") =>

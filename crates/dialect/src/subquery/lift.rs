@@ -10,12 +10,12 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
-use datafusion::common::{Column, JoinType, Result, not_impl_err};
+use datafusion::common::{Column, DFSchema, JoinType, Result, not_impl_err};
 use datafusion::logical_expr::builder::unnest_with_options;
 use datafusion::logical_expr::utils::split_conjunction_owned;
 use datafusion::logical_expr::{
-    Aggregate, Expr, FetchType, Join, Limit, LogicalPlan, Operator, SkipType, SortExpr, Union,
-    Window, binary_expr, lit, when,
+    Aggregate, Expr, ExprSchemable, FetchType, Join, Limit, LogicalPlan, Operator, SkipType,
+    SortExpr, Union, Window, binary_expr, lit, when,
 };
 
 use super::{Unnester, reference_to, refers_to};
@@ -23,7 +23,8 @@ use crate::algebra::{
     aggregate, columns, contains, extend, filter, inline, join, map_exprs, map_inputs, mentions,
     named, number_rows, project, replace, take, union,
 };
-use crate::with::{computed_once, repeatable};
+use crate::functions::is_division;
+use crate::with::{computed_once, materialized, repeatable};
 
 /// For each outer row, the subquery's rows are those of `plan` that meet the `conditions`.
 #[derive(Clone)]
@@ -192,8 +193,18 @@ impl<'a> Lifter<'a> {
         let mut input = LogicalPlan::default();
         let node = map_inputs(node, |taken| Ok(std::mem::replace(&mut input, taken)))?;
         let input = self.lift(input)?;
-        if mentions(&node, |expr| self.is_reference(expr)) || (keyed && !input.is_keyed()) {
-            let (input, domain) = self.bind(input)?;
+        // What can fail must not meet the rows that no outer row asks for.
+        let is_exposed = !input.conditions.is_empty()
+            && mentions(&node, |it| can_raise(it, input.plan.schema()));
+        if is_exposed
+            || mentions(&node, |expr| self.is_reference(expr))
+            || (keyed && !input.is_keyed())
+        {
+            let (mut input, domain) = self.bind(input)?;
+            if is_exposed {
+                let name = self.unnester.name("asked").name;
+                input = input.map(|plan| materialized(plan, &name))?;
+            }
             return Ok((input, map_exprs(node, |expr| self.substitute(expr, &domain))?));
         }
         Ok((input, node))
@@ -410,7 +421,35 @@ fn select(input: Lifted, mut exprs: Vec<Expr>) -> Result<Lifted> {
 /// Computing an operand below the join makes `f(inner) = outer` a key. One that can fail stays
 /// above, where only the rows that match reach it.
 fn is_worth_exporting(expr: &Expr) -> bool {
-    expr.any_column_refs() && !contains(expr, crate::functions::is_division)
+    expr.any_column_refs() && !contains(expr, is_division)
+}
+
+/// Whether some ordinary values are errors to it. An overflow does not count.
+fn can_raise(part: &Expr, input: &DFSchema) -> bool {
+    let is_text = |value: &Expr| {
+        value.any_column_refs() && value.get_type(input).is_ok_and(|it| it.is_string())
+    };
+    let is_divisor = |value: &Expr| value.as_literal().is_none();
+    match part {
+        Expr::BinaryExpr(pair) => is_division(part) && is_divisor(&pair.right),
+        Expr::ScalarFunction(call) if is_division(part) => call.args.iter().skip(1).any(is_divisor),
+        Expr::Cast(cast) => is_text(&cast.expr) && !cast.field.data_type().is_string(),
+        Expr::ScalarFunction(call) => {
+            let has_domain = ["ln", "log", "sqrt", "power", "acos", "asin", "single_value"];
+            let reads = [
+                "cast_number",
+                "to_json",
+                "to_uuid",
+                "to_date",
+                "to_timestamp",
+                "to_number",
+                "read_array",
+            ];
+            let is_among = |names: &[&str]| names.iter().any(|it| call.name().contains(it));
+            is_among(&has_domain) || is_among(&reads) && call.args.first().is_some_and(is_text)
+        }
+        _ => false,
+    }
 }
 
 fn same_values(left: &[Expr], right: &[Expr]) -> Vec<Expr> {
