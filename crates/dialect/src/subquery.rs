@@ -11,12 +11,13 @@ use std::mem;
 
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{Column, DFSchema, JoinType, Result, not_impl_err};
+use datafusion::functions::string::expr_fn::uuid;
 use datafusion::logical_expr::utils::split_conjunction_owned;
 use datafusion::logical_expr::{Expr, Filter, Join, LogicalPlan, Operator, Subquery};
 
 use crate::algebra::{
-    any_node, balanced, columns, contains, filter, join, map_exprs, map_inputs, mentions, narrow,
-    project, reads_only, refresh, replace, take,
+    any_node, balanced, columns, contains, extend, filter, join, map_exprs, map_inputs, mentions,
+    named, narrow, number_rows, project, reads_only, refresh, replace, take,
 };
 use crate::limits::check_plan;
 
@@ -70,7 +71,29 @@ impl Outer {
     }
 }
 
+/// Begins the name of a column that tells each outer row from all others.
+const IDENTITY: &str = "identity";
+
+/// Whether a subquery calls a volatile function where it depends on the outer row.
+fn draws_for_each_row(inner: &LogicalPlan, outer: &DFSchema) -> bool {
+    any_node(inner, |node| mentions(node, Expr::is_volatile_node) && refers_to(node, outer))
+}
+
 impl Unnester {
+    /// A subquery is evaluated once for equal outer values. So if it draws for each row, the rows are
+    /// given values that differ.
+    fn identify(&mut self, outer: &mut Outer, inner: &LogicalPlan) -> Result<()> {
+        if draws_for_each_row(inner, outer.source.schema()) {
+            let (name, rows) = (self.name(IDENTITY), mem::take(&mut outer.plan));
+            // Random ones need no worker to count all rows, but a recursive step could not keep them.
+            *outer = Outer::new(match crate::with::changes_each_round(&rows) {
+                true => number_rows(rows, vec![], vec![], &name.name)?,
+                false => extend(rows, vec![named(uuid(), &name)])?,
+            });
+        }
+        Ok(())
+    }
+
     fn name(&mut self, kind: &str) -> Column {
         self.names_given += 1;
         Column::from_name(format!("__{kind}{}", self.names_given))
@@ -274,6 +297,7 @@ impl Unnester {
             return not_impl_err!("the join of a LATERAL reference must be INNER or LEFT");
         }
         let mut outer = Outer::new(left);
+        self.identify(&mut outer, &right)?;
         if condition.as_ref().is_none_or(|on| *on == datafusion::prelude::lit(true))
             && matches!(kind, Inner | Left)
             && let Some(values) = self.lateral_row(&mut outer, &right)?

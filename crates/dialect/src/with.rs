@@ -209,7 +209,7 @@ fn is_unsteady(expr: &Expr) -> bool {
 }
 
 /// Whether it is part of the step of a recursive query, and reads the round before.
-fn changes_each_round(plan: &LogicalPlan) -> bool {
+pub fn changes_each_round(plan: &LogicalPlan) -> bool {
     any_node(plan, |node| {
         let LogicalPlan::TableScan(scan) = node else { return false };
         let is_own = |inner: &LogicalPlan| matches!(inner, LogicalPlan::RecursiveQuery(own) if own.name == scan.table_name.table());

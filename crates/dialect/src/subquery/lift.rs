@@ -18,7 +18,7 @@ use datafusion::logical_expr::{
     SortExpr, Union, Window, binary_expr, lit, when,
 };
 
-use super::{Unnester, reference_to, refers_to};
+use super::{IDENTITY, Unnester, draws_for_each_row, reference_to, refers_to};
 use crate::algebra::{
     aggregate, columns, contains, extend, filter, inline, join, map_exprs, map_inputs, mentions,
     named, number_rows, project, replace, take, union,
@@ -113,6 +113,15 @@ impl<'a> Lifter<'a> {
             Ok(TreeNodeRecursion::Continue)
         };
         inner.apply(|node| node.apply_expressions(|expr| expr.apply(&mut note)))?;
+        let identity = outer
+            .schema()
+            .iter()
+            .filter(|it| it.1.name().starts_with(&format!("__{IDENTITY}")))
+            .last();
+        if let Some((table, field)) = identity.filter(|_| draws_for_each_row(inner, outer.schema()))
+        {
+            references.push(Expr::OuterReferenceColumn(field.clone(), (table, field).into()));
+        }
         Ok(Self { unnester, outer, references, shared: HashMap::new() })
     }
 
@@ -197,7 +206,7 @@ impl<'a> Lifter<'a> {
         let is_exposed = !input.conditions.is_empty()
             && mentions(&node, |it| can_raise(it, input.plan.schema()));
         if is_exposed
-            || mentions(&node, |expr| self.is_reference(expr))
+            || mentions(&node, |expr| self.is_reference(expr) || expr.is_volatile_node())
             || (keyed && !input.is_keyed())
         {
             let (mut input, domain) = self.bind(input)?;
@@ -252,6 +261,13 @@ impl<'a> Lifter<'a> {
 
     fn filter(&mut self, input: Lifted, conjuncts: Vec<Expr>) -> Result<Lifted> {
         let mut input = Lifted { position: None, ..input };
+        if conjuncts.iter().any(Expr::is_volatile) {
+            let (drawn, stable) = conjuncts.into_iter().partition(Expr::is_volatile);
+            let input = self.filter(input, stable)?;
+            let (input, domain) = self.bind(input)?;
+            let drawn = self.substitute_all(drawn, &domain)?;
+            return input.map(|plan| Ok(filter(plan, drawn)));
+        }
         if let Some(domain) = &input.domain {
             let conjuncts = self.substitute_all(conjuncts, domain)?;
             return input.map(|plan| Ok(filter(plan, conjuncts)));
@@ -372,7 +388,7 @@ impl<'a> Lifter<'a> {
         mut on: Vec<Expr>,
     ) -> Result<Lifted> {
         on.extend(right.conditions);
-        if on.iter().any(|conjunct| self.is_correlated(conjunct)) {
+        if on.iter().any(|conjunct| self.is_correlated(conjunct) || conjunct.is_volatile()) {
             let domain;
             (left, domain) = self.bind(left)?;
             on = self.substitute_all(on, &domain)?;

@@ -56,6 +56,7 @@ impl Unnester {
             }
             Expr::Exists(exists) => {
                 let inner = only_whether_empty(self.subquery(exists.subquery)?);
+                self.identify(outer, &inner)?;
                 let lifted = self.lift(&outer.source, inner)?;
                 let (rows, _) = export(self, lifted, vec![])?;
                 return Ok(Test {
@@ -80,6 +81,7 @@ impl Unnester {
             return plan_err!("a row can be compared with a subquery only by IN or NOT IN");
         }
         let values = columns(inner.schema());
+        self.identify(outer, &inner)?;
         let lifted = self.lift(&outer.source, inner)?;
         let (mut left, mut right) = (vec![], vec![]);
         for (operand, value) in operands.into_iter().zip(values) {

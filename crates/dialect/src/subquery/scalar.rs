@@ -68,6 +68,7 @@ impl Unnester {
         let Ok([value]) = <[Expr; 1]>::try_from(columns(inner.schema())) else {
             return plan_err!("subquery must return only one column");
         };
+        self.identify(outer, &inner)?;
         let correlated = refers_to(&inner, outer.source.schema());
         let row = Row::of(&inner)?;
         let always_a_row = row.as_ref().is_some_and(|row| row.having.is_none());

@@ -1,0 +1,12 @@
+# q7: a correlated subquery drew once for equal outer values
+
+**How it showed.** Six rows had five UUIDs.
+
+**Cause.** A subquery is evaluated for the distinct outer values, or once in all if its correlation can be lifted.
+
+**Fix.** If it is volatile where it depends on the outer row, each outer row gets an identity, which joins the domain.
+The volatile call stays above that join.
+
+**Test.** `test_q7_…` in `tests/bugs/test_sql.py`.
+
+**Cost.** Such a subquery does its work for each outer row, and the outer rows are kept for two readers. Not timed.
