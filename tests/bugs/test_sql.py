@@ -317,14 +317,17 @@ def test_q17_a_range_whose_bound_overflows_takes_in_no_nulls(agree, sql):
     agree(sql, or_refused=("22003",))
 
 
-@known_issue("the order of a sorted subquery is dropped", strict=False)
 @cases(
     array="SELECT ARRAY((SELECT a FROM t ORDER BY b))",
     hidden_key="SELECT array_agg(a) FROM (SELECT a FROM t ORDER BY b) z",
     window="SELECT id, row_number() OVER () FROM (SELECT id FROM t ORDER BY id DESC) z ORDER BY id",
+    expression="""SELECT string_agg(id::text, ',') FROM (SELECT id FROM t ORDER BY ts -
+        '2020-01-01', id) z""",
+    frames="""SELECT id, lag(id) OVER (), sum(id) OVER (ROWS 1 PRECEDING) FROM (SELECT id
+        FROM t ORDER BY b) z ORDER BY id""",
 )
 def test_q18_the_order_of_a_sorted_subquery_reaches_what_reads_it(agree, sql):
-    agree(sql, or_refused=NOT_SUPPORTED)
+    agree(sql)
 
 
 def test_q19_bit_xor_of_a_frame_of_nulls_is_null(agree):

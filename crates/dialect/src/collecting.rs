@@ -9,11 +9,10 @@ use datafusion::common::{Column, DFSchema, Result, ScalarValue};
 use datafusion::functions::core::expr_fn::r#struct;
 use datafusion::functions_aggregate::array_agg::array_agg_udaf;
 use datafusion::functions_nested::expr_fn::{array_compact, array_to_string, cardinality};
-use datafusion::logical_expr::expr::{AggregateFunction, Sort};
+use datafusion::logical_expr::expr::AggregateFunction;
 use datafusion::logical_expr::{Aggregate, Expr, ExprSchemable, LogicalPlan, lit, when};
 
-use crate::algebra::{columns, map_exprs, map_inputs, named, project};
-use crate::functions::time::INTERVAL_SPAN;
+use crate::algebra::{columns, map_inputs, named, project};
 use crate::functions::{SORT_LIST, SORT_RECORDS, directions};
 use crate::typing::has_order;
 
@@ -78,58 +77,4 @@ fn split(
     }
     (call.func, call.params.args) = (array_agg_udaf(), vec![item]);
     Ok(Some((Expr::AggregateFunction(call), sorted)))
-}
-
-/// Where a call names no order, SQL leaves it open. But PostgreSQL's users count on that of a
-/// sorted subquery, and on `DISTINCT` values being sorted.
-pub fn imply_order(plan: LogicalPlan) -> Result<LogicalPlan> {
-    let LogicalPlan::Aggregate(node) = &plan else { return Ok(plan) };
-    let input = node.input.clone();
-    map_exprs(plan, |mut expr| {
-        if let Expr::AggregateFunction(call) = &mut expr
-            && collects(call)
-            && call.params.order_by.is_empty()
-            && let Some(value) = call.params.args.first()
-            && value.any_column_refs()
-            && !value.is_volatile()
-        {
-            call.params.order_by = match call.params.distinct {
-                true if has_order(&value.get_type(input.schema())?) => {
-                    vec![value.clone().sort(true, false)]
-                }
-                true => vec![],
-                false => order_of(&input),
-            };
-        }
-        Ok(expr)
-    })
-}
-
-/// An interval's key is its length.
-fn as_written(key: &Sort) -> Sort {
-    match &key.expr {
-        Expr::ScalarFunction(call) if call.func == *INTERVAL_SPAN => {
-            key.with_expr(call.args[0].clone())
-        }
-        _ => key.clone(),
-    }
-}
-
-/// The leading keys that a plan's rows are sorted by, as far as its columns still show them.
-fn order_of(plan: &LogicalPlan) -> Vec<Sort> {
-    let (input, values) = match plan {
-        LogicalPlan::Sort(sort) => return sort.expr.iter().map(as_written).collect(),
-        LogicalPlan::Filter(node) => return order_of(&node.input),
-        LogicalPlan::Limit(node) => return order_of(&node.input),
-        LogicalPlan::SubqueryAlias(node) => (&node.input, columns(node.input.schema())),
-        LogicalPlan::Projection(node) => (&node.input, node.expr.clone()),
-        _ => return vec![],
-    };
-    let outputs: Vec<_> =
-        values.into_iter().map(Expr::unalias).zip(columns(plan.schema())).collect();
-    let shown = |key: Sort| {
-        let (_, column) = outputs.iter().find(|(value, _)| *value == key.expr)?;
-        Some(key.with_expr(column.clone()))
-    };
-    order_of(input).into_iter().map_while(shown).collect()
 }

@@ -13,6 +13,7 @@ mod keys;
 mod long;
 mod math;
 mod numbers;
+mod order;
 mod parameters;
 mod recursion;
 mod sets;
@@ -39,7 +40,7 @@ pub use self::implicit::is_quoted;
 pub use self::numbers::is_integer_series;
 pub use self::parameters::ParameterTypes;
 pub use self::unify::common_type;
-use crate::algebra::{contains, map_exprs, map_inputs, refresh, take};
+use crate::algebra::{columns, contains, map_exprs, map_inputs, project, refresh, take};
 use crate::functions::{NAMED_CAST, UNTYPED, failure};
 use crate::local_time::read_instants;
 use crate::simplify::Simplifier;
@@ -147,7 +148,13 @@ impl Typing<'_> {
             LogicalPlan::Values(node) => {
                 sets::values(node, |value| self.expr(value, &Arc::new(DFSchema::empty())))
             }
-            LogicalPlan::Aggregate(_) => crate::collecting::imply_order(self.exprs(plan)?),
+            LogicalPlan::Aggregate(_) => order::sort_distinct(self.exprs(order::imply(plan)?)?),
+            LogicalPlan::Window(_) => {
+                let own = columns(refresh(plan.clone())?.schema());
+                let typed = keys::plan(self.exprs(order::imply(plan)?)?)?;
+                let has_grown = typed.schema().fields().len() > own.len();
+                return if has_grown { project(typed, own) } else { Ok(typed) };
+            }
             _ => self.exprs(plan),
         };
         keys::plan(typed?)

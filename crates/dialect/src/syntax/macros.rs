@@ -5,9 +5,8 @@
 use std::ops::ControlFlow;
 
 use datafusion::sql::sqlparser::ast::{
-    Array, BinaryOperator, DataType, Expr, Function, FunctionArg, FunctionArguments, Ident,
-    OrderByExpr, OrderByKind, Query, SelectItem, SetExpr, TableFactor, Value, VisitMut, VisitorMut,
-    visit_expressions_mut,
+    Array, BinaryOperator, DataType, Expr, Function, FunctionArg, FunctionArguments, Ident, Query,
+    TableFactor, Value, VisitMut, VisitorMut, visit_expressions_mut,
 };
 use datafusion::sql::sqlparser::dialect::GenericDialect;
 use datafusion::sql::sqlparser::parser::Parser;
@@ -15,7 +14,7 @@ use pivotwell_protocol::{Error, Result};
 
 use super::exprs::{binary, call, cast, unnamed};
 use crate::functions::read_items;
-use crate::names::{folded, of_item};
+use crate::names::folded;
 use crate::parse::take;
 
 /// A name, its number of arguments, and what it stands for.
@@ -230,31 +229,10 @@ fn read_array(expr: &mut Expr) -> Result<()> {
     Ok(())
 }
 
-/// `ARRAY(SELECT …)` aggregates the rows, by the keys that they were to be sorted by.
+/// `ARRAY(SELECT …)` aggregates the rows, which keeps their order.
 fn array_of(query: &mut Query) -> Result<Expr> {
-    let mut keys: Vec<OrderByExpr> = match query.order_by.as_ref().map(|order| &order.kind) {
-        Some(OrderByKind::Expressions(keys)) => keys.clone(),
-        _ => vec![],
-    };
-    let mut names = String::from("__item");
-    for (at, key) in keys.iter_mut().enumerate() {
-        let mut name = String::from("__item");
-        if let SetExpr::Select(select) = query.body.as_mut()
-            && !matches!(key.expr, Expr::Value(_))
-            && !matches!(&key.expr, Expr::Identifier(it) if select.projection.first().and_then(of_item) == Some(folded(it)))
-        {
-            name = format!("__key{at}");
-            names = format!("{names}, {name}");
-            let (expr, alias) = (key.expr.clone(), Ident::new(&name));
-            select.projection.push(SelectItem::ExprWithAlias { expr, alias });
-        }
-        key.expr = Expr::Identifier(Ident::new(name));
-    }
-    let keys: Vec<String> = keys.iter().map(ToString::to_string).collect();
-    let order = if keys.is_empty() { "".into() } else { format!("ORDER BY {}", keys.join(", ")) };
-    let rows = format!("(SELECT 1) AS __rows ({names})");
     let mut array =
-        fill(&format!("coalesce((SELECT array_agg(__item {order}) FROM {rows}), [])"), &[])?;
+        fill("coalesce((SELECT array_agg(__item) FROM (SELECT 1) AS __rows (__item)), [])", &[])?;
     let _ = array.visit(&mut Rows(query));
     Ok(array)
 }
