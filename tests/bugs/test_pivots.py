@@ -174,7 +174,6 @@ def test_a5_a_with_query_is_computed_once_wherever_a_step_reads_it(tmp_path):
         assert client.run(sql).rows == [(True,)]
 
 
-@known_issue("a recursive UNION keeps equal jsonb, arrays and structs")
 @pytest.mark.parametrize(
     ("first", "second"),
     [("'1'::jsonb", "'1.0'::jsonb"), ("ARRAY['0'::float8]", "ARRAY['-0'::float8]")],

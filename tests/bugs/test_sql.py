@@ -354,10 +354,9 @@ def test_q21_in_between_and_like_bind_tighter_than_a_comparison(agree, sql):
     agree(sql)
 
 
-@known_issue("a recursive UNION keeps equal jsonb values")
 def test_q22_a_recursive_union_takes_equal_jsonb_for_one_row(agree):
     recursion = "WITH RECURSIVE r (j) AS (SELECT '1'::jsonb UNION SELECT '1.0'::jsonb FROM r)"
-    agree(f"{recursion} SELECT count(*) FROM r", NOT_SUPPORTED)
+    agree(f"{recursion} SELECT count(*) FROM r")
 
 
 def test_q23_an_aggregate_of_a_subquery_of_outer_columns_belongs_to_the_outer_query(agree):

@@ -165,6 +165,13 @@ pub fn plan(plan: LogicalPlan) -> Result<LogicalPlan> {
         {
             refuse("a recursive UNION without ALL")
         }
+        // A round drops only the rows whose very bytes it has seen.
+        LogicalPlan::RecursiveQuery(ref node)
+            if node.is_distinct
+                && columns(&node.schema).iter().any(|it| has_spellings(it, &node.schema)) =>
+        {
+            self::plan(super::sets::distinct(plan)?)
+        }
         other => Ok(other),
     }
 }
