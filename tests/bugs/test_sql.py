@@ -455,13 +455,21 @@ def test_q33_a_long_constant_is_exact(agree, sql):
     agree(sql, or_refused=("22003", *NOT_SUPPORTED))
 
 
-@known_issue("the text of a numeric has other trailing zeros than in PostgreSQL")
 @cases(
     average="SELECT avg(a)::text FROM t",
     choice="SELECT 'EUR ' || coalesce(n, 0) FROM t WHERE id = 4",
+    quotient="SELECT (n / 3)::text, a / 2.0 || '' FROM t ORDER BY id",
+    nested="""SELECT concat(CASE WHEN id > 4 THEN 1 ELSE coalesce(n, 0.5) END) FROM t
+        ORDER BY id""",
+    window="SELECT (avg(a) OVER (ORDER BY id))::text FROM t ORDER BY id",
 )
 def test_q34_the_text_of_a_numeric_has_its_own_zeros(agree, sql):
     agree(sql)
+
+
+@known_issue("a numeric that has passed through a column is printed with that column's zeros")
+def test_q34_a_numeric_keeps_its_zeros_through_a_column(agree):
+    agree("SELECT x::text FROM (SELECT coalesce(n, 0) AS x FROM t WHERE id = 4) z")
 
 
 @cases(

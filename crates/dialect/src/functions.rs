@@ -54,7 +54,8 @@ pub use self::decimal::{Computed, Decimal, Fault, MOST_DIGITS, QUOTIENT_SCALE, U
 pub use self::json::{JSON_SCALAR, Json, TO_JSON};
 pub use self::math::{of_decimals, of_double, rounded_type};
 pub use self::numeric::{
-    ADD, DIVIDE, MAGNITUDE, MULTIPLY, NEGATE, REMAINDER, SUBTRACT, inexact_type, lost_float,
+    ADD, DIVIDE, MAGNITUDE, MULTIPLY, NEGATE, QUOTIENT_TEXT, REMAINDER, SUBTRACT, inexact_type,
+    lost_float,
 };
 pub use self::order::{KEYED, OF_KEYED, ORDER_KEY, is_equal_by_key, is_ordered_by_key};
 pub use self::padded::{TO_CHARACTER, TO_VARYING, padded, padded_width};
@@ -79,7 +80,7 @@ pub fn all() -> Vec<Arc<ScalarUDF>> {
     let all = all.chain(sorting::ALL).chain(casts::ALL).chain(constraints::ALL);
     let all = all.chain(arrays::ALL).chain(bytes::ALL).chain(order::ALL).chain(printing::ALL);
     let all = all.chain(regex::ALL).chain(strings::ALL).chain([&UNTYPED, &TO_CHARACTER]);
-    let all = all.chain([&LONG_NUMBER, &TO_VARYING]);
+    let all = all.chain([&AVERAGE, &LONG_NUMBER, &TO_VARYING]);
     all.map(|function| Arc::clone(function))
         .chain(time::all())
         .chain(clock::all())
@@ -174,6 +175,11 @@ pub static UNTYPED: Function = LazyLock::new(|| {
         |_| Ok(DataType::Null),
         |_, _| plan_err!("a constant has no type"),
     )
+});
+
+/// `__average(average, sum, count)` is the first of these. It is in no finished plan.
+pub static AVERAGE: Function = LazyLock::new(|| {
+    define("__average", as_given, |types| Ok(types[0].clone()), |args, _| Ok(args[0].clone()))
 });
 
 /// `__long_number(digits)` is a constant that no `numeric` holds. It is in no finished plan.

@@ -20,6 +20,7 @@ mod sets;
 mod text;
 mod time;
 mod unify;
+mod zeros;
 
 use std::sync::Arc;
 
@@ -40,6 +41,7 @@ pub use self::implicit::is_quoted;
 pub use self::numbers::is_integer_series;
 pub use self::parameters::ParameterTypes;
 pub use self::unify::common_type;
+pub use self::zeros::spell_out_averages;
 use crate::algebra::{columns, contains, map_exprs, map_inputs, project, refresh, take};
 use crate::functions::{NAMED_CAST, UNTYPED, failure};
 use crate::local_time::read_instants;
@@ -218,6 +220,8 @@ impl Typing<'_> {
     }
 
     fn expr(&mut self, expr: Expr, schema: &DFSchemaRef) -> Result<Expr> {
+        let expr =
+            zeros::print_branches(expr, schema, |it| self.expr(it, schema)?.get_type(schema))?;
         let typed = expr.transform_up(|part| match self.parameters {
             None => self.part(part, schema).map(Transformed::yes),
             Some(_) => Ok(Transformed::yes(self.part_with_parameters(part, schema))),

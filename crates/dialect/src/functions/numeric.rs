@@ -4,7 +4,9 @@
 
 use std::sync::{Arc, LazyLock};
 
-use datafusion::arrow::array::{Array, ArrayRef, AsArray, Decimal128Array, PrimitiveArray};
+use datafusion::arrow::array::{
+    Array, ArrayRef, AsArray, Decimal128Array, PrimitiveArray, StringViewArray,
+};
 use datafusion::arrow::buffer::NullBuffer;
 use datafusion::arrow::datatypes::{
     ArrowPrimitiveType, DataType, Decimal128Type, Float32Type, Float64Type, Int64Type,
@@ -17,8 +19,8 @@ use super::decimal::{Computed, Decimal, Fault, MOST_DIGITS, QUOTIENT_SCALE};
 use super::{Definition, Function, Kernel, as_given, define};
 use crate::error::{out_of_range, raise};
 
-pub const ALL: [&Function; 7] =
-    [&ADD, &SUBTRACT, &MULTIPLY, &DIVIDE, &REMAINDER, &NEGATE, &MAGNITUDE];
+pub const ALL: [&Function; 8] =
+    [&ADD, &SUBTRACT, &MULTIPLY, &DIVIDE, &REMAINDER, &NEGATE, &MAGNITUDE, &QUOTIENT_TEXT];
 
 /// `+`, `-` or `*` of two `bigint`s, or of two floats of one width.
 macro_rules! checked {
@@ -56,6 +58,25 @@ pub static DIVIDE: Function = LazyLock::new(|| {
         DataType::Float32 => floats::<Float32Type>(args, Operator::Divide, |a, b| a / b),
         _ => floats::<Float64Type>(args, Operator::Divide, |a, b| a / b),
     })
+});
+
+/// The text of a quotient of two decimals, with as many decimals as PostgreSQL gives it.
+pub static QUOTIENT_TEXT: Function = LazyLock::new(|| {
+    define(
+        "__quotient_text",
+        as_given,
+        |_| Ok(DataType::Utf8View),
+        |args, _| {
+            let [above, below] = [0, 1].map(|at| args[at].as_primitive::<Decimal128Type>());
+            let text = |(dividend, divisor)| {
+                let dividend = Decimal::stored(dividend, above.data_type());
+                let quotient = dividend.over(Decimal::stored(divisor, below.data_type()), i32::MAX);
+                quotient.map(|it| it.to_string())
+            };
+            let texts = above.iter().zip(below).map(|(a, b)| a.zip(b).map(text).transpose());
+            Ok(Arc::new(texts.collect::<Computed<StringViewArray>>()?))
+        },
+    )
 });
 
 pub static REMAINDER: Function = LazyLock::new(|| {

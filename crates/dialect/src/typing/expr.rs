@@ -22,7 +22,9 @@ use super::{composite, math, numbers, text, time};
 use crate::aggregates::{SUM_BIGINT, SUM_REAL};
 use crate::error::raise;
 use crate::functions::time::{INTERVAL, INTERVAL_SPAN};
-use crate::functions::{Decimal, FIRST_PRESENT, MULTIPLY, ORDER_KEY, TO_BYTEA, TO_TEXT};
+use crate::functions::{
+    AVERAGE, DIVIDE, Decimal, FIRST_PRESENT, MULTIPLY, ORDER_KEY, QUOTIENT_TEXT, TO_BYTEA, TO_TEXT,
+};
 use crate::local_time::casts_time;
 
 pub fn typed(expr: Expr, schema: &DFSchema) -> Result<Expr> {
@@ -44,6 +46,16 @@ pub fn typed(expr: Expr, schema: &DFSchema) -> Result<Expr> {
         Expr::ScalarFunction(mut call) if call.func == *MULTIPLY && call.args.len() == 2 => {
             let (right, left) = (call.args.swap_remove(1), call.args.swap_remove(0));
             return arithmetic(left, Operator::Multiply, right, schema);
+        }
+        Expr::ScalarFunction(mut call) if call.func == *AVERAGE && call.args.len() == 3 => {
+            let (count, sum) = (call.args.swap_remove(2), call.args.swap_remove(1));
+            return match call.args[0].get_type(schema)? {
+                DataType::Decimal128(..) => {
+                    let from = sum.get_type(schema)?;
+                    arithmetic(numbers::to_numeric(sum, &from)?, Operator::Divide, count, schema)
+                }
+                _ => Ok(call.args.swap_remove(0)),
+            };
         }
         Expr::TryCast(node) => return numbers::try_convert(node, schema),
         Expr::IsNull(value) => return composite::null_test(*value, true, schema),
@@ -237,6 +249,13 @@ fn folded(expr: Expr) -> Expr {
 pub fn convert(value: Expr, from: &DataType, to: &DataType) -> Expr {
     let (value, reached) = match (from, to) {
         _ if from == to => return value,
+        (DataType::Decimal128(..), _)
+            if to.is_string()
+                && let Expr::ScalarFunction(quotient) = &value
+                && quotient.func == *DIVIDE =>
+        {
+            (QUOTIENT_TEXT.call(quotient.args.clone()), DataType::Utf8View)
+        }
         _ if composite::concerns(from, to) => return composite::convert(value, from, to),
         _ if numbers::converts(from, to) => return numbers::convert(value, from, to),
         _ if to.is_binary() && from.is_string() => {
