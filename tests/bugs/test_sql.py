@@ -491,12 +491,14 @@ def test_q36_using_over_integer_and_bigint_is_a_bigint(agree):
     )
 
 
-@known_issue("char(n) turns into plain text, and a join with varchar loses rows")
 @cases(
     choice="SELECT count(*) FROM codes WHERE coalesce(c, c) = 'a '",
     join="SELECT count(*) FROM codes x JOIN codes y ON x.c = y.v",
     copied="CREATE TABLE q37 AS SELECT c FROM codes; SELECT count(*) FROM q37 WHERE c = 'a '",
     shown="SELECT c FROM codes ORDER BY c",
+    aggregate="SELECT min(c), max(c) = 'b ' FROM codes",
+    text="SELECT c = v, c = v::text, v IN (SELECT c FROM codes) FROM codes ORDER BY c",
+    subquery="SELECT (SELECT c FROM codes y WHERE y.v = x.v) FROM codes x ORDER BY 1",
 )
 def test_q37_a_char_is_padded_everywhere(agree, sql):
     agree(sql)

@@ -101,7 +101,12 @@ pub fn number_rows(
 pub fn union(inputs: Vec<Arc<LogicalPlan>>, names: &[Column]) -> Result<LogicalPlan> {
     let fields = names.iter().enumerate().map(|(at, name)| {
         let nullable = inputs.iter().any(|input| input.schema().field(at).is_nullable());
-        let field = inputs[0].schema().field(at).as_ref().clone();
+        let mut field = inputs[0].schema().field(at).as_ref().clone();
+        if inputs.iter().any(|input| input.schema().field(at).metadata() != field.metadata()) {
+            let is_padded = inputs.iter().all(|it| padded_width(it.schema().field(at)).is_some());
+            field =
+                if is_padded { padded(field, 0) } else { field.with_metadata(Default::default()) };
+        }
         (name.relation.clone(), Arc::new(field.with_name(&name.name).with_nullable(nullable)))
     });
     let schema = Arc::new(DFSchema::new_with_metadata(fields.collect(), Default::default())?);

@@ -58,7 +58,9 @@ pub use self::numeric::{
     lost_float,
 };
 pub use self::order::{KEYED, OF_KEYED, ORDER_KEY, is_equal_by_key, is_ordered_by_key};
-pub use self::padded::{TO_CHARACTER, TO_VARYING, padded, padded_width};
+pub use self::padded::{
+    TO_CHARACTER, TO_VARYING, WITH_SPACES, is_varying, padded, padded_width, varying,
+};
 pub use self::pattern::{LIKE_PATTERN, SIMILAR_PATTERN};
 pub use self::printing::{PRINT, is_printed, is_row, print};
 pub use self::regex::RESPELL_REGEX;
@@ -80,7 +82,7 @@ pub fn all() -> Vec<Arc<ScalarUDF>> {
     let all = all.chain(sorting::ALL).chain(casts::ALL).chain(constraints::ALL);
     let all = all.chain(arrays::ALL).chain(bytes::ALL).chain(order::ALL).chain(printing::ALL);
     let all = all.chain(regex::ALL).chain(strings::ALL).chain([&UNTYPED, &TO_CHARACTER]);
-    let all = all.chain([&AVERAGE, &LONG_NUMBER, &TO_VARYING]);
+    let all = all.chain([&AVERAGE, &WITH_SPACES, &LONG_NUMBER, &TO_VARYING]);
     all.map(|function| Arc::clone(function))
         .chain(time::all())
         .chain(clock::all())
@@ -313,6 +315,7 @@ impl ScalarUDFImpl for Definition {
     fn return_field_from_args(&self, call: ReturnFieldArgs) -> Result<FieldRef> {
         let types: Vec<_> = call.arg_fields.iter().map(|it| it.data_type().clone()).collect();
         let field = Field::new(self.name, self.return_type(&types)?, true);
+        let field = if self.name == TO_VARYING.name() { varying(field) } else { field };
         let width = match call.scalar_arguments {
             [_, Some(width)] if self.name == TO_CHARACTER.name() => width.to_string().parse().ok(),
             _ => None,

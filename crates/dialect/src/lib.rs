@@ -46,8 +46,8 @@ pub use empty::assume_empty;
 pub use error::{raise, to_error};
 pub use functions::{
     CHECK_UNIQUE, FIT_LENGTH, FIT_SCALE, Json, TO_CHARACTER, TO_VARYING, UNCONSTRAINED, UUID,
-    array_items, as_cast, float_text, is_row, operator_of, padded, padded_width, print, quote_name,
-    read_bytea,
+    array_items, as_cast, float_text, is_row, is_varying, operator_of, padded, padded_width, print,
+    quote_name, read_bytea, varying,
 };
 pub use limits::check_length;
 pub use local_time::{WRITTEN_IN, in_time_zone, set_time_zone, set_transaction_time, written_in};
@@ -58,7 +58,7 @@ pub use plan::plan;
 pub use sampling::split_sample;
 pub use session::{CATALOG, SCHEMA, session_state};
 pub use syntax::{call, macro_names, name_with_queries_in};
-pub use typing::ParameterTypes;
+pub use typing::{ParameterTypes, with_spaces};
 pub use views::{
     Definition, Relations, SealedViews, StoredView, UsedViews, relations_of_view, table_name,
 };

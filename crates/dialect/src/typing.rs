@@ -40,6 +40,7 @@ pub use self::expr::{coerce, compare, convert, has_order};
 pub use self::implicit::is_quoted;
 pub use self::numbers::is_integer_series;
 pub use self::parameters::ParameterTypes;
+pub use self::text::with_spaces;
 pub use self::unify::common_type;
 pub use self::zeros::spell_out_averages;
 use crate::algebra::{columns, contains, map_exprs, map_inputs, project, refresh, take};
@@ -290,7 +291,9 @@ impl Typing<'_> {
             Expr::Column(column) => schema.qualified_field_from_column(&column)?.into(),
             Expr::OuterReferenceColumn(field, column) => self.outer(field, column)?,
             Expr::Literal(value, _) => numbers::constant(value)?,
-            Expr::ScalarSubquery(subquery) => Expr::ScalarSubquery(self.subquery(subquery, scope)?),
+            Expr::ScalarSubquery(subquery) => {
+                text::keep_padding(Expr::ScalarSubquery(self.subquery(subquery, scope)?), schema)?
+            }
             Expr::Exists(mut test) => {
                 test.subquery = self.subquery(test.subquery, scope)?;
                 Expr::Exists(test)
@@ -312,7 +315,7 @@ impl Typing<'_> {
                 {
                     self.check_offset(call, schema)?;
                 }
-                keys::expr(expr::typed(other, schema)?, schema)?
+                text::keep_padding(keys::expr(expr::typed(other, schema)?, schema)?, schema)?
             }
         })
     }

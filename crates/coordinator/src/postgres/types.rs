@@ -175,8 +175,11 @@ pub fn type_modifier(data_type: &DataType) -> i32 {
 
 pub fn row_description(schema: &Schema, formats: &[Format]) -> RowDescription {
     let fields = schema.fields().iter().zip(formats).map(|(field, format)| {
-        let postgres = postgres_type(field.data_type());
-        let (size, modifier) = (type_size(&postgres), type_modifier(field.data_type()));
+        let (postgres, modifier) = match pivotwell_dialect::padded_width(field) {
+            Some(width @ 1..) => (Type::BPCHAR, (width as i32).saturating_add(4)),
+            _ => (postgres_type(field.data_type()), type_modifier(field.data_type())),
+        };
+        let size = type_size(&postgres);
         let name = field.name().replace('\0', "");
         FieldDescription::new(name, 0, 0, postgres.oid(), size, modifier, *format as i16)
     });

@@ -243,7 +243,8 @@ impl Request {
 
     async fn plan(&self, pinned: Pinned) -> Result<Planned> {
         let (state, plan) = self.bind(pinned).await?;
-        self.optimize(state, plan)
+        let planned = self.optimize(state, plan)?;
+        Ok(Planned { plan: dialect::with_spaces(planned.plan).map_err(to_error)?, ..planned })
     }
 
     /// The plan as written, with the parameters' values in it.

@@ -291,6 +291,10 @@ pub fn compare(
     right_schema: &DFSchema,
 ) -> Result<(Expr, Expr)> {
     let mut types = [left.get_type(left_schema)?, right.get_type(right_schema)?];
+    if types.iter().all(DataType::is_string) {
+        left = text::compared(left, left_schema, &right, right_schema)?;
+        right = text::compared(right, right_schema, &left, left_schema)?;
+    }
     if types[0] != types[1] || types[0].is_integer() {
         meet(vec![&mut left, &mut right], &types, Meeting::Operator(&op.to_string()))?;
         types = [left.get_type(left_schema)?, right.get_type(right_schema)?];

@@ -19,7 +19,8 @@ use crate::functions::time::{
     INTERVAL_SPAN, LONGEST, SHORTEST, holds_interval,
 };
 use crate::functions::{
-    Json, KEYED, OF_KEYED, ORDER_KEY, WITHOUT_REPEATS, is_equal_by_key, is_ordered_by_key,
+    Json, KEYED, OF_KEYED, ORDER_KEY, TO_CHARACTER, WITHOUT_REPEATS, is_equal_by_key,
+    is_ordered_by_key,
 };
 
 fn has_interval(value: &Expr, schema: &DFSchema) -> bool {
@@ -191,6 +192,14 @@ fn arguments(
             if args.iter().any(|it| has_interval(it, schema) || is_composite(it, schema)) =>
         {
             return reversibly(&mut args[0], schema).map(Some);
+        }
+        "min" | "max" | "first_value" | "last_value" | "nth_value" | "lag" | "lead"
+            if let [value, rest @ ..] = args
+                && let Some(width) = super::text::width(value, schema)? =>
+        {
+            // The default of `lag` has a width of its own.
+            let width = lit(if rest.len() > 1 { 0 } else { i64::from(width) });
+            return Ok(Some(Box::new(|text| TO_CHARACTER.call(vec![text, width]))));
         }
         "count" | "approx_distinct" if is_distinct || name != "count" => equate(args, schema),
         _ if is_distinct && args.iter().any(|arg| is_json(arg, schema)) => {

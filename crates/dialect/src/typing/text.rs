@@ -1,18 +1,18 @@
 //! The operators and functions of text and bytes.
 
 use datafusion::arrow::datatypes::DataType;
-use datafusion::common::{DFSchema, Result, ScalarValue};
+use datafusion::common::{Column, DFSchema, Result, ScalarValue};
 use datafusion::functions::string::expr_fn::rtrim;
-use datafusion::functions::unicode::expr_fn::rpad;
 use datafusion::logical_expr::expr::ScalarFunction;
-use datafusion::logical_expr::{Expr, ExprSchemable, Operator, binary_expr, lit};
+use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan, Operator, binary_expr, lit};
 use pivotwell_protocol::SqlState;
 
 use super::expr::{coerce, convert};
 use super::implicit::{Meeting, is_quoted};
+use crate::algebra::{named, project};
 use crate::functions::{
-    BYTE_LENGTH, BYTES, LIKE_PATTERN, OVERLAY, PRINT, RESPELL_REGEX, TEXT, failure, is_bytea,
-    padded_width,
+    BYTE_LENGTH, BYTES, LIKE_PATTERN, NAMED_CAST, OVERLAY, PRINT, RESPELL_REGEX, TEXT,
+    TO_CHARACTER, WITH_SPACES, failure, is_bytea, is_varying, padded_width,
 };
 
 fn text(constant: &str) -> Expr {
@@ -20,7 +20,7 @@ fn text(constant: &str) -> Expr {
 }
 
 /// The `n` of a `char(n)`.
-fn width(value: &Expr, schema: &DFSchema) -> Result<Option<u32>> {
+pub fn width(value: &Expr, schema: &DFSchema) -> Result<Option<u32>> {
     Ok(match value {
         Expr::Literal(..) | Expr::BinaryExpr(_) | Expr::Case(_) => None,
         _ => padded_width(&value.to_field(schema)?.1),
@@ -42,11 +42,63 @@ pub fn unpad_constants(operands: &mut [&mut Expr], schema: &DFSchema) {
     }
 }
 
+fn is_varchar(value: &Expr, schema: &DFSchema) -> bool {
+    matches!(value, Expr::Column(_) | Expr::OuterReferenceColumn(..) | Expr::ScalarFunction(_))
+        && value.to_field(schema).is_ok_and(|(_, field)| is_varying(&field))
+}
+
+/// A `varchar` that is compared with a `char(n)` is one too.
+pub fn compared(value: Expr, own: &DFSchema, other: &Expr, others: &DFSchema) -> Result<Expr> {
+    match is_varchar(&value, own) && width(other, others)?.is_some() {
+        true => coerce(rtrim(vec![value]), own),
+        false => Ok(value),
+    }
+}
+
+/// A choice among values of `char(n)` and constants is one too.
+pub fn keep_padding(choice: Expr, schema: &DFSchema) -> Result<Expr> {
+    let branches: Vec<&Expr> = match &choice {
+        Expr::Case(case) => {
+            let results = case.when_then_expr.iter().map(|(_, result)| &**result);
+            results.chain(case.else_expr.as_deref()).collect()
+        }
+        Expr::ScalarSubquery(_) => vec![&choice],
+        Expr::ScalarFunction(call) => match call.name() {
+            "coalesce" | "greatest" | "least" => call.args.iter().collect(),
+            "nullif" => call.args.iter().take(1).collect(),
+            _ => return Ok(choice),
+        },
+        _ => return Ok(choice),
+    };
+    let mut widths = vec![];
+    for branch in branches {
+        match (branch.as_literal(), width(branch, schema)?) {
+            (Some(null), _) if null.is_null() => {}
+            (Some(_), _) => widths.push(None),
+            (None, None) => return Ok(choice),
+            (None, own) => widths.push(own),
+        }
+    }
+    let Some(&first) = widths.iter().flatten().next() else { return Ok(choice) };
+    let common = if widths.iter().all(|it| *it == Some(first)) { first } else { 0 };
+    coerce(TO_CHARACTER.call(vec![choice, lit(i64::from(common))]), schema)
+}
+
+/// An optimized plan whose columns of `char(n)` have their spaces, as a client gets them.
+pub fn with_spaces(plan: LogicalPlan) -> Result<LogicalPlan> {
+    let schema = plan.schema().clone();
+    if schema.fields().iter().all(|field| padded_width(field).is_none()) {
+        return Ok(plan);
+    }
+    let shown = |it: Column| Ok(named(with_padding(it.clone().into(), &schema)?, &it));
+    project(plan, schema.columns().into_iter().map(shown).collect::<Result<_>>()?)
+}
+
 /// A `char(n)` with its spaces, as patterns and printing see it.
 fn with_padding(value: Expr, schema: &DFSchema) -> Result<Expr> {
     match width(&value, schema)? {
-        Some(width) => coerce(rpad(vec![value, lit(i64::from(width))]), schema),
-        None => Ok(value),
+        Some(width @ 1..) => coerce(WITH_SPACES.call(vec![value, lit(i64::from(width))]), schema),
+        _ => Ok(value),
     }
 }
 
@@ -54,6 +106,7 @@ fn with_padding(value: Expr, schema: &DFSchema) -> Result<Expr> {
 pub fn without_padding(value: Expr, schema: &DFSchema) -> Result<Expr> {
     match width(&value, schema)? {
         Some(_) => coerce(rtrim(vec![value]), schema),
+        None if is_varchar(&value, schema) => Ok(NAMED_CAST.call(vec![value])),
         None => Ok(value),
     }
 }

@@ -106,10 +106,7 @@ impl Creation {
                 DataType::Decimal128(..) => declared.rounding,
                 _ => Rounding::ByType,
             };
-            let width = declared.length.filter(|_| declared.is_padded);
-            fields.push(
-                width.into_iter().fold(Field::new(&name, stored, true), pivotwell_dialect::padded),
-            );
+            fields.push(declared.mark(Field::new(&name, stored, true)));
             constraints.lengths.push(declared.length);
             constraints.conversions.roundings.push(rounding);
             rules.push(rule);

@@ -3,14 +3,16 @@
 //! As in PostgreSQL, a column that is only copied keeps its length or its scale, and so does a cast.
 //! One that is computed has neither.
 
-use arrow::datatypes::DataType;
+use arrow::datatypes::{DataType, Field};
 use datafusion::common::Column;
 use datafusion::logical_expr::utils::grouping_set_to_exprlist;
 use datafusion::logical_expr::{Expr, LogicalPlan, TableScan};
 use datafusion::sql::sqlparser::ast::{self, ExactNumberInfo};
 use itertools::Itertools;
 use pivotwell_catalog::{Layout, Rounding};
-use pivotwell_dialect::{SCHEMA, TO_CHARACTER, TO_VARYING, UNCONSTRAINED, padded_width};
+use pivotwell_dialect::{
+    SCHEMA, TO_CHARACTER, TO_VARYING, UNCONSTRAINED, is_varying, padded, padded_width, varying,
+};
 
 use super::constraints;
 
@@ -19,6 +21,7 @@ pub struct Declared {
     /// The `n` of `varchar(n)` or `char(n)`.
     pub length: Option<u32>,
     pub is_padded: bool,
+    pub is_varying: bool,
     pub rounding: Rounding,
 }
 
@@ -26,10 +29,13 @@ pub struct Declared {
 pub type Layouts<'a> = dyn Fn(&str) -> Option<(Layout, Vec<String>)> + 'a;
 
 impl Declared {
-    const COMPUTED: Self = Self { length: None, is_padded: false, rounding: Rounding::Never };
+    const COMPUTED: Self =
+        Self { length: None, is_padded: false, is_varying: false, rounding: Rounding::Never };
 
     pub fn as_type(written: &ast::DataType) -> Self {
-        use ast::DataType::{Char, Character, Decimal, Numeric};
+        use ast::DataType::{
+            Char, CharVarying, Character, CharacterVarying, Decimal, Numeric, Varchar,
+        };
         let rounding = match written {
             Numeric(ExactNumberInfo::PrecisionAndScale(digits, scale))
             | Decimal(ExactNumberInfo::PrecisionAndScale(digits, scale)) => {
@@ -38,7 +44,17 @@ impl Declared {
             _ => Rounding::ByType,
         };
         let is_padded = matches!(written, Char(_) | Character(_));
-        Self { length: constraints::length(written), is_padded, rounding }
+        let is_varying = matches!(written, Varchar(_) | CharVarying(_) | CharacterVarying(_));
+        Self { length: constraints::length(written), is_padded, is_varying, rounding }
+    }
+
+    /// The field, with what queries need to know of it.
+    pub fn mark(&self, field: Field) -> Field {
+        match self.length.filter(|_| self.is_padded) {
+            Some(width) => padded(field, width),
+            None if self.is_varying => varying(field),
+            None => field,
+        }
     }
 
     /// Of the column at this position of a plan as written.
@@ -84,7 +100,8 @@ impl Declared {
             {
                 let length =
                     call.args.last().and_then(|it| it.as_literal()?.to_string().parse().ok());
-                Self { length, is_padded: call.func == *TO_CHARACTER, ..Self::default() }
+                let is_padded = call.func == *TO_CHARACTER;
+                Self { length, is_padded, is_varying: !is_padded, ..Self::default() }
             }
             _ => Self::COMPUTED,
         }
@@ -99,7 +116,8 @@ impl Declared {
             let length = layout.constraints.lengths.get(at).copied().flatten();
             let rounding =
                 layout.constraints.conversions.roundings.get(at).copied().unwrap_or_default();
-            Some(Self { length, is_padded: padded_width(field).is_some(), rounding })
+            let (is_padded, is_varying) = (padded_width(field).is_some(), is_varying(field));
+            Some(Self { length, is_padded, is_varying, rounding })
         });
         declared.unwrap_or_default()
     }
