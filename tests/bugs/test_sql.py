@@ -526,10 +526,10 @@ def test_q39_clock_timestamp_moves(agree):
     )
 
 
-@known_issue("an array of arrays is a list of lists")
 @cases(
     unnest="SELECT unnest(x) FROM (SELECT array_agg(ARRAY[a, b]) AS x FROM t WHERE id = 1) z",
     order="SELECT ARRAY[[1, 2], [3, 4]] < ARRAY[[1, 2, 0], [0, 0, 0]]",
+    subscript="SELECT x[1] FROM (SELECT array_agg(ARRAY[a, b]) AS x FROM t WHERE id = 1) z",
 )
 def test_q40_an_array_of_arrays_has_dimensions(agree, sql):
     agree(sql, or_refused=NOT_SUPPORTED)

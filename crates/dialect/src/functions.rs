@@ -39,8 +39,8 @@ use pivotwell_protocol::{Error, SqlState};
 
 pub use self::arguments::{BYTES, TEXT, failure};
 pub use self::arrays::{
-    ANY_ITEM, CAST_ITEMS, CONCATENATION, INCLUDES, ITEM, ONE_DIMENSION, READ_ARRAY, SLICE,
-    array_items, item_type, read_items,
+    ANY_ITEM, CAST_ITEMS, CONCATENATION, INCLUDES, ITEM, READ_ARRAY, SLICE, array_items, item_type,
+    read_items,
 };
 pub use self::bytes::{BYTE_LENGTH, TO_BYTEA, TO_UUID, UUID, is_bytea, read_bytea};
 pub use self::casts::{

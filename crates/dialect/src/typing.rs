@@ -6,6 +6,7 @@
 
 mod arithmetic;
 mod composite;
+mod dimensions;
 mod expr;
 mod floats;
 mod implicit;
@@ -145,9 +146,6 @@ impl Typing<'_> {
             LogicalPlan::Union(node) => sets::union_all(node),
             LogicalPlan::Distinct(Distinct::All(input)) => sets::distinct(take(input)),
             LogicalPlan::Limit(node) => self.limit(node),
-            LogicalPlan::Unnest(ref node) => {
-                composite::check_unnest(node).and_then(|()| self.exprs(plan))
-            }
             LogicalPlan::Values(node) => {
                 sets::values(node, |value| self.expr(value, &Arc::new(DFSchema::empty())))
             }
@@ -170,6 +168,7 @@ impl Typing<'_> {
         }
         let breaks_ties = matches!(&plan, LogicalPlan::Sort(sort) if sort.expr.len() > 1);
         let schema = input_schema(&plan)?;
+        dimensions::check(&plan, &schema)?;
         refresh(map_exprs(plan, |expr| match self.expr(expr, &schema)? {
             predicate if is_predicate => expr::boolean(predicate, &schema),
             mut key if breaks_ties => floats::unsign_zero(&mut key, &schema).map(|()| key),

@@ -25,8 +25,7 @@ use super::printing::{is_space, print, text_at};
 use super::text::text_list;
 use super::{Definition, Function, Kernel, Returns, as_given, cast_like, converted, define};
 
-pub const ALL: [&Function; 13] = [
-    &ONE_DIMENSION,
+pub const ALL: [&Function; 12] = [
     &READ_ARRAY,
     &CAST_ITEMS,
     &ITEM,
@@ -200,19 +199,6 @@ pub static CAST_ITEMS: Function = LazyLock::new(|| {
         let items = converted(&items, item.data_type())?;
         cast(&(Arc::new(ListArray::try_new(item.clone(), offsets, items, nulls)?) as ArrayRef), to)
     })
-});
-
-/// `__one_dimension(list)` is the list, which must not be one of lists. PostgreSQL would look past
-/// the inner ones, and we would yield them.
-pub static ONE_DIMENSION: Function = LazyLock::new(|| {
-    let returns = |types: &[DataType]| match item_type(&types[0]).and_then(item_type) {
-        Some(_) => Err(failure(
-            SqlState::FEATURE_NOT_SUPPORTED,
-            "an ARRAY of arrays can be neither unnested nor given only one subscript",
-        )),
-        None => Ok(types[0].clone()),
-    };
-    define("__one_dimension", as_given, returns, |args, _| Ok(args[0].clone()))
 });
 
 /// `list[index]`. Items count from 1, and there are none before that.

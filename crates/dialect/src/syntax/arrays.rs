@@ -9,8 +9,7 @@ use pivotwell_protocol::Error;
 
 use super::exprs::call;
 use crate::functions::{
-    ANY_ITEM, CONCATENATION, INCLUDES, ITEM, Json, ONE_DIMENSION, SLICE, TEXT, UNTYPED, is_printed,
-    item_type,
+    ANY_ITEM, CONCATENATION, INCLUDES, ITEM, Json, SLICE, TEXT, UNTYPED, is_printed, item_type,
 };
 use crate::parse::take;
 
@@ -57,23 +56,6 @@ pub fn close_slices(expr: &mut Expr) -> pivotwell_protocol::Result<()> {
         }
     }
     Ok(())
-}
-
-/// Whether it is PostgreSQL's `ARRAY[…]`, so that its author means PostgreSQL's dimensions.
-fn is_constructed(list: &Expr) -> bool {
-    match list {
-        Expr::Nested(inner) => is_constructed(inner),
-        other => matches!(other, Expr::Array(array) if array.named),
-    }
-}
-
-pub fn check_one_dimension(expr: &mut Expr) {
-    if let Expr::CompoundFieldAccess { root, access_chain } = expr
-        && matches!(access_chain[..], [AccessExpr::Subscript(Subscript::Index { .. })])
-        && is_constructed(root)
-    {
-        **root = call(ONE_DIMENSION.name(), vec![take(root)]);
-    }
 }
 
 /// DataFusion counts a negative subscript from the end.

@@ -43,7 +43,6 @@ pub fn respell(expr: &mut Expr) -> Result<()> {
     rows::without_keyword(expr);
     rows::with_keyword(expr);
     super::arrays::close_slices(expr)?;
-    super::arrays::check_one_dimension(expr);
     leave_untyped(expr);
     *expr = match take(expr) {
         Expr::BinaryOp { left, op: BinaryOperator::BitwiseXor, right } => {

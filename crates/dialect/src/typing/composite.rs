@@ -6,7 +6,7 @@ use datafusion::functions::core::expr_fn::get_field;
 use datafusion::functions_nested::concat::array_concat_udf;
 use datafusion::functions_nested::expr_fn::make_array;
 use datafusion::logical_expr::expr::ScalarFunction;
-use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan, Operator, Unnest, cast, lit};
+use datafusion::logical_expr::{Expr, ExprSchemable, Operator, cast, lit};
 use pivotwell_protocol::SqlState;
 
 use super::expr::{self, binary, typed};
@@ -14,8 +14,8 @@ use super::implicit::is_quoted;
 use super::unify::common_type;
 use crate::algebra::balanced;
 use crate::functions::{
-    CAST_ITEMS, CONCATENATION, JSON_SCALAR, Json, ONE_DIMENSION, PRINT, QUOTIENT_SCALE, READ_ARRAY,
-    TEXT, TO_JSON, TO_UUID, UUID, failure, is_printed, is_row, item_type,
+    CAST_ITEMS, CONCATENATION, JSON_SCALAR, Json, PRINT, QUOTIENT_SCALE, READ_ARRAY, TEXT, TO_JSON,
+    TO_UUID, UUID, failure, is_printed, is_row, item_type,
 };
 use crate::local_time::casts_time;
 
@@ -32,20 +32,6 @@ pub fn check_cast(from: &DataType, to: &DataType) -> Result<()> {
         return Ok(());
     }
     Err(failure(SqlState::CANNOT_COERCE, format!("cannot cast type {from} to {to}")))
-}
-
-/// A document is held in a struct, which DataFusion would take apart. And PostgreSQL unnests all
-/// dimensions of an `ARRAY[…]` at once.
-pub fn check_unnest(node: &Unnest) -> Result<()> {
-    let LogicalPlan::Projection(input) = node.input.as_ref() else { return Ok(()) };
-    for (at, _) in node.list_type_columns.iter().filter(|(_, column)| column.depth == 1) {
-        if let Expr::ScalarFunction(list) = input.expr[*at].clone().unalias()
-            && is_written_out(&list)
-        {
-            ONE_DIMENSION.return_type(&[input.schema.field(*at).data_type().clone()])?;
-        }
-    }
-    Ok(())
 }
 
 fn can_cast(from: &DataType, to: &DataType) -> bool {
