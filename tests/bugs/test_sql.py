@@ -535,7 +535,6 @@ def test_q40_an_array_of_arrays_has_dimensions(agree, sql):
     agree(sql, or_refused=NOT_SUPPORTED)
 
 
-@known_issue("bit strings, name and the one-byte char type give other values than in PostgreSQL")
 @cases(
     bits="SELECT length(X'1f')",
     char="""SELECT 'abc'::"char"::text""",

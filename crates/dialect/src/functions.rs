@@ -59,7 +59,7 @@ pub use self::numeric::{
 };
 pub use self::order::{KEYED, OF_KEYED, ORDER_KEY, is_equal_by_key, is_ordered_by_key};
 pub use self::padded::{
-    TO_CHARACTER, TO_VARYING, WITH_SPACES, is_varying, padded, padded_width, varying,
+    FIRST_BYTES, TO_CHARACTER, TO_VARYING, WITH_SPACES, is_varying, padded, padded_width, varying,
 };
 pub use self::pattern::{LIKE_PATTERN, SIMILAR_PATTERN};
 pub use self::printing::{PRINT, is_printed, is_row, print};
@@ -82,7 +82,7 @@ pub fn all() -> Vec<Arc<ScalarUDF>> {
     let all = all.chain(sorting::ALL).chain(casts::ALL).chain(constraints::ALL);
     let all = all.chain(arrays::ALL).chain(bytes::ALL).chain(order::ALL).chain(printing::ALL);
     let all = all.chain(regex::ALL).chain(strings::ALL).chain([&UNTYPED, &TO_CHARACTER]);
-    let all = all.chain([&AVERAGE, &WITH_SPACES, &LONG_NUMBER, &TO_VARYING]);
+    let all = all.chain([&AVERAGE, &FIRST_BYTES, &WITH_SPACES, &LONG_NUMBER, &TO_VARYING]);
     all.map(|function| Arc::clone(function))
         .chain(time::all())
         .chain(clock::all())

@@ -13,7 +13,8 @@ use pivotwell_protocol::{Error, Result, SqlState};
 use super::macros::quoted;
 use super::rows::{self, compare_rows, in_subquery, is_written_out, membership, row_in_list};
 use crate::functions::{
-    Decimal, LONG_NUMBER, PERCENTILE_RANK, SORT_LIST, TO_CHARACTER, TO_NUMERIC, TO_VARYING, UNTYPED,
+    Decimal, FIRST_BYTES, LONG_NUMBER, PERCENTILE_RANK, SORT_LIST, TO_CHARACTER, TO_NUMERIC,
+    TO_VARYING, UNTYPED,
 };
 use crate::names::folded;
 use crate::parse::take;
@@ -240,7 +241,22 @@ fn convert(value: Expr, data_type: DataType) -> Expr {
         {
             call("rtrim", vec![cast(value, DataType::Text)])
         }
+        DataType::Custom(ref name, _) if !is_placeholder && let Some(bytes) = bytes_of(name) => {
+            let is_code =
+                matches!(&value, Expr::Value(it) if matches!(it.value, Value::Number(..)));
+            let text = if is_code && bytes == 1 { call("chr", vec![value]) } else { value };
+            cut_short(FIRST_BYTES.name(), text, bytes)
+        }
         other => cast(value, other),
+    }
+}
+
+/// The room in the types of PostgreSQL's catalog that are `text` here.
+fn bytes_of(data_type: &ObjectName) -> Option<u64> {
+    match &*folded(data_type.0.last()?.as_ident()?) {
+        "char" => Some(1),
+        "name" => Some(63),
+        _ => None,
     }
 }
 

@@ -65,6 +65,7 @@ pub fn macro_names() -> impl Iterator<Item = &'static str> {
 }
 
 pub fn expand(expr: &mut Expr) -> Result<()> {
+    super::time::print_zone(expr)?;
     let expanded = match expr {
         Expr::Function(function) => function_call(function)?,
         Expr::BinaryOp { left, op: BinaryOperator::StringConcat, right } => {

@@ -77,6 +77,22 @@ pub fn interval(mut written: ast::Interval) -> Result<Expr> {
     Ok(Expr::Interval(ast::Interval { value, leading_field: None, last_field: None, ..written }))
 }
 
+/// `current_time` is a `time` here, since there is none with a zone. Its text is given one.
+pub fn print_zone(expr: &mut Expr) -> Result<()> {
+    let operands = match expr {
+        Expr::Cast { expr, data_type: DataType::Text | DataType::Varchar(_), .. } => vec![expr],
+        Expr::BinaryOp { left, op: ast::BinaryOperator::StringConcat, right } => vec![left, right],
+        _ => return Ok(()),
+    };
+    for operand in operands {
+        if matches!(&**operand, Expr::Function(it) if it.to_string().eq_ignore_ascii_case("current_time"))
+        {
+            **operand = fill("CAST(localtime AS text) || to_char(now(), 'OF')", &[])?;
+        }
+    }
+    Ok(())
+}
+
 /// `None` if the call is not of time, or needs no other spelling.
 pub fn function(name: &str, args: &mut [&mut Expr]) -> Option<Expr> {
     let now = |data_type| cast(call("now", vec![]), data_type);
