@@ -206,6 +206,10 @@ def test_q7_a_correlated_subquery_draws_anew_for_each_outer_row(agree, sql):
         FROM t ORDER BY id""",
     grouping_sets="""SELECT a::text AS x, a, grouping(a::text) FROM u
         GROUP BY ROLLUP (a, a::text) ORDER BY 1, 2, 3""",
+    equal_items="SELECT id AS p, id AS q FROM u GROUP BY p, ROLLUP (q) ORDER BY 1, 2",
+    repeated="""SELECT (SELECT max(k) FROM (SELECT a AS k) x FULL JOIN (SELECT b AS k) y
+        USING (k)) FROM u GROUP BY (SELECT max(k) FROM (SELECT a AS k) x FULL JOIN
+        (SELECT b AS k) y USING (k)) ORDER BY 1""",
 )
 def test_q8_expressions_that_differ_in_a_cast_brackets_or_a_subquery_stay_apart(agree, sql):
     agree(sql)
