@@ -183,14 +183,21 @@ def test_q6_a_volatile_call_is_drawn_for_each_row_that_a_function_yields(agree, 
     lateral="SELECT count(DISTINCT r) FROM t, LATERAL (SELECT gen_random_uuid() AS r, t.c) z",
     scalar="""SELECT count(DISTINCT r)
         FROM (SELECT (SELECT random() FROM u WHERE u.id = 1 AND t.id > 0) AS r FROM t) z""",
-    sample="""SELECT count(DISTINCT x) FROM (SELECT 2 AS k FROM generate_series(1, 200))
+)
+def test_q7_a_correlated_subquery_draws_anew_for_each_outer_row(agree, sql):
+    agree(sql)
+
+
+@cases(
+    sample="""SELECT count(DISTINCT x) = 2 FROM (SELECT 2 AS k FROM generate_series(1, 200))
         g, LATERAL (SELECT id AS x FROM u WHERE u.a = k ORDER BY random() LIMIT 1) z""",
     test="""SELECT count(*) BETWEEN 1 AND 199 FROM (SELECT 1 AS k FROM
         generate_series(1, 200)) g WHERE EXISTS (SELECT 1 FROM u WHERE u.id = k AND
         random() < 0.5)""",
 )
-def test_q7_a_correlated_subquery_draws_anew_for_each_outer_row(agree, sql):
-    agree(sql)
+def test_q7_so_does_its_order_or_its_condition(ours, sql):
+    """PostgreSQL may cache such a subquery, or join it."""
+    assert outcome(ours, sql) == [(True,)]
 
 
 @cases(
