@@ -12,7 +12,6 @@ import pytest
 from harness.client import Client
 from harness.cluster import Cluster, wait_until
 from harness.scenes import attach_queries
-from tests.bugs import known_issue
 
 BLIND = {"sampling": "off", "file_statistics": "off"}
 #: It streams the left table of a join, which is then decided row by row.

@@ -20,7 +20,6 @@ from harness.cluster import Cluster, wait_until
 from harness.flight import query
 from harness.postgres import Postgres
 from harness.web import ask, log_in
-from tests.bugs import known_issue
 
 SMALL = {"workers": 2, "slots": 1, "memory": "256MiB", "disk": "200MB"}
 #: Everybody earns 1000 times their id. Department 1 has the ids 1, 4 and 7.

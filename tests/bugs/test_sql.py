@@ -443,7 +443,6 @@ def test_q30_a_row_that_the_query_never_asks_for_raises_no_error(agree, sql):
 @cases(
     quotient="SELECT x / y FROM fine ORDER BY y",
     variance="SELECT variance(x) > 0 FROM fine",
-    stored="CREATE TABLE q31 (x numeric); INSERT INTO q31 VALUES (1e-25); SELECT x FROM q31",
 )
 def test_q31_a_tiny_numeric_keeps_its_digits(agree, sql):
     agree(sql, or_refused=("22003",))
@@ -513,6 +512,11 @@ def test_q36_using_over_integer_and_bigint_is_a_bigint(agree):
 )
 def test_q37_a_char_is_padded_everywhere(agree, sql):
     agree(sql)
+
+
+def test_q31_a_tiny_numeric_is_not_stored_as_zero(agree):
+    script = "CREATE TABLE q31 (x numeric); INSERT INTO q31 VALUES (1e-25); SELECT x FROM q31"
+    agree(script, or_refused=("22003",))
 
 
 def test_q38_create_table_as_keeps_declared_scales_and_widths(agree):
