@@ -2,7 +2,7 @@
 
 import pytest
 
-from tests.fuzz import conditions
+from tests.fuzz import conditions, statements
 from tests.fuzz.rounds import play
 
 ROUNDS = 4
@@ -20,3 +20,9 @@ def test_random_conditions(tmp_path):
     answered, wrong = conditions.compare(tmp_path, seed=1, count=500)
     assert not wrong, "\n".join(wrong[:3])
     assert answered > 1400
+
+
+@pytest.mark.parametrize("first", [1, 201])
+def test_whole_statements_agree_with_postgres(tmp_path, first):
+    found = statements.fuzz(tmp_path, range(first, first + 200))
+    assert not [shown for verdict, shown in found if verdict not in ("same", "invalid")]

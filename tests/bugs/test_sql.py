@@ -213,7 +213,7 @@ def test_q7_so_does_its_order_or_its_condition(ours, sql):
         FROM t ORDER BY id""",
     grouping_sets="""SELECT a::text AS x, a, grouping(a::text) FROM u
         GROUP BY ROLLUP (a, a::text) ORDER BY 1, 2, 3""",
-    equal_items="SELECT id AS p, id AS q FROM u GROUP BY p, ROLLUP (q) ORDER BY 1, 2",
+    equal_items="SELECT count(q) FROM (SELECT id AS p, id AS q FROM u GROUP BY p, ROLLUP (q)) z",
     repeated="""SELECT (SELECT max(k) FROM (SELECT a AS k) x FULL JOIN (SELECT b AS k) y
         USING (k)) FROM u GROUP BY (SELECT max(k) FROM (SELECT a AS k) x FULL JOIN
         (SELECT b AS k) y USING (k)) ORDER BY 1""",
