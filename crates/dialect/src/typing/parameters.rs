@@ -12,7 +12,6 @@ use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan, Operator};
 
 use super::expr::is_comparison;
 use super::implicit::{is_quoted, is_untyped};
-use super::sets::without_planners_cast;
 use super::type_of_constant;
 use super::unify::common_type;
 use crate::functions::MULTIPLY;
@@ -95,8 +94,7 @@ impl ParameterTypes {
             LogicalPlan::Union(union) => self.unify_columns(&union.inputs),
             LogicalPlan::Values(list) => {
                 for at in 0..list.schema.fields().len() {
-                    let cells =
-                        list.values.iter().map(|row| without_planners_cast(row[at].clone()));
+                    let cells = list.values.iter().map(|row| row[at].clone());
                     let (open, others): (Vec<_>, Vec<_>) =
                         cells.partition(|it| name_of(it).is_some());
                     let known = others.into_iter().filter(|it| !open.is_empty() && !is_quoted(it));
