@@ -12,6 +12,7 @@ import pytest
 from harness import datasets
 from harness.cluster import Cluster, Node, wait_until
 from harness.database import Database
+from harness.web import ask
 
 # Far more bytes than the coordinator holds for a client, so it runs for as long as nobody reads.
 JOIN = """
@@ -60,6 +61,17 @@ def revive(database: Database, worker: Node, *flags: str) -> subprocess.Popen:
     return process
 
 
+def holder_of_most(database: Database) -> Node:
+    """The worker that has committed most of what the held join reads. Another may have none."""
+    path = f"/api/queries/{record(database).query_id}"
+    timeline = ask(database.cluster.addresses["http"], path).json["picture"]["timeline"]
+    last = max(stage["id"] for stage in timeline["stages"])
+    inputs = [it for it in timeline["attempts"] if it["stage"] != last]
+    holders = [it["worker"] for it in inputs if it["outcome"] == "committed"]
+    assert holders, timeline
+    return max(database.cluster.workers, key=lambda worker: holders.count(worker.name))
+
+
 def drain(database: Database, worker: Node) -> None:
     os.kill(worker.pid, signal.SIGTERM)
     wait_until(lambda: state_of(database, worker) == "draining", "the worker to drain")
@@ -98,9 +110,11 @@ def test_a_worker_that_joins_gets_the_work_that_draining_ones_do_not(tpch):
 
 @pytest.mark.parametrize("end", ["deadline", signal.SIGTERM, signal.SIGINT])
 def test_a_drain_that_is_cut_short_costs_no_row(tpch, end):
-    worker = tpch.cluster.workers[1]
-    process = revive(tpch, worker, "--drain-seconds", "2" if end == "deadline" else "600")
+    flags = "--drain-seconds", "2" if end == "deadline" else "600"
+    processes = {worker.name: revive(tpch, worker, *flags) for worker in tpch.cluster.workers}
     with held_join(tpch):
+        worker = holder_of_most(tpch)
+        process = processes[worker.name]
         drain(tpch, worker)
         if end != "deadline":
             process.send_signal(end)
