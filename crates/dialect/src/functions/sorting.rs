@@ -66,7 +66,7 @@ pub static SORT_RECORDS: Function = LazyLock::new(|| {
 pub static WITHOUT_REPEATS: Function = LazyLock::new(|| {
     define(
         "without_repeats",
-        as_given,
+        |types| as_given(types).filter(|_| matches!(types, [DataType::List(_)])),
         |types| Ok(types[0].clone()),
         |args, _| {
             let (item, offsets, items, nulls) = args[0].as_list::<i32>().clone().into_parts();
@@ -90,7 +90,7 @@ pub static WITHOUT_REPEATS: Function = LazyLock::new(|| {
 
 /// `percentile_rank(fraction, count)` is which of so many sorted values `percentile_disc` picks.
 pub static PERCENTILE_RANK: Function = LazyLock::new(|| {
-    let takes = |_: &[DataType]| Some(vec![DataType::Float64, DataType::Int64]);
+    let takes = |types: &[DataType]| (types.len() == 2).then(|| vec![DataType::Float64, DataType::Int64]);
     define(
         "percentile_rank",
         takes,
