@@ -14,3 +14,6 @@ three special cases.
 of bounds against PostgreSQL.
 
 **Cost.** A call over a partition on disk reads it up to five times, where it was once.
+
+**Second try.** Twelve types of key were held against PostgreSQL, in memory and spilled. One differed: an offset of months does
+not keep the order of keys at a month's end, so reading the tape backwards gave other frames. Such a frame is no longer reversed.

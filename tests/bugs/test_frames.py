@@ -17,7 +17,7 @@ KEYS = {
     "numeric(38,0)": (f"WHEN 1 THEN {9 * 10**37} ELSE i / 7", "3", str(9 * 10**37)),
     "float8": ("WHEN 1 THEN 'NaN' WHEN 2 THEN '-inf'::float8 ELSE i / 7 - 9", "2.5", "1000000"),
     "timestamp": (
-        "ELSE timestamp '2024-01-01' + i / 7 * interval '1 day'",
+        "ELSE timestamp '2024-01-01' + i / 7 * interval '5 hours'",
         "interval '1 month'",
         "interval '3000 years'",
     ),

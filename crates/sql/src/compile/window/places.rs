@@ -27,6 +27,15 @@ pub(super) fn has_range_offset(frame: &WindowFrame) -> bool {
         && (is_offset(&frame.start_bound) || is_offset(&frame.end_bound))
 }
 
+/// A month after 23:00 on January 30 is later than a month after 01:00 on January 31. An edge then
+/// stays where it is, as PostgreSQL's does, so it must be found from the first row on.
+pub(super) fn can_fall(bound: &WindowFrameBound) -> bool {
+    let (WindowFrameBound::Preceding(offset) | WindowFrameBound::Following(offset)) = bound else {
+        return false;
+    };
+    matches!(offset, ScalarValue::IntervalMonthDayNano(Some(span)) if span.months != 0)
+}
+
 /// Where one bound of a frame lies, for each row in a sequence of batches.
 pub(super) struct Places {
     scale: Scale,
