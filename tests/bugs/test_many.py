@@ -19,7 +19,6 @@ from harness import disks
 from harness.client import Client
 from harness.cluster import Cluster, Node, wait_until
 from harness.scenes import attach_queries
-from tests.bugs import known_issue
 
 #: It keeps a write from its first file for a second or two.
 SLOW_ROWS = """
@@ -106,10 +105,6 @@ def test_m2_a_write_finds_the_workers_that_have_room(tmp_path):
             assert client.run("SELECT count(*) FROM t").rows == [(15000,)]
 
 
-@known_issue(
-    "a worker that all others have called fails simple queries with 53200, on an idle cluster",
-    strict=False,
-)
 @pytest.mark.long
 def test_m3_a_worker_that_all_others_have_called_can_still_scan(tmp_path):
     """It needs about 15 GiB. It is the connections that count, so the long query may end anyhow."""
@@ -157,7 +152,6 @@ def call_and_stay(cluster: Cluster, callers: int, connections: contextlib.ExitSt
         list(threads.map(call, [callers // 8] * 8))
 
 
-@known_issue("a worker that all others have called fails simple queries with 53200", strict=False)
 def test_m3_a_worker_with_many_idle_callers_can_still_scan(tmp_path):
     """These callers leave less behind than real ones, so there are more of them."""
     scan = "SELECT count(DISTINCT id), max(s) FROM parcels"

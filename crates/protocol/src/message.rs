@@ -47,8 +47,8 @@ impl Default for Pace {
     }
 }
 
-/// How many other nodes a worker with this budget stays connected to. As many call on it, and all
-/// those buffers are a part of its memory that nothing can spill.
+/// How many other nodes a worker with this budget stays connected to. It keeps as many idle callers,
+/// and all those buffers are a part of its memory that nothing can spill.
 pub fn most_peers(memory_budget: Bytes) -> usize {
     const BUDGET_FOR_EACH: Bytes = Bytes::mib(3);
     (memory_budget.0 / BUDGET_FOR_EACH.0) as usize + 32

@@ -103,10 +103,11 @@ pub fn accept(listener: TcpListener, host: Host) -> BoxStream<'static, WorkerLin
     let (links, accepted) = mpsc::unbounded_channel();
     let routes =
         crate::flight::forwarding().add_service(Control { links, host, claims: Claims::default() });
-    let serving = socket::serve(listener, routes).into_stream().filter_map(|ended| async move {
-        tracing::error!(?ended, "no longer accepting workers");
-        None
-    });
+    let serving =
+        socket::serve(listener, routes, usize::MAX).into_stream().filter_map(|()| async move {
+            tracing::error!("no longer accepting workers");
+            None
+        });
     stream::select(UnboundedReceiverStream::new(accepted), serving).boxed()
 }
 

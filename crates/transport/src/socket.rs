@@ -3,22 +3,32 @@
 //! A process is one node, so it has one membership, and no caller can forget to use it. With it,
 //! every connection between nodes is mutual TLS. Without it, nothing listens beyond loopback.
 
+mod idle;
+
 use std::io;
 use std::net::SocketAddr;
+use std::pin::pin;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, LazyLock, OnceLock};
 use std::time::Duration;
 
-use futures::{Stream, StreamExt, stream};
-use hyper_util::rt::TokioIo;
+use futures::{Stream, StreamExt, TryFutureExt, stream};
+use http_body_util::BodyExt;
+use hyper::body::Incoming;
+use hyper::server::conn::http2;
+use hyper::service::service_fn;
+use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use parking_lot::Mutex;
 use pivotwell_protocol::{Error, Pace, Result, SqlState};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
 use tokio_util::either::Either;
 use tonic::service::Routes;
-use tonic::transport::{Channel, Endpoint, Server};
+use tonic::transport::server::Connected;
+use tonic::transport::{Channel, Endpoint};
+use tower::ServiceExt;
 
+use self::idle::{Connection, IdleConnections};
 use crate::certificates::Membership;
 use crate::handshake;
 
@@ -77,29 +87,67 @@ pub async fn listen(address: &str) -> Result<TcpListener> {
     Ok(listener)
 }
 
-/// Serves `routes` to the members that reach `listener`, until the future is dropped.
-pub async fn serve(listener: TcpListener, routes: Routes) -> Result<(), tonic::transport::Error> {
-    let (router, callers) = (server().add_routes(routes), callers(listener));
+/// Serves `routes` to the members that reach `listener`, until the future is dropped. It keeps
+/// `most_idle` connections that carry no call.
+pub async fn serve(listener: TcpListener, routes: Routes, most_idle: usize) {
+    let (routes, idle, callers) =
+        (routes.prepare(), IdleConnections::new(most_idle), callers(listener));
     match MEMBERSHIP.get().cloned() {
-        Some(membership) => {
-            let members = handshake::accept(callers, membership);
-            router.serve_with_incoming(members.map(io::Result::Ok)).await
-        }
-        None => router.serve_with_incoming(callers.map(|(tcp, _)| io::Result::Ok(tcp))).await,
+        Some(membership) => serve_each(handshake::accept(callers, membership), routes, idle).await,
+        None => serve_each(callers.map(|(tcp, _)| tcp), routes, idle).await,
     }
 }
 
-fn server() -> Server {
-    Server::builder()
+trait Socket: AsyncRead + AsyncWrite + Connected + Unpin + Send + 'static {}
+impl<T: AsyncRead + AsyncWrite + Connected + Unpin + Send + 'static> Socket for T {}
+
+async fn serve_each(
+    sockets: impl Stream<Item: Socket>,
+    routes: Routes,
+    idle: Arc<IdleConnections>,
+) {
+    let mut sockets = pin!(sockets);
+    while let Some(socket) = sockets.next().await {
+        tokio::spawn(serve_one(socket, routes.clone(), idle.admit()));
+    }
+}
+
+async fn serve_one(socket: impl Socket, routes: Routes, connection: Arc<Connection>) {
+    let (peer, signals) = (socket.connect_info(), connection.signals.clone());
+    let service = service_fn(move |mut request: hyper::Request<Incoming>| {
+        request.extensions_mut().insert(peer.clone());
+        let call = connection.call();
+        routes.clone().oneshot(request).map_ok(|response| {
+            // The call lasts as long as its reply.
+            response.map(|body| {
+                body.map_frame(move |frame| {
+                    let _ = &call;
+                    frame
+                })
+            })
+        })
+    });
+    let mut serving = pin!(server().serve_connection(TokioIo::new(socket), service));
+    if signals.close.run_until_cancelled(serving.as_mut()).await.is_none() {
+        serving.as_mut().graceful_shutdown();
+        signals.drop.run_until_cancelled(serving).await;
+    }
+}
+
+fn server() -> http2::Builder<TokioExecutor> {
+    let mut server = http2::Builder::new(TokioExecutor::new());
+    server
+        .timer(TokioTimer::new())
         .initial_stream_window_size(STREAM_WINDOW_BYTES)
         .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
         .max_frame_size(FRAME_BYTES)
         .max_concurrent_streams(None)
         // Cancelling a query resets many streams at once, which must not look like an attack.
-        .http2_max_pending_accept_reset_streams(Some(1 << 16))
-        .http2_max_local_error_reset_streams(None)
-        .http2_keepalive_interval(Some(PING_INTERVAL))
-        .http2_keepalive_timeout(Some(PING_TIMEOUT))
+        .max_pending_accept_reset_streams(1 << 16)
+        .max_local_error_reset_streams(None)
+        .keep_alive_interval(PING_INTERVAL)
+        .keep_alive_timeout(PING_TIMEOUT);
+    server
 }
 
 pub(crate) fn membership() -> Option<&'static Membership> {

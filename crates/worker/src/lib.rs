@@ -90,7 +90,8 @@ pub async fn run(mut config: Config, drain: impl Future<Output = ()>) -> Result<
     let node = Arc::new(Node::new(&config, address, &network)?);
     let (outputs, files) = (node.store.clone(), Arc::new(node.stored.clone()));
     let detours = flight::Forwarder::of_worker(node.peers.clone(), outputs.clone(), config.memory);
-    let serving = flight::serve_worker(listener, outputs, files, detours, config.slots);
+    let most_idle = pivotwell_protocol::most_peers(config.memory);
+    let serving = flight::serve_worker(listener, outputs, files, detours, config.slots, most_idle);
     let serving = network.handle.spawn(serving);
     tracing::info!(name = config.name, address = node.hello.address, "the worker is ready");
     let draining = CancellationToken::new();

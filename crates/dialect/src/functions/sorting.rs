@@ -90,7 +90,8 @@ pub static WITHOUT_REPEATS: Function = LazyLock::new(|| {
 
 /// `percentile_rank(fraction, count)` is which of so many sorted values `percentile_disc` picks.
 pub static PERCENTILE_RANK: Function = LazyLock::new(|| {
-    let takes = |types: &[DataType]| (types.len() == 2).then(|| vec![DataType::Float64, DataType::Int64]);
+    let takes =
+        |types: &[DataType]| (types.len() == 2).then(|| vec![DataType::Float64, DataType::Int64]);
     define(
         "percentile_rank",
         takes,

@@ -49,9 +49,12 @@ pub async fn serve_worker(
     files: Arc<dyn FileService>,
     forwarder: Forwarder,
     threads: usize,
+    most_idle: usize,
 ) -> Result<(), Error> {
     let outputs = Some((store, Threads::start(threads).map_err(cannot_serve)?));
-    serve_on(listener, Server { outputs, files: Some(files), forwarder: Some(forwarder) }).await
+    let server = Server { outputs, files: Some(files), forwarder: Some(forwarder) };
+    socket::serve(listener, server.routes(), most_idle).await;
+    Ok(())
 }
 
 /// What a coordinator serves: only detours.
@@ -61,7 +64,8 @@ pub(crate) fn forwarding() -> Routes {
 }
 
 pub(super) async fn serve_on(listener: TcpListener, server: Server) -> Result<(), Error> {
-    socket::serve(listener, server.routes()).await.map_err(cannot_serve)
+    socket::serve(listener, server.routes(), usize::MAX).await;
+    Ok(())
 }
 
 fn cannot_serve(cause: impl std::fmt::Display) -> Error {

@@ -62,7 +62,11 @@ async fn next_results(
 fn column(call: &Call, tape: &Tape) -> Result<Column> {
     let frame = call.expr.get_window_frame();
     let shrinks = frame.end_bound.is_unbounded() && !frame.start_bound.is_unbounded();
-    match call.expr.get_reverse_expr().filter(|_| shrinks && call.is_aggregate && !can_fall(&frame.start_bound)) {
+    match call
+        .expr
+        .get_reverse_expr()
+        .filter(|_| shrinks && call.is_aggregate && !can_fall(&frame.start_bound))
+    {
         _ if call.is_quadratic() => {
             resources_err!("{} over a partition of {} rows", call.function, tape.rows)
         }
