@@ -1,0 +1,1 @@
+"""An independent check of the promises in PROMISES.md. See README.md."""
