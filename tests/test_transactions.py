@@ -196,6 +196,36 @@ def test_a_pipeline_commits_at_its_sync_and_at_one_time(cluster, db):
     assert db.execute("SELECT count(*), count(DISTINCT at) FROM u").fetchall() == [(20, 1)]
 
 
+def test_a_long_transaction_merges_its_files_and_still_rolls_back_to_a_savepoint(db, other):
+    def inserts(keys: range) -> str:
+        return "".join(f"INSERT INTO t VALUES ({key});" for key in keys)
+
+    db.execute(f"BEGIN; {inserts(range(3, 20))} SAVEPOINT s; {inserts(range(20, 40))}")
+    assert column(db, "SELECT files FROM system.tables WHERE name = 't'")[0] < 10
+    assert (column(db), state_of(db, inserts(range(5, 6)))) == (list(range(1, 40)), "23505")
+    db.execute(f"ROLLBACK TO s; {inserts(range(20, 36))} COMMIT")
+    assert column(other) == list(range(1, 36))
+
+
+@pytest.mark.parametrize(
+    ("sql", "is_called"),
+    [
+        ("SELECT {}, a FROM t", True),
+        ("SELECT {}, a FROM t WHERE a > 2", False),
+        ("SELECT {} FROM pg_settings WHERE name = 'no such thing'", False),
+        ("SELECT coalesce('given', {})", False),
+        ("SELECT coalesce(NULL, {})", True),
+        ("SELECT {}, 1 / (a - 2) FROM t", False),
+        ("EXPLAIN SELECT {} FROM t", False),
+        ("CREATE TABLE u (x TEXT); INSERT INTO u VALUES ({})", True),
+        ("CREATE TABLE u AS SELECT {} FROM t WHERE a > 2", False),
+    ],
+)
+def test_set_config_counts_if_it_is_called_and_its_statement_succeeds(db, sql, is_called):
+    assert state_of(db, sql.format("set_config('application_name', 'called', false)")) != "0A000"
+    assert (column(db, "SHOW application_name") == ["called"]) == is_called
+
+
 def test_a_cursor_with_hold_reads_the_rows_of_its_transaction_afterwards(db):
     db.execute("BEGIN; INSERT INTO t VALUES (3)")
     db.execute("DECLARE c CURSOR WITH HOLD FOR SELECT a FROM t ORDER BY a; DROP TABLE t; COMMIT")
@@ -278,6 +308,18 @@ def test_a_dead_coordinator_leaves_nothing_and_a_driver_is_told(tmp_path):
                 writer.commit()
             assert wait_until(lambda: answers(reading), "the reader to reconnect") == "[(1,)]"
         wait_until(lambda: copies() == 2, "the transaction's files to be deleted")
+
+
+def test_an_open_transaction_outlives_every_disk_that_first_had_its_files(tmp_path):
+    with Cluster(tmp_path, **SMALL) as cluster, cluster.connect() as db:
+        db.execute("BEGIN; CREATE TABLE t AS SELECT 1 AS a; INSERT INTO t VALUES (2)")
+        for worker in cluster.workers:
+            cluster.restart(worker, empty_disk=True)
+            wait_until(lambda worker=worker: len(disks.copies_on(worker)) == 2, "the repair")
+            disks.wait_until_whole(cluster)
+        assert column(db) == [1, 2]
+        db.execute("COMMIT")
+        assert column(db) == [1, 2]
 
 
 def random_statement(draw: random.Random) -> str:

@@ -12,3 +12,6 @@ is alone can run again after a conflict. A Flight SQL call that has changes and 
 **Tests.** `test_k2_…`, and in `tests/test_transactions.py` the pipeline and the Flight SQL call.
 
 **Cost.** An `Execute` that no message follows waits 250 ms for one before it runs.
+
+Until it commits, a batch of inserts has a file for each, and every check of keys read them all. So a transaction now merges its own
+small files once it has 32 of them.

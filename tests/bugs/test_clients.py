@@ -372,7 +372,6 @@ def test_k14_a_date_style_that_is_accepted_is_obeyed(db):
         assert answer(db, "SELECT '01-02-03'::date::text") in ([("2001-02-03",)], REFUSED)
 
 
-@known_issue("a set_config that is never called takes effect")
 @pytest.mark.parametrize(
     "sql",
     [

@@ -153,6 +153,11 @@ impl Answer {
         Ok(())
     }
 
+    pub(super) async fn has_a_row(&mut self) -> Result<bool> {
+        self.read_ahead(1).await?;
+        Ok(!self.reader.lock().await.held.is_empty())
+    }
+
     pub(super) fn copied(self, options: CopyOptions) -> Self {
         Self { copy: Some(Arc::new(options)), ..self }
     }

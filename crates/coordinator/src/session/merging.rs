@@ -2,6 +2,8 @@
 //!
 //! A merge is a write like any other, whose commit also takes the old files out of the manifest.
 //! Of two that take the same file, one fails.
+//!
+//! A long transaction merges its own files, since each of its queries and checks of keys reads them all.
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -10,13 +12,16 @@ use std::time::Duration;
 use pivotwell_catalog::{Change, Entry, Layout, Scope, Table};
 use pivotwell_planner::query::Filing;
 use pivotwell_protocol::{FileId, Result};
+use pivotwell_sql::tables::Tables;
 
-use super::Engine;
 use super::history::Record;
 use super::writes::{Staged, Writer, Writing};
+use super::{Engine, Interrupt, Session};
 
 const LOOK_INTERVAL: Duration = Duration::from_millis(200);
 const PAUSE_AFTER_FAILURE: Duration = Duration::from_secs(5);
+/// A transaction with fewer small files leaves them to be merged after its commit.
+const OWN_FILES_WORTH_A_MERGE: usize = 32;
 /// The user and the application that the history shows.
 const AUTHOR: &str = "pivotwell";
 
@@ -66,12 +71,29 @@ impl Engine {
         Ok((merges, tidy))
     }
 
-    async fn merge(self: &Arc<Self>, (table, layout, merged): Merge) -> Result<()> {
+    async fn merge(self: &Arc<Self>, merge: Merge) -> Result<()> {
+        let tables = self.tables.begin(Scope::Statement);
+        let catalog = tables.catalog().clone();
+        let Staged { write, unrecorded } =
+            self.stage_merge(tables, merge, Interrupt::default()).await?;
+        let committing = self.storage.committing(catalog, Vec::from_iter(write));
+        let outcome = committing.commit(Some(unrecorded.record.owned.tenure)).await;
+        let _ = unrecorded.record(outcome.as_ref().err()).await;
+        outcome
+    }
+
+    /// Adds it to the transaction that has these `tables`.
+    async fn stage_merge(
+        self: &Arc<Self>,
+        tables: Tables,
+        (table, layout, merged): Merge,
+        interrupt: Interrupt,
+    ) -> Result<Staged> {
         let text = format!("-- merge {} small files of {}", merged.len(), table.definition.name);
         let record = Record::begin(self, AUTHOR, AUTHOR, &text, false).await?;
-        let tables = self.tables.clone();
+        let source = tables.clone();
         let planning = self.threads.finish(async move {
-            let mut rows = tables.rows_of(table.clone(), &merged).await?;
+            let mut rows = source.rows_of(table.clone(), &merged).await?;
             rows.query.filing = Some(Filing::OneFile);
             let change = Change::Merge { table, merged };
             Ok(Some(Writing {
@@ -82,14 +104,36 @@ impl Engine {
                 read: Vec::new(),
             }))
         });
-        let (settings, interrupt) = Default::default();
-        let (engine, tables) = (self.clone(), self.tables.begin(Scope::Statement));
-        let catalog = tables.catalog().clone();
+        let (engine, settings) = (self.clone(), Default::default());
         let writer = Writer { engine, tables, record, user: AUTHOR.into(), settings, interrupt };
-        let Staged { write, unrecorded, .. } = writer.run(planning.await).await?;
-        let committing = self.storage.committing(catalog, Vec::from_iter(write));
-        let outcome = committing.commit(Some(unrecorded.record.owned.tenure)).await;
-        let _ = unrecorded.record(outcome.as_ref().err()).await;
-        outcome
+        writer.run(planning.await).await
+    }
+}
+
+impl Session {
+    /// Of those that the open transaction has added to `table`. If it fails, they stay as they are.
+    pub(super) async fn merge_own_files(&mut self, table: Arc<Table>) -> Result<()> {
+        if self.transaction.as_ref().is_none_or(|it| it.writes.len() < OWN_FILES_WORTH_A_MERGE) {
+            return Ok(());
+        }
+        let (tables, catalog) = (self.tables().clone(), self.tables().catalog().clone());
+        let own = catalog.written_to(&table).unwrap_or_default().files;
+        let sizes = own
+            .iter()
+            .filter_map(|it| Some((it.file.stored.as_ref()?.id, it.rows(), it.file.size)));
+        let merged = pivotwell_keeper::to_merge(sizes);
+        if merged.len() < OWN_FILES_WORTH_A_MERGE {
+            return Ok(());
+        }
+        let describing =
+            async move { Ok((table.clone(), catalog.layout(&table)?.unwrap_or_default(), merged)) };
+        let merge = self.off_thread(describing).await?;
+        let Staged { write, unrecorded } =
+            self.engine.stage_merge(tables, merge, self.interrupt.clone()).await?;
+        if let Some(transaction) = &mut self.transaction {
+            transaction.writes.extend(write);
+            transaction.release_merged_writes();
+        }
+        unrecorded.record(None).await
     }
 }

@@ -12,7 +12,7 @@ use datafusion::logical_expr::LogicalPlan;
 use datafusion::sql::parser::Statement as Parsed;
 use datafusion::sql::sqlparser::ast;
 use futures::future::BoxFuture;
-use futures::{FutureExt, TryFutureExt, TryStreamExt};
+use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt, stream};
 use pivotwell_catalog::Reads;
 use pivotwell_catalog::encoding::{SentBatch, SentSchema};
 use pivotwell_dialect::barrier::{conceal, conceal_for, outline};
@@ -24,8 +24,8 @@ use pivotwell_sql::lower::{Lowered, lower};
 use super::host::Host;
 use super::jobs::Report;
 use super::parameters::{self, Parameter};
-use super::pg_catalog::{self, Viewer};
-use super::statement::{Statement, as_statement};
+use super::pg_catalog::{self, SET_CONFIG, Viewer};
+use super::statement::{Place, Statement, as_statement};
 use super::{access, transaction, views};
 
 /// How often a statement is planned at most, if each time its files turn out to have more columns.
@@ -108,11 +108,19 @@ impl Request {
     /// Sends its rows to the coordinator, as fast as that takes them.
     pub async fn run(mut self) -> Result<()> {
         let Planned { state, plan, schema } = self.pin_and_plan().await?;
+        let failure = |error| conceal_for(&plan, to_error(error));
+        let may_set = state.scalar_functions().contains_key(SET_CONFIG);
+        let running = stream::once(async {
+            run_locally(once::with_marked_computed(plan.clone(), &state).await?, state).await
+        });
+        let mut batches = running.try_flatten().boxed_local();
+        // The session takes its settings before any row, and only running shows which are made.
+        if may_set {
+            let all: Vec<_> = batches.try_collect().await.map_err(failure)?;
+            batches = stream::iter(all).map(Ok).boxed_local();
+        }
         let assignments = std::mem::take(&mut *self.viewer.assignments.lock());
         self.host.channel.send(&Report::Running { schema: SentSchema(schema), assignments })?;
-        let failure = |error| conceal_for(&plan, to_error(error));
-        let settled = once::with_marked_computed(plan.clone(), &state).await.map_err(failure)?;
-        let mut batches = run_locally(settled, state).await.map_err(failure)?;
         while let Some(batch) = batches.try_next().await.map_err(failure)? {
             if batch.num_rows() > 0 {
                 self.host.channel.send(&Report::Rows(SentBatch(batch)))?;
@@ -196,6 +204,10 @@ impl Request {
         let Resolved { query, views, named } = resolved;
         let mut state = access::confine(state, &self.viewer.identity)?;
         pg_catalog::provide(&mut state, named, &self.host, &self.viewer).await?;
+        if self.is_for_workers() && state.scalar_functions().contains_key(SET_CONFIG) {
+            return Err(Error::unsupported("set_config inside a query that workers run")
+                .with_hint("Call it in a query of its own, or as a column of the outermost one."));
+        }
         let views = views.seal(&state).await?;
         if self.parameters.iter().any(|parameter| parameter.data_type.is_none()) {
             let types_in = |query| {
@@ -222,9 +234,16 @@ impl Request {
         let mut views =
             views::used_by(&mut query, &*tables.views()?, &users, &self.viewer.identity)?;
         let mut named = pg_catalog::Named::default();
+        if self.is_for_workers() {
+            pg_catalog::fold_settings(&mut query);
+        }
         pg_catalog::rewrite(&mut query, &mut named);
         views.queries().for_each(|(view, _)| pg_catalog::rewrite(view, &mut named));
         Ok(Resolved { query, views, named })
+    }
+
+    fn is_for_workers(&self) -> bool {
+        self.statement.place() != Some(Place::Coordinator)
     }
 
     fn pin_tables(&mut self, Resolved { query, views, .. }: &mut Resolved) -> Result<SessionState> {

@@ -11,6 +11,7 @@ mod commit;
 mod modes;
 mod snapshot;
 
+use std::collections::HashSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
@@ -25,7 +26,7 @@ pub use self::snapshot::{Snapshot, check_views};
 use super::pg_catalog::Assignment;
 use super::statement::Command;
 use super::variables::Variables;
-use super::{Answer, Charge, Release, Session, Statement};
+use super::{Answer, Charge, Outcome, Release, Session, Statement};
 use crate::storage::Write;
 
 /// Bounds what a session holds.
@@ -308,12 +309,25 @@ impl Session {
         self.set(name, value, local)
     }
 
-    pub(super) fn apply_assignments(&mut self) -> Result<()> {
-        let assignments = std::mem::take(&mut *self.assignments.lock());
-        for Assignment { name, value, local } in assignments {
+    /// Does what `set_config` has asked in the statement that had this `outcome`.
+    async fn apply_assignments(
+        &mut self,
+        command: &Command,
+        mut outcome: Outcome,
+    ) -> Result<Outcome> {
+        let mut assignments = std::mem::take(&mut *self.assignments.lock());
+        if assignments.iter().any(|it| it.if_any_row) {
+            let has_a_row = match &mut outcome {
+                Outcome::Rows(answer) => answer.has_a_row().await?,
+                Outcome::Done(_) => self.unrecorded.as_ref().is_some_and(|it| it.rows.0 > 0),
+            };
+            let runs = !matches!(command, Command::Explain { analyze: false, .. });
+            assignments.retain(|it| !it.if_any_row || has_a_row && runs);
+        }
+        for Assignment { name, value, local, .. } in assignments {
             self.set(&name, value, local)?;
         }
-        Ok(())
+        Ok(outcome)
     }
 
     /// An open transaction keeps its modes.
@@ -518,6 +532,16 @@ impl Session {
 }
 
 impl Transaction {
+    /// Lets go of the writes that have no file in use, unless a savepoint needs them.
+    pub(super) fn release_merged_writes(&mut self) {
+        let written = self.tables.catalog().written();
+        let files = written.values().flat_map(|it| &it.files);
+        let needed: HashSet<_> =
+            files.filter_map(|it| Some(it.file.stored.as_ref()?.id.write)).collect();
+        let saved = self.savepoints.last().map_or(0, |it| it.mark.writes);
+        self.writes.extract_if(saved.., |write| !needed.contains(&write.id())).for_each(drop);
+    }
+
     fn check_change(&self, from: Modes, to: Modes) -> Result<()> {
         let what = match self.kind == Kind::Block && (self.has_read || !self.savepoints.is_empty())
         {

@@ -49,7 +49,6 @@ impl Writing {
 
 /// A write that is in its transaction.
 pub(super) struct Staged {
-    pub rows: Rows,
     /// `None` if it had nothing to do.
     pub write: Option<Arc<Write>>,
     pub unrecorded: Unrecorded,
@@ -59,6 +58,7 @@ pub(super) struct Staged {
 pub(super) struct Unrecorded {
     pub record: Record,
     totals: Totals,
+    pub rows: Rows,
     pub creates: bool,
 }
 
@@ -117,11 +117,20 @@ impl Session {
         });
         let planned = planned.await;
         let verb = planned.as_ref().ok().and_then(Option::as_ref).and_then(Writing::verb);
-        let Staged { rows, write, unrecorded } = writer.run_as_of(revision, planned).await?;
+        let appended = match &planned {
+            Ok(Some(Writing { change: Change::Append(table), .. })) => Some(table.clone()),
+            _ => None,
+        };
+        let Staged { write, unrecorded } = writer.run_as_of(revision, planned).await?;
         if let Some(transaction) = &mut self.transaction {
             transaction.writes.extend(write);
         }
-        self.unrecorded = Some(unrecorded);
+        let rows = self.unrecorded.insert(unrecorded).rows;
+        if let Some(table) = appended
+            && let Err(error) = self.merge_own_files(table).await
+        {
+            tracing::debug!(%error, "a transaction's files could not be merged");
+        }
         Ok((verb, rows))
     }
 
@@ -184,9 +193,10 @@ impl Writer {
             Ok(Some(writing)) => self.write(writing, revision, &mut totals).await,
             other => other.map(|_| (Rows(0), None)),
         };
-        let unrecorded = Unrecorded { record: self.record, totals, creates };
+        let rows = outcome.as_ref().map_or(Rows(0), |(rows, _)| *rows);
+        let unrecorded = Unrecorded { record: self.record, totals, rows, creates };
         match outcome {
-            Ok((rows, write)) => Ok(Staged { rows, write, unrecorded }),
+            Ok((_, write)) => Ok(Staged { write, unrecorded }),
             Err(error) => {
                 let _ = unrecorded.record(Some(&error)).await;
                 Err(error)

@@ -19,6 +19,8 @@ use crate::session::variables::SERVER_VERSION;
 /// `(name or oid, 'regclass')`, and so for the other types of oids.
 pub const OID_OF: &str = "__oid_of";
 pub const NAME_OF: &str = "__name_of";
+pub const SET_CONFIG: &str = "set_config";
+pub const SET_CONFIG_IF_ANY_ROW: &str = "__set_config_if_any_row";
 const TYPE_OF: &str = "pg_typeof";
 
 /// The names that SQL has for types, after those in `pg_type`.
@@ -51,8 +53,9 @@ enum Kernel {
     Number(fn(&Call) -> Result<Option<i64>>),
     Truth(fn(&Call) -> Option<bool>),
     Texts(fn(&Call) -> Vec<&'static str>),
-    /// It has an effect, so it is never folded.
+    /// These two have an effect, so they are never folded.
     Signal(SignalKind),
+    Setting,
 }
 
 const fn text(name: &'static str, kernel: fn(&Call) -> Result<Option<String>>) -> Function {
@@ -81,7 +84,8 @@ static FUNCTIONS: &[Function] = &[
     }) },
     text("version", |_| Ok(Some(format!("PostgreSQL {SERVER_VERSION}")))),
     text("current_setting", current_setting),
-    text("set_config", set_config),
+    Function { name: SET_CONFIG, kernel: Kernel::Setting },
+    text(SET_CONFIG_IF_ANY_ROW, |call| set_config(call, true)),
     number("pg_backend_pid", |call| Ok(Some(call.snapshot.viewer.pid.into()))),
     Function { name: "pg_cancel_backend", kernel: Kernel::Signal(SignalKind::Cancel) },
     Function { name: "pg_terminate_backend", kernel: Kernel::Signal(SignalKind::Terminate) },
@@ -172,16 +176,12 @@ fn current_setting(call: &Call) -> Result<Option<String>> {
     }
 }
 
-fn set_config(call: &Call) -> Result<Option<String>> {
-    if !call.is_constant {
-        let message = "the arguments of set_config must be constants";
-        return Err(Error::new(SqlState::FEATURE_NOT_SUPPORTED, message));
-    }
+fn set_config(call: &Call, if_any_row: bool) -> Result<Option<String>> {
     let (name, value) = (call.text(0).unwrap_or_default(), call.text(1));
     let mut variables = call.snapshot.viewer.variables.clone();
     value.iter().try_for_each(|value| variables.set(&name, value))?;
     let (_, shown) = variables.show(&name)?;
-    let assignment = Assignment { name, value, local: call.is_true(2) };
+    let assignment = Assignment { name, value, local: call.is_true(2), if_any_row };
     call.snapshot.viewer.assignments.lock().push(assignment);
     Ok(Some(shown))
 }
@@ -206,7 +206,6 @@ fn type_name(oid: i64, modifier: Option<i64>) -> Result<Option<String>> {
 struct Call<'a> {
     snapshot: &'a Snapshot,
     args: Vec<ScalarValue>,
-    is_constant: bool,
 }
 
 impl Call<'_> {

@@ -41,6 +41,38 @@ pub fn rewrite(query: &mut Query, named: &mut Named) {
     let _ = query.visit(named);
 }
 
+/// Workers cannot call `set_config`. But a call that is a whole column of the outermost query runs
+/// exactly if that has a row, so it can be folded.
+pub fn fold_settings(query: &mut Query) {
+    let fold = |expr: &mut Expr| match expr {
+        Expr::Function(call)
+            if table_name(&call.name).is_some_and(|(_, name)| name == functions::SET_CONFIG) =>
+        {
+            call.name = Ident::new(functions::SET_CONFIG_IF_ANY_ROW).into();
+            true
+        }
+        _ => false,
+    };
+    match query.body.as_mut() {
+        SetExpr::Values(values) => {
+            values.rows.iter_mut().flat_map(|row| row.iter_mut()).for_each(|cell| _ = fold(cell))
+        }
+        SetExpr::Select(select) => {
+            for item in &mut select.projection {
+                let name = item_name(item);
+                if let SelectItem::UnnamedExpr(expr) | SelectItem::ExprWithAlias { expr, .. } = item
+                    && fold(expr)
+                    && let Some(name) = name
+                {
+                    let (expr, alias) = (expr.clone(), Ident::with_quote('"', name));
+                    *item = SelectItem::ExprWithAlias { expr, alias };
+                }
+            }
+        }
+        _ => {}
+    }
+}
+
 fn own_name(name: &ObjectName) -> Option<String> {
     let (schema, name) = table_name(name)?;
     (schema.is_none_or(|schema| schema == PG_CATALOG) && tables::exists(&name)).then_some(name)

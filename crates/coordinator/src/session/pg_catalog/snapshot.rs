@@ -47,6 +47,8 @@ pub struct Assignment {
     pub name: String,
     pub value: Option<String>,
     pub local: bool,
+    /// The call was folded. It counts only if its statement runs, and yields a row.
+    pub if_any_row: bool,
 }
 
 pub struct Relation {

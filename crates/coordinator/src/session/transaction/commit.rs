@@ -39,8 +39,10 @@ impl Session {
             tries += 1;
             self.begin_implicitly(if is_alone { Scope::Statement } else { Scope::Several });
             self.assignments = Default::default();
-            let outcome = self.run(statement, parameters.clone()).await;
-            let mut outcome = outcome.and_then(|it| self.apply_assignments().map(|()| it));
+            let mut outcome = match self.run(statement, parameters.clone()).await {
+                Ok(outcome) => self.apply_assignments(&statement.command, outcome).await,
+                failed => failed,
+            };
             let write = self.unrecorded.take();
             let is_done = matches!(outcome, Ok(Outcome::Done(_)));
             let commits = is_done && is_last && !self.in_transaction();

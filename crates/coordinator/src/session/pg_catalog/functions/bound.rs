@@ -14,12 +14,12 @@ use datafusion::logical_expr::{
 use pivotwell_dialect::raise;
 use pivotwell_protocol::Result;
 
-use super::{Call, Function, Kernel, Snapshot, TYPE_OF, name_of_type};
+use super::{Call, Function, Kernel, Snapshot, TYPE_OF, name_of_type, set_config};
 
 impl Function {
     pub fn bind(&'static self, snapshot: Arc<Snapshot>) -> Arc<ScalarUDF> {
         let arguments = vec![TypeSignature::Nullary, TypeSignature::VariadicAny];
-        let has_effect = matches!(self.kernel, Kernel::Signal(_));
+        let has_effect = matches!(self.kernel, Kernel::Signal(_) | Kernel::Setting);
         let volatility = if has_effect { Volatility::Volatile } else { Volatility::Stable };
         let signature = Signature::one_of(arguments, volatility);
         Arc::new(ScalarUDF::new_from_impl(Bound { function: self, snapshot, signature }))
@@ -34,14 +34,11 @@ struct Bound {
 }
 
 impl Bound {
-    fn compute(
-        &self,
-        args: Vec<ScalarValue>,
-        is_constant: bool,
-    ) -> Result<ScalarValue, DataFusionError> {
-        let call = Call { snapshot: &self.snapshot, args, is_constant };
+    fn compute(&self, args: Vec<ScalarValue>) -> Result<ScalarValue, DataFusionError> {
+        let call = Call { snapshot: &self.snapshot, args };
         Ok(match self.function.kernel {
             Kernel::Text(kernel) => ScalarValue::Utf8(kernel(&call).map_err(raise)?),
+            Kernel::Setting => ScalarValue::Utf8(set_config(&call, false).map_err(raise)?),
             Kernel::Number(kernel) => ScalarValue::Int64(kernel(&call).map_err(raise)?),
             Kernel::Truth(kernel) => ScalarValue::Boolean(kernel(&call)),
             Kernel::Signal(kind) => ScalarValue::Boolean(call.signal(kind).map_err(raise)?),
@@ -64,7 +61,7 @@ impl ScalarUDFImpl for Bound {
 
     fn return_type(&self, _: &[DataType]) -> Result<DataType, DataFusionError> {
         Ok(match self.function.kernel {
-            Kernel::Text(_) => DataType::Utf8,
+            Kernel::Text(_) | Kernel::Setting => DataType::Utf8,
             Kernel::Number(_) => DataType::Int64,
             Kernel::Truth(_) | Kernel::Signal(_) => DataType::Boolean,
             Kernel::Texts(_) => DataType::new_list(DataType::Utf8, true),
@@ -80,7 +77,7 @@ impl ScalarUDFImpl for Bound {
         if self.signature.volatility != Volatility::Volatile
             && let Some(constants) = args.iter().map(|arg| arg.as_literal().cloned()).collect()
         {
-            return Ok(ExprSimplifyResult::Simplified(lit(self.compute(constants, true)?)));
+            return Ok(ExprSimplifyResult::Simplified(lit(self.compute(constants)?)));
         }
         let (TYPE_OF, [value]) = (self.name(), &args[..]) else {
             return Ok(ExprSimplifyResult::Original(args));
@@ -96,7 +93,7 @@ impl ScalarUDFImpl for Bound {
                 ColumnarValue::Scalar(value) => Ok(value.clone()),
                 ColumnarValue::Array(values) => ScalarValue::try_from_array(values, row),
             });
-            self.compute(args.collect::<Result<_, _>>()?, is_constant)
+            self.compute(args.collect::<Result<_, _>>()?)
         };
         Ok(match call.number_rows {
             0 => ColumnarValue::Array(new_empty_array(call.return_type())),

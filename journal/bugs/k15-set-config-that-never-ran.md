@@ -1,0 +1,13 @@
+# k15: a `set_config` that was never called took effect
+
+**Showed.** `SELECT set_config('timezone', …) WHERE false` changed the zone. So did the call in an untaken `CASE`, in `EXPLAIN` and in `PREPARE`.
+
+**Cause.** The call was recorded when the planner folded it.
+
+**Fix.** It is volatile, and is recorded when it runs. A query on the coordinator that has it is computed whole before its first row
+is sent. Workers cannot call it. So in their queries it must be a whole column of the outermost `SELECT` or `VALUES`. There it is still
+folded, and counts only if the statement runs and yields a row.
+
+**Tests.** `test_k15_…`, and `test_set_config_counts_if_it_is_called_and_its_statement_succeeds`.
+
+**Cost.** Anywhere else in a query that reads a table, the call is refused with 0A000.
