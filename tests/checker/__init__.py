@@ -13,7 +13,8 @@ run       puts these together
 command   gives a scenario its command line
 several   what changes with several coordinators
 
-More scenarios stand on these: `writes` for stored tables and `writes.keys` for their keys,
+More scenarios stand on these: `writes` for stored tables, `writes.keys` for their keys,
+`writes.transactions` for several statements that commit together,
 `takeover` for coordinators, `operators` for grouping and sorting, `surprises` for pivots that
 counts cause, and `hostile` for statements that attack the workers. `everything` runs them all.
 
