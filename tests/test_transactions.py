@@ -173,6 +173,19 @@ def test_updates_by_replacement_lose_none_of_each_other(cluster, db):
     assert column(db, "SELECT a FROM u") == [confirmed] and confirmed >= 5
 
 
+def test_a_write_after_settings_is_not_failed_by_another(cluster, db):
+    def replace(number: int) -> None:
+        with cluster.connect(cluster.coordinators[number % 2]) as connection:
+            for _ in range(6):
+                connection.execute(
+                    "SET application_name = kept; CREATE OR REPLACE TABLE u AS SELECT 1 AS a"
+                )
+            assert column(connection, "SHOW application_name") == ["kept"]
+
+    with concurrent.futures.ThreadPoolExecutor(4) as pool:
+        list(pool.map(replace, range(4)))
+
+
 def test_writers_of_different_keys_all_commit(cluster, db):
     def insert(number: int) -> None:
         with cluster.connect(cluster.coordinators[number % 2], autocommit=False) as connection:
@@ -313,10 +326,11 @@ def test_a_dead_coordinator_leaves_nothing_and_a_driver_is_told(tmp_path):
 def test_an_open_transaction_outlives_every_disk_that_first_had_its_files(tmp_path):
     with Cluster(tmp_path, **SMALL) as cluster, cluster.connect() as db:
         db.execute("BEGIN; CREATE TABLE t AS SELECT 1 AS a; INSERT INTO t VALUES (2)")
+        listed = "SELECT stored_files FROM system.workers WHERE state = 'active'"
         for worker in cluster.workers:
             cluster.restart(worker, empty_disk=True)
             wait_until(lambda worker=worker: len(disks.copies_on(worker)) == 2, "the repair")
-            disks.wait_until_whole(cluster)
+            wait_until(lambda: column(db, listed) == [2, 2], "the copies to be listed")
         assert column(db) == [1, 2]
         db.execute("COMMIT")
         assert column(db) == [1, 2]

@@ -24,7 +24,6 @@ from harness import paths
 from harness.browser import chromium
 from harness.cluster import Cluster
 from harness.terminal import Terminal
-from tests.bugs import known_issue
 
 SMALL = {"workers": 2, "slots": 2, "memory": "512MiB", "disk": "512MiB"}
 #: The date is the 2nd in Tokyo, and the 1st in UTC.

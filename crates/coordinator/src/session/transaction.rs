@@ -61,7 +61,7 @@ pub struct Transaction {
 
 #[derive(Clone, Copy, PartialEq)]
 enum Kind {
-    /// Implicit, and known to end with its first statement.
+    /// Implicit, and known to end with the statement at hand, before which it had no changes.
     Statement,
     Implicit,
     /// From `BEGIN` on.
@@ -162,7 +162,7 @@ impl Session {
         if self.transaction.is_none() || self.in_transaction() {
             return Ok(());
         }
-        self.commit(None).await
+        self.commit().await
     }
 
     /// For each error that the client is told of.
@@ -296,7 +296,7 @@ impl Session {
         Ok(tag)
     }
 
-    /// The statement `SET`. A local value would end with a statement that is alone.
+    /// The statement `SET`. A local value would end with the statement that sets it.
     pub(super) fn set_by_statement(
         &mut self,
         name: &str,
@@ -420,12 +420,12 @@ impl Session {
         })
     }
 
-    fn begin_implicitly(&mut self, scope: Scope) {
+    fn begin_implicitly(&mut self) {
         if self.transaction.is_none() {
             self.transaction = Some(Transaction {
-                kind: if scope == Scope::Statement { Kind::Statement } else { Kind::Implicit },
+                kind: Kind::Implicit,
                 began: Utc::now(),
-                tables: self.engine.tables.begin(scope),
+                tables: self.engine.tables.begin(Scope::Several),
                 writes: Vec::new(),
                 failed: Arc::default(),
                 is_lost: false,
@@ -442,7 +442,7 @@ impl Session {
 
     /// What an implicit transaction has done so far becomes a part of the block.
     fn begin(&mut self, modes: Modes) {
-        self.begin_implicitly(Scope::Several);
+        self.begin_implicitly();
         if let Some(transaction) = self.transaction.as_mut().filter(|it| it.kind != Kind::Block) {
             transaction.kind = Kind::Block;
             (transaction.has_read, transaction.snapshot) = (false, None);
@@ -458,7 +458,7 @@ impl Session {
         let commits = commit && (!self.has_failed() || self.has_nothing_to_protect());
         let modes = self.variables.modes();
         match commits {
-            true => self.commit(None).await?,
+            true => self.commit().await?,
             false => self.end_transaction(false).await,
         }
         if chain {

@@ -44,15 +44,19 @@ pub fn rewrite(query: &mut Query, named: &mut Named) {
 /// Workers cannot call `set_config`. But a call that is a whole column of the outermost query runs
 /// exactly if that has a row, so it can be folded.
 pub fn fold_settings(query: &mut Query) {
-    let fold = |expr: &mut Expr| match expr {
-        Expr::Function(call)
-            if table_name(&call.name).is_some_and(|(_, name)| name == functions::SET_CONFIG) =>
-        {
-            call.name = Ident::new(functions::SET_CONFIG_IF_ANY_ROW).into();
-            true
+    fn fold(expr: &mut Expr) -> bool {
+        match expr {
+            Expr::Nested(operand) | Expr::Cast { expr: operand, .. } => fold(operand),
+            Expr::Function(call)
+                if table_name(&call.name)
+                    .is_some_and(|(_, name)| name == functions::SET_CONFIG) =>
+            {
+                call.name = Ident::new(functions::SET_CONFIG_IF_ANY_ROW).into();
+                true
+            }
+            _ => false,
         }
-        _ => false,
-    };
+    }
     match query.body.as_mut() {
         SetExpr::Values(values) => {
             values.rows.iter_mut().flat_map(|row| row.iter_mut()).for_each(|cell| _ = fold(cell))

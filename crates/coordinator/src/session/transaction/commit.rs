@@ -23,8 +23,8 @@ const MOST_TRIES: u32 = 100;
 const MOST_TRIES_TO_REPLACE: u32 = 8;
 
 impl Session {
-    /// Runs a statement in the open transaction, or in a new one. One that is alone in its
-    /// transaction runs again if what it rests on has changed.
+    /// Runs a statement in the open transaction, or in a new one. One that makes the only change
+    /// of its transaction runs again if what it rests on has changed.
     pub(in crate::session) async fn run_and_commit(
         &mut self,
         statement: &Statement,
@@ -32,12 +32,18 @@ impl Session {
         is_last: bool,
     ) -> Result<Outcome> {
         let is_control = matches!(statement.command, Command::Transaction(_));
-        let is_alone = is_last && self.transaction.is_none() && !is_control;
+        let is_alone =
+            is_last && !is_control && !self.in_transaction() && !self.has_uncommitted_changes();
+        self.begin_implicitly();
         let mut tries = 0;
         loop {
             let began = Instant::now();
             tries += 1;
-            self.begin_implicitly(if is_alone { Scope::Statement } else { Scope::Several });
+            if let Some(transaction) = self.transaction.as_mut().filter(|_| is_alone) {
+                transaction.kind = Kind::Statement;
+                transaction.tables = self.engine.tables.begin(Scope::Statement);
+                transaction.writes.clear();
+            }
             self.assignments = Default::default();
             let mut outcome = match self.run(statement, parameters.clone()).await {
                 Ok(outcome) => self.apply_assignments(&statement.command, outcome).await,
@@ -48,7 +54,7 @@ impl Session {
             let commits = is_done && is_last && !self.in_transaction();
             if commits {
                 let tenure = write.as_ref().map(|it| it.record.owned.tenure);
-                outcome = self.commit(tenure).await.and(outcome);
+                outcome = self.try_to_commit(tenure).await.and(outcome);
             } else if is_done && statement.command.is_undone_by_rollback() {
                 // A request to cancel may have come while it could not be interrupted.
                 outcome = self.interrupt.guard(std::future::ready(outcome)).await;
@@ -73,21 +79,26 @@ impl Session {
             if !outcome.as_ref().is_err_and(is_in_vain) {
                 return outcome;
             }
-            if is_alone {
-                self.end_transaction(false).await;
-            }
             self.back_off(began.elapsed(), tries).await?;
         }
     }
 
-    /// Ends the transaction, also if it cannot commit. `tenure` is that of a query that ends with it.
-    pub(super) async fn commit(&mut self, tenure: Option<Tenure>) -> Result<()> {
+    /// Ends the transaction, also if it cannot commit.
+    pub(super) async fn commit(&mut self) -> Result<()> {
+        let outcome = self.try_to_commit(None).await;
+        self.end_transaction(false).await;
+        outcome
+    }
+
+    /// Ends the transaction only if it commits. `tenure` is that of a query that ends with it.
+    async fn try_to_commit(&mut self, tenure: Option<Tenure>) -> Result<()> {
         let has_changes = self.tables().catalog().has_changes();
         let outcome = if has_changes { self.commit_changes(tenure).await } else { Ok(()) };
         let state = outcome.as_ref().err().map(|error| error.state);
         self.commit_is_in_doubt = state == Some(SqlState::TRANSACTION_RESOLUTION_UNKNOWN);
         self.has_effects |= has_changes && outcome.is_ok() || self.commit_is_in_doubt;
-        self.end_transaction(outcome.is_ok()).await;
+        outcome?;
+        self.end_transaction(true).await;
         if has_changes {
             // The next round takes up new limits if this cannot.
             let engine = self.engine.clone();
@@ -95,7 +106,7 @@ impl Session {
                 async move { engine.catalog().users().map(|it| engine.quotas.catch_up(&it)) };
             let _ = self.engine.threads.finish(catching_up).await;
         }
-        outcome
+        Ok(())
     }
 
     async fn commit_changes(&mut self, tenure: Option<Tenure>) -> Result<()> {
