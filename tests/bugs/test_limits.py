@@ -5,6 +5,7 @@ import contextlib
 import psycopg
 import pytest
 
+from harness.client import Client
 from harness.cluster import Cluster, wait_until
 from tests.bugs import known_issue
 from tests.bugs.test_storage import catalog_command, restore_and_accept, run, small_cluster
@@ -70,3 +71,15 @@ def test_p19_the_history_knows_that_a_client_never_got_its_answer(tmp_path):
         cluster.stop()
         cluster.start()
         assert run(cluster, state) != [("finished",)]
+
+
+@known_issue("a pivot that rests on a projection logs it as observed_rows", strict=False)
+def test_p20_observed_rows_is_a_count(tmp_path):
+    """No row passes the filter, so each count of its rows is 0."""
+    rows = "SELECT value AS n, value % 5000 AS k FROM generate_series(1, 3000000)"
+    sql = "SELECT count(*) FROM t a JOIN t b USING (n) WHERE a.n + a.k <> a.k + a.n"
+    with small_cluster(tmp_path) as cluster:
+        client = Client(cluster)
+        client.execute(f"CREATE TABLE t AS {rows}")
+        pivots = client.run(sql, sampling="off", file_statistics="off").adaptations
+        assert [it for it in pivots if "yielded 0 rows" in it.reason and it.observed_rows] == []
