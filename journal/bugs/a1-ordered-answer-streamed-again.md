@@ -13,3 +13,7 @@ nothing else is left in the plan. `halt` fails the query if it ever meets such a
 **Test.** `test_a1_…` in `tests/bugs/test_pivots.py`.
 
 **Cost.** None. Work on a subplan that nobody reads now stops.
+
+**Second try.** A descending answer beside a pruned shared subplan: some twenty runs of each on 2 and 64
+workers, under chaos, false statistics and one kill or SIGTERM a run, with a client that read at once. No wrong
+answer and no error.

@@ -12,3 +12,7 @@ joins and rounds of a recursion are always copied first.
 **Test.** `test_a10_…` in `tests/bugs/test_pivots.py`.
 
 **Cost.** One more hop in small queries that join or share an unrepeatable result. A plain `LIMIT` has none.
+
+**Second try.** A `LIMIT` and a volatile `WITH` query that are each read twice: some twenty runs of each on 2
+and 64 workers, under chaos, false statistics and one kill or SIGTERM a run, with a client that read at once. No
+wrong answer and no error.

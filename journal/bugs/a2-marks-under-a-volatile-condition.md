@@ -13,3 +13,7 @@ condition.
 
 **Cost.** These joins cannot swap their sides. A volatile full join cannot be broadcast, and with no key it is
 one task.
+
+**Second try.** Left, right, full and mark joins on `random()` and `gen_random_uuid()`: some twenty runs of each
+on 2 and 64 workers, under chaos, false statistics and one kill or SIGTERM a run, with a client that read at
+once. No wrong answer and no error.

@@ -11,3 +11,7 @@ Without one, only keys are marked, for which SQL's equality is the right one.
 **Test.** `test_a3_…` in `tests/bugs/test_pivots.py`.
 
 **Cost.** `JoinKey` has one more field, which changes the protocol between nodes.
+
+**Second try.** An anti join and a full join that tell -0 from 0 by its text and by `atan2`: some twenty runs of
+each on 2 and 64 workers, under chaos, false statistics and one kill or SIGTERM a run, with a client that read
+at once. No wrong answer and no error.

@@ -13,3 +13,7 @@ query that is written twice. There each marked query is now computed first, into
 **Test.** `test_a5_…` in `tests/bugs/test_pivots.py`.
 
 **Cost.** Such a query is stored whole, and no condition of the step moves into it.
+
+**Second try.** A volatile `WITH` query over a table, read in a step and outside the recursion: some twenty runs
+of each on 2 and 64 workers, under chaos, false statistics and one kill or SIGTERM a run, with a client that
+read at once. No wrong answer and no error.

@@ -12,3 +12,7 @@ it does go, no condition that can fail may later be reordered to before that joi
 **Test.** `test_a8_…` in `tests/bugs/test_pivots.py`.
 
 **Cost.** Such an aggregate or join reads all of its input.
+
+**Second try.** A failing window, `sqrt` and `HAVING` below a join with a runtime filter: some twenty runs of
+each on 2 and 64 workers, under chaos, false statistics and one kill or SIGTERM a run, with a client that read
+at once. No wrong answer and no error.

@@ -14,3 +14,7 @@ marks have copies.
 
 **Cost.** An answer whose marks can vary does not stream until its join has ended, and takes room on the
 workers meanwhile.
+
+**Second try.** Volatile values over left and full joins, also with a `LIMIT` below: some twenty runs of each on
+2 and 64 workers, under chaos, false statistics and one kill or SIGTERM a run, with a client that read at once.
+No wrong answer and no error.

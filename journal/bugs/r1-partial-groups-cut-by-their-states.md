@@ -12,3 +12,7 @@ and another from the new.
 **Test.** `test_r1_…` in `tests/bugs/test_core.py`.
 
 **Cost.** One bucket of one output of partial groups is copied by one relay task, however large it is.
+
+**Second try.** Five other aggregates over the same groups: some twenty runs of each on 2 and 64 workers, under
+chaos, false statistics and one kill or SIGTERM a run, with a client that read at once. No wrong answer and no
+error.

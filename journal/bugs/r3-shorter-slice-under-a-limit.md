@@ -17,3 +17,7 @@ that reaches its limit seals the exchange, so that no verdict is given from its 
 
 **Left.** If the same stage writes marks, the exchange is sealed as soon as it has enough. A slice that is
 then lost and comes back short still starts the query over.
+
+**Second try.** `LIMIT` above a volatile filter, also above an outer join and behind streamed rows: some twenty
+runs of each on 2 and 64 workers, under chaos, false statistics and one kill or SIGTERM a run, with a client
+that read at once. No wrong answer and no error.

@@ -16,3 +16,7 @@ copies of both. A sibling may still be growing, so the stage that copies it now 
 **Tried.** Waiting for the whole sibling exchange hung 3 of 1,500 seeds of the simulator: the stage that
 reads the marks also writes that exchange, and waited for its own lost output. Only the outputs of the
 stages that wrote both count.
+
+**Second try.** `array_agg` over a `LEFT JOIN` behind streamed rows: some twenty runs of each on 2 and 64
+workers, under chaos, false statistics and one kill or SIGTERM a run, with a client that read at once. No wrong
+answer and no error.

@@ -10,3 +10,7 @@ been copied by the other.
 **Test.** `test_r5_…` in `tests/bugs/test_core.py`.
 
 **Cost.** The copies themselves, during a drain.
+
+**Second try.** A sort by `random()`, with SIGTERM for one fault in four: some twenty runs of each on 2 and 64
+workers, under chaos, false statistics and one kill or SIGTERM a run, with a client that read at once. No wrong
+answer and no error.
