@@ -7,6 +7,7 @@ import pytest
 
 from harness import disks
 from harness.cluster import wait_until
+from harness.preload import preloading
 from tests.bugs.test_promises import GATED_ROWS, ROWS, stage
 from tests.bugs.test_storage import (
     catalog_command,
@@ -52,6 +53,25 @@ def test_the_files_of_an_open_write_are_counted_and_repaired(tmp_path):
         assert writing.result() == []
         assert it.run("SELECT count(n + 0) FROM t") == [(ROWS + GATED_ROWS,)]
         assert it.run("SELECT 1 FROM system.queries WHERE state = 'failed'") == []
+
+
+@pytest.mark.parametrize("end", ["COMMIT", "ROLLBACK"])
+def test_the_files_of_a_transaction_outlive_workers_that_are_lost_in_turn(tmp_path, end):
+    with small_cluster(tmp_path) as cluster, cluster.connect() as connection:
+        run(cluster, "CREATE TABLE t (n INT)")
+        connection.execute(
+            "BEGIN; CREATE TABLE u AS SELECT 1 AS n" + "; INSERT INTO t VALUES (1)" * 5
+        )
+        for worker in cluster.workers:
+            worker.kill()
+            short = [("(kept files)", 1), ("t", 5)]
+            wait_until(lambda short=short: sorted(run(cluster, SHORT)) == short, "the loss to show")
+            cluster.restart(worker, empty_disk=True)
+            wait_until(lambda: run(cluster, SHORT) == [], "the repair")
+        assert connection.execute("SELECT sum(t.n + u.n) FROM t, u").fetchall() == [(10,)]
+        connection.execute(end)
+        disks.wait_until_whole(cluster)
+        assert run(cluster, "SELECT count(n + 0) FROM t") == [(5 * (end == "COMMIT"),)]
 
 
 @pytest.mark.parametrize("fault", ["emptied", "retired"])
@@ -124,3 +144,37 @@ def test_s26_copies_that_are_damaged_in_different_blocks_are_joined(tmp_path):
         cluster.start()
         wait_until(lambda: all(it.read_bytes() == good for it in copies), "both to be mended")
         assert run(cluster, "SELECT count(DISTINCT x), max(x) FROM t") == expected
+
+
+#: A folder cannot be listed while it has a file `stuck`.
+STUCK_FOLDER = r"""
+#define _GNU_SOURCE
+#include <dlfcn.h>
+#include <stdio.h>
+#include <unistd.h>
+
+void *opendir(const char *path) {
+    char flag[4200];
+    snprintf(flag, sizeof flag, "%s/stuck", path);
+    while (access(flag, F_OK) == 0) usleep(10000);
+    return ((void *(*)(const char *))dlsym(RTLD_NEXT, "opendir"))(path);
+}
+"""
+
+
+@pytest.mark.alone
+def test_p22_a_disk_that_is_stuck_keeps_no_other_worker_from_joining(tmp_path):
+    """A call that is stuck lasts 20 s."""
+    source = tmp_path / "stuck.c"
+    source.write_text(STUCK_FOLDER)
+    with small_cluster(tmp_path, environment=preloading(source, tmp_path)) as cluster:
+        stuck, other = cluster.workers
+        other.kill()
+        wait_until(lambda: other.name not in disks.worker_states(cluster), "it to be missed")
+        flag = stuck.dir / "tables" / "stuck"
+        flag.touch()
+        try:
+            cluster.restart(other)
+            wait_until(lambda: disks.worker_states(cluster).get(other.name) == "active", "it", 18)
+        finally:
+            flag.unlink()

@@ -189,11 +189,7 @@ fn replace(db: &Transaction, revision: u64, files: &[FileId]) -> Result<()> {
     }
 }
 
-pub(super) fn touch(
-    db: &Transaction,
-    tables: impl IntoIterator<Item = i64>,
-    revision: u64,
-) -> Result<()> {
+fn touch(db: &Transaction, tables: impl IntoIterator<Item = i64>, revision: u64) -> Result<()> {
     let rows = tables.into_iter().map(|table| values![revision, table]);
     db.execute_each("UPDATE stored_tables SET changed = $1 WHERE id = $2", rows).map(drop)
 }

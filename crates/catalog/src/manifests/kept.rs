@@ -4,9 +4,9 @@
 //! They stay in a manifest until nothing needs them, so they are repaired, moved and counted like
 //! any other. A write's are in a manifest of its own, which has a negative id and was born dropped.
 
-use pivotwell_protocol::{Result, WriteId, WrittenFile};
+use pivotwell_protocol::{Result, TableTarget, WriteId, WrittenFile};
 
-use super::changes::{add, touch};
+use super::changes::add;
 use super::{Entry, Layout, Manifest, Manifests, REVISION, encode};
 use crate::{Catalog, Transaction, values};
 
@@ -38,22 +38,21 @@ fn manifest_id(write: WriteId) -> i64 {
 }
 
 impl Catalog {
-    /// Lists more files of a write to `table` that is under way. Those that are listed are skipped.
-    pub fn hold(
-        &self,
-        write: WriteId,
-        (table, copies): (&str, usize),
-        files: &[WrittenFile],
-    ) -> Result<()> {
-        let (id, rules) = (manifest_id(write), encode(&Layout::default().rules)?);
+    /// Lists more files of writes that are under way. Those that are listed are skipped.
+    pub fn hold(&self, writes: &[(TableTarget, Vec<WrittenFile>)]) -> Result<()> {
+        let rules = encode(&Layout::default().rules)?;
         self.revise(|db, revision| {
-            db.execute(
+            let sql =
                 "INSERT INTO stored_tables (id, name, copies, rules, changed, purged, dropped)
-                 VALUES ($1, $2, $3, $4, $5, $5, $5) ON CONFLICT (id) DO NOTHING",
-                &values![id, table, copies, rules, revision],
-            )?;
-            add(db, id, revision, files)?;
-            touch(db, [id], revision)
+                       VALUES ($1, $2, $3, $4, $5, $5, $5)
+                       ON CONFLICT (id) DO UPDATE SET changed = $5";
+            let rows = writes.iter().map(|(TableTarget { write, table, copies }, _)| {
+                values![manifest_id(*write), table, copies, rules, revision]
+            });
+            db.execute_each(sql, rows)?;
+            writes
+                .iter()
+                .try_for_each(|(it, files)| add(db, manifest_id(it.write), revision, files))
         })
     }
 
@@ -77,9 +76,9 @@ impl Catalog {
         })
     }
 
-    /// Forgets the files of a write that has ended without a commit.
-    pub fn release(&self, write: WriteId) -> Result<()> {
-        self.revise(|db, _| release(db, [write]))
+    /// Forgets the files of writes that have ended without a commit.
+    pub fn release(&self, writes: &[WriteId]) -> Result<()> {
+        self.revise(|db, _| release(db, writes.iter().copied()))
     }
 }
 

@@ -1,7 +1,7 @@
 use std::time::Duration;
 
 use arrow::datatypes::{DataType, Field, Schema};
-use pivotwell_protocol::{EpochId, File, SqlState, Stored, WriteId, WrittenFile};
+use pivotwell_protocol::{EpochId, File, SqlState, Stored, TableTarget, WriteId, WrittenFile};
 
 use super::*;
 use crate::testing::on_each_backend;
@@ -155,7 +155,8 @@ fn a_commit_takes_its_files_over_from_the_manifest_of_its_write() {
         let (catalog, table) = with_table(location);
         let held = || catalog.manifests().unwrap().held_for(WRITE).count();
         for parts in [[3, 4], [4, 5]] {
-            catalog.hold(WRITE, ("t", 1), &written(&parts)).unwrap();
+            let target = TableTarget { write: WRITE, table: "t".into(), copies: 1 };
+            catalog.hold(&[(target, written(&parts))]).unwrap();
         }
         assert_eq!(held(), 3);
         commit(&catalog, Change::Append(table), &[3, 5]).unwrap();

@@ -122,6 +122,11 @@ impl Member {
         self.live && self.reconciled && !self.has_failed()
     }
 
+    /// Its worker is connected, and the disk is expected to serve soon.
+    pub fn is_coming(&self) -> bool {
+        self.silent || self.live && !self.is_heard() && !self.has_failed()
+    }
+
     pub fn has_failed(&self) -> bool {
         self.inventories_missed >= MOST_MISSED_INVENTORIES
     }

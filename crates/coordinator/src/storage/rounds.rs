@@ -22,7 +22,8 @@ use pivotwell_protocol::{
 
 use super::Storage;
 use super::reading::file_of;
-use super::roster::{MOST_MISSED_INVENTORIES, Member};
+use super::roster::{MOST_MISSED_INVENTORIES, Member, Roster};
+use crate::clock;
 
 /// Between rounds, when nothing asks for one and when something does. A large cluster takes longer.
 const IDLE: Pause = Pause { least: Duration::from_secs(1), a_disk_micros: 10_000, costs: 20 };
@@ -31,6 +32,8 @@ const BUSY: Pause = Pause { least: Duration::from_millis(5), a_disk_micros: 1_00
 const SHUNNED: Duration = Duration::from_secs(2);
 /// Copies that are damaged in the same block stay so, and are read again only this seldom.
 const BETWEEN_SALVAGES: Duration = Duration::from_secs(60);
+/// A round waits this long for any disk, whatever else it has to do.
+const FOR_A_SLOW_DISK: Duration = Duration::from_secs(3);
 
 struct Pause {
     least: Duration,
@@ -49,6 +52,8 @@ struct Asked {
     inventories: BTreeMap<DiskId, Inventory>,
     /// Their workers have said that they cannot list them.
     unreadable: BTreeSet<DiskId>,
+    /// They were waited for in vain.
+    unanswered: BTreeSet<DiskId>,
 }
 
 /// What is left to do once the catalog has been changed.
@@ -99,17 +104,20 @@ impl Storage {
         let request = FileRequest::Inventory { fence: keeper };
         let asking =
             members.iter().filter(|(_, member)| member.live).map(async |(&disk, member)| {
-                (disk, self.0.workers.ask(&member.holder, request.clone()).await)
+                (disk, self.ask_in_round(&member.holder, request.clone()).await)
             });
-        let (mut inventories, mut unreadable) = (BTreeMap::new(), BTreeSet::new());
+        let (mut inventories, mut unreadable, mut unanswered) =
+            <(BTreeMap<_, _>, BTreeSet<_>, BTreeSet<_>)>::default();
         for (disk, answer) in join_all(asking).await {
             match answer {
-                Ok(FileReply::Inventory(inventory)) => drop(inventories.insert(disk, inventory)),
-                Err(error) if says_nothing_of_the_disk(&error) => {}
-                _ => drop(unreadable.insert(disk)),
+                Some(Ok(FileReply::Inventory(it))) => drop(inventories.insert(disk, it)),
+                Some(Err(error)) if says_nothing_of_the_disk(&error) => _ = unanswered.insert(disk),
+                Some(_) => _ = unreadable.insert(disk),
+                None => {}
             }
         }
-        let asked = Asked { keeper, revision, underway, members, inventories, unreadable };
+        let asked =
+            Asked { keeper, revision, underway, members, inventories, unreadable, unanswered };
         let began = Instant::now();
         let Errands { stamp, calls, transfers, more } =
             self.blocking(|it| it.decide(asked)).await?;
@@ -123,6 +131,32 @@ impl Storage {
             self.0.round_wanted.notify_one();
         }
         Ok(cost)
+    }
+
+    /// `None` if the disk is slow to answer while another has come or gone, or waits to join. So one
+    /// that is stuck does not hold up the others, and one that is only slow is heard out in time.
+    async fn ask_in_round(
+        &self,
+        holder: &Holder,
+        request: FileRequest,
+    ) -> Option<Result<FileReply>> {
+        let mut roster = self.0.roster.subscribe();
+        let version = roster.borrow().version;
+        let is_in_the_way = |now: &Roster| {
+            let is_joining = |it: &Member| it.live && !it.is_heard() && !it.has_failed();
+            now.version != version
+                || !now.members.get(&holder.disk).is_some_and(is_joining)
+                    && now.members.values().any(is_joining)
+        };
+        let holding_up = async {
+            clock::sleep(FOR_A_SLOW_DISK).await;
+            drop(roster.wait_for(is_in_the_way).await);
+        };
+        tokio::select! {
+            biased;
+            answer = self.0.workers.ask(holder, request) => Some(answer),
+            () = holding_up => None,
+        }
     }
 
     fn decide(&self, mut asked: Asked) -> Result<Errands> {
@@ -169,7 +203,8 @@ impl Storage {
                     member.ahead.take_if(|stamp| epochs.know(*stamp));
                     let before = asked.members.get(disk);
                     let stayed = before.is_some_and(|it| it.live && it.changes == member.changes);
-                    if stayed && !member.has_failed() {
+                    let missed = asked.unreadable.contains(disk) || asked.unanswered.contains(disk);
+                    if stayed && missed && !member.has_failed() {
                         member.inventories_missed = match asked.unreadable.contains(disk) {
                             true => MOST_MISSED_INVENTORIES,
                             false => member.inventories_missed + 1,
@@ -326,7 +361,8 @@ impl Storage {
         let remember = stamp.filter(|_| is_behind).map(FileRequest::Remember);
         let remove = removes.then_some(FileRequest::Remove { inventory, delete, set_aside });
         for request in remember.into_iter().chain(remove) {
-            if let Err(error) = self.0.workers.ask(&holder, request).await {
+            let Some(answer) = self.ask_in_round(&holder, request).await else { return };
+            if let Err(error) = answer {
                 return tracing::warn!(worker = holder.name, %error, "a disk could not be tidied");
             }
         }

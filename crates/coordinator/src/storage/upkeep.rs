@@ -40,14 +40,13 @@ impl Storage {
         }
         // Only a query's first owner pins its files.
         let has_all_pins = !catalog.roll()?.has_query_in_transit();
+        let mut ended = Vec::new();
         for (&table, manifest) in &manifests.tables {
             let oldest_read = epochs.oldest_read(table);
             let is_spent = |entry| manifests.is_spent(manifest, entry, oldest_read);
             let has_spent = match manifest.entries().next() {
                 Some(first) if is_uncommitted(table) => {
-                    if epochs.fate(first.id) != Fate::Wait {
-                        catalog.release(first.id.write)?;
-                    }
+                    ended.extend((epochs.fate(first.id) != Fate::Wait).then_some(first.id.write));
                     false
                 }
                 Some(_) => has_all_pins && manifest.entries().any(is_spent),
@@ -56,6 +55,9 @@ impl Storage {
             if has_spent {
                 catalog.purge(table, oldest_read)?;
             }
+        }
+        if !ended.is_empty() {
+            catalog.release(&ended)?;
         }
         Ok(catalog.manifests()?.revision)
     }

@@ -34,6 +34,8 @@ const LONGEST_TRY: Duration = Duration::from_secs(5);
 const FOR_MOST_WORKERS: Duration = Duration::from_secs(2);
 const BETWEEN_TRIES: Duration = Duration::from_millis(100);
 const COPIES_AT_ONCE: usize = 32;
+/// A transaction has one for each of its statements.
+const WRITES_LISTED_AT_ONCE: usize = 256;
 
 /// While it lives, nobody deletes its files.
 pub struct Write {
@@ -44,7 +46,6 @@ pub struct Write {
 }
 
 /// The files of an open write that the catalog has yet to be told of.
-#[derive(Clone)]
 pub(super) struct Unlisted {
     target: TableTarget,
     files: Vec<WrittenFile>,
@@ -79,12 +80,18 @@ impl Storage {
 
     /// Has the catalog list the files that have been [held](Write::hold) since the last call.
     pub(super) fn list_open_writes(&self) -> Result<()> {
-        let open = self.0.writes.lock().open.clone();
-        for Unlisted { target, files } in open.into_values().filter(|it| !it.files.is_empty()) {
-            self.0.catalog.hold(target.write, (&target.table, target.copies), &files)?;
-            let listed: HashSet<_> = files.iter().map(|it| &it.file.stored).collect();
-            if let Some(write) = self.0.writes.lock().open.get_mut(&target.write.number) {
-                write.files.retain(|it| !listed.contains(&it.file.stored));
+        let unlisted: Vec<_> = (self.0.writes.lock().open.values())
+            .filter(|it| !it.files.is_empty())
+            .map(|it| (it.target.clone(), it.files.clone()))
+            .collect();
+        for some in unlisted.chunks(WRITES_LISTED_AT_ONCE) {
+            self.0.catalog.hold(some)?;
+            let mut writes = self.0.writes.lock();
+            for (target, files) in some {
+                let listed: HashSet<_> = files.iter().map(|it| &it.file.stored).collect();
+                if let Some(write) = writes.open.get_mut(&target.write.number) {
+                    write.files.retain(|it| !listed.contains(&it.file.stored));
+                }
             }
         }
         Ok(())
@@ -94,7 +101,7 @@ impl Storage {
 impl Roster {
     /// How long a write waits for a worker that it cannot do without.
     fn patience(&self) -> Duration {
-        match self.writable().is_empty() || self.members.values().any(|member| member.silent) {
+        match self.writable().is_empty() || self.members.values().any(Member::is_coming) {
             true => FOR_A_SILENT_WORKER,
             false => FOR_A_WORKER,
         }
@@ -103,7 +110,7 @@ impl Roster {
     /// Whether a write that has `waited` so long had better not begin yet.
     fn is_worth_a_wait(&self, copies: usize, waited: Duration) -> bool {
         let is_expected = |it: &&Member| {
-            it.silent || it.missed_since.is_none_or(|at| at.elapsed() < FOR_A_WORKER)
+            it.is_coming() || it.missed_since.is_none_or(|at| at.elapsed() < FOR_A_WORKER)
         };
         let expected = self.members.values().filter(|it| !it.retiring).filter(is_expected).count();
         match self.writable().len() {
