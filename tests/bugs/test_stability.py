@@ -200,7 +200,6 @@ def test_c2_a_small_worker_reads_a_wide_zstd_file(tmp_path):
 HUGE = "generate_series(1, 1000000000000000) g(v)"
 
 
-@known_issue("one short query takes all of the coordinator's memory", strict=False)
 @pytest.mark.parametrize("how", ["cross_join", "union", "cursors"])
 @pytest.mark.alone
 def test_c3_the_slices_of_running_plans_do_not_fill_the_coordinator(tmp_path, how):

@@ -27,7 +27,7 @@ use crate::legality;
 use crate::pipeline::{Cut, Pipeline};
 use crate::plan::{Awaited, Columns, Filling, Join, Origin, Plan, Role, Source};
 use crate::planner::{Command, Planner};
-use crate::slicing::{Portion, Slicer};
+use crate::slicing::{Portion, Slicer, room_for_slices};
 use crate::stage::{Launched, Stage};
 
 /// The rows of a busy node lie together and make most of a cycle's work, so more are cut fine.
@@ -311,6 +311,7 @@ impl Planner {
                 pipeline: &pipeline,
                 fragment: &fragment,
                 at_least,
+                at_most: room_for_slices(&self.stages, &self.costs),
             }
             .cut();
             let stage = self.launch(&pipeline, fragment, portions);

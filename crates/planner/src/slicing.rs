@@ -17,7 +17,7 @@ use crate::pipeline::{Cut, Pipeline};
 use crate::plan::{Extent, Origin};
 use crate::query::Filing;
 use crate::skipping;
-use crate::stage::PlannedSlice;
+use crate::stage::{Launched, PlannedSlice};
 
 /// Slices for each slot. More even out the end of a stage, but each slice of a shuffle calls on
 /// every worker.
@@ -26,8 +26,13 @@ const SHUFFLE_WAVES: usize = 3;
 /// The most of its inputs that one task should have to hold.
 const LARGEST_BUCKET_SLICE: Bytes = Bytes::mib(24);
 const LARGEST_SCAN_SLICE: Bytes = Bytes::mib(192);
-/// A series is one row group of any length, and its slices must not fill the coordinator's memory.
-const MOST_PARTS_OF_ROW_GROUPS: usize = 65_536;
+/// Slices take the coordinator's memory, and a series is one row group of any length. So a query
+/// may be only so many slices ahead of those that it has committed, and more in a large cluster.
+const SLICES_AHEAD: usize = 131_072;
+const SLICES_AHEAD_A_SLOT: usize = 32;
+/// One that finds so many queries running gets half of that, and one that finds twice as many a third.
+const QUERIES_THAT_HALVE: usize = 4;
+const FEWEST_ALLOWED: usize = 16;
 /// A row group is decoded from its start, so smaller parts of one mostly repeat each other's work.
 const SMALLEST_PART_OF_ROW_GROUP: f64 = 65_536.0;
 /// Opening so many files takes a while, however few rows they have.
@@ -63,6 +68,8 @@ pub struct Slicer<'a> {
     pub fragment: &'a Fragment,
     /// Cut into at least this many, however small they get.
     pub at_least: usize,
+    /// But into no more than this many, or than the source has row groups, outputs or memory for.
+    pub at_most: usize,
 }
 
 impl Portion {
@@ -159,7 +166,7 @@ impl Slicer<'_> {
         };
         let long = (work / task.end).min((certain / task.end).max(guessed as f64));
         let count = ((work / task.start) as usize).min((slots * waves).max(long as usize));
-        count.min(self.costs.widest(work)).max(self.at_least).max(1)
+        count.min(self.costs.widest(work)).max(self.at_least).min(self.at_most).max(1)
     }
 
     fn by_rows(&self, extents: &[Extent]) -> Vec<Portion> {
@@ -170,14 +177,14 @@ impl Slicer<'_> {
         let is_far = extents.first().is_some_and(|extent| extent.rows.file.is_far());
         let waves = if is_far { FAR_TASKS_A_SLOT } else { SCAN_WAVES };
         let by_files = (extents.len() / EXTENTS_WORTH_A_SLICE).min(self.costs.slots() * waves);
-        let mut count = self.count(-saved, waves).max(by_files);
+        let at_most = self.at_most.max(extents.len());
+        let mut count = Self { at_most, ..*self }.count(-saved, waves).max(by_files);
         if self.pipeline.work < cost::scan(8.0, 50.0) {
             let parts = ((rows / SMALLEST_PART_OF_ROW_GROUP) as usize).min(2 * self.costs.slots());
             count = count.min(extents.len().max(parts).max(self.at_least));
         }
-        let most = extents.len().max(MOST_PARTS_OF_ROW_GROUPS);
-        count = count.max(most.min((bytes.0 / LARGEST_SCAN_SLICE.0) as usize));
-        let target = (rows / count.max(1) as f64).max(1.0);
+        count = count.max((bytes.0 / LARGEST_SCAN_SLICE.0) as usize);
+        let target = (rows / count.clamp(1, at_most.max(1)) as f64).max(1.0);
         let units = extents.iter().flat_map(|extent| {
             let parts = (extent.len() as f64 / target).round().max(1.0) as u64;
             divide(0..extent.len(), parts).map(move |part| part_of(extent, part))
@@ -246,6 +253,17 @@ impl Slicer<'_> {
             })
             .collect()
     }
+}
+
+/// How many slices a query's next stage may have: half of the room that its `stages` have left.
+pub fn room_for_slices(stages: &[Launched], costs: &Costs) -> usize {
+    let crowding = QUERIES_THAT_HALVE + costs.capacity.queries as usize;
+    let share =
+        (SLICES_AHEAD + SLICES_AHEAD_A_SLOT * costs.slots()) * QUERIES_THAT_HALVE / crowding;
+    let (earned, taken) = stages.iter().fold((0, 0), |sums, stage| {
+        (sums.0 + stage.slices_committed(), sums.1 + stage.slices_left)
+    });
+    ((share + earned).saturating_sub(taken).min(share) / 2).max(FEWEST_ALLOWED)
 }
 
 fn weight(size: Size) -> f64 {
