@@ -504,7 +504,6 @@ def test_c20_a_bad_call_is_no_internal_error(tmp_path, value):
         assert error is None or error.sqlstate != "XX000"
 
 
-@known_issue("a task with many files restarts its worker for ever", strict=False)
 @pytest.mark.alone
 def test_c21_a_task_with_many_files_does_not_restart_its_worker_for_ever(tmp_path):
     """Long names stand for more files. A query may cost two restarts before it is named."""

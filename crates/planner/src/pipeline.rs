@@ -12,7 +12,7 @@ use pivotwell_protocol::{
 
 use crate::facts::Facts;
 use crate::plan::{Columns, Origin, Source};
-use crate::slicing::{Portion, rows_of};
+use crate::slicing::{Portion, fits_one_order, rows_of};
 use crate::{cost, legality};
 
 /// A source of up to this many rows may as well be one task.
@@ -102,7 +102,8 @@ impl Pipeline {
             source_columns,
             layout,
             skewed,
-            few: input_rows <= FEW_ROWS,
+            few: input_rows <= FEW_ROWS
+                && !matches!(&source.origin, Origin::Table(scan) if !fits_one_order(&scan.extents)),
         }
     }
 

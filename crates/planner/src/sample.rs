@@ -15,7 +15,7 @@ use pivotwell_protocol::{ColumnId, Layout, Sink, Size, StageId};
 use crate::pipeline::Pipeline;
 use crate::plan::{Columns, Extent, Origin, Plan, Scan, Source};
 use crate::planner::Planner;
-use crate::slicing::{Portion, part_of, rows_of};
+use crate::slicing::{Portion, fits_one_order, part_of, rows_of};
 use crate::stage::Launched;
 
 const ROWS_AT_A_PLACE: u64 = 16_384;
@@ -177,7 +177,7 @@ impl Planner {
 
 /// The starts of evenly spaced row groups, a slice each.
 fn places(extents: &[Extent]) -> Vec<Vec<Extent>> {
-    if rows_of(extents) <= SMALL_TABLE {
+    if rows_of(extents) <= SMALL_TABLE && fits_one_order(extents) {
         return vec![extents.to_vec()];
     }
     let count = extents.len().div_ceil(4).clamp(PLACES / 2, PLACES).min(extents.len());

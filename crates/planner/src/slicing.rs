@@ -5,6 +5,7 @@ mod shuffle;
 
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::sync::Arc;
 
 use pivotwell_protocol::{
     ALL_BUCKETS, Blocks, Bytes, FAR_TASKS_A_SLOT, FileRows, Fragment, Layout, Piece, Selection,
@@ -37,6 +38,8 @@ const FEWEST_ALLOWED: usize = 16;
 const SMALLEST_PART_OF_ROW_GROUP: f64 = 65_536.0;
 /// Opening so many files takes a while, however few rows they have.
 const EXTENTS_WORTH_A_SLICE: usize = 48;
+/// What the list of one task's files may take of a worker, which decodes it outside any sandbox.
+const LONGEST_ORDER: usize = 1 << 20;
 /// A result slice is held back until it is complete, so these are cut finer.
 const RESULT_WORK_FACTOR: f64 = 4.0;
 /// Small files are slow to write and to scan, so slices that become files are this much larger.
@@ -119,7 +122,13 @@ impl Slicer<'_> {
                 let (wanted, skipped) = self.facts.sift(scan);
                 let mut portions = match cut {
                     Cut::Whole => vec![Portion::of_extents(wanted)],
-                    _ => spread(self.by_rows(&wanted)),
+                    _ => spread(
+                        self.by_rows(&wanted)
+                            .into_iter()
+                            .flat_map(in_short_orders)
+                            .map(Portion::of_extents)
+                            .collect(),
+                    ),
                 };
                 skipping::deal(&mut portions, skipped);
                 let awaited = match self.fragment.sink.layout {
@@ -169,7 +178,7 @@ impl Slicer<'_> {
         count.min(self.costs.widest(work)).max(self.at_least).min(self.at_most).max(1)
     }
 
-    fn by_rows(&self, extents: &[Extent]) -> Vec<Portion> {
+    fn by_rows(&self, extents: &[Extent]) -> Vec<Vec<Extent>> {
         let rows = rows_of(extents) as f64;
         let saved = (self.pipeline.input_rows - rows) * self.pipeline.reading(self.facts);
         let bytes: Bytes = extents.iter().map(|extent| extent.bytes).sum();
@@ -206,7 +215,7 @@ impl Slicer<'_> {
         let mut packed: Vec<_> = packed.collect();
         packed.sort_by_key(|units| units[0].0);
         let extents = |units: Vec<(usize, Extent)>| units.into_iter().map(|it| it.1).collect();
-        packed.into_iter().map(extents).map(Portion::of_extents).collect()
+        packed.into_iter().map(extents).collect()
     }
 
     /// Slices that each read the outputs of one worker, unless far more workers hold them than there
@@ -319,6 +328,31 @@ fn split(facts: &Facts, blocks: Blocks, size: Size, ways: u64) -> Vec<Blocks> {
         _ => by_shares(0..SHARES).collect(),
     };
     selections.into_iter().map(|selection| Blocks { selection, ..blocks.clone() }).collect()
+}
+
+/// About what each extent adds to an order that names them all.
+fn order_bytes(extents: &[Extent]) -> impl Iterator<Item = usize> {
+    const OF_A_PIECE: usize = 256;
+    extents.iter().enumerate().map(|(at, extent)| {
+        let FileRows { file, rows } = &extent.rows;
+        let before = at.checked_sub(1).map(|before| &extents[before].rows);
+        if before.is_some_and(|it| it.rows.end == rows.start && Arc::ptr_eq(&it.file, file)) {
+            return 0;
+        }
+        let constants =
+            file.constants.iter().map(|it| it.0.len() + it.1.as_ref().map_or(0, String::len));
+        OF_A_PIECE + file.location.len() + file.deleted.len() + constants.sum::<usize>()
+    })
+}
+
+pub fn fits_one_order(extents: &[Extent]) -> bool {
+    order_bytes(extents).sum::<usize>() <= LONGEST_ORDER
+}
+
+/// Divides `extents` wherever the list of their files would grow too long for one task.
+pub fn in_short_orders(extents: Vec<Extent>) -> Vec<Vec<Extent>> {
+    let weights: Vec<_> = order_bytes(&extents).map(|bytes| bytes as f64).collect();
+    pack(weights.into_iter().zip(extents), LONGEST_ORDER as f64)
 }
 
 pub fn rows_of<'a>(extents: impl IntoIterator<Item = &'a Extent>) -> u64 {
