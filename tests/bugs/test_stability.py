@@ -215,7 +215,6 @@ def test_c3_the_slices_of_running_plans_do_not_fill_the_coordinator(tmp_path, ho
         assert_serves_others(cluster, 2)
 
 
-@known_issue("planning again stops the whole coordinator for minutes", strict=False)
 @pytest.mark.alone
 def test_c4_planning_again_keeps_nobody_waiting(tmp_path):
     with running(tmp_path) as cluster:

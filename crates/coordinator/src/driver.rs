@@ -19,6 +19,7 @@ mod tenures;
 mod whereabouts;
 
 use std::collections::BTreeMap;
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::PathBuf;
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
@@ -102,7 +103,13 @@ impl Driver {
         };
         let actor = Actor::new(driver.clone(), Spool::new(spool_dir, SPOOL_MEMORY)?);
         let thread = std::thread::Builder::new().name("scheduler".into()).stack_size(STACK_BYTES);
-        thread.spawn(move || actor.run(&messages)).map_err(Error::internal)?;
+        // Without this thread the coordinator would be up and do nothing, so it crashes, and says so.
+        let run = move || {
+            if catch_unwind(AssertUnwindSafe(|| actor.run(&messages))).is_err() {
+                std::process::abort();
+            }
+        };
+        thread.spawn(run).map_err(Error::internal)?;
         tokio::spawn(
             driver.clone().accept(links, WorkerId(((id % 2048) as u32) << WORKER_ID_BITS)),
         );
@@ -186,10 +193,7 @@ impl Driver {
 
     /// Also ends its row in the history, since its client may not read again for long.
     pub fn cancel(&self, owned: &Owned) {
-        let totals = self
-            .totals(owned.tenure.query)
-            .or(owned.final_totals.get().copied())
-            .unwrap_or_default();
+        let totals = self.last_totals(owned);
         let _ = self
             .catalog
             .record_now(owned.tenure, QueryChange::End { totals, error: Some(Error::cancelled()) });
@@ -199,13 +203,18 @@ impl Driver {
 
     /// Like [`Self::cancel`], but for a reason of the coordinator's own, and without waiting.
     pub fn fail(&self, owned: &Owned, error: Error) {
-        let totals = self.scheduler.try_lock_for(TICK).and_then(|it| it.totals(owned.tenure.query));
-        let totals = totals.or(owned.final_totals.get().copied()).unwrap_or_default();
+        let totals = self.last_totals(owned);
         if owned.stopped.get().is_none() {
             let end = QueryChange::End { totals, error: Some(error.clone()) };
             self.catalog.record(owned.tenure, end, drop);
             self.stop(owned, error);
         }
+    }
+
+    /// As far as they can be had without waiting for a scheduler that is busy.
+    fn last_totals(&self, owned: &Owned) -> Totals {
+        let totals = self.scheduler.try_lock_for(TICK).and_then(|it| it.totals(owned.tenure.query));
+        totals.or(owned.final_totals.get().copied()).unwrap_or_default()
     }
 
     pub fn set_user_limits(&self, for_all: UserLimits, by_user: BTreeMap<String, UserLimits>) {

@@ -64,7 +64,10 @@ impl Facts {
         if join.marks.is_some() && !join.kind.yields_pairs() {
             return 0.0;
         }
-        if is_taller(&join.probe, TALLEST_ESTIMATE) || is_taller(&join.build, TALLEST_ESTIMATE) {
+        if self.effort.is_spent()
+            || is_taller(&join.probe, TALLEST_ESTIMATE)
+            || is_taller(&join.build, TALLEST_ESTIMATE)
+        {
             return self.largest_source(&join.probe).max(self.largest_source(&join.build));
         }
         let graph = Graph::new(join, self);
@@ -94,7 +97,8 @@ impl Facts {
     }
 
     fn applied_rows(&self, apply: &Apply) -> f64 {
-        let rows = match apply.needs.is_some() && is_taller(&apply.input, TALLEST_ESTIMATE) {
+        let is_rough = || !self.effort.spend(10) || is_taller(&apply.input, TALLEST_ESTIMATE);
+        let rows = match apply.needs.is_some() && is_rough() {
             true => self.largest_source(&apply.input),
             false => self.rows(&apply.input),
         };

@@ -108,7 +108,10 @@ impl<'a> Graph<'a> {
             graph.placed.push(Placed { join: root, probe, build });
         }
         graph.classes.iter_mut().for_each(|class| cap_doubtful_domains(&mut class.members));
-        graph.corrections = graph.pair_corrections();
+        let pairs: usize = graph.classes.iter().map(|class| class.members.len().pow(2)).sum();
+        if facts.effort.spend(2 * pairs) {
+            graph.corrections = graph.pair_corrections();
+        }
         graph
     }
 
@@ -169,6 +172,7 @@ impl<'a> Graph<'a> {
         self.open += 1;
         let (probe, build) = match far_side(join.kind) {
             None => {
+                self.facts.effort.spend(equated.len() / 4);
                 let mut equated = equated.clone();
                 equated.extend(join.keys.iter().flat_map(|key| [key.probe, key.build]));
                 let probe = self.add(&join.probe, &equated);
@@ -200,7 +204,9 @@ impl<'a> Graph<'a> {
 
     fn add_input(&mut self, plan: &'a Plan) -> Set {
         let rows = self.facts.rows(plan).max(1.0);
-        self.inputs.push(Input { plan, rows, columns: plan.columns(), attachment: None });
+        let columns = plan.columns();
+        self.facts.effort.spend(10 + columns.len());
+        self.inputs.push(Input { plan, rows, columns, attachment: None });
         1 << (self.inputs.len() - 1)
     }
 
@@ -233,6 +239,7 @@ impl<'a> Graph<'a> {
     }
 
     fn member(&self, column: ColumnId, among: Set) -> Member {
+        self.facts.effort.spend(5 + among.count_ones() as usize / 4);
         let owner = members(among).find(|&index| self.inputs[index].columns.contains(&column));
         let input = owner.unwrap_or(among.trailing_zeros() as usize);
         let domain = self.facts.domain(column, self.inputs[input].rows);
@@ -355,6 +362,11 @@ impl<'a> Graph<'a> {
         if set.is_power_of_two() {
             return self.inputs[set.trailing_zeros() as usize].rows;
         }
+        let looked_at = corrections.len() + self.classes.len() + self.predicates.len();
+        self.facts.effort.spend(
+            5 + set.count_ones() as usize * (1 + looked_at / 64)
+                + self.classes.len() * self.inputs.len() / 16,
+        );
         // In logarithms, since a hundred tables' row counts overflow before the keys divide them.
         let mut log_rows = 0.0;
         for index in members(set) {

@@ -10,6 +10,7 @@
 mod adapt;
 mod checkpoint;
 mod cost;
+mod effort;
 mod estimate;
 mod explain;
 mod facts;

@@ -194,6 +194,9 @@ impl<'a> Search<'a> {
             if !self.can_stand(set) {
                 continue;
             }
+            if !self.graph.facts.effort.spend((1 << choice.count_ones()) / 2) {
+                return None;
+            }
             let whole = self.describe(set);
             let mut left = (choice - 1) & choice;
             while left > 0 {
@@ -229,12 +232,16 @@ impl<'a> Search<'a> {
         tree: &mut Tree,
         bias: &dyn Fn(Set, Set) -> f64,
     ) -> Option<()> {
+        if !self.graph.facts.effort.spend(parts.len().pow(2)) {
+            return None;
+        }
         let pairs = || parts.iter().flat_map(|a| parts.iter().map(move |b| (*a, *b)));
         let possible = |(a, b): &(Joined, Joined)| {
             a.set != b.set && self.can_stand(a.set | b.set) && bias(a.set, b.set).is_finite()
         };
         let any_keyed = pairs().filter(possible).any(|(a, b)| keyed(&a, &b));
         let candidates = pairs().filter(possible).filter(|(a, b)| keyed(a, b) || !any_keyed);
+        let candidates = candidates.take_while(|_| !self.graph.facts.effort.is_spent());
         let (_, joined, probe, build) = candidates
             .map(|(probe, build)| {
                 let joined = self.join(&self.describe(probe.set | build.set), &probe, &build).1;

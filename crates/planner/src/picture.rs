@@ -42,6 +42,7 @@ struct Version {
 impl Versions {
     /// Call it before the planner starts, and with each of its answers.
     pub fn observe(&mut self, planner: &Planner, commands: &[Command]) {
+        planner.facts.effort.limit();
         self.result = planner.result;
         self.discarded.extend(commands.iter().filter_map(|command| match command {
             Command::Discard(exchange) => Some(*exchange),

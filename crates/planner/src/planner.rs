@@ -77,6 +77,7 @@ impl Planner {
     pub fn new(query: Query, settings: Settings, capacity: Capacity) -> Self {
         let mut facts = Facts::new(query.columns, query.exprs, query.tables);
         facts.filing = query.filing;
+        facts.effort.open_account(capacity);
         let mut next_join = JoinId(1);
         let mut translator =
             Translator { facts: &mut facts, next_join: &mut next_join, padded: Columns::new() };
@@ -195,7 +196,18 @@ impl Planner {
         self.version
     }
 
+    fn begin_event(&mut self) {
+        self.facts.effort.begin_event(self.allowance.work());
+    }
+
+    /// Ends an event.
+    fn answer(&mut self) -> Vec<Command> {
+        self.facts.effort.end_event();
+        take(&mut self.commands)
+    }
+
     pub fn start(&mut self) -> Vec<Command> {
+        self.begin_event();
         if self.settings.adaptive {
             if self.settings.file_statistics {
                 self.observe_listing();
@@ -215,6 +227,7 @@ impl Planner {
         holder: WorkerId,
         finished: &Finished,
     ) -> Vec<Command> {
+        self.begin_event();
         let stage = &mut self.stages[id.index()];
         stage.commit(slice, &finished.counts);
         self.allowance.earn(stage.forecast.commit(slice, &finished.counts));
@@ -234,7 +247,7 @@ impl Planner {
         if complete {
             self.halt_all([id]);
         }
-        if decisive | self.cause_chaos() { self.advance() } else { take(&mut self.commands) }
+        if decisive | self.cause_chaos() { self.advance() } else { self.answer() }
     }
 
     /// Whether an unrepeatable slice's new outputs may take the `places` of those that were lost unread.
@@ -262,6 +275,7 @@ impl Planner {
         holder: WorkerId,
         finished: &Finished,
     ) -> Vec<Command> {
+        self.begin_event();
         self.record_spills(id, &finished.counts);
         for (&(exchange, position), output) in places.iter().zip(&finished.outputs) {
             let exchange = self.facts.exchange_mut(exchange);
@@ -273,7 +287,7 @@ impl Planner {
         if self.facts.exchange(sink).has_enough() && self.is_filling(sink) {
             self.advance()
         } else {
-            take(&mut self.commands)
+            self.answer()
         }
     }
 
@@ -297,6 +311,7 @@ impl Planner {
         if !self.is_news(id, slice, counts) {
             return Vec::new();
         }
+        self.begin_event();
         // The attempt may be halted or lost, and never commit.
         self.record_spills(id, counts);
         let stage = &mut self.stages[id.index()];
@@ -306,12 +321,13 @@ impl Planner {
         if self.watch_joins(id) | self.extrapolate(id) | straggles {
             self.advance()
         } else {
-            take(&mut self.commands)
+            self.answer()
         }
     }
 
     /// A worker has refused the memory for a running join's broadcast.
     pub fn refused(&mut self, join: JoinId, needed: Bytes, available: Bytes) -> Vec<Command> {
+        self.begin_event();
         let reason =
             format!("a worker refused the {needed} that the table needs, with {available} free");
         let is_refused = |it: &Join| {
@@ -331,6 +347,7 @@ impl Planner {
     /// All that has been committed is void, and none of it has reached the client. What was learned
     /// from it is kept, and the joins count as new ones.
     pub fn start_over(&mut self) -> Vec<Command> {
+        self.begin_event();
         self.stages.iter_mut().for_each(|stage| stage.running = false);
         self.facts.forget_runtime_filters();
         let mut plans = self.first_plans.clone();
@@ -351,7 +368,7 @@ impl Planner {
 
     fn advance(&mut self) -> Vec<Command> {
         if self.is_opening() {
-            return take(&mut self.commands);
+            return self.answer();
         }
         loop {
             let gates = take(&mut self.gates);
@@ -368,7 +385,7 @@ impl Planner {
             self.commands
                 .push(Command::Fail(Error::internal("the plan has work left, but none can start")));
         }
-        take(&mut self.commands)
+        self.answer()
     }
 
     fn release_broadcasts(&mut self) {

@@ -37,6 +37,10 @@ impl Allowance {
         self.work += work.max(0.0);
     }
 
+    pub fn work(&self) -> f64 {
+        self.work
+    }
+
     pub fn spent(&self, account: JoinId) -> u32 {
         self.spent.get(&account).copied().unwrap_or(0)
     }

@@ -90,7 +90,7 @@ impl Planner {
         let Some(Chaos { random, .. }) = self.chaos.as_mut().filter(|_| !opening) else {
             return false;
         };
-        if !random.random_bool(0.3) {
+        if !random.random_bool(0.3) || self.facts.effort.is_spent() {
             return false;
         }
         let mut random = ChaCha8Rng::seed_from_u64(random.random());

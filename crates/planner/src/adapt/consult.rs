@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use pivotwell_protocol::{ExprId, JoinId, Operator, PivotKind};
 
-use super::{RULES, Scope, Site, Situation};
+use super::{RULES, RULES_FOR_MEMORY, Rule, Scope, Site, Situation};
 use crate::checkpoint::Trigger;
 use crate::facts::Facts;
 use crate::graph::Graph;
@@ -74,7 +74,7 @@ impl Review {
     fn of(joins: BTreeSet<JoinId>, trigger: Trigger, plans: &[Plan], facts: &Facts) -> Self {
         let mut heads = BTreeSet::new();
         let mut pending: Vec<_> = plans.iter().collect();
-        while let Some(plan) = pending.pop() {
+        while let Some(plan) = pending.pop().filter(|_| !facts.effort.is_spent()) {
             match plan {
                 Plan::Join(join) if joins.contains(&join.id) => {
                     heads.insert(join.id);
@@ -134,6 +134,7 @@ impl Planner {
             roots.map(|(index, root)| (at(index), Vec::new(), root)).collect();
         let mut places = Vec::new();
         while let Some((mut address, mut filters, (plan, needed))) = pending.pop() {
+            self.facts.effort.spend(10 + needed.len());
             let below =
                 plan.children().into_iter().zip(self.facts.needed_of_children(plan, &needed));
             let passed = match plan {
@@ -180,7 +181,7 @@ impl Planner {
                 break;
             }
         }
-        if review.is_some() {
+        if review.is_some() && !self.facts.effort.is_spent() {
             self.considered = self.join_estimates();
         }
     }
@@ -205,7 +206,11 @@ impl Planner {
                 decides: undecided && (gate.is_some() || !self.awaits_probe_side(join, &needed)),
                 starts: gate == Some(Gate::Start),
             };
-            if let Some(pivot) = RULES.iter().find_map(|rule| rule(&situation, &site)) {
+            let ask = |rules: &[Rule]| rules.iter().find_map(|rule| rule(&situation, &site));
+            // What is proposed as the effort runs out may rest on rough estimates.
+            let is_spent = || self.facts.effort.is_spent();
+            let pivot = (!is_spent()).then(|| ask(RULES)).filter(|_| !is_spent());
+            if let Some(pivot) = pivot.unwrap_or_else(|| ask(RULES_FOR_MEMORY)) {
                 proposal = Some((address, join.id, pivot));
                 break;
             }

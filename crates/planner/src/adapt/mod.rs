@@ -61,6 +61,9 @@ const RULES: &[Rule] = &[
     resize::resize,
 ];
 
+/// What is still asked of a query that has used up its [`Effort`](crate::effort::Effort).
+const RULES_FOR_MEMORY: &[Rule] = &[strategy::too_large_to_broadcast];
+
 /// All that a rule may know.
 #[derive(Clone, Copy)]
 pub struct Situation<'a> {

@@ -82,6 +82,9 @@ impl Planner {
     /// If anything has asked for a new plan, brings all estimates up to date, however little they
     /// have strayed, and lists the joins to weigh.
     pub(crate) fn begin_review(&mut self) -> Option<Review> {
+        if self.facts.effort.is_spent() {
+            return None;
+        }
         let trigger = self.surprise.take().or_else(|| self.drift())?;
         let mut plans = std::mem::take(&mut self.plans);
         for plan in &mut plans {
@@ -213,6 +216,9 @@ impl Planner {
     }
 
     fn correct(&mut self, join: &Join, factor: f64) {
+        if self.facts.effort.is_spent() {
+            return;
+        }
         let correction = match join.keys.first().filter(|_| join.kind == JoinKind::Inner) {
             Some(key) => {
                 let pair = (key.probe.min(key.build), key.probe.max(key.build));

@@ -98,8 +98,7 @@ impl Facts {
     }
 
     pub fn scan_of(&self, column: ColumnId) -> Option<ScanId> {
-        let root = self.root(column);
-        self.scans.iter().position(|scan| scan.columns.contains(&root)).map(ScanId)
+        self.scanned_by.get(&self.root(column)).copied()
     }
 
     /// The most values that a column's type and range allow. A table can outgrow its known range.

@@ -18,6 +18,7 @@ use pivotwell_protocol::{
     TableId,
 };
 
+use crate::effort::Effort;
 use crate::plan::ScanId;
 use crate::query::{Column, Expr, Filing, Table};
 
@@ -26,6 +27,7 @@ const DOUBT_FACTOR: f64 = 2.0;
 
 #[derive(Clone, Debug, Default)]
 pub struct Facts {
+    pub effort: Effort,
     pub columns: Vec<Column>,
     pub exprs: Vec<Expr>,
     pub tables: Vec<Table>,
@@ -49,6 +51,7 @@ pub struct Facts {
     /// The tables whose rows no longer rest on the catalog.
     counted: BTreeSet<TableId>,
     lineage: BTreeMap<ColumnId, Lineage>,
+    scanned_by: BTreeMap<ColumnId, ScanId>,
     seen: BTreeMap<ColumnId, Seen>,
     sampled: BTreeMap<ColumnId, Sampled>,
     /// Columns that a filter has confined to this many values.
@@ -122,6 +125,7 @@ impl Facts {
         selectivity: f64,
     ) -> ScanId {
         self.lineage.extend(fields.iter().map(|field| (field.1, Lineage::Scanned(table))));
+        self.scanned_by.extend(fields.iter().map(|field| (field.1, ScanId(self.scans.len()))));
         let columns = fields.iter().map(|field| field.1).collect();
         self.scans.push(ScanFacts {
             table,

@@ -1,0 +1,71 @@
+//! Bounds the planning that a running query does on the scheduler's thread, which serves all queries.
+//!
+//! Effort is counted in steps and not by a clock, so that a replay runs out at the same point. A step
+//! is about 100 ns. Once an event has used its steps, estimates are rough and the plan is kept.
+
+use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
+
+use crate::cost::Capacity;
+
+const STEPS_AN_EVENT: i64 = 1_500_000;
+/// What a query begins with. One that finds so many others running gets half, and so on.
+const STEPS_A_QUERY: i64 = 10_000_000;
+const QUERIES_THAT_HALVE: i64 = 32;
+/// Each event earns some more, and so does each nanosecond of the workers' work.
+const EARNED_BY_AN_EVENT: i64 = 2_000;
+const EARNED_BY_WORK: f64 = 1e-5;
+
+#[derive(Debug)]
+pub struct Effort {
+    /// Of the present event's grant. Estimates are made through shared references.
+    left: AtomicI64,
+    granted: i64,
+    /// What the query has, besides what its work has earned.
+    balance: i64,
+}
+
+impl Default for Effort {
+    /// Plan version 1 is made in a sandbox, and has no bound here.
+    fn default() -> Self {
+        Self { left: i64::MAX.into(), granted: 0, balance: 0 }
+    }
+}
+
+impl Clone for Effort {
+    fn clone(&self) -> Self {
+        Self { left: self.left.load(Relaxed).into(), ..*self }
+    }
+}
+
+impl Effort {
+    pub fn open_account(&mut self, capacity: Capacity) {
+        let crowding = QUERIES_THAT_HALVE + i64::from(capacity.queries);
+        self.balance = STEPS_A_QUERY * QUERIES_THAT_HALVE / crowding;
+    }
+
+    /// `work` is all that the query's tasks have done so far.
+    pub fn begin_event(&mut self, work: f64) {
+        self.balance += EARNED_BY_AN_EVENT;
+        let has = self.balance.saturating_add((work * EARNED_BY_WORK) as i64);
+        self.granted = has.min(STEPS_AN_EVENT);
+        self.left = self.granted.into();
+    }
+
+    pub fn end_event(&mut self) {
+        self.balance -= self.granted - self.left.load(Relaxed).max(0);
+    }
+
+    /// Bounds what is estimated before the first event.
+    pub fn limit(&self) {
+        self.left.fetch_min(STEPS_AN_EVENT, Relaxed);
+    }
+
+    /// Says whether there were that many left.
+    pub fn spend(&self, steps: usize) -> bool {
+        self.left.fetch_sub(steps as i64, Relaxed) > steps as i64
+    }
+
+    pub fn is_spent(&self) -> bool {
+        self.left.load(Relaxed) <= 0
+    }
+}
