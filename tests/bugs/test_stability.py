@@ -233,7 +233,6 @@ def test_c4_planning_again_keeps_nobody_waiting(tmp_path):
             assert_serves_others(cluster, 1)
 
 
-@known_issue("one statement that was once refused memory stops every other query", strict=False)
 @pytest.mark.parametrize(("memory", "width"), [("256MiB", 300), ("1GiB", 1000)])
 @pytest.mark.alone
 def test_c5_an_attempt_that_runs_alone_keeps_nobody_waiting_for_good(tmp_path, memory, width):

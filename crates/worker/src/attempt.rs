@@ -51,6 +51,7 @@ impl ProgramCache {
 
 /// What all of a query's attempts on this worker share.
 pub struct OpenQuery {
+    user: String,
     encoded: bytes::Bytes,
     /// Decoded by the first attempt, so that the loop that sends heartbeats never computes.
     program: Arc<ProgramCache>,
@@ -64,8 +65,9 @@ pub struct OpenQuery {
 }
 
 impl OpenQuery {
-    pub fn new(program: bytes::Bytes, node: &Node) -> Self {
+    pub fn new(program: bytes::Bytes, user: String, node: &Node) -> Self {
         Self {
+            user,
             encoded: program,
             program: node.new_program_cache(),
             shelf: node.new_shelf(),
@@ -209,10 +211,15 @@ impl Attempt {
                 (Some(rows), _) if batch_rows > 1 => {
                     self.query.narrow(stage, rows.min(batch_rows / 2));
                 }
+                // Smaller batches may do, and keep nobody else from a seat.
+                (_, Failure::Worker(error))
+                    if error.state == SqlState::OUT_OF_MEMORY && narrower =>
+                {
+                    tracing::info!(%query, %attempt, cause = error.message, "starts again narrower");
+                    self.query.narrow(stage, NARROW_BATCH_ROWS);
+                }
                 (_, Failure::Worker(error)) if error.state == SqlState::OUT_OF_MEMORY => {
-                    if narrower {
-                        self.query.narrow(stage, NARROW_BATCH_ROWS);
-                    } else if wanted == Company::Alone && company != wanted && !insists {
+                    if wanted == Company::Alone && company != wanted && !insists {
                         insists = true;
                     } else if wanted == Company::Alone
                         && breach.is_none()
@@ -244,7 +251,11 @@ impl Attempt {
         let seats = &self.query.seats;
         seats.lock().remove(&self.task.attempt);
         let may_stand = || !insists && node.compute.is_stalled() && seats.lock().is_empty();
-        let admitted = self.cancelled.run_until_cancelled(node.governor.admit(wanted, may_stand));
+        let admitted = self.cancelled.run_until_cancelled(node.governor.admit(
+            &self.query.user,
+            wanted,
+            may_stand,
+        ));
         let seat = admitted.await.ok_or(Failure::Cancelled)?;
         if restart::is_emergency() {
             return Err(Failure::Cancelled);

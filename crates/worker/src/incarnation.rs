@@ -130,8 +130,9 @@ impl Incarnation {
         self.notice_displacement()?;
         match order {
             Order::Open { tenure, program, lasting, payer } => {
+                let user = payer.user.clone();
                 self.node.disk.enroll(tenure.query, payer);
-                return self.open(tenure, program, lasting);
+                return self.open(tenure, program, user, lasting);
             }
             Order::Seal { query, manifest } => {
                 if let Some(query) = self.queries.get_mut(&query) {
@@ -162,12 +163,19 @@ impl Incarnation {
         Ok(())
     }
 
-    fn open(&mut self, tenure: Tenure, program: bytes::Bytes, lasting: bool) -> Result<()> {
+    fn open(
+        &mut self,
+        tenure: Tenure,
+        program: bytes::Bytes,
+        user: String,
+        lasting: bool,
+    ) -> Result<()> {
         let closed = CancellationToken::new();
         if lasting && let Err(later) = self.node.tenures.open(tenure, closed.clone()) {
             return self.send(Report::Taken(later));
         }
-        let (open, manifests) = (Arc::new(OpenQuery::new(program, &self.node)), Arc::default());
+        let (open, manifests) =
+            (Arc::new(OpenQuery::new(program, user, &self.node)), Arc::default());
         let earlier =
             self.queries.insert(tenure.query, Query { tenure, lasting, open, manifests, closed });
         if let Some(earlier) = earlier {

@@ -11,7 +11,7 @@
 use std::fmt;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use datafusion::common::Result;
 use datafusion::execution::memory_pool::{MemoryLimit, MemoryPool, MemoryReservation};
@@ -32,6 +32,10 @@ const WAIT_BEFORE_STANDING: Duration = Duration::from_millis(500);
 /// How often an attempt that waits for a seat looks whether it may stand instead.
 const TIME_BETWEEN_LOOKS: Duration = Duration::from_millis(100);
 
+/// When no seat has changed hands for so long, a user who has none here goes on without.
+const JAMMED_AFTER: Duration = Duration::from_secs(2);
+const MOST_GUESTS: usize = 16;
+
 pub struct Governor {
     pub budget: Budget,
     pool: Arc<Pool>,
@@ -42,6 +46,9 @@ pub struct Governor {
     seats: Arc<Semaphore>,
     /// For attempts that run with no seat, beside a long call that keeps them from one.
     standing_room: Arc<Semaphore>,
+    /// The same for users whom the attempts of others keep from one, however often those yield.
+    guest_room: Arc<Semaphore>,
+    last_seated: Mutex<Instant>,
     shares: Mutex<Vec<Weak<Share>>>,
 }
 
@@ -75,13 +82,20 @@ impl Governor {
             store,
             evicting: Mutex::default(),
             broadcast_bytes: AtomicUsize::new(0),
+            guest_room: Arc::new(Semaphore::new(MOST_GUESTS)),
+            last_seated: Mutex::new(Instant::now()),
             shares: Mutex::default(),
         }
     }
 
     /// Waits for a seat, in the order of arrival. The caller must hold no other. It goes on
-    /// without one as soon as it `may_stand`.
-    pub async fn admit(self: &Arc<Self>, wanted: Company, may_stand: impl Fn() -> bool) -> Seat {
+    /// without one as soon as it `may_stand`, or once other users are seen to keep theirs for good.
+    pub async fn admit(
+        self: &Arc<Self>,
+        user: &str,
+        wanted: Company,
+        may_stand: impl Fn() -> bool,
+    ) -> Seat {
         let standing = async {
             if wanted == Company::Alone {
                 tokio::time::sleep(WAIT_BEFORE_STANDING).await;
@@ -91,17 +105,35 @@ impl Governor {
             }
             self.standing_room.clone().acquire_owned().await
         };
+        let guest = async {
+            while wanted == Company::Alone || !self.shuts_out(user) {
+                tokio::time::sleep(TIME_BETWEEN_LOOKS).await;
+            }
+            self.guest_room.clone().acquire_owned().await
+        };
         let (company, permit) = tokio::select! {
             biased;
-            seated = self.wait_for_seat(wanted) => seated,
+            seated = self.wait_for_seat(wanted) => { *self.last_seated.lock() = Instant::now(); seated }
             room = standing => (Company::Others, room),
+            room = guest => (Company::Others, room),
         };
         let (held, must_spill) = Default::default();
-        let share = Arc::new(Share { governor: self.clone(), company, held, must_spill });
+        let share = Arc::new(Share {
+            governor: self.clone(),
+            user: user.into(),
+            company,
+            held,
+            must_spill,
+        });
         let mut shares = self.shares.lock();
         shares.retain(|share| share.strong_count() > 0);
         shares.push(Arc::downgrade(&share));
         Seat { company, pool: share, _permit: permit.ok() }
+    }
+
+    fn shuts_out(&self, user: &str) -> bool {
+        let is_own = |share: &Weak<Share>| share.upgrade().is_some_and(|it| *it.user == *user);
+        self.last_seated.lock().elapsed() >= JAMMED_AFTER && !self.shares.lock().iter().any(is_own)
     }
 
     async fn wait_for_seat(
@@ -120,6 +152,7 @@ impl Governor {
 
     pub fn has_anyone_standing(&self) -> bool {
         self.standing_room.available_permits() < self.budget.seats
+            || self.guest_room.available_permits() < MOST_GUESTS
     }
 
     /// Memory for a broadcast, or else how much it could have had.
@@ -196,6 +229,7 @@ impl Drop for Grant {
 /// One attempt's view of the pool.
 struct Share {
     governor: Arc<Governor>,
+    user: Box<str>,
     company: Company,
     held: AtomicUsize,
     must_spill: AtomicBool,

@@ -34,7 +34,7 @@ fn the_smallest_budget_can_work_and_uses_fewer_slots() {
 #[tokio::test]
 async fn one_who_can_spill_leaves_room_for_one_who_cannot() {
     let (governor, ..) = governor();
-    let seat = governor.admit(Company::Others, || false).await;
+    let seat = governor.admit("ann", Company::Others, || false).await;
     let (sort, scan) = (consumer(&seat.pool, true), consumer(&seat.pool, false));
     fill(&sort);
     fill(&scan);
@@ -47,8 +47,8 @@ async fn one_who_can_spill_leaves_room_for_one_who_cannot() {
 async fn a_starved_newcomer_makes_the_largest_holder_spill() {
     let (governor, ..) = governor();
     let seats = [
-        governor.admit(Company::Others, || false).await,
-        governor.admit(Company::Others, || false).await,
+        governor.admit("ann", Company::Others, || false).await,
+        governor.admit("ann", Company::Others, || false).await,
     ];
     let (holder, newcomer) = (consumer(&seats[0].pool, true), consumer(&seats[1].pool, true));
     fill(&holder);
@@ -72,7 +72,7 @@ async fn stored_outputs_give_way() {
     writer.finish().unwrap();
     assert!(store.memory_bytes() >= Bytes::mib(32));
 
-    let seat = governor.admit(Company::Others, || false).await;
+    let seat = governor.admit("ann", Company::Others, || false).await;
     consumer(&seat.pool, false).try_grow(governor.budget.with_slack()).unwrap();
     assert_eq!(store.memory_bytes(), Bytes(0));
 }
@@ -92,9 +92,9 @@ fn broadcasts_share_a_limit_and_give_it_back() {
 #[tokio::test]
 async fn one_who_must_be_alone_waits_for_all_and_is_not_overtaken() {
     let (governor, ..) = governor();
-    let running = governor.admit(Company::Others, || false).await;
-    let mut alone = governor.admit(Company::Alone, || false).boxed();
-    let mut later = governor.admit(Company::Others, || false).boxed();
+    let running = governor.admit("ann", Company::Others, || false).await;
+    let mut alone = governor.admit("ann", Company::Alone, || false).boxed();
+    let mut later = governor.admit("ann", Company::Others, || false).boxed();
     assert!(poll!(&mut alone).is_pending() && poll!(&mut later).is_pending());
     drop(running);
     let alone = alone.await;
