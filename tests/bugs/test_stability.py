@@ -280,7 +280,6 @@ def test_c7_a_file_that_never_opens_holds_up_only_its_query(tmp_path):
         assert_serves_others(cluster, 2)
 
 
-@known_issue("two users, or one on small workers, shut everybody out", strict=False)
 @pytest.mark.parametrize(
     ("memory", "users"),
     [("1GiB", ["eve", "mallory"]), ("192MiB", ["eve"])],

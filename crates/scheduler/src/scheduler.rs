@@ -215,8 +215,10 @@ impl Scheduler {
         match report {
             Report::Hello(hello) => self.add_worker(worker, hello, actions),
             Report::Heartbeat(heartbeat) => {
+                let now = self.now;
                 self.workers.update(worker, |worker| {
                     worker.slowness.fade(worker.pace.beat);
+                    worker.note_lingering(now);
                     worker.running_for_others = heartbeat.running_for_others;
                     (worker.wear, worker.stalled) = (heartbeat.wear, heartbeat.stalled);
                     worker.pinned = heartbeat.pinned;
@@ -376,7 +378,8 @@ impl Scheduler {
             if !has_room(1) && !considered().any(|it| it.lets_in(own.1, &self.shares)) {
                 let keeps_a_place = |worker: &Worker| {
                     worker.has_room_beside_stalled()
-                        || several_users && worker.sole_user(&self.shares).is_some()
+                        || several_users
+                            && (worker.sole_user(&self.shares).is_some() || worker.is_jammed())
                 };
                 match considered().any(keeps_a_place) {
                     true => continue,

@@ -23,6 +23,10 @@ const MEMORY_FOR_A_TASK: Bytes = Bytes::mib(256);
 /// A user with so many queries in very long calls on a worker gets no room beside them. Each further
 /// one might stall too, until the worker had no memory left for anybody's attempts.
 const MOST_STALLED_QUERIES: usize = 3;
+/// A task that has run for between one and two of these may well run for hours.
+const TIME_TO_LINGER: Duration = Duration::from_secs(1);
+/// So many users at once can get a place beside such tasks.
+const MOST_GUESTS: usize = 16;
 const READMITTED_FOR: Duration = Duration::from_secs(30);
 /// News of links comes in bursts, and a part of a burst may point at the wrong workers.
 const TIME_BETWEEN_REVIEWS: Duration = Duration::from_millis(150);
@@ -51,6 +55,9 @@ pub struct Worker {
     pub memory_resident: Bytes,
     /// Attempts that it has been sent and has not reported ended, cancelled ones too.
     pub running: BTreeSet<(QueryId, AttemptId)>,
+    /// Those that were running at the last look, which was at this time, and at the one before too.
+    seen: (BTreeSet<(QueryId, AttemptId)>, Duration),
+    lingering: BTreeSet<(QueryId, AttemptId)>,
     /// As of its last heartbeat. They steer tasks elsewhere, and shut none out: the worker decides.
     pub running_for_others: u32,
     pub slowness: Slowness,
@@ -137,6 +144,25 @@ impl Worker {
             && !self.stalled.contains(&query)
             && own_stalled.count() < MOST_STALLED_QUERIES
             || self.sole_user(shares).is_some_and(|sole| Some(sole) != user)
+            || self.is_jammed() && self.running.iter().all(|task| shares.user(task.0) != user)
+    }
+
+    pub(crate) fn note_lingering(&mut self, now: Duration) {
+        if now >= self.seen.1 + TIME_TO_LINGER {
+            self.lingering = &self.seen.0 & &self.running;
+            self.seen = (self.running.clone(), now);
+        }
+    }
+
+    /// Whether its slots are full of tasks that do not end. A user who has none of them then gets a
+    /// place, whoever has the others.
+    pub(crate) fn is_jammed(&self) -> bool {
+        let (tasks, slots) = (self.running.len(), self.hello.slots.max(1) as usize);
+        let old = self.lingering.intersection(&self.running).count();
+        self.takes_work()
+            && old >= slots
+            && tasks - old < slots
+            && tasks < 3 * slots + 2 + MOST_GUESTS
     }
 
     /// The user who has all of its tasks, if they fill its slots. Those may run for hours, so there is
@@ -215,6 +241,8 @@ impl Workers {
                 memory_peak,
                 memory_resident: Bytes(0),
                 running,
+                seen: (BTreeSet::new(), now),
+                lingering: BTreeSet::new(),
                 running_for_others: 0,
                 slowness: Slowness::default(),
                 last_task: 0,
