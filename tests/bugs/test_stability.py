@@ -315,7 +315,6 @@ def test_c9_unread_cursors_leave_a_workers_memory_to_others(tmp_path):
                 length = max(length // 2, 1)
 
 
-@known_issue("a cursor keeps worn workers useless", strict=False)
 @pytest.mark.alone
 def test_c10_a_cursor_does_not_keep_a_worn_worker_from_serving_others(tmp_path):
     """Without the cursor the workers restart, and the test passes."""

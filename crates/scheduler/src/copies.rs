@@ -154,6 +154,14 @@ impl Ledger {
         self.set(id, slice, Slice::Waiting);
     }
 
+    /// Whether some output is short of the copy that was asked for.
+    pub fn is_copying(&self) -> bool {
+        let is_open = |it: &SliceEntry| matches!(it.state, Slice::Waiting | Slice::Running { .. });
+        self.stages
+            .values()
+            .any(|entry| entry.copying.is_some() && entry.slices.iter().any(is_open))
+    }
+
     /// The worker that a slice must not run on, because it copies what that worker holds.
     pub fn original_holder(&self, entry: &StageEntry, slice: usize) -> Option<WorkerId> {
         let position = entry.copying.as_ref()?[slice];

@@ -15,6 +15,8 @@ use crate::workers::{Worker, Workers};
 const TIME_TO_PIN: Duration = Duration::from_millis(200);
 /// A write survives the restart of one holder after another, but may have to store its files again.
 const LONGEST_WAIT_FOR_WRITES: Duration = Duration::from_secs(120);
+/// A restart would leave precious rows with one copy for a while, and most queries end sooner.
+const LONGEST_WAIT_FOR_READERS: Duration = Duration::from_secs(15);
 /// A worker that restarts is given so long for its attempts to end and its outputs to be read.
 const GRACE: Duration = Duration::from_secs(1);
 /// The next one does not wait for longer than this for it to come back.
@@ -27,6 +29,8 @@ const SETTLING: Duration = Duration::from_millis(300);
 pub enum Reliance {
     None,
     Recomputable,
+    /// Rows that cannot be computed again, but have a copy or a client who has forgotten them.
+    Precious,
     Write,
     Irreplaceable,
 }
@@ -73,6 +77,9 @@ impl Restarts {
                 && match reliance {
                     Reliance::None => false,
                     Reliance::Recomputable => worker.wear == Wear::Light,
+                    Reliance::Precious => {
+                        worker.wear == Wear::Light || age < LONGEST_WAIT_FOR_READERS
+                    }
                     Reliance::Write => age < LONGEST_WAIT_FOR_WRITES,
                     Reliance::Irreplaceable => true,
                 };
@@ -114,7 +121,7 @@ impl Restarts {
 /// is waited for. One that restarts is wanted back soon.
 pub fn may_leave(worker: &Worker, elapsed: Duration, reliance: impl Fn() -> Reliance) -> bool {
     match worker.wear {
-        Wear::Light | Wear::Heavy if elapsed > GRACE => reliance() <= Reliance::Recomputable,
+        Wear::Light | Wear::Heavy if elapsed > GRACE => reliance() <= Reliance::Precious,
         _ => worker.running.is_empty() && reliance() == Reliance::None,
     }
 }

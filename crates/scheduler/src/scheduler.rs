@@ -29,6 +29,9 @@ const MOST_OFFERS: usize = 8;
 /// A query whose client has read nothing for this long gives up its place.
 const PARKED_AFTER: Duration = Duration::from_millis(200);
 
+/// One whose client has read nothing for this long keeps no heavily worn worker from restarting.
+const LONGEST_UNREAD_PIN: Duration = Duration::from_secs(10);
+
 #[derive(Debug, Default)]
 pub struct Scheduler {
     limits: Limits,
@@ -287,14 +290,18 @@ impl Scheduler {
     fn dismiss_drained(&mut self, actions: &mut Vec<Action>) {
         let drained = self.workers.iter().filter(|&(id, it)| {
             let elapsed = self.now.saturating_sub(it.draining_since);
-            it.draining && restarts::may_leave(it, elapsed, || reliance(&self.running, id))
+            it.draining
+                && restarts::may_leave(it, elapsed, || {
+                    reliance(&self.running, &self.workers, id, self.now)
+                })
         });
         let drained: Vec<_> = drained.map(|(id, _)| id).collect();
         drained.into_iter().for_each(|worker| self.remove_worker(worker, actions));
     }
 
     fn restart_worn(&mut self, actions: &mut Vec<Action>) {
-        let orders = self.restarts.tick(self.now, &self.workers, |id| reliance(&self.running, id));
+        let relies = |id| reliance(&self.running, &self.workers, id, self.now);
+        let orders = self.restarts.tick(self.now, &self.workers, relies);
         actions.extend(orders.into_iter().map(|(worker, order)| Action::Send { worker, order }));
     }
 
@@ -449,15 +456,30 @@ impl Scheduler {
     }
 }
 
-fn reliance(running: &BTreeMap<QueryId, Run>, worker: WorkerId) -> Reliance {
+fn reliance(
+    running: &BTreeMap<QueryId, Run>,
+    workers: &Workers,
+    worker: WorkerId,
+    now: Duration,
+) -> Reliance {
     let of_one = |run: &Run| {
+        // While all of its copies stand, a query survives the loss of any one worker.
+        let is_safe = || {
+            !run.ledger.is_copying()
+                && workers
+                    .by_load()
+                    .any(|(other, _)| other != worker && run.suspicions.favours(other, now))
+        };
+        let is_forgotten = run.unread_since.is_some_and(|since| now - since >= LONGEST_UNREAD_PIN);
+        let at_stake = if is_forgotten { Reliance::Precious } else { Reliance::Irreplaceable };
         if run.journal.lasting && run.releases.has_page_on(worker) {
-            return Reliance::Irreplaceable;
+            return at_stake;
         }
         match run.ledger.relies_on(worker) {
             false => Reliance::None,
-            true if run.ledger.has_unrepeatable_on(worker) => Reliance::Irreplaceable,
+            true if run.ledger.has_unrepeatable_on(worker) && !is_safe() => at_stake,
             true if run.planner.writes_files() => Reliance::Write,
+            true if run.ledger.has_unrepeatable_on(worker) => Reliance::Precious,
             true => Reliance::Recomputable,
         }
     };
