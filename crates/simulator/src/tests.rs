@@ -153,6 +153,20 @@ fn one_crash_never_ends_a_query_that_cannot_be_repeated() {
     assert!(reached.contains_key("an unrepeatable output was copied"));
 }
 
+/// `split_skew` and `swap_sides` took turns here, with no work between them.
+#[test]
+fn a16_a_split_is_not_undone_for_its_own_effect_on_the_estimates() {
+    simulate(6_026_259).unwrap();
+}
+
+/// Each ended in 40001 after one strike.
+#[test]
+fn a9_and_r4_marks_survive_one_strike() {
+    for seed in [7_002_941, 7_005_321] {
+        simulate(seed).and(simulate_takeovers(seed)).and(simulate_poison(seed)).unwrap();
+    }
+}
+
 #[test]
 fn a_seed_replays_exactly() {
     (0..50).for_each(|seed| assert_eq!(simulate(seed), simulate(seed)));

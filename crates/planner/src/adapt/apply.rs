@@ -1,5 +1,7 @@
 //! The one place where a pivot takes effect, and the record that it leaves.
 
+use std::collections::BTreeMap;
+
 use pivotwell_protocol::{Adaptation, Error, JoinId, PivotKind, Rows, Strategy};
 
 use super::Pivot;
@@ -20,6 +22,7 @@ impl Planner {
     pub(crate) fn apply(&mut self, address: &Address, pivot: Pivot) {
         let path = address.path(pivot.takes_filters);
         let old = self.node_mut(path).clone();
+        let estimates = (pivot.kind == PivotKind::SplitSkew).then(|| self.join_estimates());
         let halts = &old.stages() - &pivot.replacement.stages();
         for &exchange in &pivot.gives_up {
             self.facts.exchange_mut(exchange).given_up = true;
@@ -50,6 +53,18 @@ impl Planner {
             self.record(&pivot, before);
         }
         *self.node_mut(path) = pivot.replacement;
+        estimates.inspect(|before| self.discount(before));
+    }
+
+    /// The parts of a split join can be estimated at several times the whole. That is not a count,
+    /// and must not pass for one in [`Self::drift`].
+    fn discount(&mut self, before: &BTreeMap<JoinId, f64>) {
+        for (join, after) in self.join_estimates() {
+            if let Some((believed, before)) = self.considered.get_mut(&join).zip(before.get(&join))
+            {
+                *believed *= (after / before.max(1.0)).max(1.0);
+            }
+        }
     }
 
     fn reserve_ids(&mut self, plan: &Plan) {

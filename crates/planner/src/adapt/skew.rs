@@ -182,9 +182,15 @@ pub fn rejoined(plan: &Plan) -> Plan {
     for branch in branches {
         match branch {
             Plan::Join(part) if is_part(part) => {
+                let is_cold = part.role == Role::Cold;
                 let mut part = Join { role: Role::Written, ..(**part).clone() };
                 part.history.cleared = false;
                 match wholes.iter_mut().find(|whole| whole.id == part.id) {
+                    // Hot buckets may have been flipped. The others are as the whole was.
+                    Some(whole) if is_cold => {
+                        let hot = std::mem::replace(whole, part);
+                        absorb(whole, hot)
+                    }
                     Some(whole) => absorb(whole, part),
                     None => wholes.push(part),
                 }
