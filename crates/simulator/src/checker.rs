@@ -10,8 +10,8 @@ use pivotwell_protocol::{
 use crate::queries::Case;
 use crate::rows::{self, Row};
 
-/// The planner's bound grows with a query's work, but no simulated query has a reason to pass this.
-const MOST_PIVOTS_OF_A_JOIN: usize = 27;
+/// Of those that no work pays for. No simulated query has a reason to pass this.
+const MOST_FREE_PIVOTS: usize = 27;
 
 /// How often each noteworthy thing happened.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -51,8 +51,10 @@ pub struct Witness {
     /// For each join: its changes that work must pay for, and those of strategy on its present sides.
     paid: BTreeMap<Option<JoinId>, usize>,
     strategies: BTreeMap<Option<JoinId>, usize>,
-    /// The counts on which each join has changed sides.
-    swaps: Vec<(Option<JoinId>, Option<Size>, Size)>,
+    /// The counts on which each join has changed sides, and what they were counts of.
+    swaps: Vec<(Option<JoinId>, String, Option<Size>, Size)>,
+    /// Any of these may have given any join another build side.
+    reorders: usize,
     rows_handled: u64,
 }
 
@@ -80,6 +82,7 @@ impl Witness {
             paid: BTreeMap::new(),
             strategies: BTreeMap::new(),
             swaps: Vec::new(),
+            reorders: 0,
             rows_handled: 0,
         }
     }
@@ -153,13 +156,15 @@ impl Witness {
         });
         // Four for nothing, and two for each doubling of the work, from 8 ms at 16 ns a row.
         let earned = 4 + (2.0 * (1.0 + self.rows_handled as f64 / 500_000.0).log2()) as usize;
-        require(history.len() <= MOST_PIVOTS_OF_A_JOIN && *paid <= earned, || {
+        self.reorders += usize::from(pivot.kind == PivotKind::ReorderJoins);
+        let free = MOST_FREE_PIVOTS.min(5 * (*paid + self.reorders) + 5);
+        require(history.len() - *paid <= free && *paid <= earned, || {
             format!("a join thrashed: {history:?}")
         })?;
         if pivot.kind != PivotKind::SwapSides {
             return Ok(());
         }
-        let swap = (pivot.join, pivot.estimated, pivot.observed);
+        let swap = (pivot.join, pivot.reason.clone(), pivot.estimated, pivot.observed);
         let is_first = self.swaps.iter().all(|it| it.0 != pivot.join);
         let has_news =
             is_first || !self.swaps.contains(&swap) && !pivot.reason.contains("pivot_chaos");
