@@ -1,9 +1,11 @@
-//! `simulate FIRST COUNT` plays that many seeds, each plain, with takeovers and with poison, and prints
-//! what they reached or which ones failed.
+//! `simulate FIRST COUNT` plays that many seeds, each plain, with takeovers, with poison and with
+//! hazards, and prints what they reached or which ones failed.
 
 use std::process::ExitCode;
 
-use pivotwell_simulator::{Coverage, simulate, simulate_poison, simulate_takeovers};
+use pivotwell_simulator::{
+    Coverage, simulate, simulate_hazards, simulate_poison, simulate_takeovers,
+};
 use rayon::prelude::*;
 
 fn main() -> ExitCode {
@@ -14,7 +16,8 @@ fn main() -> ExitCode {
     };
     let play = |seed| {
         let played = std::panic::catch_unwind(|| {
-            Ok(simulate(seed)?.merge(simulate_takeovers(seed)?).merge(simulate_poison(seed)?))
+            let kinds = [simulate, simulate_takeovers, simulate_poison, simulate_hazards];
+            kinds.iter().try_fold(Coverage::default(), |all, kind| Ok(all.merge(kind(seed)?)))
         });
         played.unwrap_or_else(|_| {
             Err(format!("seed {seed}: a worker was given a task that makes no sense"))

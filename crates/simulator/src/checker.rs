@@ -215,8 +215,9 @@ impl Witness {
                 _ => "queries that were taken over and retried",
             });
         }
-        let unrepeatable =
-            self.case.ordered || self.case.query.exprs.iter().any(|expr| expr.volatile);
+        let unrepeatable = self.case.ordered
+            || self.case.splits_groups
+            || self.case.query.exprs.iter().any(|expr| expr.volatile);
         require(self.fatal_retries <= 1 || self.strikes > 0 || self.worker_restarted, || {
             "poison had more than one more try".into()
         })?;

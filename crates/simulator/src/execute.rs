@@ -9,6 +9,8 @@ use pivotwell_protocol::{
     SortBoundary, Source, Span, Step, Task, bucket_of,
 };
 
+use rand::RngExt;
+
 use crate::Random;
 use crate::queries::Case;
 use crate::rows::{self, Condition, Row};
@@ -110,12 +112,22 @@ impl Execution<'_> {
     fn apply(&mut self, operator: &Operator, mut rows: Vec<Row>) -> Vec<Row> {
         let query = &self.case.query;
         match operator {
+            Operator::Filter(predicate) if rows::is_drawn(query, *predicate) => {
+                rows.retain(|_| self.random.random())
+            }
             Operator::Filter(predicate) => {
                 rows.retain(|row| rows::passes(query, &[*predicate], row))
             }
             Operator::Project(columns) => rows
                 .iter_mut()
                 .for_each(|row| *row = rows::project(query, columns, row, self.random)),
+            Operator::PartialAggregate(aggregate)
+                if self.case.splits_groups && !rows.is_empty() =>
+            {
+                let runs = rows.chunks(self.random.random_range(1..=rows.len().min(8)));
+                rows =
+                    runs.flat_map(|run| rows::aggregate_partially(query, aggregate, run)).collect()
+            }
             Operator::PartialAggregate(aggregate) => {
                 rows = rows::aggregate_partially(query, aggregate, &rows)
             }
@@ -161,6 +173,7 @@ impl Execution<'_> {
             kind: join.kind,
             keys: &join.keys,
             residual: &join.residual,
+            luck: u64::from(self.task.attempt.0),
         };
         let joined = condition.join(probe, &build, &join.output, join.marks.is_none());
         if let Some(marks) = &join.marks {

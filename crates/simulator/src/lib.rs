@@ -40,6 +40,19 @@ pub fn simulate_poison(seed: u64) -> Result<Coverage, String> {
     played.map_err(|broken| format!("with poison, seed {seed}: {broken}"))
 }
 
+/// One query whose parts can come out differently each time. Half of the seeds strike only once,
+/// which must never end it.
+pub fn simulate_hazards(seed: u64) -> Result<Coverage, String> {
+    let mut random = Random::seed_from_u64(seed);
+    let cases = vec![queries::Builder::hazardous_case(&mut random)];
+    let mut scenario = world::Scenario { cases, ..world::Scenario::random(&mut random) };
+    if seed.is_multiple_of(2) {
+        (scenario.workers, scenario.faults) = (scenario.workers.max(2), 1);
+    }
+    let played = world::World::new(scenario, random).run();
+    played.map_err(|broken| format!("with hazards, seed {seed}: {broken}"))
+}
+
 fn play(seed: u64, troubles: u32) -> Result<Coverage, String> {
     let mut random = Random::seed_from_u64(seed);
     let scenario = world::Scenario { troubles, ..world::Scenario::random(&mut random) };

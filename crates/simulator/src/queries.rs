@@ -1,5 +1,7 @@
 //! Random queries over random tables, with a catalog that lies, and their right answers.
 
+mod hazards;
+
 use std::sync::Arc;
 
 use pivotwell_planner::query::{
@@ -29,6 +31,8 @@ pub struct Case {
     pub skewed: bool,
     pub answer: Vec<Vec<Option<i64>>>,
     pub ordered: bool,
+    /// A partial aggregate gives its groups out at random moments, as under pressure.
+    pub splits_groups: bool,
 }
 
 /// A relation, with its columns and its true rows.
@@ -64,6 +68,7 @@ impl<'a> Builder<'a> {
             skewed: true,
             answer: Vec::new(),
             ordered: false,
+            splits_groups: false,
         };
         Self { case, random }
     }
@@ -239,8 +244,13 @@ impl<'a> Builder<'a> {
                 by_bits: false,
             })
             .collect();
-        let condition =
-            Condition { query: &self.case.query, kind: joined, keys: &pairs, residual: &residual };
+        let condition = Condition {
+            query: &self.case.query,
+            kind: joined,
+            keys: &pairs,
+            residual: &residual,
+            luck: 0,
+        };
         let rows = condition.join(&left.rows, &right.rows, &columns, true).rows;
         let relation = Relation::Join {
             kind,
@@ -283,6 +293,11 @@ impl<'a> Builder<'a> {
 
     /// Joins two readers of one shared subplan.
     fn self_join(&mut self, part: Part) -> Part {
+        let [left, right] = self.readers(part);
+        self.random_join(left, right)
+    }
+
+    fn readers(&mut self, part: Part) -> [Part; 2] {
         let index = self.case.query.shared.len();
         self.case.query.shared.push(part.relation.clone());
         let mut reader = || {
@@ -293,8 +308,7 @@ impl<'a> Builder<'a> {
                 ..self.project(part.clone(), values)
             }
         };
-        let (left, right) = (reader(), reader());
-        self.random_join(left, right)
+        [reader(), reader()]
     }
 
     fn random_aggregate(&mut self, part: Part) -> Part {

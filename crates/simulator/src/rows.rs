@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use pivotwell_planner::query::Query;
 use pivotwell_protocol::{Aggregate, ColumnId, ExprId, JoinKey, JoinKind, Side, SortKey, Value};
-use rand::RngExt;
+use rand::{RngExt, SeedableRng};
 
 use crate::Random;
 
@@ -29,13 +29,18 @@ pub fn hash(values: &[Option<i64>]) -> u64 {
     })
 }
 
-/// An expression is the sum of its columns, or a random number if it is volatile.
+/// An expression is the sum of its columns, unless it [is drawn](is_drawn).
 fn evaluate(query: &Query, expr: ExprId, row: &Row) -> Option<i64> {
     pick(row, &query.exprs[expr.index()].columns).into_iter().sum()
 }
 
 pub fn passes(query: &Query, predicates: &[ExprId], row: &Row) -> bool {
     predicates.iter().all(|&expr| evaluate(query, expr, row).is_some_and(|value| value % 4 != 0))
+}
+
+pub fn is_drawn(query: &Query, expr: ExprId) -> bool {
+    let expr = &query.exprs[expr.index()];
+    expr.volatile && expr.columns.is_empty()
 }
 
 pub fn project(
@@ -46,9 +51,7 @@ pub fn project(
 ) -> Row {
     let value = |&(column, value): &(ColumnId, Value)| match value {
         Value::Column(source) => (column, row[&source]),
-        Value::Expr(expr) if query.exprs[expr.index()].volatile => {
-            (column, Some(random.random_range(0..8)))
-        }
+        Value::Expr(expr) if is_drawn(query, expr) => (column, Some(random.random_range(0..8))),
         Value::Expr(expr) => (column, evaluate(query, expr, row)),
         Value::Null => (column, None),
     };
@@ -111,6 +114,8 @@ pub struct Condition<'a> {
     pub kind: JoinKind,
     pub keys: &'a [JoinKey],
     pub residual: &'a [ExprId],
+    /// Decides which pairs pass a residual that is drawn.
+    pub luck: u64,
 }
 
 impl Condition<'_> {
@@ -124,6 +129,8 @@ impl Condition<'_> {
     ) -> Joined {
         let mut rows = Vec::new();
         let mut matched = vec![false; build.len()];
+        let mut random = Random::seed_from_u64(self.luck);
+        let draws = self.residual.iter().any(|&expr| is_drawn(self.query, expr));
         for left in probe {
             let mut found = false;
             for (right, matched) in build.iter().zip(&mut matched) {
@@ -138,7 +145,12 @@ impl Condition<'_> {
                         .collect::<Row>()
                 };
                 if self.keys.iter().all(equal)
-                    && (self.residual.is_empty() || passes(self.query, self.residual, &pair()))
+                    && (self.residual.is_empty()
+                        || if draws {
+                            random.random_bool(0.2)
+                        } else {
+                            passes(self.query, self.residual, &pair())
+                        })
                 {
                     (found, *matched) = (true, true);
                     rows.extend(self.kind.yields_pairs().then(|| keep(&pair(), output)));

@@ -11,7 +11,7 @@ use rayon::prelude::*;
 use crate::faults::{Fault, Strike};
 use crate::queries::{Builder, Case};
 use crate::world::{Scenario, World};
-use crate::{Coverage, Random, simulate, simulate_poison, simulate_takeovers};
+use crate::{Coverage, Random, simulate, simulate_hazards, simulate_poison, simulate_takeovers};
 
 #[test]
 fn the_promises_hold_and_the_rare_branches_are_reached() {
@@ -164,6 +164,15 @@ fn a16_a_split_is_not_undone_for_its_own_effect_on_the_estimates() {
 fn a9_and_r4_marks_survive_one_strike() {
     for seed in [7_002_941, 7_005_321] {
         simulate(seed).and(simulate_takeovers(seed)).and(simulate_poison(seed)).unwrap();
+    }
+}
+
+#[test]
+fn the_promises_hold_where_two_attempts_can_differ() {
+    let runs = (0..12_000).into_par_iter().map(simulate_hazards);
+    let reached = runs.try_reduce(Coverage::default, |a, b| Ok(a.merge(b))).unwrap().0;
+    for rare in ["an unrepeatable output was copied", "a relay ran", "prune"] {
+        assert!(reached.contains_key(rare), "no seed reached: {rare}");
     }
 }
 
