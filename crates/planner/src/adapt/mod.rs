@@ -154,6 +154,7 @@ impl Situation<'_> {
 
     /// What would remain of `plan` if the stages that run through its top were halted.
     pub fn halted(&self, plan: &Plan) -> Plan {
+        plan.visit(&mut |_| _ = self.facts.effort.spend(10));
         let mut rest = plan.clone();
         for stage in plan.driving_stages() {
             subtract(&mut rest, stage, self.stage(stage));

@@ -106,6 +106,9 @@ impl Planner {
 
     /// All below `node` has been calibrated.
     fn calibrate(&mut self, node: &Plan) {
+        if self.facts.effort.is_spent() {
+            return;
+        }
         if !matches!(node, Plan::Union(_)) {
             node.children().into_iter().for_each(|child| self.calibrate_split(child));
         }

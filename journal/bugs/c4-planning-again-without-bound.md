@@ -1,0 +1,20 @@
+# c4: planning again stopped the whole coordinator
+
+**Showed.** A star of 250 tables on 12 keys, with false row counts, kept another user's lookup waiting for 124
+s.
+
+**Cause.** Every review rebuilt join graphs and searched them on the scheduler's one thread. Only plan version
+1 was bounded. A cancel waited for the same lock.
+
+**Fix.** The planner counts its steps, which a replay repeats exactly. Each event has so many, out of a
+balance that the query's work adds to and a crowd reduces. When they are spent, estimates are rough and the
+plan is kept, but for a broadcast that does not fit. A cancel waits for the lock for one tick at most. A panic
+that ends the scheduler's thread now crashes the coordinator, which says so.
+
+**Test.** `test_c4_…` in `tests/bugs/test_stability.py`. The panic has no test, since we know of no way to
+cause one.
+
+**Cost.** A plan of about a hundred tables or more may keep an order that a review would have changed.
+
+**Left.** Launching still walks the whole plan at each event, and is not counted. The limits on a statement's
+size bound that.
