@@ -11,4 +11,7 @@ the bytes of their join's columns. Spills are also logged from heartbeats and fr
 
 **Test.** The two `test_r6_…` in `tests/bugs/test_core.py`.
 
-**Cost.** None.
+**Also.** Starting over had no row, and gave the joins ids that `EXPLAIN` does not have. It is now a pivot of
+its own, `start_over`, and the joins keep their ids.
+
+**Cost.** One more value of `kind` in `system.adaptations`.

@@ -195,6 +195,7 @@ def test_r6_a_pivot_after_starting_over_logs_the_count_that_caused_it(tmp_path):
         for result in healthy, struck:
             assert result.rows == [(1_000_001,)]
             assert [it for it in result.adaptations if not it.observed_rows] == []
+        assert {it.join_id for it in struck.adaptations} <= {1, None}
 
 
 def test_r6_a_pivot_on_a_projection_logs_its_bytes(tmp_path):

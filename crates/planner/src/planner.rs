@@ -1,7 +1,7 @@
 //! One query's planner: events in, commands out.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::mem::take;
+use std::mem::{replace, take};
 
 use pivotwell_protocol::{
     self as protocol, Adaptation, BroadcastId, Bytes, ColumnId, Counts, Error, ExchangeId,
@@ -345,20 +345,20 @@ impl Planner {
     }
 
     /// All that has been committed is void, and none of it has reached the client. What was learned
-    /// from it is kept, and the joins count as new ones.
+    /// from it is kept, and the joins have their allowances anew.
     pub fn start_over(&mut self) -> Vec<Command> {
         self.begin_event();
         self.stages.iter_mut().for_each(|stage| stage.running = false);
         self.facts.forget_runtime_filters();
-        let mut plans = self.first_plans.clone();
-        for plan in &mut plans {
-            plan.rewrite(&mut |node| {
-                if let Plan::Join(join) = node {
-                    join.renew(self.next_join.advance());
-                }
-            });
+        let void = self.facts.exchanges.iter_mut().filter(|it| it.layout != Layout::Discarded);
+        let void: Size =
+            void.filter_map(|it| (!replace(&mut it.given_up, true)).then_some(it.size)).sum();
+        if self.settings.adaptive {
+            self.record_start_over(void);
         }
-        self.begin(plans);
+        self.allowance.renew();
+        self.begin(self.first_plans.clone());
+        self.considered = self.join_estimates();
         self.surprise = self.greatest_surprise.clone().map(|trigger| Trigger {
             reason: format!("the query started over, having found that {}", trigger.reason),
             ..trigger

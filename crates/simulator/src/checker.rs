@@ -124,8 +124,11 @@ impl Witness {
         require(*position as usize == self.pivots_after.len(), || {
             format!("{pivot:?} is out of place in the log")
         })?;
-        if pivot.reason.contains("started over") {
+        if pivot.kind == PivotKind::StartOver {
             coverage.note("a query started over");
+            (self.pivots, self.paid, self.strategies, self.swaps, self.reorders) =
+                Default::default();
+            return Ok(());
         }
         if pivot.slices_kept > 0 {
             coverage.note(format!("{} kept committed slices", pivot.kind));

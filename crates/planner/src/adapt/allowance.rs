@@ -41,6 +41,11 @@ impl Allowance {
         self.work
     }
 
+    /// Forgets all changes, as the plan has.
+    pub fn renew(&mut self) {
+        *self = Self { work: self.work, ..Self::default() };
+    }
+
     pub fn spent(&self, account: JoinId) -> u32 {
         self.spent.get(&account).copied().unwrap_or(0)
     }

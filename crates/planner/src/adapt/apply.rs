@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use pivotwell_protocol::{Adaptation, Error, JoinId, PivotKind, Rows, Strategy};
+use pivotwell_protocol::{Adaptation, Error, JoinId, PivotKind, Rows, Size, Strategy};
 
 use super::Pivot;
 use super::consult::Address;
@@ -123,6 +123,29 @@ impl Planner {
                 counts.fold((0, 0), |sum, count| (sum.0 + count.0, sum.1 + count.1))
             }
         }
+    }
+
+    /// Begins the next plan version with that of version 1, and without the `void` rows.
+    pub(crate) fn record_start_over(&mut self, void: Size) {
+        self.version.advance();
+        let adaptation = Adaptation {
+            version: self.version,
+            kind: PivotKind::StartOver,
+            join: None,
+            from: None,
+            to: None,
+            reason: format!(
+                "rows that cannot be computed again were lost, so all {} are made anew",
+                void.rows
+            ),
+            estimated: None,
+            observed: void,
+            slices_kept: 0,
+            slices_remaining: 0,
+            rows_streamed: Rows(0),
+        };
+        self.adaptations.push(adaptation.clone());
+        self.commands.push(Command::Record(adaptation));
     }
 
     /// Begins the next plan version.
