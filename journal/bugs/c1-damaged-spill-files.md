@@ -14,3 +14,6 @@ blocks of 4 KiB. Damage is the worker's failure, so the task runs again.
 for both kinds of file.
 
 **Cost.** A CRC of each byte on the way out and in, and 32 bytes of memory for each MiB on disk.
+
+**Second try.** Swapped blocks, zeroed a page, cut a file at a block's end and unlinked one, under a sort and
+under an aggregate. All eight answers were right.

@@ -10,3 +10,6 @@ needs no window and does not grow, however many columns or leaves a file has. Th
 **Test.** `test_c2_a_wide_zstd_file_keeps_the_budget`, and `test_c2_a_small_worker_reads_a_wide_zstd_file`.
 
 **Cost.** None.
+
+**Second try.** Four scans at once of 3,000 columns with gzip, brotli and lz4 peaked at 214 of 384 MiB, with
+no restart.

@@ -10,3 +10,6 @@ is bounded. An attempt that had the worker "to itself" did not get this memory, 
 **Test.** `test_c9_unread_cursors_leave_a_workers_memory_to_others`.
 
 **Cost.** One more decoding for each open query, after an attempt has run alone.
+
+**Second try.** Twelve unread cursors, each with a `VALUES` of 8,000 rows, did not fail another user's
+aggregate.

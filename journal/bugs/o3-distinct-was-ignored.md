@@ -11,3 +11,6 @@ with floats drops equal neighbours once it is sorted.
 
 **Tests.** `test_o3_distinct_is_obeyed_by_every_aggregate`, `test_o3_distinct_is_answered_and_not_refused`,
 and those of a7 and a13.
+
+**Second try.** Some twenty distinct calls against PostgreSQL, alone, under `ROLLUP` and over no rows. None
+was wrong. `sum(DISTINCT)` of intervals is refused.

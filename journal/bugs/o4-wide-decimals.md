@@ -12,3 +12,6 @@ rounded to 20 decimals.
 `test_o4_wide_decimals_are_exact_in_groups_and_windows`.
 
 **Cost.** Each addition allocates. An average of 10⁵⁶ or more is 22003.
+
+**Second try.** Sums and averages of 50 digits, distinct and in sliding frames, agreed with PostgreSQL. An
+average of `numeric(38,2)` near 10³⁰ is 22003.

@@ -13,3 +13,6 @@ the calendar, we answer and PostgreSQL raises 22008.
 **Tests.** `test_q17_a_range_whose_bound_overflows_takes_in_no_nulls`,
 `test_t0_a_range_that_overflows_keeps_nulls_apart` and `test_q17_no_offset_of_a_range_reaches_the_nulls`. t0's
 cases read no table, so they passed only after q9.
+
+**Second try.** Twelve kinds of key and offset, three frames, both directions, against PostgreSQL, and
+ascending also on disk. Only an offset of a month differed, on disk, where the sum does not grow with the key.

@@ -9,3 +9,6 @@ windows were reversed.
 that hides what each believes, and our own windows.
 
 **Tests.** `test_q9_a_query_of_no_table_is_as_right_as_any_other`.
+
+**Second try.** Thirteen queries of no table, with windows, full joins, ordered aggregates, cubes and a
+recursion, agreed with PostgreSQL.
