@@ -3,7 +3,7 @@
 import pytest
 
 from tests.fuzz import conditions, statements
-from tests.fuzz.rounds import play
+from tests.fuzz.rounds import FIRST_VOLATILE_SEED, play
 
 ROUNDS = 4
 
@@ -14,6 +14,11 @@ def test_random_queries(tmp_path, first_seed):
     assert not tally.failures, "\n".join(tally.failures[:3])
     assert not tally.disputed, tally
     assert tally.pivots["broadcast_to_shuffle"] and tally.pivots["shuffle_to_broadcast"], tally
+
+
+def test_random_queries_with_volatile_parts(tmp_path):
+    tally = play(tmp_path, range(FIRST_VOLATILE_SEED, FIRST_VOLATILE_SEED + 2 * ROUNDS, 2))
+    assert not tally.failures, "\n".join(tally.failures[:3])
 
 
 def test_random_conditions(tmp_path):

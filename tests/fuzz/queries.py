@@ -21,10 +21,11 @@ _SET_OPERATIONS = ["UNION ALL"] * 2 + [
 ]
 
 
-def random_query(rng: Random, tables: list[Relation]) -> str:
+def random_query(rng: Random, tables: list[Relation], volatile: bool = False) -> str:
+    """A `volatile` one also has calls of `random()` and limits, which drop no row."""
     while True:
         with contextlib.suppress(_TooLarge):
-            return _Writer(rng, tables).statement()
+            return _Writer(rng, tables, volatile).statement()
 
 
 class _TooLarge(Exception):
@@ -32,19 +33,24 @@ class _TooLarge(Exception):
 
 
 class _Writer:
-    def __init__(self, rng: Random, tables: list[Relation]):
+    def __init__(self, rng: Random, tables: list[Relation], volatile: bool):
         self.rng = rng
+        self.volatile = volatile
         self.tables = list(tables)
         self.aliases = (f"r{number}" for number in itertools.count())
 
     def chance(self, probability: float) -> bool:
         return self.rng.random() < probability
 
+    def hazard(self, probability: float) -> bool:
+        return self.volatile and self.chance(probability)
+
     def statement(self) -> str:
         sql = ""
-        if self.chance(0.12):
+        if self.hazard(0.3) or self.chance(0.12):
             shared = self.query(self.rng.randint(1, 2), depth=1)
-            sql = f"WITH shared AS ({shared.sql})\n"
+            limit = " LIMIT 100000000" if self.hazard(0.5) else ""
+            sql = f"WITH shared AS ({shared.sql}{limit})\n"
             self.tables += [replace(shared, sql="shared")] * len(self.tables)
         query = self.query(self.rng.choice([2, 2, 2, 3, 3, 3, 4, 4, 5, 6]), depth=0)
         sql += query.sql
@@ -108,6 +114,8 @@ class _Writer:
             if self.chance(0.25):
                 test = f"({test} OR {exprs.predicate(self.rng, source.columns)})"
             conjuncts.append(test)
+        if depth < 2 and self.hazard(0.2):
+            conjuncts.append("random() < 2")
         return _where(conjuncts)
 
     def joins(self, tables: int, depth: int) -> Relation:
@@ -127,6 +135,8 @@ class _Writer:
             conjuncts.append(exprs.comparison(self.rng, left.columns, right.columns))
         if self.chance(0.12):
             conjuncts.append(exprs.predicate(self.rng, columns))
+        if depth < 2 and self.hazard(0.3):
+            conjuncts.append("random() < 2")
         sql = (
             f"{left.sql}\n  {self.rng.choice(_JOIN_TYPES)} {right_sql} ON {' AND '.join(conjuncts)}"
         )

@@ -24,6 +24,8 @@ from tests.fuzz.tables import Relation, write_table
 
 QUERIES_PER_ROUND = 50
 _TABLES_PER_ROUND = 6
+#: From this seed on, every other round has volatile queries, some of them run with no samples.
+FIRST_VOLATILE_SEED = 1001
 
 
 @dataclass
@@ -65,7 +67,7 @@ def play(folder: Path, seeds: Iterable[int], queries=range(QUERIES_PER_ROUND)) -
 
 
 def _play_round(cluster: Cluster, folder: Path, seed: int, queries, tally: Tally) -> None:
-    rng = Random(seed)
+    rng, volatile = Random(seed), seed >= FIRST_VOLATILE_SEED and seed % 2 == 1
     tables = [write_table(rng, folder / f"t{number}") for number in range(_TABLES_PER_ROUND)]
     failures_before = len(tally.failures)
     with Database(cluster, DataSet(folder), oracle_threads=1) as database:
@@ -73,7 +75,10 @@ def _play_round(cluster: Cluster, folder: Path, seed: int, queries, tally: Tally
         database.set_statistics(rng.choice(lies + list(statistics.LIES.values())))
         for number in queries:
             rng = Random(f"{seed}.{number}")
-            sql, settings = _likely_with_rows(rng, database, tables), _random_settings(rng)
+            sql = _likely_with_rows(rng, database, tables, volatile)
+            settings = _random_settings(rng)
+            if volatile and rng.random() < 0.5:
+                settings["sampling"] = "off"
             tally.queries += 1
             try:
                 result = database.client.run(sql, timeout_seconds=60, **settings)
@@ -99,10 +104,12 @@ def _disputed(database: Database, sql: str, rows: list[tuple]) -> bool:
     return False
 
 
-def _likely_with_rows(rng: Random, database: Database, tables: list[Relation]) -> str:
+def _likely_with_rows(
+    rng: Random, database: Database, tables: list[Relation], volatile: bool
+) -> str:
     """An empty answer hides most mistakes, so a query that has one is drawn again, once."""
-    sql = random_query(rng, tables)
-    return sql if len(database.expect(sql)) else random_query(rng, tables)
+    sql = random_query(rng, tables, volatile)
+    return sql if len(database.expect(sql)) else random_query(rng, tables, volatile)
 
 
 def _random_settings(rng: Random) -> dict:
