@@ -62,6 +62,13 @@ fn require(holds: bool, otherwise: impl FnOnce() -> String) -> Verdict {
     if holds { Ok(()) } else { Err(otherwise()) }
 }
 
+/// The first table, column, exchange or join that a reason names, such as `t3`, in whatever words.
+fn subject(reason: &str) -> String {
+    let is_id =
+        |word: &&str| word.starts_with(char::is_alphabetic) && word.ends_with(char::is_numeric);
+    reason.split([' ', ',']).find(is_id).unwrap_or_default().to_owned()
+}
+
 impl Witness {
     pub fn new(case: Case) -> Self {
         let mut owed = BTreeMap::new();
@@ -167,7 +174,7 @@ impl Witness {
         if pivot.kind != PivotKind::SwapSides {
             return Ok(());
         }
-        let swap = (pivot.join, pivot.reason.clone(), pivot.estimated, pivot.observed);
+        let swap = (pivot.join, subject(&pivot.reason), pivot.estimated, pivot.observed);
         let is_first = self.swaps.iter().all(|it| it.0 != pivot.join);
         let has_news =
             is_first || !self.swaps.contains(&swap) && !pivot.reason.contains("pivot_chaos");
