@@ -101,7 +101,8 @@ def _join(rng: random.Random, shape: str) -> tuple[str, int, list[str]]:
         "scalar": (f"SELECT b.id, (SELECT count(*) FROM {a} a WHERE {on}) FROM {b} b", 2),
         "median": (f"SELECT {key}, count(*), sum(a.v), {measure} AS m {pair} GROUP BY 1", 4),
         "distinct": (f"SELECT DISTINCT a.v, b.g % 7 AS g {pair}", 2),
-        "total": (f"SELECT count(*), sum(a.id), count(DISTINCT a.k), {measure} AS m {pair}", 4),
+        "total": (f"SELECT count(*) AS n, sum(a.id), count(DISTINCT a.k), {measure} AS m "
+                  f"{pair}", 4),
         # The window leaves nearly all rows with one slice, whose output is then very large.
         "lopsided": (f"SELECT k, count(*), sum(v), {measure} AS m FROM (SELECT id, g % 8 AS k, "
                      "v + count(v) OVER (PARTITION BY CASE WHEN id % 101 = 0 THEN id ELSE 0 END) "
