@@ -212,3 +212,18 @@ def test_a_taken_port(small, tmp_path):
     assert ended.returncode != 0
     assert port in ended.stderr and "in use" in ended.stderr
     assert not (tmp_path / "cluster.json").exists()
+
+
+@pytest.mark.parametrize(
+    "name",
+    [
+        "any_item",
+        "array_includes",
+        "item_positions",
+        "replace_items",
+        "without_repeats",
+        "cast_time",
+    ],
+)
+def test_an_inner_function_with_the_wrong_arguments(connection, name):
+    assert error_of(connection, f"SELECT {name}(NULL)").sqlstate != "XX000"

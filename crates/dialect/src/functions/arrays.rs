@@ -326,8 +326,8 @@ pub static ANY_ITEM: Function = LazyLock::new(|| {
         "any_item",
         |_| Ok(DataType::Boolean),
         |args, _| {
-            let (lists, values) = (Keyed::new(&args[0])?, order_keys(&args[1])?);
-            let operators = cast(&args[2], &TEXT)?;
+            let (lists, values) = (Keyed::new(&args[0])?, order_keys(argument(args, 1)?)?);
+            let operators = cast(argument(args, 2)?, &TEXT)?;
             let any = values.iter().enumerate().map(|(row, value)| {
                 let operator = text_at(&operators, row)?;
                 let holds = |item: Option<&[u8]>| {
@@ -352,9 +352,15 @@ pub static ANY_ITEM: Function = LazyLock::new(|| {
     )
 });
 
+/// These functions can also be called by their own names, with any arguments.
+fn argument(args: &[ArrayRef], at: usize) -> Result<&ArrayRef> {
+    args.get(at)
+        .ok_or_else(|| failure(SqlState::UNDEFINED_FUNCTION, "the function takes more arguments"))
+}
+
 /// For each row of `list, value`, where the value is in the list. NULL is found too.
 fn found(args: &[ArrayRef]) -> Result<Vec<Option<Vec<i32>>>> {
-    let (lists, values) = (Keyed::new(&args[0])?, order_keys(&args[1])?);
+    let (lists, values) = (Keyed::new(&args[0])?, order_keys(argument(args, 1)?)?);
     let rows = values.iter().enumerate().map(|(row, value)| {
         Some(lists.row(row)?.zip(1..).filter(|(item, _)| *item == value).map(|it| it.1).collect())
     });
@@ -402,7 +408,7 @@ static FIRST_POSITION: Function = LazyLock::new(|| {
 /// `array_replace`, or without a third argument `array_remove`.
 static REPLACE: Function = LazyLock::new(|| {
     lenient("replace_items", same_list, |args, to| {
-        let (keyed, unwanted) = (Keyed::new(&args[0])?, order_keys(&args[1])?);
+        let (keyed, unwanted) = (Keyed::new(&args[0])?, order_keys(argument(args, 1)?)?);
         let (keyed, items) = (&keyed, keyed.lists.values());
         let values = match args.get(2) {
             Some(replacements) => concat(&[items, replacements])?,
@@ -431,7 +437,7 @@ pub static INCLUDES: Function = LazyLock::new(|| {
         |_| Ok(DataType::Boolean),
         |args, _| {
             let lists = Keyed::new(&flattened(&args[0])?)?;
-            let wanted = Keyed::new(&flattened(&args[1])?)?;
+            let wanted = Keyed::new(&flattened(argument(args, 1)?)?)?;
             let each = (0..args[0].len()).map(|row| {
                 let items: HashSet<_> = lists.row(row)?.flatten().collect();
                 Some(wanted.row(row)?.all(|item| item.is_some_and(|it| items.contains(it))))
