@@ -58,6 +58,7 @@ def test_x13_no_name_leads_to_a_file_of_the_cluster(tmp_path, monkeypatch):
     flags = ["--admin-password-file", password, "--config", settings]
     with small_cluster(tmp_path, flags=flags) as cluster, cluster.connect(user="admin") as admin:
         names = "catalog.db catalog.db-wal catalog.db-shm cluster.json certificates/tls.key"
+        names += " catalog.url"
         names += " logs/worker-0.log worker-1/tables/disk worker-0/cluster coordinator-0/stamp"
         own = [password, settings, *(cluster.folder / name for name in names.split())]
         (tmp_path / "soft.csv").symlink_to(cluster.folder / "catalog.db")

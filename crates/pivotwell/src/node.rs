@@ -158,6 +158,7 @@ pub enum LogFormat {
 pub async fn run_coordinator(flags: CoordinatorFlags) -> Result<()> {
     let stop = stop_requested()?;
     prepare(&flags.node)?;
+    own_files::reserve(flags.catalog_from.clone());
     own_files::COORDINATOR.claim(&flags.dir)?;
     let config = pivotwell_coordinator::Config {
         name: flags.name.unwrap_or_else(|| default_name(&flags.listen.to_string())),

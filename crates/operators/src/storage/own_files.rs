@@ -37,7 +37,7 @@ pub const COORDINATOR: Owner =
     Owner { mark: ".pivotwell-coordinator", names: &["spool", "stamp"], scratch: &["spool"] };
 pub const CLUSTER: Owner = Owner {
     mark: "cluster.lock",
-    names: &["cluster.json", "logs", "certificates", "catalog.db", "catalog.db-wal"],
+    names: &["cluster.json", "logs", "certificates", "catalog.db", "catalog.db-wal", "catalog.url"],
     scratch: &[],
 };
 
