@@ -13,7 +13,7 @@ use pivotwell_protocol::{Error, Identity, Result, SqlState};
 use pivotwell_sql::tables::remote::RemoteTables;
 
 use super::statement::{Command, as_statement};
-use super::{Parameter, Session, Statement, parameters};
+use super::{Session, Statement};
 use crate::clock;
 use crate::driver::TIME_TO_RECORD;
 
@@ -66,21 +66,14 @@ impl Session {
 }
 
 /// Checks the names that `query` is written with. So a view is read with its author's rights.
-pub fn check_reads(
-    catalog: &RemoteTables,
-    reader: &Identity,
-    query: &ast::Query,
-    parameters: &[Parameter],
-) -> Result<()> {
+pub fn check_reads(catalog: &RemoteTables, reader: &Identity, query: &ast::Query) -> Result<()> {
     if reader.admin {
         return Ok(());
     }
-    // An argument of `EXECUTE` may be a subquery.
-    let mut bound = Box::new(query.clone());
-    parameters::bind(&mut bound, parameters)?;
+    let mut query = Box::new(query.clone());
     // DataFusion takes some tables for `WITH` queries of the same name, and would not list them.
-    name_with_queries_in(&mut bound)?;
-    let (users, statement) = (catalog.users()?, as_statement(bound));
+    name_with_queries_in(&mut query)?;
+    let (users, statement) = (catalog.users()?, as_statement(query));
     let (named, _) = resolve_table_references(&statement, true).map_err(to_error)?;
     let named = named.iter().filter(|it| it.schema().is_none_or(|schema| schema == SCHEMA));
     for name in named.map(|it| it.table()).filter(|name| !users.may_read(reader, name)) {

@@ -224,7 +224,7 @@ impl Request {
     fn resolve(&mut self, mut query: Box<ast::Query>) -> Result<Resolved> {
         let (tables, users) = (&self.host.tables, self.host.tables.users()?);
         self.viewer.identity = users.current(&self.viewer.identity)?;
-        access::check_reads(tables, &self.viewer.identity, &query, &self.parameters)?;
+        access::check_reads(tables, &self.viewer.identity, &query)?;
         if !self.viewer.variables.finds_public() {
             access::check_qualified(&query)?;
         }
