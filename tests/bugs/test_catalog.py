@@ -1,5 +1,6 @@
 """More cases of the bugs in the catalog's files, in backups, and with a catalog that is old."""
 
+import concurrent.futures
 import contextlib
 import os
 import shutil
@@ -13,9 +14,27 @@ import pytest
 
 from harness import disks, paths
 from harness.cluster import Cluster, wait_until
+from harness.preload import preloading
 from tests.bugs.test_storage import catalog_command, error_of, remove_catalog, run, small_cluster
 
 LINES = "CREATE OR REPLACE EXTERNAL TABLE k (line TEXT) STORED AS CSV LOCATION '{}'"
+#: No sync of the catalog's log ends while the file that `STALL` names is there.
+STALL_SYNCS = r"""
+#define _GNU_SOURCE
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+int fdatasync(int fd) {
+    char own[64], path[4096] = "";
+    snprintf(own, sizeof own, "/proc/self/fd/%d", fd);
+    readlink(own, path, sizeof path - 1);
+    while (strstr(path, "-wal") && access(getenv("STALL"), F_OK) == 0) usleep(10000);
+    return syscall(SYS_fdatasync, fd);
+}
+"""
 
 
 @pytest.fixture
@@ -240,3 +259,27 @@ def test_p8_a_database_that_goes_back_under_a_running_coordinator_is_not_believe
         wait_until(lambda: state_of(cluster, "SELECT * FROM v") == "55000", "a refusal")
         run(cluster, "ALTER SYSTEM ACCEPT CATALOG")
         assert run(cluster, "SELECT * FROM v") == [(1,)]
+
+
+def test_s27_a_change_is_not_shown_before_it_is_synced(tmp_path):
+    source, stall = tmp_path / "stall.c", tmp_path / "stall"
+    source.write_text(STALL_SYNCS)
+    environment = preloading(source, tmp_path) | {"STALL": str(stall)}
+    with small_cluster(tmp_path, environment=environment) as cluster:
+
+        def is_in_the_log() -> bool:
+            with contextlib.closing(sqlite3.connect(cluster.folder / "catalog.db")) as catalog:
+                return bool(catalog.execute("SELECT name FROM views").fetchall())
+
+        with concurrent.futures.ThreadPoolExecutor() as pool, cluster.connect() as reader:
+            listing = "SELECT viewname FROM pg_views WHERE viewname = 'v'"
+            reader.execute(listing)
+            stall.touch()
+            try:
+                pool.submit(run, cluster, "CREATE VIEW v AS SELECT 1")
+                wait_until(is_in_the_log, "the commit")
+                seen = pool.submit(lambda: reader.execute(listing).fetchall())
+                with contextlib.suppress(TimeoutError):
+                    assert seen.result(2) == []
+            finally:
+                stall.unlink()

@@ -24,12 +24,13 @@ use std::cell::RefCell;
 use std::collections::HashMap;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use parking_lot::{Mutex, MutexGuard, RwLock};
 use pivotwell_protocol::{Error, Result, SqlState};
 
+use crate::manifests::REVISION;
 pub use scribe::{SCRIBE_COMMAND, serve_as_scribe};
 pub use value::{FromValue, Row, ToValue, Value};
 
@@ -77,6 +78,11 @@ trait Backend: Send + Sync {
 
     /// Returns once what has committed is as durable as asked.
     fn sync(&self, durability: Durability) -> Result<()>;
+
+    /// Whether a commit can be read before it is durable.
+    fn shows_before_sync(&self) -> bool {
+        false
+    }
 
     /// From now on other processes must not suffer if this one stalls.
     fn share(&self) {}
@@ -138,6 +144,8 @@ struct Shared {
     counters: RwLock<HashMap<String, u64>>,
     /// It has lost commits that this process has seen, as by a failover to a standby that lagged.
     went_back: AtomicBool,
+    /// The latest revision that is known to be durable.
+    synced: AtomicU64,
     /// Tells this handle from those of all other processes.
     holder: String,
 }
@@ -154,9 +162,10 @@ impl Database {
             true => Box::new(postgres::Server::new(location)?),
             false => Box::new(sqlite::DatabaseFile::open(location.as_ref())?),
         };
-        let (pool, turn, counters, went_back) = Default::default();
+        let (pool, turn, counters, went_back, synced) = Default::default();
         let holder = uuid::Uuid::new_v4().to_string();
-        let database = Self(Arc::new(Shared { backend, pool, turn, counters, went_back, holder }));
+        let database =
+            Self(Arc::new(Shared { backend, pool, turn, counters, went_back, synced, holder }));
         crate::migrations::apply(&database)?;
         database.observe()?;
         Ok(database)
@@ -189,8 +198,25 @@ impl Database {
     }
 
     /// Runs `query` on one snapshot.
-    pub fn read<T>(&self, query: impl FnMut(&Transaction) -> Result<T>) -> Result<T> {
-        self.transact(Access::Read, query)
+    pub fn read<T>(&self, mut query: impl FnMut(&Transaction) -> Result<T>) -> Result<T> {
+        if !self.0.backend.shows_before_sync() {
+            return self.transact(Access::Read, query);
+        }
+        // Nobody may be shown a change that a loss of power could still take back.
+        let (value, revision) =
+            self.transact(Access::Read, |db| Ok((query(db)?, db.counter(REVISION)?)))?;
+        if revision > self.0.synced.load(Relaxed) {
+            let unsynced = |error| Error { state: SqlState::CANNOT_CONNECT_NOW, ..error };
+            self.sync(revision).map_err(unsynced)?;
+        }
+        Ok(value)
+    }
+
+    /// Makes all commits so far durable, of which `revision` is one.
+    fn sync(&self, revision: u64) -> Result<()> {
+        self.0.backend.sync(Durability::Now)?;
+        self.0.synced.fetch_max(revision, Relaxed);
+        Ok(())
     }
 
     /// What `read` makes of each row of one query.
@@ -320,7 +346,11 @@ impl Database {
             self.transact(access, change)?
         };
         // With the turn given up, so that other writes do not wait for the disk too.
-        self.0.backend.sync(durability).map(|()| value)
+        match durability {
+            Durability::Now => self.sync(self.observed(REVISION)),
+            Durability::Soon => self.0.backend.sync(durability),
+        }
+        .map(|()| value)
     }
 
     fn take_turn(&self) -> Result<MutexGuard<'_, ()>> {

@@ -133,6 +133,10 @@ impl Backend for DatabaseFile {
         }
     }
 
+    fn shows_before_sync(&self) -> bool {
+        true
+    }
+
     fn share(&self) {
         self.sharing.shared.store(true, Relaxed);
     }
