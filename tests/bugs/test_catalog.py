@@ -283,3 +283,17 @@ def test_s27_a_change_is_not_shown_before_it_is_synced(tmp_path):
                     assert seen.result(2) == []
             finally:
                 stall.unlink()
+
+
+def test_p21_a_catalog_that_one_coordinator_has_accepted_is_believed_by_all(tmp_path):
+    with small_cluster(tmp_path, coordinators=2) as cluster:
+        run(cluster, "CREATE TABLE t AS SELECT 1 AS n")
+        assert catalog_command(cluster, "backup", "--to", tmp_path / "monday.db")
+        run(cluster, "INSERT INTO t VALUES (2)")
+        cluster.stop()
+        remove_catalog(cluster)
+        assert catalog_command(cluster, "restore", "--from", tmp_path / "monday.db")
+        cluster.start()
+        with cluster.connect(cluster.coordinators[1]) as other:
+            run(cluster, "ALTER SYSTEM ACCEPT CATALOG")
+            assert other.execute("SELECT n FROM t").fetchall() == [(1,)]

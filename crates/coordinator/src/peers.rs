@@ -329,6 +329,7 @@ impl Rounds {
         } else if !hopeless
             && witnessed > LEASE
             && own_turn
+            && self.engine.storage.believes_catalog()
             && self.engine.driver.active_workers() > 0
         {
             self.runtime.spawn(adopt(self.engine.clone(), query.tenure, query.user.clone()));

@@ -70,6 +70,7 @@ impl Engine {
 
     /// Those that `reader` may read.
     pub async fn relations(&self, tables: &Tables, reader: &Identity) -> Result<Vec<Relation>> {
+        self.storage.await_catalog().await?;
         let (tables, reader) = (tables.clone(), self.logins.current(reader).await?);
         let listing = async move {
             tables.catalog().refresh()?;

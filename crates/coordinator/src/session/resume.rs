@@ -35,6 +35,7 @@ impl Session {
     /// Its time runs from when it was submitted, and it counts as a cursor here. If an earlier answer
     /// to it `is_counted` still, the limit on those does not refuse it.
     pub async fn resume(&self, query: QueryId, from: Rows, is_counted: bool) -> Result<Answer> {
+        self.interrupt.guard(self.engine.storage.await_catalog()).await?;
         let mut limits = self.engine.quotas.limits(&self.identity.name);
         if is_counted {
             limits.cursors = u64::MAX;

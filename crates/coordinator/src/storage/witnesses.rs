@@ -143,6 +143,9 @@ impl Storage {
                 self.blocking(Self::review_catalog).await?;
             }
         }
+        if self.check_catalog().is_err() {
+            self.await_acceptance().await?;
+        }
         self.check_catalog()?;
         self.0.witnesses.believe().then_some(()).ok_or_else(|| {
             let message = "too few workers have joined to show that the catalog is the latest";
@@ -150,6 +153,18 @@ impl Storage {
                 "Start the others. If they are gone for good, run ALTER SYSTEM ACCEPT CATALOG.",
             )
         })
+    }
+
+    /// Takes note of it, if the catalog has just been accepted at another coordinator.
+    async fn await_acceptance(&self) -> Result<()> {
+        let ahead: Vec<_> = self.0.roster.borrow().ahead().map(|(_, stamp)| stamp).collect();
+        let epochs = self.blocking(|storage| storage.0.catalog.epochs()).await?;
+        if ahead.into_iter().all(|stamp| epochs.know(stamp)) {
+            self.0.round_wanted.notify_one();
+            self.await_roster(FOR_MOST_DISKS, |it| it.ahead().next().is_none()).await;
+            self.blocking(Self::review_catalog).await?;
+        }
+        Ok(())
     }
 
     /// Fails while any witness remembers a commit that the catalog does not.
