@@ -420,6 +420,17 @@ def test_x13_by_default_sql_does_not_reach_the_clusters_own_files(tmp_path, monk
             assert values(root, "SELECT sum(id) FROM staff") == {45}
 
 
+@pytest.mark.parametrize("sql", ["COMMIT", "SELECT salary FROM staff"])
+def test_x17_a_demoted_administrator_keeps_no_right_in_an_open_transaction(cluster, root, sql):
+    root.execute("DROP USER IF EXISTS mallory; CREATE USER mallory SUPERUSER PASSWORD 'mallory'")
+    with contextlib.closing(cluster.connect(user="mallory", password="mallory")) as mallory:
+        mallory.execute("BEGIN; ALTER USER mallory SUPERUSER")
+        root.execute("ALTER USER mallory NOSUPERUSER")
+        with pytest.raises(psycopg.errors.InsufficientPrivilege):
+            mallory.execute(sql)
+        mallory.execute("ROLLBACK")
+
+
 def test_x14_a_demoted_administrator_cannot_describe_tables(cluster, root):
     root.execute("CREATE USER eve SUPERUSER PASSWORD 'eve'")
     with cluster.connect(user="eve", password="eve") as eve:

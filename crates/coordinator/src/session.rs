@@ -236,6 +236,9 @@ impl Session {
         self.activity.note_statement(&statement.text);
         self.check_usable(Some(statement))?;
         self.await_catalog(statement).await?;
+        if statement.has_rows() {
+            self.check_still_admin().await?;
+        }
         let (parameters, schema) = if statement.place().is_some() {
             let (parameters, schema) = self.describe_query(statement, declared).await?;
             (parameters, Some(schema))

@@ -53,6 +53,8 @@ pub struct Transaction {
     savepoints: Vec<Savepoint>,
     /// From its first query on, it can only be made stricter.
     has_read: bool,
+    /// An administrator has changed something in it, and must still be one to go on.
+    needs_admin: bool,
     /// Of one that is repeatable, from its first query on.
     snapshot: Option<Arc<Snapshot>>,
     /// The statement at hand is not the one that took the snapshot, and is held to it.
@@ -339,6 +341,15 @@ impl Session {
         "RESET"
     }
 
+    /// Its changes may be to the user's own rights, which must not outlast a demotion.
+    pub(super) async fn check_still_admin(&self) -> Result<()> {
+        if self.transaction.as_ref().is_some_and(|it| it.needs_admin) {
+            let user = self.engine.logins.current(&self.identity).await?;
+            user.require_admin("go on with a transaction that has an administrator's changes")?;
+        }
+        Ok(())
+    }
+
     /// Fails if the transaction's state or its modes forbid the statement that is about to run.
     pub(super) async fn enter(&mut self, statement: &Statement) -> Result<()> {
         let command = &statement.command;
@@ -355,6 +366,9 @@ impl Session {
             return Err(Error::new(SqlState::TRANSACTION_RESOLUTION_UNKNOWN, message));
         }
         self.check_usable(Some(statement))?;
+        if !matches!(command, Command::Transaction(_)) {
+            self.check_still_admin().await?;
+        }
         let Modes { isolation, read_only, deferrable: _ } = self.variables.modes();
         if command.writes() && read_only {
             let message = "cannot change or write anything in a read-only transaction";
@@ -368,6 +382,7 @@ impl Session {
             return Err(Error::unsupported("changing a table while search_path leaves out public"));
         }
         let Some(transaction) = &mut self.transaction else { return Ok(()) };
+        transaction.needs_admin |= self.identity.admin && !command.is_for_everyone();
         if command.writes() && isolation.is_repeatable() && transaction.kind == Kind::Block {
             return Err(Error::unsupported(format!("writing in a {isolation} transaction"))
                 .with_hint("Write at the isolation level READ COMMITTED."));
@@ -434,6 +449,7 @@ impl Session {
                 start: self.mark(),
                 savepoints: Vec::new(),
                 has_read: false,
+                needs_admin: false,
                 snapshot: None,
                 is_bound: false,
             });

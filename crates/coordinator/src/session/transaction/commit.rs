@@ -117,6 +117,7 @@ impl Session {
         if transaction.kind == Kind::Statement {
             return committing().commit(tenure).await;
         }
+        self.check_still_admin().await?;
         let (mut doubted, mut tries) = (Vec::<Arc<Table>>::new(), 0);
         loop {
             let (began, mut committing) = (Instant::now(), committing());
