@@ -14,3 +14,6 @@ it.
 
 **Cost.** One more small read of the catalog for each statement, unless an administrator runs it and it has no
 view.
+
+**Second try.** A `REVOKE` at another coordinator held at once for a prepared query in a repeatable
+transaction.

@@ -11,3 +11,5 @@ each hidden view is optimized alone, to learn whose error it is.
 `tests/test_non_interference.py`.
 
 **Cost.** None.
+
+**Second try.** A view whose hidden column was renamed named no column, when run or described.

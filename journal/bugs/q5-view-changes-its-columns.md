@@ -15,3 +15,6 @@ their tables have when a coordinator first starts.
 
 **Cost.** The catalog's table `views` has a new column, `reads`, so earlier versions do not open the catalog
 afterwards.
+
+**Second try.** `USING` and `NATURAL` joins, views of views, and replacements inside a transaction kept their
+columns.

@@ -14,3 +14,7 @@ for a sort to reach. The two are still optimized as one.
 
 **Cost.** A view is typed once more for each statement, to check it by itself. An error in lowering a plan
 that has a barrier is now concealed too.
+
+**Second try.** Some 90 statements of a reader against five kinds of view: hidden names in each clause,
+generated names, failing filters, `LATERAL`, `WITH`, `EXPLAIN`, `COPY`, cursors and parameters. None showed a
+hidden row or value.

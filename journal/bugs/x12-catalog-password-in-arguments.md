@@ -11,3 +11,6 @@ itself.
 **Tests.** `test_x12_…` in `tests/bugs/test_security.py`.
 
 **Cost.** One more flag, and one more file.
+
+**Second try.** Reading the two fixes together showed that SQL could reach `catalog.url`. It is now among
+Pivotwell's own files (x13).

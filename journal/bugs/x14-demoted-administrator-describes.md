@@ -11,3 +11,6 @@ plans.
 **Tests.** `test_x14_…` in `tests/bugs/test_security.py`.
 
 **Cost.** None.
+
+**Second try.** Flight SQL's schemas and prepared statements were refused after a demotion. An open
+transaction was not: that is x17.

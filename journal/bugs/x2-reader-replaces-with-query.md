@@ -13,3 +13,6 @@ alias of the form of a generated name is refused.
 **Tests.** `test_x2_…` in `tests/bugs/test_security.py`, and `tests/test_non_interference.py`.
 
 **Cost.** A table alias with `′` and a digit in it fails with `42939`.
+
+**Second try.** A reader's `WITH` queries named as the view's own, as its table and as its barrier changed
+nothing or were refused.

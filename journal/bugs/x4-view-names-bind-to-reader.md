@@ -12,3 +12,5 @@ typing resolves the last names. A name that resolves inside never looks further 
 **Tests.** `test_x4_…` in `tests/bugs/test_security.py`, and `tests/test_non_interference.py`.
 
 **Cost.** None.
+
+**Second try.** Outer columns with the name of the view's filter, under `LATERAL`, changed nothing.

@@ -12,3 +12,5 @@ whatever has a barrier, however it came there.
 **Tests.** `test_x6_…` in `tests/bugs/test_security.py`, and `tests/test_non_interference.py`.
 
 **Cost.** None.
+
+**Second try.** `EXPLAIN` and `EXPLAIN ANALYZE` of views showed only the outline.

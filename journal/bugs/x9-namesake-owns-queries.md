@@ -13,3 +13,5 @@ version recorded belongs to whoever has its user's name when the catalog is firs
 
 **Cost.** The history has a new column, the catalog a new table, and the coordinators' news a new field. A
 user no longer sees what was run under their name before the first user was made.
+
+**Second try.** A namesake at another coordinator saw no query and no session of the earlier user.
