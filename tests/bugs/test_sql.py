@@ -439,13 +439,21 @@ def test_q30_a_row_that_the_query_never_asks_for_raises_no_error(agree, sql):
 # What the documents admit.
 
 
-@known_issue("a tiny numeric loses its digits")
 @cases(
     quotient="SELECT x / y FROM fine ORDER BY y",
     variance="SELECT variance(x) > 0 FROM fine",
 )
 def test_q31_a_tiny_numeric_keeps_its_digits(agree, sql):
     agree(sql, or_refused=("22003",))
+
+
+def test_q31_a_tiny_quotient_that_is_exact_is_answered(agree):
+    agree("SELECT x / 4, (x - x) / y FROM fine ORDER BY y")
+
+
+@known_issue("a quotient below 0.0001 can keep as few as 8 of its 16 digits")
+def test_q31_a_small_quotient_keeps_sixteen_digits(agree):
+    agree("SELECT x / y FROM fine WHERE y = 7")
 
 
 @known_issue("an average or a variance above 1e18 is an error")

@@ -219,7 +219,10 @@ impl Total for Moments {
         if let DataType::Decimal128(_, scale) = call.output {
             let spread = |total: &Self| {
                 let spread = |freedom| total.spread(statistic, freedom, &call.input);
-                total.freedom(statistic).map(|it| spread(it).digits_at(scale.into())).transpose()
+                total
+                    .freedom(statistic)
+                    .map(|it| spread(it).quotient_digits_at(scale.into()))
+                    .transpose()
             };
             let spreads = totals.iter().map(spread).collect::<Computed<Decimal128Array>>()?;
             return Ok(Arc::new(spreads.with_data_type(call.output.clone())));

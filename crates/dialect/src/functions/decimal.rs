@@ -22,6 +22,8 @@ pub const UNCONSTRAINED: DataType = DataType::Decimal128(MOST_DIGITS as u8, QUOT
 const SIGNIFICANT_DIGITS: i32 = 16;
 /// A tiny value that has no room for this many is an error.
 const FEWEST_DIGITS: i32 = 8;
+/// The least number that has so many.
+const LEAST_CUT: u128 = POWERS_OF_TEN[FEWEST_DIGITS as usize - 1];
 /// PostgreSQL's digits are in base 10,000, and its choice of a scale shows it.
 const GROUP: i32 = 4;
 
@@ -40,6 +42,7 @@ const LARGEST: u128 = POWERS_OF_TEN[MOST_DIGITS as usize] - 1;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Fault {
     Overflow,
+    Underflow,
     DivisionByZero,
     Logarithm,
     SquareRoot,
@@ -55,6 +58,10 @@ impl From<Fault> for DataFusionError {
             Fault::Overflow => out_of_range("numeric value").with_hint(
                 "A numeric has 38 digits, and 20 of a quotient's are decimals. \
                  Cast to double precision, or to a numeric with a stated scale.",
+            ),
+            Fault::Underflow => out_of_range("numeric value").with_hint(
+                "This quotient is too small for the 20 decimals that there is room for. \
+                 Cast an operand to double precision.",
             ),
             Fault::DivisionByZero => division_by_zero(),
             Fault::Logarithm => Error::new(
@@ -270,9 +277,23 @@ impl Decimal {
     /// The quotient, with no more than `most` decimals.
     #[inline]
     pub fn over(self, divisor: Self, most: i32) -> Computed {
-        let scale = self.quotient_scale(divisor).min(most);
-        let shift = scale - self.scale + divisor.scale;
-        Ok(Self { digits: scaled_quotient(self.digits, shift, divisor.digits)?, scale })
+        let wanted = self.quotient_scale(divisor);
+        let at = |scale: i32| {
+            let shift = scale - self.scale + divisor.scale;
+            Ok(Self { digits: scaled_quotient(self.digits, shift, divisor.digits)?, scale })
+        };
+        let quotient = at(wanted.min(most))?;
+        if wanted > most && quotient.digits.unsigned_abs() < LEAST_CUT {
+            at(wanted)?.quotient_digits_at(most)?;
+        }
+        Ok(quotient)
+    }
+
+    /// As [`Self::digits_at`], but it must keep all of its digits or at least eight.
+    pub fn quotient_digits_at(self, scale: i32) -> Computed<i128> {
+        let digits = self.digits_at(scale)?;
+        let is_cut = self.digits != 0 && self.trimmed().scale > scale;
+        if is_cut && digits.unsigned_abs() < LEAST_CUT { Err(Fault::Underflow) } else { Ok(digits) }
     }
 
     /// The same, as a column of this scale holds it. The scale is no less than either operand's.
@@ -282,6 +303,7 @@ impl Decimal {
         let magnitudes = short(self).zip(short(divisor));
         match magnitudes
             .and_then(|it| short_quotient(it.into(), [self.scale, divisor.scale], scale))
+            .filter(|magnitude| *magnitude >= LEAST_CUT || self.digits == 0)
         {
             Some(magnitude) => Ok(Self {
                 digits: signed(magnitude, (self.digits < 0) != (divisor.digits < 0)),
