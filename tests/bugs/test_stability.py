@@ -244,7 +244,6 @@ def test_c5_an_attempt_that_runs_alone_keeps_nobody_waiting_for_good(tmp_path, m
         assert_serves_others(cluster, 16)
 
 
-@known_issue("COPY … FROM computes a DEFAULT in the coordinator", strict=False)
 @pytest.mark.alone
 def test_c6_a_default_in_copy_from_is_bounded_as_in_insert(tmp_path):
     """The default is small in the zone of the table's creator, and 10 GB in that of the load."""

@@ -343,7 +343,7 @@ impl Session {
             Command::Close(name) => self.close_cursor(name).await?,
             Command::Write => &self.write(statement, parameters).await?,
             Command::Cancel(query) => self.cancel(query).await?,
-            Command::Load(load) => &self.load(statement, *load).await?,
+            Command::Load(_) => &self.load(statement).await?,
             Command::Export(export) => &self.export(statement, *export).await?,
             Command::Upkeep(Upkeep::Retire { worker, retiring }) => {
                 self.retire(worker, retiring).await?

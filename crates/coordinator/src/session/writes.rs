@@ -8,16 +8,14 @@ use std::slice::from_ref;
 use std::sync::Arc;
 
 use futures::future::BoxFuture;
-use futures::{FutureExt, TryFutureExt, TryStreamExt};
+use futures::{FutureExt, TryStreamExt};
 use pivotwell_catalog::{Change, Layout, Table};
 use pivotwell_operators::write::written_files;
 use pivotwell_protocol::{Error, Result, Rows, Settings, SqlState, Totals, WrittenFile, Zone};
-use pivotwell_sql::lower::{Lowered, lower};
-use pivotwell_sql::tables::{Insertion, Tables, file_schema, grown};
+use pivotwell_sql::lower::Lowered;
+use pivotwell_sql::tables::{Tables, file_schema, grown};
 
-use super::copy_files::Load;
 use super::history::Record;
-use super::statement::as_statement;
 use super::{Engine, Interrupt, Parameter, Session, Statement};
 use crate::driver::RunningQuery;
 use crate::storage::Write;
@@ -93,12 +91,8 @@ impl Session {
     }
 
     /// `COPY table FROM`. Returns PostgreSQL's tag.
-    pub(super) async fn load(&mut self, statement: &Statement, load: Load) -> Result<String> {
-        let plan = |session: &Self| {
-            let (engine, zone) = (session.engine.clone(), session.variables.time_zone());
-            let planning = plan_load(session.tables().clone(), load.clone(), zone);
-            async move { engine.threads.run(planning).map_ok(Some).await }.boxed()
-        };
+    pub(super) async fn load(&mut self, statement: &Statement) -> Result<String> {
+        let plan = |session: &Self| session.request(statement, Vec::new()).plan_write().boxed();
         self.stage(statement, plan).await.map(|(_, rows)| format!("COPY {rows}"))
     }
 
@@ -144,33 +138,6 @@ impl Session {
         let (settings, interrupt) = (self.variables.settings.clone(), self.interrupt.clone());
         Ok(Writer { engine, tables: self.tables().clone(), record, user, settings, interrupt })
     }
-}
-
-/// It is planned here, since its only expressions are the columns' defaults, which a sandbox
-/// planned when the table was made.
-async fn plan_load(tables: Tables, load: Load, zone: pivotwell_calendar::Zone) -> Result<Writing> {
-    let Load { table, columns, location, format } = load;
-    tables.catalog().refresh()?;
-    let (insertion, mut state, files) =
-        tables.load(&table, &columns, &location, format, zone.is_utc()).await?;
-    pivotwell_dialect::set_time_zone(&mut state, zone);
-    let (mut defaults, mut existing) = (None, None);
-    if let Some(query) = insertion.defaults(&files)? {
-        defaults = Some(pivotwell_dialect::plan(&state, as_statement(query)).await?);
-    }
-    if let Some(query) = insertion.existing_rows()? {
-        let query = as_statement(query);
-        existing = Some(pivotwell_dialect::plan(&tables.state_for(&query).await?, query).await?);
-    }
-    let plan = pivotwell_dialect::optimize(&state, insertion.assign(files, defaults, existing)?)?;
-    let (Insertion { table, layout, .. }, rows) = (insertion, Some(lower(&plan, &state).await?));
-    Ok(Writing {
-        change: Change::Append(table),
-        layout,
-        rows,
-        if_not_exists: false,
-        read: Vec::new(),
-    })
 }
 
 impl Writer {

@@ -12,12 +12,16 @@ use pivotwell_dialect::{Json, UUID, to_error};
 use pivotwell_protocol::{Format, Result};
 
 use super::ddl::parse_name;
+use super::remote::RemoteTables;
 use super::{Insertion, PinnedTable, Tables, create};
 
-impl Tables {
+/// The id of the table of a load's files.
+pub(super) const NAMELESS: i64 = 0;
+
+impl RemoteTables {
     /// The insertion, and the plan of its rows as written. The files' columns are `columns`, or all
     /// of the table's: by name in Parquet, and in CSV by position unless the files' headers differ.
-    pub async fn load(
+    pub fn load(
         &self,
         table: &ObjectName,
         columns: &[String],
@@ -35,15 +39,23 @@ impl Tables {
             }
         };
         let schema = as_written(&schema, matches!(format, Format::Csv(_)), is_in_utc);
+        let (name, location) = (format!("the files for {name}"), location.into());
+        let files =
+            self.pin_files(TableDefinition { name, location, schema, declared: true, format })?;
+        let plan = LogicalPlanBuilder::scan("files", provider_as_source(files), None)
+            .and_then(|it| it.build());
+        Ok((insertion, self.state_for(&[])?, plan.map_err(to_error)?))
+    }
+}
+
+impl Tables {
+    /// A table that is in no catalog.
+    pub(super) async fn pin_files(&self, mut definition: TableDefinition) -> Result<PinnedTable> {
         let lister = self.lister_with(Arc::default());
-        let location = lister.places.locate(location)?.to_string();
-        let name = format!("the files for {name}");
-        let mut definition = TableDefinition { name, location, schema, declared: true, format };
+        definition.location = lister.places.locate(&definition.location)?.to_string();
         let statistics = create::define(&mut definition, &[], &lister).await?;
-        let files = Arc::new(Table { id: 0, definition, statistics, analyzed_at: None });
-        let files = provider_as_source(Arc::new(PinnedTable::in_folder(files, lister)));
-        let plan = LogicalPlanBuilder::scan("files", files, None).and_then(|it| it.build());
-        Ok((insertion, SessionState::clone(&self.0.base), plan.map_err(to_error)?))
+        let files = Arc::new(Table { id: NAMELESS, definition, statistics, analyzed_at: None });
+        Ok(PinnedTable::in_folder(files, lister))
     }
 }
 

@@ -32,7 +32,7 @@ use datafusion::sql::parser::Statement;
 use itertools::Itertools;
 use parking_lot::Mutex;
 use pivotwell_catalog::encoding::{self, SentBatch, SentSchema};
-use pivotwell_catalog::{Layout, QueryFilter, Table, Users, Views};
+use pivotwell_catalog::{Layout, QueryFilter, Table, TableDefinition, Users, Views};
 use pivotwell_dialect::{CATALOG, SCHEMA, to_error};
 use pivotwell_planner::query::Query;
 use pivotwell_protocol::{Error, Result, Rows};
@@ -51,6 +51,8 @@ pub type Link<Out, In> = Arc<dyn Fn(Out) -> Result<In> + Send + Sync>;
 #[derive(Serialize, Deserialize)]
 pub enum Question {
     Pin(Vec<String>),
+    /// Those that `COPY … FROM` reads.
+    PinFiles(TableDefinition),
     /// What has changed since, and whether the tables that were pinned last still have their names.
     Changes,
     /// For each pinned table, the filters of each of its scans.
@@ -221,20 +223,8 @@ impl RemoteTables {
         let (names, public) = (self.names_in(statements)?, MemorySchemaProvider::new());
         let pins: Vec<Pin> =
             if names.is_empty() { vec![] } else { self.ask(Question::Pin(names))? };
-        for Pin { name, table, number, binds_by_name, for_program, files } in pins {
-            let mut tables = self.0.tables.lock();
-            tables.extend(table.map(|table| (name.clone(), table)));
-            let table = tables.get(&name).ok_or_else(|| Error::internal("a table was not sent"))?;
-            let for_program = for_program.and_then(|it| it.decode().map_err(to_error));
-            let files = RemoteFiles {
-                tables: self.clone(),
-                number,
-                binds_by_name,
-                for_program,
-                known: files,
-            };
-            let pinned = Arc::new(PinnedTable::remote(table.clone(), files));
-            public.register_table(name, pinned).map_err(to_error)?;
+        for pin in pins {
+            public.register_table(pin.name.clone(), self.pinned(pin)?).map_err(to_error)?;
         }
         let (database, databases) =
             (MemoryCatalogProvider::new(), MemoryCatalogProviderList::new());
@@ -244,6 +234,21 @@ impl RemoteTables {
         let mut state = self.0.base.clone();
         state.register_catalog_list(Arc::new(databases));
         Ok(state)
+    }
+
+    pub(super) fn pin_files(&self, definition: TableDefinition) -> Result<Arc<PinnedTable>> {
+        self.pinned(self.ask(Question::PinFiles(definition))?)
+    }
+
+    fn pinned(&self, pin: Pin) -> Result<Arc<PinnedTable>> {
+        let Pin { name, table, number, binds_by_name, for_program, files } = pin;
+        let mut tables = self.0.tables.lock();
+        tables.extend(table.map(|table| (name.clone(), table)));
+        let table = tables.get(&name).ok_or_else(|| Error::internal("a table was not sent"))?;
+        let for_program = for_program.and_then(|it| it.decode().map_err(to_error));
+        let files =
+            RemoteFiles { tables: self.clone(), number, binds_by_name, for_program, known: files };
+        Ok(Arc::new(PinnedTable::remote(table.clone(), files)))
     }
 
     fn ask<T: DeserializeOwned>(&self, question: Question) -> Result<T> {

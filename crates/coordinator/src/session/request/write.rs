@@ -1,6 +1,8 @@
-//! From the text of `CREATE TABLE` or `INSERT` to the query that writes its files.
+//! From the text of `CREATE TABLE`, `INSERT` or `COPY … FROM` to the query that writes its files.
 
 use arrow::datatypes::DataType;
+use datafusion::execution::SessionState;
+use datafusion::logical_expr::LogicalPlan;
 use datafusion::sql::parser::Statement as Parsed;
 use datafusion::sql::sqlparser::ast;
 use futures::FutureExt;
@@ -10,9 +12,10 @@ use pivotwell_sql::lower::{Lowered, lower};
 use pivotwell_sql::tables::{Creation, Insertion, Source};
 
 use super::{Planned, Request};
+use crate::session::copy_files::Load;
 use crate::session::jobs::SentWrite;
 use crate::session::parameters;
-use crate::session::statement::as_statement;
+use crate::session::statement::{Command, as_statement};
 
 enum Kind {
     Create(Creation, Source),
@@ -40,6 +43,9 @@ impl Request {
     }
 
     async fn plan_write_once(&mut self) -> Result<Option<SentWrite>> {
+        if let Command::Load(load) = &self.statement.command {
+            return self.plan_load(&Load::clone(load)).await.map(Some);
+        }
         match self.kind()? {
             Kind::Create(creation, source) => self.plan_creation(creation, source).await,
             Kind::Insert(insertion, query) => {
@@ -48,6 +54,18 @@ impl Request {
                 Ok(Some(SentWrite { creates: None, layout, rows, if_not_exists: false }))
             }
         }
+    }
+
+    async fn plan_load(
+        &mut self,
+        Load { table, columns, location, format }: &Load,
+    ) -> Result<SentWrite> {
+        let zone = self.viewer.variables.time_zone();
+        let (insertion, mut state, files) =
+            self.host.tables.load(table, columns, location, format.clone(), zone.is_utc())?;
+        pivotwell_dialect::set_time_zone(&mut state, zone);
+        let rows = Some(self.lower_into(&insertion, state, files).await?.into());
+        Ok(SentWrite { creates: None, layout: insertion.layout, rows, if_not_exists: false })
     }
 
     async fn plan_creation(
@@ -88,6 +106,15 @@ impl Request {
         self.stored_in = insertion.column_types();
         let pinned = self.pin_query(query).await?;
         let (state, plan) = self.bind(pinned).await?;
+        self.lower_into(insertion, state, plan).await
+    }
+
+    async fn lower_into(
+        &mut self,
+        insertion: &Insertion,
+        state: SessionState,
+        plan: LogicalPlan,
+    ) -> Result<Lowered> {
         let (mut defaults, mut existing) = (None, None);
         if let Some(query) = insertion.defaults(&plan)? {
             let pinned = self.pin_query(query).await?;

@@ -22,6 +22,7 @@ use super::{Changes, Link, Outline, Pin, Question, Reply, SentQuery};
 use crate::lower::Lowered;
 use crate::program::{Program, SentTable};
 use crate::system;
+use crate::tables::load::NAMELESS;
 use crate::tables::{PinnedTable, Selection, Tables, rows_in};
 
 /// A process that has been sent more tables than this, with their samples, forgets them all.
@@ -84,6 +85,9 @@ impl TableServer {
         let (tables, catalog) = (self.tables.clone(), self.tables.catalog().clone());
         let encoded = match question {
             Question::Pin(names) => encode(self.pin(&names, sent).await),
+            Question::PinFiles(definition) => {
+                encode(tables.pin_files(definition).await.map(|files| self.hold(files, sent)))
+            }
             Question::Changes => encode(self.changes(sent).map(|changes| {
                 let is_current = |it: &PinnedTable| {
                     catalog.table(it.name()).is_some_and(|now| now.id == it.table().id)
@@ -115,7 +119,7 @@ impl TableServer {
 
     /// Every table that the statement may have read.
     pub fn read(&self) -> Vec<Arc<Table>> {
-        self.pinned.iter().map(|pinned| pinned.table().clone()).collect()
+        self.pinned.iter().map(PinnedTable::table).filter(|it| it.id != NAMELESS).cloned().collect()
     }
 
     /// The table that the statement was last given to write to.
@@ -143,22 +147,22 @@ impl TableServer {
     /// Names that are no tables are passed over.
     async fn pin(&mut self, names: &[String], sent: &mut Sent) -> Result<Vec<Pin>> {
         self.pinned_last = self.pinned.len();
-        let pins = self.tables.pin_named(names).await?.into_iter().map(|pinned| {
-            let name = pinned.name().to_owned();
-            let pin = Pin {
-                table: if_new(pinned.table(), sent.tables.entry(name.clone()).or_default()),
-                name,
-                number: self.pinned.len(),
-                binds_by_name: pinned.binds_by_name(),
-                for_program: pinned
-                    .for_program()
-                    .and_then(|it| SentTable::of(&it).map_err(to_error)),
-                files: pinned.known_files().map(|files| self.stand_in(files.clone())),
-            };
-            self.pinned.push(pinned);
-            pin
-        });
-        Ok(pins.collect())
+        let pinned = self.tables.pin_named(names).await?;
+        Ok(pinned.into_iter().map(|pinned| self.hold(pinned, sent)).collect())
+    }
+
+    fn hold(&mut self, pinned: PinnedTable, sent: &mut Sent) -> Pin {
+        let name = pinned.name().to_owned();
+        let pin = Pin {
+            table: if_new(pinned.table(), sent.tables.entry(name.clone()).or_default()),
+            name,
+            number: self.pinned.len(),
+            binds_by_name: pinned.binds_by_name(),
+            for_program: pinned.for_program().and_then(|it| SentTable::of(&it).map_err(to_error)),
+            files: pinned.known_files().map(|files| self.stand_in(files.clone())),
+        };
+        self.pinned.push(pinned);
+        pin
     }
 
     async fn select(
