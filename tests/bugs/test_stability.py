@@ -396,7 +396,6 @@ def test_c14_copy_to_one_wide_file_does_not_fill_the_coordinator(tmp_path):
         assert_serves_others(cluster, 2)
 
 
-@known_issue("CREATE EXTERNAL TABLE ignores its timeout", strict=False)
 @pytest.mark.parametrize("slow", ["wide_header", "silent_store"])
 def test_c15_create_external_table_obeys_its_timeout(tmp_path, slow):
     path = tmp_path / "wide.csv"

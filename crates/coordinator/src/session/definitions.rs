@@ -9,11 +9,26 @@ use super::views::{Dependents, public_name};
 use super::{Session, Statement};
 
 impl Session {
-    /// Is not interrupted, so that an error always means that nothing changed.
+    /// Only looking at files is interrupted, so that an error always means that nothing changed.
     pub(super) async fn define(&self, statement: &Statement) -> Result<&'static str> {
         self.interrupt.guard(self.request(statement, Vec::new()).rehearse()).await?;
         let (tables, statement) = (self.tables().clone(), statement.clone());
-        self.engine.threads.finish(async move { define(&tables, statement.syntax()?).await }).await
+        let (surveyor, written) = (tables.clone(), statement.clone());
+        let surveying = self.off_thread(async move {
+            surveyor.catalog().refresh()?;
+            match written.syntax()? {
+                Parsed::Statement(_) => Ok(None),
+                external => surveyor.survey_external(external).await,
+            }
+        });
+        let surveyed = surveying.await?;
+        let defining = async move {
+            match statement.syntax()? {
+                Parsed::Statement(change) => drop_or_alter(&tables, &change).await,
+                _ => tables.create_external(surveyed).await.map(|()| "CREATE TABLE"),
+            }
+        };
+        self.engine.threads.finish(defining).await
     }
 
     /// Each of its queries is in the history, under the text of the statement.
@@ -34,25 +49,21 @@ impl Session {
     }
 }
 
-async fn define(tables: &Tables, parsed: Parsed) -> Result<&'static str> {
-    tables.catalog().refresh()?;
-    if let Parsed::Statement(statement) = &parsed {
-        return match &**statement {
-            ast::Statement::Drop { names, if_exists, cascade, restrict, .. } => {
-                let catalog = tables.catalog();
-                let existing = names.iter().filter_map(|name| public_name(name).ok());
-                let existing: Vec<_> = existing.filter(|it| catalog.table(it).is_some()).collect();
-                let views =
-                    Dependents::of(*cascade, *restrict).to_drop(&existing, &*catalog.views()?)?;
-                tables.drop(names, *if_exists).await?;
-                if !views.is_empty() {
-                    catalog.drop_views(&views, true)?;
-                }
-                Ok("DROP TABLE")
+async fn drop_or_alter(tables: &Tables, statement: &ast::Statement) -> Result<&'static str> {
+    match statement {
+        ast::Statement::Drop { names, if_exists, cascade, restrict, .. } => {
+            let catalog = tables.catalog();
+            let existing = names.iter().filter_map(|name| public_name(name).ok());
+            let existing: Vec<_> = existing.filter(|it| catalog.table(it).is_some()).collect();
+            let views =
+                Dependents::of(*cascade, *restrict).to_drop(&existing, &*catalog.views()?)?;
+            tables.drop(names, *if_exists).await?;
+            if !views.is_empty() {
+                catalog.drop_views(&views, true)?;
             }
-            ast::Statement::AlterTable(alter) => tables.alter(alter).await.map(|()| "ALTER TABLE"),
-            _ => Err(Error::internal("a statement defines no table")),
-        };
+            Ok("DROP TABLE")
+        }
+        ast::Statement::AlterTable(alter) => tables.alter(alter).await.map(|()| "ALTER TABLE"),
+        _ => Err(Error::internal("a statement defines no table")),
     }
-    tables.create_external(parsed).await.map(|()| "CREATE TABLE")
 }

@@ -24,8 +24,18 @@ use crate::statistics;
 /// Of a table with more files, the columns are those of the newest and of a sample of the rest.
 const MOST_FOOTERS: usize = 4096;
 
+/// An external table whose files have been looked at, and that is not in the catalog yet.
+pub struct Surveyed {
+    table: TableDefinition,
+    first: Statistics,
+    lister: Lister,
+    or_replace: bool,
+    if_not_exists: bool,
+}
+
 impl Tables {
-    pub async fn create_external(&self, statement: Statement) -> Result<()> {
+    /// It changes nothing, and so may be given up. `None` if the table exists, and may stay.
+    pub async fn survey_external(&self, statement: Statement) -> Result<Option<Surveyed>> {
         let planned = plan(&self.state_for(&statement).await?, statement.clone()).await?;
         let (
             Statement::CreateExternalTable(written),
@@ -37,7 +47,7 @@ impl Tables {
         let name = table_name(&command.name)?;
         let (location, format) = (supported_location(command)?, format_of(command)?);
         if command.if_not_exists && self.0.catalog.table(&name).is_some() {
-            return Ok(());
+            return Ok(None);
         }
         let lister = self.lister_with(Arc::default());
         let location = match format {
@@ -49,6 +59,13 @@ impl Tables {
         let first = define(&mut table, &command.table_partition_cols, &lister).await?;
         table.schema = with_rules(&table, &written.columns);
         let (or_replace, if_not_exists) = (command.or_replace, command.if_not_exists);
+        Ok(Some(Surveyed { table, first, lister, or_replace, if_not_exists }))
+    }
+
+    pub async fn create_external(&self, surveyed: Option<Surveyed>) -> Result<()> {
+        let Some(Surveyed { table, first, lister, or_replace, if_not_exists }) = surveyed else {
+            return Ok(());
+        };
         self.off_the_runtime(move |shared| {
             let table = match shared.catalog.create_table(table, first, or_replace) {
                 Err(it) if if_not_exists && it.state == SqlState::DUPLICATE_TABLE => return Ok(()),

@@ -66,7 +66,7 @@ impl Site {
                 }
                 other => panic!("{other} defines nothing"),
             },
-            create => self.tables.create_external(create).await,
+            create => self.tables.create_external(self.tables.survey_external(create).await?).await,
         }
     }
 
