@@ -22,7 +22,6 @@ from harness import s3
 from harness.bystander import MemoryWatch
 from harness.cluster import Cluster, wait_until
 from harness.scenes import repeating
-from tests.bugs import known_issue
 
 MIB = 1 << 20
 #: Far more than a coordinator's limits allow one user. One that passes it is killed, to spare the
@@ -410,7 +409,6 @@ def test_c15_create_external_table_obeys_its_timeout(tmp_path, slow):
             assert created.done(), "it is still running after 25 s"
 
 
-@known_issue("a listing goes on after its statement has ended", strict=False)
 @pytest.mark.alone
 def test_c16_a_listing_ends_with_its_statement(tmp_path):
     """Each folder has two links to the next, so there are 2 ** 30 ways to the one file."""

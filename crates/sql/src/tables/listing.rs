@@ -13,6 +13,7 @@ use pivotwell_catalog::Table;
 use pivotwell_planner::query::ListedFile;
 use pivotwell_protocol::{Error, File, Format, Result, SqlState};
 use serde::{Deserialize, Serialize};
+use tokio_util::sync::CancellationToken;
 
 use super::access::{Place, Places};
 use super::footer::Footers;
@@ -112,7 +113,9 @@ impl Lister {
             Place::Bucket(prefix) => keys::find_files(&prefix, search, &self.places).await?,
             Place::Local(path) => {
                 let (places, search) = (self.places.clone(), search.clone());
-                let walking = move || walk::find_files(&path, &places.allowed, &search);
+                let unwanted = CancellationToken::new();
+                let _wanted = unwanted.clone().drop_guard();
+                let walking = move || walk::find_files(&path, &places.allowed, &search, &unwanted);
                 tokio::task::spawn_blocking(walking).await.map_err(Error::internal)??
             }
         };

@@ -1,12 +1,15 @@
 //! Finds a table's files in a local folder. Every link is judged by where it leads.
 
+use std::collections::HashMap;
 use std::fs::{DirEntry, Metadata};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
+use parking_lot::Mutex;
 use pivotwell_operators::storage::local_version;
 use pivotwell_protocol::{Bytes, Error, File, Result, SqlState};
 use rayon::prelude::*;
+use tokio_util::sync::CancellationToken;
 
 use super::access::{AllowList, unreadable};
 use super::export::{Role, is_unfinished};
@@ -17,14 +20,23 @@ use super::search::Search;
 /// Fewer entries than this are looked at sooner by one thread than by many.
 const FILES_FOR_MANY_THREADS: usize = 256;
 const FOLDERS_FOR_MANY_THREADS: usize = 8;
+const MOST_WAYS: usize = 1000;
+const DEEPEST_LINK: usize = 100;
 
-pub fn find_files(location: &Path, allowed: &AllowList, search: &Search) -> Result<Vec<File>> {
+/// It ends soon after it is `unwanted`.
+pub fn find_files(
+    location: &Path,
+    allowed: &AllowList,
+    search: &Search,
+    unwanted: &CancellationToken,
+) -> Result<Vec<File>> {
     let real = allowed.resolve(location)?;
     let metadata = real.metadata().map_err(|error| unreadable(location, &error))?;
     match metadata.is_dir() {
         true => {
             managed::check_above(&real, search)?;
-            Walk { allowed, search }.files_in(&[real], &Constants::default())
+            Walk { allowed, search, unwanted, ways_to: Mutex::default() }
+                .files_in(&[real], &Constants::default())
         }
         false => Ok(vec![pin(&real, &metadata, &Constants::default())?]),
     }
@@ -33,6 +45,9 @@ pub fn find_files(location: &Path, allowed: &AllowList, search: &Search) -> Resu
 struct Walk<'a> {
     allowed: &'a AllowList,
     search: &'a Search,
+    unwanted: &'a CancellationToken,
+    /// How often links have led to each folder.
+    ways_to: Mutex<HashMap<PathBuf, usize>>,
 }
 
 impl Walk<'_> {
@@ -52,6 +67,9 @@ impl Walk<'_> {
     }
 
     fn visit(&self, entry: &DirEntry, trail: &[PathBuf], known: &Constants) -> Result<Vec<File>> {
+        if self.unwanted.is_cancelled() {
+            return Err(Error::cancelled());
+        }
         let (mut path, name) = (entry.path(), entry.file_name());
         let name = name.to_string_lossy();
         let kind = entry.file_type().map_err(|error| unreadable(&path, &error))?;
@@ -74,6 +92,7 @@ impl Walk<'_> {
             return Ok(vec![pin(&path, &metadata, &known)?]);
         }
         if kind.is_symlink() {
+            self.count_way_to(&path, trail.len())?;
             managed::check_above(&path, self.search)?;
         }
         if trail.contains(&path) {
@@ -81,6 +100,20 @@ impl Walk<'_> {
             return Err(Error::new(SqlState::IO_ERROR, message).with_hint("Remove the link."));
         }
         self.files_in(&[trail, &[path]].concat(), &known)
+    }
+
+    /// Links can make a few folders into billions of paths, or into one of any length.
+    fn count_way_to(&self, folder: &Path, depth: usize) -> Result<()> {
+        let mut ways_to = self.ways_to.lock();
+        let ways = ways_to.entry(folder.to_owned()).or_default();
+        *ways += 1;
+        if *ways <= MOST_WAYS && depth <= DEEPEST_LINK {
+            return Ok(());
+        }
+        let message = format!("too many links lead to {}", folder.display());
+        Err(Error::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message).with_hint(format!(
+            "Links may give a folder {MOST_WAYS} paths, each through {DEEPEST_LINK} folders."
+        )))
     }
 }
 
