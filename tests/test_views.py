@@ -90,9 +90,11 @@ def test_q5_a_view_fails_only_if_it_needs_a_column_that_is_gone(run, view, needs
 
 
 def test_q5_a_column_follows_its_table_only_within_its_kind_of_type(run):
-    run("CREATE VIEW {v} AS SELECT x FROM {t} WHERE id = 1")
+    run("CREATE VIEW {v} AS SELECT x FROM {t} WHERE id = 1; CREATE VIEW {w} AS FROM {v}")
     run("CREATE OR REPLACE TABLE {t} AS SELECT id, x + 0.5 AS x FROM {t}")
-    assert run("SELECT * FROM {v}") == [(10.5,)]
+    assert run("SELECT * FROM {w}") == [(10.5,)]
+    listed = "SELECT data_type FROM information_schema.columns WHERE table_name IN ('{v}', '{w}')"
+    assert run(listed) == [("numeric",)] * 2
     run("CREATE OR REPLACE TABLE {t} AS SELECT id, x::text AS x FROM {t}")
     with pytest.raises(psycopg.errors.DatatypeMismatch):
         run("SELECT * FROM {v}")

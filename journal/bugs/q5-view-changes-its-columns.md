@@ -11,6 +11,8 @@ view fails only if it needs it. A column may follow its table to another type of
 to `numeric`. Any other change fails with `42804`. Views of earlier versions are held to the columns that
 their tables have when a coordinator first starts.
 
+`information_schema` and `pg_catalog` show the types that such a view has now.
+
 **Tests.** `test_q5_…` in `tests/bugs/test_sql.py` and `tests/test_views.py`.
 
 **Cost.** The catalog's table `views` has a new column, `reads`, so earlier versions do not open the catalog

@@ -101,7 +101,12 @@ impl Request {
     pub async fn describe_view(mut self) -> Result<(SchemaRef, Reads)> {
         let mut pinned = self.pin().await?;
         let reads = pinned.views.reads(&pinned.state, &mut pinned.query).await?;
-        let reads = reads.into_iter().map(|(name, schema)| (name, views::columns_of(&schema)));
+        // The types in a view's plan are provisional.
+        let stored = self.host.tables.views()?;
+        let reads = reads.into_iter().map(|(name, schema)| {
+            let columns = views::columns_of(stored.get(&name).map_or(&schema, |it| &it.schema));
+            (name, columns)
+        });
         Ok((self.plan(pinned).await?.schema, reads.collect()))
     }
 

@@ -4,10 +4,12 @@
 //! that they had when it was made. Grants are
 //! checked on the names that a statement itself has, so a view reads with its owner's rights.
 
+use std::collections::HashSet;
 use std::sync::Arc;
 
-use arrow::datatypes::Schema;
+use arrow::datatypes::{Schema, SchemaRef};
 use datafusion::common::TableReference;
+use datafusion::datasource::empty::EmptyTable;
 use datafusion::sql::sqlparser::ast::Query;
 use datafusion::sql::sqlparser::keywords::Keyword as K;
 use datafusion::sql::sqlparser::parser::{IsOptional, Parser};
@@ -18,6 +20,7 @@ use pivotwell_dialect::{
 };
 use pivotwell_operators::scan::Rules;
 use pivotwell_protocol::{Error, Identity, Result, SqlState};
+use pivotwell_sql::tables::remote::{Outline, RemoteTables};
 use serde::{Deserialize, Serialize};
 
 use super::script::Piece;
@@ -161,6 +164,48 @@ impl Relations for Namespace<'_> {
 /// As a view records them.
 pub fn columns_of(schema: &Schema) -> Vec<(String, String)> {
     schema.fields().iter().map(|it| (it.name().clone(), it.data_type().to_string())).collect()
+}
+
+/// The columns that `view` has now, given those of all `tables`. They are its first ones, unless a
+/// column below it has another type by now. Then it is planned against empty tables.
+pub async fn current_columns(
+    view: &View,
+    tables: &[Outline],
+    catalog: &RemoteTables,
+) -> Result<SchemaRef> {
+    let views = catalog.views()?;
+    let (mut below, mut seen, mut read, mut has_changed) =
+        (vec![view], HashSet::new(), Vec::new(), false);
+    while let Some(view) = below.pop() {
+        for (name, then) in &view.reads {
+            let (table, inner) = (tables.iter().find(|it| it.name == *name), views.get(name));
+            let now = table.map(|it| &it.schema).or(inner.map(|it| &it.schema));
+            let now = now.map(|it| columns_of(it)).unwrap_or_default();
+            has_changed |= then.iter().any(|column| !now.contains(column));
+            if seen.insert(name) {
+                below.extend(inner);
+                read.extend(table);
+            }
+        }
+    }
+    let planning = async {
+        let state = catalog.state_for(&[])?;
+        let public =
+            state.schema_for_ref(TableReference::bare(&*view.name)).map_err(dialect::to_error)?;
+        for Outline { name, schema, .. } in read {
+            let empty = Arc::new(EmptyTable::new(schema.clone()));
+            public.register_table(name.clone(), empty).map_err(dialect::to_error)?;
+        }
+        let sql = format!("SELECT * FROM {SCHEMA}.{}", quote_identifier(&view.name));
+        let mut query = Statement::parse_all(&sql)?.remove(0).query()?;
+        let used =
+            used_by(&mut query, &views, &*catalog.users()?, &Identity::trusted(&view.owner))?;
+        let plan = used.seal(&state).await?.plan(&state, query).await?;
+        let plan = dialect::in_time_zone(&state, dialect::optimize(&state, plan)?)?;
+        Result::<_>::Ok(plan.schema().inner().clone())
+    };
+    let planned = if has_changed { planning.await.ok() } else { None };
+    Ok(planned.unwrap_or_else(|| view.schema.clone()))
 }
 
 /// Earlier versions did not record the columns that a view reads. It is held to those of now.

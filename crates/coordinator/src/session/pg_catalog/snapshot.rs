@@ -18,6 +18,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::{INFORMATION_SCHEMA, PG_CATALOG, tables};
 use crate::session::host::Host;
 use crate::session::variables::Variables;
+use crate::session::views::current_columns;
 
 pub const NAMESPACES: [(i32, &str); 4] =
     [(11, PG_CATALOG), (2200, SCHEMA), (13_000, INFORMATION_SCHEMA), (13_001, SYSTEM)];
@@ -92,13 +93,15 @@ impl Snapshot {
             }
         }
         let is_readable = |name: &str| users.may_read(&viewer.identity, name);
-        for table in tables.outlines()?.into_iter().filter(|it| is_readable(&it.name)) {
-            let added = snapshot.add(NAMESPACES[1], &table.name, table.schema);
+        let outlines = tables.outlines()?;
+        for table in outlines.iter().filter(|it| is_readable(&it.name)) {
+            let added = snapshot.add(NAMESPACES[1], &table.name, table.schema.clone());
             (added.rows, added.bytes) = (table.rows.0, table.bytes.0);
         }
         for view in tables.views()?.values().filter(|it| is_readable(&it.name)) {
             let owner = snapshot.add_role(&view.owner, true);
-            let added = snapshot.add(NAMESPACES[1], &view.name, view.schema.clone());
+            let columns = current_columns(view, &outlines, tables).await?;
+            let added = snapshot.add(NAMESPACES[1], &view.name, columns);
             (added.owner, added.definition) = (owner, Some(view.definition.clone()));
         }
         Ok(snapshot)
