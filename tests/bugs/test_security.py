@@ -225,6 +225,19 @@ def test_x7_wrong_passwords_do_not_stall_those_who_have_logged_in(tmp_path):
         assert max(seconds_computed_during_a_statement() for _ in range(3)) < 3
 
 
+def test_p23_each_login_has_its_own_time_to_wait_for_the_catalog(tmp_path):
+    def seconds_until_refused(delay: float) -> float:
+        time.sleep(delay)
+        began = time.monotonic()
+        with pytest.raises(psycopg.OperationalError, match="unavailable"):
+            cluster.connect()
+        return time.monotonic() - began
+
+    with Cluster(tmp_path, catalog="postgres", **SMALL) as cluster, ThreadPoolExecutor() as pool:
+        cluster.postgres.crash()
+        assert min(pool.map(seconds_until_refused, [0, 3])) > 4
+
+
 def test_x8_a_login_under_way_does_not_outlive_a_change_of_password(cluster, root):
     http = cluster.addresses["http"]
     root.execute("CREATE USER carl PASSWORD 'stolen'")

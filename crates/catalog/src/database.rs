@@ -35,7 +35,7 @@ pub use scribe::{SCRIBE_COMMAND, serve_as_scribe};
 pub use value::{FromValue, Row, ToValue, Value};
 
 /// How long a caller waits for its turn, for a connection, or for a server to come back.
-const PATIENCE: Duration = Duration::from_secs(5);
+pub const PATIENCE: Duration = Duration::from_secs(5);
 const TIME_BETWEEN_TRIES: Duration = Duration::from_millis(100);
 /// How long closing waits for the calls that are under way.
 const TIME_TO_CLOSE: Duration = Duration::from_millis(500);

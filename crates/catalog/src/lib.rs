@@ -38,6 +38,7 @@ use database::{Database, Durability, Row, ToValue, Transaction, Value};
 pub use backup::{back_up, restore};
 pub use contents::{Contents, Written, conflict, is_conflict, keys_conflict};
 pub use counts::{Count, Health};
+pub use database::PATIENCE;
 pub use database::address::has_password;
 pub use database::{SCRIBE_COMMAND, patiently, serve_as_scribe};
 pub use history::{

@@ -11,7 +11,7 @@ mod token;
 use std::net::SocketAddr;
 use std::sync::Arc;
 
-use pivotwell_catalog::{Catalog, User, UserChange, UserOptions, Users};
+use pivotwell_catalog::{Catalog, PATIENCE, User, UserChange, UserOptions, Users};
 use pivotwell_protocol::{Error, Identity, Result, SqlState};
 
 use crate::blocking::blocking;
@@ -206,8 +206,9 @@ impl Logins {
         let reading = blocking(move || {
             let began = Instant::now();
             let users = catalog.refresh().and_then(|()| catalog.users());
-            // Nobody waits a second time for a catalog that is away.
-            let current_at = if users.is_ok() { began } else { Instant::now() };
+            // Whoever has waited as long as a statement would for a catalog that is away waits no more.
+            let overdue = Instant::now().checked_sub(PATIENCE).filter(|_| users.is_err());
+            let current_at = overdue.map_or(began, |overdue| overdue.max(began));
             last.insert(Read { current_at, users }).users.clone()
         });
         let users = reading.await?;
