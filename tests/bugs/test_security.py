@@ -174,6 +174,16 @@ def test_x6_explain_never_shows_the_inside_of_a_view(root, ada):
     assert "informer" not in str(values_unless_refused(ada, sql))
 
 
+def test_x18_a_conflict_names_no_table_behind_a_view(root, ada):
+    root.execute("CREATE TABLE informers AS SELECT 1 AS id")
+    grant_view(root, "counted", "SELECT count(*) FROM informers")
+    ada.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT * FROM counted")
+    root.execute("INSERT INTO informers VALUES (2)")
+    with pytest.raises(psycopg.errors.SerializationFailure) as raised:
+        ada.execute("SELECT * FROM counted")
+    assert "informers" not in str(raised.value)
+
+
 def frame(kind: int, flags: int, stream: int, body: bytes = b"") -> bytes:
     return len(body).to_bytes(3) + bytes([kind, flags]) + stream.to_bytes(4) + body
 

@@ -127,9 +127,12 @@ pub fn leaks_if_reordered(plan: &LogicalPlan) -> bool {
 /// partition. Only its SQLSTATE is kept, and the rest goes to the log.
 pub fn conceal(error: Error, query: Option<QueryId>) -> Error {
     let sqlstate = error.state.as_str();
-    // These tell of the cluster's state, and clients act on their words.
+    // These tell of the cluster's state, and clients act on their words. But some name a table.
     if ["08", "40", "55", "57"].iter().any(|class| sqlstate.starts_with(class)) {
-        return error;
+        let names_nothing = |text: &String| !text.contains('"');
+        if [&error.message].into_iter().chain(&error.detail).chain(&error.hint).all(names_nothing) {
+            return error;
+        }
     }
     let query = query.map(|query| query.0);
     tracing::info!(
@@ -146,6 +149,7 @@ pub fn conceal(error: Error, query: Option<QueryId>) -> Error {
         SqlState::CARDINALITY_VIOLATION => {
             "more than one row returned by a subquery used as an expression"
         }
+        SqlState::SERIALIZATION_FAILURE => "could not serialize access due to a concurrent change",
         SqlState::OUT_OF_MEMORY => "out of memory",
         _ if sqlstate.starts_with("22") => "a value is invalid",
         _ => "the query failed",

@@ -9,6 +9,7 @@ use futures::StreamExt;
 use parking_lot::Mutex;
 use pivotwell_catalog::encoding::SentSchema;
 use pivotwell_catalog::{Change, Reads};
+use pivotwell_dialect::barrier::conceal;
 use pivotwell_protocol::{Error, Identity, QueryId, Result, SqlState};
 use pivotwell_sql::lower::Lowered;
 use pivotwell_sql::tables::Tables;
@@ -183,8 +184,10 @@ impl Planning {
     ) -> Result<U> {
         let (snapshot, catalog) = (self.snapshot.clone(), self.engine.catalog().clone());
         let restore = move |(query, SentSchema(schema)): (SentQuery, _), tables: &TableServer| {
-            snapshot.iter().try_for_each(|snapshot| snapshot.check(&catalog, &tables.read()))?;
-            finish(tables.restore(query)?, schema)
+            let lowered = tables.restore(query)?;
+            let checked = snapshot.iter().try_for_each(|it| it.check(&catalog, &tables.read()));
+            checked.map_err(|it| if lowered.outline.is_some() { conceal(it, None) } else { it })?;
+            finish(lowered, schema)
         };
         self.run(Task::Lower, restore).await
     }
