@@ -124,8 +124,12 @@ def test_x5_only_ascii_letters_fold_in_any_name(run):
 def test_q5_a_view_of_an_earlier_version_is_held_to_the_columns_that_it_finds(tmp_path):
     with Cluster(tmp_path, catalog="sqlite", **SMALL) as cluster, cluster.connect() as connection:
         connection.execute("CREATE TABLE t AS SELECT 1 x, 2 y; CREATE VIEW v (p, q) AS FROM t")
+        connection.execute(
+            "CREATE VIEW отчёт AS SELECT 'ü' u; CREATE VIEW w AS\nSELECT u FROM отчёт"
+        )
     with contextlib.closing(sqlite3.connect(tmp_path / "catalog.db")) as catalog, catalog:
-        catalog.execute("UPDATE views SET reads = '{}'")
+        catalog.execute("UPDATE views SET reads = '{}', query = replace(query, 'отчёт', 'ОТЧЁТ')")
     with Cluster(tmp_path, catalog="sqlite", **SMALL) as cluster, cluster.connect() as connection:
         connection.execute("CREATE OR REPLACE TABLE t AS SELECT y, x FROM t")
         assert connection.execute("SELECT p, q FROM v").fetchall() == [(1, 2)]
+        assert connection.execute("SELECT u FROM w").fetchall() == [("ü",)]

@@ -8,6 +8,9 @@ table, and took that for nothing to hide.
 **Fix.** Only ASCII letters fold, everywhere, as in PostgreSQL. A view hides unless everything that it names
 is known to be readable.
 
+That broke older views which named such a view with its capitals. Those names are lowered in their stored text when a
+coordinator first starts.
+
 **Tests.** `test_x5_…` in `tests/bugs/test_security.py` and `tests/test_views.py`, and
 `tests/test_non_interference.py`.
 

@@ -66,12 +66,12 @@ impl Catalog {
     }
 
     /// For a view that an earlier version made. Does nothing if it has changed since it was read.
-    pub fn record_reads(&self, view: &View, reads: &Reads) -> Result<()> {
+    pub fn record_reads(&self, view: &View, query: &str, reads: &Reads) -> Result<()> {
         let (before, reads) = (encode_reads(&view.reads)?, encode_reads(reads)?);
         self.write_stamped(|db| {
             let update =
-                "UPDATE views SET reads = $1 WHERE name = $2 AND query = $3 AND reads = $4";
-            db.execute(update, &values![reads, view.name, view.query, before])?;
+                "UPDATE views SET reads = $1, query = $5 WHERE name = $2 AND query = $3 AND reads = $4";
+            db.execute(update, &values![reads, view.name, view.query, before, query])?;
             db.advance(VERSION, 1).map(drop)
         })
     }

@@ -61,5 +61,6 @@ pub use syntax::{call, macro_names, name_with_queries_in};
 pub use typing::{ParameterTypes, with_spaces};
 pub use views::{
     Definition, Relations, SealedViews, StoredView, UsedViews, relations_of_view, table_name,
+    with_view_names_lowered,
 };
 pub use with::computed_once;

@@ -114,6 +114,32 @@ pub fn relations_of_view(sql: &str) -> Result<Vec<String>> {
     Ok(relations_in(&mut query, &with).iter().filter_map(|it| name_in(crate::SCHEMA, it)).collect())
 }
 
+/// Earlier versions lowered all capitals in the name of a view, and not only those of ASCII. Returns
+/// their `sql` with each name so lowered that `meant_view` says is a view's only in that form.
+pub fn with_view_names_lowered(
+    sql: &str,
+    meant_view: impl Fn(&str, &str) -> bool,
+) -> Result<String> {
+    let mut text: Vec<String> = sql.chars().map(String::from).collect();
+    let Some(Statement::Statement(statement)) = crate::parse(sql)?.pop() else {
+        return Ok(sql.into());
+    };
+    let _ = visit_relations(&*statement, |relation| {
+        if let Some(name) = relation.0.last().and_then(|it| it.as_ident())
+            && name.quote_style.is_none()
+            && meant_view(&folded(name), &name.value.to_lowercase())
+        {
+            // Tokens are located as if their text were one line.
+            let start = (name.span.start.column as usize).saturating_sub(1);
+            let letters = text.iter_mut().skip(start).take(name.value.chars().count());
+            letters.for_each(String::clear);
+            text.get_mut(start).into_iter().for_each(|it| *it = name.value.to_lowercase());
+        }
+        ControlFlow::<()>::Continue(())
+    });
+    Ok(text.concat())
+}
+
 /// The relation's own name, if it is in `schema`.
 fn name_in(schema: &str, relation: &ObjectName) -> Option<String> {
     let (written, name) = table_name(relation)?;

@@ -216,10 +216,13 @@ pub fn record_missing_reads(catalog: &Catalog) -> Result<()> {
         None => views.get(name).map(|view| columns_of(&view.schema)),
     };
     for view in views.values().filter(|view| view.reads.is_empty()) {
-        let names = dialect::relations_of_view(&view.query).unwrap_or_default();
+        let meant_view =
+            |now: &str, then: &str| columns(&now.into()).is_none() && views.contains_key(then);
+        let Ok(query) = dialect::with_view_names_lowered(&view.query, meant_view) else { continue };
+        let names = dialect::relations_of_view(&query).unwrap_or_default();
         let reads: Reads = names.iter().filter_map(|it| Some((it.clone(), columns(it)?))).collect();
         if !reads.is_empty() {
-            catalog.record_reads(view, &reads)?;
+            catalog.record_reads(view, &query, &reads)?;
         }
     }
     Ok(())
