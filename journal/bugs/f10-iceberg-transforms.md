@@ -11,3 +11,6 @@ truncated integer also admits the partitions to which a writer may have wrapped.
 **Test.** `test_f10_…` in `tests/bugs/`.
 
 **Cost.** Other constants rule out no files of such a column.
+
+**Second try.** 350 random conditions around 1970, under `hour`, `day`, `month`, `year` and `identity`, agreed
+with a stored copy.

@@ -9,3 +9,6 @@
 **Test.** `test_f12_…` in `tests/bugs/`.
 
 **Cost.** A pass over nested floats.
+
+**Second try.** Such NaNs in a fixed-size list, a large list of `real`, a map, a list of structs and a
+dictionary were all above zero.

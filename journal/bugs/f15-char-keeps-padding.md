@@ -11,3 +11,6 @@ compared as with a stored `char(n)`.
 
 **Cost.** A column with a declared length skips nothing by a file's bounds. A table made earlier has no note
 of `CHAR`, and reads as `VARCHAR(n)` until it is made again.
+
+**Second try.** Padded values in a dictionary, under `IN` and `<=`, and a declared `VARCHAR(3)`, compared as
+they should.

@@ -9,3 +9,6 @@
 **Test.** `test_f19_…` in `tests/bugs/`.
 
 **Cost.** Format: such a column is in milliseconds.
+
+**Second try.** `timestamp(0)`, `timestamptz(0)` and an array of the first went out to Parquet and back
+unchanged.

@@ -16,3 +16,6 @@ that folder if it cannot take its parts back.
 **Cost.** One more listing for each export. One more reading of a local folder whose files are named as parts.
 Up to two more listings for such a folder in a bucket, if it spans pages and was written in the last 15
 minutes.
+
+**Second try.** Five exports each of CSV and Parquet, to a disk and to a bucket, beside three readers. In the
+bucket, writes were cut, lost or refused at random. Every count was of whole exports.

@@ -11,3 +11,6 @@ also replaces the special case in `holding_constants`.
 **Test.** `test_f22_…` in `tests/bugs/`.
 
 **Cost.** None.
+
+**Second try.** 15 forms, among them `IN`, `nullif`, `greatest`, rows and `@>`, on timestamps and times of
+milliseconds. None matched the finer constant.

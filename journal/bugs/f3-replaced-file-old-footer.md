@@ -12,3 +12,6 @@ lost or gained a name.
 
 **Cost.** A `chmod` or a new hard link between the listing and a read fails that query with `58030`. Nodes can
 no longer each have a copy of their own at one path.
+
+**Second try.** CSV and Parquet files were replaced 20 times each with the same size and mtime: in place, by a
+rename, by a hard link and by a symbolic one. Every query saw the new rows.

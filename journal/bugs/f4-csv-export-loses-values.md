@@ -13,3 +13,6 @@ refused, since nothing loads them.
 
 **Cost.** Format: booleans are `t` and `f`, timestamps have a space and PostgreSQL's offset, and whole floats
 have no `.0`. Exports of the refused types must cast them to text.
+
+**Second try.** Awkward values of 28 types went out and back, with five sets of CSV options, as a file and as
+a folder, between different zones. All came back the same.

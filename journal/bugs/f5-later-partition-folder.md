@@ -11,3 +11,6 @@ out. The program now marks the true partition columns.
 **Test.** `test_f5_…` in `tests/bugs/`.
 
 **Cost.** Protocol: a partition column has a note in the query's program.
+
+**Second try.** Late folders of three levels, with a date, an escaped text and Hive's NULL, gave the right
+values. A folder `DAY=1` does not name the column `day`, and its rows have NULL there.

@@ -12,3 +12,6 @@ skipped, and `.bak` is refused.
 
 **Cost.** A table made earlier that has all its files under `_k=…`, and no column `_k`, fails with `58P01`
 until it is made again. CSV has no partitions, so such folders are always hidden there.
+
+**Second try.** `_day=1` and `.day=1` were passed over. `day=1.bak` and `day=1~` failed the query, since they
+are no numbers.

@@ -9,3 +9,6 @@
 **Test.** `test_f8_…` in `tests/bugs/`.
 
 **Cost.** None.
+
+**Second try.** Declared `timestamp`, `time`, `date` of a dictionary and `date[]`, read in a third zone, were
+all as in UTC.

@@ -12,3 +12,6 @@ in its place before `_SUCCESS` is written.
 **Test.** `test_g1_…` in `tests/bugs/`.
 
 **Cost.** One more request for each part.
+
+**Second try.** Five exports each of CSV and Parquet, to a disk and to a bucket, beside three readers. In the
+bucket, writes were cut, lost or refused at random. Every export was confirmed, and had all its rows.

@@ -11,3 +11,6 @@ one, so one that cannot list leaves nothing.
 **Test.** `test_g15_…` in `tests/bugs/`.
 
 **Cost.** None.
+
+**Second try.** Five exports each of CSV and Parquet, to a disk and to a bucket, beside three readers. In the
+bucket, writes were cut, lost or refused at random. None failed.

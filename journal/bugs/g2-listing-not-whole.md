@@ -15,3 +15,7 @@ of more than a page.
 
 **Left.** Requiring `IsTruncated` was tried, and dropped: a plain store such as `harness/folder_store.py`
 leaves it out. A well-formed page with neither it nor a token is the last.
+
+**Second try.** Pages of 1 to 7 keys, with answers that were emptied, halved, swapped or robbed of their token
+at random, and folders with spaces, `&`, `%` and `#` in their names. No count was wrong. A token of only a
+space is sent on, and the store's refusal fails the query.

@@ -13,3 +13,6 @@ wrong. A list with no manifests is refused if the snapshot's summary has files.
 
 **Left.** Nothing in the format gives a list's own length. One that is cut after a later block is found by
 nothing but the summary, which may be false (f9), and so is not refused.
+
+**Second try.** Manifests and the manifest list of a partitioned table were cut at the end of every block, and
+read with and without a filter. No count was wrong.

@@ -14,3 +14,6 @@ after the rename.
 
 **Cost.** One exported file always goes as a multipart upload, since a plain `PUT` cannot be called off: three
 requests for a small file, and an ETag that is no MD5. It has the metadata `pivotwell-upload`.
+
+**Second try.** 42 exports over one object, with each request cut, lost, dropped or denied at random. The
+object always agreed with what the statement said. Empty exports worked too.
