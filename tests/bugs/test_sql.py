@@ -436,6 +436,11 @@ def test_q30_a_row_that_the_query_never_asks_for_raises_no_error(agree, sql):
     agree(sql)
 
 
+@cases(null="SELECT ARRAY['a'::bytea, NULL]", quoted=r"SELECT ARRAY['\x00'::bytea, '', '\x01']")
+def test_q45_an_array_of_bytes_takes_items_of_no_type(agree, sql):
+    agree(sql)
+
+
 # What the documents admit.
 
 

@@ -106,6 +106,22 @@ impl ExprPlanner for Hooks {
         }))
     }
 
+    /// The planner finds no common type for bytes and an item that has none yet.
+    fn plan_array_literal(
+        &self,
+        mut items: Vec<Expr>,
+        schema: &DFSchema,
+    ) -> Result<PlannerResult<Vec<Expr>>> {
+        let types: Vec<_> = items.iter().map(|item| item.get_type(schema).ok()).collect();
+        if let Some(bytes) = types.iter().flatten().find(|own| own.is_binary()) {
+            for (item, _) in items.iter_mut().zip(&types).filter(|it| *it.1 == Some(DataType::Null))
+            {
+                *item = cast(std::mem::take(item), bytes.clone());
+            }
+        }
+        Ok(PlannerResult::Original(items))
+    }
+
     fn plan_field_access(
         &self,
         access: RawFieldAccessExpr,
