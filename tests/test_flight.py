@@ -317,3 +317,14 @@ def test_damaged_requests_get_errors_and_harm_nothing(small):
     with pytest.raises(pyarrow.ArrowException, match="too large"):
         client.get_flight_info(wire.query("-" * (17 << 20)))
     small.check(JOIN)
+
+
+@pytest.mark.parametrize("value", ["{}", "ARRAY[{}]"])
+def test_q46_an_interval_that_arrow_cannot_hold_is_refused(arrow, value):
+    long = "interval '3000000 hours'"
+    with arrow.cursor() as cursor:
+        with pytest.raises(Exception, match="292 years"):
+            cursor.execute(f"SELECT {value.format(long)}")
+            cursor.fetch_arrow_table()
+        cursor.execute(f"SELECT justify_hours({long})")
+        assert tuple(cursor.fetch_arrow_table()[0][0].as_py()) == (0, 125_000, 0)

@@ -6,9 +6,9 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 
-use arrow::array::{Array, RecordBatch};
+use arrow::array::{Array, ArrayData, IntervalMonthDayNanoArray, RecordBatch};
 use arrow::compute::concat_batches;
-use arrow::datatypes::{DataType, Field, FieldRef, Schema, SchemaRef};
+use arrow::datatypes::{DataType, Field, FieldRef, IntervalUnit, Schema, SchemaRef};
 use arrow::error::ArrowError;
 use arrow::ipc::writer::{DictionaryTracker, IpcDataGenerator, IpcWriteContext, IpcWriteOptions};
 use arrow_flight::utils::flight_data_to_arrow_batch;
@@ -16,7 +16,7 @@ use arrow_flight::{FlightData, IpcMessage, SchemaAsIpc};
 use bytes::Bytes;
 use pivotwell_operators::batch::is_json;
 use pivotwell_operators::exchange::retyped;
-use pivotwell_protocol::{Error, Result};
+use pivotwell_protocol::{Error, Result, SqlState};
 
 use crate::blocking::blocking;
 use crate::memory::{Held, Meter};
@@ -84,6 +84,7 @@ pub async fn paginate(batches: Vec<OfSlice>, schema: SchemaRef, meter: Meter) ->
     let encode = move || {
         let mut pages = Vec::new();
         for batch in gather(&batches, &schema).map_err(Error::internal)? {
+            batch.columns().iter().try_for_each(|column| check_intervals(&column.to_data()))?;
             halve(&batch, &mut pages)?;
         }
         Ok(pages)
@@ -94,6 +95,21 @@ pub async fn paginate(batches: Vec<OfSlice>, schema: SchemaRef, meter: Meter) ->
             None => blocking(move || meter.convert(encode)).await?,
         };
     Ok(pages.into_iter().map(|page| Page { _held: Some(held.clone()), ..page }).collect())
+}
+
+/// Hours beyond Arrow's 292 years are held as days, and noted in the nanoseconds. A client would take
+/// both at their word.
+fn check_intervals(values: &ArrayData) -> Result<()> {
+    if *values.data_type() != DataType::Interval(IntervalUnit::MonthDayNano) {
+        return values.child_data().iter().try_for_each(check_intervals);
+    }
+    let intervals = IntervalMonthDayNanoArray::from(values.clone());
+    if intervals.iter().flatten().all(|it| it.nanoseconds % 1_000 == 0) {
+        return Ok(());
+    }
+    let message = "the hours of an interval are more than the 292 years that Arrow can hold";
+    Err(Error::new(SqlState::DATETIME_FIELD_OVERFLOW, message)
+        .with_hint("Select justify_hours() of it, or its epoch."))
 }
 
 /// Joins neighbours that fit in one page, since a client pays for each page and not for its size.
