@@ -12,7 +12,7 @@ values.
 **Test.** `test_q30_…` in `tests/bugs/test_sql.py`.
 
 **Cost.** No predicate is pushed into a materialized query, as in PostgreSQL. Such a subquery has one more join, and
-reads its outer rows twice. Not timed.
+reads its outer rows twice, and keeps the joined rows. Not timed.
 
 **Tried and left.** An overflow in a row that no outer row asks for is still raised. Guarding all arithmetic would give
 most subqueries that join.
