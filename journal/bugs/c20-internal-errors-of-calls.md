@@ -5,7 +5,7 @@
 **Cause.** Typing did not check the operands of `LIKE`. The two functions count on the arguments that typing gives them,
 but SQL could name them.
 
-**Fix.** `LIKE` takes text or bytes. The functions of arithmetic and casts, and those whose names begin with `__`, are
+**Fix.** `LIKE` takes text or bytes. The functions of arithmetic, casts, keys and sorting, and those whose names begin with `__`, are
 unknown to a statement.
 
 **Test.** `test_c20_…` in `tests/bugs/test_stability.py`, and `test_q42_…` in `test_sql.py`.

@@ -572,5 +572,10 @@ def test_q41_a_type_that_stands_in_for_another_changes_no_value(agree, sql):
     agree(sql, or_refused=NOT_SUPPORTED)
 
 
+@pytest.mark.parametrize("name", ["sort_list", "cast_time", "interval_of_key", "__cast"])
+def test_c20_a_function_of_plans_is_unknown_to_a_statement(ours, name):
+    assert outcome(ours, f"SELECT {name}(1)") == "42883"
+
+
 def test_q42_like_on_an_array_is_no_internal_error(both_refuse):
     both_refuse("SELECT ARRAY['a'] NOT ILIKE NULL")

@@ -105,7 +105,10 @@ pub fn operator_of(function: &ScalarUDF) -> Option<Operator> {
 
 /// Whether only plans may call it. Such a function counts on the arguments that typing gives it.
 pub fn is_internal(name: &str) -> bool {
-    let mut own = casts::ALL.into_iter().chain(numeric::ALL).chain([&SINGLE_VALUE]);
+    let own = [&SINGLE_VALUE, &MOST_FREQUENT, &CAST_ITEMS, &READ_ARRAY, &ANY_ITEM, &JSON_SCALAR];
+    let own = own.into_iter().chain([&TO_JSON, &time::CAST_TIME, &time::TRY_CAST_TIME]);
+    let own = own.chain(casts::ALL).chain(conversion::ALL).chain(numeric::ALL).chain(order::ALL);
+    let mut own = own.chain(sorting::ALL).chain(time::OF_ORDER);
     name.starts_with("__") || own.any(|function| function.name() == name)
 }
 

@@ -26,8 +26,8 @@ use self::call::Call;
 pub use self::call::interval_of;
 pub use self::casts::{CAST_TIME, TRY_CAST_TIME, cast_time, print_time};
 pub use self::order::{
-    DISTINCT_INTERVALS, INTERVAL_KEY, INTERVAL_OF_KEY, INTERVAL_PERCENTILE, INTERVAL_SPAN, LONGEST,
-    SHORTEST, comparable, holds_interval,
+    ALL as OF_ORDER, DISTINCT_INTERVALS, INTERVAL_KEY, INTERVAL_OF_KEY, INTERVAL_PERCENTILE,
+    INTERVAL_SPAN, LONGEST, SHORTEST, comparable, holds_interval,
 };
 use self::overloads::OVERLOADS;
 use super::{Function, as_given, define};
