@@ -441,6 +441,14 @@ def test_q45_an_array_of_bytes_takes_items_of_no_type(agree, sql):
     agree(sql)
 
 
+@pytest.mark.parametrize("units", ["ROWS", "RANGE", "GROUPS"])
+@pytest.mark.parametrize("bounds", ["1 PRECEDING AND 3 PRECEDING", "3 FOLLOWING AND 1 FOLLOWING"])
+def test_q47_a_frame_that_ends_before_it_starts_is_empty(agree, units, bounds):
+    agree(f"""SELECT count(*) OVER w, sum(b) OVER w, max(b) OVER w, array_agg(b) OVER w,
+        first_value(b) OVER w, rank() OVER w, lag(b) OVER w
+        FROM t WINDOW w AS (ORDER BY id {units} BETWEEN {bounds}) ORDER BY id""")
+
+
 # What the documents admit.
 
 

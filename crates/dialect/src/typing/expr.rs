@@ -6,9 +6,11 @@ use datafusion::arrow::datatypes::DataType;
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion, TreeNodeRewriter};
 use datafusion::common::{DFSchema, Result, ScalarValue, not_impl_err, plan_err};
 use datafusion::logical_expr::binary::BinaryTypeCoercer;
-use datafusion::logical_expr::expr::{Between, Case, InList, ScalarFunction, WindowFunctionParams};
+use datafusion::logical_expr::expr::{
+    Between, Case, InList, ScalarFunction, WindowFunction, WindowFunctionParams,
+};
 use datafusion::logical_expr::{
-    AggregateUDF, Expr, ExprSchemable, Operator, WindowFrameBound, WindowFrameUnits,
+    AggregateUDF, Expr, ExprSchemable, Operator, WindowFrame, WindowFrameBound, WindowFrameUnits,
     WindowFunctionDefinition, binary_expr, cast, lit, when,
 };
 use datafusion::optimizer::analyzer::type_coercion::TypeCoercionRewriter;
@@ -125,7 +127,34 @@ pub fn typed(expr: Expr, schema: &DFSchema) -> Result<Expr> {
         }
         _ => {}
     }
-    coerce(expr, schema)
+    let mut typed = coerce(expr, schema)?;
+    if let Expr::WindowFunction(call) = &mut typed {
+        empty_frame(call, schema)?;
+    }
+    Ok(typed)
+}
+
+/// A frame that ends before it starts has no rows. DataFusion refuses it, so it becomes one of a single
+/// row, which is left out.
+fn empty_frame(call: &mut WindowFunction, schema: &DFSchema) -> Result<()> {
+    use WindowFrameBound::{CurrentRow, Following, Preceding};
+    let frame = &mut call.params.window_frame;
+    match (&frame.start_bound, &frame.end_bound) {
+        (Preceding(less), Preceding(more)) | (Following(more), Following(less))
+            if !less.is_null() && less < more => {}
+        _ => return Ok(()),
+    }
+    *frame = WindowFrame::new_bounds(WindowFrameUnits::Rows, CurrentRow, CurrentRow);
+    match (&call.fun, call.fun.name(), &mut call.params.args[..]) {
+        (_, "first_value" | "last_value" | "nth_value", [value, ..]) => {
+            *value = lit(ScalarValue::try_from(value.get_type(schema)?)?);
+        }
+        (WindowFunctionDefinition::AggregateUDF(_), ..) => {
+            call.params.filter = Some(lit(false).into())
+        }
+        _ => {}
+    }
+    Ok(())
 }
 
 /// Of two maps neither is the lesser, and so it is for whatever holds one.

@@ -1,0 +1,11 @@
+# q47: a frame that ends before it starts was an error
+
+**How it showed.** `ROWS BETWEEN 1 PRECEDING AND 3 PRECEDING` was 42000. To PostgreSQL it is empty.
+
+**Cause.** DataFusion refuses such bounds.
+
+**Fix.** Typing makes it a frame of the current row, and leaves that row out.
+
+**Test.** `test_q47_…` in `tests/bugs/test_sql.py`.
+
+**Cost.** None.
