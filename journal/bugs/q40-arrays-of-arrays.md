@@ -11,5 +11,4 @@ and `<` and its like.
 
 **Cost.** These are 0A000, and not answered.
 
-**Tried and left.** A stored array of arrays cannot be told from a file's list of lists, and keeps that meaning. So does
-`ORDER BY`.
+**Tried and left.** A stored array of arrays cannot be told from a file's list of lists, and keeps that meaning. So do `ORDER BY` and `[[…]]`.

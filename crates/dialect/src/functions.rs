@@ -82,7 +82,7 @@ pub fn all() -> Vec<Arc<ScalarUDF>> {
     let all = all.chain(sorting::ALL).chain(casts::ALL).chain(constraints::ALL);
     let all = all.chain(arrays::ALL).chain(bytes::ALL).chain(order::ALL).chain(printing::ALL);
     let all = all.chain(regex::ALL).chain(strings::ALL).chain([&UNTYPED, &TO_CHARACTER]);
-    let all = all.chain([&AVERAGE, &FIRST_BYTES, &WITH_SPACES, &LONG_NUMBER, &TO_VARYING]);
+    let all = all.chain([&AVERAGE, &LISTS, &FIRST_BYTES, &WITH_SPACES, &LONG_NUMBER, &TO_VARYING]);
     all.map(|function| Arc::clone(function))
         .chain(time::all())
         .chain(clock::all())
@@ -185,6 +185,12 @@ pub static UNTYPED: Function = LazyLock::new(|| {
 /// `__average(average, sum, count)` is the first of these. It is in no finished plan.
 pub static AVERAGE: Function = LazyLock::new(|| {
     define("__average", as_given, |types| Ok(types[0].clone()), |args, _| Ok(args[0].clone()))
+});
+
+/// `__lists(value)` is `value`, which was written `[[…], …]`. PostgreSQL lacks that spelling, so it can
+/// only mean a list of lists.
+pub static LISTS: Function = LazyLock::new(|| {
+    define("__lists", as_given, |types| Ok(types[0].clone()), |args, _| Ok(args[0].clone()))
 });
 
 /// `__long_number(digits)` is a constant that no `numeric` holds. It is in no finished plan.

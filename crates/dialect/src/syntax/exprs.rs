@@ -13,7 +13,7 @@ use pivotwell_protocol::{Error, Result, SqlState};
 use super::macros::quoted;
 use super::rows::{self, compare_rows, in_subquery, is_written_out, membership, row_in_list};
 use crate::functions::{
-    Decimal, FIRST_BYTES, LONG_NUMBER, PERCENTILE_RANK, SORT_LIST, TO_CHARACTER, TO_NUMERIC,
+    Decimal, FIRST_BYTES, LISTS, LONG_NUMBER, PERCENTILE_RANK, SORT_LIST, TO_CHARACTER, TO_NUMERIC,
     TO_VARYING, UNTYPED,
 };
 use crate::names::folded;
@@ -92,6 +92,9 @@ pub fn respell(expr: &mut Expr) -> Result<()> {
             ..
         }) => convert(Expr::Value(value), data_type),
         Expr::Function(function) => function_call(function)?,
+        Expr::Array(list) if !list.named && list.elem.iter().any(is_list) => {
+            call(LISTS.name(), vec![Expr::Array(list)])
+        }
         Expr::CompoundFieldAccess { root, mut access_chain } => {
             // Until brackets of either kind, the names may be those of a table and its column.
             let is_name = |it: &&mut AccessExpr| {
@@ -118,6 +121,11 @@ pub fn respell(expr: &mut Expr) -> Result<()> {
         other => other,
     };
     Ok(())
+}
+
+fn is_list(item: &Expr) -> bool {
+    matches!(item, Expr::Array(_))
+        || matches!(item, Expr::Function(it) if it.name.to_string() == LISTS.name())
 }
 
 /// The planner would refuse `coalesce(tags, '{}')`, in which a quoted constant is not text.
