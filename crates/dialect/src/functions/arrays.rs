@@ -433,7 +433,7 @@ pub static CONCATENATION: Function = LazyLock::new(|| {
 pub static INCLUDES: Function = LazyLock::new(|| {
     define(
         "array_includes",
-        as_given,
+        |types| as_given(types).filter(|types| types.len() == 2),
         |_| Ok(DataType::Boolean),
         |args, _| {
             let lists = Keyed::new(&flattened(&args[0])?)?;
