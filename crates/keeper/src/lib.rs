@@ -12,4 +12,4 @@ mod tests;
 
 pub use epochs::{Activity, Epoch, Epochs, Fate};
 pub use merging::to_merge;
-pub use round::{DiskState, FileState, Plan, Presence, Survey, Transfer, plan};
+pub use round::{DiskState, FileState, Plan, Presence, Survey, Transfer, plan, salvageable};

@@ -68,8 +68,6 @@ pub struct Plan {
     /// New holders, for the files at these positions in the survey.
     pub relistings: Vec<(usize, Vec<DiskId>)>,
     pub transfers: Vec<(usize, Transfer)>,
-    /// Files whose only copies are the damaged ones on these disks. Together they may be whole.
-    pub salvages: Vec<(usize, Vec<DiskId>)>,
     pub surplus: Vec<(DiskId, FileId)>,
     /// Copies of files that the survey does not list.
     pub strays: Vec<(DiskId, FileId)>,
@@ -95,6 +93,28 @@ pub fn plan(survey: &Survey<'_>) -> Plan {
     round.plan.strays = strays.collect();
     round.plan.strays.sort_unstable();
     round.plan
+}
+
+/// The positions of the files that have several copies, all damaged, with the disks of those.
+/// Together they may be whole. It is no step of the plan, since that may never succeed.
+pub fn salvageable(survey: &Survey<'_>) -> Vec<(usize, Vec<DiskId>)> {
+    let copies = survey.disks.iter().flat_map(|(&disk, state)| {
+        let copies = match &state.presence {
+            Presence::Present(inventory) => &inventory.copies[..],
+            Presence::Away | Presence::Gone => &[],
+        };
+        copies.iter().map(move |&(id, _, health)| (id, disk, health == Health::Damaged))
+    });
+    let mut damaged = BTreeMap::<_, Vec<_>>::new();
+    for (id, disk, _) in copies.clone().filter(|copy| copy.2) {
+        damaged.entry(id).or_default().push(disk);
+    }
+    for (id, ..) in copies.filter(|copy| !copy.2) {
+        damaged.remove(&id);
+    }
+    let files = survey.files.iter().enumerate();
+    let files = files.filter_map(|(position, file)| Some((position, damaged.remove(&file.id)?)));
+    files.filter(|(_, disks)| disks.len() > 1).collect()
 }
 
 #[derive(Clone, Copy)]
@@ -272,10 +292,6 @@ impl<'a> Round<'a> {
             let state = self.survey.disks.get(disk);
             state.is_some_and(|it| matches!(it.presence, Presence::Away) && !it.retiring)
         };
-        if copies.found.len() > 1 && copies.found.iter().all(|it| it.health == Health::Damaged) {
-            let disks = copies.found.iter().map(|found| found.disk).collect();
-            self.plan.salvages.push((copies.position, disks));
-        }
         let mut taken: Vec<_> = self.underway(file.id).map(|transfer| transfer.target).collect();
         let have = self.firm(copies).count() + copies.listed.iter().filter(expected).count();
         for _ in have + taken.len()..file.copies {

@@ -173,18 +173,15 @@ impl Storage {
         let disks = self.disk_states(&mut asked, &manifests);
         let (entries, files): (Vec<_>, Vec<_>) =
             file_states(&manifests, &epochs, asked.revision).unzip();
-        let plan = pivotwell_keeper::plan(&Survey {
-            disks: &disks,
-            files: &files,
-            underway: &asked.underway,
-        });
+        let survey = Survey { disks: &disks, files: &files, underway: &asked.underway };
+        let plan = pivotwell_keeper::plan(&survey);
         self.record(&plan, &entries, &asked, &manifests)?;
         self.note_reconciled(&asked, &*catalog.manifests()?);
         errands.more = !plan.relistings.is_empty();
         if asked.keeper {
             errands.add_removals(&plan, &epochs);
             errands.transfers = self.routes(&plan, &entries, &manifests);
-            errands.transfers.extend(self.salvages(&plan, &entries, &manifests));
+            errands.transfers.extend(self.salvages(&survey, &entries, &manifests));
         }
         errands.calls.retain(|_, call| call.is_behind || call.removes());
         if !errands.calls.is_empty() {
@@ -335,13 +332,14 @@ impl Storage {
     /// The first disk of each is to make a good copy of the blocks that any of them can read.
     fn salvages(
         &self,
-        plan: &Plan,
+        survey: &Survey<'_>,
         entries: &[(i64, &Entry)],
         manifests: &Manifests,
     ) -> Vec<(Transfer, Arc<Holder>, Arc<File>)> {
         let (roster, mut tried) = (self.0.roster.borrow(), self.0.salvaged.lock());
         tried.retain(|_, at| at.elapsed() < BETWEEN_SALVAGES);
-        let routes = plan.salvages.iter().filter_map(|(position, disks)| {
+        let salvageable = pivotwell_keeper::salvageable(survey);
+        let routes = salvageable.iter().filter_map(|(position, disks)| {
             let (table, entry) = entries[*position];
             let transfer = Transfer { file: entry.id, target: disks[0], source: disks[1] };
             if tried.contains_key(&transfer) || self.0.underway.lock().contains(&transfer) {
