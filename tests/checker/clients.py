@@ -31,11 +31,12 @@ class Clients:
 
     def work(self) -> None:
         while not self.stop.is_set():
-            wait_until(self._reachable, "a coordinator", history.PATIENCE_SECONDS)
+            probed_at = wait_until(self._probe, "a coordinator", history.PATIENCE_SECONDS)
             number = next(self._numbers)
             if number % _QUERIES_PER_NEW_TABLE == 0:
                 self._create_table(f"saved_{number}")
             query = self._workload.draw(self._seed, number)
+            query.probed_at = probed_at
             self._ask(number, query)
             with contextlib.suppress(psycopg.OperationalError):
                 query.entries_at_end = history.entries(self._cluster, query.tag)[query.tag]
@@ -43,6 +44,10 @@ class Clients:
 
     def _ask(self, number: int, query: Query) -> None:
         ask(self._cluster, query, self.streaming.set, self._known)
+
+    def _probe(self) -> float | None:
+        began = time.time()
+        return began if self._reachable() else None
 
     def _reachable(self) -> bool:
         with contextlib.suppress(psycopg.OperationalError), history.connect(self._cluster):

@@ -4,6 +4,7 @@ It sees only the record, so it can be tested on made-up ones. No check compares 
 promises are measured by the benchmarks.
 """
 
+import dataclasses
 from collections import Counter
 from collections.abc import Callable, Iterator
 
@@ -160,6 +161,9 @@ def died_with_coordinator(query: Query, record: Record) -> bool:
     """Whether the query ended as one does whose coordinator dies, and one did."""
     if query.error is None or not (query.error.sqlstate or "08").startswith(_COORDINATOR_GONE):
         return False
+    if query.probed_at and "Connection refused" in query.error.message:
+        # A death ends when the next process is started, which is before that one listens.
+        query = dataclasses.replace(query, sent_at=query.probed_at)
     return any(
         fault.kind in COORDINATOR_DEATHS and query.coordinator in (None, *fault.nodes)
         for fault in record.faults_during(query)

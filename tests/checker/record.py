@@ -80,6 +80,8 @@ class Query:
     #: The coordinator that it was sent to, where there is a choice.
     coordinator: str | None = None
     sent_at: float = 0
+    #: When the client last made sure, before it sent this, that a coordinator listens.
+    probed_at: float | None = None
     first_row_at: float | None = None
     #: Only the shell's clients note it.
     last_row_at: float = 0
