@@ -8,4 +8,7 @@
 
 **Tests.** `test_s5_…`, and `test_a_dropped_table_is_kept_for_two_backups_and_counted_meanwhile`.
 
-**Cost.** `stored_files` in `system.workers` now counts such copies too.
+**Cost.** None.
+
+**Tried.** Counting such copies in `stored_files` too. The checker once found a worker that claimed more files than it
+had, probably kept ones that had just been deleted. So the column counts tables' files, as before.

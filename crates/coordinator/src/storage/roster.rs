@@ -46,7 +46,9 @@ pub(super) struct Member {
     pub missed_since: Option<Instant>,
     pub failed_at: Option<Instant>,
     pub retiring: bool,
-    /// The copies that the catalog lists on it.
+    /// The catalog lists a copy on it, be it only of a kept file.
+    pub is_needed: bool,
+    /// The copies that it has of the files that hold tables' rows.
     pub files: u64,
     pub bytes: Bytes,
 }
@@ -107,6 +109,7 @@ impl Roster {
                 ),
                 failed_at: None,
                 retiring: false,
+                is_needed: false,
                 files: 0,
                 bytes: Bytes(0),
             };
@@ -140,7 +143,7 @@ impl Member {
             Self { ahead: Some(_), .. } => WorkerState::Ahead,
             _ if self.has_failed() && !self.retiring => WorkerState::DiskFailed,
             Self { reconciled: false, .. } => WorkerState::Joining,
-            Self { retiring: true, files: 0, .. } => WorkerState::Retired,
+            Self { retiring: true, is_needed: false, .. } => WorkerState::Retired,
             Self { retiring: true, .. } => WorkerState::Retiring,
             _ => WorkerState::Active,
         }

@@ -230,10 +230,15 @@ impl Storage {
 
     fn note_reconciled(&self, asked: &Asked, manifests: &Manifests) {
         let mut held = BTreeMap::<DiskId, (u64, _)>::new();
-        for entry in manifests.tables.values().flat_map(|manifest| manifest.entries()) {
-            for &disk in &entry.holders {
-                let (files, bytes) = held.entry(disk).or_default();
-                (*files, *bytes) = (*files + 1, entry.description.size + *bytes);
+        for manifest in manifests.tables.values() {
+            for entry in manifest.entries() {
+                for &disk in &entry.holders {
+                    let (files, bytes) = held.entry(disk).or_default();
+                    // A kept file may be deleted before the next round, so it is not claimed.
+                    if entry.replaced.or(manifest.dropped).is_none() {
+                        (*files, *bytes) = (*files + 1, entry.description.size + *bytes);
+                    }
+                }
             }
         }
         self.0.roster.send_modify(|roster| {
@@ -245,6 +250,7 @@ impl Storage {
                     roster.version += 1;
                 }
                 member.retiring = manifests.disks.get(disk).is_some_and(|known| known.retiring);
+                member.is_needed = held.contains_key(disk);
                 (member.files, member.bytes) = held.get(disk).copied().unwrap_or_default();
             }
         });

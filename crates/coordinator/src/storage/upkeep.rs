@@ -82,7 +82,7 @@ impl Storage {
             storage.0.roster.send_modify(|roster| {
                 for member in roster.members.values_mut().filter(|it| it.holder.name == worker) {
                     // It is not retired before a round has counted what it holds.
-                    (member.retiring, member.files) = (retiring, member.files.max(1));
+                    (member.retiring, member.is_needed) = (retiring, true);
                 }
             });
             storage.0.round_wanted.notify_one();
