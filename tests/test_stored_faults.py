@@ -302,7 +302,8 @@ def test_an_emptied_disk_and_a_rolled_back_one_are_refilled(loaded, tmp_path):
     check(loaded, times=2)
     disks.wait_until_whole(loaded)
 
-    shutil.rmtree(fullest(loaded).dir / "tables")
+    # In one step, since the living worker refills a folder while it is being emptied.
+    (fullest(loaded).dir / "tables").rename(tmp_path / "gone")
     check(loaded, times=2)
     disks.wait_until_whole(loaded)
 
