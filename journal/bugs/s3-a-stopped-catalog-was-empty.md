@@ -13,3 +13,6 @@ catalog's layout, and does not overwrite views either.
 **Test.** `test_s3_…` in `tests/bugs/test_storage.py` and `test_catalog.py`.
 
 **Cost.** A start and a stop each write the log, up to about 32 MiB, into the file.
+
+**Later.** A backup that is copied by hand over a killed catalog would have had the old log applied to it.
+Backups are now written as files without a log, and such a file is not opened beside one.

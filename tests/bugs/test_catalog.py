@@ -137,6 +137,9 @@ def test_s3_the_log_of_a_killed_catalog_is_neither_destroyed_nor_ignored(cluster
     assert not catalog_command(cluster, "restore", "--from", tmp_path / "monday.db")
     with pytest.raises(RuntimeError, match="latest commits"):
         cluster.start()
+    shutil.copy(tmp_path / "monday.db", catalog)
+    with pytest.raises(RuntimeError):
+        cluster.start()
     Path(f"{catalog}-wal").rename(f"{moved}-wal")
     remove_catalog(cluster)
     assert catalog_command(cluster, "restore", "--from", moved)

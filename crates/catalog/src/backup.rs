@@ -98,6 +98,7 @@ fn write_backup(catalog: &Database, to: &Path, began: u64) -> Result<u64> {
     })?;
     // The last connection to close moves the log into the file.
     drop(backup);
+    sqlite::detach_from_log(&draft)?;
     if draft.with_extension("db-wal").exists() {
         return Err(failed(std::io::Error::other("its log could not be folded in")));
     }

@@ -6,7 +6,7 @@
 
 use std::fs::{File, Metadata};
 use std::io;
-use std::os::unix::fs::MetadataExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
@@ -108,6 +108,19 @@ pub fn log_of(path: &Path) -> PathBuf {
 /// Whether a process has a catalog at `path` open, or was killed before it could close it.
 pub fn has_commits_in_log(path: &Path) -> bool {
     log_of(path).metadata().is_ok_and(|log| log.len() > 0)
+}
+
+/// False for a file that is missing, is empty or is a backup. It must not be open in this process.
+pub fn may_have_log(path: &Path) -> bool {
+    /// Where SQLite's header says how the file is written, and what it says of one with a log.
+    const WITH_LOG: (u64, u8) = (18, 2);
+    let mut version = [0];
+    match File::open(path).and_then(|file| file.read_exact_at(&mut version, WITH_LOG.0)) {
+        Ok(()) => version[0] == WITH_LOG.1,
+        Err(cause) => {
+            !matches!(cause.kind(), io::ErrorKind::NotFound | io::ErrorKind::UnexpectedEof)
+        }
+    }
 }
 
 /// Whether `path` is a catalog that has been opened, or a file beside one. A backup is neither.

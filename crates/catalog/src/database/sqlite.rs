@@ -57,9 +57,9 @@ pub struct Handle {
 
 impl DatabaseFile {
     pub fn open(given: &Path) -> Result<Self> {
-        let is_new = !given.metadata().is_ok_and(|file| file.len() > 0);
-        if is_new && log::has_commits_in_log(given) {
-            let cause = format!("it is missing, and {} is not", log::log_of(given).display());
+        if log::has_commits_in_log(given) && !log::may_have_log(given) {
+            let log = log::log_of(given);
+            let cause = format!("{} is the log of another file", log.display());
             return Err(unusable(given, &cause).with_hint(
                 "That log has the catalog's latest commits. Keep the two files together: put the \
                  catalog back, or move the log to where the catalog went.",
@@ -91,6 +91,12 @@ pub fn copy_with_log(from: &Path, to: &Path) -> Result<()> {
     rusqlite::Connection::open_with_flags(from, OpenFlags::SQLITE_OPEN_READ_ONLY)
         .and_then(|source| source.execute("VACUUM INTO ?1", [to.to_string_lossy()]).map(drop))
         .map_err(|error| failed(from, &error))
+}
+
+/// Makes a file that nobody has open one that has no log, and so takes no other's for its own.
+pub fn detach_from_log(path: &Path) -> Result<()> {
+    let detached = connect(path).and_then(|it| it.pragma_update(None, "journal_mode", "DELETE"));
+    detached.map_err(|error| failed(path, &error))
 }
 
 /// Whether the SQLite file has the layout of a catalog.
