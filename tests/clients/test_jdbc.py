@@ -33,3 +33,11 @@ def test_metadata_parameters_and_fetch_size(small, view):
         "copy": "1,ant",
         "session": "public true 2",
     }
+
+
+def test_k3_the_driver_prepares_again_for_a_replaced_table(small):
+    driver = maven.jar("org.postgresql:postgresql:42.7.13")
+    url = f"jdbc:postgresql://{small.cluster.addresses['sql']}/pivotwell"
+    command = ["java", "-Xmx256m", "-cp", driver, Path(__file__).with_name("Replaced.java"), url]
+    ended = subprocess.run(command, capture_output=True, text=True)
+    assert ended.stdout.split() == ["42.0"] * 8 + ["42.5"] * 8, ended.stderr
