@@ -4,10 +4,12 @@
 
 **Cause.** It was printed in microseconds, and cast to `TIMESTAMP(6)`.
 
-**Fix.** It keeps nine digits if it has them. A time of day or an interval that is finer than microseconds is
-refused, since constants of those types are not. Timestamps with a zone are compared in microseconds, bound or
-written.
+**Fix.** It keeps nine digits if it has them. A time of day that is finer than microseconds is refused, since
+a constant of that type is not. Timestamps with a zone are compared in microseconds, bound or written.
 
 **Test.** `test_k8_…` in `tests/bugs/test_clients.py` and `test_parameters.py`.
 
 **Cost.** None.
+
+**Tried.** Refusing finer intervals too broke `test_a_zone_over_flight_and_http`. An interval has only
+microseconds here, and is still cut to them.

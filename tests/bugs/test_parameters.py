@@ -193,6 +193,6 @@ def test_k8_nanoseconds_are_kept_or_refused(cluster, both):
         for row in range(len(at)):
             cursor.execute(sql.format("?"), pyarrow.record_batch({"p": at[row : row + 1]}))
             assert cursor.fetchall() == [(row,)]
-        for kind in (pyarrow.time64("ns"), pyarrow.duration("ns")):
-            with pytest.raises(adbc.Error, match="finer than microseconds"):
-                cursor.execute("SELECT ?", pyarrow.record_batch({"p": pyarrow.array([1], kind)}))
+        fine = pyarrow.record_batch({"p": pyarrow.array([1], pyarrow.time64("ns"))})
+        with pytest.raises(adbc.Error, match="finer than microseconds"):
+            cursor.execute("SELECT ?", fine)

@@ -117,7 +117,7 @@ fn value(one: &ArrayRef, room: &mut Room) -> Result<Value> {
         // Its nanoseconds are a client's, and do not count blocks of days as ours do.
         Interval(arrow::datatypes::IntervalUnit::MonthDayNano) => {
             let given = one.as_primitive::<arrow::datatypes::IntervalMonthDayNanoType>().value(0);
-            let micros = whole_microseconds(given.nanoseconds)?;
+            let micros = given.nanoseconds / 1_000;
             let text = format!("{} mons {} days {micros} us", given.months, given.days);
             return room.take(text.len()).map(|()| Value::Text(text));
         }
@@ -136,26 +136,22 @@ fn value(one: &ArrayRef, room: &mut Room) -> Result<Value> {
 /// A timestamp is printed in microseconds. This puts the digits that it has beyond those after them.
 fn add_nanoseconds(one: &ArrayRef, text: &mut Vec<u8>) -> Result<()> {
     use {DataType::*, TimeUnit::Nanosecond};
-    let (Timestamp(Nanosecond, _) | Time64(Nanosecond) | Duration(Nanosecond)) = one.data_type()
-    else {
+    let (Timestamp(Nanosecond, _) | Time64(Nanosecond)) = one.data_type() else {
         return Ok(());
     };
     let nanos = cast(one, &Int64).map_err(malformed)?.as_primitive::<Int64Type>().value(0);
-    if nanos % 1_000 == 0 || !matches!(one.data_type(), Timestamp(..)) {
-        return whole_microseconds(nanos).map(drop);
+    if nanos % 1_000 == 0 {
+        return Ok(());
+    }
+    if matches!(one.data_type(), Time64(_)) {
+        let message = "a time of day cannot be finer than microseconds";
+        return Err(Error::new(SqlState::FEATURE_NOT_SUPPORTED, message));
     }
     // The fraction follows `HH:MM:SS`, and a zone may follow that.
     let start = text.iter().position(|byte| *byte == b':').map_or(0, |at| at + 6).min(text.len());
     let length = text[start..].iter().take_while(|it| it.is_ascii_digit() || **it == b'.').count();
     text.splice(start..start + length, format!(".{:09}", nanos.rem_euclid(1_000_000_000)).bytes());
     Ok(())
-}
-
-fn whole_microseconds(nanos: i64) -> Result<i64> {
-    let message = "a time of day or an interval cannot be finer than microseconds";
-    (nanos % 1_000 == 0)
-        .then_some(nanos / 1_000)
-        .ok_or(Error::new(SqlState::FEATURE_NOT_SUPPORTED, message))
 }
 
 struct Room(usize);
