@@ -8,7 +8,8 @@ recursion's step for each round.
 
 **Fix.** A `WITH` query that can vary and is read in a step is marked too, unless it reads the last round.
 A query with no table runs on the coordinator, where the marks had no effect at all, not even for a `WITH`
-query that is written twice. There each marked query is now computed first, into a table.
+query that is written twice. There each marked query is now computed first, into a table. An uncorrelated
+subquery in a step, such as `(SELECT random())`, had the same fault, and is marked too.
 
 **Test.** `test_a5_…` in `tests/bugs/test_pivots.py`.
 

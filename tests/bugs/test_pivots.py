@@ -156,6 +156,8 @@ def test_a5_a_with_query_is_computed_once_for_all_rounds_of_a_recursion(tmp_path
 def test_a5_a_with_query_is_computed_once_wherever_a_step_reads_it(tmp_path):
     steps = [
         "SELECT n + 1, (SELECT x FROM draw) FROM walk WHERE n < 5",
+        "SELECT n + 1, (SELECT random()) FROM walk WHERE n < 5",
+        "SELECT n + 1, (SELECT random() FROM (VALUES (1), (2)) v LIMIT 1) FROM walk WHERE n < 5",
         "SELECT n + 1, twice.x FROM walk, twice WHERE n < 5",
         "(WITH own AS (SELECT random() AS x) SELECT n + 1, own.x FROM walk, own WHERE n < 5)",
     ]

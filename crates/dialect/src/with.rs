@@ -9,13 +9,15 @@
 //! What reads the last round of a recursion has no one result to share. Its ties are broken instead.
 
 use std::collections::{HashMap, HashSet};
+use std::sync::Arc;
 
 use datafusion::catalog::cte_worktable::CteWorkTable;
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::common::{Column, Result, TableReference, not_impl_err};
 use datafusion::datasource::source_as_provider;
 use datafusion::logical_expr::{
-    Expr, LogicalPlan, Sort, SortExpr, SubqueryAlias, WindowFrameUnits, WindowFunctionDefinition,
+    Expr, LogicalPlan, Sort, SortExpr, Subquery, SubqueryAlias, WindowFrameUnits,
+    WindowFunctionDefinition,
 };
 
 use crate::algebra::{any_node, columns, map_exprs, map_inputs, mentions, named, project};
@@ -35,6 +37,7 @@ pub fn reconcile_with_queries(plan: LogicalPlan, names: &[String]) -> Result<Log
     if names.is_empty() {
         return Ok(plan);
     }
+    let plan = plan.transform_up_with_subqueries(reconcile_subqueries_of_step)?.data;
     let name_of = |node: &LogicalPlan| match node {
         LogicalPlan::SubqueryAlias(alias) => names.iter().find(|it| *it == alias.alias.table()),
         _ => None,
@@ -75,6 +78,43 @@ pub fn reconcile_with_queries(plan: LogicalPlan, names: &[String]) -> Result<Log
         _ => Ok(Transformed::no(node)),
     });
     Ok(reconciled?.data)
+}
+
+/// A subquery in the step of a recursion that refers to nothing around it has one value for all rounds.
+fn reconcile_subqueries_of_step(plan: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
+    let LogicalPlan::RecursiveQuery(mut recursion) = plan else { return Ok(Transformed::no(plan)) };
+    let mut position = 0;
+    let step =
+        Arc::unwrap_or_clone(recursion.recursive_term).transform_down_with_subqueries(|node| {
+            match node {
+                LogicalPlan::Subquery(Subquery { subquery, outer_ref_columns, spans })
+                    if can_vary(&subquery)
+                        && !changes_each_round(&subquery)
+                        && !may_be_correlated(&subquery) =>
+                {
+                    position += 1;
+                    let name = format!("{}_subquery_{position}", recursion.name);
+                    let subquery = marked(Arc::unwrap_or_clone(subquery), &name)?.into();
+                    let node =
+                        LogicalPlan::Subquery(Subquery { subquery, outer_ref_columns, spans });
+                    Ok(Transformed::new(node, true, TreeNodeRecursion::Jump))
+                }
+                other => Ok(Transformed::no(other)),
+            }
+        })?;
+    recursion.recursive_term = step.data.into();
+    Ok(Transformed::yes(LogicalPlan::RecursiveQuery(recursion)))
+}
+
+fn may_be_correlated(plan: &LogicalPlan) -> bool {
+    let search = plan.apply_with_subqueries(|node| {
+        Ok(if node.contains_outer_reference() {
+            TreeNodeRecursion::Stop
+        } else {
+            TreeNodeRecursion::Continue
+        })
+    });
+    !matches!(search, Ok(TreeNodeRecursion::Continue))
 }
 
 /// Makes the copies of `original` in `plan` agree, under a `name` that nothing else has.
