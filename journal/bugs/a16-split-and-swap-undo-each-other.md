@@ -12,3 +12,6 @@ round of the cold one, which is how the whole was.
 **Test.** `a16_…` in `crates/simulator/src/tests.rs`.
 
 **Cost.** None.
+
+**Left.** The 80,000 seeds from 6,000,000 passed after this. In a run of the seeds from 8,000,000, stopped early,
+8019398, 8037629, 8059201 and 8122922 failed the checks against thrash. They were not diagnosed.

@@ -94,6 +94,7 @@ impl Ledger {
         let (version, mut copied) = (reader.stage.version, true);
         for (exchange, outputs) in self.relied_on_by(stage) {
             let Some(entry) = self.exchanges.get_mut(&exchange) else { continue };
+            entry.went_without |= only.is_some();
             let is_due =
                 |output: &OutputEntry| outputs.contains(output) && Some(output.holder) != only;
             let may_copy = |&position: &usize| is_due(&entry.outputs[position]);
@@ -154,12 +155,13 @@ impl Ledger {
         self.set(id, slice, Slice::Waiting);
     }
 
-    /// Whether some output is short of the copy that was asked for.
-    pub fn is_copying(&self) -> bool {
+    /// Whether some output is short of a copy that its readers would have asked for.
+    pub fn lacks_copies(&self) -> bool {
         let is_open = |it: &SliceEntry| matches!(it.state, Slice::Waiting | Slice::Running { .. });
         self.stages
             .values()
             .any(|entry| entry.copying.is_some() && entry.slices.iter().any(is_open))
+            || self.exchanges.values().any(|entry| entry.went_without && !entry.uncopied.is_empty())
     }
 
     /// The worker that a slice must not run on, because it copies what that worker holds.

@@ -93,6 +93,8 @@ pub struct ExchangeEntry {
     pub unrepeatable: bool,
     /// The positions of such outputs that have rows, until their copies are asked for.
     pub uncopied: BTreeSet<usize>,
+    /// It may have been read while some of those had no other worker to be copied to.
+    pub went_without: bool,
     /// For each position whose copy has been asked for, the slice that makes it.
     pub copiers: BTreeMap<usize, usize>,
     /// For each other exchange, the unrepeatable stages that wrote both: as their rows, or their marks.

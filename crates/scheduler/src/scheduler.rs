@@ -465,7 +465,7 @@ fn reliance(
     let of_one = |run: &Run| {
         // While all of its copies stand, a query survives the loss of any one worker.
         let is_safe = || {
-            !run.ledger.is_copying()
+            !run.ledger.lacks_copies()
                 && workers
                     .by_load()
                     .any(|(other, _)| other != worker && run.suspicions.favours(other, now))
