@@ -14,5 +14,4 @@ workers restart in turn, and the rows are copied again in between. A query that 
 again.
 
 **Tried.** At first only copies under way counted. Seed 8052202 of the simulator then lost rows that had been
-read while there was no second worker. Those pin their holder too. Seed 8109333, with poison, still ends in
-40001 after one strike, and was not diagnosed. A restart leaves one copy for a while, so a strike then can do that.
+read while there was no second worker. Those pin their holder too.

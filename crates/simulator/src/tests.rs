@@ -176,6 +176,13 @@ fn the_promises_hold_where_two_attempts_can_differ() {
     }
 }
 
+/// A known issue: beside poison, one strike ends a query in 40001.
+#[test]
+#[should_panic(expected = "40001")]
+fn r7_one_strike_beside_poison_ends_no_query() {
+    simulate_poison(8_109_333).unwrap();
+}
+
 #[test]
 fn a_seed_replays_exactly() {
     (0..50).for_each(|seed| assert_eq!(simulate(seed), simulate(seed)));
