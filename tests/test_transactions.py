@@ -209,6 +209,15 @@ def test_a_pipeline_commits_at_its_sync_and_at_one_time(cluster, db):
     assert db.execute("SELECT count(*), count(DISTINCT at) FROM u").fetchall() == [(20, 1)]
 
 
+def test_a_load_has_its_transactions_time_and_a_statement_its_own(db, files, tmp_path):
+    file = files / f"{tmp_path.name}.parquet"
+    pyarrow.parquet.write_table(pyarrow.table({"a": [7]}), file)
+    assert column(db, "SELECT statement_timestamp() = now()") == [True]
+    db.execute("BEGIN; CREATE TABLE u (a INT, at TIMESTAMPTZ DEFAULT now())")
+    db.execute(f"COPY u (a) FROM '{file}'")
+    assert column(db, "SELECT at = now() AND statement_timestamp() > at FROM u") == [True]
+
+
 def test_a_long_transaction_merges_its_files_and_still_rolls_back_to_a_savepoint(db, other):
     def inserts(keys: range) -> str:
         return "".join(f"INSERT INTO t VALUES ({key});" for key in keys)

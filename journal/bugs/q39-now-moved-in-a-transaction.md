@@ -8,3 +8,6 @@
 statement. `clock_timestamp()` is volatile, and reads the clock for each batch of rows.
 
 **Tests.** `test_k24_…`, `test_q39_…`, and `test_a_pipeline_commits_at_its_sync_and_at_one_time`. **Cost.** None.
+
+**Tried.** At first `COPY … FROM` still had its own time for a `DEFAULT now()`, and a lone statement's two times differed.
+`test_a_load_has_its_transactions_time_and_a_statement_its_own` shows both.

@@ -23,7 +23,8 @@ use pivotwell_calendar::{DAY, Zone, print};
 use pivotwell_protocol::Error;
 
 pub use self::bounds::on_the_column;
-pub use self::written::{WRITTEN_IN, read_instants, written_in};
+pub use self::written::{WRITTEN_IN, read_instants, written_in};use serde::{Deserialize, Serialize};
+
 use crate::algebra::{named, project};
 use crate::error::raise;
 use crate::functions::time::{
@@ -40,13 +41,27 @@ pub fn set_time_zone(state: &mut SessionState, zone: Zone) {
     state.config_mut().set_extension(Arc::new(zone));
 }
 
-/// `now()` is this in plans that are optimized with this state. In others it is when that is done.
-pub fn set_transaction_time(state: &mut SessionState, began: DateTime<Utc>) {
-    state.config_mut().set_extension(Arc::new(began));
+/// When a statement began, and its transaction. By default both do now.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct StartTimes {
+    pub transaction: DateTime<Utc>,
+    pub statement: DateTime<Utc>,
 }
 
-pub(crate) fn now_of(state: &SessionState) -> DateTime<Utc> {
-    state.config().get_extension().map_or_else(Utc::now, Arc::unwrap_or_clone)
+impl Default for StartTimes {
+    fn default() -> Self {
+        let now = Utc::now();
+        Self { transaction: now, statement: now }
+    }
+}
+
+/// For `now()` and `statement_timestamp()`, in plans that are optimized with this state.
+pub fn set_start_times(state: &mut SessionState, times: StartTimes) {
+    state.config_mut().set_extension(Arc::new(times));
+}
+
+pub(crate) fn times_of(state: &SessionState) -> StartTimes {
+    state.config().get_extension().map(Arc::unwrap_or_clone).unwrap_or_default()
 }
 
 pub(crate) fn zone_of(state: &SessionState) -> Zone {

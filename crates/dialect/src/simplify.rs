@@ -12,6 +12,7 @@ use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan, Operator, binar
 use datafusion::optimizer::simplify_expressions::ExprSimplifier;
 use pivotwell_calendar::Zone;
 
+use crate::StartTimes;
 use crate::algebra::{contains, map_exprs, map_inputs, mentions};
 use crate::functions::NAMED_CAST;
 use crate::guards::{hide_case, show_case};
@@ -25,9 +26,9 @@ pub struct Simplifier {
 }
 
 impl Simplifier {
-    pub fn new(options: Arc<ConfigOptions>, zone: Zone, now: DateTime<Utc>) -> Self {
-        let now = chrono::SubsecRound::trunc_subsecs(now, 6);
-        let statement_began = Utc::now().timestamp_micros();
+    pub fn new(options: Arc<ConfigOptions>, zone: Zone, times: StartTimes) -> Self {
+        let now = chrono::SubsecRound::trunc_subsecs(times.transaction, 6);
+        let statement_began = times.statement.timestamp_micros();
         Self {
             options,
             now,

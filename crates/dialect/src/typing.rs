@@ -66,7 +66,7 @@ pub fn of_parameters(plan: LogicalPlan, simplifier: &Simplifier) -> ParameterTyp
 /// The final type of an expression that reads no column and no subquery.
 pub fn type_of_constant(constant: Expr) -> Result<DataType> {
     let (simplifier, schema) = (
-        Simplifier::new(Arc::default(), pivotwell_calendar::Zone::UTC, chrono::Utc::now()),
+        Simplifier::new(Arc::default(), pivotwell_calendar::Zone::UTC, Default::default()),
         Arc::new(DFSchema::empty()),
     );
     let mut typing =
@@ -95,7 +95,7 @@ pub fn final_type(plan: &LogicalPlan, column: &Column) -> Result<DataType> {
         return final_type(input, &column);
     }
     let simplifier =
-        Simplifier::new(Arc::default(), pivotwell_calendar::Zone::UTC, chrono::Utc::now());
+        Simplifier::new(Arc::default(), pivotwell_calendar::Zone::UTC, Default::default());
     let typed = resolve(plan.clone(), &simplifier);
     Ok(typed.as_ref().unwrap_or(plan).schema().field(at).data_type().clone())
 }

@@ -168,7 +168,7 @@ impl Session {
             pid: self.activity.pid,
             variables: self.variables.clone(),
             cursors: self.cursors.keys().cloned().collect(),
-            now: self.transaction_time(),
+            times: self.start_times(),
             promised_views: self.snapshot().map(|snapshot| snapshot.views()),
             assignments: Arc::default(),
         };

@@ -287,7 +287,7 @@ impl Request {
 
     fn optimize(&self, mut state: SessionState, plan: LogicalPlan) -> Result<Planned> {
         dialect::set_time_zone(&mut state, self.viewer.variables.time_zone());
-        dialect::set_transaction_time(&mut state, self.viewer.now);
+        dialect::set_start_times(&mut state, self.viewer.times);
         let names = dialect::column_names(&plan);
         let plan = dialect::in_time_zone(&state, dialect::optimize(&state, plan)?)?;
         let fields = plan.schema().fields().iter().zip(names);

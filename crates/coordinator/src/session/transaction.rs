@@ -17,6 +17,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use chrono::{DateTime, Utc};
 use pivotwell_catalog::Scope;
+use pivotwell_dialect::StartTimes;
 use pivotwell_protocol::{Error, Result, SqlState};
 use pivotwell_sql::tables::Tables;
 use serde::{Deserialize, Serialize};
@@ -34,8 +35,7 @@ const MOST_SAVEPOINTS: usize = 10_000;
 
 pub struct Transaction {
     kind: Kind,
-    /// What `now()` gives.
-    began: DateTime<Utc>,
+    times: StartTimes,
     /// With its changes.
     tables: Tables,
     /// They keep its files from being deleted.
@@ -216,7 +216,7 @@ impl Session {
             let changed = after.all().zip(before.all()).filter(|(now, then)| now != then);
             settings.extend(changed.map(|((name, value), _)| (name.to_owned(), value, local)));
         }
-        let (began, has_failed, is_lenient) = (block.began, self.has_failed(), block.is_lenient);
+        let (began, has_failed, is_lenient) = (block.times.transaction, self.has_failed(), block.is_lenient);
         Some(Remains::Whole { began, settings, has_failed, is_lenient })
     }
 
@@ -231,7 +231,7 @@ impl Session {
             return Ok(());
         };
         block.failed.store(has_failed, Relaxed);
-        (block.began, block.is_lenient) = (began, is_lenient);
+        (block.times.transaction, block.is_lenient) = (began, is_lenient);
         let mut settings = settings.into_iter();
         settings.try_for_each(|(name, value, local)| self.set(&name, Some(value), local).map(drop))
     }
@@ -255,8 +255,8 @@ impl Session {
         self.transaction.as_ref().map_or(&self.engine.tables, |it| &it.tables)
     }
 
-    pub(super) fn transaction_time(&self) -> DateTime<Utc> {
-        self.transaction.as_ref().map_or_else(Utc::now, |it| it.began)
+    pub(super) fn start_times(&self) -> StartTimes {
+        self.transaction.as_ref().map(|it| it.times).unwrap_or_default()
     }
 
     pub(super) fn origin(&self) -> Option<Origin> {
@@ -439,7 +439,7 @@ impl Session {
         if self.transaction.is_none() {
             self.transaction = Some(Transaction {
                 kind: Kind::Implicit,
-                began: Utc::now(),
+                times: StartTimes::default(),
                 tables: self.engine.tables.begin(Scope::Several),
                 writes: Vec::new(),
                 failed: Arc::default(),

@@ -6,10 +6,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use arrow::datatypes::SchemaRef;
-use chrono::{DateTime, Utc};
 use parking_lot::Mutex;
 use pivotwell_catalog::Views;
-use pivotwell_dialect::{CATALOG, SCHEMA, to_error};
+use pivotwell_dialect::{CATALOG, SCHEMA, StartTimes, to_error};
 use pivotwell_protocol::{Identity, Result};
 use pivotwell_sql::system::SYSTEM;
 use serde::{Deserialize, Serialize};
@@ -34,8 +33,7 @@ pub struct Viewer {
     pub pid: i32,
     pub variables: Variables,
     pub cursors: Vec<String>,
-    /// When its transaction began.
-    pub now: DateTime<Utc>,
+    pub times: StartTimes,
     /// What views must still be, in a transaction that is repeatable.
     pub promised_views: Option<Arc<Views>>,
     /// Where `set_config` leaves what the session is to do.

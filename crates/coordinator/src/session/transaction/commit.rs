@@ -34,7 +34,10 @@ impl Session {
         let is_control = matches!(statement.command, Command::Transaction(_));
         let is_alone =
             is_last && !is_control && !self.in_transaction() && !self.has_uncommitted_changes();
-        self.begin_implicitly();
+        match &mut self.transaction {
+            Some(open) => open.times.statement = chrono::Utc::now(),
+            None => self.begin_implicitly(),
+        }
         let mut tries = 0;
         loop {
             let began = Instant::now();
