@@ -173,6 +173,20 @@ def test_updates_by_replacement_lose_none_of_each_other(cluster, db):
     assert column(db, "SELECT a FROM u") == [confirmed] and confirmed >= 5
 
 
+def test_inserts_beside_updates_by_replacement_all_succeed_and_stay(cluster, db, other):
+    def insert() -> None:
+        for number in range(1, 21):
+            other.execute("INSERT INTO u VALUES (%s)", [number])
+
+    db.execute("CREATE TABLE u (a INT)")
+    with concurrent.futures.ThreadPoolExecutor(1) as pool:
+        inserting = pool.submit(insert)
+        for _ in range(8):
+            assert state_of(db, "CREATE OR REPLACE TABLE u AS SELECT a FROM u") in (None, CONFLICT)
+        inserting.result()
+    assert column(db, "SELECT a FROM u ORDER BY a") == list(range(1, 21))
+
+
 def test_a_write_after_settings_is_not_failed_by_another(cluster, db):
     def replace(number: int) -> None:
         with cluster.connect(cluster.coordinators[number % 2]) as connection:

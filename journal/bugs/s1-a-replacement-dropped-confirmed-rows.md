@@ -7,7 +7,7 @@
 **Fix.** A write notes the tables that it pinned, and the revision before that. Every table now records when rows were
 last added, which a merge does not do. A commit that drops or replaces a table which one of its writes read checks, inside
 its own transaction, that it is the same table and has gained no rows. A statement that is alone runs again, up to eight
-times. Any other transaction fails with 40001.
+times. So does an `INSERT` that a replacement has overtaken. Any other transaction fails with 40001.
 
 **Tests.** `test_s1_…`, and in `tests/test_transactions.py` the updates by replacement and the checks of a commit.
 

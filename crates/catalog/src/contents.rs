@@ -188,6 +188,10 @@ impl Contents {
                 false => return Err(undefined(name)),
             },
             Edit::Append { table, files, grow } => {
+                let name = &table.definition.name;
+                if self.tables.get(name).is_some_and(|current| current.id != table.id) {
+                    return Err(conflict(name));
+                }
                 self.revise(table, grow)?;
                 let written = self.written.entry(table.id).or_default();
                 written.files.extend_from_slice(files);
