@@ -23,3 +23,6 @@ external tables too. The first start after an upgrade, or with an emptied folder
 change a view or not restart its coordinator with one worker down. So the coordinator's folder is a witness.
 What stays out of reach is a rollback of that whole disk, block by block, while all workers that were told are
 away.
+
+**Second try.** With a catalog from before a transaction that changed only a view, and an emptied coordinator, queries,
+`EXECUTE`, `COPY` and DDL were refused. But Flight SQL's `GetTables` still answered from it. It now waits for the catalog too.

@@ -12,7 +12,7 @@ from pathlib import Path
 import psycopg
 import pytest
 
-from harness import disks, paths
+from harness import disks, flight, paths
 from harness.cluster import Cluster, wait_until
 from harness.preload import preloading
 from tests.bugs.test_storage import catalog_command, error_of, remove_catalog, run, small_cluster
@@ -210,6 +210,11 @@ def test_p8_an_old_catalog_gives_back_no_right_and_lists_no_table(cluster, tmp_p
     assert run_as("ada", "SELECT * FROM v") == "55000"
     for sql in ["SELECT * FROM pg_tables", "SELECT * FROM system.tables", "DROP VIEW v"]:
         assert run_as("root", sql) == "55000"
+    with (
+        flight.connect(cluster, username="root", password="root") as driver,
+        pytest.raises(Exception, match="55000"),
+    ):
+        driver.adbc_get_objects().read_all()
     assert not run_as("root", "ALTER SYSTEM ACCEPT CATALOG")
     assert not run_as("ada", "SELECT * FROM v")
 
