@@ -16,3 +16,5 @@ catalog's layout, and does not overwrite views either.
 
 **Later.** A backup that is copied by hand over a killed catalog would have had the old log applied to it.
 Backups are now written as files without a log, and such a file is not opened beside one.
+
+**Second try.** A restore into a catalog that had users and no table succeeded, and so removed all logins. It is now refused.

@@ -152,6 +152,14 @@ def test_s3_a_file_that_has_no_catalog_is_not_restored(tmp_path):
     assert not pivotwell("restore", "--catalog", tmp_path / "new", "--from", tmp_path / "empty.db")
 
 
+def test_s3_a_restore_does_not_overwrite_the_only_record_of_users(tmp_path):
+    with small_cluster(tmp_path) as cluster:
+        assert catalog_command(cluster, "backup", "--to", tmp_path / "monday.db")
+        run(cluster, "CREATE USER root SUPERUSER PASSWORD 'root'")
+        cluster.stop()
+        assert not catalog_command(cluster, "restore", "--from", tmp_path / "monday.db")
+
+
 def test_s13_a_backup_replaces_an_earlier_one_and_no_file_of_a_catalog(cluster, tmp_path):
     catalog, backup = cluster.folder / "catalog.db", tmp_path / "monday.db"
     (tmp_path / "link.db").symlink_to(catalog)

@@ -39,7 +39,8 @@ fn check_replaceable(to: &Path) -> Result<()> {
         .with_hint("--catalog names what is backed up, and --to a new file or an earlier backup."))
 }
 
-/// `location` must have no tables or views, since it could be the only record of them.
+/// `location` must have no tables, views or users, since it could be the only record of them. The user
+/// `admin` does not count, whom any start may make.
 pub fn restore(from: &Path, location: &str) -> Result<()> {
     let scratch = tempfile::tempdir().map_err(|cause| unusable(from, &cause))?;
     // Opening it would bring its layout up to date, and a backup is never changed.
@@ -48,9 +49,10 @@ pub fn restore(from: &Path, location: &str) -> Result<()> {
     let (backup, catalog) = (Database::open(&own.to_string_lossy())?, Database::open(location)?);
     backup.read(|source| {
         catalog.write(Durability::Now, |target| {
-            let any = "SELECT name FROM tables UNION ALL SELECT name FROM views LIMIT 1";
+            let any = "SELECT name FROM tables UNION ALL SELECT name FROM views
+                       UNION ALL SELECT name FROM users WHERE name <> 'admin' LIMIT 1";
             if target.value::<String>(any, &[])?.is_some() {
-                let message = format!("the catalog {} has tables", catalog.place());
+                let message = format!("the catalog {} has tables, views or users", catalog.place());
                 return Err(Error::new(SqlState::NOT_IN_PREREQUISITE_STATE, message).with_hint(
                     "Restore into a new file or an empty database. Or move it away, with its -wal \
                      file if it has one.",
