@@ -20,3 +20,5 @@ the later commit fails with 40001. No format has changed.
 **Tried.** Failing a Flight SQL block at any error broke ADBC's default mode, where one mistyped query then barred
 all others (`test_errors_have_their_code_and_hint`). A block that the driver opened now goes on reading after an
 error, for as long as it has no changes.
+
+**Checked.** One run of `tests.checker.writes.transactions`, with 400 statements and 20 faults of 14 kinds, broke no promise.

@@ -9,3 +9,5 @@
 **Test.** `test_k23_…` in `tests/bugs/test_clients.py`.
 
 **Cost.** An open cursor holds on to its last batch.
+
+**Second try.** `FETCH 0` and `MOVE 0` before the first row, after `MOVE`, past the end and after `ROLLBACK TO` agreed with PostgreSQL.

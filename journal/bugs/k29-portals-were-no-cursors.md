@@ -9,3 +9,5 @@
 **Test.** `test_k29_…` in `tests/bugs/test_clients.py`.
 
 **Cost.** None.
+
+**Second try.** asyncpg's `forward`, also past the end and after an insert of its own transaction, agreed with PostgreSQL.

@@ -12,3 +12,6 @@ small query, and binds the values as any others. The kind of value that was an e
 
 **Cost.** An `EXECUTE` with arguments runs one more query on the coordinator. An argument cannot be a struct
 or a nested array.
+
+**Second try.** Arguments that round, overflow, are NULL or are `now()` gave PostgreSQL's results. A subquery, and `true` for an
+`int`, are accepted where PostgreSQL refuses them.

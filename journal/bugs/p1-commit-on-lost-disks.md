@@ -17,3 +17,5 @@ of a disk is one more commit for each coordinator.
 
 **Tried.** Keeping each disk's run in the catalog was dropped on paper: a slow coordinator could write an old run over a
 new one. A revision only rises.
+
+**Second try.** Both disks were emptied under an open transaction. Its commit failed with 40001, and changed nothing.

@@ -14,3 +14,6 @@ over.
 
 **Cost.** A write that is open during a round costs one more commit for that round. One that starts over leaves a failed
 row in the history, as one that checks keys does.
+
+**Second try.** An open transaction's files outlived both of their first disks, emptied in turn
+(`test_an_open_transaction_outlives_every_disk_that_first_had_its_files`).

@@ -12,3 +12,6 @@ folder, and refuses an unmarked one in which it would delete files. Folders of e
 **Test.** `test_s11_…` in `tests/bugs/test_storage.py` and `test_catalog.py`.
 
 **Cost.** None.
+
+**Second try.** Parquet files of the user's in a new worker's `tables`, and a file in `logs`, were left alone. Files with the very
+names `stamp` and `cluster.new` in a new node's folder were overwritten, and still are.

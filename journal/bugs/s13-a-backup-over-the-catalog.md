@@ -11,3 +11,5 @@ cluster is stopped.
 **Test.** `test_s13_…` in `tests/bugs/test_storage.py` and `test_catalog.py`.
 
 **Cost.** None.
+
+**Second try.** A backup onto a hard link of the running catalog replaced only that name, and later writes survived a kill.

@@ -14,3 +14,6 @@ spares what either backup names.
 
 **Cost.** The room of a table that is in a backup comes back only after two more backups. The migration `copies` turns
 the two old counters into a row of `backups`.
+
+**Second try.** A backup was made while a transaction had inserted into one table and replaced another. After its commit and a
+restore, both were as before it, and its files were set aside.

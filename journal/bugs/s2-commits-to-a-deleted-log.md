@@ -14,3 +14,5 @@ all writes.
 **Test.** `test_s2_…` in `tests/bugs/test_storage.py` and `test_catalog.py`.
 
 **Cost.** Two `stat` calls before each write to a SQLite catalog, and two after a sync.
+
+**Second try.** With `-shm` or `.lock` deleted, and then a backup, more inserts and a kill of all nodes, no confirmed row was lost.

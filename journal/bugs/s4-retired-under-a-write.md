@@ -11,3 +11,6 @@ are also counted and moved (see p2).
 **Tests.** `test_s4_…`, and `test_a_write_of_one_copy_outlives_its_holder`.
 
 **Cost.** As for p1.
+
+**Second try.** Two of three workers were retired and emptied in turn, under an open transaction with six writes of one copy at
+another coordinator. It read all its rows, and committed them.

@@ -15,3 +15,6 @@ names there are kept out.
 
 **Cost.** A few more `stat` calls for each external file that is opened. Each node's folder has a new empty
 file, `.pivotwell-worker` or `.pivotwell-coordinator`.
+
+**Second try.** Reads and exports by `file://`, `/proc/…/root`, doubled slashes, the lock files, the authority's key and folders
+named like the catalog's files were all refused with 42501.

@@ -50,7 +50,9 @@ pub use functions::{
     quote_name, read_bytea, varying,
 };
 pub use limits::check_length;
-pub use local_time::{WRITTEN_IN, in_time_zone, set_time_zone, set_start_times, StartTimes, written_in};
+pub use local_time::{
+    StartTimes, WRITTEN_IN, in_time_zone, set_start_times, set_time_zone, written_in,
+};
 pub use names::{column_names, folded, of_item as item_name, quote_identifier};
 pub use optimize::{optimize, parameter_types};
 pub use parse::{parse, tokenize, tokens_until_error};

@@ -23,7 +23,8 @@ use pivotwell_calendar::{DAY, Zone, print};
 use pivotwell_protocol::Error;
 
 pub use self::bounds::on_the_column;
-pub use self::written::{WRITTEN_IN, read_instants, written_in};use serde::{Deserialize, Serialize};
+pub use self::written::{WRITTEN_IN, read_instants, written_in};
+use serde::{Deserialize, Serialize};
 
 use crate::algebra::{named, project};
 use crate::error::raise;

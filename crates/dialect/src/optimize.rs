@@ -33,18 +33,21 @@ pub fn optimize(state: &SessionState, plan: LogicalPlan) -> Result<LogicalPlan> 
 
 /// The first pass alone.
 pub(crate) fn typed(state: &SessionState, plan: LogicalPlan) -> Result<LogicalPlan> {
-    let simplifier = Simplifier::new(state.config_options().clone(), zone_of(state), times_of(state));
+    let simplifier =
+        Simplifier::new(state.config_options().clone(), zone_of(state), times_of(state));
     with_deep_stack(|| typing::resolve(plan, &simplifier)).map_err(to_error)
 }
 
 /// The types that the places of a plan's placeholders call for.
 pub fn parameter_types(state: &SessionState, plan: LogicalPlan) -> typing::ParameterTypes {
-    let simplifier = Simplifier::new(state.config_options().clone(), zone_of(state), times_of(state));
+    let simplifier =
+        Simplifier::new(state.config_options().clone(), zone_of(state), times_of(state));
     with_deep_stack(|| typing::of_parameters(plan, &simplifier))
 }
 
 fn run_passes(state: &SessionState, plan: LogicalPlan) -> Result<LogicalPlan> {
-    let simplifier = Simplifier::new(state.config_options().clone(), zone_of(state), times_of(state));
+    let simplifier =
+        Simplifier::new(state.config_options().clone(), zone_of(state), times_of(state));
     let plan = with_deep_stack(|| {
         typing::resolve(plan, &simplifier)
             .and_then(guards::guard_subqueries)

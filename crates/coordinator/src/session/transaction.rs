@@ -216,7 +216,8 @@ impl Session {
             let changed = after.all().zip(before.all()).filter(|(now, then)| now != then);
             settings.extend(changed.map(|((name, value), _)| (name.to_owned(), value, local)));
         }
-        let (began, has_failed, is_lenient) = (block.times.transaction, self.has_failed(), block.is_lenient);
+        let (began, has_failed, is_lenient) =
+            (block.times.transaction, self.has_failed(), block.is_lenient);
         Some(Remains::Whole { began, settings, has_failed, is_lenient })
     }
 
