@@ -407,3 +407,25 @@ def test_p15_a_write_whose_commit_is_not_answered_happens_once_and_is_confirmed(
                 f"SELECT * FROM {name}" for name in ["t", "lost_u", "lost_v"]
             )
             assert sorted(it.run(everything)) == [(1,)] * 3 + [(2,)]
+
+
+def test_p24_a_setting_before_a_write_does_not_cost_it_its_second_try(tmp_path):
+    with stage(tmp_path) as it:
+        writing, _ = it.hold_long_insert(copies=2)
+        assert it.run("CREATE OR REPLACE TABLE t AS SELECT * FROM t") == []
+        it.release()
+        assert writing.result() == []
+        assert it.run("SELECT count(*) FROM t") == [(ROWS + GATED_ROWS,)]
+
+
+def test_p25_a_transaction_whose_files_were_given_up_does_not_call_its_table_damaged(tmp_path):
+    with stage(tmp_path, coordinators=2, catalog="postgres") as it:
+        assert it.run("CREATE TABLE t (n BIGINT)") == []
+        with it.cluster.connect(it.owner) as writer:
+            writer.execute("BEGIN; INSERT INTO t VALUES (1)")
+            it.owner.pause()
+            with contextlib.suppress(TimeoutError):
+                wait_until(lambda: not disks.copy_counts(it.cluster.workers), "its files to go", 40)
+            it.owner.resume()
+            with contextlib.suppress(psycopg.errors.SerializationFailure):
+                assert writer.execute("SELECT n FROM t").fetchall() == [(1,)]

@@ -388,6 +388,10 @@ impl Session {
             return Err(Error::unsupported(format!("writing in a {isolation} transaction"))
                 .with_hint("Write at the isolation level READ COMMITTED."));
         }
+        let may_read = command.reads_tables() || !command.is_for_everyone();
+        if let Some(first) = transaction.writes.first().filter(|_| may_read) {
+            self.interrupt.guard(first.check_open()).await?;
+        }
         transaction.snapshot.take_if(|_| command.writes());
         transaction.is_bound = transaction.snapshot.is_some();
         if command.reads_tables() && !transaction.is_bound && isolation.is_repeatable() {

@@ -162,6 +162,19 @@ impl Write {
         }
     }
 
+    /// Fails if its coordinator has been given up since it began, and its files with that.
+    pub async fn check_open(&self) -> Result<()> {
+        if self.storage.0.driver.whereabouts.reporting_since().is_none() {
+            self.storage.blocking(Storage::report).await?;
+        }
+        if self.storage.epoch() == self.id().epoch {
+            return Ok(());
+        }
+        let message = "the transaction was given up, since its coordinator was silent for too long";
+        Err(Error::new(SqlState::SERIALIZATION_FAILURE, message)
+            .with_hint("Nothing has changed. Run the transaction again."))
+    }
+
     /// A write whose coordinator was given up stays so, and does not start over.
     async fn excuse_loss(&self) -> Error {
         match self.storage.blocking(Storage::report).await {
