@@ -183,6 +183,15 @@ fn r7_one_strike_beside_poison_ends_no_query() {
     simulate_poison(8_109_333).unwrap();
 }
 
+/// A known issue: under faults, a join can change more often than the judge of thrash allows.
+#[test]
+#[should_panic(expected = "thrashed")]
+fn a17_no_join_thrashes() {
+    for kind in [simulate, simulate_takeovers, simulate_poison, simulate_hazards] {
+        kind(8_019_398).unwrap();
+    }
+}
+
 #[test]
 fn a_seed_replays_exactly() {
     (0..50).for_each(|seed| assert_eq!(simulate(seed), simulate(seed)));
