@@ -444,6 +444,19 @@ def test_g9_an_error_shows_no_part_of_the_catalogs_password(tmp_path, password="
     assert done.returncode != 0 and "hunter2" not in done.stderr
 
 
+@pytest.mark.parametrize("kind", ["sqlite", "postgres"])
+def test_g19_a_catalog_that_is_in_use_is_not_restored_into(tmp_path, kind):
+    def command(*words) -> subprocess.CompletedProcess:
+        words = [paths.PROGRAM, *words, tmp_path / "backup.db", "--catalog", cluster.catalog]
+        return subprocess.run(words, capture_output=True, text=True)
+
+    with Cluster(tmp_path / "cluster", catalog=kind, **SMALL) as cluster:
+        assert command("backup", "--to").returncode == 0
+        assert "is using the catalog" in command("restore", "--from").stderr
+        cluster.stop()
+        assert command("restore", "--from").returncode == 0
+
+
 def connections_accepted() -> int:
     """In this thread's network."""
     lines = Path("/proc/thread-self/net/snmp").read_text().splitlines()

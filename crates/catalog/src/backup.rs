@@ -12,7 +12,8 @@ use pivotwell_protocol::{Error, Result, SqlState};
 
 use crate::database::{log, sqlite};
 use crate::manifests::{REVISION, begin_backup, end_backup};
-use crate::{Database, Durability, Row, Transaction, Value, migrations};
+use crate::ownership::LEASE;
+use crate::{Database, Durability, Row, Transaction, Value, migrations, values};
 
 /// Replaces the file `to`, all at once. The files that it names are kept, whatever becomes of their
 /// tables, until two more backups have been made.
@@ -47,6 +48,7 @@ pub fn restore(from: &Path, location: &str) -> Result<()> {
     let own = scratch.path().join("backup.db");
     copy_file(from, &own)?;
     let (backup, catalog) = (Database::open(&own.to_string_lossy())?, Database::open(location)?);
+    check_unused(&catalog)?;
     backup.read(|source| {
         catalog.write(Durability::Now, |target| {
             let any = "SELECT name FROM tables UNION ALL SELECT name FROM views
@@ -63,6 +65,21 @@ pub fn restore(from: &Path, location: &str) -> Result<()> {
     })?;
     catalog.close();
     Ok(())
+}
+
+/// A coordinator that runs would keep what it has read, such as its users. The lease of one that was
+/// just killed is waited out.
+fn check_unused(catalog: &Database) -> Result<()> {
+    let alive =
+        "SELECT name FROM coordinators WHERE gone = 0 AND renewed_at > now_micros() - $1 LIMIT 1";
+    let running = || catalog.read(|db| db.value::<String>(alive, &values![LEASE]));
+    if running()?.is_some() {
+        std::thread::sleep(LEASE);
+    }
+    let Some(name) = running()? else { return Ok(()) };
+    let message = format!("the coordinator {name} is using the catalog {}", catalog.place());
+    Err(Error::new(SqlState::NOT_IN_PREREQUISITE_STATE, message)
+        .with_hint("Stop the cluster first."))
 }
 
 /// `from` may also be a catalog whose coordinator was killed, or still runs.
