@@ -359,6 +359,23 @@ def test_an_open_transaction_outlives_every_disk_that_first_had_its_files(tmp_pa
         assert column(db) == [1, 2]
 
 
+def test_k30_a_rollback_to_a_savepoint_loses_no_column_of_a_new_table(db, files):
+    (folder := files / f"{db.info.port}").mkdir()
+    pyarrow.parquet.write_table(pyarrow.table({"a": [1]}), folder / "a.parquet")
+    db.execute(f"BEGIN; CREATE EXTERNAL TABLE u STORED AS PARQUET LOCATION '{folder}'; SAVEPOINT s")
+    pyarrow.parquet.write_table(pyarrow.table({"a": [2], "b": [5]}), folder / "b.parquet")
+    for ending in ("ROLLBACK TO s", "COMMIT", ""):
+        assert db.execute("SELECT * FROM u ORDER BY a").fetchall() == [(1, None), (2, 5)]
+        db.execute(ending)
+
+
+def test_q39_a_default_of_a_load_has_the_time_of_its_transaction(db, files):
+    (files / "one.csv").write_text("1\n")
+    db.execute("BEGIN; CREATE TABLE u (a INT, at TIMESTAMPTZ DEFAULT now())")
+    db.execute(f"COPY u (a) FROM '{files}/one.csv'")
+    assert column(db, "SELECT at = now() FROM u") == [True]
+
+
 def random_statement(draw: random.Random) -> str:
     table, source, key = draw.choice("tu"), draw.choice("tu"), draw.randrange(12)
     return draw.choice(

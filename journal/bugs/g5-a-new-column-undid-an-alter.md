@@ -7,3 +7,6 @@
 **Fix.** It is given a function, which the commit applies to the table as the database has it then. Iceberg's columns go the same way.
 
 **Test.** `test_g5_…`. **Cost.** None.
+
+**Second try.** New columns were found inside transactions, beside an uncommitted `ANALYZE`, and across rollbacks. A
+rollback to a savepoint lost a column of a table that the transaction had made (k30). The rest held.

@@ -22,3 +22,8 @@ all others (`test_errors_have_their_code_and_hint`). A block that the driver ope
 error, for as long as it has no changes.
 
 **Checked.** One run of `tests.checker.writes.transactions`, with 400 statements and 20 faults of 14 kinds, broke no promise.
+
+**Second try.** Fourteen pairs of conflicting changes at two coordinators, 90 inserts with savepoints beside those of
+another, six writers racing for keys, and an emptied worker in mid-transaction lost and doubled nothing. A demoted
+administrator could still commit (x17). A view that is made while another transaction drops its table is left without
+one, and fails when it is read.

@@ -11,3 +11,6 @@ if the session's default asks for that.
 **Tests.** `test_k16_…`, and `test_a_repeatable_read_is_not_failed_by_a_view_that_it_does_not_read`.
 
 **Cost.** Each statement of such a transaction sends the snapshot's views to its sandbox.
+
+**Second try.** Rows were added, and a table or an inner view replaced, under a query, `EXECUTE` and a cursor, after a
+rollback to a savepoint. Each gave the old rows or 40001.

@@ -15,3 +15,6 @@ is alone can run again after a conflict. A Flight SQL call that has changes and 
 
 Until it commits, a batch of inserts has a file for each, and every check of keys read them all. So a transaction now merges its own
 small files once it has 32 of them.
+
+**Second try.** After an `INSERT` in one text came a query and a `COPY` that fail at their last row, a cursor, `EXPLAIN
+ANALYZE`, a timeout, a bad `set_config` and a syntax error. None kept the row.

@@ -11,3 +11,6 @@ statement. `clock_timestamp()` is volatile, and reads the clock for each batch o
 
 **Tried.** At first `COPY … FROM` still had its own time for a `DEFAULT now()`, and a lone statement's two times differed.
 `test_a_load_has_its_transactions_time_and_a_statement_its_own` shows both.
+
+**Second try.** Defaults, views, `'now'`, `localtimestamp`, and `COPY` in both directions were held against `now()`. A
+default that `COPY … FROM` filled in had the statement's time. It has the transaction's now.

@@ -12,3 +12,6 @@ times. So does an `INSERT` that a replacement has overtaken. Any other transacti
 **Tests.** `test_s1_…`, and in `tests/test_transactions.py` the updates by replacement and the checks of a commit.
 
 **Cost.** A replacement of a table into which others insert without pause does its work eight times, and then fails.
+
+**Second try.** The table was read through a view, a scalar subquery, a recursive query and `IN`, into another table,
+across a failed statement and a savepoint, and then replaced. Each commit failed with 40001 and kept the row.

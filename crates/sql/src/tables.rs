@@ -121,6 +121,22 @@ impl Tables {
         Self(Arc::new(Shared { catalog, growth, ..Shared::clone(&self.0) }))
     }
 
+    /// A table of the transaction's own may so lose columns that it has gained. The footers that gave
+    /// them are then new again.
+    pub fn roll_back_to(&self, savepoint: usize) -> Result<()> {
+        let (catalog, before) = (&self.0.catalog, self.0.catalog.tables());
+        catalog.roll_back_to(savepoint)?;
+        for table in before.iter() {
+            if catalog
+                .table(&table.definition.name)
+                .is_some_and(|it| it.definition != table.definition)
+            {
+                self.0.remembered.lock().remove(&table.id);
+            }
+        }
+        Ok(())
+    }
+
     pub fn catalog(&self) -> &Catalog {
         &self.0.catalog
     }

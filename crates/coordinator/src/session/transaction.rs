@@ -525,7 +525,7 @@ impl Session {
         let (transaction, at) = self.find_savepoint("ROLLBACK TO SAVEPOINT", name)?;
         transaction.savepoints.truncate(at + 1);
         let mark = transaction.savepoints[at].mark.clone();
-        transaction.tables.catalog().roll_back_to(mark.edits)?;
+        transaction.tables.roll_back_to(mark.edits)?;
         transaction.writes.truncate(mark.writes);
         transaction.failed.store(false, Relaxed);
         transaction.on_commit = mark.on_commit;
