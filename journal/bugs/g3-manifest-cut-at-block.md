@@ -11,8 +11,10 @@ wrong. A list with no manifests is refused if the snapshot's summary has files.
 
 **Cost.** The manifest list is read once more for each version of a table.
 
-**Left.** Nothing in the format gives a list's own length. One that is cut after a later block is found by
-nothing but the summary, which may be false (f9), and so is not refused.
-
 **Second try.** Manifests and the manifest list of a partitioned table were cut at the end of every block, and
 read with and without a filter. No count was wrong.
+
+**The list itself.** Nothing in the format gives its length, and the summary's totals may be false (f9). If they
+have more files than the list, and the commit was an append or added deletes, the list is held against its
+parent's and what the commit added. A list that is cut after a later block is not found if the parent has
+expired, or after another kind of commit, whose counts some writers get wrong.

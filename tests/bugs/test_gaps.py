@@ -23,6 +23,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 from pyarrow import flight
+from pyiceberg import manifest
 
 from harness import iceberg, namespaces, paths, s3
 from harness.cluster import Cluster, wait_until
@@ -220,6 +221,19 @@ def test_g2_a_full_folder_is_not_taken_for_an_empty_one(store, root, name, page)
     with pytest.raises(psycopg.errors.DuplicateFile):
         root.execute(f"COPY (SELECT 2) TO 's3://lake/{name}/'")
     assert store.objects(f"s3://lake/{name}/") == before
+
+
+def test_g3_a_manifest_list_that_lacks_its_end_is_refused(store, catalog, root, name):
+    table = iceberg_table(root, catalog, name, pa.table({"id": range(10)}))
+    table.append(pa.table({"id": range(10)}))
+    last = table.current_snapshot()
+    first_block = last.manifests(table.io)[:1]
+    output = table.io.new_output(last.manifest_list)
+    ids = (last.snapshot_id, last.parent_snapshot_id, last.sequence_number)
+    with manifest.write_manifest_list(2, output, *ids, "null") as writer:
+        writer.add_manifests(first_block)
+    with pytest.raises(psycopg.errors.DataCorrupted):
+        root.execute(f"SELECT count(id) FROM {name}")
 
 
 def test_g3_a_manifest_list_that_is_cut_to_nothing_is_refused(store, catalog, root, name):

@@ -196,6 +196,8 @@ impl Snapshot {
         let check = || async {
             let list = table.manifest_list_reader(snapshot).load().await.map_err(unreadable)?;
             self.0.extents.learn(&list, snapshot).map_err(|cause| nonsense(&*cause))?;
+            let whole = extents::check_against_parent(&list, snapshot, &self.0.metadata, table);
+            whole.await.map_err(|cause| nonsense(&*cause))?;
             deletes::check_global(&self.0.metadata, &list, table).await
         };
         self.0.is_checked.get_or_try_init(check).await?;

@@ -8,7 +8,8 @@ use std::sync::OnceLock;
 
 use apache_avro::types::Value as Avro;
 use apache_avro::{Schema, from_avro_datum};
-use iceberg::spec::{ManifestFile, ManifestList, Snapshot};
+use iceberg::spec::{ManifestFile, ManifestList, Operation, Snapshot, TableMetadata};
+use iceberg::table::Table;
 
 use super::normal_form::{AVRO_MAGIC, AVRO_SYNC_BYTES, Outcome};
 
@@ -52,6 +53,43 @@ impl Extents {
         };
         if is_whole { Ok(()) } else { Err("it is shorter than its manifest list says".into()) }
     }
+}
+
+/// Fails if the list of a commit that has added files has fewer than its parent's and those. The
+/// summary's totals may be false, so they only say whether the parent is worth a look.
+pub async fn check_against_parent(
+    list: &ManifestList,
+    snapshot: &Snapshot,
+    metadata: &TableMetadata,
+    table: &Table,
+) -> Outcome<()> {
+    let summary = snapshot.summary();
+    let said = |counts: [&str; 2]| -> u64 {
+        let count = |name: &&str| summary.additional_properties.get(*name)?.parse::<u32>().ok();
+        counts.iter().filter_map(count).map(u64::from).sum()
+    };
+    let adds = summary.operation == Operation::Append
+        || summary.additional_properties.contains_key("added-delete-files");
+    let total = said(["total-data-files", "total-delete-files"]);
+    let Some(files) = live_files(list).filter(|files| adds && *files < total) else {
+        return Ok(());
+    };
+    let mut before = 0;
+    if let Some(parent) = snapshot.parent_snapshot_id().and_then(|id| metadata.snapshot_by_id(id)) {
+        let parents = table.manifest_list_reader(parent).load().await;
+        before = parents.ok().as_ref().and_then(live_files).unwrap_or(0);
+    }
+    let added = said(["added-data-files", "added-delete-files"]);
+    match files + said(["deleted-data-files", "removed-delete-files"]) < before + added {
+        true => Err(format!("{}: it is cut short", snapshot.manifest_list()).into()),
+        false => Ok(()),
+    }
+}
+
+fn live_files(list: &ManifestList) -> Option<u64> {
+    let counts =
+        list.entries().iter().flat_map(|it| [it.added_files_count, it.existing_files_count]);
+    counts.map(|count| count.map(u64::from)).sum()
 }
 
 /// A block is its count of records, their size, the records and a marker.
