@@ -29,6 +29,7 @@ from harness import iceberg, namespaces, paths, s3
 from harness.cluster import Cluster, wait_until
 from harness.flight import query
 from harness.postgres import Postgres
+from tests.bugs import known_issue
 from tests.checker import network
 
 SMALL = {"workers": 2, "slots": 1, "memory": "512MiB", "disk": "200MB"}
@@ -223,7 +224,8 @@ def test_g2_a_full_folder_is_not_taken_for_an_empty_one(store, root, name, page)
     assert store.objects(f"s3://lake/{name}/") == before
 
 
-def test_g3_a_manifest_list_that_lacks_its_end_is_refused(store, catalog, root, name):
+def with_a_short_manifest_list(root, catalog, name: str):
+    """Of two appends of ten rows, the list has only the later."""
     table = iceberg_table(root, catalog, name, pa.table({"id": range(10)}))
     table.append(pa.table({"id": range(10)}))
     last = table.current_snapshot()
@@ -232,8 +234,22 @@ def test_g3_a_manifest_list_that_lacks_its_end_is_refused(store, catalog, root, 
     ids = (last.snapshot_id, last.parent_snapshot_id, last.sequence_number)
     with manifest.write_manifest_list(2, output, *ids, "null") as writer:
         writer.add_manifests(first_block)
+    return table
+
+
+def test_g3_a_manifest_list_that_lacks_its_end_is_refused(catalog, root, name):
+    with_a_short_manifest_list(root, catalog, name)
     with pytest.raises(psycopg.errors.DataCorrupted):
         root.execute(f"SELECT count(id) FROM {name}")
+
+
+@known_issue(
+    "an Iceberg manifest list cut between two blocks loses rows, if its parent has expired"
+)
+def test_g20_a_short_manifest_list_is_refused_without_its_parent(catalog, root, name):
+    table = with_a_short_manifest_list(root, catalog, name)
+    table.io.delete(table.snapshots()[0].manifest_list)
+    assert count_unless_refused(root, name) in (20, None)
 
 
 def test_g3_a_manifest_list_that_is_cut_to_nothing_is_refused(store, catalog, root, name):
