@@ -60,6 +60,18 @@ def test_a_wrong_answer(record, rows):
     assert list(judge(record)) == ["exact_answers"]
 
 
+@pytest.mark.parametrize(
+    ("killed_at", "error", "is_excused"),
+    [(8, "Connection refused", True), (6, "Connection refused", False), (8, LOST.message, False)],
+)
+def test_t11_only_a_refusal_is_excused_by_a_death_since_the_last_probe(
+    record, killed_at, error, is_excused
+):
+    add_query(record, [], Error(None, error)).probed_at = 7
+    kill_coordinator(record, killed_at)
+    assert ("no_needless_failure" not in judge(record)) == is_excused
+
+
 def test_rows_out_of_order(record):
     record.answers["case"].ordered = True
     assert list(judge(record)) == ["exact_answers"]
