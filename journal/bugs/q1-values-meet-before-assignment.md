@@ -9,3 +9,6 @@
 **Test.** `test_q1_…` in `tests/bugs/test_sql.py`, and `test_s15_…` in `test_storage.py`.
 
 **Cost.** None.
+
+**Second try.** Reordered columns with `DEFAULT`, floats, dates, arrays and `jsonb` in one column, and `VALUES` with
+`ORDER BY` and `LIMIT`, were stored as in PostgreSQL.

@@ -10,3 +10,6 @@ subscript, `ANY` or a function of arrays takes.
 **Test.** `test_q10_…` in `tests/bugs/test_sql.py`.
 
 **Cost.** None.
+
+**Second try.** Series under arithmetic and casts, nested, grouped, and in `IN` and `ARRAY(…)` held. One in `INSERT …
+VALUES` is refused (q60).

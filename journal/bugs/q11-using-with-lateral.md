@@ -9,3 +9,6 @@
 **Test.** `test_q11_…` in `tests/bugs/test_sql.py`.
 
 **Cost.** None.
+
+**Second try.** Outer, natural, chained and `LATERAL` joins showed the right shared column, also of different types.
+Grouping by a side can be refused (q58).

@@ -9,3 +9,5 @@
 **Test.** `test_q12_…` in `tests/bugs/test_sql.py`.
 
 **Cost.** None.
+
+**Second try.** Positions beside `*` in `DISTINCT ON` and `ORDER BY`, in grouping sets and after `UNION` held.

@@ -11,5 +11,6 @@ query, which can also call `current_user`.
 
 **Cost.** None. A default that an earlier version has misprinted stays as it was printed.
 
-**Tried and left.** `COPY … FROM` plans defaults without the session's functions, so there a missing `DEFAULT
-current_user` column is still 42703.
+**Second try.** Defaults with quotes, signs and `^` held under `VALUES`, `DEFAULT` and `INSERT … SELECT`. `COPY t (id)
+FROM` a CSV or Parquet file fills in a `DEFAULT current_user` column, which was thought to fail. Without the list of
+columns, one that the Parquet file lacks is 42703, also if its default is a constant.

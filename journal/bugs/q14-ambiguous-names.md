@@ -10,3 +10,5 @@
 asserts the error.
 
 **Cost.** `SELECT t::date, t … ORDER BY t` is refused, as in PostgreSQL.
+
+**Second try.** Repeated names in derived tables, `WITH` lists and `ORDER BY` were answered or refused as in PostgreSQL.

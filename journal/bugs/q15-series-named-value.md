@@ -10,3 +10,6 @@ older queries and views still run.
 **Test.** `test_q15_…` in `tests/bugs/test_sql.py`.
 
 **Cost.** `SELECT * FROM generate_series(1, 3) g` calls its column `g`.
+
+**Second try.** A series with and without an alias, and beside a column `value`, held. In a subquery a bare `value` is
+now that of an enclosing query which has one, as in PostgreSQL.

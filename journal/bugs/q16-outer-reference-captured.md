@@ -10,3 +10,5 @@ and gives each table a name with the depth of its query.
 **Test.** `test_q16_…` in `tests/bugs/test_sql.py`.
 
 **Cost.** None.
+
+**Second try.** Three subqueries that reuse the name of an outer table, in `WITH`, `EXISTS` and a derived table, held.

@@ -10,3 +10,6 @@ only if no scope has such a column.
 **Test.** `test_q2_…` in `tests/bugs/test_sql.py`.
 
 **Cost.** None.
+
+**Second try.** Aliases that hide a column in aggregates, windows, `HAVING`, `ORDER BY` and grouping sets gave the
+answers of PostgreSQL.

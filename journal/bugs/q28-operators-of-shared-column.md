@@ -9,3 +9,6 @@
 **Test.** `test_q28_…` in `tests/bugs/test_sql.py`.
 
 **Cost.** None.
+
+**Second try.** The shared column held under `||`, `-`, casts and `LIKE`, and in subqueries. Grouping by a side can be
+refused (q58).

@@ -9,3 +9,5 @@
 **Test.** `test_q3_…` in `tests/bugs/test_sql.py`.
 
 **Cost.** The select list is computed for all rows, as in PostgreSQL, and not only for those that are kept. Not timed.
+
+**Second try.** `DISTINCT ON` beside subqueries, aggregates and windows held. Beside `unnest` it loses rows (q59).

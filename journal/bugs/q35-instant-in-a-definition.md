@@ -11,3 +11,6 @@ finds to be instants get its offset.
 
 **Cost.** A table's layout in the catalog has one more part at its end. Older layouts are read without it. A view's
 schema has the zone among its metadata. Definitions of earlier versions have no zone, and are read as before.
+
+**Second try.** Instants in comparisons, `coalesce`, arrays, a view of a view and a default were read in another zone
+than they were written in, and held.

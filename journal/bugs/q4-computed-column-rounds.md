@@ -16,3 +16,6 @@ before compression. Tables of earlier versions do not know that a column was com
 
 **Tried and left.** Storing every computed column as a plain `numeric` was considered. It would limit sums to 18 digits,
 and print 7.50 as 7.5.
+
+**Second try.** Quotients, averages and floats went into plain and computed columns. Only the refusal of more decimals
+differed (q50).

@@ -9,3 +9,6 @@
 **Test.** `test_q43_…` in `tests/bugs/test_sql.py`.
 
 **Cost.** None.
+
+**Second try.** Cells that mix integers, numerics, NULL, quoted constants, dates and timestamps held in `LATERAL` and in
+a subquery.

@@ -9,3 +9,6 @@
 **Test.** `test_q6_…` in `tests/bugs/test_sql.py`.
 
 **Cost.** The other items are computed for each row that is yielded. Not timed.
+
+**Second try.** `random()` beside `unnest` and added to a series was drawn for each row. `DISTINCT ON` beside `unnest`
+loses rows (q59).

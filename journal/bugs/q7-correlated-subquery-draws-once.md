@@ -10,3 +10,5 @@ The volatile call stays above that join.
 **Test.** `test_q7_…` in `tests/bugs/test_sql.py`.
 
 **Cost.** Such a subquery does its work for each outer row, and the outer rows are kept for two readers. Not timed.
+
+**Second try.** `random()` in a `LATERAL` and in a scalar subquery was drawn for each outer row, also for equal ones.

@@ -10,3 +10,6 @@
 **Test.** `test_q8_…` in `tests/bugs/test_sql.py`.
 
 **Cost.** None.
+
+**Second try.** Aggregates, windows and group keys that differ only in a cast, brackets, a filter, an order or a
+subquery stayed apart.

@@ -24,6 +24,7 @@ from harness import paths
 from harness.browser import chromium
 from harness.cluster import Cluster
 from harness.terminal import Terminal
+from tests.bugs import known_issue
 
 SMALL = {"workers": 2, "slots": 2, "memory": "512MiB", "disk": "512MiB"}
 #: The date is the 2nd in Tokyo, and the 1st in UTC.
@@ -575,3 +576,22 @@ def test_k29_a_portal_can_be_moved(cluster, db):
             return tuple(await cursor.fetchrow())
 
     assert with_asyncpg(cluster, work) == (2,)
+
+
+@known_issue("DROP TABLE with RESTRICT or CASCADE overlooks a view that is made at the same time")
+@pytest.mark.parametrize("last", ["view", "drop"])
+@pytest.mark.parametrize("how", ["restrict", "cascade"])
+def test_k42_a_view_and_the_drop_of_its_table_do_not_both_commit(cluster, db, last, how):
+    table, view = f"k42_{last}_{how}", f"k42_{last}_{how}_view"
+    db.execute(f"CREATE TABLE {table} (a int)")
+    changes = {
+        "view": f"CREATE VIEW {view} AS SELECT a FROM {table}",
+        "drop": f"DROP TABLE {table} {how}",
+    }
+    with cluster.connect() as other:
+        other.execute("BEGIN")
+        other.execute(changes.pop(last))
+        answer(db, *changes.values())
+        answer(other, "COMMIT")
+    found = answer(db, f"SELECT 1 FROM information_schema.tables WHERE table_name = '{view}'")
+    assert found == [] or answer(db, f"SELECT a FROM {view}") == []

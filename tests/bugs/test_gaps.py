@@ -169,6 +169,24 @@ def test_g2_a_listing_that_is_not_whole_never_shrinks_a_table(store, root, name,
     assert count_unless_refused(root, name) in (5, None)
 
 
+@known_issue("a bucket's listing page with neither IsTruncated nor a token hides the later files")
+def test_g21_a_page_that_does_not_say_that_it_is_the_last_never_shrinks_a_table(store, root, name):
+    for number in range(5):
+        put(store, f"{name}/{number}.parquet", id=[number])
+    external(root, name)
+
+    def in_pages_of_two(request) -> bool:
+        request.path += "&max-keys=2" if "list-type=2" in request.path else ""
+        return False
+
+    store.meddle = in_pages_of_two
+    assert count_unless_refused(root, name) == 5
+    store.edit = lambda _, body: re.sub(
+        rb"<(IsTruncated|NextContinuationToken)>.*?</\1>", b"", body
+    )
+    assert count_unless_refused(root, name) in (5, None)
+
+
 def cut_after_header(store, location: str) -> None:
     """Keeps an Avro file up to its first marker. Every block ends in the same one."""
     key = location.removeprefix("s3://lake/")

@@ -587,3 +587,73 @@ def test_c20_a_function_of_plans_is_unknown_to_a_statement(ours, name):
 
 def test_q42_like_on_an_array_is_no_internal_error(both_refuse):
     both_refuse("SELECT ARRAY['a'] NOT ILIKE NULL")
+
+
+@known_issue("a numeric column that CREATE TABLE AS computed refuses a value with more decimals")
+def test_q50_a_computed_column_takes_more_decimals(agree):
+    agree("""CREATE TABLE q50 AS SELECT 0.0 AS x; INSERT INTO q50 VALUES (0.75);
+        SELECT x FROM q50 ORDER BY x""")
+
+
+@known_issue("a recursive UNION whose step prints equal jsonb, such as 1 and 1.0, has extra rows")
+def test_q52_a_recursive_step_runs_once_for_equal_values(agree):
+    agree("""WITH RECURSIVE r (j) AS (
+            SELECT x FROM (VALUES ('1'::jsonb), ('1.0'::jsonb)) v (x)
+            UNION SELECT ('"' || j::text || '"')::jsonb FROM r WHERE j = '1')
+        SELECT count(*) FROM r""")
+
+
+@known_issue("a correlated subquery fails on an overflow in a row that no outer row asks for")
+def test_q53_a_row_that_is_not_asked_for_does_not_overflow(agree):
+    agree("""SELECT id, (SELECT u.id * 1000000000 FROM u WHERE u.id = t.id) FROM t
+        WHERE id < 3 ORDER BY id""")
+
+
+@known_issue("a constant such as 1e40 is a double through a column, so x + 1 - x is 0")
+def test_q54_a_long_constant_stays_exact_through_a_column(agree):
+    agree("SELECT (x + 1 - x)::int FROM (SELECT 1e40 AS x) z", or_refused=("22003",))
+
+
+@known_issue("a char(n) loses its padding beside another width, as in coalesce(c, 'none')")
+def test_q55_a_char_keeps_its_spaces_beside_another_width(agree):
+    agree("SELECT coalesce(c, 'none') FROM codes ORDER BY 1")
+
+
+@known_issue("unnest of a stored array of arrays yields arrays, and not their elements")
+def test_q56_a_stored_array_of_arrays_has_dimensions(agree):
+    agree(
+        "CREATE TABLE q56 AS SELECT ARRAY[[1, 2], [3, 4]] AS x; SELECT unnest(x) FROM q56",
+        or_refused=NOT_SUPPORTED,
+    )
+
+
+@known_issue("X'1f' reaches the client as a bytea, and current_time as a time without its zone")
+@cases(bits="SELECT X'1f'", time="SELECT current_time")
+def test_q57_bits_and_a_time_with_a_zone_reach_the_client_as_such(referee, ours, sql):
+    expected, got = (it.execute(sql).description[0].type_code for it in (referee, ours))
+    assert got == expected
+
+
+@known_issue("the shared column of USING can be 42803 if GROUP BY names a side's own column")
+@cases(
+    wider="""SELECT id, count(*) FROM t LEFT JOIN (SELECT id::bigint FROM u) u USING (id)
+        GROUP BY t.id ORDER BY 1""",
+    full="SELECT id, count(*) FROM t FULL JOIN u USING (id) GROUP BY t.id, u.id ORDER BY 1",
+)
+def test_q58_a_shared_column_is_grouped_if_its_sources_are(agree, sql):
+    agree(sql)
+
+
+@known_issue("DISTINCT ON with ORDER BY keeps only one row of an unnest in its select list")
+@cases(unnest="unnest(ARRAY[id, b])", series="generate_series(1, 2)")
+def test_q59_distinct_on_chooses_its_rows_before_they_are_unnested(agree, sql):
+    agree(
+        f"SELECT count(*) FROM (SELECT DISTINCT ON (a) a, {sql} FROM u ORDER BY a, id DESC) z",
+        or_refused=NOT_SUPPORTED,
+    )
+
+
+@known_issue("INSERT … VALUES (generate_series(1, 3)) is refused with 42804")
+def test_q60_a_series_in_the_one_row_of_an_insert_yields_rows(agree):
+    agree("""CREATE TABLE q60 (a int); INSERT INTO q60 VALUES (generate_series(1, 3));
+        SELECT a FROM q60 ORDER BY a""")
