@@ -14,3 +14,7 @@ planning was charged for those.
 **Test.** `test_c3_…` in `tests/bugs/test_stability.py`.
 
 **Cost.** A huge series or row group is cut coarser, above all on a crowded coordinator.
+
+**Second try.** A union of 60 series had the right count and sum, and a join of 10^12 rows under `LIMIT 1`
+answered at once. One of 10^15 rows ran until its timeout, and the next query was served. Memory was not
+measured.

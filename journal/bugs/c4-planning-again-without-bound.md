@@ -18,3 +18,5 @@ cause one.
 
 **Left.** Launching still walks the whole plan at each event, and is not counted. The limits on a statement's
 size bound that.
+
+**Second try.** Only ordinary use was tried: a chain of 110 joins gave the right count.

@@ -12,3 +12,6 @@ files, and pins them as a table with no name.
 **Tests.** `test_c6_…` in `tests/bugs/test_stability.py`.
 
 **Cost.** A load takes one of its user's sandboxes while its files are surveyed.
+
+**Second try.** Only ordinary use was tried: loads with volatile defaults, a duplicate key, an empty file and a
+rollback all behaved.

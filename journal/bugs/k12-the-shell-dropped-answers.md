@@ -11,3 +11,6 @@ of the answer.
 **Test.** `test_k12_…` in `tests/bugs/test_clients.py`.
 
 **Cost.** None.
+
+**Second try.** Scripts with semicolons in dollar quotes, escapes, nested comments and quoted names lost no
+answer in silence.

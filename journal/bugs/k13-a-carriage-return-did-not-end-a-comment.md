@@ -10,3 +10,6 @@ end one turned into line feeds.
 **Test.** `test_k13_…` in `tests/bugs/test_clients.py`.
 
 **Cost.** None for other texts.
+
+**Second try.** Carriage returns after multi-byte comments, in block comments, in constants and before
+parameters were read as in PostgreSQL.

@@ -10,3 +10,6 @@ arguments of most functions.
 **Test.** `test_k19_…` in `tests/bugs/test_clients.py`, and `test_k7_k9_k19_…` in `test_parameters.py`.
 
 **Cost.** None.
+
+**Second try.** The statements of k7's second try showed k37, k40 and k41. asyncpg also still cannot bind
+numbers in `to_timestamp($1)`, `ntile($1)` or `avg(a) * $1`, or a pattern in `substring(a FROM $1)`.

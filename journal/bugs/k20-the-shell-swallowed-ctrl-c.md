@@ -10,3 +10,6 @@ of the script.
 **Test.** `test_k20_…` in `tests/bugs/test_clients.py`.
 
 **Cost.** None.
+
+**Second try.** Ctrl-C in a long query of a transaction, and while the shell read its input, ended it at once.
+Neither the `COMMIT` nor the `DROP TABLE` after the query ran.

@@ -9,3 +9,6 @@
 **Test.** `test_k26_…` in `tests/bugs/test_clients.py`, and `test_k6_k26_…` in `test_parameters.py`.
 
 **Cost.** Such a `Bind` plans once more.
+
+**Second try.** Arrays, `jsonb`, `uuid` and bytes with backslashes were bound in binary by asyncpg and psycopg,
+with their types stated or described. None was stored changed.

@@ -9,3 +9,6 @@
 **Test.** `test_k27_…` in `tests/bugs/test_clients.py`.
 
 **Cost.** None.
+
+**Second try.** Placeholders in a view, a `CHECK`, a computed column, a nested default and `SET TIME ZONE` were
+refused. `CREATE TABLE AS` and `set_config` still take them.

@@ -14,3 +14,6 @@ values that are bound.
 **Test.** `test_k3_…` in `tests/bugs/test_clients.py`.
 
 **Cost.** None.
+
+**Second try.** Under asyncpg, a view was replaced 18 times, with other types, modifiers and orders of columns,
+with and without parameters. Each answer was right.

@@ -10,3 +10,6 @@ and the connection goes on.
 **Test.** `test_k5_…` in `tests/bugs/test_clients.py`.
 
 **Cost.** One more pass over each statement's text.
+
+**Second try.** Bad bytes in text arrays, binary arrays, `jsonb`, a transaction and the shell's input were all
+refused, and nothing was stored.

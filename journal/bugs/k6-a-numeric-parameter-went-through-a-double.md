@@ -10,3 +10,6 @@ once, which reads it from its digits.
 **Test.** `test_k6_…` in `tests/bugs/test_clients.py` and `test_parameters.py`.
 
 **Cost.** A `numeric` parameter of over 76 digits in an expression is now an error.
+
+**Second try.** Long and tiny numbers were compared, cast and stored beside PostgreSQL. No digit was wrong, but
+one that its column would round is now refused (k39).

@@ -15,3 +15,6 @@ text beside `||`.
 with PostgreSQL.
 
 **Cost.** A statement with untyped parameters is typed once more.
+
+**Second try.** About 340 statements were run by psycopg and asyncpg beside PostgreSQL. That found k36, and k37
+and k38, which worked before.

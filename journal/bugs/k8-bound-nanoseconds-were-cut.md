@@ -13,3 +13,6 @@ a constant of that type is not. Timestamps with a zone are compared in microseco
 
 **Tried.** Refusing finer intervals too broke `test_a_zone_over_flight_and_http`. An interval has only
 microseconds here, and is still cut to them.
+
+**Second try.** Nanoseconds were read and bound again with `=`, `<` and `IN`. Without a zone all were right.
+With one, an instant before 1970 finds another row (k35).

@@ -11,3 +11,5 @@
 
 **Cost.** A disk that moves to another address while its old stream is still open waits: 3 s under the same name, and up
 to 60 s under another.
+
+**Second try.** A clone that joins while the original is down keeps the original out (s30).

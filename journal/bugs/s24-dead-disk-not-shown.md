@@ -12,3 +12,6 @@ error, unless that is the process's own trouble.
 `a_copy_that_the_file_system_will_not_read_is_damaged`.
 
 **Cost.** `system.workers` has one more state.
+
+**Second try.** The only holder of a table lost its folder and was told to retire. Writes went on, and it stayed
+`retiring` until the folder was back and the file had moved.

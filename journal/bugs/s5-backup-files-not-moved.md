@@ -12,3 +12,6 @@
 
 **Tried.** Counting such copies in `stored_files` too. The checker once found a worker that claimed more files than it
 had, probably kept ones that had just been deleted. So the column counts tables' files, as before.
+
+**Second try.** Tables of one copy were dropped and replaced after a backup, and their holders retired and
+erased. The restored backup read both.

@@ -10,3 +10,6 @@ it.
 **Test.** `test_s7_…` in `tests/bugs/test_storage.py`.
 
 **Cost.** On such a server, commits now wait for its disk.
+
+**Second try.** The setting was turned off for the database while the cluster ran, and the server crashed after
+each of two commits. Both rows stayed.

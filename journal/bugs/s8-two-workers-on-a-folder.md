@@ -11,3 +11,5 @@ exits. The lock ends with the process, and with a restart in place.
 **Tests.** `test_s8_…` and `test_a_second_worker_on_a_folder_exits_and_touches_nothing`.
 
 **Cost.** None.
+
+**Second try.** A second worker that reached the folder by a symbolic link exited after 5 s.

@@ -12,3 +12,6 @@ and missing logins cannot fill the pool either.
 **Tests.** `test_x7_…` in `tests/bugs/test_security.py`, and `x7_…` in `logins/throttle.rs`.
 
 **Cost.** Password logins over Flight SQL and the console use at most four cores.
+
+**Second try.** 300 right passwords over HTTP, 100 at a time, and 100 PostgreSQL logins were all let in. No
+other flood was tried.

@@ -13,3 +13,6 @@ open over the change.
 **Tests.** `test_x8_…` in `tests/bugs/test_security.py`, and `x8_…` in `logins.rs`.
 
 **Cost.** A PostgreSQL login reads the catalog once more.
+
+**Second try.** The user was dropped, or dropped and made again as an administrator, while the login waited.
+Both got 401.

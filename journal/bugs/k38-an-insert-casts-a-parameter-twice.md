@@ -1,0 +1,11 @@
+# k38: an `INSERT` cannot cast one parameter to two types
+
+**How it showed.** With asyncpg, `INSERT … VALUES ($1::timestamp, $1::date)` fails with 42P08. PostgreSQL takes
+it, and so did we before k7's fix.
+
+**Cause.** Not traced. The refusal that k7's fix brought for a parameter in columns of two types seems to count
+explicit casts too.
+
+**Open.** No fix has been tried.
+
+**Test.** `test_k38_…` in `tests/bugs/test_second_tries.py`.
