@@ -2,13 +2,27 @@
 
 import contextlib
 
+import adbc_driver_flightsql.dbapi as adbc
 import psycopg
+import pyarrow as pa
 import pytest
+from pyiceberg.catalog.sql import SqlCatalog
 
+from harness import parquet
 from harness.client import Client
 from harness.cluster import Cluster, wait_until
-from tests.bugs import known_issue
-from tests.bugs.test_storage import catalog_command, restore_and_accept, run, small_cluster
+from harness.web import ask, log_in
+from tests.bugs import known_issue, test_security
+from tests.bugs.test_catalog import kill_all, snapshot
+from tests.bugs.test_clients import with_asyncpg
+from tests.bugs.test_files import attach, may_refuse, write
+from tests.bugs.test_storage import (
+    catalog_command,
+    remove_catalog,
+    restore_and_accept,
+    run,
+    small_cluster,
+)
 
 ROWS = 300_000
 
@@ -83,3 +97,185 @@ def test_p20_observed_rows_is_a_count(tmp_path):
         client.execute(f"CREATE TABLE t AS {rows}")
         pivots = client.run(sql, sampling="off", file_statistics="off").adaptations
         assert [it for it in pivots if "yielded 0 rows" in it.reason and it.observed_rows] == []
+
+
+@pytest.fixture
+def cluster(tmp_path):
+    with small_cluster(tmp_path) as cluster:
+        yield cluster
+
+
+def over_flight(cluster: Cluster) -> adbc.Connection:
+    return adbc.connect(f"grpc://{cluster.addresses['flight']}", autocommit=True)
+
+
+@known_issue("a start overwrites a user's own file named stamp or cluster.new in a node's folder")
+@pytest.mark.parametrize("name", ["coordinator-0/stamp", "worker-0/cluster.new"])
+def test_s28_a_node_overwrites_no_file_that_it_did_not_make(tmp_path, name):
+    own = tmp_path / "cluster" / name
+    own.parent.mkdir(parents=True)
+    own.write_text("the only copy")
+    with contextlib.suppress(RuntimeError), small_cluster(tmp_path) as cluster:
+        run(cluster, "CREATE TABLE t AS SELECT 1 AS n")
+    assert own.exists()
+    assert own.read_text() == "the only copy"
+
+
+@known_issue(
+    "a Flight SQL call whose last query fails after 16 MiB keeps its earlier writes", strict=False
+)
+def test_k31_a_flight_call_that_fails_late_changes_nothing(cluster):
+    """The error is in the last row of 230 MB. Should that row be computed early, it is in time."""
+    late = "SELECT repeat(n::text, 200), 1 / (200000 - n) FROM generate_series(1, 200000) g(n)"
+    run(cluster, "CREATE TABLE t AS SELECT 1 AS n")
+    with (
+        over_flight(cluster) as connection,
+        connection.cursor() as cursor,
+        pytest.raises(Exception, match="division by zero"),
+    ):
+        cursor.execute(f"INSERT INTO t VALUES (2); {late}")
+        for _ in cursor.fetch_record_batch():
+            pass
+    assert run(cluster, "SELECT n FROM t ORDER BY n") == [(1,)]
+
+
+@known_issue("a coordinator's rolled-back disk gives old answers if no worker knows", strict=False)
+def test_p26_a_disk_that_is_rolled_back_gives_no_old_answer(cluster, tmp_path):
+    """The stamp is written in place, and so keeps its time of birth, as in a disk's snapshot."""
+    stamp = cluster.folder / "coordinator-0" / "stamp"
+    run(cluster, "CREATE VIEW v AS SELECT 1 AS n")
+    snapshot(cluster, tmp_path / "old.db")
+    old_stamp = stamp.read_bytes()
+    run(cluster, "CREATE OR REPLACE VIEW v AS SELECT 2 AS n")
+    kill_all(cluster)
+    remove_catalog(cluster)
+    (tmp_path / "old.db").rename(cluster.folder / "catalog.db")
+    stamp.write_bytes(old_stamp)
+    cluster.restart(cluster.coordinator)
+    for worker in cluster.workers:
+        cluster.restart(worker, empty_disk=True)
+    wait_until(lambda: cluster.active_workers() == 2, "the new workers")
+    with may_refuse():
+        assert run(cluster, "SELECT n FROM v") == [(2,)]
+
+
+@known_issue("a partition folder DAY=2 gives NULL for the column day")
+def test_f31_a_partition_folder_in_capitals_gives_its_value(cluster, tmp_path):
+    write(tmp_path / "t/old.parquet", id=[1], day=[1])
+    with cluster.connect() as connection:
+        attach(connection, tmp_path / "t")
+    write(tmp_path / "t/DAY=2/new.parquet", id=[2])
+    with may_refuse():
+        assert run(cluster, "SELECT id, day FROM t ORDER BY id") == [(1, 1), (2, 2)]
+
+
+@known_issue("damage in a Parquet file without checksums can change its rows silently")
+def test_f32_damage_without_a_checksum_changes_no_row(cluster, tmp_path):
+    plain = {"compression": "none", "use_dictionary": False}
+    content = bytearray(parquet.written(pa.table({"n": [10, 20, 40]}), **plain))
+    content[parquet.pages(content)[0].body[-8]] ^= 1
+    (tmp_path / "t.parquet").write_bytes(content)
+    with cluster.connect() as connection, may_refuse():
+        attach(connection, tmp_path / "t.parquet")
+        assert run(cluster, "SELECT n FROM t ORDER BY n") == [(10,), (20,), (40,)]
+
+
+@known_issue("a folder of Iceberg data that lies apart from its log is read with its deleted rows")
+def test_f33_iceberg_data_apart_from_its_log_gives_no_deleted_row(cluster, tmp_path):
+    catalog = SqlCatalog("c", uri="sqlite:///:memory:", warehouse=f"file://{tmp_path}/log")
+    catalog.create_namespace("f")
+    old, new = pa.table({"n": [1]}), pa.table({"n": [2]})
+    apart = {"write.data.path": f"file://{tmp_path}/rows"}
+    table = catalog.create_table("f.t", old.schema, properties=apart)
+    table.append(old)
+    table.overwrite(new)
+    with cluster.connect() as connection, may_refuse():
+        attach(connection, tmp_path / "rows")
+        assert run(cluster, "SELECT n FROM t ORDER BY n") == [(2,)]
+
+
+@known_issue("a seeded TABLESAMPLE gives other rows once a table's small files have been merged")
+def test_s29_a_merge_does_not_change_a_seeded_sample(cluster):
+    """The inserts that bring the merge about add only rows that the query leaves out."""
+    sample = "SELECT n FROM t TABLESAMPLE BERNOULLI (50) REPEATABLE (7) WHERE n > 0 ORDER BY n"
+    run(cluster, "CREATE TABLE t AS SELECT n FROM generate_series(1, 100) g(n)")
+    before = run(cluster, sample)
+    for _ in range(7):
+        run(cluster, "INSERT INTO t SELECT -n FROM generate_series(1, 100) g(n)")
+    wait_until(lambda: run(cluster, "SELECT files FROM system.tables") == [(1,)], "a merge")
+    assert run(cluster, sample) == before
+
+
+@known_issue("an integer that overflows inside a formula is no error, unlike in PostgreSQL")
+def test_q48_an_integer_that_overflows_inside_a_formula_is_an_error(cluster):
+    run(cluster, "CREATE TABLE t AS SELECT 100000 AS a, 100000 AS b, 100000 AS c")
+    with pytest.raises(psycopg.errors.NumericValueOutOfRange):
+        run(cluster, "SELECT a * b / c FROM t")
+
+
+@known_issue("an error in a value that the answer does not need can go unraised")
+def test_q49_an_error_in_a_value_that_is_not_needed_is_raised(cluster):
+    run(cluster, "CREATE TABLE t AS SELECT 0 AS n")
+    with pytest.raises(psycopg.errors.DivisionByZero):
+        run(cluster, "SELECT count(*) FROM (SELECT 1 / n FROM t ORDER BY 1) z")
+
+
+@known_issue("an interval that is bound over Flight SQL is cut to microseconds without an error")
+def test_k32_a_bound_interval_is_not_cut_to_microseconds(cluster):
+    finer = pa.array([pa.MonthDayNano([0, 0, 1500])], pa.month_day_nano_interval())
+    with over_flight(cluster) as connection, connection.cursor() as cursor:
+        cursor.execute("SELECT ? > INTERVAL '1 microsecond'", pa.record_batch([finer], ["span"]))
+        assert cursor.fetchall() == [(True,)]
+
+
+@known_issue("Flight SQL's metadata does not list a user's views, or describe their columns")
+def test_k34_flight_describes_a_view_with_the_types_that_it_has_now(cluster):
+    run(cluster, "CREATE TABLE t AS SELECT 1 AS n; CREATE VIEW v AS SELECT n FROM t")
+    with over_flight(cluster) as connection:
+        assert connection.adbc_get_table_schema("t").types == [pa.int32()]
+        assert connection.adbc_get_table_schema("v").types == [pa.int32()]
+        run(cluster, "CREATE OR REPLACE TABLE t AS SELECT 1.5::numeric(5, 1) AS n")
+        assert connection.adbc_get_table_schema("v").types == [pa.decimal128(5, 1)]
+
+
+@known_issue("asyncpg fails with 0A000 when a list of integers is bound, as in id = ANY($1)")
+def test_k33_asyncpg_binds_a_list_of_integers(cluster):
+    run(cluster, "CREATE TABLE t AS SELECT 1 AS n")
+    sql = "SELECT n FROM t WHERE n = ANY($1)"
+    assert with_asyncpg(cluster, lambda it: it.fetchval(sql, [1, 2])) == 1
+
+
+@known_issue("a console's cookie still works after its user has logged out")
+def test_x20_logging_out_ends_a_cookie(tmp_path):
+    with test_security.started(tmp_path) as cluster:
+        address = cluster.addresses["http"]
+        cookie = log_in(address, "ada", "ada")
+        assert ask(address, "/api/queries", Cookie=cookie).status == 200
+        assert ask(address, "/api/logout", {}, Cookie=cookie).status == 200
+        assert ask(address, "/api/queries", Cookie=cookie).status == 401
+
+
+@known_issue("a view's own expression that fails on a hidden row tells of that row", strict=False)
+def test_x21_a_views_own_expression_does_not_fail_on_a_hidden_row(tmp_path):
+    """Only id 2, of another department, earns 2000."""
+    view = "SELECT id FROM staff WHERE 1000000 / (salary - 2000) <> 0 AND department = 1"
+    with (
+        test_security.started(tmp_path) as cluster,
+        cluster.connect(user="root", password="root") as root,
+        cluster.connect(user="ada", password="ada") as ada,
+    ):
+        test_security.grant_view(root, "v", view)
+        assert test_security.values(ada, "SELECT id FROM v") == test_security.SHOWN
+
+
+@known_issue("a join whose condition can raise an error keeps its written place", strict=False)
+def test_a18_a_selective_join_that_can_fail_goes_before_one_that_explodes(cluster):
+    """`b` makes 1,000 rows of each row of `a`, and `c` keeps at most one."""
+    for name in "ab":
+        numbers = "SELECT n, n % 10 + 1 AS k FROM generate_series(1, 10000) g(n)"
+        run(cluster, f"CREATE TABLE {name} AS {numbers}")
+    run(cluster, "CREATE TABLE c AS SELECT 10000 AS n")
+    for key in ["a.n", "a.n / a.k"]:
+        sql = f"EXPLAIN SELECT sum(b.n) FROM a, b, c WHERE a.k = b.k AND {key} = c.n"
+        joins = [line for (line,) in run(cluster, sql) if "Join" in line]
+        assert "c.n" in joins[-1], key
