@@ -89,3 +89,4 @@ Each bug that has been found has a file in [`bugs/`](bugs/): how it showed, its 
 | Question | Outcome |
 |---|---|
 | [How is a ratio timed on a machine that drifts?](timing.md) | A query's variants run in turns, with a cluster for each lie. |
+| [What did the correctness fixes cost?](cost-of-the-fixes.md) | Up to 1.6 ms for a small statement, perhaps a tenth of TPC-H's time, and new formats. |

@@ -1,0 +1,58 @@
+# What did the correctness fixes cost?
+
+About 220 bugs were fixed between `2a11e0a` and `7312a1f`, with no work on speed. Small statements
+became slower, by 0.3 to 1.6 ms each. TPC-H may be a tenth slower, and the freight joins are as before.
+
+## Time
+
+Build each commit with `cargo build --release --locked -p pivotwell`. Then, for each program in turn:
+
+    export PIVOTWELL=CHECKOUT/target/release/pivotwell
+    scripts/python -m benchmarks.fix_costs --scale 2 --parts tpch short freight
+    scripts/python -m benchmarks.fix_costs --scale 1 --parts spill
+
+The programs took turns, three runs each, on 32 virtual AMD EPYC cores that ran nothing else. There were four workers of
+three cores and 4 GiB (256 MiB for the spill), and a SQLite catalog. Every answer equalled DuckDB's. Times are
+medians in milliseconds, with their ranges. **A ratio is bold where the two ranges do not overlap.**
+
+| Part | `2a11e0a` | `7312a1f` | New over old |
+|---|---|---|---|
+| TPC-H, all 22 | 1,961 (1,866 to 2,307) | 2,135 (2,060 to 2,198) | 1.09 |
+| TPC-H 1 | 80 (76 to 95) | 98 (82 to 98) | 1.22 |
+| TPC-H 2 | 50 (44 to 62) | 55 (53 to 57) | 1.08 |
+| TPC-H 17 | 72 (65 to 76) | 79 (72 to 80) | 1.09 |
+| TPC-H 20 | 81 (80 to 86) | 89 (79 to 89) | 1.10 |
+| The 30 freight joins, true statistics | 2,014 (1,946 to 2,087) | 1,988 (1,832 to 2,142) | 0.99 |
+| The same, `inverted` statistics | 2,000 (1,862 to 2,099) | 1,996 (1,870 to 2,135) | 1.00 |
+| A join that spills 422 MiB | 2,313 (2,229 to 2,382) | 2,412 (2,064 to 2,444) | 1.04 |
+| 200 inserts of one row | 1,978 (1,959 to 2,292) | 2,301 (2,138 to 2,409) | 1.16 |
+| 200 lookups | 1,467 (1,346 to 1,472) | 1,602 (1,356 to 1,700) | 1.09 |
+| 200 queries of no table | 233 (220 to 247) | 300 (257 to 366) | **1.29** |
+| 200 queries through a view | 1,066 (907 to 1,070) | 1,285 (1,089 to 1,465) | **1.21** |
+| A `RANGE` window with an offset | 581 (510 to 700) | 296 (281 to 305) | **0.51** |
+| `COPY lineitem TO` Parquet | 878 (760 to 932) | 914 (873 to 932) | 1.04 |
+
+Runs of one program differed by up to two fifths, so three runs cannot tell the other ratios from noise. Still, the new
+program was the slower in all three turns for the inserts and the lookups. No difference was traced to a fix.
+
+## Not timed
+
+- The fixes after `7312a1f`.
+- Larger scales, TPC-DS, the music suite, the peak hour, regret, and the time that a fault adds.
+- A PostgreSQL catalog, several coordinators, logins, long transactions and Flight SQL.
+- Buckets, Iceberg, CSV, and large loads of stored tables.
+
+## Formats and protocols
+
+These are the main changes. Each bug's file in [`bugs/`](bugs/) has its whole cost, in availability too.
+
+| Where | What changed |
+|---|---|
+| The catalog | New columns for copies (p1), a coordinator's epoch (p5), what a view reads (q5) and the history (x9), and a new table (x9). A table's layout has more parts at its end (q4, q35), and older layouts are still read. **Earlier versions do not open the catalog afterwards.** |
+| Nodes' folders | The coordinator has a file `stamp` (p8), and every node an empty file that marks its folder (x13). The first start after an upgrade needs most of the disks, or `ALTER SYSTEM ACCEPT CATALOG` (p8). |
+| Between nodes | A join key has one more field (a3), and some sums' partial states one more column (o11). Disks travel with each task that writes (p3), and commits are told to the disks (p8). Partition columns have a note and their values (f5, f11). There is a new startup code (g10), and new fields in the coordinators' news (g10, x9). |
+| Spill files | They have checksums (c1). |
+| Parquet that is written | Exports have page checksums, and row groups of about 16 MiB in place of 32 (f30). Some columns are now in milliseconds (f19). Very wide files have no dictionaries, and are larger (c14). |
+| CSV that is written | Booleans are `t` and `f`, timestamps have a space and PostgreSQL's offset, and whole floats have no `.0` (f4). |
+| Buckets | One exported file always goes as a multipart upload (g4). |
+| Clients | `CHAR` values keep their spaces, and have the type `bpchar` (q37). An `Execute` that no message follows waits 250 ms (k2). |
