@@ -7,6 +7,7 @@ k19.
 **Cause.** Not traced. Parameters with no typed operand beside them come out as booleans, where PostgreSQL makes
 them texts.
 
-**Open.** No fix has been tried.
+**Fix.** Operands of a comparison or a choice of which none has a type are taken for texts, as in PostgreSQL, before the
+planner's guess is heard. Another use of the parameter can still decide otherwise.
 
 **Test.** `test_k37_…` in `tests/bugs/test_second_tries.py`.

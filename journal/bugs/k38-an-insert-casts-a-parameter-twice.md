@@ -6,6 +6,6 @@ it, and so did we before k7's fix.
 **Cause.** Not traced. The refusal that k7's fix brought for a parameter in columns of two types seems to count
 explicit casts too.
 
-**Open.** No fix has been tried.
+**Fix.** Where the columns differ and the first use has a cast, the parameter is described by that cast's type.
 
 **Test.** `test_k38_…` in `tests/bugs/test_second_tries.py`.

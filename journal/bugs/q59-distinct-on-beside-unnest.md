@@ -1,4 +1,4 @@
-# q59: `DISTINCT ON` drops the rows of an `unnest` beside it (open)
+# q59: `DISTINCT ON` drops the rows of an `unnest` beside it
 
 **How it showed.** `SELECT DISTINCT ON (a) a, unnest(ARRAY[id, b]) FROM u ORDER BY a, id DESC` has one row for each `a`,
 and PostgreSQL has two. Before [the binder](../binder.md) it was 0A000, so this wrong answer is new.
@@ -6,6 +6,6 @@ and PostgreSQL has two. Before [the binder](../binder.md) it was 0A000, so this 
 **Cause.** The select list is unnested before the rows are chosen. With an `ORDER BY`, PostgreSQL unnests afterwards,
 unless the call is a key.
 
-**Fix.** None. It was found in a second try at q3 and q6, and no fix was tried.
+**Fix.** It is 0A000 again, as it was, unless the call is a key.
 
-**Test.** `test_q59_…` in `tests/bugs/test_sql.py`, expected to fail.
+**Test.** `test_q59_…` in `tests/bugs/test_sql.py`.

@@ -65,17 +65,14 @@ def test_k36_a_parameter_before_between_has_the_type_of_the_lower_bound(db):
     assert db.execute(sql, ["2020-01-02 10:00"]).fetchall() == [(True,)]
 
 
-@known_issue("asyncpg cannot bind texts to `WHERE $1 = $2`, which is described as two booleans")
 def test_k37_two_parameters_that_meet_in_a_condition_are_texts(cluster):
     assert by_asyncpg(cluster, "SELECT 1 WHERE $1 = $2", "a", "a") == [(1,)]
 
 
-@known_issue("`$1 = ANY($2)` compares texts as booleans, so that 'Y' is found among ['T']")
 def test_k37_a_text_is_sought_among_bound_texts_as_a_text(db):
     assert db.execute("SELECT 1 WHERE %s = ANY(%s)", ["Y", ["T"]]).fetchall() == []
 
 
-@known_issue("with asyncpg, an INSERT that casts one parameter to two types fails with 42P08")
 def test_k38_an_insert_may_cast_a_parameter_to_two_types(cluster, db):
     db.execute("CREATE TABLE visits (at TIMESTAMP, day DATE)")
     noon = datetime.datetime(2020, 1, 2, 12)

@@ -644,7 +644,6 @@ def test_q58_a_shared_column_is_grouped_if_its_sources_are(agree, sql):
     agree(sql)
 
 
-@known_issue("DISTINCT ON with ORDER BY keeps only one row of an unnest in its select list")
 @cases(unnest="unnest(ARRAY[id, b])", series="generate_series(1, 2)")
 def test_q59_distinct_on_chooses_its_rows_before_they_are_unnested(agree, sql):
     agree(

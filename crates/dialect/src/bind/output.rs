@@ -51,7 +51,23 @@ pub enum Distinctness {
 }
 
 impl Output {
+    /// Under an `ORDER BY`, `DISTINCT ON` must choose its rows before what is no key is unnested.
+    fn check_unnested_choice(&self) -> Result<()> {
+        let Distinctness::On(keys) = &self.distinct else { return Ok(()) };
+        let unnests =
+            |it: &Expr| crate::algebra::contains(it, |part| matches!(part, Expr::Unnest(_)));
+        let is_key =
+            |it: &Expr| keys.contains(it) || self.order_by.iter().any(|key| key.expr == *it);
+        match !self.order_by.is_empty()
+            && self.items.iter().any(|(_, it)| unnests(it) && !is_key(it))
+        {
+            true => not_impl_err!("a set-returning function beside DISTINCT ON and ORDER BY"),
+            false => Ok(()),
+        }
+    }
+
     pub fn build(mut self) -> Result<LogicalPlan> {
+        self.check_unnested_choice()?;
         self.group()?;
         self.plan = filter(self.plan, self.having.take().into_iter().collect());
         self.windows()?;

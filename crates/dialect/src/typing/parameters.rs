@@ -125,6 +125,9 @@ impl ParameterTypes {
             return self.demand([left, right], &Boolean);
         }
         let Some(other) = self.known_type(left, schema).or(self.known_type(right, schema)) else {
+            if is_comparison(op) {
+                self.accept_texts([left, right]);
+            }
             return;
         };
         // A column of whole constants is compared with a `bigint`, which finds the same rows.
@@ -147,7 +150,18 @@ impl ParameterTypes {
     fn unify<'a>(&mut self, operands: impl IntoIterator<Item = &'a Expr>, schema: &DFSchema) {
         let operands: Vec<_> = operands.into_iter().collect();
         let common = common(operands.iter().filter_map(|it| self.known_type(it, schema)));
-        common.inspect(|common| self.demand(operands, common));
+        match common {
+            Some(DataType::Null) => self.accept_texts(operands),
+            Some(common) => self.demand(operands, &common),
+            None => {}
+        }
+    }
+
+    /// Operands that meet, and of which none has a type, are texts unless another use says otherwise.
+    fn accept_texts<'a>(&mut self, operands: impl IntoIterator<Item = &'a Expr>) {
+        for name in operands.into_iter().filter_map(name_of) {
+            self.accepted.entry(name.into()).or_insert(DataType::Utf8);
+        }
     }
 
     fn known_type(&self, operand: &Expr, schema: &DFSchema) -> Option<DataType> {

@@ -16,6 +16,7 @@ use pivotwell_protocol::{Error, Result, SqlState};
 use super::{Parameter, index, literal, parameter, placeholder, rewrite, sql_type};
 
 /// One placeholder in the text.
+#[derive(Default)]
 struct Use {
     parameter: usize,
     /// What it is called in the query that is planned.
@@ -24,6 +25,8 @@ struct Use {
     is_list: bool,
     /// The type of the column whose whole value it is.
     stored_as: Option<DataType>,
+    /// It is cast on its way to that column.
+    is_cast: bool,
     /// It is an argument that the planner must see an integer for.
     is_count: bool,
 }
@@ -87,6 +90,7 @@ fn settle(parameter: &mut Parameter, uses: &[Use], found: &ParameterTypes) -> Re
     if let Some(known) = &parameter.data_type {
         return Ok(known.clone());
     }
+    let first_cast = stored.first().filter(|it| it.is_cast).and_then(|it| demanded(it));
     // Left without a type, a text is read anew for each column that it is stored in.
     let stored = stored.into_iter().filter_map(|it| demanded(it).or(of(it, it.stored_as.as_ref())));
     let kind = |it: &DataType| if it.is_integer() { None } else { sql_type(it) };
@@ -96,11 +100,11 @@ fn settle(parameter: &mut Parameter, uses: &[Use], found: &ParameterTypes) -> Re
             let accepted = uses.iter().find_map(|it| of(it, found.accepted.get(&it.name)));
             Ok(accepted.unwrap_or(DataType::Utf8))
         }
-        Err(_) => {
+        Err(_) => first_cast.ok_or_else(|| {
             let number = uses.first().map_or(0, |it| it.parameter + 1);
             let message = format!("inconsistent types deduced for parameter ${number}");
-            Err(Error::new(SqlState::AMBIGUOUS_PARAMETER, message))
-        }
+            Error::new(SqlState::AMBIGUOUS_PARAMETER, message)
+        }),
     }
 }
 
@@ -125,10 +129,14 @@ impl Uses {
             _ => Vec::new(),
         };
         for (mut cell, column) in cells {
+            let mut is_cast = false;
             while let Expr::Nested(inner) | Expr::Cast { expr: inner, .. } = cell {
+                is_cast |= matches!(cell, Expr::Cast { .. });
                 cell = inner;
             }
-            self.find(cell).into_iter().for_each(|it| it.stored_as = Some(column.clone()));
+            if let Some(it) = self.find(cell) {
+                (it.stored_as, it.is_cast) = (Some(column.clone()), is_cast);
+            }
         }
     }
 
@@ -195,7 +203,7 @@ impl VisitorMut for Uses {
         if let Some(parameter) = placeholder(expr).and_then(index) {
             let name = format!("${}", self.0.len() + 1);
             *expr = Expr::value(ast::Value::Placeholder(format!("{NAMED}{}", self.0.len())));
-            self.0.push(Use { parameter, name, is_list: false, stored_as: None, is_count: false });
+            self.0.push(Use { parameter, name, ..Use::default() });
         } else if let Expr::AnyOp { left, compare_op, right, .. }
         | Expr::AllOp { left, compare_op, right } = expr
             && let Some(list) = self.find(right)
