@@ -349,11 +349,17 @@ def test_a_dead_coordinator_leaves_nothing_and_a_driver_is_told(tmp_path):
 def test_an_open_transaction_outlives_every_disk_that_first_had_its_files(tmp_path):
     with Cluster(tmp_path, **SMALL) as cluster, cluster.connect() as db:
         db.execute("BEGIN; CREATE TABLE t AS SELECT 1 AS a; INSERT INTO t VALUES (2)")
-        listed = "SELECT stored_files FROM system.workers WHERE state = 'active'"
+        short = "SELECT files_under_replicated FROM system.tables WHERE files_under_replicated > 0"
+        states = "SELECT state FROM system.workers"
+
+        def is_whole() -> bool:
+            with cluster.connect() as other:
+                return column(other, states) == ["active"] * 2 and column(other, short) == []
+
         for worker in cluster.workers:
             cluster.restart(worker, empty_disk=True)
             wait_until(lambda worker=worker: len(disks.copies_on(worker)) == 2, "the repair")
-            wait_until(lambda: column(db, listed) == [2, 2], "the copies to be listed")
+            wait_until(is_whole, "the copies to be listed")
         assert column(db) == [1, 2]
         db.execute("COMMIT")
         assert column(db) == [1, 2]
