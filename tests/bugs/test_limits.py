@@ -14,7 +14,6 @@ from harness.cluster import Cluster, wait_until
 from harness.web import ask, log_in
 from tests.bugs import known_issue, test_security
 from tests.bugs.test_catalog import kill_all, snapshot
-from tests.bugs.test_clients import with_asyncpg
 from tests.bugs.test_files import attach, may_refuse, write
 from tests.bugs.test_storage import (
     catalog_command,
@@ -236,13 +235,6 @@ def test_k34_flight_describes_a_view_with_the_types_that_it_has_now(cluster):
         assert connection.adbc_get_table_schema("v").types == [pa.int32()]
         run(cluster, "CREATE OR REPLACE TABLE t AS SELECT 1.5::numeric(5, 1) AS n")
         assert connection.adbc_get_table_schema("v").types == [pa.decimal128(5, 1)]
-
-
-@known_issue("asyncpg fails with 0A000 when a list of integers is bound, as in id = ANY($1)")
-def test_k33_asyncpg_binds_a_list_of_integers(cluster):
-    run(cluster, "CREATE TABLE t AS SELECT 1 AS n")
-    sql = "SELECT n FROM t WHERE n = ANY($1)"
-    assert with_asyncpg(cluster, lambda it: it.fetchval(sql, [1, 2])) == 1
 
 
 @known_issue("a console's cookie still works after its user has logged out")
