@@ -4,6 +4,7 @@ import contextlib
 import decimal
 import os
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -308,3 +309,17 @@ def test_p13_a_rank_spills_beside_other_work_on_a_worker_that_has_run_much_code(
     make_code_resident(small.workers[0].pid, 124 << 20)
     with ThreadPoolExecutor(3) as threads:
         assert list(threads.map(outcome, [small] * 6, [sql] * 6)) == [[(200_000, 1)]] * 6
+
+
+@known_issue("a query whose spill files are damaged at every try ends in XX001", strict=False)
+def test_c22_a_query_outlasts_a_spell_of_damage_to_its_spill_files(small):
+    """The damage stops after 20 s, or when the query has ended."""
+    sql = f"SELECT count(*) FROM ({SPILLING['window']}) q WHERE w > 0"
+    with ThreadPoolExecutor() as threads:
+        answer, end = threads.submit(outcome, small, sql), time.monotonic() + 20
+        while not answer.done() and time.monotonic() < end:
+            for file in (small.workers[0].dir / "spills").glob("spill-*"):
+                with contextlib.suppress(FileNotFoundError):
+                    empty_it(file)
+            time.sleep(0.001)
+        assert answer.result() == [(ROWS,)]
