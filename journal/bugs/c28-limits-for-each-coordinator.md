@@ -1,0 +1,10 @@
+# c28, L17: each coordinator counts a user's limits by itself (open)
+
+**How it showed.** With `max_connections = 2`, a user who has two sessions at one coordinator opens a third at another,
+whose `pg_stat_activity` already lists the first two.
+
+**Cause.** The counts are in each coordinator's memory. Only admission is divided among them.
+
+**Tests.** `test_c28_…` in `tests/bugs/test_admitted.py`, expected to fail.
+
+**Tried.** Nothing.

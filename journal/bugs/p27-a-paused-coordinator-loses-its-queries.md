@@ -1,0 +1,12 @@
+# p27, L7: a coordinator's pause of 10 s fails its PostgreSQL clients' queries (open)
+
+**How it showed.** One of two coordinators is paused under an open cursor. After 10 s the other marks the query `failed`.
+When the first wakes, the next `FETCH` gets 55006.
+
+**Cause.** Nothing tells a paused coordinator from a dead one, and the other must end a dead one's queries. Only a query of
+a Flight SQL client has a journal from which it could go on.
+
+**Tests.** `test_p27_…` in `tests/bugs/test_admitted.py`, expected to fail.
+
+**Tried.** Nothing. The fence must stay: `test_a_coordinator_that_sleeps_for_30_s_wakes_to_no_effect` asks for this very error.
+No row is wrong, and no confirmed write is lost.

@@ -1,0 +1,10 @@
+# p29, L9: after a loss of power the history calls a finished query failed (open)
+
+**How it showed.** In the scenario `power` of the promise check, seed 5118, two of 694 queries had given their clients the
+whole answer. After the coordinator's disk had lost what was not synced, their rows said `failed`, 57P01, and 0 rows streamed.
+
+**Cause.** With SQLite, a query's end is synced up to 0.2 s after the client has heard of it. p14 mended that only for pivots.
+
+**Tests.** `test_p29_…` in `tests/bugs/test_admitted.py`, expected to fail.
+
+**Tried.** Nothing yet.

@@ -1,0 +1,170 @@
+"""Admitted limits of `tests/promises/PROMISES.md`, and what its directed checks have found."""
+
+import concurrent.futures
+import contextlib
+import statistics
+import subprocess
+import urllib.parse
+
+import psycopg
+import pytest
+
+from harness import datasets
+from harness.cluster import Cluster, wait_until
+from harness.database import Database
+from harness.preload import preloading
+from harness.statistics import LIES
+from tests.bugs import known_issue, test_security
+from tests.bugs.test_files import attach, may_refuse, write
+from tests.bugs.test_promises import HOLD_SYNCS
+from tests.bugs.test_storage import run, small_cluster
+
+ROWS = 300_000
+WIDE = f"SELECT n, repeat('x', 500) FROM generate_series(1, {ROWS}) g(n)"
+
+
+@known_issue("a PostgreSQL client's query fails if one of several coordinators pauses for 10 s")
+def test_p27_a_query_outlives_a_pause_of_its_coordinator(tmp_path):
+    failed = "SELECT 1 FROM system.queries WHERE state = 'failed'"
+    with small_cluster(tmp_path, coordinators=2) as cluster:
+        sleeper, cluster.addresses = cluster.coordinator, cluster.coordinators[1].doors
+        with contextlib.closing(cluster.connect(sleeper)) as connection:
+            connection.execute(f"BEGIN; DECLARE c CURSOR FOR {WIDE}; FETCH 1 FROM c")
+            sleeper.pause()
+            with contextlib.suppress(TimeoutError):
+                wait_until(lambda: run(cluster, failed), "it to be given up", 30)
+            sleeper.resume()
+            assert connection.execute("MOVE ALL IN c").statusmessage == f"MOVE {ROWS - 1}"
+
+
+@known_issue("an aggregate fails with 53200 if the values of one group outgrow a worker")
+def test_c27_the_median_of_one_large_group_spills(tmp_path):
+    sql = "SELECT median(n::float8) FROM generate_series(1, 30000001) g(n)"
+    with Cluster(tmp_path, workers=1, slots=1, memory="192MiB") as cluster:
+        assert run(cluster, sql) == [(15000001,)]
+
+
+@known_issue("each coordinator counts a user's limits by itself, so two allow twice as much")
+def test_c28_a_users_limit_is_that_of_the_cluster(tmp_path):
+    sessions = "SELECT count(*) FROM pg_stat_activity WHERE usename = 'bob'"
+    with small_cluster(tmp_path, coordinators=2) as cluster, contextlib.ExitStack() as stack:
+        first, second = cluster.coordinators
+        watcher = stack.enter_context(cluster.connect(second))
+        run(cluster, "ALTER USER ALL SET pivotwell.max_connections = 2")
+        for _ in range(2):
+            stack.enter_context(cluster.connect(first, user="bob"))
+        wait_until(lambda: watcher.execute(sessions).fetchone() == (2,), "the news to spread")
+        with pytest.raises(psycopg.OperationalError, match="too many connections"):
+            cluster.connect(second, user="bob").close()
+
+
+@known_issue("a REPEATABLE READ gives other rows once an external table's files have changed")
+def test_k43_a_repeatable_read_of_an_external_table_gives_the_same_rows_or_fails(tmp_path):
+    write(tmp_path / "t/a.parquet", n=[1])
+    with small_cluster(tmp_path) as cluster, contextlib.closing(cluster.connect()) as connection:
+        attach(connection, tmp_path / "t")
+        connection.execute("BEGIN ISOLATION LEVEL REPEATABLE READ")
+        assert connection.execute("SELECT sum(n) FROM t").fetchall() == [(1,)]
+        write(tmp_path / "t/b.parquet", n=[2])
+        with may_refuse():
+            assert connection.execute("SELECT sum(n) FROM t").fetchall() == [(1,)]
+
+
+@known_issue("the cluster's totals tell a view's reader how much the view hides", strict=False)
+def test_x22_the_totals_do_not_tell_of_hidden_rows(tmp_path):
+    """Department 2 is not in the view."""
+    hidden = "SELECT i id, i * 1000 salary, 2 department FROM generate_series(10, 9000) g(i)"
+    with (
+        test_security.started(tmp_path) as cluster,
+        cluster.connect(user="root", password="root") as root,
+        cluster.connect(user="ada", password="ada") as ada,
+    ):
+
+        def total() -> list[tuple]:
+            with may_refuse():
+                return ada.execute("SELECT sum(stored_bytes) FROM system.workers").fetchall()
+
+        test_security.grant_view(root, "v", "SELECT id FROM staff WHERE department = 1")
+        root.execute(f"INSERT INTO staff (id, salary, department) {hidden}")
+        (true,) = root.execute("SELECT sum(file_bytes * copies) FROM system.tables").fetchone()
+        with contextlib.suppress(TimeoutError):
+            wait_until(lambda: total() == [(true,)], "the total to move", 10)
+        assert total() != [(true,)]
+
+
+@known_issue("a COPY TO whose coordinator died leaves files, and cannot be run again")
+def test_f34_an_export_whose_coordinator_died_can_be_run_again(tmp_path):
+    target = tmp_path / "out"
+    endless = "SELECT n FROM generate_series(1, 1000000000000) g(n) WHERE n % 1000 = 0"
+    with small_cluster(tmp_path) as cluster:
+        with contextlib.closing(cluster.connect()) as connection:
+            connection.pgconn.send_query(f"COPY ({endless}) TO '{target}/'".encode())
+            wait_until(lambda: any(it.is_file() for it in target.rglob("*")), "a first file")
+            cluster.coordinator.kill()
+        cluster.stop()
+        cluster.start()
+        run(cluster, f"COPY (SELECT 1 AS n) TO '{target}/'")
+
+
+@pytest.mark.long
+@known_issue("TPC-DS 67 takes twice as long as with a plan that does not adapt", strict=False)
+def test_a19_tpcds_67_keeps_the_fifth_promise(tmp_path):
+    """It counts time, so it needs an idle machine."""
+    data, sql = datasets.dataset("tpcds", 3), datasets.queries("tpcds")["67"]
+    with (
+        Cluster(tmp_path, [data.folder], workers=4, slots=1, memory="2GiB") as cluster,
+        Database(cluster, data) as database,
+    ):
+
+        def seconds(**settings) -> float:
+            return statistics.median(database.check(sql, **settings).seconds for _ in range(5))
+
+        best = min(seconds(), seconds(adaptive="off"))
+        database.set_statistics(LIES["too_small"])
+        assert seconds() <= 1.5 * best
+
+
+@known_issue("pg_stat_activity does not say that a session's transaction has failed")
+def test_k44_the_activity_shows_a_failed_transaction(tmp_path):
+    state = "SELECT state FROM pg_stat_activity WHERE usename = 'bob'"
+    with small_cluster(tmp_path) as cluster, contextlib.closing(cluster.connect(user="bob")) as bob:
+        bob.execute("BEGIN")
+        with pytest.raises(psycopg.errors.DivisionByZero):
+            bob.execute("SELECT 1 / 0")
+        aborted = [("idle in transaction (aborted)",)]
+        wait_until(lambda: run(cluster, state) == aborted, "the state", 10)
+
+
+@known_issue("a node of an older program joins, though the messages between nodes have changed")
+def test_p28_a_worker_of_an_older_protocol_is_refused(tmp_path):
+    """It begins to join as the program of 2a11e0a does, and must be refused for that alone."""
+    with small_cluster(tmp_path) as cluster:
+        keys = cluster.folder / "certificates"
+        command = ["curl", "--silent", "--include", "--insecure", "--http2", "--data", ""]
+        command += ["--cert", keys / "tls.crt", "--key", keys / "tls.key"]
+        command += ["-H", "content-type: application/grpc", "-H", "pivotwell-version: 0.1.0"]
+        command += [f"https://{cluster.coordinator.address}/pivotwell.Control/Join"]
+        answer = subprocess.run(command, capture_output=True, text=True, timeout=60).stdout
+    assert "this worker runs 0.1.0" in urllib.parse.unquote(answer), answer
+
+
+@known_issue(
+    "after a loss of power the history can call a query failed that had finished", strict=False
+)
+def test_p29_a_client_hears_of_no_end_that_is_not_on_disk(tmp_path):
+    source, hold = tmp_path / "syncs.c", tmp_path / "hold"
+    source.write_text(HOLD_SYNCS)
+    environment = preloading(source, tmp_path) | {"HOLD_SYNCS": str(hold)}
+    with (
+        small_cluster(tmp_path, environment=environment) as cluster,
+        concurrent.futures.ThreadPoolExecutor() as pool,
+    ):
+        run(cluster, "CREATE TABLE t AS SELECT 1 AS n")
+        run(cluster, "SELECT n FROM t")
+        hold.touch()
+        try:
+            running = pool.submit(run, cluster, "SELECT n FROM t")
+            assert not concurrent.futures.wait([running], timeout=5).done
+        finally:
+            hold.unlink()
+        assert running.result() == [(1,)]
