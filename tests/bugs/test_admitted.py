@@ -9,7 +9,7 @@ import urllib.parse
 import psycopg
 import pytest
 
-from harness import datasets
+from harness import datasets, flight
 from harness.cluster import Cluster, wait_until
 from harness.database import Database
 from harness.preload import preloading
@@ -168,3 +168,30 @@ def test_p29_a_client_hears_of_no_end_that_is_not_on_disk(tmp_path):
         finally:
             hold.unlink()
         assert running.result() == [(1,)]
+
+
+@known_issue("a Flight SQL query fails when the workers die with another coordinator", strict=False)
+def test_p31_a_coordinator_is_not_cut_off_by_the_word_of_a_dead_one(tmp_path):
+    """The workers stay away until the dead coordinator's lease has run out."""
+    seen = "SELECT 1 FROM pg_stat_activity WHERE usename = 'bob'"
+    with (
+        small_cluster(tmp_path, coordinators=2) as cluster,
+        concurrent.futures.ThreadPoolExecutor() as pool,
+    ):
+        run(cluster, "CREATE TABLE t AS SELECT 1 AS n")
+        wait_until(lambda: cluster.active_workers(cluster.coordinators[1]) == 2, "the workers")
+        with cluster.connect(cluster.coordinators[1], user="bob"):
+            wait_until(lambda: run(cluster, seen), "the other's latest news")
+
+        def read() -> list[tuple]:
+            with flight.connect(cluster) as connection, connection.cursor() as cursor:
+                cursor.execute("SELECT n FROM t")
+                return cursor.fetchall()
+
+        for node in [cluster.coordinators[1], *cluster.workers]:
+            node.kill()
+        reading = pool.submit(read)
+        concurrent.futures.wait([reading], timeout=6)
+        for worker in cluster.workers:
+            cluster.restart(worker)
+        assert reading.result() == [(1,)]
