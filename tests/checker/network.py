@@ -75,6 +75,17 @@ def cut(links: Iterable[tuple[Node, Node]]) -> Iterator[None]:
         yield
 
 
+def parted(some: list[Node], others: list[Node]) -> contextlib.AbstractContextManager:
+    """Drops all packets between two groups, by two rules however large they are."""
+    return _dropping(
+        [
+            f"ct mark {{ {', '.join(str(it.group) for it in openers)} }} meta l4proto tcp "
+            f"ct original proto-dst {{ {', '.join(map(_port, listeners))} }} drop"
+            for openers, listeners in [(some, others), (others, some)]
+        ]
+    )
+
+
 def cut_from_port(node: Node, port: int) -> contextlib.AbstractContextManager:
     """Drops all packets of the node's connections to a server that is no node."""
     return _dropping([f"ct mark {node.group} meta l4proto tcp ct original proto-dst {port} drop"])

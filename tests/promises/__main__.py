@@ -23,12 +23,15 @@ from harness import disks, namespaces, paths
 from harness.cluster import Cluster, wait_until
 from harness.postgres import Postgres
 from tests.checker import network
-from tests.promises import clients, faults, judge, tamper, workload
-from tests.promises.faults import CATALOG, COORDINATOR, DAMAGE, DISK, EVERYTHING, WORKER
+from tests.promises import clients, faults, judge, power, tamper, workload
+from tests.promises.faults import CATALOG, COORDINATOR, DAMAGE, DISK, EVERYTHING, GROUP, WORKER
 from tests.promises.relay import Relay
 
 BRIEF, SHORT, MEDIUM = [0.05, 0.5, 0.8, 1.2], [0.2, 1, 2, 4, 7], [0.2, 2, 5, 12, 16]
 LONG, GRAVE = [55, 72], COORDINATOR + CATALOG + EVERYTHING
+KILLS = ["kill_workers", "kill_coordinator", "kill_all", "kill_all"]
+STALLS = ["pause", "pause_group", "cut_group", "isolate_group"]
+BLOWS, RESTART = ["kill", "slow", "cut_link", *GROUP], ["kill_coordinator"]
 #: Coordinators, the catalog, the tables' copies, and each lane's kinds of fault and their seconds.
 SCENARIOS = {
     "calm": (1, "sqlite", [1, 2, 3], []),
@@ -48,20 +51,25 @@ SCENARIOS = {
     "backups": (2, "sqlite", [2, 3], [(["back_up"], BRIEF), (WORKER + DISK + COORDINATOR, SHORT)]),
     "relays": (1, "sqlite", [2, 3], [(["kill", "kill", "term", "pause"], BRIEF)] * 2),
     "spills": (1, "sqlite", [2, 3], [(DAMAGE, SHORT)] * 2),
+    "power": (1, "sqlite", [1, 2, 3], [(KILLS, BRIEF), (["kill"], BRIEF)]),
+    "crowd": (2, "sqlite", [2, 3], [(STALLS, [30]), (BLOWS, SHORT), (BLOWS + RESTART, BRIEF)]),
 }
 #: Where the default of four is too few. Beyond 16 workers, wide exchanges go through relays.
-WORKERS = {"retirements": 5, "relays": 20}
+WORKERS = {"retirements": 5, "relays": 20, "crowd": 64}
+#: How many times larger the tables are, so that a query is worth many workers.
+SCALES = {"crowd": 11}
 #: The scenarios whose readers ask only for some shapes of query.
-SHAPES = {"relays": workload.AGGREGATES, "spills": workload.SPILLING}
+SHAPES = {"relays": workload.AGGREGATES, "spills": workload.SPILLING, "crowd": workload.SPREAD}
 ROLES = ["reader"] * 4 + ["writer"] * 3 + ["auditor"] * 2 + ["clerk"] * 2
 #: For what is under way when the last fault has healed.
 HANG_SECONDS = 150
 
 
-def set_up(cluster: Cluster, folder: Path, copies: list[int], rng: random.Random) -> None:
+def set_up(cluster: Cluster, plan: dict, rng: random.Random) -> None:
+    folder, copies = plan["folder"], plan["copies"]
     with cluster.connect() as connection:
         run = connection.execute
-        for name, rows in workload.SIZES.items():
+        for name, rows in plan["sizes"].items():
             location = f"'{folder}/files/{name}/'"
             run(f"CREATE EXTERNAL TABLE e_{name} STORED AS PARQUET LOCATION {location}")
             select = f"SELECT * FROM e_{name}"
@@ -171,6 +179,16 @@ def restore(cluster: Cluster, nemesis: faults.Nemesis, plan: dict) -> None:
         client.read_tables("restored", client.appended, as_of=span, coordinator=name)
 
 
+def mount_disks(stack: contextlib.ExitStack, folder: Path, workers: int) -> dict[str, power.Disk]:
+    power.hide_mounts()
+    nodes = ["coordinator-0", *(f"worker-{n}" for n in range(workers))]
+    places = {it: folder / "cluster" / it for it in nodes} | {faults.DATABASE: folder / "catalog"}
+    return {
+        name: stack.enter_context(power.disk_at(place, folder / "disks"))
+        for name, place in places.items()
+    }
+
+
 def record(folder: Path, args: argparse.Namespace) -> None:
     scenario, seed = args.scenario, args.seed
     coordinators, catalog, copies, lanes = SCENARIOS[scenario]
@@ -178,11 +196,13 @@ def record(folder: Path, args: argparse.Namespace) -> None:
     rng = random.Random(seed)
     for part in ["files", "rows", "answers"]:
         (folder / part).mkdir(parents=True)
-    with workload.make_tables(folder / "files", seed) as oracle:
-        plan = {"folder": str(folder), "scenario": scenario, "seed": seed, "copies": copies}
+    scale = SCALES.get(scenario, 1)
+    plan = {"folder": str(folder), "scenario": scenario, "seed": seed, "copies": copies}
+    plan["sizes"] = workload.sizes(scale)
+    with workload.make_tables(folder / "files", seed, plan["sizes"]) as oracle:
         shapes = SHAPES.get(scenario, workload.SHAPES)
-        plan["queries"] = workload.make_queries(oracle, seed, folder / "answers", shapes)
-        plan["sources"] = workload.make_sources(oracle, seed)
+        plan["queries"] = workload.make_queries(oracle, seed, folder / "answers", shapes, scale)
+        plan["sources"] = workload.make_sources(oracle, seed, scale)
     # With an odd seed there are fewer places than clients, so faults meet queued queries.
     flags = ["--max-running", str(coordinators + 1 if seed % 2 else 200)]
     workers = args.workers or WORKERS.get(scenario, 4)
@@ -194,13 +214,17 @@ def record(folder: Path, args: argparse.Namespace) -> None:
         if catalog == "relayed":
             relay = Relay(stack.enter_context(contextlib.closing(Postgres())).url)
             flags += ["--catalog", relay.url]
+        own_disks = {}
+        if scenario == "power":
+            own_disks = mount_disks(stack, folder, workers)
+            flags += ["--catalog", own_disks[faults.DATABASE].folder / "catalog.db"]
         cluster = stack.enter_context(Cluster(folder / "cluster", [folder / "files"], **options))
         network.tell_apart(cluster)
         all_active(cluster)
-        set_up(cluster, folder, copies, rng)
+        set_up(cluster, plan, rng)
         plan["doors"] = {node.name: node.doors for node in cluster.coordinators}
         plan |= {"workers": [node.name for node in cluster.workers], "began": time.time()}
-        nemesis = faults.Nemesis(cluster, seed, relay)
+        nemesis = faults.Nemesis(cluster, seed, relay, own_disks)
         watch = threading.Thread(target=nemesis.watch)
         watch.start()
         try:

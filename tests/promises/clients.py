@@ -351,7 +351,7 @@ class Client:
 
     def _lie(self) -> None:
         name = self.rng.choice(workload.NAMES)
-        rows = max(1, int(workload.SIZES[name] * self.rng.choice([1e-4, 1e-3, 1e3, 1e4])))
+        rows = max(1, int(self.plan["sizes"][name] * self.rng.choice([1e-4, 1e-3, 1e3, 1e4])))
         with self.statement("lie") as it:
             self._execute(it, self._on_tables(f"ALTER TABLE {{{name}}} SET (row_count = {rows})"))
 

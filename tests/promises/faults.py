@@ -21,6 +21,7 @@ from harness import namespaces, paths
 from harness.cluster import Cluster, Node, wait_until
 from tests.checker import network
 from tests.promises.clients import connect
+from tests.promises.power import Disk
 from tests.promises.relay import Relay
 
 DATABASE = "database"
@@ -32,12 +33,16 @@ COORDINATOR = ["kill_coordinator", "term_coordinator", "pause_coordinator", "cut
 COORDINATOR += ["isolate_coordinator"]
 EVERYTHING = ["kill_workers", "pause_workers", "kill_all", "pause_all"]
 CATALOG = ["crash_database", "cut_from_database"]
+#: Each strikes up to a tenth of the workers at once.
+GROUP = ["kill_group", "term_group", "pause_group", "cut_group", "isolate_group"]
 DAMAGE = ["damage_spills", "damage_spills", "damage_outputs"]
 
 
 class Nemesis:
-    def __init__(self, cluster: Cluster, seed: int, relay: Relay | None):
+    def __init__(self, cluster: Cluster, seed: int, relay: Relay | None, disks: dict[str, Disk]):
         self.cluster, self.seed, self.relay = cluster, seed, relay
+        #: Of the nodes whose death is a loss of power, and of their catalog.
+        self.disks = disks
         self.faults: list[dict] = []
         #: What befell a node that was not struck, or one that did not recover.
         self.troubles: list[str] = []
@@ -56,9 +61,9 @@ class Nemesis:
     def watch(self) -> None:
         """A stall of this machine is noted as a pause of every node."""
         stays, dead, last = {}, set(), time.time()
-        while not self.done.wait(0.1):
+        while not self.done.wait(0.1 + len(self.cluster.workers) / 1000):
             now = time.time()
-            if now - last > 0.6:
+            if now - last > 0.6 + len(self.cluster.workers) / 400:
                 stall = {"kind": "stall", "nodes": [node.name for node in self.cluster.nodes]}
                 self.faults.append(stall | {"began": last, "healed": now, "recovered": now + 1})
             last, before, stays = now, stays, {}
@@ -137,9 +142,13 @@ class Nemesis:
             if kind in whole:
                 names = [] if self._struck & set(whole[kind]) else whole[kind]
             else:
-                role = workers if kind in [*WORKER, *DISK, *DAMAGE, "retire"] else coordinators
+                role = (
+                    workers if kind in [*WORKER, *GROUP, *DISK, *DAMAGE, "retire"] else coordinators
+                )
                 free = [name for name in role if name not in self._struck]
                 count = 2 if kind == "cut_link" else 1
+                if kind in GROUP:
+                    count = rng.randint(2, max(2, len(workers) // 10))
                 names = rng.sample(free, count) if len(free) >= count + (len(role) > 1) else []
             self._struck.update(names)
         return names
@@ -149,6 +158,7 @@ class Nemesis:
         cluster, node = self.cluster, nodes[0] if nodes else None
         outward = [(node, other) for other in cluster.nodes if other is not node]
         to_workers = [link for link in outward if link[1].role == "worker"]
+        others = [it for it in cluster.nodes if it.name not in fault["nodes"]]
         loses_disk = kind in DISK or kind == "retire"
         if kind.startswith(("kill", "term")) or loses_disk:
             for it in nodes:
@@ -158,6 +168,8 @@ class Nemesis:
                 wait_until(lambda: not any(it.alive for it in nodes), "an exit")
             except TimeoutError:
                 self.troubles.append(f"{node.name} was still there 60 s after {kind}")
+            if self.disks and kind.startswith("kill"):
+                self._lose_power(nodes)
             if loses_disk or node.role == "coordinator" and rng.random() < 0.5:
                 shutil.rmtree(node.dir, ignore_errors=True)
             if kind == "roll_back":
@@ -193,12 +205,24 @@ class Nemesis:
                 "cut_link": lambda: network.cut(_some_way([tuple(nodes)], rng)),
                 "cut_peers": lambda: network.cut(_some_way(to_workers, rng)),
                 "cut_from_workers": lambda: network.cut(_some_way(to_workers, rng)),
+                "cut_group": lambda: network.parted(
+                    nodes, [it for it in others if it.role == "worker"]
+                ),
+                "isolate_group": lambda: network.parted(nodes, others),
                 "isolate_coordinator": lambda: network.isolated(node),
                 "cut_from_database": lambda: network.cut_from_port(
                     node, urlparse(cluster.postgres.url).port
                 ),
             }[kind]():
                 yield
+
+    def _lose_power(self, nodes: list[Node]) -> None:
+        """The catalog is on the coordinators' machine."""
+        names = [it.name for it in nodes]
+        if all(it.name in names for it in self.cluster.coordinators):
+            names.append(DATABASE)
+        if not all([self.disks[name].lose_power() for name in names]):
+            self.mishaps.append(f"a write that was not synced outlived the power of {names}")
 
     def _back_up(self) -> None:
         """Only the last two are kept, as only their files are."""

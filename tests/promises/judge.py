@@ -11,7 +11,6 @@ from pathlib import Path
 
 import numpy as np
 
-from tests.promises import workload
 from tests.promises.excuses import WRITES, Failure, is_open
 
 CHECKS = []
@@ -177,7 +176,7 @@ def true_counts(run: Run):
                 if table := re.search(
                     r"of \w+_(\w+) (?:hold|had \d+ rows, so all of it has) (\d+)", reason
                 ):
-                    true = int(table[2]) == workload.SIZES[table[1]] == observed
+                    true = int(table[2]) == run.plan["sizes"][table[1]] == observed
                 elif sides and (side := re.search(r"(?:sealed at|has reached) (\d+) rows", reason)):
                     first = pivot["plan_version"] == 2 and "build side sealed" in reason
                     true = observed in sides if first else int(side[1]) <= max(sides)

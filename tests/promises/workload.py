@@ -39,10 +39,14 @@ def digest(rows: np.ndarray) -> dict:
     return {"count": len(rows), "bag": int(rows.sum()), "order": int((rows * places).sum())}
 
 
-def make_tables(folder: Path, seed: int) -> duckdb.DuckDBPyConnection:
+def sizes(scale: int) -> dict[str, int]:
+    return {name: rows if name == "depots" else rows * scale for name, rows in SIZES.items()}
+
+
+def make_tables(folder: Path, seed: int, sizes: dict[str, int]) -> duckdb.DuckDBPyConnection:
     """Keys are skewed, sometimes NULL, and sometimes name nothing."""
     oracle = duckdb.connect(config={"threads": 2})
-    for (name, rows), parents in zip(SIZES.items(), [*list(SIZES.values())[1:], 9], strict=True):
+    for (name, rows), parents in zip(sizes.items(), [*list(sizes.values())[1:], 9], strict=True):
         oracle.execute(f"""
             CREATE TABLE {name} AS SELECT id,
                 CASE WHEN a % 29 = 0 THEN NULL WHEN id > 0.9 * {rows} AND a % 3 > 0 THEN 7
@@ -135,13 +139,20 @@ SHAPES = """pair pair pair pair wide wide triple triple triple triple semi semi 
 semi_build not_in mark grouped grouped ranked many many twice cycle sets sets scalar random
 random volatile spilling heavy heavy median distinct total lopsided viewed viewed viewed_twice"""
 AGGREGATES = "median median median distinct total total lopsided lopsided grouped sets " * 2
+#: For many workers and larger tables. These neither grow with the square nor stay with one worker.
+SPREAD = """pair pair pair wide triple triple triple semi semi_build not_in mark grouped grouped
+ranked twice cycle sets scalar random volatile heavy median median median distinct total total
+lopsided viewed"""
 SPILLING = "spilling spilling heavy heavy heavy wide median " * 2
 
 
 def make_queries(
-    oracle: duckdb.DuckDBPyConnection, seed: int, folder: Path, shapes: str
+    oracle: duckdb.DuckDBPyConnection, seed: int, folder: Path, shapes: str, scale: int
 ) -> list[dict]:
-    """Saves as `N.npy` all the rows from which the answer of query N may be taken."""
+    """Saves as `N.npy` all the rows from which the answer of query N may be taken.
+
+    An answer that grows with `scale` is thinned out again, by a condition on its first columns.
+    """
     rng, queries = random.Random(seed), []
 
     def add(sql: str, whole: str, ordered=False, limit=None) -> None:
@@ -161,6 +172,12 @@ def make_queries(
 
     for shape in shapes.split():
         sql, columns, sides = _join(rng, shape)
+        if scale > 1 and shape not in ("median", "distinct", "total", "lopsided"):
+            names = ", ".join(f"c{n}" for n in range(columns))
+            share = "coalesce(c0, 0)" + " + coalesce(c1, 0)" * (
+                columns > 1 and shape != "semi_build"
+            )
+            sql = f"SELECT * FROM ({sql}) t({names}) WHERE ({share}) % {scale} = 0"
         keys = [f"{n + 1} {rng.choice(['ASC', 'DESC'])} NULLS LAST" for n in range(columns)]
         form = rng.random()
         if form < 0.25:
@@ -170,14 +187,14 @@ def make_queries(
             add(f"{sql} LIMIT {limit}", sql, limit=limit)
         else:
             add(sql, sql, ordered=form < 0.25)
-        if shape in ("pair", "wide", "ranked", "semi", "semi_build"):
+        if scale == 1 and shape in ("pair", "wide", "ranked", "semi", "semi_build"):
             counts = [f"SELECT count(*), count(k) FROM {it.format_map(PLAIN)} t" for it in sides]
             queries[-1]["sides"] = [n for sql in counts for n in oracle.execute(sql).fetchone()]
     for pick in rng.sample(PICKS, 2):
         sql = (
             f"SELECT s.id, repeat(s.pad, 8) FROM ({pick}) x JOIN {{scans}} y ON x.pick = y.id "
             "JOIN {scans} s ON s.k = y.k"
-        )
+        ) + f" WHERE s.id % {scale} = 0" * (scale > 1)
         add(sql, sql)
         queries[-1]["unrepeatable"] = True
     rejoined = (
@@ -187,14 +204,14 @@ def make_queries(
     return queries
 
 
-def make_sources(oracle: duckdb.DuckDBPyConnection, seed: int) -> list[dict]:
+def make_sources(oracle: duckdb.DuckDBPyConnection, seed: int, scale: int) -> list[dict]:
     """Queries of `id` and `v` for writes to take their rows from, and the sums of those rows."""
     rng = random.Random(seed)
     texts = [
         f"SELECT coalesce(a.id, -1) AS id, coalesce(b.v, -1) AS v FROM {_side(rng, 'scans')} a "
         f"{join} {{ships}} b ON a.k = b.id WHERE coalesce(a.id, b.id) % {one_in} = 0"
         for join in JOINS
-        for one_in in (3, 40)
+        for one_in in (3 * scale, 40 * scale)
     ]
     texts += [
         "SELECT x.id, x.v FROM (SELECT id, v, floor(random() * 50)::BIGINT AS r FROM {ships}) x "
