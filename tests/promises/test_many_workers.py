@@ -1,0 +1,207 @@
+"""The three failures that the user fears most, on 64, 240 and 1,000 worker processes.
+
+    scripts/python -m pytest -m long tests/promises/test_many_workers.py -k 240 -s
+
+1,000 workers need about 30 GiB. `--scenario crowd` has random faults at the same sizes.
+"""
+
+import collections
+import contextlib
+import itertools
+import random
+from collections.abc import Iterator
+from dataclasses import dataclass
+
+import duckdb
+import pytest
+
+from harness import namespaces
+from harness.client import Client, Result
+from harness.cluster import Cluster, wait_until
+from harness.scenes import after
+from tests.checker import network
+from tests.promises import workload
+
+pytestmark = [pytest.mark.long, pytest.mark.timeout(1800)]
+
+MIB, PAUSE_SECONDS, PATIENCE_SECONDS = 256, 30, 300
+SIZES = workload.sizes(20)
+STRATEGY_PIVOTS = ("broadcast_to_shuffle", "shuffle_to_broadcast")
+BLIND = {"file_statistics": "off", "sampling": "off"}
+
+
+@dataclass
+class Crowd:
+    cluster: Cluster
+    client: Client
+    oracle: duckdb.DuckDBPyConnection
+
+    def check(self, sql: str, **settings) -> Result:
+        result = self.client.run(sql, PATIENCE_SECONDS, **settings)
+        self.compare(sql, result.rows)
+        logged = {it.plan_version for it in result.adaptations} | {1}
+        assert logged == set(range(1, result.record.plan_version + 1))
+        return result
+
+    def compare(self, sql: str, rows: list[tuple]) -> None:
+        expected = self.oracle.execute(sql).fetchall()
+        got, wanted = collections.Counter(rows), collections.Counter(expected)
+        assert ((got - wanted).total(), (wanted - got).total()) == (0, 0), "extra, missing"
+        assert "ORDER BY" not in sql or all(map(tuple.__eq__, rows, expected)), "out of order"
+
+    def say(self, **rows: int) -> None:
+        for name, count in (SIZES | rows).items():
+            self.client.execute(f"ALTER TABLE {name} SET (row_count = {count})")
+
+    def await_all(self) -> None:
+        everyone = len(self.cluster.workers)
+        wait_until(lambda: self.cluster.active_workers() == everyone, "workers", PATIENCE_SECONDS)
+
+
+@pytest.fixture(scope="module", params=[64, 240, 1000])
+def _crowd(request, tmp_path_factory) -> Iterator[Crowd]:
+    """`scans` and `custs` are stored, and the others external."""
+    network.require()
+    folder = tmp_path_factory.mktemp("crowd")
+    options = {"workers": request.param, "slots": 1, "memory": f"{MIB}MiB", "disk": "2GiB"}
+    with (
+        workload.make_tables(folder / "files", request.param, SIZES) as oracle,
+        namespaces.private(),
+        Cluster(folder / "cluster", [folder / "files"], **options) as cluster,
+    ):
+        network.tell_apart(cluster)
+        wait_until(cluster.active_workers, "the coordinator")
+        crowd = Crowd(cluster, Client(cluster), oracle)
+        crowd.await_all()
+        for name in SIZES:
+            source = f"STORED AS PARQUET LOCATION '{folder}/files/{name}/'"
+            crowd.client.execute(f"CREATE EXTERNAL TABLE {name} {source}")
+            if name in ("scans", "custs"):
+                crowd.client.execute(f"CREATE EXTERNAL TABLE e_{name} {source}; DROP TABLE {name}")
+                crowd.client.execute(f"CREATE TABLE {name} AS SELECT * FROM e_{name}")
+            crowd.client.execute(f"ANALYZE {name}")
+        yield crowd
+
+
+@pytest.fixture
+def crowd(_crowd) -> Iterator[Crowd]:
+    _crowd.await_all()
+    _crowd.say()
+    yield _crowd
+    peak = max(it.peak_memory_bytes for it in _crowd.cluster.workers)
+    print(f"the highest peak is {peak >> 20} of {MIB} MiB")
+    assert peak <= MIB << 20
+
+
+def strategy_changes(result: Result) -> int:
+    joins = [it.join_id for it in result.adaptations if it.kind in STRATEGY_PIVOTS]
+    return max(collections.Counter(joins).values(), default=0)
+
+
+def test_a_side_at_the_limit_does_not_thrash(crowd):
+    """It is a byte over the limit, at it, or a byte under it, and counts come late and unevenly."""
+    sql = """SELECT a.g, count(*), sum(b.v) FROM scans a JOIN ships b ON a.k = b.id
+             WHERE b.id % 31 = 7 GROUP BY 1"""
+    settings = BLIND | {"join_order": "written"}
+    crowd.say(ships=SIZES["ships"] * 1000, scans=SIZES["scans"] * 1000)
+    sealed = crowd.check(sql, join_strategy="shuffle", **settings)
+    size, changes = sealed.pivots("shuffle_to_broadcast")[0].observed_bytes, []
+    crowd.say()
+    with contextlib.ExitStack() as stack:
+        for worker in crowd.cluster.workers[::10][:24]:
+            stack.enter_context(worker.slowed(4))
+        for excess, first in itertools.product((1, 0, -1), ("broadcast", "shuffle")):
+            settings |= {"join_strategy": first, "broadcast_limit": size - excess}
+            changes.append(
+                strategy_changes(crowd.check(sql, divergence_threshold=1.01, **settings))
+            )
+    print(f"changes of strategy: {changes}")
+    assert 1 <= max(changes) <= 2
+
+
+@pytest.mark.parametrize(
+    "settings", [{}, {"broadcast_limit": "100GB"}, {"adaptive": "off"}], ids=str
+)
+def test_a_side_that_is_said_to_be_tiny_is_not_broadcast(crowd, settings):
+    """It is about 300 MB, which no worker could hold."""
+    crowd.say(scans=100, ships=SIZES["ships"] * 1000)
+    for join in ["JOIN", "RIGHT JOIN", "FULL JOIN"]:
+        sql = f"""SELECT b.g, count(*), max(a.pad || b.pad), sum(a.id + a.v + a.g)
+                  FROM scans a {join} ships b ON a.k = b.id GROUP BY 1"""
+        result = crowd.check(sql, join_strategy="broadcast", **BLIND, **settings)
+        print(join, f"{result.seconds:.1f} s", [it.kind for it in result.adaptations])
+        if "adaptive" in settings:
+            assert (result.record.plan_version, result.record.bytes_broadcast) == (1, 0)
+        else:
+            assert result.pivots("broadcast_to_shuffle") or result.pivots("swap_sides")
+
+
+STREAM = """SELECT a.id, b.id AS b, repeat(a.pad, 12) FROM scans a FULL JOIN ships b ON a.k = b.id
+            WHERE (coalesce(a.id, 0) + coalesce(b.id, 0)) % 7 = 0"""
+
+
+@pytest.mark.parametrize("order", ["", " ORDER BY 2, 1"], ids=["unordered", "ordered"])
+def test_workers_that_miss_a_pivot_add_no_row_and_lose_none(crowd, order):
+    """Of the busy workers, some sleep for 30 s, some are cut off as long, and some are restarted.
+
+    That happens at the first pivot that is seen, and again in mid-stream. The client holds the
+    query open until they are back with their old work.
+    """
+    sql = STREAM + order
+    crowd.say(ships=SIZES["ships"] // 1000, scans=SIZES["scans"] * 1000)
+    for seed in range(1, 6):
+        tag, rng = f"split {seed}{order}", random.Random(seed)
+        with crowd.cluster.connect(application_name=tag) as connection:
+            connection.execute(f"SET pivotwell.pivot_chaos = {seed}")
+            connection.execute(f"BEGIN; DECLARE c CURSOR FOR {sql}")
+            rows, missed = [], []
+            connection.pgconn.send_query(b"MOVE 0 IN c; FETCH 1 FROM c")
+            wait_until(lambda tag=tag: record(crowd, tag).plan_version > 1, "a pivot")
+            for batch in (None, "FETCH 200000 FROM c"):
+                with struck(crowd, rng) as busy:
+                    version = record(crowd, tag).plan_version
+                    if batch:
+                        rows += connection.execute(batch).fetchall()
+                    else:
+                        rows += first_row(connection)
+                        rows += connection.execute("FETCH 100000 FROM c").fetchall()
+                    missed.append(busy and record(crowd, tag).plan_version - version)
+            rows += connection.execute("FETCH ALL FROM c").fetchall()
+        crowd.compare(sql, rows)
+        print(f"seed {seed}: {len(rows)} rows, pivots that busy workers missed: {missed}")
+        if any(missed):
+            return
+    pytest.fail("no busy worker missed a pivot")
+
+
+def first_row(connection) -> list[tuple]:
+    results = list(iter(connection.pgconn.get_result, None))
+    assert not results[-1].error_message
+    id, other, pad = (results[-1].get_value(0, column) for column in range(3))
+    return [(id and int(id), other and int(other), pad and pad.decode())]
+
+
+def record(crowd: Crowd, tag: str):
+    sql = f"""SELECT coalesce(max(plan_version), 0) AS plan_version FROM system.queries
+              WHERE application_name = '{tag}'"""
+    return crowd.client.records(sql)[0]
+
+
+@contextlib.contextmanager
+def struck(crowd: Crowd, rng: random.Random) -> Iterator[int]:
+    """Strikes six workers for 30 s, the busy ones first, and yields how many were busy."""
+    cluster = crowd.cluster
+    tasks = dict(crowd.client.records("SELECT name, running_tasks FROM system.workers"))
+    chosen = sorted(cluster.workers, key=lambda it: (not tasks[it.name], rng.random()))[:6]
+    paused, parted, killed = chosen[0::3], chosen[1::3], chosen[2::3]
+    others = [it for it in cluster.nodes if it not in parted]
+    faults = contextlib.ExitStack()
+    for worker in paused:
+        worker.pause()
+        faults.callback(worker.resume)
+    faults.enter_context(network.parted(parted, others))
+    for worker in killed:
+        cluster.restart(worker)
+    with after(PAUSE_SECONDS, faults.close):
+        yield sum(bool(tasks[it.name]) for it in paused + parted)
+    crowd.await_all()
