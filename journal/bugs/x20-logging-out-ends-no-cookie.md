@@ -1,9 +1,14 @@
-# x20, L24: logging out does not end a cookie (open)
+# x20, L24: logging out did not end a cookie
 
-**How it showed.** After `/api/logout`, a copy of the console's cookie still gets `/api/queries`.
+**How it showed.** After `/api/logout`, a copy of the console's cookie still got `/api/queries`.
 
-**Cause.** A cookie is signed, and no record of it is kept. Logging out only tells the browser to drop it.
+**Cause.** A cookie is signed, and no record of it was kept. Logging out only told the browser to drop it.
 
-**Tests.** `test_x20_…` in `tests/bugs/test_limits.py`, expected to fail.
+**Fix.** Each token has a random id. Logging out records that id with the user in the catalog, until the token would
+have expired, so every coordinator refuses it. The user's other logins go on. A new key for each logout would have been
+simpler, but would have cut off their shell in mid-answer.
 
-**Fix.** Not tried.
+**Tests.** `test_x20_…` in `tests/bugs/test_limits.py`.
+
+**Cost.** One more column in the catalog's `users`, and a longer token. Earlier tokens are still taken. Logging out is a
+commit, so it fails while the catalog is away. A user's 257th logout within two days ends all their tokens.

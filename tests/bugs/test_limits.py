@@ -237,7 +237,6 @@ def test_k34_flight_describes_a_view_with_the_types_that_it_has_now(cluster):
         assert connection.adbc_get_table_schema("v").types == [pa.decimal128(5, 1)]
 
 
-@known_issue("a console's cookie still works after its user has logged out")
 def test_x20_logging_out_ends_a_cookie(tmp_path):
     with test_security.started(tmp_path) as cluster:
         address = cluster.addresses["http"]
@@ -245,6 +244,23 @@ def test_x20_logging_out_ends_a_cookie(tmp_path):
         assert ask(address, "/api/queries", Cookie=cookie).status == 200
         assert ask(address, "/api/logout", {}, Cookie=cookie).status == 200
         assert ask(address, "/api/queries", Cookie=cookie).status == 401
+
+
+def test_x20_a_cookie_ends_everywhere_for_good_and_alone(tmp_path):
+    def statuses(*cookies: str) -> list[int]:
+        doors = [it.doors["http"] for it in cluster.coordinators]
+        return [ask(door, "/api/queries", Cookie=it).status for it in cookies for door in doors]
+
+    with Cluster(tmp_path, coordinators=2, **test_security.SMALL) as cluster:
+        run(cluster, test_security.SETUP)
+        address = cluster.addresses["http"]
+        ended, other = (log_in(address, "root", "root") for _ in range(2))
+        for cookie in (ended, ended, "pivotwell=forged", other[:-2]):
+            assert ask(address, "/api/logout", {}, Cookie=cookie).status == 200
+        assert statuses(ended, other) == [401, 401, 200, 200]
+        cluster.stop()
+        cluster.start()
+        assert statuses(ended, other) == [401, 401, 200, 200]
 
 
 @known_issue("a view's own expression that fails on a hidden row tells of that row", strict=False)

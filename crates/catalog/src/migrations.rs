@@ -31,6 +31,7 @@ const MIGRATIONS: &[(&str, &str)] = &[
     migration!("view-reads"),
     migration!("copies"),
     migration!("accounts"),
+    migration!("ended-tokens"),
 ];
 
 /// The tables that the scripts make, in their order.

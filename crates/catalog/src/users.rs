@@ -16,6 +16,8 @@ const VERSION: &str = "users";
 /// Stands for every user in a grant.
 pub const PUBLIC: &str = "public";
 const PUBLIC_ID: i64 = 0;
+/// One more ends all of the user's tokens.
+const MOST_ENDED_TOKENS: usize = 256;
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub struct User {
@@ -30,6 +32,9 @@ pub struct User {
     /// Signs their tokens, and changes with their password.
     #[serde(skip)]
     pub token_key: Vec<u8>,
+    /// The ids of the tokens under that key with which they have logged out.
+    #[serde(skip)]
+    pub ended_tokens: BTreeSet<String>,
 }
 
 /// All users at one moment. Their secrets are not serialized.
@@ -87,11 +92,29 @@ pub enum UserChange {
         what: Readable,
         from: Vec<String>,
     },
+    /// Ids sort by age, and those before `oldest_valid` need no longer be kept.
+    EndToken {
+        name: String,
+        id: String,
+        oldest_valid: String,
+    },
 }
 
 impl User {
     pub fn identity(&self) -> Identity {
         Identity { name: self.name.clone(), admin: self.admin, account: Some(self.id) }
+    }
+
+    fn end_token(&mut self, id: &str, oldest_valid: &str) {
+        self.ended_tokens = self.ended_tokens.split_off(oldest_valid);
+        self.ended_tokens.insert(id.into());
+        if self.ended_tokens.len() > MOST_ENDED_TOKENS {
+            self.end_all_tokens();
+        }
+    }
+
+    fn end_all_tokens(&mut self) {
+        (self.token_key, self.ended_tokens) = (secret(), BTreeSet::new());
     }
 }
 
@@ -101,11 +124,12 @@ impl Users {
     }
 
     fn load(db: &Transaction) -> Result<Self> {
-        let all = "SELECT id, name, verifier, admin, reads_all, token_key FROM users";
+        let all = "SELECT id, name, verifier, admin, reads_all, token_key, ended_tokens FROM users";
         let users = db.map(all, &[], |row| {
             let (id, name, verifier) = (row.get(0)?, row.get(1)?, row.get(2)?);
             let (admin, reads_all, token_key) = (row.get(3)?, row.get(4)?, row.get(5)?);
-            Ok(User { id, name, verifier, admin, reads_all, token_key })
+            let ended_tokens = row.get::<String>(6)?.split_whitespace().map(Into::into).collect();
+            Ok(User { id, name, verifier, admin, reads_all, token_key, ended_tokens })
         })?;
         let all = "SELECT relation, user_id FROM grants";
         let grants = db.map(all, &[], |row| Ok((row.get(0)?, row.get(1)?)))?;
@@ -215,6 +239,9 @@ impl Users {
             }
             UserChange::Grant { what, to } => self.grant(what, to, true, exists)?,
             UserChange::Revoke { what, from } => self.grant(what, from, false, exists)?,
+            UserChange::EndToken { name, id, oldest_valid } => {
+                self.existing(name)?.end_token(id, oldest_valid)
+            }
         }
         self.keep_an_administrator(change)
     }
@@ -248,6 +275,7 @@ impl Users {
             admin: false,
             reads_all: false,
             token_key: secret(),
+            ended_tokens: BTreeSet::new(),
         };
         self.by_name.insert(name.into(), user);
         if self.decoy_key.is_empty() {
@@ -259,7 +287,8 @@ impl Users {
     fn alter(&mut self, name: &str, UserOptions { verifier, admin }: &UserOptions) -> Result<()> {
         let user = self.existing(name)?;
         if let Some(verifier) = verifier {
-            (user.verifier, user.token_key) = (verifier.clone(), secret());
+            user.verifier = verifier.clone();
+            user.end_all_tokens();
         }
         user.admin = admin.unwrap_or(user.admin);
         Ok(())
@@ -332,8 +361,11 @@ pub(crate) fn save(db: &Transaction, before: &Users, after: &Users) -> Result<()
     db.execute_each("DELETE FROM users WHERE id = $1", gone.map(|user| values![user.id]))?;
     let new = after.all().filter(|user| before.named(&user.name) != Some(user));
     db.execute_each(
-        "INSERT INTO users VALUES ($1, $2, $3, $4, $5, $6)",
-        new.map(|it| values![it.id, it.name, it.verifier, it.admin, it.reads_all, it.token_key]),
+        "INSERT INTO users VALUES ($1, $2, $3, $4, $5, $6, $7)",
+        new.map(|it| {
+            let ended = Vec::from_iter(it.ended_tokens.iter().cloned()).join(" ");
+            values![it.id, it.name, it.verifier, it.admin, it.reads_all, it.token_key, ended]
+        }),
     )?;
     for (sql, from, without) in [
         ("DELETE FROM grants WHERE relation = $1 AND user_id = $2", before, after),

@@ -172,6 +172,15 @@ impl Logins {
         })
     }
 
+    /// From now on no coordinator takes the token. The user's other tokens stay good.
+    pub async fn log_out(&self, peer: Peer, token: &str) -> Result<()> {
+        let (users, catalog) = (self.users_for(peer).await?, self.catalog.clone());
+        match token::end(&users, token, chrono::Utc::now()) {
+            Some(change) => blocking(move || catalog.change_users(&change)).await,
+            None => Ok(()),
+        }
+    }
+
     /// Someone who logged in earlier, with the rights that they have now.
     pub async fn current(&self, earlier: &Identity) -> Result<Identity> {
         match earlier.account {

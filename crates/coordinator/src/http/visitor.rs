@@ -4,6 +4,7 @@
 use std::sync::atomic::Ordering;
 
 use axum::extract::{FromRequestParts, State};
+use axum::http::HeaderMap;
 use axum::http::header::{COOKIE, SET_COOKIE};
 use axum::http::request::Parts;
 use axum::response::IntoResponse;
@@ -36,7 +37,9 @@ impl FromRequestParts<Site> for Visitor {
         let logins = &site.engine.logins;
         let identity = match logins.is_open().await? {
             true => logins.check(connection.peer, NOBODY, "").await?.identity,
-            false => logins.redeem(connection.peer, token(request).unwrap_or_default()).await?,
+            false => {
+                logins.redeem(connection.peer, token(&request.headers).unwrap_or_default()).await?
+            }
         };
         if !identity.admin {
             site.engine.storage.await_catalog().await?;
@@ -46,8 +49,8 @@ impl FromRequestParts<Site> for Visitor {
     }
 }
 
-fn token(request: &Parts) -> Option<&str> {
-    let lines = request.headers.get_all(COOKIE).iter().filter_map(|line| line.to_str().ok());
+fn token(headers: &HeaderMap) -> Option<&str> {
+    let lines = headers.get_all(COOKIE).iter().filter_map(|line| line.to_str().ok());
     let mut cookies = lines.flat_map(|line| line.split(';')).filter_map(|it| it.split_once('='));
     cookies.find(|(name, _)| name.trim() == COOKIE_NAME).map(|(_, token)| token)
 }
@@ -62,8 +65,13 @@ pub async fn log_in(
     Ok(cookie(&token, if peer.encrypted { "; Secure" } else { "" }))
 }
 
-pub async fn log_out() -> impl IntoResponse {
-    cookie("", "; Max-Age=0")
+pub async fn log_out(
+    State(site): State<Site>,
+    Extension(Connection { peer, .. }): Extension<Connection>,
+    headers: HeaderMap,
+) -> Reply<impl IntoResponse> {
+    site.engine.logins.log_out(peer, token(&headers).unwrap_or_default()).await?;
+    Ok(cookie("", "; Max-Age=0"))
 }
 
 fn cookie(token: &str, besides: &str) -> impl IntoResponse + use<> {

@@ -202,7 +202,9 @@ impl UserCommand {
     pub fn tag(&self) -> &'static str {
         match self.change {
             UserChange::Create { .. } => "CREATE ROLE",
-            UserChange::Alter { .. } | UserChange::Set { .. } => "ALTER ROLE",
+            UserChange::Alter { .. } | UserChange::Set { .. } | UserChange::EndToken { .. } => {
+                "ALTER ROLE"
+            }
             UserChange::Drop { .. } => "DROP ROLE",
             UserChange::Grant { .. } => "GRANT",
             UserChange::Revoke { .. } => "REVOKE",
@@ -229,7 +231,9 @@ impl Session {
                     }
                     users.join(", ")
                 }
-                UserChange::Create { name, .. } | UserChange::Alter { name, .. } => name.clone(),
+                UserChange::Create { name, .. }
+                | UserChange::Alter { name, .. }
+                | UserChange::EndToken { name, .. } => name.clone(),
                 UserChange::Set { user, .. } => user.clone().unwrap_or("ALL".into()),
                 UserChange::Drop { names, .. } => names.join(", "),
             };
