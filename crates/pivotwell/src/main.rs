@@ -8,6 +8,7 @@ mod configuration;
 mod demo;
 mod doors;
 mod generate;
+mod log;
 mod machine;
 mod node;
 mod operations;

@@ -242,7 +242,9 @@ pub async fn run_worker(flags: WorkerFlags) -> Result<()> {
 /// Readies the process to be a node.
 fn prepare(flags: &NodeFlags) -> Result<()> {
     let filter = EnvFilter::try_new(&flags.log.log).context("--log is not a filter")?;
-    let logger = tracing_subscriber::fmt().with_env_filter(filter).with_writer(std::io::stderr);
+    let logger = tracing_subscriber::fmt()
+        .with_env_filter(filter)
+        .with_writer(crate::log::standard_error()?);
     // A node whose log has no reader or no room goes on working.
     let logger = logger.log_internal_errors(false);
     match flags.log.log_format {
