@@ -185,29 +185,34 @@ impl Scheduler {
 
     fn submit(&mut self, run: Run, user: Arc<str>, actions: &mut Vec<Action>) {
         let query = run.id;
-        let others = self.running.values().map(|other| poison::Program {
-            query: other.id,
-            user: &other.payer.user,
-            bytes: other.program.len(),
-        });
-        let program = poison::Program { query, user: &user, bytes: run.program.len() };
-        let fits = poison::check_program(&program, others, &self.workers);
         let scratch_percent = self.admission.limits_of(&user).scratch_percent;
         let payer = Payer { user: user.to_string(), scratch_percent };
         self.running.insert(query, Run { trial: Some(self.limits.trial), payer, ..run });
         self.shares.open(query, user.clone());
         self.admission.enqueue(query, user);
-        let giving_way = match fits {
-            Ok(giving_way) => giving_way,
-            Err(refusal) => return self.with_run(query, actions, |run, _| run.fail(refusal)),
-        };
-        for (other, error) in giving_way {
-            self.with_run(other, actions, |run, _| run.fail(error));
-        }
+        self.check_program(query, |_| true, actions);
         self.admit(actions);
         if let Some(excess) = self.admission.excess(&self.limits) {
             let refusal = self.limits.refusal();
             self.with_run(excess, actions, |run, _| run.fail(refusal));
+        }
+    }
+
+    /// Fails the query, or others, unless workers can hold its program beside those that `count`.
+    fn check_program(
+        &mut self,
+        query: QueryId,
+        count: impl Fn(QueryId) -> bool,
+        actions: &mut Vec<Action>,
+    ) {
+        fn program(run: &Run) -> poison::Program<'_> {
+            poison::Program { query: run.id, user: &run.payer.user, bytes: run.program.len() }
+        }
+        let Some(run) = self.running.get(&query) else { return };
+        let others = self.running.values().filter(|it| it.id != query && count(it.id));
+        let failing = poison::check_program(&program(run), others.map(program), &self.workers);
+        for (query, error) in failing.unwrap_or_else(|refusal| vec![(query, refusal)]) {
+            self.with_run(query, actions, |run, _| run.fail(error));
         }
     }
 
@@ -272,7 +277,14 @@ impl Scheduler {
         for earlier in earlier.map(|(id, _)| id).collect::<Vec<_>>() {
             self.remove_worker(earlier, actions);
         }
+        let is_first = self.workers.capacity(0).is_none();
         self.workers.add(id, hello, self.now);
+        if is_first {
+            // Their programs have not been held against any budget.
+            for query in self.running.keys().copied().collect::<Vec<_>>() {
+                self.check_program(query, |other| other < query, actions);
+            }
+        }
         let taken_over = self.running.values().filter(|run| run.takeover.is_some());
         for query in taken_over.map(|run| run.id).collect::<Vec<_>>() {
             self.with_run(query, actions, |run, cx| run.open(cx, id));
