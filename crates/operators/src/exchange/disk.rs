@@ -25,7 +25,7 @@ use crate::disk::{Claim, empty_folder, read_range};
 /// The least that a reader of one bucket must read and verify.
 const BLOCK: Limit = Limit { rows: 1 << 20, bytes: 32 << 10 };
 
-/// How much of each block's first key is kept in memory.
+/// The most of each block's first key that is kept in memory.
 const FENCE_BYTES: usize = 256;
 
 const WRITE_BUFFER_BYTES: usize = 256 << 10;
@@ -51,15 +51,18 @@ impl Folder {
         let (file, path) =
             tempfile::Builder::new().prefix("run-").tempfile_in(&self.path)?.into_parts();
         let mut file = BufWriter::with_capacity(WRITE_BUFFER_BYTES, file);
-        let (mut blocks, mut end) = (Vec::new(), 0);
+        let (mut blocks, mut end, mut last_key) = (Vec::new(), 0, None);
         for first in (0..run.rows.rows()).step_by(BATCH.rows) {
             let part = first..run.rows.rows().min(first + BATCH.rows);
             let part = run.rows.unpack(part, &output.stored)?;
             for rows in BLOCK.cut(&part) {
                 let index = run.index.slice(&(first + rows.start..first + rows.end));
                 let rows = part.slice(rows.start, rows.len());
-                let first_key = output.order.as_ref().map(|it| it.key_at(&rows, 0)).transpose()?;
-                let fence = first_key.as_ref().map(fence).unwrap_or_default().into();
+                let key_at =
+                    |row| output.order.as_ref().map(|it| it.key_at(&rows, row)).transpose();
+                let before = std::mem::replace(&mut last_key, key_at(rows.num_rows() - 1)?);
+                let fence =
+                    key_at(0)?.map_or_else(Box::default, |it| fence_after(before, &it).into());
                 let Packed { codes, plain } = output.pack(rows)?;
                 let frame = Frame::of_rows(end, &(&index, codes), &plain)?;
                 claim.grow(frame.stored_bytes())?;
@@ -94,6 +97,13 @@ struct Block {
 
 fn fence(key: &SortBoundary) -> &[u8] {
     &key.0[..key.0.len().min(FENCE_BYTES)]
+}
+
+/// No more of the `first` key of a block than tells it from the key `before`.
+fn fence_after(before: Option<SortBoundary>, first: &SortBoundary) -> &[u8] {
+    let whole = fence(first);
+    let differs_at = before.and_then(|it| it.0.iter().zip(whole).position(|(a, b)| a != b));
+    differs_at.map_or(whole, |at| &whole[..=at])
 }
 
 impl DiskRun {
@@ -135,5 +145,18 @@ impl Drop for DiskRun {
             // A path that cannot be sent is dropped here, which deletes its file too.
             let _ = self.unwanted.send(file);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn c25_a_fence_ends_where_its_key_differs_from_the_one_before() {
+        let key = |start: &str| SortBoundary(format!("{start:.<400}").into_bytes());
+        assert_eq!(fence_after(Some(key("abc")), &key("abd")), b"abd");
+        assert_eq!(fence_after(Some(key("abc")), &key("abc")).len(), FENCE_BYTES);
+        assert_eq!(fence_after(None, &key("abc")).len(), FENCE_BYTES);
     }
 }
