@@ -7,6 +7,7 @@ import random
 import shutil
 import socket
 import struct
+import subprocess
 import threading
 import time
 from collections.abc import Iterator
@@ -347,6 +348,23 @@ def test_c11_grouping_by_forty_short_texts_spills(tmp_path, sql, rows):
         assert run(cluster, f"SELECT count(*) FROM ({sql}) x") == [(rows,)]
 
 
+@pytest.mark.parametrize(
+    ("sql", "rows"),
+    [
+        ("SELECT * FROM wide INTERSECT ALL SELECT * FROM wide", 120_000),
+        ("SELECT {0} FROM wide GROUP BY GROUPING SETS (({0}), (c0))", 240_000),
+    ],
+    ids=["intersect_all", "grouping_sets"],
+)
+def test_c26_many_keys_of_text_are_merged_in_little_memory(tmp_path, sql, rows):
+    columns = ", ".join(f"md5((v + {at})::text) AS c{at}" for at in range(40))
+    sql = sql.format(", ".join(f"c{at}" for at in range(40)))
+    with running(tmp_path, slots=2, memory="192MiB") as cluster:
+        series = f"SELECT v, {columns} FROM generate_series(1, 120000) g(v)"
+        run(cluster, f"CREATE TABLE wide WITH (copies = 1) AS {series}")
+        assert run(cluster, f"SELECT count(*) FROM ({sql}) x") == [(rows,)]
+
+
 @pytest.mark.alone
 def test_c12_a_long_first_line_of_csv_does_not_fill_the_coordinator(tmp_path):
     with running(tmp_path) as cluster:
@@ -510,3 +528,32 @@ def test_c21_a_task_with_many_files_does_not_restart_its_worker_for_ever(tmp_pat
             attack(cluster, "SELECT count(*), sum(v) FROM t", seconds=25)
         restarts = cluster.log_of(cluster.workers[0]).count("the worker is ready") - 1
         assert restarts <= 2 and max(memory.peaks.values()) <= 192 * MIB
+
+
+def test_c23_a_coordinator_whose_log_nobody_reads_goes_on(tmp_path):
+    with running(tmp_path, workers=1) as cluster:
+        cluster.coordinator.kill()
+        with subprocess.Popen(cluster.coordinator.command, stderr=subprocess.PIPE) as process:
+            try:
+                cluster.coordinator.runs_as(process.pid)
+                wait_until(cluster.active_workers, "the worker")
+                wait([lookups := start(cluster, *[LOOKUP] * 600)], 90)
+                assert lookups.done() and lookups.result() == [(1000,)]
+                assert b"query" in process.stderr.read(4096)
+            finally:
+                process.kill()
+        cluster.restart(cluster.coordinator)
+
+
+def test_c24_large_constants_are_refused_also_if_they_came_before_any_worker(tmp_path):
+    calls = ", ".join(f"max(strpos(repeat('{it}', 3000000), v::text))" for it in "wxyz")
+    sql = f"SELECT {calls} FROM generate_series(1, 9) g(v)"
+    waiting = "SELECT 1 FROM system.queries WHERE waiting_for LIKE 'workers%'"
+    with running(tmp_path, workers=1, memory="192MiB") as cluster:
+        assert "too large" in str(start(cluster, sql).exception(60))
+        cluster.workers[0].kill()
+        wait_until(lambda: cluster.active_workers() == 0, "the worker's end")
+        outcome = start(cluster, sql)
+        wait_until(lambda: run(cluster, waiting), "the query")
+        cluster.restart(cluster.workers[0])
+        assert "too large" in str(outcome.exception(60))

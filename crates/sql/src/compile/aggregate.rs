@@ -7,15 +7,17 @@ use arrow::datatypes::{DataType, Schema, SchemaRef};
 use datafusion::common::{Result, ScalarValue, internal_err, not_impl_err};
 use datafusion::logical_expr::{Volatility, create_udaf};
 use datafusion::physical_expr::aggregate::{AggregateExprBuilder, AggregateFunctionExpr};
-use datafusion::physical_expr::expressions::lit;
+use datafusion::physical_expr::expressions::{cast, lit};
 use datafusion::physical_expr::{LexOrdering, PhysicalExpr};
 use datafusion::physical_plan::aggregates::{AggregateExec, AggregateMode, PhysicalGroupBy};
 use datafusion::physical_plan::placeholder_row::PlaceholderRowExec;
 use datafusion::physical_plan::sorts::sort::SortExec;
 use itertools::Itertools;
 use pivotwell_operators::aggregate::accelerated;
+use pivotwell_operators::exec::Exec;
 use pivotwell_protocol::{Aggregate, ColumnId};
 
+use super::project::ProjectExec;
 use super::{Plan, column, rename, select};
 use crate::program::{Program, column_id};
 
@@ -56,15 +58,20 @@ fn over_rows(
         return Ok(bare_row());
     }
     let schema = input.schema();
-    let keys = named(&aggregate.keys, &schema)?;
+    let keys = named(&aggregate.keys, &schema)?.into_iter().map(|(key, name)| {
+        let held_as = key_type(&key.data_type(&schema)?, frugal);
+        Ok((cast(key, &schema, held_as)?, name))
+    });
+    let keys: Vec<_> = keys.collect::<Result<_>>()?;
     let groups = match &aggregate.sets {
         None if keys.is_empty() => PhysicalGroupBy::default(),
         None => PhysicalGroupBy::new_single(keys),
         Some(sets) => {
-            let nulls = aggregate.keys.iter().map(|&key| {
-                Ok((lit(ScalarValue::try_from(program.data_type(key)?)?), key.to_string()))
+            let nulls = keys.iter().map(|(key, name)| {
+                Ok((lit(ScalarValue::try_from(key.data_type(&schema)?)?), name.clone()))
             });
-            PhysicalGroupBy::new(keys, nulls.collect::<Result<_>>()?, sets.nulled.clone(), true)
+            let nulls = nulls.collect::<Result<_>>()?;
+            PhysicalGroupBy::new(keys, nulls, sets.nulled.clone(), true)
         }
     };
     let (calls, filters) = (aggregate.calls.iter())
@@ -101,7 +108,15 @@ fn over_states(
     frugal: bool,
 ) -> Result<Plan> {
     // DataFusion finds the states by position.
-    let input = select(program, input, &with_states(aggregate))?;
+    let mut input = select(program, input, &with_states(aggregate))?;
+    if frugal {
+        let mut fields = input.schema().fields().to_vec();
+        for key in &mut fields[..aggregate.group().len()] {
+            let held_as = key_type(key.data_type(), frugal);
+            Arc::make_mut(key).set_data_type(held_as);
+        }
+        input = ProjectExec::rename(input, Arc::new(Schema::new(fields)))?.into_plan();
+    }
     let groups = match named(aggregate.group(), &input.schema())? {
         keys if keys.is_empty() => PhysicalGroupBy::default(),
         keys => PhysicalGroupBy::new_single(keys),
@@ -117,6 +132,16 @@ fn over_states(
         .collect::<Result<_>>()?;
     let filters = vec![None; calls.len()];
     runnable(AggregateExec::try_new(mode, groups, calls, filters, input, arguments)?, frugal)
+}
+
+/// While DataFusion merges spilled groups it keeps megabytes of each key that is a view, however few
+/// groups are open. Of keys with offsets it keeps only what it needs.
+fn key_type(own: &DataType, frugal: bool) -> DataType {
+    match own {
+        DataType::Utf8View if frugal => DataType::LargeUtf8,
+        DataType::BinaryView if frugal => DataType::LargeBinary,
+        other => other.clone(),
+    }
 }
 
 fn runnable(plan: AggregateExec, frugal: bool) -> Result<Plan> {
