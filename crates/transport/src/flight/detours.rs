@@ -154,6 +154,11 @@ impl Client {
         self.links.lock().way_to(peer)?.via().map(str::to_owned)
     }
 
+    #[cfg(test)]
+    pub(super) fn has_surveyed(&self) -> bool {
+        self.links.lock().survey_at.is_some()
+    }
+
     pub(super) fn knows_others(&self) -> bool {
         let links = self.links.lock();
         !links.workers.is_empty() || !links.coordinators.is_empty()
@@ -213,7 +218,7 @@ impl Client {
                     if way.via().is_none() {
                         ping_ends_as(false).await;
                     }
-                    self.publish(&link, &way);
+                    self.publish(&peer, &link, &way);
                 }
                 self.links.lock().note(&peer, &way);
                 let seems_dead = way == Way::None { isolated: false };
@@ -242,12 +247,14 @@ impl Client {
         }
     }
 
-    fn publish(&self, link: &Link, way: &Way) {
+    fn publish(&self, peer: &str, link: &Link, way: &Way) {
+        // That tells of load, and not of the network. A survey would add to the load.
+        let is_only_late = self.is_shaking_hands(peer);
         let is_new = link.way.send_replace(Some((way.clone(), Instant::now()))).is_none();
         let mut links = self.links.lock();
         let now = Instant::now();
         let is_planned = links.survey_at.is_some_and(|at| at > now);
-        if is_new && !is_planned && *way != (Way::None { isolated: false }) {
+        if is_new && !is_only_late && !is_planned && *way != (Way::None { isolated: false }) {
             let at = links.survey_at.map_or(now, |last| now.max(last + TIME_BETWEEN_SURVEYS));
             links.survey_at = Some(at);
             self.sockets.spawn(self.clone().survey(at));

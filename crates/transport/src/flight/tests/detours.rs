@@ -119,3 +119,12 @@ async fn the_holder_is_blamed_only_if_another_node_cannot_reach_it_either() {
     pair.client.set_detours(vec!["127.0.0.1:2".into()]);
     assert!(pair.read().await.unwrap_err().contains("reaches no other node"));
 }
+
+#[tokio::test]
+async fn m7_a_late_handshake_sets_off_no_survey() {
+    let (pair, third) = Pair::with_detour(10, LARGE).await;
+    pair.link.send_replace(Link::Paused);
+    assert_eq!(pair.read().await, Ok(()));
+    pair.await_health(LinkHealth::Detoured).await;
+    assert!(third.client.forwarded_bytes() > 0 && !pair.client.has_surveyed());
+}
