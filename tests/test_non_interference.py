@@ -70,6 +70,94 @@ LUCKY = [
     {"a": "department", "b": "is_public", "x": "true", "w": '__views."plain′1"'},
     {"a": "department", "b": "salary", "x": "2", "w": '"allowed′1"'},
 ]
+#: Each fails on some hidden row, and on no other. Only the second world has the id 11.
+TRAPS = [
+    "1 / (id - 2) < 9",
+    "1 / (id - 11) < 9",
+    "CASE id WHEN 11 THEN name::int ELSE 1 END = 1",
+    "substr(name, 7)::int > 0",
+    "(SELECT i FROM generate_series(1, 2) g(i) WHERE i = 1 OR id = 11) = 1",
+    "sqrt(10 - id) > 0",
+    "(id * 3200)::smallint > 0",
+    "name ~ (CASE id WHEN 11 THEN '(' ELSE 'p' END)",
+    "make_date(2020, id + 2, 1) IS NOT NULL",
+    "substr(name, 1, (10 - id)::int) <> ''",
+    "EXISTS (SELECT 1 FROM (VALUES (1), (2)) e(i) WHERE 1 / (id - 11) < i)",
+    "id IN (SELECT i FROM generate_series(1, 9) g(i) WHERE i / (id - 11) < 9)",
+]
+#: One for each form that `crates/dialect/src/accepted/query.rs` lets through. Each makes `id` and
+#: `name` of those of the relation `r`, so they can be nested. `t` is a trap.
+FORMS = [
+    "SELECT * FROM {r} {a} WHERE {t}",
+    "FROM {r} {a} SELECT id, name WHERE {t}",
+    "FROM {r} {a}",
+    "SELECT ALL {a}.* FROM {r} {a} (id, name) WHERE {t} OR id = 1",
+    "SELECT DISTINCT id, name FROM {r} {a} WHERE {t}",
+    "SELECT DISTINCT ON ({t}, id) id, name FROM {r} {a} ORDER BY {t}, id, name",
+    "SELECT * EXCLUDE ({b}) FROM (SELECT *, {t} AS {b} FROM {r} {a}) z WHERE {b}",
+    "SELECT * EXCEPT ({b}) FROM (SELECT *, {t} AS {b} FROM {r} {a}) z WHERE {b}",
+    "SELECT * REPLACE (CASE WHEN {t} THEN id END AS id) FROM {r} {a}",
+    "SELECT id, name FROM {r} {a} GROUP BY ALL HAVING {t}",
+    "SELECT id, max(name) FILTER (WHERE {t}) AS name FROM {r} {a} GROUP BY 1",
+    "SELECT id, name FROM {r} {a} GROUP BY ROLLUP (id, name) HAVING {t} AND grouping(name) = 0",
+    "SELECT id, name FROM {r} {a} GROUP BY id, name WITH CUBE HAVING {t} AND name <> ''",
+    "SELECT id, name FROM {r} {a} GROUP BY GROUPING SETS ((id, name), (id, name, {t}))",
+    "SELECT id, max(name) OVER {b} AS name FROM {r} {a} WINDOW {b} AS (PARTITION BY id, {t})",
+    "SELECT id, name FROM {r} {a} QUALIFY rank() OVER (PARTITION BY id ORDER BY {t}) = 1",
+    "SELECT * FROM {r} {a} ORDER BY {t}, id, name LIMIT 2 OFFSET 0",
+    "SELECT * FROM {r} {a} WHERE {t} ORDER BY id, name LIMIT 0, 9",
+    "SELECT * FROM {r} {a} WHERE {t} ORDER BY id FETCH FIRST 2 ROWS ONLY",
+    *(
+        "SELECT id, name FROM {r} {a} " + kind + " JOIN (VALUES (4)) z({b}) ON id = {b} AND {t}"
+        for kind in ["INNER", "LEFT", "RIGHT", "FULL", "LEFT SEMI", "LEFT ANTI"]
+    ),
+    *(
+        "SELECT id, name FROM (VALUES (1)) z({b}) " + kind + " JOIN {r} {a} ON {t}::int = {b}"
+        for kind in ["LEFT", "RIGHT SEMI", "RIGHT ANTI"]
+    ),
+    "SELECT * FROM {r} {a} NATURAL JOIN {v} z WHERE {t}",
+    "SELECT * FROM ({r} {a} FULL JOIN {v} y USING (id, name)) z WHERE {t}",
+    "SELECT id, name FROM {r} {a} CROSS JOIN LATERAL (SELECT {t} AS {b}) z WHERE {b}",
+    "SELECT id, name FROM {r} {a} LEFT JOIN LATERAL (SELECT 1 WHERE {t}) z({b}) ON true",
+    "SELECT id, name FROM {r} {a}, unnest(ARRAY[{t}]) WITH ORDINALITY z({b}, n) WHERE {b}",
+    "SELECT id, name FROM {r} {a}, generate_series(1, ({t})::int) z({b})",
+    "SELECT unnest(ARRAY[CASE WHEN {t} THEN id END]) AS id, name FROM {r} {a}",
+    "SELECT * FROM {r} {a} WHERE id IN (SELECT id FROM {v} WHERE {t})",
+    "SELECT * FROM {r} {a} WHERE id NOT IN (SELECT id FROM {v} WHERE NOT {t})",
+    "SELECT * FROM {r} {a} WHERE id <= ALL (SELECT id + 9 FROM {v} WHERE {t})",
+    "SELECT * FROM {r} {a} WHERE EXISTS (SELECT 1 FROM {v} z WHERE z.id = {a}.id AND {t})",
+    "SELECT id, (SELECT max(name) FROM {v} z WHERE z.id = {a}.id AND {t}) AS name FROM {r} {a}",
+    "FROM (VALUES ((SELECT max(id) FROM {r} {a} WHERE {t}), 'person 1')) z (id, name)",
+    *(
+        "FROM (SELECT * FROM {r} y " + kind + " SELECT * FROM {v} WHERE id > 1) z |> WHERE {t}"
+        for kind in ["UNION", "UNION ALL", "UNION BY NAME", "INTERSECT ALL", "EXCEPT"]
+    ),
+    "WITH {a} AS (SELECT * FROM {r} z) SELECT * FROM (FROM {a}) y WHERE {t}",
+    "WITH {a} AS MATERIALIZED (SELECT * FROM {r} z) SELECT * FROM {a} WHERE {t} UNION FROM {a}",
+    """WITH RECURSIVE {a} AS (SELECT * FROM {r} y WHERE {t} UNION
+        SELECT id, name FROM {a} JOIN {v} z USING (id, name) WHERE {t}) SELECT * FROM {a}""",
+    "FROM {r} {a} |> EXTEND {t} AS {b} |> WHERE {b} |> SELECT id, name |> AS {b}",
+    "FROM {r} {a} |> AGGREGATE max(name) AS name GROUP BY id |> WHERE {t} |> SELECT id, name",
+    "FROM {r} {a} |> ORDER BY {t}, id, name |> LIMIT 9",
+    "FROM {r} {a} |> JOIN (SELECT 1 AS {b}) z ON {t} |> SELECT id, name",
+    *(
+        f"FROM {{r}} {{a}} |> {kind} (SELECT * FROM {{v}} WHERE id > 1) |> WHERE {{t}}"
+        for kind in ["UNION ALL", "INTERSECT DISTINCT", "EXCEPT DISTINCT"]
+    ),
+]
+
+
+def nested(view: str) -> list[str]:
+    """Each form around the view itself, and then twice around other forms."""
+    dice = random.Random(view)
+    words = sorted({*re.findall(r"[a-z_]+", VIEWS[view])} - {"id", "name", view, *VIEWS})
+
+    def around(relation: str, form: str) -> str:
+        a, b = (f'"{word}"' for word in dice.sample([*words, "salary", "staff"], 2))
+        return form.format(r=relation, v=view, a=a, b=b, t=f"({dice.choice(TRAPS)})")
+
+    made = [around(view, form) for form in FORMS]
+    return made + [around(f"({dice.choice(made)})", form) for form in FORMS * 2]
 
 
 def lifting(view: str, column: str) -> str:
@@ -120,9 +208,8 @@ def cluster(tmp_path_factory):
         yield cluster
 
 
-@pytest.mark.parametrize("view", VIEWS)
-def test_a_reader_cannot_tell_what_a_view_hides(cluster, view):
-    worlds, asked = [], statements(view)
+def seen_in_both(cluster: Cluster, asked: list[str]) -> list[str]:
+    worlds = []
     with (
         cluster.connect(user="root", password="root") as root,
         cluster.connect(user="ada", password="ada") as ada,
@@ -132,4 +219,19 @@ def test_a_reader_cannot_tell_what_a_view_hides(cluster, view):
             worlds.append([seen(ada, sql) for sql in asked])
     assert [it for it in zip(asked, *worlds, strict=True) if it[1] != it[2]] == []
     assert [told for told in itertools.chain(*worlds) if "world " in told or "XX000" in told] == []
-    assert view == "broken" or any("person 1" in told for told in worlds[0])
+    return worlds[0]
+
+
+@pytest.mark.parametrize("view", VIEWS)
+def test_a_reader_cannot_tell_what_a_view_hides(cluster, view):
+    answers = seen_in_both(cluster, statements(view))
+    assert view == "broken" or any("person 1" in told for told in answers)
+
+
+@pytest.mark.parametrize("view", [view for view in VIEWS if view != "broken"])
+def test_no_form_of_query_meets_a_hidden_row(cluster, view):
+    asked = nested(view)
+    answers = seen_in_both(cluster, asked + [f"EXPLAIN {sql}" for sql in asked[::3]])
+    errors = {sql: it for sql, it in zip(asked, answers, strict=False) if it[2:3].isdigit()}
+    assert {sql: it for sql, it in errors.items() if "0A000" not in it} == {}
+    assert len(errors) < len(asked) // 10

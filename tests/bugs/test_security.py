@@ -5,6 +5,7 @@ import contextlib
 import os
 import pty
 import socket
+import struct
 import subprocess
 import threading
 import time
@@ -246,6 +247,80 @@ def test_p23_each_login_has_its_own_time_to_wait_for_the_catalog(tmp_path):
     with Cluster(tmp_path, catalog="postgres", **SMALL) as cluster, ThreadPoolExecutor() as pool:
         cluster.postgres.crash()
         assert min(pool.map(seconds_until_refused, [0, 3])) > 4
+
+
+def startup(name: str) -> bytes:
+    body = struct.pack("!i", 196608) + f"user\0{name}\0database\0pivotwell\0\0".encode()
+    return struct.pack("!i", len(body) + 4) + body
+
+
+def post(cluster: Cluster, path: str, body: bytes, missing: int = 0, cookie: str = "") -> bytes:
+    head = f"POST {path} HTTP/1.1\r\nHost: {cluster.addresses['http']}\r\nCookie: {cookie}\r\n"
+    head += f"Content-Type: application/json\r\nContent-Length: {len(body) + missing}\r\n\r\n"
+    return head.encode() + body
+
+
+def flood(cluster: Cluster, kind: str) -> tuple[str, list[bytes]]:
+    """A door, and what is sent on each of many connections to it."""
+    http2 = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n" + frame(4, 0, 0)
+    match kind:
+        case "flight_guesses":
+            return "flight", [http2 + b"".join(call(n, "ada:guess") for n in range(128))] * 500
+        case "flight_names":
+            return "flight", [http2 + call(0, f"user{n}:guess") for n in range(900)]
+        case "flight_unfinished":
+            calls = b"".join(call(n, "root:root", "GetFlightInfo", ends=False) for n in range(128))
+            return "flight", [http2 + calls] * 40
+        case "console_guesses":
+            guess = post(cluster, "/api/login", b'{"user": "ada", "password": "guess"}')
+            return "http", [guess * 20] * 900
+        case "console_unfinished":
+            cookie = log_in(cluster.addresses["http"], "root", "root")
+            return "http", [post(cluster, "/api/sql", b" " * 60_000, 1_900_000, cookie)] * 750
+        case "startups":
+            return "sql", [startup(f"user{n}") for n in range(900)]
+        case "cancels":
+            return "sql", [struct.pack("!4i", 16, 80877102, n << 20, 0) for n in range(900)]
+
+
+@pytest.mark.parametrize(
+    "kind",
+    [
+        "flight_guesses",
+        "flight_names",
+        "flight_unfinished",
+        "console_guesses",
+        "console_unfinished",
+        "startups",
+        "cancels",
+    ],
+)
+@pytest.mark.alone
+def test_x7_no_flood_holds_up_a_session_or_the_health(tmp_path, kind):
+    with (
+        started(tmp_path) as cluster,
+        cluster.connect(user="ada", password="ada") as ada,
+        contextlib.ExitStack() as stack,
+        ThreadPoolExecutor(1) as pool,
+    ):
+        door, messages = flood(cluster, kind)
+
+        def send() -> None:
+            for message in messages:
+                with contextlib.suppress(OSError):
+                    caller = socket.create_connection(cluster.addresses[door].split(":"), 5)
+                    stack.enter_context(caller).sendall(message)
+            time.sleep(3)
+
+        sending, waits = pool.submit(send), []
+        while not sending.done():
+            began = time.monotonic()
+            assert values(ada, "SELECT count(*) FROM generate_series(1, 9)") == {9}
+            assert ask(cluster.addresses["http"], "/health").status == 200
+            waits.append(time.monotonic() - began)
+        sending.result()
+        print(f"the longest of {len(waits)} waits was {max(waits):.2f} s")
+        assert max(waits) < 5
 
 
 def test_x8_a_login_under_way_does_not_outlive_a_change_of_password(cluster, root):
