@@ -5,6 +5,7 @@ were wrong. A file tells how things stood when it was written: [the docs](../doc
 what holds now, and [the benchmarks](../benchmarks/README.md) have the latest figures.
 
 Each bug that has been found has a file in [`bugs/`](bugs/): how it showed, its cause, its fix, its test and what the fix cost.
+What had only been suspected, and what came of it, is in [`suspicions/`](suspicions/).
 
 ## Adapting
 

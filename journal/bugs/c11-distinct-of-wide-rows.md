@@ -11,3 +11,6 @@ down to 32, before its query fails.
 **Tests.** `test_c11_grouping_by_forty_short_texts_spills`.
 
 **Cost.** A query that cannot fit is tried up to twice more.
+
+**Second try.** On 192 MiB, `UNION`, `GROUP BY`, `DISTINCT ON`, a window, a full join and `count(DISTINCT)` over the
+same 40 texts ran. `INTERSECT ALL` and grouping sets failed: that is c26.

@@ -9,3 +9,6 @@
 **Test.** `test_c12_…` in `tests/bugs/`.
 
 **Cost.** None.
+
+**Second try.** The commas on a later line, a field and an open quote of 200 MB, 50 million empty lines and 32,001
+columns, each loaded and as a new table. The coordinator peaked at 572 MiB.

@@ -15,3 +15,6 @@ skip row groups.
 
 **Left.** A lock around large footers, on the threads that had found them, was tried first. The coordinator
 still passed 3 GiB.
+
+**Second try.** Sixteen `CREATE EXTERNAL TABLE`s at once over those footers, and sixteen loads, were refused with the
+coordinator at 921 MiB.

@@ -12,3 +12,6 @@ for exports, and a worker begins another file when it has 8 MiB.
 
 **Cost.** Such wide files are larger, also in stored tables. One file whose footer would pass that memory
 fails with `53200`.
+
+**Second try.** Three exports at once of 1,500 columns, a folder and a stored table of them and of 2,500 leaves in
+structs. The coordinator peaked at 539 MiB, and the workers kept their budget.

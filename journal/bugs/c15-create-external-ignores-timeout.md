@@ -10,3 +10,6 @@ cancel.
 **Tests.** `test_c15_…` in `tests/bugs/test_stability.py`.
 
 **Cost.** None.
+
+**Second try.** Loads from a silent store, a table with stated columns and a silent Iceberg catalog all obeyed the
+timeout. `COPY … TO` the silent store did not, which became a bug of its own.

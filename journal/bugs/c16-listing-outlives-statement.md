@@ -11,3 +11,5 @@ went on walking 2^30 paths.
 **Tests.** `test_c16_…` in `tests/bugs/test_stability.py`.
 
 **Cost.** None.
+
+**Second try.** A new table and a load over the same links were refused at once, and nothing went on computing.

@@ -13,3 +13,5 @@ needs no window and does not grow, however many columns or leaves a file has. Th
 
 **Second try.** Four scans at once of 3,000 columns with gzip, brotli and lz4 peaked at 214 of 384 MiB, with
 no restart.
+
+**Third try.** Six scans at once of 3,500 leaves in 35 structs, at zstd's level 22, peaked at 341 of 384 MiB.

@@ -18,3 +18,6 @@ planning was charged for those.
 **Second try.** A union of 60 series had the right count and sum, and a join of 10^12 rows under `LIMIT 1`
 answered at once. One of 10^15 rows ran until its timeout, and the next query was served. Memory was not
 measured.
+
+**Third try.** 100 such joins at once, each over 10^15 rows, took the coordinator to 1.2 GiB, and 900 such series in a
+union to 167 MiB. A lookup beside them waited 0.5 s at most.

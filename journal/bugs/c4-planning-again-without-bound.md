@@ -20,3 +20,6 @@ cause one.
 size bound that.
 
 **Second try.** Only ordinary use was tried: a chain of 110 joins gave the right count.
+
+**Third try.** A union of 900 series, 120 scalar subqueries, 200 left joins, and 200 joins under `pivot_chaos` kept a
+lookup waiting 0.5 s at most. Twenty stars of 200 tables at once kept it 2.9 s, on an overloaded machine.

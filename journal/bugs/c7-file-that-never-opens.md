@@ -13,3 +13,6 @@ was told to stop.
 in `containment`. No real mount was made to hang.
 
 **Cost.** A worker whose thread is given up so is worn, and restarts when it can.
+
+**Second try.** A FIFO as the source of `COPY … FROM` and as the location of a new table, alone and in a folder, as CSV
+and as Parquet, was refused at once.

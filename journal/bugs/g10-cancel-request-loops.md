@@ -13,3 +13,5 @@ now the session's own, and the separate table of keys is gone.
 
 **Cost.** A new code among the startup packets, and a new field in the coordinators' news. Through the catalog
 a request takes up to two rounds of 200 ms.
+
+**Second try.** 900 cancel requests for process ids of no coordinator held up nobody.

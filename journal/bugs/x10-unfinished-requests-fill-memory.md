@@ -14,3 +14,6 @@ first, and then takes room for the body. A connection that runs no script is clo
 
 **Cost.** A large request that finds no room for 30 s fails with `53400`. It cannot wait for ever as with
 PostgreSQL, since calls share their connection's window, and one that waits can keep another from ending.
+
+**Second try.** 5,120 unfinished Flight SQL calls of one user, and 750 unfinished console requests, held up nobody else.
+Memory was not measured.

@@ -12,3 +12,6 @@ the number of that use of the view in their names, so no two texts have a mark i
 draws in `tests/test_views.py`.
 
 **Cost.** None.
+
+**Second try.** Every form of query, nested, with the view's own words for aliases and `WITH` queries, told nothing
+(`test_no_form_of_query_meets_a_hidden_row`).

@@ -16,3 +16,5 @@ coordinator first starts.
 
 **Cost.** A view or a user that was made with an unquoted capital beyond ASCII keeps the lower-case name that
 it was stored under, and must be written so.
+
+**Second try.** Every form of query over the view on `LÖHNE`, with conditions that fail on hidden rows, raised no error.

@@ -15,3 +15,6 @@ and missing logins cannot fill the pool either.
 
 **Second try.** 300 right passwords over HTTP, 100 at a time, and 100 PostgreSQL logins were all let in. No
 other flood was tried.
+
+**Third try.** Seven floods over the three protocols, of guesses, names, unfinished requests and cancel requests, kept a
+query and `/health` together waiting 0.4 s at most (`test_x7_no_flood_…`).
