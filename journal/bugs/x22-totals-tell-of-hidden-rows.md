@@ -1,10 +1,12 @@
-# x22, L24: the cluster's totals tell how much a view hides (open)
+# x22, L24: `system.workers` told how much a view hides
 
 **How it showed.** A user may read only one view. After an insert of rows that it hides, `sum(stored_bytes)` of
-`system.workers` gives that user the exact size of the table below.
+`system.workers` gave that user the exact size of the table below.
 
-**Cause.** Everyone sees all columns of `system.workers`. By the documents, `/metrics` and a query's time tell of the same.
+**Cause.** Everyone saw all columns of `system.workers`.
 
-**Tests.** `test_x22_…` in `tests/bugs/test_admitted.py`, expected to fail.
+**Fix.** `stored_files` and `stored_bytes` are NULL for all but administrators. What is left is x23.
 
-**Tried.** Nothing yet.
+**Tests.** `test_x22_…` in `tests/bugs/test_admitted.py`.
+
+**Cost.** A script that watches those columns must log in as an administrator.

@@ -108,7 +108,7 @@ pub fn register(tables: &Tables, live: Arc<dyn Live>) -> Result<()> {
     let kinds = [
         ("queries", Kind::Queries, rows::queries(&[], &*live, None)?),
         ("adaptations", Kind::Adaptations, rows::adaptations(&[])?),
-        ("workers", Kind::Workers, rows::workers(&[])?),
+        ("workers", Kind::Workers, rows::workers(&[], false)?),
         ("coordinators", Kind::Coordinators, rows::coordinators(&[])?),
         ("users", Kind::Users, rows::users(&[])?),
         ("grants", Kind::Grants, rows::grants(&[])?),
@@ -161,7 +161,7 @@ impl SystemTable {
             ..filter
         };
         let reading = match self.kind {
-            Kind::Workers => return Ok(vec![rows::workers(&live.workers())?]),
+            Kind::Workers => return Ok(vec![rows::workers(&live.workers(), reader()?.admin)?]),
             Kind::Coordinators => return Ok(vec![rows::coordinators(&live.coordinators())?]),
             Kind::Tables => return Ok(vec![read_tables(&tables, &*reader()?).await?]),
             Kind::TableStatistics => {

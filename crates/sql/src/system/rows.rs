@@ -74,7 +74,8 @@ pub fn coordinators(rows: &[Coordinator]) -> Result<RecordBatch> {
         .finish()
 }
 
-pub fn workers(rows: &[WorkerRow]) -> Result<RecordBatch> {
+/// What is stored tells the size of tables and of rows that views hide, so not everybody sees it.
+pub fn workers(rows: &[WorkerRow], shows_stored: bool) -> Result<RecordBatch> {
     Columns::of(rows)
         .text("name", |it| Some(&it.name))
         .text("address", |it| Some(&it.address))
@@ -85,8 +86,8 @@ pub fn workers(rows: &[WorkerRow]) -> Result<RecordBatch> {
         .count("slots", |it| u64::from(it.slots))
         .count("memory_resident_bytes", |it| it.memory_resident.0)
         .text("disk", |it| Some(it.disk.id.to_string()))
-        .count("stored_files", |it| it.stored_files)
-        .count("stored_bytes", |it| it.stored_bytes.0)
+        .count("stored_files", |it| shows_stored.then_some(it.stored_files))
+        .count("stored_bytes", |it| shows_stored.then_some(it.stored_bytes.0))
         .text("zone", |it| it.zone.clone())
         .count("broken_links", |it| u64::from(it.broken_links))
         .finish()
