@@ -1,11 +1,13 @@
-# p28: a node of an older program is not refused (open)
+# p28: a node of an older program was not refused
 
-**How it showed.** A caller that names the version of `2a11e0a` passes the check of versions, though the messages between
-nodes have changed since: an assignment has a new field, and so do marks.
+**How it showed.** A worker of `2a11e0a` joined a later coordinator as `active`, and every query then failed with XX000.
 
-**Cause.** The version that nodes compare is the package's, `0.1.0`, and no change of the protocol raises it. The messages
-do not describe themselves, so during an upgrade one node can misread another's.
+**Cause.** The version that nodes compare was the package's, `0.1.0`, and no change of the protocol had raised it.
 
-**Tests.** `test_p28_…` in `tests/bugs/test_admitted.py`, expected to fail.
+**Fix.** That version now ends in a digest of the program's sources and its lock file (`crates/pivotwell/build.rs`). A number
+for the protocol would have been forgotten again, and would not cover plans and hash functions.
 
-**Tried.** Nothing yet.
+**Tests.** `test_p28_…` in `tests/bugs/test_admitted.py`.
+
+**Cost.** Nodes of different sources never mix, also where they could have. An upgrade stops the coordinators first, as the
+documents have always asked.

@@ -14,6 +14,7 @@ from harness.cluster import Cluster, wait_until
 from harness.database import Database
 from harness.preload import preloading
 from harness.statistics import LIES
+from harness.web import ask
 from tests.bugs import known_issue, test_security
 from tests.bugs.test_files import attach, may_refuse, write
 from tests.bugs.test_promises import HOLD_SYNCS
@@ -70,7 +71,6 @@ def test_k43_a_repeatable_read_of_an_external_table_gives_the_same_rows_or_fails
             assert connection.execute("SELECT sum(n) FROM t").fetchall() == [(1,)]
 
 
-@known_issue("the cluster's totals tell a view's reader how much the view hides", strict=False)
 def test_x22_the_totals_do_not_tell_of_hidden_rows(tmp_path):
     """Department 2 is not in the view."""
     hidden = "SELECT i id, i * 1000 salary, 2 department FROM generate_series(10, 9000) g(i)"
@@ -90,6 +90,31 @@ def test_x22_the_totals_do_not_tell_of_hidden_rows(tmp_path):
         with contextlib.suppress(TimeoutError):
             wait_until(lambda: total() == [(true,)], "the total to move", 10)
         assert total() != [(true,)]
+
+
+@known_issue("a query's time, and the totals in /metrics, tell how much a view hides", strict=False)
+def test_x23_the_metrics_do_not_tell_of_hidden_rows(tmp_path):
+    """The view shows one row, however many are below it."""
+    view = "SELECT count(*) > 0 AS some FROM (SELECT DISTINCT n FROM hidden) d"
+    with (
+        test_security.started(tmp_path) as cluster,
+        cluster.connect(user="root", password="root") as root,
+        cluster.connect(user="ada", password="ada") as ada,
+    ):
+
+        def total() -> float:
+            lines = ask(cluster.addresses["http"], "/metrics").text.splitlines()
+            return sum(float(it.split()[1]) for it in lines if it.startswith("pivotwell_bytes"))
+
+        def growth(rows: int) -> float:
+            numbers = f"SELECT n FROM generate_series(1, {rows}) g(n)"
+            root.execute(f"CREATE OR REPLACE TABLE hidden AS {numbers}")
+            test_security.grant_view(root, "v", view)
+            before = total()
+            ada.execute("SELECT * FROM v")
+            return total() - before
+
+        assert growth(10) == growth(2_000_000)
 
 
 @known_issue("a COPY TO whose coordinator died leaves files, and cannot be run again")
@@ -135,7 +160,6 @@ def test_k44_the_activity_shows_a_failed_transaction(tmp_path):
         wait_until(lambda: run(cluster, state) == aborted, "the state", 10)
 
 
-@known_issue("a node of an older program joins, though the messages between nodes have changed")
 def test_p28_a_worker_of_an_older_protocol_is_refused(tmp_path):
     """It begins to join as the program of 2a11e0a does, and must be refused for that alone."""
     with small_cluster(tmp_path) as cluster:

@@ -168,7 +168,7 @@ impl Config {
             [self.workers, self.sql, self.flight, self.http].map(reached_at);
         Member {
             name: self.name.clone(),
-            version: control::VERSION.into(),
+            version: control::version().into(),
             address,
             sql,
             flight,

@@ -251,6 +251,11 @@ fn prepare(flags: &NodeFlags) -> Result<()> {
         LogFormat::Text => logger.with_ansi(std::io::stderr().is_terminal()).init(),
         LogFormat::Json => logger.json().flatten_event(true).init(),
     }
+    pivotwell_transport::control::set_version(concat!(
+        env!("CARGO_PKG_VERSION"),
+        "+",
+        env!("SOURCES_DIGEST")
+    ));
     allow_many_open_files();
     own_files::reserve(flags.reserve.clone());
     if let Some(dir) = &flags.certificates {

@@ -31,14 +31,23 @@ use tonic::{Request, Response, Status, Streaming};
 use self::claims::Claims;
 use crate::{reason_for, socket};
 
-/// The version that both ends must share.
-pub const VERSION: &str = env!("CARGO_PKG_VERSION");
+static VERSION: std::sync::OnceLock<&str> = std::sync::OnceLock::new();
 
 const VERSION_HEADER: &str = "pivotwell-version";
 /// Up it is an [`Allegiance`], and down a [`Host`].
 const STANDING_HEADER: &str = "pivotwell-standing-bin";
 const PATH: &str = "/pivotwell.Control/Join";
 const MAX_MESSAGE_BYTES: usize = 1 << 30;
+
+/// Only the program knows all that it was built from. It says so before any node starts.
+pub fn set_version(version: &'static str) {
+    VERSION.get_or_init(|| version);
+}
+
+/// The version that both ends must share.
+pub fn version() -> &'static str {
+    VERSION.get_or_init(|| env!("CARGO_PKG_VERSION"))
+}
 
 /// Who a coordinator is.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -153,11 +162,12 @@ type Orders = BoxStream<'static, Result<Order, Status>>;
 
 impl Control {
     async fn admit(self, request: Request<Streaming<Report>>) -> Result<Response<Orders>, Status> {
-        let version = request.metadata().get(VERSION_HEADER).and_then(|value| value.to_str().ok());
-        if version != Some(VERSION) {
+        let theirs = request.metadata().get(VERSION_HEADER).and_then(|value| value.to_str().ok());
+        if theirs != Some(version()) {
             let refusal = format!(
-                "the coordinator runs version {VERSION} and this worker runs {}",
-                version.unwrap_or("an unknown one")
+                "the coordinator runs version {} and this worker runs {}",
+                version(),
+                theirs.unwrap_or("an unknown one")
             );
             tracing::warn!(peer = ?request.remote_addr(), refusal, "refused a worker");
             return Err(Status::failed_precondition(refusal));
@@ -308,10 +318,10 @@ mod tests {
         let beat = Report::Heartbeat(Heartbeat::default());
         let reports = stream::iter([beat.clone()]).chain(stream::pending());
         let mut orders =
-            join(&address, hello(VERSION), &Allegiance::default(), reports).await.unwrap().1;
+            join(&address, hello(version()), &Allegiance::default(), reports).await.unwrap().1;
 
         let mut link = links.recv().await.unwrap();
-        assert_eq!(link.hello, hello(VERSION));
+        assert_eq!(link.hello, hello(version()));
         assert_eq!(link.reports.next().await, Some(beat));
 
         let large = Order::Open {
@@ -333,7 +343,7 @@ mod tests {
         let (_alive, reports) = mpsc::unbounded_channel();
         let orders = join(
             &address,
-            hello(VERSION),
+            hello(version()),
             &Allegiance::default(),
             UnboundedReceiverStream::new(reports),
         )
@@ -351,7 +361,7 @@ mod tests {
             .err()
             .unwrap();
         assert_eq!(refusal.state, SqlState::PROTOCOL_VIOLATION);
-        assert!(refusal.message.contains(VERSION) && refusal.message.contains("0.0.0-old"));
+        assert!(refusal.message.contains(version()) && refusal.message.contains("0.0.0-old"));
         assert!(links.try_recv().is_err());
     }
 }

@@ -111,7 +111,7 @@ impl Node {
             hello: Hello {
                 name: config.name.clone(),
                 address,
-                version: control::VERSION.into(),
+                version: control::version().into(),
                 slots: config.slots as u32,
                 memory_budget: config.memory,
                 disk: stored.mount(),

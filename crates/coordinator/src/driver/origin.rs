@@ -12,7 +12,7 @@ use arrow::ipc::writer::DictionaryTracker;
 use pivotwell_planner::query::Query;
 use pivotwell_planner::{Capacity, Planner};
 use pivotwell_protocol::{Error, Result, Settings, SqlState};
-use pivotwell_transport::control::VERSION;
+use pivotwell_transport::control;
 use serde::{Deserialize, Serialize};
 
 use super::ordering::{Ordering, allowance};
@@ -31,15 +31,18 @@ impl Origin {
         let mut dictionaries = DictionaryTracker::new(false);
         let mut encoder = IpcSchemaEncoder::new().with_dictionary_tracker(&mut dictionaries);
         let schema = encoder.schema_to_fb(schema);
-        let encoded = postcard::to_stdvec(&(VERSION, schema.finished_data(), self));
+        let encoded = postcard::to_stdvec(&(control::version(), schema.finished_data(), self));
         encoded.map(Into::into).map_err(Error::internal)
     }
 
     pub fn decode(encoded: &[u8]) -> Result<(Self, SchemaRef)> {
         let (version, rest): (&str, _) =
             postcard::take_from_bytes(encoded).map_err(Error::internal)?;
-        if version != VERSION {
-            let message = format!("the query began under version {version}, and this is {VERSION}");
+        if version != control::version() {
+            let message = format!(
+                "the query began under version {version}, and this is {}",
+                control::version()
+            );
             return Err(Error::new(SqlState::SERIALIZATION_FAILURE, message)
                 .with_hint("Run the query again."));
         }
