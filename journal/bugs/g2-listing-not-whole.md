@@ -14,7 +14,7 @@ which has a token if it is truncated. Anything else is asked for again, and then
 of more than a page.
 
 **Left.** Requiring `IsTruncated` was tried, and dropped: a plain store such as `harness/folder_store.py`
-leaves it out. A well-formed page with neither it nor a token is the last.
+leaves it out. g21 follows up a page with neither it nor a token.
 
 **Second try.** Pages of 1 to 7 keys, with answers that were emptied, halved, swapped or robbed of their token
 at random, and folders with spaces, `&`, `%` and `#` in their names. No count was wrong. A token of only a

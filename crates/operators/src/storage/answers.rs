@@ -5,6 +5,8 @@
 //! status or the connection fails. So its requests pass through here. A document is read whole and
 //! checked, and one that is cut off or wrong counts as a request that never arrived, which the
 //! library makes again. All requests that Pivotwell makes can be repeated.
+//!
+//! A listing ends only where the store says that it does, or at a page with nothing on it.
 
 use std::collections::HashMap;
 
@@ -15,8 +17,20 @@ use object_store::client::{
     HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpResponse, HttpService,
     ReqwestConnector,
 };
+use percent_encoding::{NON_ALPHANUMERIC, percent_decode_str, utf8_percent_encode};
 use quick_xml::escape::escape;
 use serde::Deserialize;
+
+/// Begins the token that is given to a page which does not say whether it is the last. The rest is
+/// a key, encoded as in a URL. No store ever sees it.
+const OWN_TOKEN: &str = "pivotwell-after-";
+/// A folder's name with this after it is above every key in that folder.
+const LAST_CHARACTER: char = char::MAX;
+
+/// The key after which a listing goes on, if `token` is none of the store's.
+pub fn key_in(token: &str) -> Option<String> {
+    Some(percent_decode_str(token.strip_prefix(OWN_TOKEN)?).decode_utf8().ok()?.into_owned())
+}
 
 #[derive(Debug)]
 pub struct CheckingConnector;
@@ -48,7 +62,7 @@ impl HttpService for Checking {
 
 /// The requests that are answered with a document.
 enum Asked {
-    Listing { prefix: String, after: String },
+    Listing { prefix: String, after: String, token: String },
     Copy,
     Deletion,
     UploadStart,
@@ -75,12 +89,22 @@ enum Document {
 #[derive(Deserialize)]
 #[serde(rename_all = "PascalCase")]
 struct Listing {
-    #[serde(default)]
-    is_truncated: bool,
+    /// These two repeat the request, if the store does so.
+    prefix: Option<String>,
+    continuation_token: Option<String>,
+    is_truncated: Option<bool>,
     #[serde(default)]
     next_continuation_token: String,
     #[serde(default)]
     contents: Vec<Entry>,
+    #[serde(default)]
+    common_prefixes: Vec<Folder>,
+}
+
+#[derive(Deserialize)]
+#[serde(rename_all = "PascalCase")]
+struct Folder {
+    prefix: String,
 }
 
 #[derive(Deserialize)]
@@ -89,15 +113,50 @@ struct Entry {
     key: String,
 }
 
+impl Listing {
+    /// For each of its entries, the last key that this stands for.
+    fn ends(&self) -> impl Iterator<Item = String> {
+        let folders =
+            self.common_prefixes.iter().map(|it| format!("{}{LAST_CHARACTER}", it.prefix));
+        self.contents.iter().map(|it| it.key.clone()).chain(folders)
+    }
+
+    fn answers(&self, prefix: &str, after: &str, token: &str) -> bool {
+        // Some stores encode what they repeat.
+        let repeats = |said: &Option<String>, asked: &str| {
+            said.as_deref().filter(|said| !said.is_empty()).is_none_or(|said| {
+                said == asked || percent_decode_str(said).decode_utf8_lossy() == asked
+            })
+        };
+        let ends: Vec<_> = self.ends().collect();
+        ends.iter().all(|key| key.starts_with(prefix) && key.as_str() > after)
+            && (!ends.is_empty() || repeats(&self.prefix, prefix))
+            && repeats(&self.continuation_token, token)
+    }
+
+    /// Its `body`, with a token of our own if it may not be the last page and has none.
+    fn continued(&self, body: Bytes) -> Bytes {
+        let is_silent = self.is_truncated.is_none() && self.next_continuation_token.is_empty();
+        let Some(last) = self.ends().max().filter(|_| is_silent) else { return body };
+        let (text, tag) = (String::from_utf8_lossy(&body), "NextContinuationToken");
+        let text = text.replace(&format!("<{tag}/>"), "").replace(&format!("<{tag}></{tag}>"), "");
+        let (inside, end) = text.split_at(text.rfind("</").unwrap_or(0));
+        let last = utf8_percent_encode(&last, NON_ALPHANUMERIC);
+        format!("{inside}<{tag}>{OWN_TOKEN}{last}</{tag}>{end}").into()
+    }
+}
+
 impl Asked {
     fn by(request: &HttpRequest) -> Option<Self> {
         let query = request.uri().query().unwrap_or_default();
         let query: HashMap<_, _> = url::form_urlencoded::parse(query.as_bytes()).collect();
         let given = |name: &str| query.get(name).map(|it| it.to_string()).unwrap_or_default();
         Some(match request.method().as_str() {
-            "GET" if query.contains_key("list-type") => {
-                Self::Listing { prefix: given("prefix"), after: given("start-after") }
-            }
+            "GET" if query.contains_key("list-type") => Self::Listing {
+                prefix: given("prefix"),
+                after: given("start-after"),
+                token: given("continuation-token"),
+            },
             "PUT" if request.headers().contains_key("x-amz-copy-source") => Self::Copy,
             "POST" if query.contains_key("delete") => Self::Deletion,
             "POST" if query.contains_key("uploads") => Self::UploadStart,
@@ -110,14 +169,13 @@ impl Asked {
     fn check(&self, body: Bytes) -> std::io::Result<Bytes> {
         use Document::*;
         let what = match (self, quick_xml::de::from_reader(&body[..])) {
-            (Self::Listing { prefix, after }, Ok(ListBucketResult(page))) => {
-                let is_asked = |it: &Entry| it.key.starts_with(prefix) && it.key >= *after;
-                if page.is_truncated && page.next_continuation_token.is_empty() {
+            (Self::Listing { prefix, after, token }, Ok(ListBucketResult(page))) => {
+                if page.is_truncated == Some(true) && page.next_continuation_token.is_empty() {
                     "a part of a listing, and not how to ask for the rest".to_owned()
-                } else if !page.contents.iter().all(is_asked) {
+                } else if !page.answers(prefix, after, token) {
                     "with other keys than were asked for".to_owned()
                 } else {
-                    return Ok(body);
+                    return Ok(page.continued(body));
                 }
             }
             (Self::Copy, Ok(CopyObjectResult {}))
@@ -141,7 +199,8 @@ mod tests {
 
     #[test]
     fn a_listing_is_believed_only_if_it_is_whole_and_ours() {
-        let asked = Asked::Listing { prefix: "t/".into(), after: "t/b".into() };
+        let asked =
+            Asked::Listing { prefix: "t/".into(), after: "t/b".into(), token: String::new() };
         let page = |inside: &str| {
             let page =
                 format!("<?xml version=\"1.0\"?><ListBucketResult>{inside}</ListBucketResult>");
@@ -150,7 +209,9 @@ mod tests {
         let last = "<IsTruncated>false</IsTruncated>";
         assert!(page(last) && page(&format!("{last}<Contents><Key>t/c</Key></Contents>")));
         assert!(!page("<IsTruncated>true</IsTruncated>"));
-        for key in ["t/a", "u/c"] {
+        assert!(!page(&format!("{last}<Prefix>u/</Prefix>")));
+        assert!(!page(&format!("{last}<ContinuationToken>other</ContinuationToken>")));
+        for key in ["t/a", "t/b", "u/c"] {
             assert!(!page(&format!("{last}<Contents><Key>{key}</Key></Contents>")));
         }
         for other in ["", "<html></html>", "<Error/>", &format!("<ListBucketResult>{last}")] {

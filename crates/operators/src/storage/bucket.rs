@@ -15,17 +15,20 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use object_store::aws::{AmazonS3, AmazonS3ConfigKey as Key};
+use object_store::list::{PaginatedListOptions, PaginatedListResult, PaginatedListStore};
 use object_store::path::Path;
 use object_store::{BackoffConfig, ClientConfigKey, GetOptions, ObjectStore, RetryConfig};
 use parking_lot::Mutex;
 use pivotwell_protocol::{Error, Failure, File, SqlState, causes};
 use tokio::sync::Semaphore;
 
-use super::answers::CheckingConnector;
+use super::answers::{self, CheckingConnector};
 use super::{Ranges, Storage, changed, credentials, vanished};
 
 /// Hadoop's programs write `s3a`.
 const SCHEMES: [&str; 2] = ["s3://", "s3a://"];
+
+const KEYS_A_PAGE: usize = 1000;
 
 /// Of one node.
 const MOST_READS_IN_FLIGHT: usize = 256;
@@ -111,6 +114,40 @@ impl Object {
     /// Of another key in the same bucket.
     pub fn location_of(&self, key: &Path) -> String {
         format!("{}{}/{key}", SCHEMES[0], self.bucket)
+    }
+
+    /// A page of the keys in this bucket that begin with `prefix`. Every listing must be made here,
+    /// since the token of a page may be one that the store does not know.
+    pub async fn page(
+        &self,
+        prefix: &str,
+        mut from: PaginatedListOptions,
+    ) -> Result<PaginatedListResult, Error> {
+        if let Some(last) = from.page_token.as_deref().and_then(answers::key_in) {
+            (from.page_token, from.offset) = (None, Some(last));
+        }
+        let page = self.client.list_paginated(Some(prefix).filter(|it| !it.is_empty()), from);
+        page.await.map_err(|cause| self.error("list", &cause))
+    }
+
+    /// The first keys in this folder, at any depth: at least so many, unless it has fewer.
+    pub async fn keys(&self, wanted: usize) -> Result<Vec<Path>, Error> {
+        let (prefix, mut keys, mut page_token) = (self.prefix(), Vec::new(), None);
+        loop {
+            let max_keys = Some(wanted).filter(|it| *it < KEYS_A_PAGE);
+            let from = PaginatedListOptions { page_token, max_keys, ..Default::default() };
+            let page = self.page(&prefix, from).await?;
+            keys.extend(page.result.objects.into_iter().map(|it| it.location));
+            page_token = page.page_token;
+            if page_token.is_none() || keys.len() >= wanted {
+                return Ok(keys);
+            }
+        }
+    }
+
+    /// What the keys in this folder begin with.
+    pub fn prefix(&self) -> String {
+        self.key.parts().map(|part| format!("{}/", part.as_ref())).collect()
     }
 
     /// The error for a request that tried to `verb` this object.

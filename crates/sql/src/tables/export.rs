@@ -12,7 +12,7 @@ use std::io;
 use std::path::{Path, PathBuf};
 
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
-use object_store::{ObjectStore, ObjectStoreExt};
+use object_store::ObjectStoreExt;
 use pivotwell_dialect::to_error;
 use pivotwell_operators::storage::{LocalDraft, Object, Upload, outcome_unknown};
 use pivotwell_operators::write::Draft;
@@ -26,6 +26,8 @@ const STAGING: &str = "_staging-";
 /// In a bucket, a folder is there only while it has an object.
 const BEGUN: &str = "begun";
 const MOVES_AT_ONCE: usize = 32;
+/// To tell whether a folder is empty but for its own mark and one staging folder.
+const NAMES_LOOKED_AT: usize = 4;
 
 /// What a name in a folder is to an export.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
@@ -152,8 +154,8 @@ impl Outlet {
             Self::Local(path) => {
                 on_disk(path, |it| unless_absent(std::fs::remove_dir_all(it))).await
             }
-            Self::Bucket(object @ Object { client, key, .. }) => {
-                let inside = client.list(Some(key)).map_ok(|it| it.location);
+            Self::Bucket(object @ Object { client, .. }) => {
+                let inside = stream::iter(object.keys(usize::MAX).await?).map(Ok);
                 let deleted = inside.try_for_each_concurrent(MOVES_AT_ONCE, |key| async move {
                     client.delete(&key).await
                 });
@@ -181,17 +183,16 @@ impl Staging {
         let names: Vec<String> = match &self.folder {
             Outlet::Local(path) => {
                 let name = |entry: std::fs::DirEntry| entry.file_name().to_string_lossy().into();
-                let names =
-                    move |path: &Path| path.read_dir()?.take(2).map(|it| it.map(name)).collect();
+                let names = move |path: &Path| {
+                    path.read_dir()?.take(NAMES_LOOKED_AT).map(|it| it.map(name)).collect()
+                };
                 on_disk(path, move |path| unless_absent(names(path))).await?
             }
-            Outlet::Bucket(object @ Object { client, key, .. }) => {
-                let listed = client.list(Some(key)).take(4).try_collect::<Vec<_>>().await;
-                let listed = listed.map_err(|cause| object.error("list", &cause))?;
-                let inside = |it: &object_store::ObjectMeta| {
-                    Some(it.location.prefix_match(key)?.next()?.as_ref().to_owned())
+            Outlet::Bucket(folder) => {
+                let inside = |key: &object_store::path::Path| {
+                    Some(key.prefix_match(&folder.key)?.next()?.as_ref().to_owned())
                 };
-                listed.iter().filter_map(inside).collect()
+                folder.keys(NAMES_LOOKED_AT).await?.iter().filter_map(inside).collect()
             }
         };
         let Some(other) = names.iter().find(|name| **name != self.name) else { return Ok(()) };

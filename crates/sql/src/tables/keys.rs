@@ -9,7 +9,7 @@ use std::collections::{HashMap, HashSet};
 use chrono::{TimeDelta, Utc};
 use futures::future::{BoxFuture, try_join_all};
 use futures::{FutureExt, StreamExt, TryStreamExt};
-use object_store::list::{PaginatedListOptions, PaginatedListResult, PaginatedListStore};
+use object_store::list::{PaginatedListOptions, PaginatedListResult};
 use object_store::path::Path;
 use object_store::{ObjectMeta, ObjectStoreExt};
 use parking_lot::Mutex;
@@ -37,13 +37,15 @@ pub async fn find_files(place: &Object, search: &Search, places: &Places) -> Res
     if looks_like_a_file && let Some(file) = single(place).await? {
         return Ok(vec![file]);
     }
-    let prefix = place.key.parts().map(|part| format!("{}/", part.as_ref())).collect();
     let lister =
         Lister { place, search, pages: Semaphore::new(PAGES_AT_ONCE), seams: Mutex::default() };
-    let listing = lister.files_under(prefix, Constants::default());
+    let listing = lister.files_under(place.prefix(), Constants::default());
     let (files, above) =
         futures::join!(listing, managed::check_above_in_bucket(place, search, places));
-    let files = files?;
+    let mut files = files?;
+    // A page that came in place of another has repeated its keys.
+    files.sort_unstable_by(|a, b| a.location.cmp(&b.location));
+    files.dedup_by(|a, b| a.location == b.location);
     if files.is_empty() && may_be_a_file && !looks_like_a_file && !search.prunes() {
         return Ok(single(place).await?.filter(|it| it.size.0 > 0).into_iter().collect());
     }
@@ -154,8 +156,7 @@ impl Lister<'_> {
     async fn page(&self, prefix: &str, from: PaginatedListOptions) -> Result<PaginatedListResult> {
         let _turn = self.pages.acquire().await;
         self.seams.lock().extend(from.offset.clone());
-        let page = self.place.client.list_paginated(Some(prefix).filter(|it| !it.is_empty()), from);
-        let page = page.await.map_err(|cause| self.place.error("list", &cause))?;
+        let page = self.place.page(prefix, from).await?;
         let last = page.result.objects.last().filter(|_| page.page_token.is_some());
         self.seams.lock().extend(last.map(|it| it.location.to_string()));
         Ok(page)

@@ -5,11 +5,12 @@
 //! looks, since a folder can be converted at any time. One file that is named alone is just a file.
 
 use std::path::Path;
+use std::sync::LazyLock;
 
 use futures::future::try_join_all;
-use object_store::list::{PaginatedListOptions, PaginatedListStore};
 use pivotwell_operators::storage::Object;
 use pivotwell_protocol::{Error, Result, SqlState};
+use regex::Regex;
 
 use super::access::{Place, Places};
 use super::hive;
@@ -19,6 +20,8 @@ use super::search::Search;
 pub enum Manager {
     Delta,
     Iceberg,
+    /// Its log is elsewhere, or has not been found yet.
+    IcebergData,
     Hudi,
     Paimon,
     DuckLake,
@@ -38,11 +41,20 @@ const DATA: &str = "data";
 /// Nearly every name in Iceberg's `metadata` gives it away.
 const NAMES_LOOKED_AT: usize = 100;
 
+/// Iceberg's data may lie anywhere, so it is also told by the names that its writers give it. Most
+/// begin with the numbers of a partition and a task, and Trino with the id of a query.
+static ICEBERG_DATA: LazyLock<Regex> = LazyLock::new(|| {
+    let writer = "[0-9]{5}-[0-9]+|[0-9]{8}_[0-9]{6}_[0-9]{5}_[0-9a-z]{5}";
+    let uuid = "[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}";
+    Regex::new(&format!(r"^({writer})-{uuid}(-[-0-9a-z]+)?\.parquet$")).expect("a valid pattern")
+});
+
 impl Manager {
     pub fn refusal(self, root: &str, format: &str) -> Error {
         let what = match self {
             Self::Delta => "a Delta table",
             Self::Iceberg => "an Iceberg table",
+            Self::IcebergData => "the data of an Iceberg table",
             Self::Hudi => "a Hudi table",
             Self::Paimon => "part of a Paimon table",
             Self::DuckLake => "a DuckLake table",
@@ -51,6 +63,10 @@ impl Manager {
         };
         let hint = match self {
             Self::Iceberg => "Read it through its catalog, with STORED AS ICEBERG.",
+            Self::IcebergData => {
+                "Read it through its catalog, with STORED AS ICEBERG. If these are copies whose rows \
+                 all count, give them other names than Iceberg's."
+            }
             _ => "Have its writer export the rows to a plain folder, or to an Iceberg table.",
         };
         let message = format!("{root} is {what}, and cannot be read as plain {format} files");
@@ -82,6 +98,8 @@ pub fn by_file(name: &str) -> Option<Manager> {
     };
     if version.is_some_and(is_number) || avro.is_some_and(is_manifest) {
         Some(Manager::Iceberg)
+    } else if ICEBERG_DATA.is_match(name) {
+        Some(Manager::IcebergData)
     } else if name.strip_prefix("snapshot-").is_some_and(|it| is_number(it) && it.len() < 8) {
         Some(Manager::Paimon)
     } else {
@@ -137,18 +155,12 @@ async fn check_log(
     root: &str,
     search: &Search,
 ) -> Result<()> {
-    let max_keys = Some(if manager.is_some() { 1 } else { NAMES_LOOKED_AT });
-    let (prefix, options) =
-        (format!("{}/", log.key), PaginatedListOptions { max_keys, ..Default::default() });
-    let objects = match log.client.list_paginated(Some(&prefix), options).await {
-        Ok(page) => page.result.objects,
-        Err(cause) => match log.error("list", &cause) {
-            // The credentials may be for the table's own folder alone.
-            denied if denied.state == SqlState::INSUFFICIENT_PRIVILEGE => Vec::new(),
-            other => return Err(other),
-        },
+    let keys = match log.keys(if manager.is_some() { 1 } else { NAMES_LOOKED_AT }).await {
+        // The credentials may be for the table's own folder alone.
+        Err(denied) if denied.state == SqlState::INSUFFICIENT_PRIVILEGE => Vec::new(),
+        keys => keys?,
     };
-    match objects.iter().find_map(|it| manager.or_else(|| by_file(it.location.filename()?))) {
+    match keys.iter().find_map(|key| manager.or_else(|| by_file(key.filename()?))) {
         Some(manager) => Err(search.refusal(manager, root)),
         None => Ok(()),
     }
