@@ -13,4 +13,4 @@ out. The program now marks the true partition columns.
 **Cost.** Protocol: a partition column has a note in the query's program.
 
 **Second try.** Late folders of three levels, with a date, an escaped text and Hive's NULL, gave the right
-values. A folder `DAY=1` does not name the column `day`, and its rows have NULL there.
+values. A folder `DAY=1` did not name the column `day`, which is f31.

@@ -122,13 +122,14 @@ async fn define_parquet(
     lister: &Lister,
 ) -> Result<Statistics> {
     let search = Arc::new(Search::for_new_table(&table.format));
-    let files =
+    let mut files =
         without_hidden_folders(lister.find(&table.location, &search).await?, partitioned_by);
     if files.is_empty() {
         return Err(search.found_nothing(&table.location));
     }
     let footers = footer::read_all(sample(&files), &lister.places).await?;
     let given = Arc::clone(&table.schema);
+    unify_names(&mut files, &given, partitioned_by, &footers);
     let in_folders = partitions(&files, partitioned_by)?;
     table.declared = given.fields().iter().any(|field| !partitioned_by.contains(field.name()));
     table.schema = match table.declared {
@@ -156,6 +157,24 @@ fn without_hidden_folders(mut files: Vec<File>, partitioned_by: &[String]) -> Ve
     files
         .retain(|file| file.constants.iter().all(|it| counts.get(&it.0).is_none_or(|n| *n == all)));
     files
+}
+
+/// `DAY=1` names the column `day`, unless a file under it has that column and none was asked for.
+fn unify_names(
+    files: &mut [File],
+    given: &Schema,
+    partitioned_by: &[String],
+    footers: &[Arc<Footer>],
+) {
+    let schemas = footers.iter().map(|footer| &*footer.schema).unique().chain([given]);
+    let columns = schemas.flat_map(|it| it.fields()).map(|it| it.name()).chain(partitioned_by);
+    hive::unify_names(files, &columns.unique().cloned().collect_vec(), |folder, column| {
+        let has_both = |footer: &Arc<Footer>| {
+            footer.file.constants.iter().any(|it| it.0 == folder)
+                && footer.schema.fields().find(column).is_some()
+        };
+        !partitioned_by.iter().any(|it| it == column) && footers.iter().any(has_both)
+    });
 }
 
 /// The columns in the names of the files' folders: those that are `wanted`, or else all.

@@ -32,6 +32,50 @@ pub fn parse(folder: &str) -> Option<(String, Option<String>)> {
     Some((decode(name), (value != NULL_FOLDER).then(|| decode(value))))
 }
 
+/// Which of these `columns` a folder means by `name`. Hive and Spark ignore capitals, so that does
+/// unless it would leave a choice.
+pub fn named_by<'a>(
+    name: &str,
+    columns: impl Iterator<Item = &'a String> + Clone,
+) -> Option<&'a String> {
+    columns.clone().find(|it| *it == name).or_else(|| {
+        let name = name.to_lowercase();
+        columns.filter(|it| it.to_lowercase() == name).unique().exactly_one().ok()
+    })
+}
+
+/// Gives one spelling to the names of folders that differ only in capitals: that of one of the
+/// `columns`, or else the one with the fewest capitals. Two that are on one path, or that
+/// `is_distinct` from a column, stay apart.
+pub fn unify_names(
+    files: &mut [File],
+    columns: &[String],
+    is_distinct: impl Fn(&str, &str) -> bool,
+) {
+    let paths: Vec<_> = files.iter().map(|file| file.constants.clone()).dedup().collect();
+    let has = |path: &Constants, name: &str| path.iter().any(|it| it.0 == name);
+    let names = paths.iter().flat_map(|path| path.iter().map(|it| &it.0));
+    let names: Vec<_> = names.unique().sorted().rev().collect();
+    for &name in &names {
+        let alike = names.iter().copied().find(|it| it.to_lowercase() == name.to_lowercase());
+        let meant = named_by(name, columns.iter()).or(alike).filter(|meant| {
+            *meant != name
+                && !is_distinct(name, meant)
+                && !paths.iter().any(|path| has(path, name) && has(path, meant))
+        });
+        let Some(meant) = meant else { continue };
+        for file in files
+            .iter_mut()
+            .filter(|file| has(&file.constants, name) && !has(&file.constants, meant))
+        {
+            let respelt = |(own, value): &(String, Option<String>)| {
+                (if own == name { meant } else { own }.clone(), value.clone())
+            };
+            file.constants = file.constants.iter().map(respelt).collect();
+        }
+    }
+}
+
 /// Some programs write these for NULL. In a column of text they stand for themselves.
 pub fn may_mean_null(value: &str) -> bool {
     value.is_empty() || value == "NULL"

@@ -86,13 +86,17 @@ impl Search {
         if let Some(manager) = managed::by_folder(name) {
             return Err(self.refusal(manager, &parent()));
         }
-        let Some((column, mut value)) = hive::parse(name) else {
+        let Some((mut column, mut value)) = hive::parse(name) else {
             let is_skipped = is_hidden(name) || ends_in(name, &UNFINISHED);
             if !is_skipped && is_backup(name) {
                 return Err(may_be_a_copy(&parent(), name, "has no such ending"));
             }
             return Ok((!is_skipped).then(|| known.clone()));
         };
+        if let Some((columns, names)) = &self.table {
+            let all = columns.fields().iter().map(|it| it.name()).chain(names);
+            column = hive::named_by(&column, all).cloned().unwrap_or(column);
+        }
         // A column's name may start with `_`, and so may its folders'.
         let is_partition = self.table.as_ref().is_none_or(|(_, names)| names.contains(&column));
         if name.starts_with('.') || (is_hidden(name) && !is_partition) {
