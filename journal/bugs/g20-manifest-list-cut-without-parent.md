@@ -1,16 +1,18 @@
-# g20: an Iceberg manifest list that is cut between two blocks can pass as a shorter one (open)
+# g20: an Iceberg manifest list that was cut between two blocks could pass as a shorter one
 
-**How it showed.** A list lacks its last manifests, and its parent's list is gone. The table has fewer rows,
-with no error.
+**How it showed.** A list lacked its last manifests, and the table had fewer rows, with no error. So it was if the parent's
+list was gone, and after any commit but an append or a counted commit of deletes.
 
-**Cause.** Such a list is valid Avro, and nothing in the format gives its length.
+**Cause.** Such a list is valid Avro, and nothing in the format gives its length. The summary's totals were not believed (f9).
 
-**Fix.** None for this case. g3 refuses a list that is empty, or that has fewer files than its parent's and
-what an append or a commit of deletes added.
+**Fix.** `extents::check_list`. A list with fewer files than the totals is doubtful after any commit. The parent's list,
+with what the commit added and removed, then clears it or not. If that is gone and the rows disagree with the totals too,
+the list is refused with `XX001`. An append, or a commit of deletes with no totals, is held against its parent whatever the
+totals say. A store's outage is no longer taken for an expired parent.
 
-**Test.** `test_g20_…` in `tests/bugs/`.
+**Test.** `test_g20_…` in `tests/bugs/test_gaps.py`.
 
-**Cost.** None.
+**Cost.** Availability: a whole table is refused if its totals of both files and rows are false, those of files too high,
+and only its last snapshot is left. The next commit clears it, since that has a parent. The false totals of f9 are too low.
 
-**Left.** Only the summary's totals are left to go by. They are carried on from commit to commit, and writers
-get them wrong (f9), so a refusal by them would bar whole tables for good.
+**What nothing can find.** With no totals and no parent, the cut list and its snapshot are, byte for byte, those of a smaller table.

@@ -16,5 +16,4 @@ read with and without a filter. No count was wrong.
 
 **The list itself.** Nothing in the format gives its length, and the summary's totals may be false (f9). If they
 have more files than the list, and the commit was an append or added deletes, the list is held against its
-parent's and what the commit added. A list that is cut after a later block is not found if the parent has
-expired, or after another kind of commit, whose counts some writers get wrong.
+parent's and what the commit added. g20 has the other commits, and a parent that has expired.

@@ -29,7 +29,6 @@ from harness import iceberg, namespaces, paths, s3
 from harness.cluster import Cluster, wait_until
 from harness.flight import query
 from harness.postgres import Postgres
-from tests.bugs import known_issue
 from tests.checker import network
 
 SMALL = {"workers": 2, "slots": 1, "memory": "512MiB", "disk": "200MB"}
@@ -169,7 +168,6 @@ def test_g2_a_listing_that_is_not_whole_never_shrinks_a_table(store, root, name,
     assert count_unless_refused(root, name) in (5, None)
 
 
-@known_issue("a bucket's listing page with neither IsTruncated nor a token hides the later files")
 def test_g21_a_page_that_does_not_say_that_it_is_the_last_never_shrinks_a_table(store, root, name):
     for number in range(5):
         put(store, f"{name}/{number}.parquet", id=[number])
@@ -185,6 +183,58 @@ def test_g21_a_page_that_does_not_say_that_it_is_the_last_never_shrinks_a_table(
         rb"<(IsTruncated|NextContinuationToken)>.*?</\1>", b"", body
     )
     assert count_unless_refused(root, name) in (5, None)
+
+
+def in_silent_pages(store, keys: int) -> None:
+    """No page says whether it is the last."""
+
+    def shorten(request) -> bool:
+        if "list-type=2" in request.path:
+            request.path = re.sub(r"max-keys=\d+", "short", request.path) + f"&max-keys={keys}"
+        return False
+
+    marks = rb"<(IsTruncated|NextContinuationToken)>.*?</\1>"
+    store.meddle, store.edit = shorten, lambda _, body: re.sub(marks, b"", body)
+
+
+@pytest.mark.parametrize("keys", [1, 3])
+def test_g21_silent_pages_are_followed_to_the_last_key(store, root, name, keys):
+    for day, file in itertools.product(range(4), ["a b", "é&"]):
+        put(store, f"{name}/day={day}/{file}.parquet", id=[day])
+    in_silent_pages(store, keys)
+    external(root, name)
+    for condition, answer in [("true", (8, 12)), ("day >= 2", (4, 10))]:
+        sql = f"SELECT count(*), sum(id) FROM {name} WHERE {condition}"
+        assert root.execute(sql).fetchone() == answer
+
+
+def test_g21_silent_pages_hide_nothing_from_an_export(store, root, name):
+    store.client.put_object(Bucket="lake", Key=f"{name}/full/", Body=b"")
+    put(store, f"{name}/full/part-00000.parquet", id=[1])
+    in_silent_pages(store, 1)
+    with pytest.raises(psycopg.errors.DuplicateFile):
+        root.execute(f"COPY (SELECT 2) TO 's3://lake/{name}/full/'")
+    root.execute(f"COPY (SELECT 2) TO 's3://lake/{name}/new/'")
+    assert set(store.objects(f"s3://lake/{name}/new/")) == {"part-00000.parquet", "_SUCCESS"}
+
+
+@pytest.mark.parametrize("instead", ["the first page", "another folder"])
+def test_g21_a_page_that_answers_another_request_changes_no_count(store, root, name, instead):
+    for number in range(5):
+        put(store, f"{name}/{'vwxyz'[number]}.parquet", id=[number])
+    external(root, name)
+    is_second = once(lambda it: "continuation-token" in it.path)
+
+    def swap(request) -> bool:
+        if is_second(request):
+            request.path = re.sub(r"continuation-token=[^&]*", "swapped", request.path)
+            if instead == "another folder":
+                request.path = request.path.replace(name, "nothing")
+        request.path += "&max-keys=2" if "list-type=2" in request.path else ""
+        return False
+
+    store.meddle = swap
+    assert count_unless_refused(root, name) == 5
 
 
 def cut_after_header(store, location: str) -> None:
@@ -246,12 +296,7 @@ def with_a_short_manifest_list(root, catalog, name: str):
     """Of two appends of ten rows, the list has only the later."""
     table = iceberg_table(root, catalog, name, pa.table({"id": range(10)}))
     table.append(pa.table({"id": range(10)}))
-    last = table.current_snapshot()
-    first_block = last.manifests(table.io)[:1]
-    output = table.io.new_output(last.manifest_list)
-    ids = (last.snapshot_id, last.parent_snapshot_id, last.sequence_number)
-    with manifest.write_manifest_list(2, output, *ids, "null") as writer:
-        writer.add_manifests(first_block)
+    keep_first_manifest(table)
     return table
 
 
@@ -261,13 +306,51 @@ def test_g3_a_manifest_list_that_lacks_its_end_is_refused(catalog, root, name):
         root.execute(f"SELECT count(id) FROM {name}")
 
 
-@known_issue(
-    "an Iceberg manifest list cut between two blocks loses rows, if its parent has expired"
-)
 def test_g20_a_short_manifest_list_is_refused_without_its_parent(catalog, root, name):
     table = with_a_short_manifest_list(root, catalog, name)
     table.io.delete(table.snapshots()[0].manifest_list)
     assert count_unless_refused(root, name) in (20, None)
+
+
+def keep_first_manifest(table) -> None:
+    last = table.current_snapshot()
+    first_block, output = last.manifests(table.io)[:1], table.io.new_output(last.manifest_list)
+    ids = (last.snapshot_id, last.parent_snapshot_id, last.sequence_number)
+    with manifest.write_manifest_list(2, output, *ids, "null") as writer:
+        writer.add_manifests(first_block)
+
+
+@pytest.mark.parametrize("commit", ["expiry", "delete", "delete file"])
+def test_g20_a_short_manifest_list_is_refused_after_any_commit(catalog, root, name, commit):
+    table = iceberg_table(root, catalog, name, pa.table({"id": range(10)}))
+    file = next(iter(table.scan().plan_files())).file.file_path
+    table.append(pa.table({"id": range(10, 20)}))
+    if commit == "expiry":
+        table.maintenance.expire_snapshots().by_id(table.snapshots()[0].snapshot_id).commit()
+    elif commit == "delete":
+        table.delete("id = 3")
+    else:
+        iceberg.add_delete_file(table, pa.table({"file_path": [file], "pos": [0]}))
+    assert count_unless_refused(root, name) == (20 if commit == "expiry" else 19)
+    keep_first_manifest(table)
+    table.transaction().set_properties(owner="ada").commit_transaction()
+    with pytest.raises(psycopg.errors.DataCorrupted, match="cut short"):
+        root.execute(f"SELECT count(id) FROM {name}")
+
+
+@pytest.mark.parametrize("total", ["0", "1", "1000"])
+@pytest.mark.parametrize("commit", ["first", "append", "delete", "overwrite"])
+def test_g20_false_totals_refuse_no_whole_list(catalog, root, name, tmp_path, commit, total):
+    table = iceberg_table(root, catalog, name, ten := pa.table({"id": range(10)}))
+    if commit != "first":
+        table.append(ten)
+    if commit in ("delete", "overwrite"):
+        table.delete("id = 3") if commit == "delete" else table.overwrite(ten)
+    totals = r'("total-(data-files|records)":)"\d+"'
+    text = re.sub(totals, rf'\1"{total}"', table.metadata.model_dump_json())
+    (tmp_path / "metadata.json").write_text(text)
+    catalog.latest[table.name()] = str(tmp_path / "metadata.json")
+    assert count_unless_refused(root, name) == len(table.scan().to_arrow())
 
 
 def test_g3_a_manifest_list_that_is_cut_to_nothing_is_refused(store, catalog, root, name):

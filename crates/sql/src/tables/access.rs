@@ -14,7 +14,7 @@ use pivotwell_operators::storage::own_files::{self, destination};
 use pivotwell_operators::storage::{
     self, Buckets, Folders, Object, Ranges, Storage, Tails, is_in_bucket,
 };
-use pivotwell_protocol::{Error, File, Result, SqlState};
+use pivotwell_protocol::{Bytes, Error, File, Result, SqlState};
 use url::Url;
 
 /// All that `--allow-path` has opened.
@@ -80,16 +80,28 @@ impl Places {
         storage.open(file).map_err(storage::to_error)
     }
 
-    /// For files of metadata, which never change.
-    pub async fn read_whole(&self, location: &str) -> Result<bytes::Bytes> {
+    /// For files of metadata, which never change. One of more than `most` bytes is refused.
+    pub async fn read_whole(&self, location: &str, most: Bytes) -> Result<bytes::Bytes> {
+        let check = |size: u64| match size <= most.0 {
+            true => Ok(()),
+            false => {
+                let message = format!("{location} is larger than {most}");
+                Err(Error::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message))
+            }
+        };
         match self.locate(location)? {
             Place::Bucket(object) => {
-                let read = async { object.client.get(&object.key).await?.bytes().await };
-                read.await.map_err(|cause| object.error("read", &cause))
+                let failed = |cause| object.error("read", &cause);
+                let answer = object.client.get(&object.key).await.map_err(failed)?;
+                check(answer.meta.size)?;
+                answer.bytes().await.map_err(failed)
             }
             Place::Local(path) => {
-                let read = tokio::fs::read(self.allowed.resolve(&path)?).await;
-                read.map(Into::into).map_err(|cause| unreadable(&path, &cause))
+                let (real, failed) =
+                    (self.allowed.resolve(&path)?, |cause| unreadable(&path, &cause));
+                let metadata = tokio::fs::metadata(&real).await.map_err(failed)?;
+                check(super::walk::pin(&real, &metadata, &Arc::default())?.size.0)?;
+                tokio::fs::read(real).await.map(Into::into).map_err(failed)
             }
         }
     }

@@ -8,6 +8,7 @@
 mod columns;
 mod deletes;
 mod extents;
+mod memory;
 mod normal_form;
 mod predicate;
 mod storage;
@@ -34,6 +35,7 @@ use reqwest::redirect::Policy;
 use tokio::sync::OnceCell;
 
 use self::extents::Extents;
+use self::memory::Reserve;
 use self::normal_form::NormalForm;
 use super::access::{Place, Places};
 use super::listing::{Lister, Pruned, Selection};
@@ -86,12 +88,17 @@ impl Version {
         };
         columns::check(&schema)?;
         let form = Arc::new(NormalForm::of(&metadata));
-        let extents = Arc::<Extents>::default();
+        let (extents, reserve) = (Arc::<Extents>::default(), Reserve::default());
         let in_normal_form = |snapshot: &SnapshotRef| {
             if snapshot.encryption_key_id().is_some() {
                 return Err(Error::unsupported("encryption"));
             }
-            let storage = Arc::new(storage::ReadOnly::new(places, form.clone(), extents.clone()));
+            let storage = Arc::new(storage::ReadOnly::new(
+                places,
+                form.clone(),
+                extents.clone(),
+                reserve.clone(),
+            ));
             let restated = Table::builder()
                 .metadata(form.table(&metadata, snapshot).map_err(|it| nonsense(&*it))?)
                 .identifier(identifier(name)?)
@@ -100,7 +107,7 @@ impl Version {
             Ok((snapshot.clone(), restated.build().map_err(unreadable)?))
         };
         let snapshot = snapshot.map(in_normal_form).transpose()?;
-        let (deletes, is_checked) = Default::default();
+        let (deletes, is_checked) = (deletes::Cache::new(reserve), OnceCell::new());
         Ok(Self { metadata, schema, form, snapshot, deletes, extents, is_checked })
     }
 }
@@ -196,8 +203,7 @@ impl Snapshot {
         let check = || async {
             let list = table.manifest_list_reader(snapshot).load().await.map_err(unreadable)?;
             self.0.extents.learn(&list, snapshot).map_err(|cause| nonsense(&*cause))?;
-            let whole = extents::check_against_parent(&list, snapshot, &self.0.metadata, table);
-            whole.await.map_err(|cause| nonsense(&*cause))?;
+            extents::check_list(&list, snapshot, &self.0.metadata, table).await?;
             deletes::check_global(&self.0.metadata, &list, table).await
         };
         self.0.is_checked.get_or_try_init(check).await?;
@@ -292,7 +298,7 @@ async fn connect(url: &str, name: &Iceberg, lister: &Lister) -> Result<RestCatal
     });
     let client = reqwest::Client::builder().redirect(redirects).build().map_err(Error::internal)?;
     let builder = RestCatalogBuilder::default().with_client(client).with_storage_factory(Arc::new(
-        storage::ReadOnly::new(&lister.places, Arc::default(), Arc::default()),
+        storage::ReadOnly::new(&lister.places, Arc::default(), Arc::default(), Reserve::default()),
     ));
     let catalog = builder.load("rest", properties.collect::<HashMap<_, _>>()).await;
     catalog.map_err(|cause| unanswered(url, &cause))

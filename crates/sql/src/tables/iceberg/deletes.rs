@@ -19,11 +19,13 @@ use parquet::arrow::arrow_reader::{ArrowReaderOptions, ParquetRecordBatchReaderB
 use pivotwell_protocol::{Error, Result, SqlState};
 use roaring::{MultiOps, RoaringTreemap};
 
+use super::memory::Reserve;
 use super::unreadable;
 use crate::tables::access::Places;
 
 const EQUALITY_DELETE: &str = "an equality delete";
 const FILES_AT_ONCE: usize = 16;
+const LARGEST_FILE: pivotwell_protocol::Bytes = pivotwell_protocol::Bytes::mib(1024);
 const VECTOR_MAGIC: &[u8] = b"\xd1\xd3\x39\x64";
 
 type Outcome<T> = Result<T, Box<dyn std::error::Error + Send + Sync>>;
@@ -34,8 +36,10 @@ type Positions = HashMap<String, RoaringTreemap>;
 /// The location of a delete file, and where in it a vector begins.
 type Key = (String, Option<i64>);
 
-#[derive(Default)]
-pub struct Cache(Mutex<HashMap<Key, Positions>>);
+pub struct Cache {
+    known: Mutex<HashMap<Key, Positions>>,
+    reserve: Reserve,
+}
 
 fn key(file: &FileScanTaskDeleteFile) -> Key {
     (file.file_path.clone(), file.content_offset)
@@ -83,16 +87,20 @@ fn refusal(what: &str, location: &str) -> Error {
 }
 
 impl Cache {
+    pub fn new(reserve: Reserve) -> Self {
+        Self { known: Mutex::default(), reserve }
+    }
+
     /// For each task, what [`File::deleted`](pivotwell_protocol::File::deleted) must be.
     pub async fn of(&self, tasks: &[FileScanTask], places: &Places) -> Result<Vec<Bytes>> {
         let files = tasks.iter().flat_map(FileScanTask::deletes).unique_by(|file| key(file));
-        let unread = files.filter(|file| !self.0.lock().contains_key(&key(file))).cloned();
+        let unread = files.filter(|file| !self.known.lock().contains_key(&key(file))).cloned();
         let unread = unread.into_group_map_by(|file| file.file_path.clone());
         let reads =
             unread.into_iter().map(|(location, parts)| self.read(location, parts, places).boxed());
         let reads = reads.collect_vec();
         futures::stream::iter(reads).buffer_unordered(FILES_AT_ONCE).try_collect::<()>().await?;
-        let known = self.0.lock();
+        let known = self.known.lock();
         let deleted = tasks.iter().map(|task| {
             let files = task.deletes().iter().filter_map(|file| known.get(&key(file)));
             let all = files.filter_map(|positions| positions.get(task.data_file_path())).union();
@@ -112,18 +120,20 @@ impl Cache {
         parts: Vec<FileScanTaskDeleteFile>,
         places: &Places,
     ) -> Result<()> {
-        let bytes = places.read_whole(&location).await?;
+        let bytes = places.read_whole(&location, LARGEST_FILE).await?;
+        let size = bytes.len();
         let decode = move |part: &FileScanTaskDeleteFile| match part.file_format {
             DataFileFormat::Puffin => Ok((key(part), decode_vector(&bytes, part)?)),
             _ => Ok((key(part), decode(bytes.clone())?)),
         };
-        let decoded = tokio::task::spawn_blocking(move || parts.iter().map(decode).collect()).await;
-        let decoded: Outcome<Vec<_>> = decoded.unwrap_or_else(|panic| Err(panic.into()));
+        let decoded =
+            self.reserve.decode(&location, size, move || parts.iter().map(decode).collect());
+        let decoded: Outcome<Vec<_>> = decoded.await?;
         let positions = decoded.map_err(|cause| {
             Error::new(SqlState::DATA_CORRUPTED, format!("{location} is not a valid delete file"))
                 .with_detail(cause.to_string())
         })?;
-        self.0.lock().extend(positions);
+        self.known.lock().extend(positions);
         Ok(())
     }
 }

@@ -1,4 +1,4 @@
-//! Holds each manifest against what the manifest list says of it.
+//! Holds each manifest against what the manifest list says of it, and the list against its snapshot.
 //!
 //! An Avro file is a run of blocks, and nothing in it marks the last. Cut at the end of a block it
 //! is a valid, shorter file, whose table would lack rows, or have deleted ones.
@@ -8,10 +8,14 @@ use std::sync::OnceLock;
 
 use apache_avro::types::Value as Avro;
 use apache_avro::{Schema, from_avro_datum};
-use iceberg::spec::{ManifestFile, ManifestList, Operation, Snapshot, TableMetadata};
+use iceberg::spec::{
+    ManifestContentType, ManifestFile, ManifestList, Operation, Snapshot, TableMetadata,
+};
 use iceberg::table::Table;
+use pivotwell_protocol::{Error, Result, SqlState};
 
 use super::normal_form::{AVRO_MAGIC, AVRO_SYNC_BYTES, Outcome};
+use super::unreadable;
 
 /// By the manifest's location.
 #[derive(Default)]
@@ -55,34 +59,70 @@ impl Extents {
     }
 }
 
-/// Fails if the list of a commit that has added files has fewer than its parent's and those. The
-/// summary's totals may be false, so they only say whether the parent is worth a look.
-pub async fn check_against_parent(
+/// Fails if a list seems to be cut between two blocks.
+///
+/// One that has fewer files than its summary's totals is cut, or else those are false, as they may
+/// be from some earlier commit on. The parent's list settles it: with what the commit added and
+/// removed, it gives the true number. Where that is gone, the totals are all that there is.
+pub async fn check_list(
     list: &ManifestList,
     snapshot: &Snapshot,
     metadata: &TableMetadata,
     table: &Table,
-) -> Outcome<()> {
+) -> Result<()> {
     let summary = snapshot.summary();
-    let said = |counts: [&str; 2]| -> u64 {
-        let count = |name: &&str| summary.additional_properties.get(*name)?.parse::<u32>().ok();
-        counts.iter().filter_map(count).map(u64::from).sum()
+    let said = |names: &[&str]| {
+        let count = |name: &&str| summary.additional_properties.get(*name)?.parse::<u64>().ok();
+        names.iter().filter_map(count).reduce(u64::saturating_add)
     };
-    let adds = summary.operation == Operation::Append
-        || summary.additional_properties.contains_key("added-delete-files");
-    let total = said(["total-data-files", "total-delete-files"]);
-    let Some(files) = live_files(list).filter(|files| adds && *files < total) else {
+    let Some(files) = live_files(list) else { return Ok(()) };
+    let total = said(&["total-data-files", "total-delete-files"]);
+    let is_short = Some(files) < total;
+    let own = || list.entries().iter().filter(|it| it.added_snapshot_id == snapshot.snapshot_id());
+    // Other commits may drop whole manifests, and count them nowhere.
+    let keeps_files = summary.operation == Operation::Append
+        || (total.is_none() && own().any(|it| it.content == ManifestContentType::Deletes));
+    if Some(files) == total || !(is_short || keeps_files) {
         return Ok(());
-    };
-    let mut before = 0;
-    if let Some(parent) = snapshot.parent_snapshot_id().and_then(|id| metadata.snapshot_by_id(id)) {
-        let parents = table.manifest_list_reader(parent).load().await;
-        before = parents.ok().as_ref().and_then(live_files).unwrap_or(0);
     }
-    let added = said(["added-data-files", "added-delete-files"]);
-    match files + said(["deleted-data-files", "removed-delete-files"]) < before + added {
-        true => Err(format!("{}: it is cut short", snapshot.manifest_list()).into()),
-        false => Ok(()),
+    let is_cut = match files_before(snapshot, metadata, table).await? {
+        Some(before) => {
+            let added = said(&["added-data-files", "added-delete-files"]).unwrap_or(0);
+            let listed = own().filter_map(|it| it.deleted_files_count).map(u64::from).sum();
+            let removed = said(&["deleted-data-files", "removed-delete-files"]).unwrap_or(0);
+            files.saturating_add(removed.max(listed)) < before.saturating_add(added)
+        }
+        None => {
+            let total =
+                said(&["total-records", "total-position-deletes", "total-equality-deletes"]);
+            is_short && live_rows(list).zip(total).is_none_or(|(rows, total)| rows != total)
+        }
+    };
+    if !is_cut {
+        return Ok(());
+    }
+    let message = format!("the manifest list {} is cut short", snapshot.manifest_list());
+    Err(Error::new(SqlState::DATA_CORRUPTED, message)
+        .with_detail(format!("It has {files} files, and its snapshot must have more."))
+        .with_hint(
+            "Restore it. If it is whole and the snapshot's summary is false, append to the table.",
+        ))
+}
+
+/// How many files the table had before this commit, if that can still be known.
+async fn files_before(
+    snapshot: &Snapshot,
+    metadata: &TableMetadata,
+    table: &Table,
+) -> Result<Option<u64>> {
+    // Some writers forget a snapshot's parent when that expires, so only the number tells the first.
+    let Some(parent) = snapshot.parent_snapshot_id() else {
+        return Ok((snapshot.sequence_number() == 1).then_some(0));
+    };
+    let Some(parent) = metadata.snapshot_by_id(parent) else { return Ok(None) };
+    match table.manifest_list_reader(parent).load().await.map_err(unreadable) {
+        Err(outage) if outage.state == SqlState::IO_ERROR => Err(outage),
+        list => Ok(list.ok().as_ref().and_then(live_files)),
     }
 }
 
@@ -90,6 +130,13 @@ fn live_files(list: &ManifestList) -> Option<u64> {
     let counts =
         list.entries().iter().flat_map(|it| [it.added_files_count, it.existing_files_count]);
     counts.map(|count| count.map(u64::from)).sum()
+}
+
+/// Of data and of deletes.
+fn live_rows(list: &ManifestList) -> Option<u64> {
+    let mut counts =
+        list.entries().iter().flat_map(|it| [it.added_rows_count, it.existing_rows_count]);
+    counts.try_fold(0u64, |all, count| all.checked_add(count?))
 }
 
 /// A block is its count of records, their size, the records and a marker.

@@ -31,6 +31,13 @@ pub const AVRO_SYNC_BYTES: usize = 16;
 /// From here on ids are free for what is made up here.
 const FIRST_SPARE_ID: i32 = 2_000_000_000;
 
+/// What becomes of the bounds of a manifest's files.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Bounds {
+    Kept,
+    Dropped,
+}
+
 /// The columns that the crate is shown, by id.
 #[derive(Clone, Default)]
 pub struct NormalForm(BTreeMap<i32, PrimitiveType>);
@@ -99,8 +106,8 @@ impl NormalForm {
         }))?)
     }
 
-    /// An Avro file that is no manifest comes back as it is.
-    pub fn manifest(&self, file: Bytes) -> Outcome<Bytes> {
+    /// `None` for an Avro file that is no manifest.
+    pub fn manifest(&self, file: &[u8], bounds: Bounds) -> Outcome<Option<Bytes>> {
         let layout = apache_avro::Schema::map(apache_avro::Schema::Bytes);
         let mut records = file.strip_prefix(AVRO_MAGIC).ok_or("it is not an Avro file")?;
         let Avro::Map(mut header) = apache_avro::from_avro_datum(&layout, &mut records, None)?
@@ -111,13 +118,16 @@ impl NormalForm {
         if !records.get(..AVRO_SYNC_BYTES).is_some_and(|marker| records.ends_with(marker)) {
             return Err("it is cut short".into());
         } else if !header.contains_key("partition-spec") {
-            return Ok(file);
+            return Ok(None);
         }
         let written: Schema = serde_json::from_value(entry(&header, "schema")?)?;
         let old_fields: Vec<Value> = serde_json::from_value(entry(&header, "partition-spec")?)?;
         let mut avro = entry(&header, "avro.schema")?;
         let sizes = restate_values(&mut avro).filter(|sizes| sizes.len() == old_fields.len());
         let sizes = sizes.ok_or("its partition values are not as it says")?;
+        if bounds == Bounds::Dropped {
+            drop_bounds(&mut avro);
+        }
         // The crate wants only the types of values from these, so each becomes a column's identity.
         let (mut columns, mut fields) = (self.0.clone(), Vec::new());
         for (id, (field, size)) in (FIRST_SPARE_ID..).zip(old_fields.iter().zip(sizes)) {
@@ -131,7 +141,7 @@ impl NormalForm {
             header.insert(key.into(), Avro::Bytes(serde_json::to_vec(&value)?));
         }
         let header = apache_avro::to_avro_datum(&layout, Avro::Map(header))?;
-        Ok([AVRO_MAGIC, &header, records].concat().into())
+        Ok(Some([AVRO_MAGIC, &header, records].concat().into()))
     }
 
     /// How the values of a partition `field` are to be read, from a manifest `written` in this schema.
@@ -213,13 +223,26 @@ fn entry(header: &HashMap<String, Avro>, key: &str) -> Outcome<Value> {
     }
 }
 
+fn field_of<'a>(record: &'a mut Value, name: &str) -> Option<&'a mut Value> {
+    record.get_mut("fields")?.as_array_mut()?.iter_mut().find(|field| field["name"] == name)
+}
+
+fn type_of<'a>(record: &'a mut Value, name: &str) -> Option<&'a mut Value> {
+    field_of(record, name)?.get_mut("type")
+}
+
+/// Gives them names in the Avro schema of a manifest by which the crate does not know them.
+fn drop_bounds(avro: &mut Value) {
+    for name in ["lower_bounds", "upper_bounds"] {
+        if let Some(field) = type_of(avro, "data_file").and_then(|file| field_of(file, name)) {
+            field["name"] = format!("false_{name}").into();
+        }
+    }
+}
+
 /// Renames the partition values in the Avro schema of a manifest, and strips them to their physical
 /// types. Returns the size of each that has a fixed one.
 fn restate_values(avro: &mut Value) -> Option<Vec<Option<u64>>> {
-    fn type_of<'a>(record: &'a mut Value, name: &str) -> Option<&'a mut Value> {
-        let fields = record.get_mut("fields")?.as_array_mut()?;
-        fields.iter_mut().find(|field| field["name"] == name)?.get_mut("type")
-    }
     let values = type_of(type_of(avro, "data_file")?, "partition")?.get_mut("fields")?;
     let (mut sizes, mut by_name) = (Vec::new(), HashMap::new());
     for (id, value) in (FIRST_SPARE_ID..).zip(values.as_array_mut()?) {

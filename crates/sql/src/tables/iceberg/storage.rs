@@ -10,12 +10,16 @@ use iceberg::io::{
     FileMetadata, FileRead, FileWrite, InputFile, OutputFile, Storage, StorageConfig,
     StorageFactory,
 };
+use iceberg::spec::{DataFile, Manifest};
 use iceberg::{Error, ErrorKind, Result};
 use serde::{Deserialize, Serialize};
 
 use super::extents::Extents;
-use super::normal_form::NormalForm;
+use super::memory::Reserve;
+use super::normal_form::{Bounds, NormalForm, Outcome};
 use crate::tables::access::Places;
+
+const LARGEST_FILE: pivotwell_protocol::Bytes = pivotwell_protocol::Bytes::mib(256);
 
 /// The crate wants it serializable, for engines that send it to their workers. Ours never does.
 #[derive(Clone, Serialize, Deserialize)]
@@ -26,17 +30,45 @@ pub struct ReadOnly {
     form: Arc<NormalForm>,
     #[serde(skip)]
     extents: Arc<Extents>,
+    #[serde(skip)]
+    reserve: Reserve,
 }
 
 impl ReadOnly {
-    pub fn new(places: &Arc<Places>, form: Arc<NormalForm>, extents: Arc<Extents>) -> Self {
-        Self { places: Some(places.clone()), form, extents }
+    pub fn new(
+        places: &Arc<Places>,
+        form: Arc<NormalForm>,
+        extents: Arc<Extents>,
+        reserve: Reserve,
+    ) -> Self {
+        Self { places: Some(places.clone()), form, extents, reserve }
     }
 }
 
 /// The error of a read, from any link of a chain of the crate's errors. Its cache shares them.
 pub fn own_error(link: &(dyn std::error::Error + 'static)) -> Option<pivotwell_protocol::Error> {
     link.downcast_ref::<pivotwell_protocol::Error>().cloned()
+}
+
+/// The crate decodes on threads of its own, where nothing bounds it. So each file is decoded once
+/// before, and this also gives what the crate will keep of it.
+fn restate(form: &NormalForm, file: Bytes) -> Outcome<(Bytes, Option<Manifest>)> {
+    let Some(restated) = form.manifest(&file, Bounds::Kept)? else {
+        apache_avro::Reader::new(&file[..])?.collect::<apache_avro::AvroResult<Vec<_>>>()?;
+        return Ok((file, None));
+    };
+    let manifest = Manifest::parse_avro(&restated)?;
+    let restated = match manifest.entries().iter().any(|it| has_absurd_bounds(it.data_file())) {
+        true => form.manifest(&file, Bounds::Dropped)?.unwrap_or(restated),
+        false => restated,
+    };
+    Ok((restated, Some(manifest)))
+}
+
+/// Writers copy them from footers, [false ones](pivotwell_operators::footer) too.
+fn has_absurd_bounds(file: &DataFile) -> bool {
+    let mut least = file.lower_bounds().iter();
+    least.any(|(id, least)| file.upper_bounds().get(id).is_some_and(|most| least > most))
 }
 
 fn refused<T>() -> Result<T> {
@@ -56,10 +88,13 @@ impl Storage for ReadOnly {
     async fn read(&self, path: &str) -> Result<Bytes> {
         let Some(places) = &self.places else { return refused() };
         let failed = |own| Error::new(ErrorKind::Unexpected, "a read failed").with_source(own);
-        let file = places.read_whole(path).await.map_err(failed)?;
-        (self.extents.check(path, &file))
-            .and_then(|()| self.form.manifest(file))
-            .map_err(|cause| Error::new(ErrorKind::DataInvalid, format!("{path}: {cause}")))
+        let file = places.read_whole(path, LARGEST_FILE).await.map_err(failed)?;
+        let (form, extents, location) = (self.form.clone(), self.extents.clone(), path.to_owned());
+        let restated = self.reserve.decode(path, file.len(), move || {
+            extents.check(&location, &file).and_then(|()| restate(&form, file))
+        });
+        let restated = restated.await.map_err(failed)?.map(|(file, _decoded)| file);
+        restated.map_err(|cause| Error::new(ErrorKind::DataInvalid, format!("{path}: {cause}")))
     }
 
     fn new_input(&self, path: &str) -> Result<InputFile> {
