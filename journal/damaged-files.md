@@ -44,4 +44,4 @@ request a query, and would take a file with a damaged start for a note. So the l
 skipped, and all else must be readable. A managed folder is told by the names that a listing shows anyway.
 
 The fuzzer's last run is in [the tests' README](../tests/README.md#other-long-runs). Without a checksum,
-a changed value is just another value: about a tenth of its files give other rows, and nothing can tell.
+a changed value [within its bounds](bugs/f32-damage-without-a-checksum.md) is just another value, and nothing can tell.

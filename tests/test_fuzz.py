@@ -2,7 +2,7 @@
 
 import pytest
 
-from tests.fuzz import conditions, statements
+from tests.fuzz import bounds, conditions, statements
 from tests.fuzz.rounds import FIRST_VOLATILE_SEED, play
 
 ROUNDS = 4
@@ -31,3 +31,8 @@ def test_random_conditions(tmp_path):
 def test_whole_statements_agree_with_postgres(tmp_path, first):
     found = statements.fuzz(tmp_path, range(first, first + 200))
     assert not [shown for verdict, shown in found if verdict not in ("same", "invalid")]
+
+
+def test_false_statistics_change_no_answer(tmp_path):
+    findings, _ = bounds.fuzz(tmp_path, range(len(bounds.FORGERIES)), filters=25)
+    assert not findings, "\n".join(findings[:3])

@@ -1,10 +1,21 @@
-# f32, L22: damage in a Parquet file without checksums changes rows (open)
+# f32, L22: damage in a Parquet file without checksums changed rows (open where nothing can tell)
 
-**How it showed.** One bit is flipped in a plain page that has no checksum. 40 is read as 41, with no error.
+**How it showed.** One bit was flipped in a plain page that has no checksum, and 40 was read as 41. One bit in the bounds of
+our own export made a filter miss its row.
 
-**Cause.** The damaged page is a valid page of other values.
+**Cause.** Nothing was held against the decoded values. The format has no checksum for a footer or for the indexes of pages.
 
-**Tests.** `test_f32_…` in `tests/bugs/test_limits.py`, expected to fail.
+**Fix.** `scan/claims.rs` holds each value of a column that is not nested against its chunk's bounds, and counts its NULLs.
+Only statistics by which rows would be skipped are used, so a file that this refuses would give some filter a wrong answer.
+An export now has checksums of its footer and of its indexes, in 20 bytes before the footer (`storage/seal.rs`).
 
-**Fix.** Not tried. The page has nothing to be checked against, and refusing such files would refuse what `pyarrow`
-writes by default.
+**Test.** `test_f32_…` in `tests/bugs/test_limits.py` and `test_files.py`. The 74 files of apache/parquet-testing that we
+tried give as many rows as before, and only its two with false checksums are refused.
+
+**Cost.** Two comparisons for each value of an external file, or for each entry of a dictionary. A file whose writer got
+its statistics wrong in a way that we do not know now fails with `XX001`, where a scan without a filter was right.
+Format: the 20 bytes, which pyarrow and DuckDB pass over.
+
+**No fix is possible for the rest.** Flip the last bit of 20 in pyarrow's file of 10, 20, 40, and it is byte for byte pyarrow's file of
+10, 21, 40. A reader must give both the same rows, or refuse both, and so all that pyarrow writes by default.
+`test_f32_damage_that_makes_another_valid_file_changes_no_row` shows that, and is expected to fail. CSV is no different.

@@ -1,4 +1,4 @@
-"""Reading and writing files. Each test asserts what should hold, and"""
+"""Reading and writing files."""
 
 import base64
 import contextlib
@@ -6,12 +6,14 @@ import datetime as dt
 import itertools
 import json
 import os
+import random
 import re
 import struct
 import subprocess
 import threading
 import uuid
 import zlib
+from decimal import Decimal
 from pathlib import Path
 
 import duckdb
@@ -24,6 +26,8 @@ from pyiceberg import manifest, transforms
 from harness import iceberg, parquet, s3
 from harness.cluster import Cluster, wait_until
 from harness.postgres import Postgres
+from tests.bugs import known_issue
+from tests.fuzz import bounds
 
 
 @pytest.fixture(scope="module")
@@ -807,3 +811,203 @@ def test_f30_damage_in_a_parquet_export_is_found(db, tmp_path, target):
     files[0].write_bytes(file)
     with pytest.raises(psycopg.errors.DataCorrupted, match="checksum"):
         db.execute("SELECT sum(i) FROM t")
+
+
+@pytest.mark.parametrize("late", [True, False])
+@pytest.mark.parametrize(
+    ("columns", "options"), [("", ""), ("(id int8, day int8)", ""), ("", "PARTITIONED BY (day)")]
+)
+def test_f31_folders_name_a_column_in_any_capitals(db, tmp_path, place, late, columns, options):
+    for day, folder in enumerate(["Day", "day", "DAY"]):
+        write(tmp_path / f"{folder}={day}/a.parquet", id=[day])
+        if (late and day == 1) or (not late and day == 2):
+            attach(db, place(), columns, options=options)
+    place()
+    assert rows(db, "SELECT * FROM t ORDER BY id") == [(0, 0), (1, 1), (2, 2)]
+    assert rows(db, "SELECT id FROM t WHERE day = 2") == [(2,)]
+
+
+def test_f31_names_that_differ_in_capitals_stay_apart_where_both_have_values(db, tmp_path):
+    write(tmp_path / "k=1/K=2/DAY=3/a.parquet", day=[4])
+    attach(db, tmp_path)
+    assert rows(db, 'SELECT k, "K", "DAY", day FROM t') == [(1, 2, 3, 4)]
+
+
+def test_f31_a_load_takes_a_folder_in_capitals(db, tmp_path):
+    write(tmp_path / "day=1/a.parquet", id=[1])
+    write(tmp_path / "DAY=2/a.parquet", id=[2])
+    db.execute(f"CREATE TABLE s (id int8, day int8); COPY s FROM '{tmp_path}/'")
+    assert rows(db, "SELECT * FROM s ORDER BY id") == [(1, 1), (2, 2)]
+
+
+@pytest.mark.parametrize("encoding", ["plain", "dictionary"])
+@pytest.mark.parametrize(
+    ("values", "true", "false"),
+    [
+        (pa.array([10, 77, 90]), b"M\0\0\0", b"M\0\1\0"),
+        (pa.array([10, 77, 90], pa.uint8()), b"M\0\0\0", b"\xcd\0\0\0"),
+        (pa.array([10, 77, 90], pa.date32()), b"M\0\0\0", b"M\0\0\x80"),
+        (pa.array([1.0, 1.5, 2.0]), b"\xf8\x3f", b"\xf8\xbf"),
+        (pa.array(map(Decimal, [10, 77, 90]), pa.decimal128(9, 0)), b"\0\0\0M", b"\0\1\0M"),
+        (pa.array(["AMS", "OSL", "ZRH"]), b"OSL", b"oSL"),
+    ],
+    ids=lambda it: str(getattr(it, "type", "")),
+)
+def test_f32_a_value_outside_its_bounds_is_damage(db, tmp_path, values, true, false, encoding):
+    options = {"compression": "none", "use_dictionary": encoding == "dictionary"}
+    file = parquet.written(pa.table({"v": values}), **options)
+    at = file.index(true, parquet.pages(file)[0].body.start)
+    (tmp_path / "a.parquet").write_bytes(file[:at] + false + file[at + len(false) :])
+    attach(db, tmp_path)
+    with pytest.raises(psycopg.errors.DataCorrupted, match="bounds"):
+        db.execute("SELECT v FROM t")
+
+
+def test_f32_a_null_more_than_were_counted_is_damage(db, tmp_path):
+    table = pa.table({"v": [1, None, 2, 3]})
+    file = bytearray(parquet.written(table, compression="none", use_dictionary=False))
+    file[file.index(0b1101, parquet.pages(file)[0].body.start)] ^= 1
+    (tmp_path / "a.parquet").write_bytes(file)
+    attach(db, tmp_path)
+    with pytest.raises(psycopg.errors.DataCorrupted, match="NULLs"):
+        db.execute("SELECT v FROM t")
+
+
+def test_f32_what_bounds_leave_out_is_no_damage(db, tmp_path):
+    """Unused values of a dictionary, NaN, the other zero, and the end of a long text."""
+    unused = pa.DictionaryArray.from_arrays([1, 1, None], ["a", "m", "z"])
+    write(tmp_path / "a.parquet", d=unused, f=[float("nan"), -0.0, 0.0], t=["z" * 9000, "", None])
+    attach(db, tmp_path)
+    assert rows(db, "SELECT max(d), max(f)::text, max(length(t)) FROM t") == [("m", "NaN", 9000)]
+
+
+@pytest.mark.parametrize("target", ["one.parquet", "many/"])
+def test_f32_damage_in_the_footer_or_the_indexes_of_an_export_is_found(db, tmp_path, target):
+    db.execute(f"COPY (SELECT * FROM generate_series(70, 90) g(i)) TO '{tmp_path}/{target}'")
+    (path,) = tmp_path.rglob("*.parquet")
+    file = path.read_bytes()
+    after_pages = parquet.pages(file)[-1].body.stop
+    bounds = [it.start() for it in re.compile(b"F\0\0\0").finditer(file, after_pages)]
+    assert bounds[0] < parquet.footer(file).start < bounds[-1]
+    attach(db, path)
+    for at in bounds:
+        path.write_bytes(file[:at] + b"G" + file[at + 1 :])
+        with pytest.raises(psycopg.errors.DataCorrupted, match="checksum"):
+            db.execute("SELECT i FROM t WHERE i = 70")
+
+
+@known_issue(
+    "a value that damage changes within its bounds is not found in a file without checksums"
+)
+def test_f32_damage_that_makes_another_valid_file_changes_no_row(db, tmp_path):
+    """No reader can pass this: the damaged file is, byte for byte, what pyarrow writes of 21."""
+    plain = {"compression": "none", "use_dictionary": False}
+    file = bytearray(parquet.written(pa.table({"n": [10, 20, 40]}), **plain))
+    file[parquet.pages(file)[0].body[-16]] ^= 1
+    if file != parquet.written(pa.table({"n": [10, 21, 40]}), **plain):
+        pytest.skip("the two can be told apart")
+    (tmp_path / "a.parquet").write_bytes(file)
+    with may_refuse():
+        attach(db, tmp_path)
+        assert rows(db, "SELECT n FROM t ORDER BY n") == [(10,), (20,), (40,)]
+
+
+@pytest.mark.parametrize(
+    ("name", "is_icebergs"),
+    [
+        ("00000-0-{}.parquet", True),
+        ("00003-417-{}-0-00001.parquet", True),
+        ("0101/0110/day=1/00000-3-{}-00001-deletes.parquet", True),
+        ("20260301_101500_00042_k7xq2-{}.parquet", True),
+        ("20260301_101500_00042_k7xq2_{}.parquet", False),
+        ("part-00000-{}-c000.snappy.parquet", False),
+        ("{}-0.parquet", False),
+    ],
+)
+def test_f33_icebergs_data_is_told_by_its_names(db, tmp_path, place, name, is_icebergs):
+    write(tmp_path / "first.parquet", id=[1])
+    attach(db, place())
+    write(tmp_path / (name := name.format(uuid.uuid4())), id=[2])
+    db.execute(f"CREATE TABLE s (id int8); COPY s FROM '{place()}{name}'")
+    refusal = pytest.raises(psycopg.errors.WrongObjectType, match="Iceberg")
+    with refusal if is_icebergs else contextlib.nullcontext():
+        assert rows(db, "SELECT id FROM t ORDER BY id") == [(1,), (2,)]
+
+
+def forged_as(forgery, writer: str | None, table: pa.Table, **layout) -> bytes:
+    file = parquet.written(table, store_schema=False, write_page_index=True, **layout)
+    return bounds.forge(file, forgery, writer, random.Random(0))
+
+
+def test_f35_bounds_of_pages_that_contradict_themselves_rule_out_nothing(db, tmp_path):
+    table = pa.table({"l": range(8), "f": [1.0, 2.0] * 4})
+    for forgery, test in [(bounds.pages_swapped, "l = 5"), (bounds.pages_of_nan, "f < 9")]:
+        (tmp_path / "a.parquet").write_bytes(forged_as(forgery, None, table, max_rows_per_page=4))
+        db.execute("DROP TABLE IF EXISTS t")
+        attach(db, tmp_path)
+        assert rows(db, f"SELECT count(*) FROM t WHERE {test}") == [(1 if "l" in test else 8,)]
+
+
+def test_f35_one_inverted_row_group_discredits_the_others(db, tmp_path):
+    def shifted(chunk, _) -> None:
+        chunk.claim(chunk.values[0], chunk.values[1])
+
+    table = pa.table({"l": [30, 10, 20, 1, 2, 9]})
+    (tmp_path / "a.parquet").write_bytes(forged_as(shifted, None, table, row_group_size=3))
+    attach(db, tmp_path)
+    assert rows(db, "SELECT l FROM t WHERE l = 9") == [(9,)]
+
+
+@pytest.mark.parametrize(
+    ("forgery", "writer"),
+    [
+        (bounds.no_nulls_in_categories, "parquet-cpp-arrow version 5.0.0"),
+        (bounds.nulls_unknown, None),
+        (bounds.too_many_nulls, None),
+    ],
+)
+def test_f36_a_false_count_of_nulls_changes_no_answer(db, tmp_path, forgery, writer):
+    (tmp_path / "a.parquet").write_bytes(forged_as(forgery, writer, pa.table({"s": ["a", None]})))
+    attach(db, tmp_path)
+    for test in ("IS NULL", "IS NOT NULL", "= 'a'"):
+        assert rows(db, f"SELECT count(*) FROM t WHERE s {test}") == [(1,)]
+
+
+def test_f35_inverted_bounds_in_an_iceberg_manifest_rule_out_nothing(db, catalog, tmp_path):
+    """`add_files` copies them from the footer."""
+    rows_of, path = pa.table({"l": [10, 20, 30]}), tmp_path / "a.parquet"
+    path.write_bytes(forged_as(bounds.swapped, None, rows_of))
+    catalog.tables.create_table("f.f35", rows_of.schema).add_files([f"file://{path}"])
+    attach_iceberg(db, catalog, "f35")
+    assert rows(db, "SELECT l FROM t WHERE l = 20") == [(20,)]
+
+
+def inflating(file: bytes, mib: int) -> bytes:
+    """An Avro file that is compressed by deflate, with one more block of so many zeros."""
+    packer = zlib.compressobj(wbits=-15)
+    packed = (packer.compress(bytes(1 << 20)) + packer.flush(zlib.Z_FULL_FLUSH)) * mib
+    packed += packer.flush()
+    return file + parquet.varint(2) + parquet.varint(2 * len(packed)) + packed + file[-16:]
+
+
+@pytest.mark.alone
+@pytest.mark.parametrize("bomb", ["list", "manifest", "huge manifest", "deletes"])
+def test_c29_icebergs_metadata_takes_bounded_memory(new_cluster, catalog, tmp_path, bomb):
+    name, data = f"t{uuid.uuid4().hex}", pa.table({"id": [1]})
+    table = catalog.tables.create_table(f"f.{name}", data.schema, f"file://{tmp_path}")
+    table.append(data)
+    last = table.current_snapshot()
+    location = last.manifest_list if bomb == "list" else last.manifests(table.io)[0].manifest_path
+    path = Path(location.removeprefix("file://"))
+    if bomb == "deletes":
+        names = pa.DictionaryArray.from_arrays([0] * 1000, ["a" * (2 << 20)])
+        iceberg.add_delete_file(table, pa.table({"file_path": names, "pos": range(1000)}))
+    elif bomb == "huge manifest":
+        os.truncate(path, 2 << 30)
+    else:
+        path.write_bytes(inflating(path.read_bytes(), 2048))
+    with new_cluster() as cluster, cluster.connect() as db:
+        with pytest.raises(psycopg.errors.ProgramLimitExceeded):
+            attach_iceberg(db, catalog, name)
+            db.execute("SELECT id FROM t")
+        assert cluster.coordinator.peak_memory_bytes < 1500 << 20

@@ -158,7 +158,6 @@ def test_p26_a_disk_that_is_rolled_back_gives_no_old_answer(cluster, tmp_path):
         assert run(cluster, "SELECT n FROM v") == [(2,)]
 
 
-@known_issue("a partition folder DAY=2 gives NULL for the column day")
 def test_f31_a_partition_folder_in_capitals_gives_its_value(cluster, tmp_path):
     write(tmp_path / "t/old.parquet", id=[1], day=[1])
     with cluster.connect() as connection:
@@ -168,7 +167,6 @@ def test_f31_a_partition_folder_in_capitals_gives_its_value(cluster, tmp_path):
         assert run(cluster, "SELECT id, day FROM t ORDER BY id") == [(1, 1), (2, 2)]
 
 
-@known_issue("damage in a Parquet file without checksums can change its rows silently")
 def test_f32_damage_without_a_checksum_changes_no_row(cluster, tmp_path):
     plain = {"compression": "none", "use_dictionary": False}
     content = bytearray(parquet.written(pa.table({"n": [10, 20, 40]}), **plain))
@@ -179,7 +177,6 @@ def test_f32_damage_without_a_checksum_changes_no_row(cluster, tmp_path):
         assert run(cluster, "SELECT n FROM t ORDER BY n") == [(10,), (20,), (40,)]
 
 
-@known_issue("a folder of Iceberg data that lies apart from its log is read with its deleted rows")
 def test_f33_iceberg_data_apart_from_its_log_gives_no_deleted_row(cluster, tmp_path):
     catalog = SqlCatalog("c", uri="sqlite:///:memory:", warehouse=f"file://{tmp_path}/log")
     catalog.create_namespace("f")

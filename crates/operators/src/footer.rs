@@ -2,6 +2,7 @@
 //!
 //! Bounds that may be false are dropped here, so that nothing is ever ruled out by them.
 
+use std::collections::HashSet;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 
@@ -23,6 +24,8 @@ use crate::scan::Calendar;
 
 pub const INTERVAL_BYTES: i32 = 12;
 const SPARK_SCHEMA: &str = "org.apache.spark.sql.parquet.row.metadata";
+const EARLY_ARROWS: [&str; 3] =
+    ["parquet-cpp version", "parquet-cpp-arrow version 4.", "parquet-cpp-arrow version 5."];
 
 /// The schema of the result has the types in which the library is to decode. See [`meant`].
 pub fn interpret(footer: ParquetMetaData) -> Result<ArrowReaderMetadata> {
@@ -174,12 +177,17 @@ fn check_rows(footer: &ParquetMetaData) -> Result<()> {
 }
 
 fn without_doubtful_bounds(footer: ParquetMetaData) -> Result<ParquetMetaData> {
-    let mut doubtful = Vec::new();
-    for (at, group) in footer.row_groups().iter().enumerate() {
-        let chunks = group.columns().iter().enumerate();
-        let chunks = chunks.filter(|(leaf, it)| is_doubtful(footer.file_metadata(), *leaf, it));
-        doubtful.extend(chunks.map(|(leaf, _)| (at, leaf)));
-    }
+    // A writer that has contradicted itself about a column may be as wrong where that does not show.
+    let chunks = || {
+        let groups = footer.row_groups().iter().enumerate();
+        groups.flat_map(|(at, group)| group.columns().iter().enumerate().map(move |it| (at, it)))
+    };
+    let absurd: HashSet<_> =
+        chunks().filter(|(_, it)| is_absurd(it.1)).map(|(_, it)| it.0).collect();
+    let doubtful = chunks().filter(|&(_, (leaf, chunk))| {
+        absurd.contains(&leaf) || is_doubtful(footer.file_metadata(), leaf, chunk)
+    });
+    let doubtful: Vec<_> = doubtful.map(|(at, (leaf, _))| (at, leaf)).collect();
     let mut builder = footer.into_builder();
     let (mut groups, mut pages) = (builder.take_row_groups(), builder.take_column_index());
     for (at, leaf) in doubtful {
@@ -202,8 +210,10 @@ fn is_doubtful(file: &FileMetaData, leaf: usize, chunk: &ColumnChunkMetaData) ->
     // This one takes a categorical's bounds in the order of its categories, and counts no `NaT`.
     let is_misordered = is_written_by(file, "fastparquet")
         && (has_dictionary(chunk) || Calendar::of(column, file) == Calendar::WithNat);
-    if is_old_decimal || is_misordered || order == Some(&ColumnOrder::UNKNOWN) || is_inverted(chunk)
-    {
+    // Before Arrow 6, this one counted no NULL in a categorical (ARROW-12513).
+    let is_uncounted =
+        is_bytes && has_dictionary(chunk) && EARLY_ARROWS.iter().any(|it| is_written_by(file, it));
+    if is_old_decimal || is_misordered || is_uncounted || order == Some(&ColumnOrder::UNKNOWN) {
         return true;
     }
     let is_shifted = |least: i64| !Calendar::of(column, file).spares(least, column);
@@ -240,6 +250,16 @@ fn has_dictionary(chunk: &ColumnChunkMetaData) -> bool {
         || chunk
             .encodings()
             .any(|it| matches!(it, Encoding::PLAIN_DICTIONARY | Encoding::RLE_DICTIONARY))
+}
+
+/// Whether its statistics contradict themselves, or the column's type.
+fn is_absurd(chunk: &ColumnChunkMetaData) -> bool {
+    let Some(statistics) = chunk.statistics() else { return false };
+    let most_nulls = match chunk.column_descr().max_def_level() {
+        0 => 0,
+        _ => chunk.num_values().max(0) as u64,
+    };
+    statistics.null_count_opt().is_some_and(|nulls| nulls > most_nulls) || is_inverted(chunk)
 }
 
 /// Whether the least of its bounds is above the most.

@@ -15,6 +15,7 @@
 
 mod ahead;
 mod binding;
+mod claims;
 mod codec;
 mod columns;
 mod conform;

@@ -11,6 +11,7 @@ mod export;
 mod folders;
 mod footer;
 pub mod own_files;
+mod seal;
 mod tails;
 
 use std::ops::Range;
@@ -25,6 +26,7 @@ pub use self::drafts::{LocalDraft, Upload, outcome_unknown};
 pub use self::export::Export;
 pub use self::folders::{Folders, local_version};
 pub use self::footer::{FooterError, read_footer};
+pub(crate) use self::seal::Seal;
 pub use self::tails::Tails;
 
 /// One kind of place.

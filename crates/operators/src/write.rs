@@ -251,15 +251,17 @@ impl Parquet {
         }
     }
 
-    fn finish(mut self) -> Result<(ParquetMetaData, Option<Box<dyn Draft>>), ParquetError> {
-        self.end_row_group()?;
-        let mut file = match self {
-            Self::Stored(writer) => writer.into_serialized_writer()?.0,
-            Self::Exported(writer) => writer.file,
-        };
-        let footer = file.finish()?;
-        file.flush()?;
-        Ok((footer, file.inner_mut().0.take()))
+    fn finish(self) -> Result<(ParquetMetaData, Option<Box<dyn Draft>>), ParquetError> {
+        match self {
+            Self::Stored(mut writer) => {
+                let footer = writer.finish()?;
+                writer.sync()?;
+                Ok((footer, writer.inner_mut().0.take()))
+            }
+            Self::Exported(mut writer) => {
+                Ok((writer.finish()?, writer.file.inner_mut().out.0.take()))
+            }
+        }
     }
 }
 

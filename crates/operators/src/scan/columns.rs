@@ -12,6 +12,7 @@ use parquet::arrow::{ProjectionMask, parquet_to_arrow_field_levels};
 use pivotwell_protocol::Error;
 
 use super::binding::{self, Stored};
+use super::claims::Claims;
 use super::conform::conform;
 use super::files::{OpenFile, fail};
 use super::flat::FlatColumn;
@@ -24,6 +25,8 @@ use crate::batch::change_deeply;
 /// full, so two of these over the same rows stay in step.
 pub(super) struct Columns {
     fields: Vec<(usize, Origin)>,
+    /// For each of `fields`.
+    claims: Vec<Option<Claims>>,
     /// The library's, for the columns that are not flat.
     reader: Option<ParquetRecordBatchReader>,
     unread: VecDeque<RowSelector>,
@@ -67,7 +70,9 @@ impl Columns {
         let mask = ProjectionMask::roots(file.footer.parquet_schema(), roots);
         let open = || library_reader(file, row_group, mask, rows, shape);
         let reader = (!others.is_empty()).then(|| file.handle.decode(open)).transpose()?;
-        Ok(Self { fields, reader, unread, remaining })
+        let claims = |field: usize| Claims::of(file, row_group, file.binding.roots[field]?);
+        let claims = fields.iter().map(|(field, _)| claims(*field)).collect();
+        Ok(Self { fields, claims, reader, unread, remaining })
     }
 
     /// The next batch, with an entry for each of the scan's fields, and its row count.
@@ -87,20 +92,27 @@ impl Columns {
         }
         let runs = self.next_runs(rows);
         let mut columns = vec![None; shape.scan.fields.fields().len()];
-        for (field, origin) in &mut self.fields {
+        for ((field, origin), claims) in self.fields.iter_mut().zip(&mut self.claims) {
             let data_type = shape.scan.fields.field(*field).data_type();
             let name = file.binding.stored.columns.field(*field).name();
             let location = &file.handle.file().location;
-            let finite =
-                |it| infinity::refuse(&it, data_type, name, file).map(|()| it).map_err(fail);
+            let mut checked = |values: ArrayRef| {
+                infinity::refuse(&values, data_type, name, file).map_err(fail)?;
+                match claims.as_mut().map_or(Ok(None), |it| it.broken_by(&values))? {
+                    None => Ok(values),
+                    Some(claim) => Err(file.handle.undecodable(format!(
+                        "The values of column \"{name}\" contradict its {claim} in the footer."
+                    ))),
+                }
+            };
             let conform = |column| in_type(column, data_type, file, *field);
             let column = match origin {
                 Origin::Constant => {
                     conform(file.binding.constants[*field].to_array_of_size(rows)?)?
                 }
-                Origin::Library(position) => conform(finite(stored[*position].clone())?)?,
+                Origin::Library(position) => conform(checked(stored[*position].clone())?)?,
                 Origin::Flat(flat) => {
-                    let column = finite(file.handle.decode(|| flat.read(&runs, rows))?)?;
+                    let column = checked(file.handle.decode(|| flat.read(&runs, rows))?)?;
                     let is_as_written =
                         !data_type.is_floating() && file.binding.calendars[*field].is_empty();
                     match flat.data_type() == data_type && is_as_written {

@@ -4,8 +4,10 @@ use std::collections::HashSet;
 use std::ops::Range;
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, BooleanArray, UInt64Array};
-use arrow::datatypes::{DataType, Schema, SchemaRef};
+use arrow::array::{ArrayRef, AsArray, BooleanArray, UInt64Array};
+use arrow::compute::cast;
+use arrow::compute::kernels::cmp;
+use arrow::datatypes::{DataType, Float64Type, Schema, SchemaRef};
 use datafusion::common::pruning::PruningStatistics;
 use datafusion::common::tree_node::TreeNode;
 use datafusion::common::{Column, Result, ScalarValue};
@@ -145,12 +147,14 @@ impl Pruner {
         }
 
         let group = [row_group];
+        let least = column.data_page_mins(bounds, offsets, &group).ok()?;
+        let most = column.data_page_maxes(bounds, offsets, &group).ok()?;
+        if !are_in_order(&least, &most) {
+            return None;
+        }
         let statistics = Pages {
-            least: column.data_page_mins(bounds, offsets, &group).ok()?,
-            most: column
-                .data_page_maxes(bounds, offsets, &group)
-                .ok()
-                .filter(|_| has_true_maximum(&column)),
+            least,
+            most: has_true_maximum(&column).then_some(most),
             nulls: column.data_page_null_counts(bounds, offsets, &group).ok()?,
             rows: column.data_page_row_counts(offsets, metadata.row_groups(), &group).ok()??,
         };
@@ -205,6 +209,14 @@ fn without(deleted: &RoaringTreemap, first: u64, mut rows: Range<usize>) -> Vec<
     }
     left.push(rows);
     left
+}
+
+/// Some writers let a NaN into the bounds of a page, and then compare nothing with them rightly.
+fn are_in_order(least: &ArrayRef, most: &ArrayRef) -> bool {
+    let has_nan = |it: ArrayRef| it.as_primitive::<Float64Type>().iter().flatten().any(f64::is_nan);
+    let is_nan =
+        least.data_type().is_floating() && cast(least, &DataType::Float64).is_ok_and(has_nan);
+    !is_nan && cmp::gt(least, most).is_ok_and(|inverted| inverted.true_count() == 0)
 }
 
 /// Parquet's bounds leave out NaN, which SQL orders above every number.

@@ -1,6 +1,6 @@
 //! Fetches and decodes the footer of a Parquet file.
 //!
-//! A footer has no checksum, and the library allocates for some of its counts before it has seen
+//! Only our own footers have a checksum, and the library allocates for some of its counts before it has seen
 //! what they count. Those are checked here first, since a failed allocation aborts the process.
 
 use std::cell::Cell;
@@ -17,7 +17,7 @@ use parquet::file::metadata::{
 };
 use pivotwell_protocol::{Error, Failure, File};
 
-use super::Ranges;
+use super::{Ranges, Seal};
 use crate::thrift::{self, Item};
 
 /// So much of the end of a far file is asked for at once, in the hope that the footer is in it.
@@ -71,14 +71,19 @@ pub async fn read_footer(
         let first = source.read(start..start + 2).await?;
         FOOTER_STARTS.iter().find(|it| first == it[..]).ok_or_else(nonsense)?;
     }
-    let bytes = source.read(start..end).await?;
+    let mut bytes = source.read(start.saturating_sub(Seal::BYTES as u64)..end).await?;
+    let before = bytes.split_to(bytes.len().saturating_sub(last.metadata_length()));
+    let seal = Seal::read(&before, &bytes);
+    if seal.as_ref().is_some_and(|seal| !seal.fits_footer(&bytes)) {
+        return Err(ParquetError::General("its footer does not match its checksum".into()).into());
+    }
     check_counts(&bytes).ok_or_else(nonsense)?;
     let decode = |bytes: &[u8]| guarded(|| ParquetMetaDataReader::decode_metadata(bytes));
     let footer =
         decode(&bytes).or_else(|cause| decode(&without_foreign_fields(&bytes).ok_or(cause)?))?;
     let mut footer = with_whole_chunks(footer, start)?;
     if page_index != PageIndexPolicy::Skip {
-        footer = with_page_indexes(footer, page_index, &source).await?;
+        footer = with_page_indexes(footer, page_index, seal, &source).await?;
     }
     Ok((footer, source.tail))
 }
@@ -106,6 +111,7 @@ impl Source<'_> {
 async fn with_page_indexes(
     footer: ParquetMetaData,
     policy: PageIndexPolicy,
+    seal: Option<Seal>,
     source: &Source<'_>,
 ) -> Result<ParquetMetaData, FooterError> {
     let range = |start: Option<i64>, length: Option<i32>| {
@@ -123,6 +129,9 @@ async fn with_page_indexes(
         return Ok(footer);
     };
     let bytes = source.read(all.clone()).await?;
+    if seal.is_some_and(|seal| !seal.fits_indexes(&bytes)) {
+        return Err(ParquetError::General("its indexes do not match their checksum".into()).into());
+    }
     for Range { start, end } in offsets {
         let index = &bytes[(start - all.start) as usize..(end - all.start) as usize];
         let first = thrift::walk(&mut { index }, |_, item| ControlFlow::Break(item));
@@ -166,8 +175,11 @@ fn check_counts(footer: &[u8]) -> Option<()> {
     is_sound.ok()??.then_some(())
 }
 
-/// Dremio had a list of its own as field 15 of a column's metadata, before the format gave that id to
-/// a number. The library does not look at a field's type, so the list gets an id that it passes over.
+/// Gives the fields that the library would fail on ids that it passes over.
+///
+/// - Dremio had a list of its own as field 15 of a column's metadata, before the format gave that id
+///   to a number. The library does not look at a field's type.
+/// - Other readers take a count of -1 NULLs for none known. The bounds after it go with it.
 fn without_foreign_fields(footer: &[u8]) -> Option<Vec<u8>> {
     struct Shared<'a>(&'a Cell<&'a [u8]>);
     impl Read for Shared<'_> {
@@ -178,11 +190,13 @@ fn without_foreign_fields(footer: &[u8]) -> Option<Vec<u8>> {
     }
     let (rest, mut mended) = (Cell::new(footer), footer.to_vec());
     let walked = thrift::walk(&mut Shared(&rest), |path, item| {
-        if let ([4, 1, 3, 15], Item::List(count)) = (path, item) {
-            // A field's tag has the step from the last id in its high bits. The list's head follows.
-            let head = if count < 15 { 1 } else { 2 + count.ilog2() as usize / 7 };
-            mended[footer.len() - rest.get().len() - head - 1] |= 0xf0;
-        }
+        let just_read = match (path, item) {
+            ([4, 1, 3, 15], Item::List(..15)) | ([4, 1, 3, 12, 3], Item::Number(-1)) => 1,
+            ([4, 1, 3, 15], Item::List(count)) => 2 + count.ilog2() as usize / 7,
+            _ => return ControlFlow::Continue(()),
+        };
+        // The field's tag is before that, and has the step from the last id in its high bits.
+        mended[footer.len() - rest.get().len() - just_read - 1] |= 0xf0;
         ControlFlow::<()>::Continue(())
     });
     (walked.is_ok() && mended != footer).then_some(mended)

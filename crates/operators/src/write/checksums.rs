@@ -2,9 +2,9 @@
 //!
 //! The library writes none. So it writes each row group as a file in memory, and the chunks of that
 //! are copied into the real file, with one more field in the header of each page. A stored table's
-//! files have checksums of another kind.
+//! files have checksums of another kind. The footer gets a [`Seal`].
 
-use std::io::Write;
+use std::io::{self, Write};
 
 use arrow::array::RecordBatch;
 use arrow::datatypes::SchemaRef;
@@ -12,25 +12,47 @@ use bytes::Bytes;
 use parquet::arrow::ArrowWriter;
 use parquet::column::writer::ColumnCloseResult;
 use parquet::errors::{ParquetError, Result};
-use parquet::file::metadata::ParquetMetaData;
+use parquet::file::FOOTER_SIZE;
+use parquet::file::metadata::{FooterTail, ParquetMetaData};
 use parquet::file::properties::WriterProperties;
 use parquet::file::writer::SerializedFileWriter;
 
+use crate::storage::Seal;
 use crate::thrift;
 
 /// Thrift's tag of a 32-bit field whose id is one more than the last.
 const NEXT_NUMBER: u8 = 0x15;
 
 pub struct CheckedWriter<W: Write + Send> {
-    pub file: SerializedFileWriter<W>,
+    pub file: SerializedFileWriter<Sink<W>>,
     schema: SchemaRef,
     properties: WriterProperties,
     group: Option<ArrowWriter<Vec<u8>>>,
 }
 
+/// Holds the end of the file back, until that is whole and can be sealed.
+pub struct Sink<W> {
+    pub out: W,
+    end: Option<Vec<u8>>,
+}
+
+impl<W: Write> Write for Sink<W> {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        match &mut self.end {
+            Some(end) => end.write(bytes),
+            None => self.out.write(bytes),
+        }
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        self.out.flush()
+    }
+}
+
 impl<W: Write + Send> CheckedWriter<W> {
     pub fn new(out: W, schema: SchemaRef, properties: WriterProperties) -> Result<Self> {
-        let whole = ArrowWriter::try_new(out, schema.clone(), Some(properties.clone()))?;
+        let sink = Sink { out, end: None };
+        let whole = ArrowWriter::try_new(sink, schema.clone(), Some(properties.clone()))?;
         let properties = properties.into_builder().set_max_row_group_row_count(None).build();
         Ok(Self { file: whole.into_serialized_writer()?.0, schema, properties, group: None })
     }
@@ -68,6 +90,25 @@ impl<W: Write + Send> CheckedWriter<W> {
             copy.close()?;
         }
         Ok(())
+    }
+
+    /// Ends the file.
+    pub fn finish(&mut self) -> Result<ParquetMetaData> {
+        self.flush()?;
+        self.file.flush()?;
+        self.file.inner_mut().end = Some(Vec::new());
+        let metadata = self.file.finish()?;
+        self.file.flush()?;
+        let sink = self.file.inner_mut();
+        let end = sink.end.take().unwrap_or_default();
+        let (rest, last) = end.split_at(end.len() - FOOTER_SIZE);
+        let (indexes, footer) =
+            rest.split_at(rest.len() - FooterTail::try_from(last)?.metadata_length());
+        for part in [indexes, &Seal::of(indexes, footer), footer, last] {
+            sink.write_all(part)?;
+        }
+        sink.flush()?;
+        Ok(metadata)
     }
 }
 
