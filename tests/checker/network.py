@@ -7,6 +7,7 @@ with the group that opened it, so the mark names one end and the port the other.
 
 import contextlib
 import os
+import random
 import shutil
 import subprocess
 from collections.abc import Iterable, Iterator
@@ -47,15 +48,19 @@ def require() -> None:
 
 
 def tell_apart(cluster: Cluster) -> None:
-    """Restarts each node under a group of its own. Call it only inside `namespaces.private`."""
-    for number, node in enumerate(cluster.nodes):
-        node.group = _FIRST_GROUP + number
+    """Marks each node's connections with its group. Call it only inside `namespaces.private`."""
     marks = [
-        f"ct mark 0 meta skgid {node.group} ct direction original ct mark set {node.group}"
-        for node in cluster.nodes
+        f"ct mark 0 meta skgid {group} ct direction original ct mark set {group}"
+        for group in range(_FIRST_GROUP, _FIRST_GROUP + len(cluster.nodes))
     ]
     _add_table("marks", "output", marks)
-    for node in cluster.nodes:
+    give_groups(cluster)
+
+
+def give_groups(cluster: Cluster) -> None:
+    """Restarts each node under a group of its own."""
+    for number, node in enumerate(cluster.nodes):
+        node.group = _FIRST_GROUP + number
         cluster.restart(node)
 
 
@@ -75,15 +80,25 @@ def cut(links: Iterable[tuple[Node, Node]]) -> Iterator[None]:
         yield
 
 
-def parted(some: list[Node], others: list[Node]) -> contextlib.AbstractContextManager:
-    """Drops all packets between two groups, by two rules however large they are."""
-    return _dropping(
-        [
-            f"ct mark {{ {', '.join(str(it.group) for it in openers)} }} meta l4proto tcp "
-            f"ct original proto-dst {{ {', '.join(map(_port, listeners))} }} drop"
-            for openers, listeners in [(some, others), (others, some)]
-        ]
-    )
+@contextlib.contextmanager
+def parted(some: list[Node], others: list[Node]) -> Iterator[None]:
+    """Drops all that a node of either group sends on its connections to the other.
+
+    A reply stops as soon as it needs an acknowledgement. This needs only `give_groups`, and tracks
+    no connection: hundreds of workers can fill the kernel's table, which then drops packets too.
+    """
+    table, doom = f"parted_{os.urandom(4).hex()}", random.randrange(1, 2**31)
+    marks = [
+        f"meta skgid {{ {', '.join(str(it.group) for it in openers)} }} "
+        f"tcp dport {{ {', '.join(map(_port, listeners))} }} meta mark set {doom}"
+        for openers, listeners in [(some, others), (others, some)]
+    ]
+    _add_table(table, "output", marks)
+    try:
+        with _dropping([f"meta mark {doom} drop"]):
+            yield
+    finally:
+        run(["nft", "delete", "table", "ip", table])
 
 
 def cut_from_port(node: Node, port: int) -> contextlib.AbstractContextManager:

@@ -31,7 +31,7 @@ BRIEF, SHORT, MEDIUM = [0.05, 0.5, 0.8, 1.2], [0.2, 1, 2, 4, 7], [0.2, 2, 5, 12,
 LONG, GRAVE = [55, 72], COORDINATOR + CATALOG + EVERYTHING
 KILLS = ["kill_workers", "kill_coordinator", "kill_all", "kill_all"]
 STALLS = ["pause", "pause_group", "cut_group", "isolate_group"]
-BLOWS, RESTART = ["kill", "slow", "cut_link", *GROUP], ["kill_coordinator"]
+BLOWS, RESTART = ["kill", "slow", "cut_pair", *GROUP], ["kill_coordinator"]
 #: Coordinators, the catalog, the tables' copies, and each lane's kinds of fault and their seconds.
 SCENARIOS = {
     "calm": (1, "sqlite", [1, 2, 3], []),
@@ -219,7 +219,7 @@ def record(folder: Path, args: argparse.Namespace) -> None:
             own_disks = mount_disks(stack, folder, workers)
             flags += ["--catalog", own_disks[faults.DATABASE].folder / "catalog.db"]
         cluster = stack.enter_context(Cluster(folder / "cluster", [folder / "files"], **options))
-        network.tell_apart(cluster)
+        (network.give_groups if scenario == "crowd" else network.tell_apart)(cluster)
         all_active(cluster)
         set_up(cluster, plan, rng)
         plan["doors"] = {node.name: node.doors for node in cluster.coordinators}

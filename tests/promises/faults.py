@@ -143,10 +143,12 @@ class Nemesis:
                 names = [] if self._struck & set(whole[kind]) else whole[kind]
             else:
                 role = (
-                    workers if kind in [*WORKER, *GROUP, *DISK, *DAMAGE, "retire"] else coordinators
+                    workers
+                    if kind in [*WORKER, *GROUP, *DISK, *DAMAGE, "retire", "cut_pair"]
+                    else coordinators
                 )
                 free = [name for name in role if name not in self._struck]
-                count = 2 if kind == "cut_link" else 1
+                count = 2 if kind in ("cut_link", "cut_pair") else 1
                 if kind in GROUP:
                     count = rng.randint(2, max(2, len(workers) // 10))
                 names = rng.sample(free, count) if len(free) >= count + (len(role) > 1) else []
@@ -208,6 +210,7 @@ class Nemesis:
                 "cut_group": lambda: network.parted(
                     nodes, [it for it in others if it.role == "worker"]
                 ),
+                "cut_pair": lambda: network.parted(nodes[:1], nodes[1:]),
                 "isolate_group": lambda: network.parted(nodes, others),
                 "isolate_coordinator": lambda: network.isolated(node),
                 "cut_from_database": lambda: network.cut_from_port(

@@ -69,7 +69,7 @@ def _crowd(request, tmp_path_factory) -> Iterator[Crowd]:
         namespaces.private(),
         Cluster(folder / "cluster", [folder / "files"], **options) as cluster,
     ):
-        network.tell_apart(cluster)
+        network.give_groups(cluster)
         wait_until(cluster.active_workers, "the coordinator")
         crowd = Crowd(cluster, Client(cluster), oracle)
         crowd.await_all()
