@@ -2,17 +2,23 @@
 
 import concurrent.futures
 import contextlib
+import os
+import signal
 import statistics
 import subprocess
+import time
 import urllib.parse
 
 import psycopg
+import pyarrow
 import pytest
 
 from harness import datasets, flight
 from harness.cluster import Cluster, wait_until
 from harness.database import Database
 from harness.preload import preloading
+from harness.scenes import after
+from harness.shell import Shell
 from harness.statistics import LIES
 from harness.web import ask
 from tests.bugs import known_issue, test_security
@@ -219,3 +225,46 @@ def test_p31_a_coordinator_is_not_cut_off_by_the_word_of_a_dead_one(tmp_path):
         for worker in cluster.workers:
             cluster.restart(worker)
         assert reading.result() == [(1,)]
+
+
+@pytest.mark.long
+@known_issue("the shell says 40001, and not 57P03, if the database was down for 45 s", strict=False)
+def test_p32_the_shell_names_a_long_outage_of_the_database_by_its_sqlstate(tmp_path):
+    """All rows are ready when the database goes, so only the query's end is left to record."""
+    ready = "SELECT 1 FROM system.queries WHERE rows_streamed = 2000000 AND finished_at IS NULL"
+    with (
+        Cluster(tmp_path, workers=2, slots=1, coordinators=2, catalog="postgres") as cluster,
+        Shell(cluster.coordinators, "SELECT * FROM generate_series(1, 2000000)") as shell,
+    ):
+        wait_until(lambda: run(cluster, ready), "all rows")
+        time.sleep(1)  # For the last page to reach the coordinator.
+        cluster.postgres.crash()
+        with after(65, cluster.postgres.start):
+            try:
+                assert len(list(shell.rows(int))) == 2_000_000
+            except RuntimeError as error:
+                assert "ERROR 57P03" in str(error)
+
+
+@known_issue("a coordinator that is stopping can answer 58030, and not 57P01", strict=False)
+def test_p35_a_coordinator_that_stops_does_not_blame_its_catalog(tmp_path):
+    """Flight SQL clients log in again and again, until their connections are gone."""
+
+    def log_in_until_refused(client) -> str:
+        try:
+            while True:
+                client.authenticate_basic_token("analyst", "secret")
+        except pyarrow.ArrowException as error:
+            return str(error)
+
+    with small_cluster(tmp_path) as cluster, concurrent.futures.ThreadPoolExecutor(8) as pool:
+        run(cluster, "CREATE USER analyst SUPERUSER PASSWORD 'secret'")
+        for _ in range(5):
+            clients = [flight.bare(cluster) for _ in range(8)]
+            for client in clients:
+                client.authenticate_basic_token("analyst", "secret")
+            refusals = pool.map(log_in_until_refused, clients)
+            os.kill(cluster.coordinator.pid, signal.SIGTERM)
+            assert [it for it in refusals if "58030" in it] == []
+            cluster.restart(cluster.coordinator)
+            wait_until(cluster.active_workers, "the coordinator")
