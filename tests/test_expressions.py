@@ -98,8 +98,11 @@ def test_stored_characters_are_padded(both):
 
 def test_what_would_mistake_the_dimensions_of_an_array_is_refused(connection):
     square = "(ARRAY[ARRAY[1, 2], ARRAY[3, 4]])"
-    items = [square + subscripts for subscripts in ("[1:1][1:1]", "[1:2][2]", "[1][1:2]", "[1]")]
-    for item in [*items, f"unnest({square})", f"* FROM unnest({square})"]:
+    items = [square + subscripts for subscripts in ("[1:1][1:1]", "[1:2][2]", "[1][1:2]")]
+    for item in items:
         with pytest.raises(FeatureNotSupported):
             connection.execute(f"SELECT {item}")
+    assert connection.execute(f"SELECT {square}[1]").fetchall() == [(None,)]
+    for item in [f"unnest({square})", f"* FROM unnest({square})"]:
+        assert connection.execute(f"SELECT {item}").fetchall() == [(1,), (2,), (3,), (4,)]
     assert connection.execute(f"SELECT {square}[2][1], (ARRAY[5])[1]").fetchall() == [(3, 5)]

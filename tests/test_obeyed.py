@@ -173,7 +173,7 @@ OBEYED = {
     "SELECT 5 * 1_000, 1_0.2_5::float, 0x1F, 0X_1f, 0o17, 0b1_01": [(5000, 10.25, 31, 31, 15, 5)],
     "SELECT 'a'\n'b' -- and\n 'c'": [("abc",)],
     "SELECT 1 /*! + 1 */": [(1,)],
-    "SELECT 'abc'::character(2), x'1F'": [("ab", b"\x1f")],
+    "SELECT 'abc'::character(2), x'1F', x'1F'::bytea": [("ab", "00011111", b"\x1f")],
     "SELECT varchar(2) 'abc'": [("ab",)],
     "SELECT * REPLACE (x + 1 AS X) FROM t": [(2,)],
     "SELECT u.* REPLACE (u.x + 1 AS x) FROM t, t AS u": [(2,)],

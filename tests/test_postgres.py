@@ -26,7 +26,7 @@ VALUES = {
     f"CAST('{'9' * 60}.5' AS decimal(70, 1))": ("numeric", Decimal(f"{'9' * 60}.5")),
     "'São Paulo'": ("text", "São Paulo"),
     "arrow_cast('x', 'Dictionary(Int32, Utf8)')": ("text", "x"),
-    "X'00ff'": ("bytea", b"\x00\xff"),
+    "X'00ff'::bytea": ("bytea", b"\x00\xff"),
     "DATE '1969-12-31'": ("date", date(1969, 12, 31)),
     "TIME '01:02:03.5'": ("time", time(1, 2, 3, 500_000)),
     "TIMESTAMP '2024-02-29 12:30:45.123456'": (

@@ -4,9 +4,9 @@
 
 **Cause.** The check for aggregates of outer columns did not look into subqueries.
 
-**Fix.** The references that leave each subquery are known to [the binder](../binder.md), and the check counts them. The
-query is refused, as its plain form is.
+**Fix.** At first it was refused, as its plain form was. Now [the binder](../binder.md) binds such a call in the query whose
+columns it reads, and the subquery refers to its result.
 
 **Test.** `test_q23_…` in `tests/bugs/test_sql.py`.
 
-**Cost.** It is 0A000, and not answered.
+**Cost.** The operands of an aggregate in a subquery are bound twice.

@@ -13,5 +13,5 @@ marked too, and loses its last spaces beside a `char(n)`. A result is padded las
 **Cost.** Clients and `COPY … TO` get the spaces now, and the type is `bpchar`. A `varchar` column of a table that an earlier version made has no
 mark, and compares as `text`.
 
-**Tried and left.** Where values of different widths meet, as in `coalesce(c, 'none')`, they compare rightly and are
-shown without spaces.
+**Second try.** Choices, set operations, `VALUES`, windows, joins, subqueries and stored columns of several widths lost their
+spaces, and a recursive step lost the type: q55.

@@ -4,11 +4,9 @@
 
 **Cause.** Only an `ARRAY[…]` that stood right there was refused.
 
-**Fix.** `typing/dimensions.rs` follows an array to where the query made it, and refuses `unnest`, a missing subscript
-and `<` and its like.
+**Fix.** At first `unnest`, a missing subscript and `<` were refused. Now such an array is marked (q56), and
+`bind/kinds.rs` answers these, `ANY` and `ORDER BY` as PostgreSQL does.
 
 **Test.** `test_q40_…` in `tests/bugs/test_sql.py`.
 
-**Cost.** These are 0A000, and not answered.
-
-**Tried and left.** A stored array of arrays cannot be told from a file's list of lists, and keeps that meaning. So do `ORDER BY` and `[[…]]`.
+**Cost.** None.

@@ -11,5 +11,4 @@ refused in casts, `||` and calls, where bits and bytes differ.
 
 **Cost.** None.
 
-**Tried and left.** A bare `X'1f'` or `current_time` still reaches the client as a `bytea` or a `time`, since neither
-bit strings nor times with a zone are types here.
+**Second try.** Through a column both were still wrong, and both reached the client as other types: q57.

@@ -1,9 +1,13 @@
-# q56: a stored array of arrays is a list of lists (open)
+# q56: a stored array of arrays was a list of lists
 
-**How it showed.** `unnest` of a stored `ARRAY[[1, 2], [3, 4]]` yields two arrays. PostgreSQL yields four numbers.
+**How it showed.** `unnest` of a stored `ARRAY[[1, 2], [3, 4]]` yielded two arrays. PostgreSQL yields four numbers.
 
-**Cause.** It cannot be told from a file's list of lists.
+**Cause.** It could not be told from a file's list of lists.
 
-**Fix.** None. This is what q40 left.
+**Fix.** The field of an array that SQL has made is marked (`functions/kinds.rs`), and a stored column keeps the mark. The
+binder gives marked values PostgreSQL's meaning. `'{{1,2},{3,4}}'::int[]` is read now.
 
-**Test.** `test_q56_…` in `tests/bugs/test_sql.py`, expected to fail.
+**Test.** `test_q56_…` in `tests/bugs/test_sql.py`.
+
+**Cost.** One more entry in the metadata of such a column. One that an earlier version stored has none, and stays a list of
+lists.

@@ -1,11 +1,13 @@
-# q58: the shared column of `USING` is not grouped by a side's own column (open)
+# q58: the shared column of `USING` was not grouped by a side's own column
 
 **How it showed.** With an `int` on the left and a `bigint` on the right, `SELECT id … LEFT JOIN … USING (id) GROUP BY
-t.id` is 42803. So is a `FULL JOIN` grouped by both sides. Before [the binder](../binder.md) the first was answered for
-some names of the tables and refused for others, so the binder broke some such queries. The second was refused then too.
+t.id` was 42803. So was a `FULL JOIN` grouped by both sides. [The binder](../binder.md) had broken the first.
 
-**Cause.** By the message, the shared column is there a column of its own, and not an expression of the sides.
+**Cause.** There the shared column is computed, as a column of its own, and the groups did not have it.
 
-**Fix.** None. It was found in a second try at q11 and q28, and no fix was tried. `GROUP BY id` works.
+**Fix.** It is computed again from the groups, if they have what it is made of. A `coalesce` that spells it out means
+the same column.
 
-**Test.** `test_q58_…` in `tests/bugs/test_sql.py`, expected to fail.
+**Test.** `test_q58_…` in `tests/bugs/test_sql.py`.
+
+**Cost.** None.

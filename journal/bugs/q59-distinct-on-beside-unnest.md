@@ -6,6 +6,6 @@ and PostgreSQL has two. Before [the binder](../binder.md) it was 0A000, so this 
 **Cause.** The select list is unnested before the rows are chosen. With an `ORDER BY`, PostgreSQL unnests afterwards,
 unless the call is a key.
 
-**Fix.** It is 0A000 again, as it was, unless the call is a key.
+**Fix.** At first it was 0A000 again. Now the rows are chosen first, unless a key has such a call.
 
 **Test.** `test_q59_…` in `tests/bugs/test_sql.py`.

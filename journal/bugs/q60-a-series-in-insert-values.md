@@ -1,10 +1,12 @@
-# q60: `generate_series` in `INSERT … VALUES` is an array (open)
+# q60: `generate_series` in `INSERT … VALUES` was an array
 
-**How it showed.** `INSERT INTO t VALUES (generate_series(1, 3))` is 42804 for an `int` column. PostgreSQL inserts three
-rows.
+**How it showed.** `INSERT INTO t VALUES (generate_series(1, 3))` was 42804 for an `int` column. PostgreSQL inserts three
+rows. Any other `VALUES` gave an array, where PostgreSQL refuses.
 
-**Cause.** `VALUES` is not among the places where q10 made a call yield rows.
+**Cause.** `VALUES` was not among the places where q10 made a call yield rows.
 
-**Fix.** None. It was found in a second try at q10, and no fix was tried.
+**Fix.** The single row of an `INSERT` is a select list if it has such a call. Elsewhere in `VALUES` the call is 0A000.
 
-**Test.** `test_q60_…` in `tests/bugs/test_sql.py`, expected to fail.
+**Test.** `test_q60_…` in `tests/bugs/test_sql.py`.
+
+**Cost.** None.

@@ -370,8 +370,23 @@ def test_q22_a_recursive_union_takes_equal_jsonb_for_one_row(agree):
     agree(f"{recursion} SELECT count(*) FROM r")
 
 
-def test_q23_an_aggregate_of_a_subquery_of_outer_columns_belongs_to_the_outer_query(agree):
-    agree("SELECT (SELECT max((SELECT t.a))) FROM t", NOT_SUPPORTED)
+@cases(
+    nested="SELECT (SELECT max((SELECT t.a))) FROM t",
+    grouped="SELECT c, (SELECT b FROM u WHERE u.id = max(t.a)) FROM t GROUP BY c ORDER BY c",
+    having="""SELECT c FROM t GROUP BY c HAVING EXISTS (SELECT 1 FROM u WHERE u.b >= sum(t.b))
+        ORDER BY c""",
+    mixed="SELECT (SELECT count(*) + sum(t.a) + sum(a + t.c) FROM u) FROM t GROUP BY c ORDER BY c",
+)
+def test_q23_an_aggregate_of_a_subquery_of_outer_columns_belongs_to_the_outer_query(agree, sql):
+    agree(sql)
+
+
+@cases(
+    where="SELECT id FROM t WHERE (SELECT max(t.a)) > 1",
+    ungrouped="SELECT id, (SELECT max(t.a)) FROM t",
+)
+def test_q23_such_an_aggregate_stands_only_where_the_outer_query_can_have_one(both_refuse, sql):
+    both_refuse(sql)
 
 
 @cases(sign="SELECT to_char(1234, '9SG999')", point="SELECT to_char(100, 'FM999.')")
@@ -568,7 +583,7 @@ def test_q39_clock_timestamp_moves(agree):
     subscript="SELECT x[1] FROM (SELECT array_agg(ARRAY[a, b]) AS x FROM t WHERE id = 1) z",
 )
 def test_q40_an_array_of_arrays_has_dimensions(agree, sql):
-    agree(sql, or_refused=NOT_SUPPORTED)
+    agree(sql)
 
 
 @cases(
@@ -595,12 +610,17 @@ def test_q50_a_computed_column_takes_more_decimals(agree):
         SELECT x FROM q50 ORDER BY x""")
 
 
-@known_issue("a recursive UNION whose step prints equal jsonb, such as 1 and 1.0, has extra rows")
-def test_q52_a_recursive_step_runs_once_for_equal_values(agree):
-    agree("""WITH RECURSIVE r (j) AS (
-            SELECT x FROM (VALUES ('1'::jsonb), ('1.0'::jsonb)) v (x)
-            UNION SELECT ('"' || j::text || '"')::jsonb FROM r WHERE j = '1')
-        SELECT count(*) FROM r""")
+@cases(
+    seed="""(j) AS (SELECT x FROM (VALUES ('1'::jsonb), ('1.0'::jsonb)) v (x) {}
+        UNION SELECT ('"' || j::text || '"')::jsonb FROM r WHERE j = '1')""",
+    later="""(j) AS (SELECT '1'::jsonb {} UNION
+        SELECT (j::text || CASE WHEN j::text = '1' THEN '.0' ELSE '0' END)::jsonb FROM r)""",
+    interval="""(i) AS (SELECT interval '1 day' {} UNION
+        SELECT CASE WHEN i < '3 days' THEN i + '12 hours' ELSE '24 hours' END FROM r)""",
+)
+@pytest.mark.parametrize("tail", ["", "WHERE EXISTS (SELECT 1 FROM t)"], ids=["no table", "table"])
+def test_q52_a_recursive_step_runs_once_for_equal_values(agree, sql, tail):
+    agree(f"WITH RECURSIVE r {sql.format(tail)} SELECT count(*) FROM r")
 
 
 @known_issue("a correlated subquery fails on an overflow in a row that no outer row asks for")
@@ -614,31 +634,74 @@ def test_q54_a_long_constant_stays_exact_through_a_column(agree):
     agree("SELECT (x + 1 - x)::int FROM (SELECT 1e40 AS x) z", or_refused=("22003",))
 
 
-@known_issue("a char(n) loses its padding beside another width, as in coalesce(c, 'none')")
-def test_q55_a_char_keeps_its_spaces_beside_another_width(agree):
-    agree("SELECT coalesce(c, 'none') FROM codes ORDER BY 1")
+BOTH_WIDTHS = "(SELECT c AS x FROM codes UNION ALL SELECT c::char(6) FROM codes) z"
 
 
-@known_issue("unnest of a stored array of arrays yields arrays, and not their elements")
-def test_q56_a_stored_array_of_arrays_has_dimensions(agree):
-    agree(
-        "CREATE TABLE q56 AS SELECT ARRAY[[1, 2], [3, 4]] AS x; SELECT unnest(x) FROM q56",
-        or_refused=NOT_SUPPORTED,
-    )
+@cases(
+    constant="SELECT coalesce(c, 'none') FROM codes ORDER BY 1",
+    operand="""SELECT x, x = 'a', x || '|', length(x), octet_length(x), concat(x, '|'), x LIKE 'a',
+        x::text, nullif(x, 'b') FROM (SELECT coalesce(c, 'none') AS x FROM codes) z ORDER BY 1""",
+    case="""SELECT CASE WHEN c = 'a' THEN v ELSE c END, CASE WHEN c = 'a' THEN c ELSE v END
+        FROM codes ORDER BY c""",
+    union=f"SELECT x FROM {BOTH_WIDTHS} ORDER BY x, octet_length(x)",
+    grouped=f"SELECT x::text, count(*), count(DISTINCT x) FROM {BOTH_WIDTHS} GROUP BY x ORDER BY x",
+    joined=f"SELECT count(*) FROM {BOTH_WIDTHS} JOIN codes ON x = v",
+    window="SELECT lag(c, 1, 'q') OVER (ORDER BY c) FROM codes ORDER BY c",
+    values="SELECT * FROM (VALUES ('a'::char(2)), ('b'::char(4)), ('c ')) v (x) WHERE x <> 'c'",
+    bpchar="SELECT 'a  '::bpchar, 'a  '::bpchar = 'a'",
+    stored="""CREATE TABLE q55 AS SELECT coalesce(c, 'none') AS x, max(c) OVER () AS m FROM codes;
+        INSERT INTO q55 VALUES ('c ', 'longer'); SELECT *, x = 'a' FROM q55 ORDER BY x""",
+    recursive="""WITH RECURSIVE r (x, n) AS (SELECT c, 1 FROM codes
+        UNION SELECT x, n + 1 FROM r WHERE x = 'a ' AND n < 3) SELECT * FROM r ORDER BY x, n""",
+)
+def test_q55_a_char_keeps_its_spaces_beside_another_width(agree, sql):
+    agree(sql)
 
 
-@known_issue("X'1f' reaches the client as a bytea, and current_time as a time without its zone")
+@cases(
+    computed="CREATE TABLE q56 AS SELECT ARRAY[[1, 2], [3, 4]] AS x; SELECT unnest(x) FROM q56",
+    declared="""CREATE TABLE q56a (x int[][]);
+        INSERT INTO q56a VALUES (ARRAY[[1, 2], [3, 4]]), (ARRAY[[1, 2, 0], [0, 0, 0]]);
+        CREATE TABLE q56b AS SELECT * FROM q56a; CREATE VIEW q56c AS SELECT * FROM q56b;
+        SELECT x[1] AS p, x[2][1] AS q, e, n FROM q56c, unnest(x) WITH ORDINALITY z (e, n)
+        ORDER BY x, n""",
+    written="SELECT unnest('{{1,2},{3,4}}'::int[]) + 1, 3 = ANY (ARRAY[[1, 2], [3, 4]])",
+)
+def test_q56_a_stored_array_of_arrays_has_dimensions(agree, sql):
+    agree(sql)
+
+
+def test_q56_a_stored_list_of_lists_stays_one(ours):
+    script = "CREATE TABLE q56d AS SELECT [[1, 2], [3]] AS x; SELECT unnest(x), x[2] FROM q56d"
+    assert outcome(ours, script) == [([1, 2], [3]), ([3], [3])]
+
+
 @cases(bits="SELECT X'1f'", time="SELECT current_time")
 def test_q57_bits_and_a_time_with_a_zone_reach_the_client_as_such(referee, ours, sql):
     expected, got = (it.execute(sql).description[0].type_code for it in (referee, ours))
     assert got == expected
 
 
-@known_issue("the shared column of USING can be 42803 if GROUP BY names a side's own column")
+@pytest.mark.parametrize("binary", [False, True])
+def test_q57_bits_and_a_time_with_a_zone_have_their_values(referee, ours, binary):
+    sql = """SELECT b, length(b), b::text, b::int, right(t::text, 6), t
+        FROM (SELECT X'1f00' AS b, current_time AS t) z"""
+    rows = []
+    for connection in (referee, ours):
+        connection.execute("SET TIME ZONE 'Asia/Kolkata'")
+        *values, time = connection.execute(sql, binary=binary).fetchone()
+        rows.append((values, time.utcoffset()))
+    assert rows[0] == rows[1]
+
+
 @cases(
     wider="""SELECT id, count(*) FROM t LEFT JOIN (SELECT id::bigint FROM u) u USING (id)
         GROUP BY t.id ORDER BY 1""",
     full="SELECT id, count(*) FROM t FULL JOIN u USING (id) GROUP BY t.id, u.id ORDER BY 1",
+    rollup="SELECT id + 1 FROM t FULL JOIN u USING (id) GROUP BY ROLLUP (t.id, u.id) ORDER BY 1",
+    chain="""SELECT id FROM t FULL JOIN u USING (id) FULL JOIN u w USING (id)
+        GROUP BY t.id, u.id, w.id HAVING id > 1 ORDER BY id""",
+    spelled="SELECT coalesce(t.id, u.id) FROM t FULL JOIN u USING (id) GROUP BY id ORDER BY 1",
 )
 def test_q58_a_shared_column_is_grouped_if_its_sources_are(agree, sql):
     agree(sql)
@@ -646,13 +709,19 @@ def test_q58_a_shared_column_is_grouped_if_its_sources_are(agree, sql):
 
 @cases(unnest="unnest(ARRAY[id, b])", series="generate_series(1, 2)")
 def test_q59_distinct_on_chooses_its_rows_before_they_are_unnested(agree, sql):
-    agree(
-        f"SELECT count(*) FROM (SELECT DISTINCT ON (a) a, {sql} FROM u ORDER BY a, id DESC) z",
-        or_refused=NOT_SUPPORTED,
-    )
+    agree(f"SELECT count(*) FROM (SELECT DISTINCT ON (a) a, {sql} FROM u ORDER BY a, id DESC) z")
 
 
-@known_issue("INSERT … VALUES (generate_series(1, 3)) is refused with 42804")
+def test_q60_a_series_is_no_array_in_other_values(both_refuse):
+    both_refuse("VALUES (generate_series(1, 3))")
+
+
+def test_q60_calls_that_yield_rows_stand_beside_defaults_and_constants(agree):
+    agree("""CREATE TABLE q60a (a int, b text DEFAULT 'x', c numeric(4,1), d text);
+        INSERT INTO q60a VALUES (generate_series(1, 3) * 2, DEFAULT, '1.25', unnest(ARRAY['p']));
+        SELECT * FROM q60a ORDER BY a""")
+
+
 def test_q60_a_series_in_the_one_row_of_an_insert_yields_rows(agree):
     agree("""CREATE TABLE q60 (a int); INSERT INTO q60 VALUES (generate_series(1, 3));
         SELECT a FROM q60 ORDER BY a""")

@@ -62,7 +62,7 @@ pub fn interval(Interval { months, days, micros }: Interval, out: &mut Vec<u8>) 
 }
 
 /// `+02`, `+05:30` or `-04:56:02`.
-fn offset(east: i64, out: &mut Vec<u8>) {
+pub fn offset(east: i64, out: &mut Vec<u8>) {
     let seconds = (east / SECOND).unsigned_abs();
     out.push(if east < 0 { b'-' } else { b'+' });
     padded(seconds / 3600, 2, out);

@@ -12,7 +12,6 @@
 
 #![deny(clippy::wildcard_enum_match_arm, clippy::match_wildcard_for_single_variants)]
 
-mod bits;
 mod call;
 mod expr;
 mod query;

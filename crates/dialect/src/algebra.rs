@@ -15,7 +15,6 @@ use datafusion::logical_expr::{
     Union, Values, Window,
 };
 
-use crate::functions::{padded, padded_width};
 use crate::typing::{common_type, is_quoted};
 
 pub fn take(plan: Arc<LogicalPlan>) -> LogicalPlan {
@@ -103,9 +102,7 @@ pub fn union(inputs: Vec<Arc<LogicalPlan>>, names: &[Column]) -> Result<LogicalP
         let nullable = inputs.iter().any(|input| input.schema().field(at).is_nullable());
         let mut field = inputs[0].schema().field(at).as_ref().clone();
         if inputs.iter().any(|input| input.schema().field(at).metadata() != field.metadata()) {
-            let is_padded = inputs.iter().all(|it| padded_width(it.schema().field(at)).is_some());
-            field =
-                if is_padded { padded(field, 0) } else { field.with_metadata(Default::default()) };
+            field = field.with_metadata(Default::default());
         }
         (name.relation.clone(), Arc::new(field.with_name(&name.name).with_nullable(nullable)))
     });
@@ -130,9 +127,9 @@ pub fn values(values: Vec<Vec<Expr>>) -> Result<LogicalPlan> {
         let text = cells.iter().map(|cell| cell.data_type()).find(|it| !it.is_null());
         let data_type = common.or(text.cloned()).unwrap_or(DataType::Null);
         let field = Field::new(format!("column{}", at + 1), data_type, nullable);
-        let width = padded_width(&cells[0]);
-        let width = width.filter(|_| cells.iter().all(|cell| padded_width(cell) == width));
-        fields.push(width.into_iter().fold(field, padded));
+        let mut marks = cells.iter().filter(|it| !it.data_type().is_null()).map(|it| it.metadata());
+        let shared = marks.next().filter(|first| marks.all(|other| other == *first));
+        fields.push(field.with_metadata(shared.cloned().unwrap_or_default()));
     }
     let schema = Arc::new(DFSchema::from_unqualified_fields(fields.into(), Default::default())?);
     Ok(LogicalPlan::Values(Values { schema, values }))

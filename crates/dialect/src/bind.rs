@@ -13,6 +13,7 @@
 mod draws;
 mod expr;
 mod from;
+mod kinds;
 mod output;
 mod pipe;
 mod scope;
@@ -78,7 +79,7 @@ impl<'a> Binder<'a> {
 
     fn within<T>(&mut self, scope: Scope, bind: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
         self.scopes.push(scope);
-        let bound = bind(self);
+        let bound = bind(self).and_then(|bound| self.refuse_inner_aggregates().map(|()| bound));
         self.scopes.pop();
         bound
     }

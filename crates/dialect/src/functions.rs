@@ -10,6 +10,7 @@ mod constraints;
 mod conversion;
 mod decimal;
 mod json;
+mod kinds;
 mod math;
 mod numeric;
 mod order;
@@ -52,6 +53,7 @@ pub use self::constraints::{CHECK_UNIQUE, FIT_LENGTH, FIT_SCALE};
 pub use self::conversion::{TO_TEXT, float_text, prints_differently};
 pub use self::decimal::{Computed, Decimal, Fault, MOST_DIGITS, QUOTIENT_SCALE, UNCONSTRAINED};
 pub use self::json::{JSON_SCALAR, Json, TO_JSON};
+pub use self::kinds::{ARRAY_ORDER, BITS_NUMBER, BITS_TEXT, ITEMS, Kind, OF_KIND};
 pub use self::math::{of_decimals, of_double, rounded_type};
 pub use self::numeric::{
     ADD, DIVIDE, MAGNITUDE, MULTIPLY, NEGATE, QUOTIENT_TEXT, REMAINDER, SUBTRACT, inexact_type,
@@ -81,7 +83,11 @@ pub fn all() -> Vec<Arc<ScalarUDF>> {
     let all = all.chain(text::ALL).chain(json::ALL).chain(picture::ALL).chain(pattern::ALL);
     let all = all.chain(sorting::ALL).chain(casts::ALL).chain(constraints::ALL);
     let all = all.chain(arrays::ALL).chain(bytes::ALL).chain(order::ALL).chain(printing::ALL);
-    let all = all.chain(regex::ALL).chain(strings::ALL).chain([&UNTYPED, &TO_CHARACTER]);
+    let all = all
+        .chain(kinds::ALL)
+        .chain(regex::ALL)
+        .chain(strings::ALL)
+        .chain([&UNTYPED, &TO_CHARACTER]);
     let all = all.chain([&AVERAGE, &LISTS, &FIRST_BYTES, &WITH_SPACES, &LONG_NUMBER, &TO_VARYING]);
     all.map(|function| Arc::clone(function))
         .chain(time::all())
@@ -325,6 +331,11 @@ impl ScalarUDFImpl for Definition {
         let types: Vec<_> = call.arg_fields.iter().map(|it| it.data_type().clone()).collect();
         let field = Field::new(self.name, self.return_type(&types)?, true);
         let field = if self.name == TO_VARYING.name() { varying(field) } else { field };
+        let kind = match call.scalar_arguments {
+            [_, Some(kind)] if self.name == OF_KIND.name() => Kind::called(&kind.to_string()),
+            _ => None,
+        };
+        let field = kind.into_iter().fold(field, |field, kind| kind.mark(field));
         let width = match call.scalar_arguments {
             [_, Some(width)] if self.name == TO_CHARACTER.name() => width.to_string().parse().ok(),
             _ => None,

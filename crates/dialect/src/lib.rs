@@ -45,13 +45,13 @@ pub use algebra::values;
 pub use empty::assume_empty;
 pub use error::{raise, to_error};
 pub use functions::{
-    CHECK_UNIQUE, FIT_LENGTH, FIT_SCALE, Json, TO_CHARACTER, TO_VARYING, UNCONSTRAINED, UUID,
+    CHECK_UNIQUE, FIT_LENGTH, FIT_SCALE, Json, Kind, TO_CHARACTER, TO_VARYING, UNCONSTRAINED, UUID,
     array_items, as_cast, float_text, is_row, is_varying, operator_of, padded, padded_width, print,
     quote_name, read_bytea, varying,
 };
 pub use limits::check_length;
 pub use local_time::{
-    StartTimes, WRITTEN_IN, in_time_zone, set_start_times, set_time_zone, written_in,
+    StartTimes, WRITTEN_IN, in_time_zone, offset_now, set_start_times, set_time_zone, written_in,
 };
 pub use names::{column_names, folded, of_item as item_name, quote_identifier};
 pub use optimize::{optimize, parameter_types};
@@ -59,8 +59,8 @@ pub use parse::{parse, tokenize, tokens_until_error};
 pub use plan::plan;
 pub use sampling::split_sample;
 pub use session::{CATALOG, SCHEMA, session_state};
-pub use syntax::{call, macro_names, name_with_queries_in};
-pub use typing::{ParameterTypes, with_spaces};
+pub use syntax::{call, macro_names, name_with_queries_in, yields_rows};
+pub use typing::{ParameterTypes, field_has_spellings, with_own_spaces, with_spaces};
 pub use views::{
     Definition, Relations, SealedViews, StoredView, UsedViews, relations_of_view, table_name,
     with_view_names_lowered,

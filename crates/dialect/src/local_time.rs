@@ -65,6 +65,12 @@ pub(crate) fn times_of(state: &SessionState) -> StartTimes {
     state.config().get_extension().map(Arc::unwrap_or_clone).unwrap_or_default()
 }
 
+/// How many seconds the session's clocks are ahead of UTC, at `now()`.
+pub fn offset_now(state: &SessionState) -> i64 {
+    let now = times_of(state).transaction.timestamp_micros();
+    (zone_of(state).clock_at(now) - now) / 1_000_000
+}
+
 pub(crate) fn zone_of(state: &SessionState) -> Zone {
     state.config().get_extension::<Zone>().map_or(Zone::UTC, Arc::unwrap_or_clone)
 }

@@ -24,6 +24,7 @@ use pivotwell_protocol::{Error, Result, SqlState};
 pub use self::exprs::call;
 pub use self::hooks::Hooks;
 pub use self::macros::macro_names;
+pub use self::select_list::yields_rows;
 pub use self::tables::{SeriesColumn, all_of, integer_series};
 pub use self::with_names::{name_with_queries, name_with_queries_in, name_with_queries_within};
 
@@ -44,6 +45,7 @@ impl VisitorMut for Rewriter {
 
     fn pre_visit_query(&mut self, query: &mut Query) -> ControlFlow<Error> {
         select_list::series_as_rows(&mut query.order_by);
+        select_list::series_in_values(&mut query.body);
         flow(fetch_as_limit(query))
     }
 

@@ -6,7 +6,6 @@
 
 mod arithmetic;
 mod composite;
-mod dimensions;
 mod expr;
 mod floats;
 mod implicit;
@@ -39,13 +38,14 @@ use pivotwell_protocol::SqlState;
 
 pub use self::expr::{coerce, compare, convert, has_order};
 pub use self::implicit::is_quoted;
+pub use self::keys::field_has_spellings;
 pub use self::numbers::is_integer_series;
 pub use self::parameters::ParameterTypes;
-pub use self::text::with_spaces;
+pub use self::text::{with_own_spaces, with_spaces};
 pub use self::unify::common_type;
 pub use self::zeros::spell_out_averages;
 use crate::algebra::{columns, contains, map_exprs, map_inputs, project, refresh, take};
-use crate::functions::{NAMED_CAST, UNTYPED, failure};
+use crate::functions::{NAMED_CAST, OF_KIND, UNTYPED, failure};
 use crate::local_time::read_instants;
 use crate::simplify::Simplifier;
 use crate::subquery::{is_outer, is_subquery, may_be_lateral};
@@ -127,7 +127,7 @@ impl Typing<'_> {
                 return Ok(LogicalPlan::Subquery(self.subquery(lateral, None)?));
             }
             LogicalPlan::RecursiveQuery(node) => {
-                return keys::plan(recursion::typed(node, |term| self.plan(term))?);
+                return recursion::typed(node, |term| self.plan(term));
             }
             LogicalPlan::Values(node) if node.values.iter().flatten().any(varies) => {
                 return self.plan(sets::select_each(node)?);
@@ -168,7 +168,6 @@ impl Typing<'_> {
         }
         let breaks_ties = matches!(&plan, LogicalPlan::Sort(sort) if sort.expr.len() > 1);
         let schema = input_schema(&plan)?;
-        dimensions::check(&plan, &schema)?;
         refresh(map_exprs(plan, |expr| match self.expr(expr, &schema)? {
             predicate if is_predicate => expr::boolean(predicate, &schema),
             mut key if breaks_ties => floats::unsign_zero(&mut key, &schema).map(|()| key),
@@ -291,7 +290,7 @@ impl Typing<'_> {
             Expr::OuterReferenceColumn(field, column) => self.outer(field, column)?,
             Expr::Literal(value, _) => numbers::constant(value)?,
             Expr::ScalarSubquery(subquery) => {
-                text::keep_padding(Expr::ScalarSubquery(self.subquery(subquery, scope)?), schema)?
+                text::keep_width(Expr::ScalarSubquery(self.subquery(subquery, scope)?), schema)?
             }
             Expr::Exists(mut test) => {
                 test.subquery = self.subquery(test.subquery, scope)?;
@@ -305,7 +304,9 @@ impl Typing<'_> {
                 test.subquery = self.subquery(test.subquery, scope)?;
                 Expr::SetComparison(test)
             }
-            Expr::ScalarFunction(mut call) if call.func == *NAMED_CAST || call.func == *UNTYPED => {
+            Expr::ScalarFunction(mut call)
+                if [&*NAMED_CAST, &*UNTYPED, &*OF_KIND].contains(&&call.func) =>
+            {
                 call.args.swap_remove(0)
             }
             mut other => {
@@ -314,7 +315,9 @@ impl Typing<'_> {
                 {
                     self.check_offset(call, schema)?;
                 }
-                text::keep_padding(keys::expr(expr::typed(other, schema)?, schema)?, schema)?
+                text::with_characters(other, schema, |it| {
+                    keys::expr(expr::typed(it, schema)?, schema)
+                })?
             }
         })
     }

@@ -163,8 +163,8 @@ pub struct Recursive {
     /// The pattern for every later round. It is not part of the running plan.
     pub step: Plan,
     pub columns: Vec<ColumnId>,
-    /// For `UNION` without `ALL`: the rows of all earlier rounds.
-    pub seen: Option<Vec<Blocks>>,
+    /// For `UNION` without `ALL`: the columns that are compared, and the rows of all earlier rounds.
+    pub seen: Option<(Vec<ColumnId>, Vec<Blocks>)>,
 }
 
 impl Default for Plan {

@@ -104,7 +104,9 @@ pub enum Relation {
         seed: Box<Relation>,
         step: Box<Relation>,
         columns: Vec<ColumnId>,
-        distinct: bool,
+        /// For `UNION` without `ALL`: the columns that tell whether a row is new. If these are not
+        /// all, neither `seed` nor `step` yields two rows that agree in them.
+        distinct: Option<Vec<ColumnId>>,
     },
     /// Each pair is an id of this reader's own and the column of the recursive relation it reads.
     LastRound {

@@ -193,16 +193,17 @@ impl Planner {
             Plan::Join(join) => join.renew(self.next_join.advance()),
             _ => {}
         });
-        let seen = seen.as_ref().map(|seen| [seen.as_slice(), &parts].concat());
-        if let Some(seen) = &seen {
+        let seen =
+            seen.as_ref().map(|(keys, seen)| (keys.clone(), [seen.as_slice(), &parts].concat()));
+        if let Some((keys, seen)) = &seen {
             let (new, earlier) =
-                (deduplicated(round, columns), Plan::sealed(seen.clone(), columns.clone()));
+                (deduplicated(round, columns), Plan::sealed(seen.clone(), keys.clone()));
             round = added_join(
                 self.next_join.advance(),
                 JoinKind::Anti(Side::Probe),
                 new,
                 earlier,
-                columns,
+                keys,
                 false,
             );
         }

@@ -100,14 +100,14 @@ impl Translator<'_> {
             Relation::LastRound { columns } => self.renamed(Awaited::LastRound, &columns),
             Relation::Recursive { seed, step, columns, distinct } => {
                 let (mut round, step) = (self.plan(*seed), self.plan(*step));
-                if distinct {
+                if distinct.is_some() {
                     round = deduplicated(round, &columns);
                 }
                 Plan::Recursive(Box::new(Recursive {
                     round,
                     step,
                     columns,
-                    seen: distinct.then(Vec::new),
+                    seen: distinct.map(|keys| (keys, Vec::new())),
                 }))
             }
         }

@@ -248,7 +248,9 @@ impl Lowering {
         let step = self.lower(&query.recursive_term)?;
         self.recursions.pop();
         let step = Box::new(self.redefine(step, &columns)?);
-        let distinct = query.is_distinct;
+        let fields = columns.iter().zip(query.schema.fields());
+        let compared = fields.filter(|(_, field)| !pivotwell_dialect::field_has_spellings(field));
+        let distinct = query.is_distinct.then(|| compared.map(|(id, _)| *id).collect());
         let relation = Relation::Recursive { seed, step, columns: columns.clone(), distinct };
         Ok(Node { relation, columns })
     }

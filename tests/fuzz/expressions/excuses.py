@@ -260,7 +260,7 @@ EXCUSES: dict[str, Callable[[Case], bool]] = {
     "Some calls work that PostgreSQL lacks": _more_overloads,
     "only where that string is read": _unread_nul,
     "wrong in two ways": _two_faults,
-    "An array of arrays is a list of lists": _lists_of_lists,
+    "may hold lists that are NULL or differ in length": _lists_of_lists,
     "A quoted constant that meets no type is text": _untyped_constant,
     "a combining mark is part of its word": _combining_mark,
 }

@@ -11,7 +11,7 @@ use bytes::BufMut;
 use pgwire::api::Type;
 use pgwire::messages::data::MESSAGE_TYPE_BYTE_DATA_ROW;
 use pivotwell_calendar::{Interval, Zone, print};
-use pivotwell_dialect::to_error;
+use pivotwell_dialect::{Kind, to_error};
 use pivotwell_operators::batch::cast_strictly;
 use pivotwell_protocol::{Error, Result, SqlState};
 
@@ -29,8 +29,9 @@ impl RowEncoder {
             let actual = batch.schema();
             return Err(Error::internal(format!("a query planned as ({told}) yields ({actual})")));
         }
-        let columns = batch.columns().iter().zip(formats);
-        let columns = columns.map(|(array, format)| Column::new(array, *format));
+        let columns = batch.columns().iter().zip(told.fields()).zip(formats);
+        let columns =
+            columns.map(|((array, field), format)| Column::of_field(array, field, *format));
         Ok(Self { columns: columns.collect::<Result<_>>()? })
     }
 
@@ -95,6 +96,17 @@ pub struct Column {
 impl Column {
     fn new(array: &ArrayRef, format: Format) -> Result<Self> {
         Ok(Self { nulls: array.logical_nulls(), writer: writer(array, format)? })
+    }
+
+    fn of_field(array: &ArrayRef, field: &Field, format: Format) -> Result<Self> {
+        let writer = match Kind::of(field) {
+            Some(Kind::Bits) => bits(array, format == Format::Binary)?,
+            Some(Kind::ZonedTime) => {
+                zoned_time(array, Kind::offset_of(field), format == Format::Binary)?
+            }
+            Some(Kind::Array) | None => writer(array, format)?,
+        };
+        Ok(Self { nulls: array.logical_nulls(), writer })
     }
 
     fn is_null(&self, row: usize) -> bool {
@@ -243,6 +255,30 @@ fn time(array: &ArrayRef, binary: bool) -> Result<Writer> {
         true => out.put_i64(micros),
         false => print::time(micros.unsigned_abs(), out),
     })
+}
+
+/// The zone is `offset` seconds ahead of UTC.
+fn zoned_time(array: &ArrayRef, offset: i64, binary: bool) -> Result<Writer> {
+    let clock = time(array, binary)?;
+    Ok(Box::new(move |row, out| {
+        clock(row, out);
+        match binary {
+            true => out.put_i32(-offset as i32),
+            false => print::offset(offset * 1_000_000, out),
+        }
+    }))
+}
+
+fn bits(array: &ArrayRef, binary: bool) -> Result<Writer> {
+    let values = cast(array, &DataType::LargeBinary)?.as_binary::<i64>().clone();
+    Ok(Box::new(move |row, out| {
+        let bytes = values.value(row);
+        match binary {
+            true => out.put_i32(bytes.len() as i32 * 8),
+            false => return bytes.iter().for_each(|it| out.put(format!("{it:08b}").as_bytes())),
+        }
+        out.put(bytes);
+    }))
 }
 
 fn timestamp(array: &ArrayRef, binary: bool) -> Result<Writer> {

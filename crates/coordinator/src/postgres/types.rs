@@ -4,7 +4,7 @@
 use arrow::datatypes::{DataType, Schema, TimeUnit};
 use pgwire::api::Type;
 use pgwire::messages::data::{FieldDescription, RowDescription};
-use pivotwell_dialect::{Json, UUID, is_row};
+use pivotwell_dialect::{Json, Kind, UUID, is_row};
 use pivotwell_protocol::Result;
 
 use super::wire::violation;
@@ -175,8 +175,11 @@ pub fn type_modifier(data_type: &DataType) -> i32 {
 
 pub fn row_description(schema: &Schema, formats: &[Format]) -> RowDescription {
     let fields = schema.fields().iter().zip(formats).map(|(field, format)| {
-        let (postgres, modifier) = match pivotwell_dialect::padded_width(field) {
-            Some(width @ 1..) => (Type::BPCHAR, (width as i32).saturating_add(4)),
+        let (postgres, modifier) = match (pivotwell_dialect::padded_width(field), Kind::of(field)) {
+            (Some(0), _) => (Type::BPCHAR, -1),
+            (Some(width), _) => (Type::BPCHAR, (width as i32).saturating_add(4)),
+            (_, Some(Kind::Bits)) => (Type::BIT, -1),
+            (_, Some(Kind::ZonedTime)) => (Type::TIMETZ, -1),
             _ => (postgres_type(field.data_type()), type_modifier(field.data_type())),
         };
         let size = type_size(&postgres);

@@ -16,7 +16,7 @@ use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt, stream};
 use pivotwell_catalog::Reads;
 use pivotwell_catalog::encoding::{SentBatch, SentSchema};
 use pivotwell_dialect::barrier::{conceal, conceal_for, outline};
-use pivotwell_dialect::{self as dialect, SealedViews, UsedViews, to_error};
+use pivotwell_dialect::{self as dialect, Kind, SealedViews, UsedViews, to_error};
 use pivotwell_protocol::{Error, Result, SqlState};
 use pivotwell_sql::compile::run_locally;
 use pivotwell_sql::lower::{Lowered, lower};
@@ -288,10 +288,15 @@ impl Request {
     fn optimize(&self, mut state: SessionState, plan: LogicalPlan) -> Result<Planned> {
         dialect::set_time_zone(&mut state, self.viewer.variables.time_zone());
         dialect::set_start_times(&mut state, self.viewer.times);
-        let names = dialect::column_names(&plan);
+        let (names, written) = (dialect::column_names(&plan), plan.schema().clone());
         let plan = dialect::in_time_zone(&state, dialect::optimize(&state, plan)?)?;
         let fields = plan.schema().fields().iter().zip(names);
         let fields = fields.map(|(field, name)| (**field).clone().with_name(name));
+        let fields = fields.zip(written.fields()).map(|(field, written)| match Kind::of(written) {
+            Some(Kind::ZonedTime) => Kind::mark_zoned(field, dialect::offset_now(&state)),
+            Some(Kind::Bits) => Kind::Bits.mark(field),
+            Some(Kind::Array) | None => field,
+        });
         let schema = Arc::new(Schema::new(fields.collect::<Vec<_>>()));
         Ok(Planned { state, plan, schema })
     }

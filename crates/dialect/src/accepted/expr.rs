@@ -10,7 +10,6 @@ use super::{call, refuse, unsupported};
 
 pub fn expr(expr: &Expr) -> Result<()> {
     use Expr as E;
-    super::bits::check(expr)?;
     match expr {
         E::Function(function) => call::call(function),
         E::Cast { kind, expr: _, data_type: to, array, format } => {

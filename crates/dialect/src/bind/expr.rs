@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use datafusion::arrow::datatypes::Field;
 use datafusion::common::tree_node::TreeNode;
-use datafusion::common::{DFSchema, DataFusionError, Result, Spans, not_impl_err};
+use datafusion::common::{Column, DFSchema, DataFusionError, Result, Spans, not_impl_err};
 use datafusion::logical_expr::expr::{Exists, InSubquery, SetComparison, SetQuantifier};
 use datafusion::logical_expr::{Expr, ExprSchemable, Operator, Subquery};
 use datafusion::sql::sqlparser::ast::{
@@ -16,11 +16,13 @@ use datafusion::sql::sqlparser::ast::{
 };
 use pivotwell_protocol::SqlState;
 
-use super::{Binder, syntax_error};
+use super::scope::Entry;
+use super::{Binder, kinds, syntax_error};
 use crate::algebra::replace;
 use crate::functions::failure;
 use crate::names::{folded, numbered};
 use crate::parse::take;
+use crate::session::is_aggregate;
 
 /// The quote around the name of a bound part. No statement can write it.
 const BOUND: char = '\0';
@@ -34,6 +36,7 @@ impl Binder<'_> {
         let row = DFSchema::from_unqualified_fields(fields.into(), HashMap::new())?;
         let planned = self.context.sql_to_expr(written, &row)?.unalias_nested().data;
         let planned = crate::typing::spell_out_averages(planned, &row)?;
+        let planned = kinds::apply(planned, &row, self.context)?;
         replace(planned, |part| values.get(&part.try_as_col()?.name).cloned())
     }
 
@@ -41,6 +44,43 @@ impl Binder<'_> {
     pub(super) fn scalar(&mut self, written: ast::Expr, clause: &str) -> Result<Expr> {
         let bound = self.expr(written)?;
         refuse(&bound, clause, &[Call::Aggregate, Call::Window, Call::Rows]).map(|()| bound)
+    }
+
+    /// An aggregate belongs to the innermost query whose columns it reads. If that is an enclosing
+    /// one, the call is computed there, and this is the reference to its result.
+    fn enclosing_aggregate(&mut self, call: &ast::Function) -> Result<Option<Expr>> {
+        let name = call.name.0.last().and_then(|it| it.as_ident()).map(folded).unwrap_or_default();
+        if self.scopes.len() < 2 || call.over.is_some() || !is_aggregate(&name) {
+            return Ok(None);
+        }
+        let (since, own) = (self.references.len(), self.scopes.len() - 1);
+        let mut parts = Parts { binder: self, fields: vec![], values: HashMap::new() };
+        call.clone().visit(&mut parts).break_value().map_or(Ok(()), Err)?;
+        let reads_own = parts.values.values().any(Expr::any_column_refs);
+        let innermost = self.open_references(since).map(|(scope, _)| *scope).max();
+        self.references.truncate(since);
+        let Some(scope) = innermost.filter(|it| *it < own && !reads_own) else { return Ok(None) };
+
+        let inner = self.scopes.split_off(scope + 1);
+        let value = self.expr(ast::Expr::Function(call.clone()));
+        self.scopes.extend(inner);
+        let made = self.references.split_off(since);
+        self.references.extend(made.into_iter().filter(|(other, _)| *other < scope));
+        let (value, owner) = (value?, &mut self.scopes[scope]);
+        // Only the tables before a `LATERAL` have names and no rows.
+        if owner.schema.fields().is_empty() {
+            refuse(&value, "FROM", &[Call::Aggregate])?;
+        }
+        let name = numbered(&format!("{name} of query {scope}"), owner.inner_aggregates.len());
+        let (column, field) = (Column::from_name(&name), value.to_field(&owner.schema)?.1);
+        owner.inner_aggregates.push((value, column.clone()));
+        Ok(Some(self.refer(scope, Entry { name, column, field }, &[])))
+    }
+
+    /// For the clauses that come before grouping.
+    pub(super) fn refuse_inner_aggregates(&self) -> Result<()> {
+        let mut calls = self.own_scope()?.inner_aggregates.iter();
+        calls.try_for_each(|(call, _)| refuse(call, "FROM or WHERE", &[Call::Aggregate]))
     }
 
     /// Its `outer_ref_columns` are exactly the references that leave it.
@@ -184,6 +224,9 @@ impl Parts<'_, '_> {
                 }
                 _ => return Ok(Sql::AllOp { left, compare_op, right }),
             },
+            Sql::Function(ref call) if let Some(result) = binder.enclosing_aggregate(call)? => {
+                return self.column(result);
+            }
             other => return Ok(other),
         };
         let (subquery, _) = subquery.infer_placeholder_types(&binder.own_scope()?.schema)?;

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use datafusion::arrow::datatypes::DataType;
 use datafusion::common::{
-    Column, ExprSchema, JoinType, Result, Spans, TableReference, not_impl_err,
+    Column, ExprSchema, JoinType, Result, ScalarValue, Spans, TableReference, not_impl_err,
 };
 use datafusion::functions::expr_fn::coalesce;
 use datafusion::logical_expr::{Expr, LogicalPlan, LogicalPlanBuilder, Subquery, lit, when};
@@ -292,11 +292,11 @@ fn merged(kind: JoinType, sides: [(&LogicalPlan, &Column); 2]) -> Result<Expr> {
     let suffices =
         |own: &DataType| common.as_ref().is_none_or(|it| type_name(it) == type_name(own));
     // Typing gives it the type of both, and then only the first branch is left.
-    let widened = |own, other| when(lit(true), own).otherwise(other);
+    let widened = |own, other| when(lit(true), own).otherwise(lit(ScalarValue::try_from(other)?));
     match kind {
         JoinType::Inner | JoinType::Left if suffices(&first) => Ok(left),
         JoinType::Inner | JoinType::Right if suffices(&second) => Ok(right),
-        JoinType::Right => widened(right, left),
-        _ => widened(left, right),
+        JoinType::Right => widened(right, &first),
+        _ => widened(left, &second),
     }
 }

@@ -26,7 +26,7 @@ use pivotwell_protocol::{Error, SqlState};
 use super::distinctly_named;
 use super::expr::{Call, refuse};
 use crate::algebra::{
-    aggregate, columns, contains, extend, filter, named, number_rows, project, replace,
+    aggregate, columns, contains, extend, filter, named, number_rows, project, reads_only, replace,
 };
 use crate::error::{position, raise};
 use crate::functions::{failure, item_type};
@@ -42,6 +42,8 @@ pub struct Output {
     pub qualify: Option<Expr>,
     pub distinct: Distinctness,
     pub order_by: Vec<SortExpr>,
+    /// The aggregates of these rows that subqueries hold, and the columns by which they read them.
+    pub inner_aggregates: Vec<(Expr, Column)>,
 }
 
 pub enum Distinctness {
@@ -51,29 +53,38 @@ pub enum Distinctness {
 }
 
 impl Output {
-    /// Under an `ORDER BY`, `DISTINCT ON` must choose its rows before what is no key is unnested.
-    fn check_unnested_choice(&self) -> Result<()> {
-        let Distinctness::On(keys) = &self.distinct else { return Ok(()) };
-        let unnests =
-            |it: &Expr| crate::algebra::contains(it, |part| matches!(part, Expr::Unnest(_)));
-        let is_key =
-            |it: &Expr| keys.contains(it) || self.order_by.iter().any(|key| key.expr == *it);
-        match !self.order_by.is_empty()
-            && self.items.iter().any(|(_, it)| unnests(it) && !is_key(it))
-        {
-            true => not_impl_err!("a set-returning function beside DISTINCT ON and ORDER BY"),
-            false => Ok(()),
-        }
-    }
-
     pub fn build(mut self) -> Result<LogicalPlan> {
-        self.check_unnested_choice()?;
-        self.group()?;
+        let shared = shared_columns(&self.plan);
+        self.read_as_columns(&shared)?;
+        self.group(shared)?;
         self.plan = filter(self.plan, self.having.take().into_iter().collect());
         self.windows()?;
         self.plan = filter(self.plan, self.qualify.take().into_iter().collect());
+        self.choose_before_unnesting()?;
         while self.unnest(|output| output.exprs().collect())? {}
         self.finish()
+    }
+
+    /// Under an `ORDER BY`, `DISTINCT ON` chooses its rows before they are unnested, unless a key is.
+    fn choose_before_unnesting(&mut self) -> Result<()> {
+        let Distinctness::On(on) = &self.distinct else { return Ok(()) };
+        let unnests = |it: &Expr| contains(it, |part| matches!(part, Expr::Unnest(_)));
+        let keys: Vec<_> = on.iter().chain(self.order_by.iter().map(|it| &it.expr)).collect();
+        if self.order_by.is_empty()
+            || keys.iter().any(|key| unnests(key))
+            || !self.items.iter().any(|(_, value)| unnests(value))
+        {
+            return Ok(());
+        }
+        let name = |at| Column::from_name(numbered("__choice", at));
+        let computed: Vec<_> = keys.into_iter().cloned().zip((0..).map(name)).collect();
+        let values = computed.iter().map(|(key, name)| named(key.clone(), name));
+        self.plan = extend(mem::take(&mut self.plan), values.collect())?;
+        self.read_as_columns(&computed)?;
+        if let Distinctness::On(keys) = mem::replace(&mut self.distinct, Distinctness::None) {
+            self.plan = first_of_each(mem::take(&mut self.plan), keys, &self.order_by)?;
+        }
+        Ok(())
     }
 
     fn exprs(&mut self) -> impl Iterator<Item = &mut Expr> {
@@ -91,32 +102,41 @@ impl Output {
         self.exprs().try_for_each(|expr| as_columns(mem::take(expr), computed).map(|it| *expr = it))
     }
 
-    fn group(&mut self) -> Result<()> {
+    fn group(&mut self, shared: Vec<(Expr, Column)>) -> Result<()> {
         for key in &self.group_by {
             refuse(key, "GROUP BY", &[Call::Aggregate, Call::Window])?;
         }
         while self.unnest(|output| output.group_by.iter_mut().collect())? {}
         let mut names = self.name_keys()?;
-        let calls = find_aggregate_exprs(self.exprs().map(|it| &*it));
+        let inner = mem::take(&mut self.inner_aggregates);
+        let own = self.exprs().map(|it| &*it);
+        let calls = find_aggregate_exprs(own.chain(inner.iter().map(|(value, _)| value)));
         if self.group_by.is_empty() && calls.is_empty() && self.having.is_none() {
             return Ok(());
         }
         let input = self.plan.schema().clone();
-        calls.iter().try_for_each(|call| check_aggregate(call, &input))?;
+        calls.iter().try_for_each(check_aggregate)?;
         let keys = self.keys(&calls)?;
-        let mut named: Vec<_> = calls.iter().map(|call| names.give(call)).collect();
-        if named.is_empty() && keys.is_empty() {
-            named.push(count(lit(1_i64)));
+        let mut totals: Vec<_> = calls.iter().map(|call| names.give(call)).collect();
+        if totals.is_empty() && keys.is_empty() {
+            totals.push(count(lit(1_i64)));
         }
-        self.plan = aggregate(mem::take(&mut self.plan), keys, named)?;
+        self.plan = aggregate(mem::take(&mut self.plan), keys, totals)?;
 
         let LogicalPlan::Aggregate(node) = &self.plan else { return Ok(()) };
         let results = node.schema.columns();
         let keys = grouping_set_to_exprlist(&node.group_expr)?.into_iter().cloned();
         let calls = calls.into_iter().rev().zip(results.iter().rev().cloned());
         let computed: Vec<_> = keys.zip(results.iter().cloned()).chain(calls).collect();
-        let groups = node.schema.clone();
         self.read_as_columns(&computed)?;
+        // The groups have these columns too, if they have what these are computed from.
+        for (value, column) in shared.into_iter().chain(inner) {
+            let (value, groups) = (as_columns(value, &computed)?, self.plan.schema());
+            if !groups.has_column(&column) && reads_only(&value, groups) {
+                self.plan = extend(mem::take(&mut self.plan), vec![named(value, &column)])?;
+            }
+        }
+        let groups = self.plan.schema().clone();
         self.exprs().try_for_each(|expr| check_grouped(expr, &input, &groups))
     }
 
@@ -303,6 +323,25 @@ impl SelectList {
     }
 }
 
+/// The shared columns of `USING` that the joins of one `FROM` compute, each after those that it reads.
+fn shared_columns(from: &LogicalPlan) -> Vec<(Expr, Column)> {
+    let mut shared = vec![];
+    let _ = from.apply(|node| {
+        Ok(match node {
+            LogicalPlan::Join(_) | LogicalPlan::Filter(_) => TreeNodeRecursion::Continue,
+            LogicalPlan::Projection(select) => {
+                let is_shared = |it: &&Expr| matches!(it, Expr::Alias(it) if it.relation.is_some());
+                let values = select.expr.iter().filter(is_shared);
+                shared.extend(values.map(|it| (it.clone().unalias(), column_of(it))));
+                TreeNodeRecursion::Continue
+            }
+            _ => TreeNodeRecursion::Jump,
+        })
+    });
+    shared.reverse();
+    shared
+}
+
 fn column_of(item: &Expr) -> Column {
     let (table, name) = item.qualified_name();
     Column::new(table, name)
@@ -393,19 +432,12 @@ fn columns_read(expr: &Expr) -> Result<Vec<&Column>> {
     Ok(read)
 }
 
-fn check_aggregate(call: &Expr, input: &DFSchema) -> Result<()> {
-    call.apply_children(|argument| {
+fn check_aggregate(call: &Expr) -> Result<()> {
+    let check = |argument: &Expr| {
         refuse(argument, "an aggregate", &[Call::Aggregate, Call::Window, Call::Rows])?;
         Ok(TreeNodeRecursion::Continue)
-    })?;
-    // By the standard, such a call aggregates the rows of the enclosing query.
-    let read = columns_read(call)?;
-    match read.is_empty() || read.iter().any(|column| input.has_column(column)) {
-        true => Ok(()),
-        false => not_impl_err!(
-            "an aggregate of an enclosing query's columns must be written in that query"
-        ),
-    }
+    };
+    call.apply_children(check).map(drop)
 }
 
 fn check_grouped(expr: &Expr, input: &DFSchema, groups: &DFSchema) -> Result<()> {

@@ -27,6 +27,8 @@ pub struct Scope {
     pub aliases: Vec<(String, Expr)>,
     /// Of the rows that its expressions read.
     pub schema: DFSchemaRef,
+    /// The aggregates of those rows that its subqueries hold, and the columns by which they read them.
+    pub inner_aggregates: Vec<(Expr, Column)>,
 }
 
 /// A column of the plan, under the name that the query has for it.
@@ -39,8 +41,8 @@ pub struct Entry {
 
 impl Default for Scope {
     fn default() -> Self {
-        let (columns, tables, aliases) = Default::default();
-        Self { columns, tables, aliases, schema: Arc::new(DFSchema::empty()) }
+        let (columns, tables, aliases, inner_aggregates) = Default::default();
+        Self { columns, tables, aliases, inner_aggregates, schema: Arc::new(DFSchema::empty()) }
     }
 }
 

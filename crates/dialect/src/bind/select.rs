@@ -71,6 +71,7 @@ impl Binder<'_> {
         let Relation { plan, scope } = rows;
         self.within(scope, |binder| {
             let selection = clauses.selection.map(|it| binder.scalar(it, "WHERE")).transpose()?;
+            binder.refuse_inner_aggregates()?;
             let mut draws = Draws::default();
             let mut items = binder.items(clauses.items, &mut draws)?;
             tell_keys_apart(&mut items, &clauses.group_by);
@@ -100,11 +101,15 @@ impl Binder<'_> {
                 clauses.order_by.into_iter().map(|OrderByExpr { expr, options, .. }| {
                     let ascends = options.asc.unwrap_or(true);
                     let key = binder.key(expr, "ORDER BY")?;
+                    let key = super::kinds::sort_key(key, &binder.own_scope()?.schema);
                     Ok(key.sort(ascends, options.nulls_first.unwrap_or(!ascends)))
                 });
             let order_by = order_by.collect::<Result<_>>()?;
             let plan = filter(plan, selection.into_iter().collect());
-            Output { plan, items, group_by, having, qualify, distinct, order_by }.build()
+            let own = binder.scopes.last_mut().map(|own| std::mem::take(&mut own.inner_aggregates));
+            let inner_aggregates = own.unwrap_or_default();
+            Output { plan, items, group_by, having, qualify, distinct, order_by, inner_aggregates }
+                .build()
         })
     }
 

@@ -69,7 +69,7 @@ pub fn as_list(lists: &ArrayRef) -> Result<ListArray> {
 }
 
 /// Each row's items in one list, however deep they were nested.
-fn flattened(lists: &ArrayRef) -> Result<ArrayRef> {
+pub fn flattened(lists: &ArrayRef) -> Result<ArrayRef> {
     let outer = as_list(lists)?;
     if item_type(outer.values().data_type()).is_none() {
         return Ok(lists.clone());
@@ -260,18 +260,19 @@ fn integer_list(_: &[DataType]) -> Result<DataType> {
 /// The length of each dimension. An empty array has no dimensions, which is NULL.
 static EXTENTS: Function = LazyLock::new(|| {
     let accepts = |types: &[DataType]| with_list(types, &[], 0);
-    define("array_extents", accepts, integer_list, |args, _| {
-        let mut extents = ListBuilder::new(Int32Builder::new());
-        for list in args[0].as_list::<i32>().iter() {
-            let first = |items: &ArrayRef| items.as_list_opt::<i32>()?.iter().next().flatten();
-            let lengths = std::iter::successors(list, first).map(|items| Some(items.len() as i32));
-            let lengths: Vec<_> = lengths.collect();
-            extents
-                .append_option(Some(lengths).filter(|it| !it.is_empty() && !it.contains(&Some(0))));
-        }
-        Ok(Arc::new(extents.finish()))
-    })
+    define("array_extents", accepts, integer_list, |args, _| Ok(extents(args[0].as_list())))
 });
+
+pub fn extents(lists: &ListArray) -> ArrayRef {
+    let mut extents = ListBuilder::new(Int32Builder::new());
+    for list in lists.iter() {
+        let first = |items: &ArrayRef| items.as_list_opt::<i32>()?.iter().next().flatten();
+        let lengths = std::iter::successors(list, first).map(|items| Some(items.len() as i32));
+        let lengths: Vec<_> = lengths.collect();
+        extents.append_option(Some(lengths).filter(|it| !it.is_empty() && !it.contains(&Some(0))));
+    }
+    Arc::new(extents.finish())
+}
 
 /// `array_to_string`
 static JOIN: Function = LazyLock::new(|| {

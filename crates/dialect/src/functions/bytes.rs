@@ -14,7 +14,8 @@ use super::arguments::{BYTES, TEXT, failure, rows, strictly, taking};
 use super::text::invalid;
 use super::{Function, define};
 
-pub const ALL: [&Function; 5] = [&TO_BYTEA, &TO_UUID, &ENCODE, &DECODE, &BYTE_LENGTH];
+pub const ALL: [&Function; 6] =
+    [&TO_BYTEA, &TO_UUID, &ENCODE, &DECODE, &BYTE_LENGTH, &OCTET_LENGTH];
 
 pub const UUID: DataType = DataType::FixedSizeBinary(16);
 
@@ -174,5 +175,18 @@ pub static BYTE_LENGTH: Function = LazyLock::new(|| {
         |types| taking(types, &[BYTES], 1),
         |_| Ok(DataType::Int32),
         |args, _| strictly::<Int32Array, _>(args, |row| Ok(Some(row.bytes(0).len() as i32))),
+    )
+});
+
+/// DataFusion's takes only text.
+static OCTET_LENGTH: Function = LazyLock::new(|| {
+    define(
+        "octet_length",
+        |types| taking(types, &[if is_bytea(types.first()?) { BYTES } else { TEXT }], 1),
+        |_| Ok(DataType::Int32),
+        |args, _| {
+            let bytes = [super::conversion::cast(&args[0], &BYTES)?];
+            strictly::<Int32Array, _>(&bytes, |row| Ok(Some(row.bytes(0).len() as i32)))
+        },
     )
 });

@@ -1,6 +1,8 @@
 //! `char(n)`. Its values are text without the spaces that pad them, so they sort, group and join as
 //! any text does. The field of such a value has its `n`, for the few places where the spaces count.
-//! It is 0 where the values differ in theirs, and are then shown without spaces.
+//!
+//! It is 0 where the values differ in theirs, as in PostgreSQL's `bpchar`. Such values keep their own
+//! spaces, and typing trims them wherever they are compared or taken for text.
 
 use std::sync::LazyLock;
 
@@ -17,12 +19,12 @@ const VARYING: &str = "pivotwell.varying";
 pub static TO_CHARACTER: Function = LazyLock::new(|| {
     define(
         "__character",
-        |types| taking(types, &[TEXT, INTEGER], 2),
+        |_| Some(vec![TEXT, INTEGER]),
         |_| Ok(TEXT),
         |args, _| {
             strictly::<StringViewArray, _>(args, |row| {
                 Ok(Some(match row.integer(1) {
-                    0 => row.text(0).trim_end_matches(' '),
+                    0 => row.text(0),
                     width => first(row.text(0), width).trim_end_matches(' '),
                 }))
             })

@@ -13,8 +13,8 @@ use pivotwell_protocol::{Error, Result, SqlState};
 use super::macros::quoted;
 use super::rows::{self, compare_rows, in_subquery, is_written_out, membership, row_in_list};
 use crate::functions::{
-    Decimal, FIRST_BYTES, LISTS, LONG_NUMBER, PERCENTILE_RANK, SORT_LIST, TO_CHARACTER, TO_NUMERIC,
-    TO_VARYING, UNTYPED,
+    Decimal, FIRST_BYTES, Kind, LISTS, LONG_NUMBER, OF_KIND, PERCENTILE_RANK, SORT_LIST,
+    TO_CHARACTER, TO_NUMERIC, TO_VARYING, UNTYPED,
 };
 use crate::names::folded;
 use crate::parse::take;
@@ -117,10 +117,20 @@ pub fn respell(expr: &mut Expr) -> Result<()> {
         }
         Expr::Interval(interval) => super::time::interval(interval)?,
         Expr::Extract { field, expr, .. } => super::time::extract(&field, *expr),
+        Expr::Value(ref bits) if let Value::HexStringLiteral(digits) = &bits.value => {
+            if digits.len() % 2 == 1 {
+                return Err(Error::unsupported("a bit string that is not of whole bytes"));
+            }
+            of_kind(Expr::Value(bits.clone()), Kind::Bits)
+        }
         Expr::Value(constant) => long_number(&constant.value).unwrap_or(Expr::Value(constant)),
         other => other,
     };
     Ok(())
+}
+
+pub fn of_kind(value: Expr, kind: Kind) -> Expr {
+    call(OF_KIND.name(), vec![value, Expr::value(Value::SingleQuotedString(kind.name().into()))])
 }
 
 fn is_list(item: &Expr) -> bool {
@@ -247,7 +257,7 @@ fn convert(value: Expr, data_type: DataType) -> Expr {
         DataType::Custom(name, length)
             if length.is_empty() && name.to_string().eq_ignore_ascii_case("bpchar") =>
         {
-            call("rtrim", vec![cast(value, DataType::Text)])
+            call(TO_CHARACTER.name(), vec![value, Expr::value(Value::Number("0".into(), false))])
         }
         DataType::Custom(ref name, _) if !is_placeholder && let Some(bytes) = bytes_of(name) => {
             let is_code =

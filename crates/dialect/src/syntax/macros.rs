@@ -10,7 +10,7 @@ use datafusion::sql::sqlparser::ast::{
 };
 use datafusion::sql::sqlparser::dialect::GenericDialect;
 use datafusion::sql::sqlparser::parser::Parser;
-use pivotwell_protocol::{Error, Result};
+use pivotwell_protocol::{Error, Result, SqlState};
 
 use super::exprs::{binary, call, cast, unnamed};
 use crate::functions::read_items;
@@ -65,7 +65,6 @@ pub fn macro_names() -> impl Iterator<Item = &'static str> {
 }
 
 pub fn expand(expr: &mut Expr) -> Result<()> {
-    super::time::print_zone(expr)?;
     let expanded = match expr {
         Expr::Function(function) => function_call(function)?,
         Expr::BinaryOp { left, op: BinaryOperator::StringConcat, right } => {
@@ -102,6 +101,12 @@ pub fn expand(expr: &mut Expr) -> Result<()> {
 pub fn rows_of(name: &str, args: &[Expr]) -> Option<Expr> {
     let body = body(&as_json(name), args.len())?.strip_prefix("unnest")?;
     fill(body, &with_document(name, args.to_vec())).ok()
+}
+
+pub fn yields_rows(name: &str) -> bool {
+    let name = as_json(name);
+    name == "unnest"
+        || MACROS.iter().any(|(own, _, body)| *own == name && body.starts_with("unnest"))
 }
 
 fn body(name: &str, arguments: usize) -> Option<&'static str> {
@@ -224,10 +229,49 @@ pub fn quoted(expr: &Expr) -> Option<&str> {
 /// Turns `'{a,b}'` into `ARRAY['a', 'b']`.
 fn read_array(expr: &mut Expr) -> Result<()> {
     let Some(text) = quoted(expr) else { return Ok(()) };
-    let items = read_items(text).map_err(crate::to_error)?;
-    let item = |item: Option<_>| Expr::value(item.map_or(Value::Null, Value::SingleQuotedString));
-    *expr = Expr::Array(Array { elem: items.into_iter().map(item).collect(), named: true });
+    *expr = array_in(text, MOST_DIMENSIONS)?.0;
     Ok(())
+}
+
+const MOST_DIMENSIONS: usize = 6;
+
+/// The array, and its length in each of at most so many dimensions.
+fn array_in(text: &str, dimensions: usize) -> Result<(Expr, Vec<usize>)> {
+    let array = |elem| Expr::Array(Array { elem, named: true });
+    let Some(inner) = inner_arrays(text).filter(|_| dimensions > 1) else {
+        let items = read_items(text).map_err(crate::to_error)?;
+        let item = |it: Option<_>| Expr::value(it.map_or(Value::Null, Value::SingleQuotedString));
+        let extents = vec![items.len()];
+        return Ok((array(items.into_iter().map(item).collect()), extents));
+    };
+    let inner = inner.into_iter().map(|text| array_in(text, dimensions - 1));
+    let (arrays, extents): (Vec<_>, Vec<_>) = inner.collect::<Result<_>>()?;
+    if extents.iter().any(|own| *own != extents[0]) {
+        let message = format!("malformed array literal: \"{text}\"");
+        return Err(Error::new(SqlState::INVALID_TEXT_REPRESENTATION, message));
+    }
+    let extents = [&[arrays.len()], &extents[0][..]].concat();
+    Ok((array(arrays), extents))
+}
+
+/// The texts of the items of `{{…},{…}}`. `None` if they are no arrays.
+fn inner_arrays(text: &str) -> Option<Vec<&str>> {
+    let inside = text.trim().strip_prefix('{')?.strip_suffix('}')?.trim_start();
+    inside.strip_prefix('{')?;
+    let (mut depth, mut is_quoted, mut is_escaped) = (0, false, false);
+    let parts = inside.split(|character| {
+        match character {
+            _ if std::mem::take(&mut is_escaped) => {}
+            '\\' => is_escaped = true,
+            '"' => is_quoted = !is_quoted,
+            '{' if !is_quoted => depth += 1,
+            '}' if !is_quoted => depth -= 1,
+            ',' => return !is_quoted && depth == 0,
+            _ => {}
+        }
+        false
+    });
+    Some(parts.collect())
 }
 
 /// `ARRAY(SELECT …)` aggregates the rows, which keeps their order.

@@ -5,7 +5,7 @@ use std::ops::ControlFlow;
 
 use datafusion::sql::sqlparser::ast::{
     DataType, Expr, Function, FunctionArguments, GroupByExpr, Ident, Query, Select, SelectFlavor,
-    SelectItem, VisitMut, VisitorMut,
+    SelectItem, SetExpr, VisitMut, VisitorMut, visit_expressions,
 };
 use pivotwell_protocol::Result;
 
@@ -37,6 +37,29 @@ pub fn respell(select: &mut Select) -> Result<()> {
 /// the operand of what takes nothing else.
 pub fn series_as_rows(clause: &mut impl VisitMut) {
     let _ = clause.visit(&mut Series::default());
+}
+
+/// There they are refused, as all calls that yield rows are.
+pub fn series_in_values(body: &mut SetExpr) {
+    let mut operands = vec![body];
+    while let Some(operand) = operands.pop() {
+        match operand {
+            SetExpr::Values(values) => series_as_rows(values),
+            SetExpr::SetOperation { left, right, .. } => operands.extend([&mut **left, right]),
+            _ => {}
+        }
+    }
+}
+
+/// Whether it calls a function that can yield rows, perhaps in a subquery.
+pub fn yields_rows(value: &Expr) -> bool {
+    let search = visit_expressions(value, |part| match name_of(part) {
+        Some(name) if is_series(part) || super::macros::yields_rows(&name) => {
+            ControlFlow::Break(())
+        }
+        _ => ControlFlow::Continue(()),
+    });
+    search.is_break()
 }
 
 #[derive(Default)]

@@ -17,6 +17,7 @@ use pivotwell_protocol::Error;
 use super::exprs::{call, reads_column, unnamed};
 use super::macros::quoted;
 use crate::algebra::{named, project};
+use crate::functions::ITEMS;
 use crate::names::folded;
 use crate::parse::take;
 use crate::typing::{is_integer_series, type_of_constant};
@@ -89,7 +90,7 @@ fn number_items(table: &mut TableFactor) {
         && let [list] = array_exprs.as_slice()
     {
         let one = Expr::value(Value::Number("1".into(), false));
-        let length = call("array_length", vec![list.clone()]);
+        let length = call("array_length", vec![call(ITEMS.name(), vec![list.clone()])]);
         array_exprs.push(call(SERIES, vec![one, length]));
         *numbers = false;
         let alias = alias.get_or_insert_with(|| called("unnest".into()));

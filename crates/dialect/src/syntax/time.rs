@@ -8,6 +8,7 @@ use pivotwell_protocol::{Error, Result, SqlState};
 
 use super::exprs::{call, cast};
 use super::macros::fill;
+use crate::functions::Kind;
 use crate::functions::time::PERIOD_END;
 use crate::names::folded;
 use crate::parse::take;
@@ -77,22 +78,6 @@ pub fn interval(mut written: ast::Interval) -> Result<Expr> {
     Ok(Expr::Interval(ast::Interval { value, leading_field: None, last_field: None, ..written }))
 }
 
-/// `current_time` is a `time` here, since there is none with a zone. Its text is given one.
-pub fn print_zone(expr: &mut Expr) -> Result<()> {
-    let operands = match expr {
-        Expr::Cast { expr, data_type: DataType::Text | DataType::Varchar(_), .. } => vec![expr],
-        Expr::BinaryOp { left, op: ast::BinaryOperator::StringConcat, right } => vec![left, right],
-        _ => return Ok(()),
-    };
-    for operand in operands {
-        if matches!(&**operand, Expr::Function(it) if it.to_string().eq_ignore_ascii_case("current_time"))
-        {
-            **operand = fill("CAST(localtime AS text) || to_char(now(), 'OF')", &[])?;
-        }
-    }
-    Ok(())
-}
-
 /// `None` if the call is not of time, or needs no other spelling.
 pub fn function(name: &str, args: &mut [&mut Expr]) -> Option<Expr> {
     let now = |data_type| cast(call("now", vec![]), data_type);
@@ -100,7 +85,11 @@ pub fn function(name: &str, args: &mut [&mut Expr]) -> Option<Expr> {
         |name, args: &mut [&mut Expr]| call(name, args.iter_mut().map(|it| take(it)).collect());
     Some(match (name, &mut *args) {
         ("current_date" | "today", []) => now(DataType::Date),
-        ("current_time" | "localtime", []) => now(DataType::Time(None, TimezoneInfo::None)),
+        ("current_time" | "localtime", digits @ ([] | [Expr::Value(_)])) => {
+            let digits = digits.first().map(|it| it.to_string().parse()).transpose().ok()?;
+            let time = now(DataType::Time(digits, TimezoneInfo::None));
+            if name == "localtime" { time } else { super::exprs::of_kind(time, Kind::ZonedTime) }
+        }
         ("localtimestamp", []) => now(DataType::Timestamp(None, TimezoneInfo::None)),
         ("current_timestamp" | "localtimestamp", [Expr::Value(digits)]) => {
             let zone = if name == "localtimestamp" { TimezoneInfo::None } else { TimezoneInfo::Tz };

@@ -4,7 +4,7 @@
 //! So hashing, top-N, runtime filters and skipping need to know nothing of these types.
 //! `functions/time/order.rs` and `functions/order.rs` have the keys.
 
-use datafusion::arrow::datatypes::DataType;
+use datafusion::arrow::datatypes::{DataType, Field};
 use datafusion::common::{Column, DFSchema, Result, ScalarValue};
 use datafusion::functions_aggregate::array_agg::array_agg_udaf;
 use datafusion::functions_aggregate::expr_fn::min;
@@ -12,6 +12,7 @@ use datafusion::logical_expr::expr::{AggregateFunction, ScalarFunction};
 use datafusion::logical_expr::{Aggregate, Expr, ExprSchemable, LogicalPlan, Window, lit, when};
 use pivotwell_protocol::Error;
 
+use super::text::{has_own_spaces, pick_character, trimmed};
 use crate::algebra::{aggregate, columns, map_exprs, named, project, take};
 use crate::error::raise;
 use crate::functions::time::{
@@ -41,7 +42,16 @@ fn is_json(value: &Expr, schema: &DFSchema) -> bool {
 
 /// Whether two values that are equal can have different bytes.
 fn has_spellings(value: &Expr, schema: &DFSchema) -> bool {
-    has_interval(value, schema) || value.get_type(schema).is_ok_and(|it| is_equal_by_key(&it))
+    has_own_spaces(value, schema) || value.get_type(schema).is_ok_and(|it| type_has_spellings(&it))
+}
+
+fn type_has_spellings(data_type: &DataType) -> bool {
+    holds_interval(data_type) || is_equal_by_key(data_type)
+}
+
+/// A recursive `UNION` does not compare such a column. It has another for the column's key.
+pub fn field_has_spellings(field: &Field) -> bool {
+    type_has_spellings(field.data_type())
 }
 
 /// What a value is compared by.
@@ -49,7 +59,7 @@ pub fn key_of(value: Expr, schema: &DFSchema) -> Expr {
     match value {
         _ if is_composite(&value, schema) => ORDER_KEY.call(vec![value]),
         _ if has_interval(&value, schema) => INTERVAL_SPAN.call(vec![value]),
-        _ => value,
+        _ => trimmed(value, schema),
     }
 }
 
@@ -65,6 +75,9 @@ fn equate<'a>(values: impl IntoIterator<Item = &'a mut Expr>, schema: &DFSchema)
 /// Makes a value one that Arrow orders rightly, and returns what turns it back.
 fn reversibly(value: &mut Expr, schema: &DFSchema) -> Result<Finish> {
     let own = value.get_type(schema)?;
+    if own.is_string() {
+        return Ok(Box::new(|text| text));
+    }
     if !is_ordered_by_key(&own) {
         *value = INTERVAL_KEY.call(vec![std::mem::take(value)]);
         return Ok(Box::new(|key| INTERVAL_OF_KEY.call(vec![key])));
@@ -160,19 +173,6 @@ pub fn plan(plan: LogicalPlan) -> Result<LogicalPlan> {
         }
         LogicalPlan::Aggregate(node) => groups(node),
         LogicalPlan::Window(node) => windows(node),
-        LogicalPlan::RecursiveQuery(node)
-            if node.is_distinct
-                && node.schema.fields().iter().any(|it| holds_interval(it.data_type())) =>
-        {
-            refuse("a recursive UNION without ALL")
-        }
-        // A round drops only the rows whose very bytes it has seen.
-        LogicalPlan::RecursiveQuery(ref node)
-            if node.is_distinct
-                && columns(&node.schema).iter().any(|it| has_spellings(it, &node.schema)) =>
-        {
-            self::plan(super::sets::distinct(plan)?)
-        }
         other => Ok(other),
     }
 }
@@ -195,10 +195,9 @@ fn arguments(
         }
         "min" | "max" | "first_value" | "last_value" | "nth_value" | "lag" | "lead"
             if let [value, rest @ ..] = args
-                && let Some(width) = super::text::width(value, schema)? =>
+                && let Some(width) = pick_character(value, rest.get_mut(1), schema)? =>
         {
-            // The default of `lag` has a width of its own.
-            let width = lit(if rest.len() > 1 { 0 } else { i64::from(width) });
+            let width = lit(i64::from(width));
             return Ok(Some(Box::new(|text| TO_CHARACTER.call(vec![text, width]))));
         }
         "count" | "approx_distinct" if is_distinct || name != "count" => equate(args, schema),
@@ -271,11 +270,13 @@ fn groups(node: Aggregate) -> Result<LogicalPlan> {
     let (mut results, mut calls) = (columns(&wanted), node.aggr_expr.clone());
     for (at, mut key) in measured {
         let least = Column::from_name(format!("__least{at}"));
+        let is_padded = has_own_spaces(&key, &input);
         let restore = reversibly(&mut key, &input)?;
         calls.push(named(min(key), &least));
         // A grouping set that leaves the key out has NULL for it.
         let is_grouped = results[at].clone().is_not_null();
-        results[at] = when(is_grouped, restore(least.into())).end()?;
+        let shown = when(is_grouped, restore(least.into())).end()?;
+        results[at] = if is_padded { TO_CHARACTER.call(vec![shown, lit(0_i64)]) } else { shown };
     }
     finish(
         aggregate(take(node.input.clone()), node.group_expr.clone(), calls)?,

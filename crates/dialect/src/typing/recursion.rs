@@ -2,10 +2,13 @@
 //!
 //! The step reads the types of the seed. Where it yields a wider number, the column widens and the
 //! step is typed again. A column only ever widens, so this ends.
+//!
+//! Equal values can differ in their bytes, as `1` and `1.0` do in `jsonb`. So `UNION` carries a key
+//! beside each such column, by which it tells whether a row is new.
 
 use std::sync::Arc;
 
-use datafusion::arrow::datatypes::{DataType, Field, Schema};
+use datafusion::arrow::datatypes::{DataType, Field, FieldRef, Fields, Schema};
 use datafusion::catalog::cte_worktable::CteWorkTable;
 use datafusion::common::Result;
 use datafusion::common::tree_node::Transformed;
@@ -13,9 +16,10 @@ use datafusion::datasource::{provider_as_source, source_as_provider};
 use datafusion::logical_expr::{LogicalPlan, LogicalPlanBuilder, RecursiveQuery};
 
 use super::implicit::Meeting;
-use super::sets::{conform, widen};
-use crate::algebra::take;
-use crate::functions::{MOST_DIGITS, QUOTIENT_SCALE};
+use super::keys::{self, field_has_spellings};
+use super::sets::{align_characters, conform, distinct, widen};
+use crate::algebra::{extend, narrow, take};
+use crate::functions::{MOST_DIGITS, ORDER_KEY, QUOTIENT_SCALE, padded_width};
 
 pub fn typed(
     node: RecursiveQuery,
@@ -24,20 +28,43 @@ pub fn typed(
     let types_of = |term: &LogicalPlan| -> Vec<DataType> {
         term.schema().fields().iter().map(|field| field.data_type().clone()).collect()
     };
-    let seed = type_term(take(node.static_term))?;
+    let mut seed = Arc::new(type_term(take(node.static_term))?);
     let written = take(node.recursive_term);
     let mut types = types_of(&seed);
     loop {
-        let step = type_term(reading(written.clone(), &node.name, &types)?)?;
+        let marks = seed.schema().fields().clone();
+        let fields = marks.iter().zip(&types);
+        let fields: Vec<_> =
+            fields.map(|(it, own)| Field::clone(it).with_data_type(own.clone())).collect();
+        let mut step = Arc::new(type_term(reading(written.clone(), &node.name, &fields, &[])?)?);
+        align_characters(vec![&mut seed, &mut step])?;
+        let widths = |fields: &Fields| fields.iter().map(|it| padded_width(it)).collect::<Vec<_>>();
         let both = types.iter().zip(types_of(&step));
         let wider = both.map(|(own, next)| holding(own, &next)).collect::<Result<Vec<_>>>()?;
-        if wider == types {
-            let (seed, step) = (conform(seed, &types)?.into(), conform(step, &types)?.into());
-            let query = RecursiveQuery::try_new(node.name, seed, step, node.is_distinct)?;
-            return Ok(LogicalPlan::RecursiveQuery(query));
+        if wider != types || widths(&marks) != widths(seed.schema().fields()) {
+            types = wider;
+            continue;
         }
-        types = wider;
+        let (mut seed, mut step) = (conform(take(seed), &types)?, conform(take(step), &types)?);
+        let shown = seed.schema().clone();
+        if node.is_distinct && shown.fields().iter().any(|it| field_has_spellings(it)) {
+            seed = with_keys(seed)?;
+            let keys = &seed.schema().fields()[types.len()..];
+            step = with_keys(reading(step, &node.name, &fields, keys)?)?;
+        }
+        let query = RecursiveQuery::try_new(node.name, seed.into(), step.into(), node.is_distinct)?;
+        return narrow(LogicalPlan::RecursiveQuery(query), &shown);
     }
+}
+
+/// One row of those that are equal, with the keys of its columns that need one.
+fn with_keys(term: LogicalPlan) -> Result<LogicalPlan> {
+    let rows = keys::plan(distinct(term)?)?;
+    let schema = rows.schema().clone();
+    let spelled = schema.iter().enumerate().filter(|(_, it)| field_has_spellings(it.1));
+    let keys =
+        spelled.map(|(at, it)| ORDER_KEY.call(vec![it.into()]).alias(format!("__key_of{at}")));
+    extend(rows, keys.collect())
 }
 
 /// A decimal that grows in one round would grow in each, so it gets all the room at once.
@@ -61,8 +88,8 @@ fn holding(own: &DataType, next: &DataType) -> Result<DataType> {
     })
 }
 
-/// `step`, with the last round of the query called `name` having these types.
-fn reading(step: LogicalPlan, name: &str, types: &[DataType]) -> Result<LogicalPlan> {
+/// `step`, with the last round of the query called `name` having these types and marks, and then the `keys`.
+fn reading(step: LogicalPlan, name: &str, own: &[Field], keys: &[FieldRef]) -> Result<LogicalPlan> {
     let retyped = step.transform_up_with_subqueries(|node| {
         let LogicalPlan::TableScan(scan) = &node else { return Ok(Transformed::no(node)) };
         let provider = source_as_provider(&scan.source).ok();
@@ -70,11 +97,14 @@ fn reading(step: LogicalPlan, name: &str, types: &[DataType]) -> Result<LogicalP
         let Some(schema) = rounds.filter(|it| it.name() == name).map(CteWorkTable::schema) else {
             return Ok(Transformed::no(node));
         };
-        let fields = schema.fields().iter().zip(types);
-        let fields = fields.map(|(field, own)| Field::new(field.name(), own.clone(), true));
+        let fields = schema.fields().iter().zip(own);
+        let fields =
+            fields.map(|(field, own)| own.clone().with_name(field.name()).with_nullable(true));
+        let fields = fields.map(Arc::new).chain(keys.iter().cloned());
         let rounds = CteWorkTable::new(name, Arc::new(Schema::new(fields.collect::<Vec<_>>())));
+        let read = (!keys.is_empty()).then(|| (0..own.len()).collect());
         let source = provider_as_source(Arc::new(rounds));
-        LogicalPlanBuilder::scan(scan.table_name.clone(), source, None)?
+        LogicalPlanBuilder::scan(scan.table_name.clone(), source, read)?
             .build()
             .map(Transformed::yes)
     });

@@ -13,14 +13,16 @@ use datafusion::logical_expr::{
 use datafusion::optimizer::AnalyzerRule;
 use datafusion::optimizer::analyzer::resolve_grouping_function::ResolveGroupingFunction;
 
-use super::expr::convert;
+use super::expr::{coerce, convert};
 use super::implicit::{Meeting, is_quoted};
 use super::keys::key_of;
+use super::text::{as_padded, common_width, has_own_spaces, meet_as_characters, without_padding};
 use super::unify::{common_type, is_coarse, meet};
 use crate::algebra::{
     aggregate, columns, contains, join, map_inputs, named, narrow, number_rows, one_row, project,
     take, union,
 };
+use crate::functions::{TO_CHARACTER, padded_width};
 
 pub fn distinct(input: LogicalPlan) -> Result<LogicalPlan> {
     match columns(input.schema()) {
@@ -45,6 +47,7 @@ pub fn resolve_grouping(mut node: Aggregate) -> Result<LogicalPlan> {
 
 pub fn union_all(mut node: Union) -> Result<LogicalPlan> {
     read_constants(node.inputs.iter_mut().collect(), "UNION")?;
+    align_characters(node.inputs.iter_mut().collect())?;
     let types = common_types(&node.inputs, "UNION")?;
     let mut inputs = vec![];
     for input in node.inputs {
@@ -61,6 +64,7 @@ pub fn intersect_or_except(mut node: Join) -> Result<LogicalPlan> {
     const COPY: &str = "__copy";
     const COPIES: &str = "__copies";
     read_constants(vec![&mut node.left, &mut node.right], "INTERSECT or EXCEPT")?;
+    align_characters(vec![&mut node.left, &mut node.right])?;
     let types = common_types(&[node.left.clone(), node.right.clone()], "INTERSECT or EXCEPT")?;
     let has_no_copies =
         matches!(node.left.as_ref(), LogicalPlan::Aggregate(groups) if groups.aggr_expr.is_empty());
@@ -105,11 +109,13 @@ pub fn values(node: Values, mut typed: impl FnMut(Expr) -> Result<Expr>) -> Resu
     let mut rows = node.values;
     let no_columns = DFSchema::empty();
     for at in 0..node.schema.fields().len() {
-        let mut types = vec![];
         for row in &mut rows {
             row[at] = typed(std::mem::take(&mut row[at]))?;
-            types.push(row[at].get_type(&no_columns)?);
         }
+        let width =
+            meet_as_characters(rows.iter_mut().map(|it| &mut it[at]).collect(), &no_columns)?;
+        let types =
+            rows.iter().map(|it| it[at].get_type(&no_columns)).collect::<Result<Vec<_>>>()?;
         meet(rows.iter_mut().map(|row| &mut row[at]).collect(), &types, Meeting::Choice("VALUES"))?;
         let mut common = DataType::Null;
         for row in &rows {
@@ -117,21 +123,54 @@ pub fn values(node: Values, mut typed: impl FnMut(Expr) -> Result<Expr>) -> Resu
         }
         for row in &mut rows {
             let from = row[at].get_type(&no_columns)?;
-            row[at] = convert(std::mem::take(&mut row[at]), &from, &common);
+            let cell = convert(std::mem::take(&mut row[at]), &from, &common);
+            row[at] = match width {
+                Some(width) => {
+                    coerce(TO_CHARACTER.call(vec![cell, lit(i64::from(width))]), &no_columns)?
+                }
+                None if has_own_spaces(&cell, &no_columns) => without_padding(cell, &no_columns)?,
+                None => cell,
+            };
         }
     }
     crate::algebra::values(rows)
 }
 
+fn quoted_at(input: &LogicalPlan, at: usize) -> Option<Expr> {
+    let LogicalPlan::Projection(select) = input else { return None };
+    Some(select.expr[at].clone().unalias()).filter(is_quoted)
+}
+
+/// Gives the columns of `char(n)` the width in which they meet those of the other inputs.
+pub fn align_characters(mut inputs: Vec<&mut Arc<LogicalPlan>>) -> Result<()> {
+    for at in 0..inputs[0].schema().fields().len() {
+        let width = |input: &LogicalPlan| padded_width(input.schema().field(at));
+        if inputs.iter().all(|input| width(input) == width(inputs[0])) {
+            continue;
+        }
+        let is_open = |input: &LogicalPlan| {
+            quoted_at(input, at).is_some() || input.schema().field(at).data_type().is_null()
+        };
+        let widths: Vec<_> = inputs.iter().filter(|it| !is_open(it)).map(|it| width(it)).collect();
+        let is_padded = common_width(&widths, true).is_some();
+        for input in &mut inputs {
+            let (schema, mut values) = (input.schema(), columns(input.schema()));
+            let value = std::mem::take(&mut values[at]);
+            let value = match is_padded {
+                true => as_padded(value, schema)?,
+                false => without_padding(value, schema)?,
+            };
+            values[at] = named(value, &schema.qualified_field(at).into());
+            **input = Arc::new(project(input.as_ref().clone(), values)?);
+        }
+    }
+    Ok(())
+}
+
 /// Reads each quoted constant that an input selects as the type of the others' column.
 fn read_constants(mut inputs: Vec<&mut Arc<LogicalPlan>>, operation: &str) -> Result<()> {
     for at in 0..inputs[0].schema().fields().len() {
-        let quoted = |input: &LogicalPlan| match input {
-            LogicalPlan::Projection(select) => {
-                Some(select.expr[at].clone().unalias()).filter(is_quoted)
-            }
-            _ => None,
-        };
+        let quoted = |input: &LogicalPlan| quoted_at(input, at);
         let typed = inputs.iter().filter(|input| quoted(input).is_none());
         let mut types = typed.map(|input| input.schema().field(at).data_type());
         let common =

@@ -1,13 +1,16 @@
 //! The operators and functions of text and bytes.
 
 use datafusion::arrow::datatypes::DataType;
+use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{Column, DFSchema, Result, ScalarValue};
 use datafusion::functions::string::expr_fn::rtrim;
 use datafusion::logical_expr::expr::ScalarFunction;
-use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan, Operator, binary_expr, lit};
+use datafusion::logical_expr::{
+    Expr, ExprSchemable, LogicalPlan, Operator, binary_expr, lit, when,
+};
 use pivotwell_protocol::SqlState;
 
-use super::expr::{coerce, convert};
+use super::expr::{binary, coerce, convert};
 use super::implicit::{Meeting, is_quoted};
 use crate::algebra::{named, project};
 use crate::functions::{
@@ -51,55 +54,143 @@ fn is_varchar(value: &Expr, schema: &DFSchema) -> bool {
 pub fn compared(value: Expr, own: &DFSchema, other: &Expr, others: &DFSchema) -> Result<Expr> {
     match is_varchar(&value, own) && width(other, others)?.is_some() {
         true => coerce(rtrim(vec![value]), own),
+        false => Ok(trimmed(value, own)),
+    }
+}
+
+/// The width of a value that had its own spaces, and has been trimmed.
+const TRIMMED: u32 = u32::MAX;
+
+fn as_character(text: Expr, width: u32, schema: &DFSchema) -> Result<Expr> {
+    coerce(TO_CHARACTER.call(vec![text, lit(i64::from(width))]), schema)
+}
+
+pub fn has_own_spaces(value: &Expr, schema: &DFSchema) -> bool {
+    matches!(value, Expr::Column(_) | Expr::OuterReferenceColumn(..) | Expr::ScalarFunction(_))
+        && value.get_type(schema).is_ok_and(|it| it.is_string())
+        && matches!(width(value, schema), Ok(Some(0)))
+}
+
+/// As it is compared. [`with_padding`] undoes this.
+pub fn trimmed(value: Expr, schema: &DFSchema) -> Expr {
+    match has_own_spaces(&value, schema) {
+        true => TO_CHARACTER.call(vec![value, lit(i64::from(TRIMMED))]),
+        false => value,
+    }
+}
+
+/// The width of a scalar subquery must outlast the join that it becomes.
+pub fn keep_width(subquery: Expr, schema: &DFSchema) -> Result<Expr> {
+    match width(&subquery, schema)? {
+        Some(width) => as_character(subquery, width, schema),
+        None => Ok(subquery),
+    }
+}
+
+/// Has one node `typed`, whose operands are done and may be of `char(n)`. A choice among such is one too.
+pub fn with_characters(
+    mut node: Expr,
+    schema: &DFSchema,
+    typed: impl FnOnce(Expr) -> Result<Expr>,
+) -> Result<Expr> {
+    if let Expr::ScalarFunction(call) = &node
+        && let ("nullif", [value, other]) = (call.name(), &call.args[..])
+        && has_own_spaces(value, schema)
+        && !value.is_volatile()
+    {
+        let is_equal = binary(trimmed(value.clone(), schema), Operator::Eq, other.clone(), schema)?;
+        node = when(is_equal.is_not_true(), value.clone()).end()?;
+    }
+    let branches: Vec<&mut Expr> = match &mut node {
+        Expr::Case(case) => {
+            let results = case.when_then_expr.iter_mut().map(|(_, result)| &mut **result);
+            case.else_expr.as_deref_mut().into_iter().chain(results).collect()
+        }
+        Expr::ScalarFunction(call) => match call.func.name() {
+            "coalesce" | "greatest" | "least" => call.args.iter_mut().collect(),
+            "nullif" => call.args.iter_mut().take(1).collect(),
+            _ => vec![],
+        },
+        _ => vec![],
+    };
+    let common = meet_as_characters(branches, schema)?;
+    let node = node.map_children(|operand| Ok(Transformed::yes(trimmed(operand, schema))))?.data;
+    let node = typed(node)?;
+    common.into_iter().try_fold(node, |node, width| as_character(node, width, schema))
+}
+
+/// The width in which values of these widths meet, if the first is of `char(n)`. The values that have no
+/// type yet are left out, and `has_constants` says whether any of those is not NULL.
+pub fn common_width(widths: &[Option<u32>], has_constants: bool) -> Option<u32> {
+    let first = (*widths.first()?)?;
+    Some(if !has_constants && widths.iter().all(|it| *it == Some(first)) { first } else { 0 })
+}
+
+/// Returns their [`common_width`]. If they differ in theirs, they become text with their own spaces.
+pub fn meet_as_characters(values: Vec<&mut Expr>, schema: &DFSchema) -> Result<Option<u32>> {
+    let is_null = |value: &Expr| value.as_literal().is_some_and(ScalarValue::is_null);
+    let typed: Vec<_> = values.iter().filter(|it| !is_quoted(it) && !is_null(it)).collect();
+    if typed.first().is_none_or(|first| !matches!(width(first, schema), Ok(Some(_)))) {
+        return Ok(None);
+    }
+    let widths = typed.into_iter().map(|it| width(it, schema)).collect::<Result<Vec<_>>>()?;
+    let common = common_width(&widths, values.iter().any(|it| is_quoted(it)));
+    for value in values.into_iter().filter(|_| common == Some(0)) {
+        if width(value, schema)?.is_some() {
+            *value = NAMED_CAST.call(vec![with_padding(std::mem::take(value), schema)?]);
+        }
+    }
+    Ok(common)
+}
+
+/// The value as a `bpchar`, which keeps the spaces that it has.
+pub fn as_padded(value: Expr, schema: &DFSchema) -> Result<Expr> {
+    let own = value.get_type(schema)?;
+    match own.is_string() || own.is_null() {
+        true => as_character(convert(with_padding(value, schema)?, &own, &TEXT), 0, schema),
         false => Ok(value),
     }
 }
 
-/// A choice among values of `char(n)` and constants is one too.
-pub fn keep_padding(choice: Expr, schema: &DFSchema) -> Result<Expr> {
-    let branches: Vec<&Expr> = match &choice {
-        Expr::Case(case) => {
-            let results = case.when_then_expr.iter().map(|(_, result)| &**result);
-            results.chain(case.else_expr.as_deref()).collect()
-        }
-        Expr::ScalarSubquery(_) => vec![&choice],
-        Expr::ScalarFunction(call) => match call.name() {
-            "coalesce" | "greatest" | "least" => call.args.iter().collect(),
-            "nullif" => call.args.iter().take(1).collect(),
-            _ => return Ok(choice),
-        },
-        _ => return Ok(choice),
-    };
-    let mut widths = vec![];
-    for branch in branches {
-        match (branch.as_literal(), width(branch, schema)?) {
-            (Some(null), _) if null.is_null() => {}
-            (Some(_), _) => widths.push(None),
-            (None, None) => return Ok(choice),
-            (None, own) => widths.push(own),
-        }
-    }
-    let Some(&first) = widths.iter().flatten().next() else { return Ok(choice) };
-    let common = if widths.iter().all(|it| *it == Some(first)) { first } else { 0 };
-    coerce(TO_CHARACTER.call(vec![choice, lit(i64::from(common))]), schema)
-}
-
 /// An optimized plan whose columns of `char(n)` have their spaces, as a client gets them.
 pub fn with_spaces(plan: LogicalPlan) -> Result<LogicalPlan> {
+    with_own_spaces(plan, |_| true)
+}
+
+/// The same for some columns, by their positions.
+pub fn with_own_spaces(plan: LogicalPlan, is_meant: impl Fn(usize) -> bool) -> Result<LogicalPlan> {
     let schema = plan.schema().clone();
     if schema.fields().iter().all(|field| padded_width(field).is_none()) {
         return Ok(plan);
     }
-    let shown = |it: Column| Ok(named(with_padding(it.clone().into(), &schema)?, &it));
-    project(plan, schema.columns().into_iter().map(shown).collect::<Result<_>>()?)
+    let shown = |(at, it): (usize, Column)| match is_meant(at) {
+        true => Ok(named(with_padding(it.clone().into(), &schema)?, &it)),
+        false => Ok(it.into()),
+    };
+    project(plan, schema.columns().into_iter().enumerate().map(shown).collect::<Result<_>>()?)
 }
 
 /// A `char(n)` with its spaces, as patterns and printing see it.
-fn with_padding(value: Expr, schema: &DFSchema) -> Result<Expr> {
-    match width(&value, schema)? {
-        Some(width @ 1..) => coerce(WITH_SPACES.call(vec![value, lit(i64::from(width))]), schema),
-        _ => Ok(value),
+pub fn with_padding(value: Expr, schema: &DFSchema) -> Result<Expr> {
+    match (width(&value, schema)?, value) {
+        (Some(TRIMMED), Expr::ScalarFunction(mut call)) => Ok(call.args.swap_remove(0)),
+        (Some(width @ 1..TRIMMED), value) => {
+            coerce(WITH_SPACES.call(vec![value, lit(i64::from(width))]), schema)
+        }
+        (_, value) => Ok(value),
     }
+}
+
+/// Prepares the operands of a call that yields one of them, and returns the width of its result.
+pub fn pick_character(
+    value: &mut Expr,
+    default: Option<&mut Expr>,
+    schema: &DFSchema,
+) -> Result<Option<u32>> {
+    if width(value, schema)? == Some(TRIMMED) {
+        *value = with_padding(std::mem::take(value), schema)?;
+    }
+    meet_as_characters([value].into_iter().chain(default).collect(), schema)
 }
 
 /// A `char(n)` as plain text. The value stays, and its field no longer has a width.
@@ -195,6 +286,11 @@ pub fn function(call: &mut ScalarFunction, schema: &DFSchema) -> Result<()> {
         name @ ("sha224" | "sha256" | "sha384" | "sha512") if is_text(&first.get_type(schema)?) => {
             let message = format!("{name} takes bytea, not text");
             return Err(failure(SqlState::UNDEFINED_FUNCTION, message));
+        }
+        "__character" if call.args[1].as_literal().is_some_and(|it| it.to_string() == "0") => {
+            let own = first.get_type(schema)?;
+            call.args[0] = convert(with_padding(first.clone(), schema)?, &own, &TEXT);
+            return Ok(());
         }
         "octet_length" => {
             call.args[0] = with_padding(first.clone(), schema)?;

@@ -3,6 +3,8 @@
 //! DataFusion makes the operators, under the rules that hold on workers: no optimizer sees them,
 //! none is told what another believes of order or constants, and windows are ours.
 
+mod unseen;
+
 use std::cmp::Ordering;
 use std::fmt;
 use std::sync::Arc;
@@ -23,6 +25,7 @@ use datafusion::physical_expr::{EquivalenceProperties, LexOrdering, PhysicalExpr
 use datafusion::physical_plan::execution_plan::{
     Boundedness, EmissionType, replace_children_if_necessary,
 };
+use datafusion::physical_plan::recursive_query::RecursiveQueryExec;
 use datafusion::physical_plan::sorts::sort::SortExec;
 use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
 use datafusion::physical_plan::{
@@ -32,9 +35,11 @@ use datafusion::physical_plan::{
 use datafusion::physical_planner::{DefaultPhysicalPlanner, ExtensionPlanner, PhysicalPlanner};
 use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
+use pivotwell_dialect::field_has_spellings;
 use pivotwell_operators::exec::Exec;
 use pivotwell_protocol::ColumnId;
 
+use self::unseen::Seen;
 use super::Plan;
 use super::project::ProjectExec;
 use super::window::append_calls;
@@ -48,7 +53,24 @@ pub async fn run_locally(
     let plan = plan.transform_up(|node| isolate(node).map(Transformed::yes))?.data;
     let planner = DefaultPhysicalPlanner::with_extension_planners(vec![Arc::new(Isolator)]);
     let plan = planner.create_physical_plan(&plan, &state).await?;
-    plan.transform_up(sort_inputs)?.data.execute(0, state.task_ctx())
+    let plan = plan.transform_up(sort_inputs)?.data.transform_up(compare_keys)?.data;
+    plan.execute(0, state.task_ctx())
+}
+
+/// DataFusion compares all columns of a recursion's rows. Where some must not be, its terms drop the
+/// rows that have been seen.
+fn compare_keys(plan: Plan) -> Result<Transformed<Plan>> {
+    let is_distinct = plan.downcast_ref::<RecursiveQueryExec>().is_some_and(|it| it.is_distinct());
+    if !is_distinct || !plan.schema().fields().iter().any(|it| field_has_spellings(it)) {
+        return Ok(Transformed::no(plan));
+    }
+    let seen = Seen::default();
+    let terms = plan.children().into_iter().enumerate().map(|(at, term)| {
+        let (input, seen) = (term.clone(), Some((seen.clone(), at == 0)));
+        Arc::new(IsolatedExec { seen, ..IsolatedExec::new(input, term.schema()) }) as Plan
+    });
+    let terms = terms.collect();
+    replace_children_if_necessary(plan, terms).map(Transformed::yes)
 }
 
 /// Some aggregates need their rows in an order, which an optimizer would have provided.
@@ -156,11 +178,8 @@ impl ExtensionPlanner for Isolator {
                 Arc::new(Schema::new(fields.collect_vec()))
             }
         };
-        let (order, one) =
-            (EquivalenceProperties::new(schema), Partitioning::UnknownPartitioning(1));
-        let properties = PlanProperties::new(order, one, EmissionType::Both, Boundedness::Bounded);
-        let (input, calls) = (inputs[0].clone(), node.calls.clone());
-        Ok(Some(Arc::new(IsolatedExec { input, calls, properties: Arc::new(properties) })))
+        let calls = node.calls.clone();
+        Ok(Some(Arc::new(IsolatedExec { calls, ..IsolatedExec::new(inputs[0].clone(), schema) })))
     }
 }
 
@@ -170,10 +189,19 @@ impl ExtensionPlanner for Isolator {
 struct IsolatedExec {
     input: Plan,
     calls: Vec<Expr>,
+    /// For a term of a recursion: the rows that it drops, and whether it is the first term.
+    seen: Option<(Seen, bool)>,
     properties: Arc<PlanProperties>,
 }
 
 impl IsolatedExec {
+    fn new(input: Plan, schema: SchemaRef) -> Self {
+        let (order, one) =
+            (EquivalenceProperties::new(schema), Partitioning::UnknownPartitioning(1));
+        let properties = PlanProperties::new(order, one, EmissionType::Both, Boundedness::Bounded);
+        Self { input, calls: Vec::new(), seen: None, properties: Arc::new(properties) }
+    }
+
     fn windows(&self, output: SchemaRef) -> Result<Plan> {
         let clause = |call: &&Expr| match call {
             Expr::WindowFunction(it) => {
@@ -220,6 +248,10 @@ impl ExecutionPlan for IsolatedExec {
     fn execute(&self, _: usize, context: Arc<TaskContext>) -> Result<SendableRecordBatchStream> {
         if !self.calls.is_empty() {
             return self.windows(self.schema())?.execute(0, context);
+        }
+        if let Some((seen, is_first)) = &self.seen {
+            is_first.then(|| seen.forget());
+            return Ok(seen.clone().sift(self.input.execute(0, context.clone())?, context));
         }
         let input = self.input.clone();
         let partitions = stream::iter(0..input.output_partitioning().partition_count());

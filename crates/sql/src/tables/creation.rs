@@ -10,7 +10,7 @@ use datafusion::sql::sqlparser::ast::{
     self, ColumnDef, ColumnOption, CreateTable, CreateTableOptions, SqlOption,
 };
 use pivotwell_catalog::{ColumnRule, Constraints, Layout, Rounding, TableDefinition};
-use pivotwell_dialect::folded;
+use pivotwell_dialect::{Kind, folded, padded, padded_width};
 use pivotwell_protocol::{Error, Result, SqlState};
 
 use super::ddl::{count, parse_name};
@@ -106,7 +106,14 @@ impl Creation {
                 DataType::Decimal128(..) => declared.rounding,
                 _ => Rounding::ByType,
             };
-            fields.push(declared.mark(Field::new(&name, stored, true)));
+            let mut stored = declared.mark(Field::new(&name, stored, true));
+            if padded_width(field).is_some() && padded_width(&stored).is_none() {
+                stored = padded(stored, 0);
+            }
+            if Kind::of(query.schema().field(position)) == Some(Kind::Array) {
+                stored = Kind::Array.mark(stored);
+            }
+            fields.push(stored);
             constraints.lengths.push(declared.length);
             constraints.conversions.roundings.push(rounding);
             rules.push(rule);

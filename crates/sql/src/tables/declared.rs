@@ -100,6 +100,7 @@ impl Declared {
             {
                 let length =
                     call.args.last().and_then(|it| it.as_literal()?.to_string().parse().ok());
+                let length = length.filter(|it| *it > 0);
                 let is_padded = call.func == *TO_CHARACTER;
                 Self { length, is_padded, is_varying: !is_padded, ..Self::default() }
             }

@@ -131,6 +131,14 @@ impl Insertion {
                 }
             }
         }
+        // A single row is a select list, in which a call can yield rows.
+        if let [cells] = &values.rows[..]
+            && cells.iter().any(pivotwell_dialect::yields_rows)
+            && let Ok(SetExpr::Select(mut select)) = query("SELECT 1").map(|it| *it.body)
+        {
+            select.projection = cells.iter().cloned().map(ast::SelectItem::UnnamedExpr).collect();
+            *source.body = SetExpr::Select(select);
+        }
     }
 
     /// The defaults that a query of so many columns leaves to be filled in, with their positions.
@@ -226,8 +234,11 @@ impl Insertion {
         source: LogicalPlan,
         default: impl Fn(usize) -> Expr,
     ) -> Result<LogicalPlan> {
-        let assigned = |value: Expr, at: usize, input: &DFSchema| {
+        let assigned = |value: Expr, (row, at): (usize, usize), input: &DFSchema| {
             let position = self.positions[at];
+            if self.defaulted.contains(&(row, at)) {
+                return self.convert(default(position), position);
+            }
             check_assignable(&value.get_type(input).map_err(to_error)?, self.field(position))?;
             self.convert(value, position)
         };
@@ -236,17 +247,12 @@ impl Insertion {
                 let no_columns = DFSchema::empty();
                 for (row, cells) in node.values.iter_mut().enumerate() {
                     for (at, cell) in cells.iter_mut().enumerate() {
-                        *cell = match self.defaulted.contains(&(row, at)) {
-                            true => {
-                                self.convert(default(self.positions[at]), self.positions[at])?
-                            }
-                            false => assigned(std::mem::take(cell), at, &no_columns)?,
-                        };
+                        *cell = assigned(std::mem::take(cell), (row, at), &no_columns)?;
                     }
                 }
                 return pivotwell_dialect::values(node.values).map_err(to_error);
             }
-            _ if !self.defaulted.is_empty() => {
+            _ if self.defaulted.iter().any(|(row, _)| *row > 0) => {
                 let message = "DEFAULT is not allowed in VALUES with ORDER BY or LIMIT";
                 return Err(Error::new(SqlState::SYNTAX_ERROR, message));
             }
@@ -254,7 +260,7 @@ impl Insertion {
             rows => (rows.schema().iter().map(Expr::from).collect(), Arc::new(rows)),
         };
         let values = values.into_iter().enumerate().map(|(at, value)| {
-            Ok(assigned(value.unalias(), at, input.schema())?.alias(format!("given {at}")))
+            Ok(assigned(value.unalias(), (0, at), input.schema())?.alias(format!("given {at}")))
         });
         let values = values.collect::<Result<_>>()?;
         Projection::try_new(values, input).map(LogicalPlan::Projection).map_err(to_error)
@@ -272,6 +278,9 @@ impl Insertion {
             .copied()
             .unwrap_or_default();
         Ok(match rounding {
+            _ if padded_width(self.field(position)) == Some(0) => {
+                TO_CHARACTER.call(vec![value, lit(0_i64)])
+            }
             Rounding::To(scale) => {
                 cast(cast(value, DataType::Decimal128(38, scale)), wanted.clone())
             }

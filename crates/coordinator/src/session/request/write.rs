@@ -7,6 +7,7 @@ use datafusion::sql::parser::Statement as Parsed;
 use datafusion::sql::sqlparser::ast;
 use futures::FutureExt;
 use pivotwell_catalog::duplicate_table;
+use pivotwell_dialect::{padded_width, to_error, with_own_spaces};
 use pivotwell_protocol::{Error, Result};
 use pivotwell_sql::lower::{Lowered, lower};
 use pivotwell_sql::tables::{Creation, Insertion, Source};
@@ -90,7 +91,11 @@ impl Request {
         };
         let (definition, layout) = creation.define(&written, &schema, &layouts)?;
         let rows = match source {
-            Source::Query(_) => Some(lower(&plan, &state).await?),
+            Source::Query(_) => {
+                let has_no_width = |at| padded_width(definition.schema.field(at)) == Some(0);
+                let plan = with_own_spaces(plan, has_no_width).map_err(to_error)?;
+                Some(lower(&plan, &state).await?)
+            }
             Source::Listed { rows: None, .. } => None,
             Source::Listed { rows: Some(mut rows), .. } => {
                 let mut insertion = Insertion::into_new(definition.clone(), layout.clone());

@@ -1,0 +1,223 @@
+//! Gives the values of each [`Kind`] their meaning, and marks the results that are of a kind too.
+//!
+//! Marks follow columns through subqueries and views, so one expression at a time is enough.
+
+use datafusion::arrow::datatypes::DataType;
+use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
+use datafusion::common::{DFSchema, ExprSchema, Result};
+use datafusion::logical_expr::planner::RelationPlannerContext;
+use datafusion::logical_expr::{Expr, ExprSchemable, Operator, binary_expr, cast, lit};
+use datafusion::sql::sqlparser::ast::{self, Value};
+use pivotwell_protocol::Error;
+
+use crate::error::raise;
+use crate::functions::{
+    ANY_ITEM, ARRAY_ORDER, BITS_NUMBER, BITS_TEXT, ITEM, ITEMS, Kind, LISTS, NAMED_CAST, OF_KIND,
+    TEXT, item_type,
+};
+use crate::syntax::call;
+
+/// Marks an array with fewer subscripts than dimensions, until it is known whether more follow.
+const PART: &str = "part";
+
+/// `expr` reads only columns of `row`.
+pub fn apply(expr: Expr, row: &DFSchema, context: &mut dyn RelationPlannerContext) -> Result<Expr> {
+    let mut kinds = Kinds { row, context };
+    let applied = expr.transform_up(|part| kinds.part(part).map(Transformed::yes))?.data;
+    let nothing = |part: &Expr| ITEM.call(vec![ITEMS.call(vec![part.clone()]), lit(0_i64)]);
+    let closed = applied
+        .transform_up(|it| Ok(Transformed::yes(marked_as(&it, PART).map(nothing).unwrap_or(it))));
+    Ok(closed?.data)
+}
+
+/// What a key of `ORDER BY` is sorted by.
+pub fn sort_key(key: Expr, input: &DFSchema) -> Expr {
+    if kind_of(&key, input) == Some(Kind::Array) { ARRAY_ORDER.call(vec![key]) } else { key }
+}
+
+fn mark(value: Expr, name: &str) -> Expr {
+    OF_KIND.call(vec![value, lit(name)])
+}
+
+fn mark_of(value: &Expr) -> Option<(&Expr, &str)> {
+    let Expr::ScalarFunction(call) = value else { return None };
+    let [value, name] = &call.args[..] else { return None };
+    Some((value, name.as_literal().filter(|_| call.func == *OF_KIND)?.try_as_str()??))
+}
+
+fn marked_as<'e>(value: &'e Expr, name: &str) -> Option<&'e Expr> {
+    mark_of(value).filter(|(_, own)| *own == name).map(|(value, _)| value)
+}
+
+fn kind_of(value: &Expr, row: &DFSchema) -> Option<Kind> {
+    match value {
+        Expr::Column(column) => Kind::of(row.field_from_column(column).ok()?),
+        Expr::OuterReferenceColumn(field, _) => Kind::of(field),
+        other => Kind::called(mark_of(other)?.1),
+    }
+}
+
+fn name_of(call: &Expr) -> &str {
+    match call {
+        Expr::ScalarFunction(call) => call.name(),
+        Expr::AggregateFunction(call) => call.func.name(),
+        Expr::WindowFunction(call) => call.fun.name(),
+        _ => "",
+    }
+}
+
+fn with_dimensions_of(array: &DataType, to: &DataType) -> DataType {
+    match (item_type(array), item_type(to)) {
+        (Some(inner), Some(item)) if item_type(inner).is_some() => {
+            let list = if item_type(item).is_some() { item } else { to };
+            DataType::new_list(with_dimensions_of(inner, list), true)
+        }
+        _ => to.clone(),
+    }
+}
+
+struct Kinds<'a> {
+    row: &'a DFSchema,
+    context: &'a mut dyn RelationPlannerContext,
+}
+
+impl Kinds<'_> {
+    fn is(&self, value: &Expr, kind: Kind) -> bool {
+        kind_of(value, self.row) == Some(kind)
+    }
+
+    fn suits(&self, value: &Expr, kind: Kind) -> bool {
+        value.get_type(self.row).is_ok_and(|own| kind.suits(&own))
+    }
+
+    fn marked_if_suited(&self, value: Expr, kind: Kind) -> Expr {
+        if self.suits(&value, kind) { mark(value, kind.name()) } else { value }
+    }
+
+    /// One node, whose operands are done.
+    fn part(&mut self, mut expr: Expr) -> Result<Expr> {
+        let mut kind = None;
+        expr.apply_children(|operand| {
+            kind = kind.or(kind_of(operand, self.row));
+            Ok(TreeNodeRecursion::Continue)
+        })?;
+        match (&mut expr, kind) {
+            (Expr::ScalarFunction(call), _) if call.func == *OF_KIND => Ok(expr),
+            (Expr::ScalarFunction(call), _) if call.func == *LISTS => {
+                Ok(NAMED_CAST.call(vec![call.args.swap_remove(0)]))
+            }
+            (Expr::ScalarFunction(call), None) if call.func == *ITEMS => {
+                Ok(call.args.swap_remove(0))
+            }
+            (Expr::ScalarFunction(call), None) if call.func == *ITEM => {
+                let Some(part) = marked_as(&call.args[0], PART) else { return Ok(expr) };
+                call.args[0] = part.clone();
+                let has_more = self.suits(&call.args[0], Kind::Array);
+                Ok(if has_more { mark(expr, PART) } else { expr })
+            }
+            // A second `unnest` finds nothing left to do.
+            (Expr::Unnest(outer), None) if matches!(&*outer.expr, Expr::Unnest(it) if name_of(&it.expr) == ITEMS.name()) => {
+                Ok(std::mem::take(&mut outer.expr))
+            }
+            (Expr::Cast(node), None)
+                if Kind::Array.suits(node.field.data_type())
+                    && !self.suits(&node.expr, Kind::Array) =>
+            {
+                Ok(mark(expr, Kind::Array.name()))
+            }
+            (_, Some(Kind::Array)) => Ok(self.of_array(expr)),
+            (_, Some(kind)) => self.of_scalar(expr, kind),
+            (made, None) if matches!(name_of(made), "make_array" | "array_agg") => {
+                Ok(self.marked_if_suited(expr, Kind::Array))
+            }
+            (_, None) => Ok(expr),
+        }
+    }
+
+    /// An operand is an array of several dimensions.
+    fn of_array(&self, mut expr: Expr) -> Expr {
+        use Operator::{Gt, GtEq, Lt, LtEq};
+        let items = |array: &mut Expr| *array = ITEMS.call(vec![std::mem::take(array)]);
+        match &mut expr {
+            Expr::Unnest(call) => items(&mut call.expr),
+            Expr::ScalarFunction(call) if call.func == *ANY_ITEM => {
+                if !self.is(&call.args[1], Kind::Array)
+                    && call.args[1].get_type(self.row).is_ok_and(|it| item_type(&it).is_none())
+                {
+                    items(&mut call.args[0])
+                }
+            }
+            Expr::ScalarFunction(call) if call.func == *ITEM => return mark(expr, PART),
+            // `int[]` is the type of an array of any dimensions.
+            Expr::Cast(node) if let Ok(from) = node.expr.get_type(self.row) => {
+                let to = with_dimensions_of(&from, node.field.data_type());
+                let converted = cast(std::mem::take(&mut *node.expr), to);
+                return self.marked_if_suited(converted, Kind::Array);
+            }
+            Expr::BinaryExpr(pair)
+                if matches!(pair.op, Lt | LtEq | Gt | GtEq)
+                    && [&pair.left, &pair.right].iter().all(|it| self.suits(it, Kind::Array)) =>
+            {
+                for side in [&mut pair.left, &mut pair.right] {
+                    **side = ARRAY_ORDER.call(vec![std::mem::take(side)]);
+                }
+            }
+            _ => return self.marked_if_suited(expr, Kind::Array),
+        }
+        expr
+    }
+
+    /// An operand is a bit string, or a time with a zone.
+    fn of_scalar(&mut self, mut expr: Expr, kind: Kind) -> Result<Expr> {
+        let prints = match &expr {
+            Expr::Cast(node) => node.field.data_type().is_string(),
+            Expr::BinaryExpr(pair) => pair.op == Operator::StringConcat && !self.suits(&expr, kind),
+            call => match name_of(call) {
+                "concat" | "concat_ws" | "format" => true,
+                name => kind == Kind::Bits && matches!(name, "character_length" | "bit_length"),
+            },
+        };
+        if prints {
+            if let Expr::ScalarFunction(call) = &mut expr
+                && call.name() == "bit_length"
+            {
+                call.func = datafusion::functions::unicode::character_length();
+            }
+            return Ok(expr.map_children(|it| self.text(it).map(Transformed::yes))?.data);
+        }
+        let name = name_of(&expr);
+        let takes_bytes = name.starts_with("sha")
+            || matches!(name, "encode" | "md5" | "octet_length" | "coalesce" | "nullif")
+            || !matches!(expr, Expr::ScalarFunction(_));
+        match expr {
+            Expr::Cast(ref node)
+                if kind == Kind::Bits
+                    && let to @ (DataType::Int32 | DataType::Int64) = node.field.data_type() =>
+            {
+                let width = lit(if *to == DataType::Int32 { 32_i64 } else { 64 });
+                Ok(cast(BITS_NUMBER.call(vec![*node.expr.clone(), width]), to.clone()))
+            }
+            // A cast would hand on the mark.
+            Expr::Cast(_) => Ok(NAMED_CAST.call(vec![expr])),
+            _ if kind == Kind::Bits && !takes_bytes => Err(raise(
+                Error::unsupported(format!("{name} of a bit string"))
+                    .with_hint("For bytes, write '\\x1f'::bytea."),
+            )),
+            _ if name.starts_with("sha") => Ok(expr),
+            _ => Ok(self.marked_if_suited(expr, kind)),
+        }
+    }
+
+    fn text(&mut self, value: Expr) -> Result<Expr> {
+        Ok(match kind_of(&value, self.row) {
+            Some(Kind::Bits) => BITS_TEXT.call(vec![value]),
+            Some(Kind::ZonedTime) => {
+                let template = ast::Expr::value(Value::SingleQuotedString("OF".into()));
+                let offset = call("by_template", vec![call("now", vec![]), template]);
+                let offset = self.context.sql_to_expr(offset, self.row)?;
+                binary_expr(cast(value, TEXT), Operator::StringConcat, offset)
+            }
+            _ => value,
+        })
+    }
+}

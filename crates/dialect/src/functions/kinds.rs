@@ -1,0 +1,139 @@
+//! The types of PostgreSQL that share an Arrow type with another. A mark on the field tells them apart.
+
+use std::sync::{Arc, LazyLock};
+
+use datafusion::arrow::array::{Array, AsArray, Int64Array, StringViewArray, StructArray};
+use datafusion::arrow::datatypes::{DataType, Field, Fields};
+
+use super::arguments::{BYTES, TEXT, strictly};
+use super::arrays::{extents, flattened, item_type};
+use super::{Function, as_given, define};
+
+const KIND: &str = "pivotwell.kind";
+const OFFSET: &str = "pivotwell.utc_offset";
+
+pub const ALL: [&Function; 5] = [&OF_KIND, &ITEMS, &ARRAY_ORDER, &BITS_TEXT, &BITS_NUMBER];
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum Kind {
+    /// One array of several dimensions. Without the mark it is a list of lists, as files have them.
+    Array,
+    /// A bit string of whole bytes, held as a `bytea`.
+    Bits,
+    /// `current_time`: a `time` in the session's zone.
+    ZonedTime,
+}
+
+impl Kind {
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Array => "array",
+            Self::Bits => "bit",
+            Self::ZonedTime => "timetz",
+        }
+    }
+
+    pub(crate) fn called(name: &str) -> Option<Self> {
+        [Self::Array, Self::Bits, Self::ZonedTime].into_iter().find(|it| it.name() == name)
+    }
+
+    /// Whether a value of this type can be of the kind.
+    pub(crate) fn suits(self, data_type: &DataType) -> bool {
+        match self {
+            Self::Array => item_type(data_type).and_then(item_type).is_some(),
+            Self::Bits => super::is_bytea(data_type),
+            Self::ZonedTime => matches!(data_type, DataType::Time32(_) | DataType::Time64(_)),
+        }
+    }
+
+    pub fn of(field: &Field) -> Option<Self> {
+        Self::called(field.metadata().get(KIND)?).filter(|it| it.suits(field.data_type()))
+    }
+
+    pub fn mark(self, mut field: Field) -> Field {
+        field.metadata_mut().insert(KIND.into(), self.name().into());
+        field
+    }
+
+    /// For a client, which is also told how many seconds the zone is ahead of UTC.
+    pub fn mark_zoned(mut field: Field, offset: i64) -> Field {
+        field.metadata_mut().insert(OFFSET.into(), offset.to_string());
+        Self::ZonedTime.mark(field)
+    }
+
+    pub fn offset_of(field: &Field) -> i64 {
+        field.metadata().get(OFFSET).and_then(|it| it.parse().ok()).unwrap_or_default()
+    }
+}
+
+/// `__of_kind(value, name)` is `value`, with a marked field. It is in no finished plan.
+pub static OF_KIND: Function = LazyLock::new(|| {
+    define("__of_kind", as_given, |types| Ok(types[0].clone()), |args, _| Ok(args[0].clone()))
+});
+
+/// The type of the lists that lie deepest in this one.
+fn last_dimension(list: &DataType) -> &DataType {
+    item_type(list).filter(|inner| item_type(inner).is_some()).map_or(list, last_dimension)
+}
+
+fn items_type(array: &DataType) -> DataType {
+    match last_dimension(array) {
+        DataType::LargeList(item) | DataType::FixedSizeList(item, _) => {
+            DataType::List(item.clone())
+        }
+        other => other.clone(),
+    }
+}
+
+/// The items of all of an array's dimensions, in one list.
+pub static ITEMS: Function = LazyLock::new(|| {
+    define("__items", as_given, |types| Ok(items_type(&types[0])), |args, _| flattened(&args[0]))
+});
+
+fn order_fields(array: &DataType) -> Fields {
+    let types = [items_type(array), DataType::new_list(DataType::Int32, true)];
+    types.into_iter().zip(["c0", "c1"]).map(|(own, name)| Field::new(name, own, true)).collect()
+}
+
+/// Arrays are ordered by their items, and only then by their dimensions.
+pub static ARRAY_ORDER: Function = LazyLock::new(|| {
+    let returns = |types: &[DataType]| Ok(DataType::Struct(order_fields(&types[0])));
+    define("__array_order", as_given, returns, |args, _| {
+        let (fields, nulls) = (order_fields(args[0].data_type()), args[0].logical_nulls());
+        let columns = vec![flattened(&args[0])?, extents(args[0].as_list())];
+        Ok(Arc::new(StructArray::try_new(fields, columns, nulls)?))
+    })
+});
+
+pub static BITS_TEXT: Function = LazyLock::new(|| {
+    define(
+        "__bits_text",
+        |_| Some(vec![BYTES]),
+        |_| Ok(TEXT),
+        |args, _| {
+            strictly::<StringViewArray, _>(args, |row| {
+                Ok(Some(row.bytes(0).iter().map(|byte| format!("{byte:08b}")).collect::<String>()))
+            })
+        },
+    )
+});
+
+/// `__bits_number(bits, width)` is the integer of 32 or 64 bits that these are.
+pub static BITS_NUMBER: Function = LazyLock::new(|| {
+    define(
+        "__bits_number",
+        |_| Some(vec![BYTES, DataType::Int64]),
+        |_| Ok(DataType::Int64),
+        |args, _| {
+            strictly::<Int64Array, _>(args, |row| {
+                let (bytes, width) = (row.bytes(0), row.integer(1));
+                if bytes.len() as i64 * 8 > width {
+                    let state = pivotwell_protocol::SqlState::NUMERIC_VALUE_OUT_OF_RANGE;
+                    return Err(super::failure(state, "integer out of range"));
+                }
+                let all = bytes.iter().fold(0, |all, byte| all << 8 | i64::from(*byte));
+                Ok(Some(if width == 32 { i64::from(all as i32) } else { all }))
+            })
+        },
+    )
+});
