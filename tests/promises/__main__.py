@@ -52,6 +52,7 @@ SCENARIOS = {
     "relays": (1, "sqlite", [2, 3], [(["kill", "kill", "term", "pause"], BRIEF)] * 2),
     "spills": (1, "sqlite", [2, 3], [(DAMAGE, SHORT)] * 2),
     "power": (1, "sqlite", [1, 2, 3], [(KILLS, BRIEF), (["kill"], BRIEF)]),
+    "power_shared": (2, "sqlite", [1, 2, 3], [(KILLS, BRIEF), (["kill", *COORDINATOR], BRIEF)]),
     "crowd": (2, "sqlite", [2, 3], [(STALLS, [30]), (BLOWS, SHORT), (BLOWS + RESTART, BRIEF)]),
 }
 #: Where the default of four is too few. Beyond 16 workers, wide exchanges go through relays.
@@ -179,9 +180,12 @@ def restore(cluster: Cluster, nemesis: faults.Nemesis, plan: dict) -> None:
         client.read_tables("restored", client.appended, as_of=span, coordinator=name)
 
 
-def mount_disks(stack: contextlib.ExitStack, folder: Path, workers: int) -> dict[str, power.Disk]:
+def mount_disks(
+    stack: contextlib.ExitStack, folder: Path, coordinators: int, workers: int
+) -> dict[str, power.Disk]:
     power.hide_mounts()
-    nodes = ["coordinator-0", *(f"worker-{n}" for n in range(workers))]
+    nodes = [f"coordinator-{n}" for n in range(coordinators)]
+    nodes += [f"worker-{n}" for n in range(workers)]
     places = {it: folder / "cluster" / it for it in nodes} | {faults.DATABASE: folder / "catalog"}
     return {
         name: stack.enter_context(power.disk_at(place, folder / "disks"))
@@ -215,8 +219,8 @@ def record(folder: Path, args: argparse.Namespace) -> None:
             relay = Relay(stack.enter_context(contextlib.closing(Postgres())).url)
             flags += ["--catalog", relay.url]
         own_disks = {}
-        if scenario == "power":
-            own_disks = mount_disks(stack, folder, workers)
+        if scenario.startswith("power"):
+            own_disks = mount_disks(stack, folder, coordinators, workers)
             flags += ["--catalog", own_disks[faults.DATABASE].folder / "catalog.db"]
         cluster = stack.enter_context(Cluster(folder / "cluster", [folder / "files"], **options))
         (network.give_groups if scenario == "crowd" else network.tell_apart)(cluster)
