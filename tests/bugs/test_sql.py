@@ -598,6 +598,7 @@ def test_q41_a_type_that_stands_in_for_another_changes_no_value(agree, sql):
 @pytest.mark.parametrize("name", ["sort_list", "cast_time", "interval_of_key", "__cast"])
 def test_c20_a_function_of_plans_is_unknown_to_a_statement(ours, name):
     assert outcome(ours, f"SELECT {name}(1)") == "42883"
+    assert outcome(ours, f"SELECT 1 FROM pg_proc WHERE proname = '{name}'") == []
 
 
 def test_q42_like_on_an_array_is_no_internal_error(both_refuse):

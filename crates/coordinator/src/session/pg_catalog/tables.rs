@@ -15,7 +15,7 @@ use datafusion_pg_catalog::pg_catalog::context::EmptyContextProvider;
 use datafusion_pg_catalog::pg_catalog::{
     PG_CATALOG_TABLES, PgCatalogSchemaProvider, PgCatalogStaticTables, PgCatalogTable,
 };
-use pivotwell_dialect::{CATALOG, macro_names, session_state};
+use pivotwell_dialect::{CATALOG, is_internal, macro_names, session_state};
 use pivotwell_protocol::{Error, Result};
 
 use super::snapshot::{NAMESPACES, OWNER, Snapshot};
@@ -282,7 +282,7 @@ pub static PROCEDURES: LazyLock<Vec<Procedure>> = LazyLock::new(|| {
     let others = macro_names().chain(functions::names()).map(|name| (name, "f", None));
     let all = others.chain(scalars).chain(windows).chain(totals);
     let by_name: BTreeMap<_, _> = all.map(|(name, kind, about)| (name, (kind, about))).collect();
-    let public = by_name.into_iter().filter(|(name, _)| !name.starts_with('_'));
+    let public = by_name.into_iter().filter(|(name, _)| !is_internal(name));
     let described = public.map(|(name, (kind, about))| {
         let inside = about.and_then(|it| it.syntax_example.split_once('(')?.1.rsplit_once(')'));
         Procedure {
