@@ -46,7 +46,6 @@ def by_asyncpg(cluster: Cluster, sql: str, *values) -> list[tuple]:
     return asyncio.run(run())
 
 
-@known_issue("a bound timestamp with a zone and nanoseconds, before 1970, finds another row")
 def test_k35_a_timestamp_before_1970_finds_its_own_row(cluster, db, files):
     instants = pyarrow.array([-1, -1001], pyarrow.timestamp("ns", "UTC"))
     pyarrow.parquet.write_table(pyarrow.table({"id": [1, 2], "at": instants}), files / "e.parquet")

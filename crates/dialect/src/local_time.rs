@@ -13,7 +13,7 @@ mod written;
 use std::sync::Arc;
 
 use chrono::{DateTime, Utc};
-use datafusion::arrow::datatypes::{DataType, TimeUnit};
+use datafusion::arrow::datatypes::DataType;
 use datafusion::common::tree_node::Transformed;
 use datafusion::common::{DFSchema, Result, ScalarValue};
 use datafusion::execution::SessionState;
@@ -213,11 +213,8 @@ impl LocalTime {
         use DataType::{Date32, Timestamp};
         let needs_no_zone = self.zone.is_utc() || is_instant(from) == is_instant(to);
         match (from, to) {
-            (Timestamp(had, _), Timestamp(kept, _))
-                if kept < had && *kept < TimeUnit::Microsecond =>
-            {
-                false
-            }
+            // Arrow cuts towards 1970.
+            (Timestamp(had, _), Timestamp(kept, _)) if kept < had => false,
             (Date32 | Timestamp(..), Date32 | Timestamp(..)) => needs_no_zone,
             _ => from.is_null(),
         }

@@ -4,13 +4,14 @@
 
 use std::sync::Arc;
 
-use datafusion::arrow::datatypes::DataType;
+use datafusion::arrow::array::{ArrayRef, AsArray};
+use datafusion::arrow::datatypes::{DataType, TimestampNanosecondType as Nanoseconds};
 use datafusion::common::{DFSchema, Result, ScalarValue};
 use datafusion::logical_expr::expr::{ScalarFunction, WindowFunctionParams};
 use datafusion::logical_expr::{
     Expr, ExprSchemable, LogicalPlan, ScalarUDF, WindowFrameBound, WindowFrameUnits, cast,
 };
-use pivotwell_calendar::{Interval, Zone, read_interval};
+use pivotwell_calendar::{DAY, Interval, Zone, read_interval};
 use pivotwell_protocol::{Error, SqlState};
 
 use super::expr::convert;
@@ -58,6 +59,20 @@ pub fn folded(constant: &ScalarValue, to: &DataType) -> Option<ScalarValue> {
     }
     let cast = cast_time(&constant.to_array().ok()?, to, &Zone::UTC, false);
     ScalarValue::try_from_array(&cast.ok()?, 0).ok()
+}
+
+/// Whether casts of a constant, which wait for the zone, are sure to give a timestamp of nanoseconds.
+pub fn fits_in_any_zone(casts: &Expr) -> bool {
+    fn in_utc(expr: &Expr) -> Option<ArrayRef> {
+        match expr {
+            Expr::Cast(node) => {
+                cast_time(&in_utc(&node.expr)?, node.field.data_type(), &Zone::UTC, false).ok()
+            }
+            other => other.as_literal()?.to_array().ok(),
+        }
+    }
+    let nanos = in_utc(casts).and_then(|it| it.as_primitive_opt::<Nanoseconds>()?.iter().next()?);
+    nanos.is_some_and(|it| it.unsigned_abs() < (i64::MAX - 2 * DAY * 1_000).unsigned_abs())
 }
 
 /// A file's duration is an interval from the moment that it is read.

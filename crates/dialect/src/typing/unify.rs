@@ -11,7 +11,7 @@ use datafusion::logical_expr::{Expr, ExprSchemable};
 use super::composite::for_quoted;
 use super::expr::convert;
 use super::implicit::{Meeting, is_quoted, is_untyped};
-use super::numbers;
+use super::{numbers, time};
 
 pub fn common_type(left: &DataType, right: &DataType) -> Option<DataType> {
     match (left, right) {
@@ -72,7 +72,10 @@ fn holding_constants(target: DataType, operands: &[&mut Expr], types: &[DataType
     let DataType::Timestamp(TimeUnit::Nanosecond, zone) = &target else { return target };
     let may_not_fit = |operand: &Expr, from| {
         let is_literal = |expr: &Expr| matches!(expr, Expr::Literal(..));
-        !operand.any_column_refs() && !is_literal(&convert(operand.clone(), from, &target))
+        !operand.any_column_refs() && {
+            let converted = convert(operand.clone(), from, &target);
+            !is_literal(&converted) && !time::fits_in_any_zone(&converted)
+        }
     };
     match operands.iter().zip(types).any(|(operand, from)| may_not_fit(operand, from)) {
         true => DataType::Timestamp(TimeUnit::Microsecond, zone.clone()),
