@@ -86,12 +86,10 @@ def test_k39_a_long_numeric_parameter_is_rounded_to_its_column(db):
     assert db.execute("SELECT price FROM prices").fetchall() == [(0,)]
 
 
-@known_issue("asyncpg cannot bind an array of numbers or dates, as in `id = ANY($1)`")
 def test_k40_asyncpg_binds_an_array_of_integers(cluster):
     assert by_asyncpg(cluster, "SELECT 1 = ANY($1)", [1, 2]) == [(True,)]
 
 
-@known_issue("`substr` with a position that psycopg binds as a smallint gives an internal error")
 def test_k41_substr_takes_small_integers_as_parameters(db):
     sql = "SELECT substr(name, %s, %s) FROM (VALUES ('abc')) v(name)"
     assert db.execute(sql, [2, 1]).fetchall() == [("b",)]

@@ -16,6 +16,7 @@ mod rows;
 mod send;
 mod startup;
 mod text;
+mod type_lookup;
 mod types;
 mod wire;
 

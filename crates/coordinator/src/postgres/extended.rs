@@ -15,9 +15,9 @@ use pgwire::messages::response::{CommandComplete, EmptyQueryResponse};
 use pivotwell_protocol::{Error, Result, SqlState};
 
 use super::connection::Connection;
-use super::parameters;
 use super::types::{Columns, Format, arrow_type, postgres_type, row_description};
 use super::wire::{SMALL_MESSAGE_BYTES, changed_columns, violation};
+use super::{parameters, type_lookup};
 use crate::session::{
     Answer, Charge, Done, Outcome, Parameter, Release, Session, Statement, duplicate_statement,
     no_statement,
@@ -83,24 +83,26 @@ enum PortalState {
 
 impl Connection {
     pub(super) async fn parse(&mut self, parse: Parse) -> Result<()> {
+        let (sql, oids) =
+            type_lookup::instead_of(&parse.query).unwrap_or((parse.query, parse.type_oids));
         let name = parse.name.unwrap_or_default();
         if !name.is_empty() && self.prepared.contains_key(&name) {
             return Err(duplicate_statement(&name));
         }
         self.prepared.remove(&name);
         self.session.begin_statement();
-        let mut statements = self.session.parse(&parse.query).await?;
+        let mut statements = self.session.parse(&sql).await?;
         let statement = statements.pop();
         if !statements.is_empty() {
             let message = "cannot insert multiple commands into a prepared statement";
             return Err(Error::new(SqlState::SYNTAX_ERROR, message));
         }
         statement.iter().try_for_each(|statement| self.session.check_usable(Some(statement)))?;
-        let declared = parse.type_oids.iter().map(|oid| Type::from_oid(*oid));
+        let declared = oids.iter().map(|oid| Type::from_oid(*oid));
         let mut parameters: Vec<_> = declared.map(|known| known.unwrap_or(Type::UNKNOWN)).collect();
         let needed = statement.as_ref().map_or(0, Statement::parameter_count);
         parameters.resize(parameters.len().max(needed), Type::UNKNOWN);
-        let bytes = name.len() + parse.query.len() + size_of_val(&parameters[..]);
+        let bytes = name.len() + sql.len() + size_of_val(&parameters[..]);
         let _charge =
             counts(&name, bytes).then(|| self.session.charge_prepared(bytes)).transpose()?;
         let has_arguments = statement.as_ref().is_some_and(Statement::has_arguments);
