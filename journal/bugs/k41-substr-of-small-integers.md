@@ -1,10 +1,13 @@
-# k41: `substr` refuses the integers that psycopg binds
+# k41: `substr` refused the integers that psycopg binds
 
-**How it showed.** `substr(name, %s, %s)` with 2 and 1 gives an internal error of DataFusion's. It is no new
-bug.
+**How it showed.** `substr(name, %s, %s)` with 2 and 1 gave an internal error of DataFusion's.
 
-**Cause.** Not traced. psycopg binds small numbers as `smallint`.
+**Cause.** psycopg binds small numbers as `smallint`, and DataFusion's planner refuses that type there before our typing
+sees the call.
 
-**Open.** No fix has been tried.
+**Fix.** A position that is no plain number gets 0 added, which makes it an `integer`.
 
-**Test.** `test_k41_…` in `tests/bugs/test_second_tries.py`.
+**Tests.** `test_k41_…` in `tests/bugs/test_second_tries.py`. The fuzzer of parameters found no other function that
+refuses a `smallint`.
+
+**Cost.** None.

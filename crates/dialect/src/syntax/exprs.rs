@@ -45,6 +45,7 @@ pub fn respell(expr: &mut Expr) -> Result<()> {
     rows::with_keyword(expr);
     super::arrays::close_slices(expr)?;
     leave_untyped(expr);
+    widen_positions(expr);
     *expr = match take(expr) {
         Expr::BinaryOp { left, op: BinaryOperator::BitwiseXor, right } => {
             call("power", vec![*left, *right])
@@ -136,6 +137,17 @@ pub fn of_kind(value: Expr, kind: Kind) -> Expr {
 fn is_list(item: &Expr) -> bool {
     matches!(item, Expr::Array(_))
         || matches!(item, Expr::Function(it) if it.name.to_string() == LISTS.name())
+}
+
+/// The planner refuses a `smallint` as a position in a text. Its sum with 0 is an `integer`.
+fn widen_positions(expr: &mut Expr) {
+    let Expr::Substring { substring_from, substring_for, .. } = expr else { return };
+    for position in substring_from.iter_mut().chain(substring_for) {
+        if !matches!(&**position, Expr::Value(it) if matches!(it.value, Value::Number(..))) {
+            let zero = Expr::value(Value::Number("0".into(), false));
+            **position = binary(take(position), BinaryOperator::Plus, zero);
+        }
+    }
 }
 
 /// The planner would refuse `coalesce(tags, '{}')`, in which a quoted constant is not text.
