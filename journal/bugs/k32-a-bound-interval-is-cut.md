@@ -1,10 +1,15 @@
-# k32: a bound interval is cut to microseconds (open)
+# k32: a bound interval was cut to microseconds
 
-**How it showed.** An interval of 1,500 ns that is bound over Flight SQL is not greater than one microsecond. This is
-what k8 left.
+**How it showed.** An interval or a duration of 1,500 ns that was bound over Flight SQL was not greater than one
+microsecond. This is what k8 left.
 
-**Cause.** An interval has only microseconds here, and the rest is dropped when it is bound.
+**Cause.** An interval has only microseconds here, and the rest was dropped when it was bound.
 
-**Tests.** `test_k32_…` in `tests/bugs/test_limits.py`, expected to fail.
+**Fix.** No other interval lies between such a value and its two whole neighbours, so a comparison with it becomes one
+with a neighbour, which is exact. A written cast takes the lower neighbour. Any other use is refused.
 
-**Tried.** Refusing it, which was undone: `test_a_zone_over_flight_and_http` binds such an interval and expects it cut.
+**Tests.** `test_k32_…` in `tests/bugs/test_limits.py` and in `tests/bugs/test_drivers.py`.
+
+**Cost.** Arithmetic on such a value, or storing it, now needs `CAST($1 AS interval)`.
+
+**Tried.** Refusing it everywhere, which was undone: `test_a_zone_over_flight_and_http` casts one and expects it cut.

@@ -11,3 +11,6 @@ them texts.
 planner's guess is heard. Another use of the parameter can still decide otherwise.
 
 **Test.** `test_k37_…` in `tests/bugs/test_second_tries.py`.
+
+**Second try.** The fuzzer of parameters binds all operands of a form at once in a fifth of its cases. No comparison or
+choice had another answer than PostgreSQL's. See k45 for functions.

@@ -9,3 +9,6 @@ explicit casts too.
 **Fix.** Where the columns differ and the first use has a cast, the parameter is described by that cast's type.
 
 **Test.** `test_k38_…` in `tests/bugs/test_second_tries.py`.
+
+**Second try.** Ten shapes of `INSERT` were bound by asyncpg and psycopg. One failed: a query in brackets, whose
+parameters did not get their columns' types. They do now.

@@ -216,7 +216,6 @@ def test_q49_an_error_in_a_value_that_is_not_needed_is_raised(cluster):
         run(cluster, "SELECT count(*) FROM (SELECT 1 / n FROM t ORDER BY 1) z")
 
 
-@known_issue("an interval that is bound over Flight SQL is cut to microseconds without an error")
 def test_k32_a_bound_interval_is_not_cut_to_microseconds(cluster):
     finer = pa.array([pa.MonthDayNano([0, 0, 1500])], pa.month_day_nano_interval())
     with over_flight(cluster) as connection, connection.cursor() as cursor:

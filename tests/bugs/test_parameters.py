@@ -65,6 +65,37 @@ PLACES = [
     ("SELECT upper($1), length($2), sqrt($3)", "x", "abc", "4"),
     ("SELECT id FROM r WHERE date_trunc($1, at) = $2", "day", "2020-01-02"),
 ]
+#: The same for places that the planner cannot look into while they hold a placeholder.
+CLOSED_PLACES = [
+    ("SELECT id FROM r GROUP BY id HAVING avg(id) * $1 > 2", "1.5"),
+    (
+        "SELECT lag(id, $1) OVER w, nth_value(id, $2) OVER w FROM r WINDOW w AS (ORDER BY id)",
+        "2",
+        "2",
+    ),
+    ("SELECT ntile($1) OVER (ORDER BY id) FROM r", "2"),
+    ("SELECT percentile_cont($1) WITHIN GROUP (ORDER BY id) FROM r", "0.5"),
+    ("SELECT g FROM generate_series($1::int, $2 + 1) s(g)", "1", "2"),
+    ("SELECT substring(name FROM $1), to_timestamp($2) FROM r", "b.", "1.5"),
+    ("SELECT abs($1), bool_and($2), sha256($3) FROM r", "-1.5", "t", "x"),
+    ("SELECT array_append(ARRAY[day], $1), array_prepend(id, $2) FROM r", "2021-01-01", "{7}"),
+    ("SELECT a.id FROM r a JOIN r b ON $1 WHERE $2 IS NOT FALSE", "t", "t"),
+    ("SELECT id FROM r WHERE ($1, $2) IN (SELECT id, day FROM r)", "1", "2020-01-02"),
+    ("SELECT '{\"a\": 1}'::jsonb #>> $1", "{a}"),
+    ("SELECT id FROM r WHERE $1 BETWEEN day AND at", NOON),
+]
+#: And for those in which the parser takes no expression.
+CONSTANTS = [
+    (
+        "SELECT sum(id) OVER (ORDER BY id ROWS BETWEEN $1 PRECEDING AND $2 FOLLOWING) FROM r",
+        "1",
+        "0",
+    ),
+    ("SELECT sum(id) OVER (ORDER BY at RANGE $1 PRECEDING) FROM r", "12 hours"),
+    ("SELECT sum(id) OVER w FROM r WINDOW w AS (ORDER BY km RANGE $1 PRECEDING)", "1.25"),
+    ("SELECT sum(id) OVER (ORDER BY day GROUPS $1 PRECEDING) FROM r WHERE id > $2", "1", "1"),
+    ("SELECT id FROM r WHERE name LIKE $1 ESCAPE $2", "#b%", "#"),
+]
 EDGES = {
     "int2": ["-32768", "32767"],
     "int4": ["-2147483648", "825373492"],
@@ -118,6 +149,28 @@ def rows_of(result) -> list | str:
 
 @pytest.mark.parametrize("case", PLACES, ids=[case[0] for case in PLACES])
 def test_k7_k9_k19_a_parameter_has_the_type_of_its_place(both, case):
+    check_place(both, case)
+
+
+@pytest.mark.parametrize("case", CLOSED_PLACES, ids=[case[0] for case in CLOSED_PLACES])
+def test_k45_a_parameter_has_its_type_as_any_argument(both, case):
+    check_place(both, case)
+
+
+@pytest.mark.parametrize("case", CONSTANTS, ids=[case[0] for case in CONSTANTS])
+def test_k46_a_parameter_can_be_an_offset_or_an_escape(both, case):
+    check_place(both, case)
+
+
+@pytest.mark.parametrize(("offset", "state"), [(None, "22004"), (-1, "22013")])
+def test_k46_a_bound_offset_is_checked(both, offset, state):
+    for connection in both:
+        with pytest.raises(psycopg.Error) as raised:
+            connection.execute("SELECT sum(id) OVER (ROWS %s PRECEDING) FROM r", [offset])
+        assert raised.value.sqlstate == state
+
+
+def check_place(both, case: tuple[str, ...]) -> None:
     sql, *values = (it.encode() for it in case)
 
     def outcomes(link) -> dict:

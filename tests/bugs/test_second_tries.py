@@ -58,7 +58,6 @@ def test_k35_a_timestamp_before_1970_finds_its_own_row(cluster, db, files):
         assert cursor.fetchall() == [(1,)]
 
 
-@known_issue("`$1 BETWEEN a_date AND a_timestamp` keeps a time of day that PostgreSQL drops")
 def test_k36_a_parameter_before_between_has_the_type_of_the_lower_bound(db):
     sql = "SELECT %s BETWEEN DATE '2020-01-02' AND TIMESTAMP '2020-01-02 03:00'"
     assert db.execute(sql, ["2020-01-02 10:00"]).fetchall() == [(True,)]

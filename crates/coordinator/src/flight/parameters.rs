@@ -7,10 +7,10 @@ use std::collections::HashMap;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, AsArray, RecordBatch};
+use arrow::array::{Array, ArrayRef, AsArray, DurationMicrosecondArray, RecordBatch};
 use arrow::buffer::Buffer;
 use arrow::compute::cast;
-use arrow::datatypes::{DataType, Int64Type, SchemaRef, TimeUnit};
+use arrow::datatypes::{DataType, DurationNanosecondType, Int64Type, SchemaRef, TimeUnit};
 use arrow::ipc::convert::fb_to_schema;
 use arrow::ipc::reader::{read_dictionary, read_record_batch};
 use arrow::ipc::root_as_message;
@@ -61,12 +61,15 @@ fn batches(messages: &[FlightData]) -> Result<Vec<RecordBatch>> {
 fn check(data_type: &DataType) -> Result<()> {
     use DataType::*;
     let is_plain = |it: &DataType| {
-        it.is_primitive() || matches!(it, Boolean | Utf8 | LargeUtf8 | Binary | LargeBinary)
+        let is_sized = matches!(it, Boolean | FixedSizeBinary(1..));
+        it.is_primitive() || is_sized || matches!(it, Utf8 | LargeUtf8 | Binary | LargeBinary)
     };
     match data_type {
         Null | Utf8View | BinaryView => Ok(()),
         Dictionary(_, values) if is_plain(values) => Ok(()),
         List(element) | LargeList(element) if is_plain(element.data_type()) => Ok(()),
+        // As Python's `[]` is.
+        List(element) if element.data_type().is_null() => Ok(()),
         other if is_plain(other) => Ok(()),
         other => {
             let message = format!("a parameter cannot be of type {other}");
@@ -92,6 +95,7 @@ pub fn parameters_in(batches: &[RecordBatch]) -> Result<Vec<Vec<Parameter>>> {
 fn declared(data_type: &DataType) -> Option<DataType> {
     match data_type {
         DataType::Null => None,
+        DataType::Float16 => Some(DataType::Float32),
         DataType::Dictionary(_, values) => declared(values),
         DataType::LargeList(element) => Some(DataType::List(element.clone())),
         other => Some(other.clone()),
@@ -109,17 +113,28 @@ fn value(one: &ArrayRef, room: &mut Room) -> Result<Value> {
         Dictionary(_, values) => return value(&cast(one, values).map_err(malformed)?, room),
         List(_) => one.as_list::<i32>().value(0),
         LargeList(_) => one.as_list::<i64>().value(0),
+        FixedSizeBinary(_) if *one.data_type() != pivotwell_dialect::UUID => {
+            return value(&cast(one, &Binary).map_err(malformed)?, room);
+        }
         Binary | LargeBinary | BinaryView => {
             let bytes = cast(one, &BinaryView).map_err(malformed)?;
             let bytes = bytes.as_binary_view().value(0);
             return room.take(bytes.len()).map(|()| Value::Bytes(bytes.into()));
         }
+        Duration(TimeUnit::Nanosecond) => {
+            let nanoseconds = one.as_primitive::<DurationNanosecondType>().value(0);
+            let whole = DurationMicrosecondArray::from(vec![nanoseconds.div_euclid(1_000)]);
+            return Ok(match value(&(Arc::new(whole) as ArrayRef), room)? {
+                Value::Text(text) => interval(text, nanoseconds),
+                other => other,
+            });
+        }
         // Its nanoseconds are a client's, and do not count blocks of days as ours do.
         Interval(arrow::datatypes::IntervalUnit::MonthDayNano) => {
             let given = one.as_primitive::<arrow::datatypes::IntervalMonthDayNanoType>().value(0);
-            let micros = given.nanoseconds / 1_000;
+            let micros = given.nanoseconds.div_euclid(1_000);
             let text = format!("{} mons {} days {micros} us", given.months, given.days);
-            return room.take(text.len()).map(|()| Value::Text(text));
+            return room.take(text.len()).map(|()| interval(text, given.nanoseconds));
         }
         _ => {
             let mut text = Vec::new();
@@ -131,6 +146,11 @@ fn value(one: &ArrayRef, room: &mut Room) -> Result<Value> {
     };
     let elements = (0..elements.len()).map(|at| value(&elements.slice(at, 1), room));
     elements.collect::<Result<_>>().map(Value::List)
+}
+
+/// `text` has the whole microseconds of an interval that ends in these `nanoseconds`.
+fn interval(text: String, nanoseconds: i64) -> Value {
+    if nanoseconds % 1_000 == 0 { Value::Text(text) } else { Value::JustAbove(text) }
 }
 
 /// A timestamp is printed in microseconds. This puts the digits that it has beyond those after them.

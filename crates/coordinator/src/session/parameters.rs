@@ -3,6 +3,8 @@
 //! So a query means and is planned the same whether its values were written out or bound, and a
 //! parameter may stand wherever a literal may. A parameter of no type is a quoted literal.
 
+mod frames;
+mod inexact;
 mod inference;
 
 use std::ops::ControlFlow;
@@ -35,6 +37,8 @@ pub enum Value {
     Null,
     /// As it would be written between quotes.
     Text(String),
+    /// An interval that is less than a microsecond longer than this one. See [`inexact`].
+    JustAbove(String),
     Bytes(Vec<u8>),
     List(Vec<Value>),
 }
@@ -52,7 +56,7 @@ impl Value {
         size_of::<Self>()
             + match self {
                 Self::Null => 0,
-                Self::Text(text) => text.len(),
+                Self::Text(text) | Self::JustAbove(text) => text.len(),
                 Self::Bytes(bytes) => bytes.len(),
                 Self::List(values) => values.iter().map(Self::bytes).sum(),
             }
@@ -70,7 +74,18 @@ pub fn index(placeholder: &str) -> Option<usize> {
     placeholder.strip_prefix('$')?.parse::<u16>().ok()?.checked_sub(1).map(usize::from)
 }
 
-pub fn bind(query: &mut ast::Query, parameters: &[Parameter]) -> Result<()> {
+/// What a query's parameters are bound for.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Purpose {
+    /// Those that have a type, so that the others' can be found.
+    Typing,
+    /// Their values are NULL, and stand for any.
+    Describing,
+    Running,
+}
+
+pub fn bind(query: &mut ast::Query, parameters: &[Parameter], purpose: Purpose) -> Result<()> {
+    frames::bind(query, parameters, purpose)?;
     let visited = query.visit(&mut Binder { parameters, names: Vec::new() });
     visited.break_value().map_or(Ok(()), Err)
 }
@@ -84,6 +99,15 @@ struct Binder<'a> {
 impl Binder<'_> {
     /// Binds the operands whose literal depends on what takes them.
     fn bind_operands(&self, expr: &mut Expr) -> Result<()> {
+        inexact::bind(expr, self.parameters)?;
+        if let Some(escape) = escape_of(expr) {
+            *escape = match parameter(&Expr::value(escape.clone()), self.parameters)? {
+                Some(Parameter { value: Value::Text(text), .. }) => {
+                    ast::Value::SingleQuotedString(text.clone())
+                }
+                _ => ast::Value::Null,
+            };
+        }
         match expr {
             // A quoted constant beside an array would be read as an array.
             Expr::BinaryOp { left, op: BinaryOperator::StringConcat, right }
@@ -175,6 +199,17 @@ fn placeholder(expr: &Expr) -> Option<&str> {
     }
 }
 
+/// The placeholder after a pattern's `ESCAPE`, which is no expression to the parser.
+fn escape_of(expr: &mut Expr) -> Option<&mut ast::Value> {
+    let (Expr::Like { escape_char, .. }
+    | Expr::ILike { escape_char, .. }
+    | Expr::SimilarTo { escape_char, .. }) = expr
+    else {
+        return None;
+    };
+    Some(&mut escape_char.as_mut()?.value).filter(|it| matches!(it, ast::Value::Placeholder(_)))
+}
+
 /// `None` if `expr` is no placeholder.
 fn parameter<'a>(expr: &Expr, parameters: &'a [Parameter]) -> Result<Option<&'a Parameter>> {
     let find = |name| index(name).and_then(|at| parameters.get(at)).ok_or_else(|| undefined(name));
@@ -207,7 +242,7 @@ fn literal(value: &Value, data_type: Option<&DataType>) -> Result<Expr> {
             let list = list.ok_or(Error::new(SqlState::INVALID_TEXT_REPRESENTATION, message))?;
             return literal(&list, data_type);
         }
-        Value::Text(text) if data_type.is_some_and(DataType::is_decimal) => {
+        Value::Text(text) if data_type.is_some_and(|it| needs_decimal(text, it)) => {
             let (plain, exact_type) = decimal(text)?;
             name = Some(exact_type);
             Expr::value(ast::Value::SingleQuotedString(plain))
@@ -221,6 +256,7 @@ fn literal(value: &Value, data_type: Option<&DataType>) -> Result<Expr> {
             }
             Expr::value(ast::Value::SingleQuotedString(text.clone()))
         }
+        Value::JustAbove(_) => return Err(inexact::refusal()),
         Value::Bytes(bytes) => Expr::value(ast::Value::HexStringLiteral(
             bytes.iter().map(|byte| format!("{byte:02x}")).collect(),
         )),
@@ -242,6 +278,10 @@ fn cast(value: Expr, type_name: &str) -> Result<Expr> {
     let data_type = parsed.and_then(|mut name| name.parse_data_type()).map_err(Error::internal)?;
     let kind = ast::CastKind::Cast;
     Ok(Expr::Cast { kind, expr: Box::new(value), data_type, array: false, format: None })
+}
+
+fn needs_decimal(text: &str, data_type: &DataType) -> bool {
+    data_type.is_decimal() || *data_type == DataType::UInt64 && text.parse::<i64>().is_err()
 }
 
 /// Other times stay in microseconds, whose range is wider.

@@ -23,7 +23,7 @@ use pivotwell_sql::lower::{Lowered, lower};
 
 use super::host::Host;
 use super::jobs::Report;
-use super::parameters::{self, Parameter};
+use super::parameters::{self, Parameter, Purpose};
 use super::pg_catalog::{self, SET_CONFIG, Viewer};
 use super::statement::{Place, Statement, as_statement};
 use super::{access, transaction, views};
@@ -43,6 +43,7 @@ pub struct Request {
     stored_in: Vec<DataType>,
     /// What to tell the client of each parameter, if any had no type.
     inferred: Vec<Result<DataType>>,
+    purpose: Purpose,
 }
 
 /// A query that its user may run, with stand-ins for its views.
@@ -75,11 +76,13 @@ impl Request {
         viewer: Viewer,
     ) -> Self {
         let (pinned, stored_in, inferred) = Default::default();
-        Self { host, statement, parameters, viewer, pinned, stored_in, inferred }
+        let purpose = Purpose::Running;
+        Self { host, statement, parameters, viewer, pinned, stored_in, inferred, purpose }
     }
 
     /// The types of its parameters, whose values are NULL, and of its columns.
     pub async fn describe(mut self) -> Result<(Vec<DataType>, SchemaRef)> {
+        self.purpose = Purpose::Describing;
         self.with_new_columns(|it| it.describe_once().boxed()).await
     }
 
@@ -276,7 +279,7 @@ impl Request {
         &self,
         Pinned { mut query, views, state }: Pinned,
     ) -> Result<(SessionState, LogicalPlan)> {
-        parameters::bind(&mut query, &self.parameters)?;
+        parameters::bind(&mut query, &self.parameters, self.purpose)?;
         let plan = views.plan(&state, query).await?;
         if matches!(plan, LogicalPlan::Ddl(_) | LogicalPlan::Dml(_)) {
             let message = "a query cannot create or change a table";

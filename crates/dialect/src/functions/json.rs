@@ -142,7 +142,9 @@ static MEMBER: Function = LazyLock::new(|| {
 /// `#>`
 static PATH: Function = LazyLock::new(|| {
     let accepts = |types: &[DataType]| match types {
-        [_, DataType::List(_)] => Some([only_document(&types[..1])?, vec![text_list()]].concat()),
+        [_, DataType::List(_) | DataType::Null] => {
+            Some([only_document(&types[..1])?, vec![text_list()]].concat())
+        }
         _ => None,
     };
     define("json_path", accepts, same_kind, |args, to| {

@@ -181,8 +181,10 @@ fn hide_quoted(operands: Vec<&mut Expr>) {
     }
 }
 
+/// Or has a placeholder, whose value is as unknown.
 pub fn reads_column(expr: &Expr) -> bool {
     let search = visit_expressions(expr, |part| match part {
+        Expr::Value(it) if matches!(it.value, Value::Placeholder(_)) => ControlFlow::Break(()),
         Expr::Identifier(_) | Expr::CompoundIdentifier(_) => ControlFlow::Break(()),
         _ => ControlFlow::Continue(()),
     });

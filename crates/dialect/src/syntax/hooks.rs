@@ -133,7 +133,7 @@ impl ExprPlanner for Hooks {
 
 /// Where the operator that is planned depends on a placeholder's type, that must be known first.
 fn typed_placeholder(operand: Expr, op: &BinaryOperator, other: &Expr, schema: &DFSchema) -> Expr {
-    use BinaryOperator::{ArrowAt, AtArrow, Plus, StringConcat};
+    use BinaryOperator::{ArrowAt, AtArrow, Multiply, Plus, StringConcat};
     if !matches!(operand, Expr::Placeholder(_)) {
         return operand;
     }
@@ -141,6 +141,8 @@ fn typed_placeholder(operand: Expr, op: &BinaryOperator, other: &Expr, schema: &
         (Plus, Ok(DataType::Timestamp(..) | DataType::Time32(_) | DataType::Time64(_))) => {
             cast(operand, INTERVAL)
         }
+        (Multiply, Ok(decimal @ DataType::Decimal128(..))) => cast(operand, decimal),
+        (StringConcat, Ok(UUID)) => cast(operand, DataType::Utf8View),
         (StringConcat | AtArrow | ArrowAt, Ok(list @ DataType::List(_))) => cast(operand, list),
         _ => operand,
     }

@@ -76,9 +76,7 @@ pub fn expand(expr: &mut Expr) -> Result<()> {
             substring_for: None,
             shorthand: false,
             ..
-        } if quoted(pattern).is_some() => {
-            Some(call("regexp_substring", vec![take(expr), take(pattern)]))
-        }
+        } if is_text(pattern) => Some(call("regexp_substring", vec![take(expr), take(pattern)])),
         Expr::Cast { expr, data_type: DataType::Array(_), .. } => {
             read_array(expr)?;
             None
@@ -218,6 +216,15 @@ fn json_operator(left: &mut Expr, right: &mut Expr) -> Result<Option<Expr>> {
 fn json_part(function: &str, document: Expr, steps: Expr, as_text: bool) -> Expr {
     let part = call(function, vec![document, steps]);
     if as_text { call("json_as_text", vec![part]) } else { part }
+}
+
+/// As far as its spelling tells. A placeholder is text wherever it can be.
+fn is_text(expr: &Expr) -> bool {
+    match expr {
+        Expr::Value(it) if matches!(it.value, Value::Placeholder(_)) => true,
+        Expr::Cast { data_type, .. } => matches!(data_type, DataType::Text | DataType::Varchar(_)),
+        other => quoted(other).is_some(),
+    }
 }
 
 pub fn quoted(expr: &Expr) -> Option<&str> {

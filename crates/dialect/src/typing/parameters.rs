@@ -8,13 +8,14 @@ use std::sync::Arc;
 use datafusion::arrow::datatypes::{DataType, Field};
 use datafusion::common::DFSchema;
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
+use datafusion::logical_expr::expr::ScalarFunction;
 use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan, Operator};
 
 use super::expr::is_comparison;
 use super::implicit::{is_quoted, is_untyped};
 use super::type_of_constant;
 use super::unify::common_type;
-use crate::functions::MULTIPLY;
+use crate::functions::{MULTIPLY, ROW, TEXT, is_bytea};
 
 /// By the placeholders' names.
 #[derive(Default)]
@@ -23,6 +24,8 @@ pub struct ParameterTypes {
     pub demanded: HashMap<String, DataType>,
     /// Those that merely do, as the type that a function takes a NULL for.
     pub accepted: HashMap<String, DataType>,
+    /// The arguments of the call at hand that its function is left to type.
+    open_arguments: Vec<String>,
 }
 
 impl ParameterTypes {
@@ -31,11 +34,18 @@ impl ParameterTypes {
         match &node {
             Expr::Cast(cast) => self.demand([&*cast.expr], cast.field.data_type()),
             Expr::BinaryExpr(pair) => self.operands(&pair.left, pair.op, &pair.right, schema),
-            Expr::Between(range) => self.unify([&*range.expr, &range.low, &range.high], schema),
-            Expr::InList(test) => self.unify([&*test.expr].into_iter().chain(&test.list), schema),
-            Expr::Not(operand) | Expr::IsTrue(operand) | Expr::IsFalse(operand) => {
-                self.demand([&**operand], &DataType::Boolean)
+            Expr::Between(range) => {
+                self.operands(&range.expr, Operator::GtEq, &range.low, schema);
+                self.operands(&range.expr, Operator::LtEq, &range.high, schema)
             }
+            Expr::InList(test) => self.unify([&*test.expr].into_iter().chain(&test.list), schema),
+            Expr::Not(operand)
+            | Expr::IsTrue(operand)
+            | Expr::IsFalse(operand)
+            | Expr::IsUnknown(operand)
+            | Expr::IsNotTrue(operand)
+            | Expr::IsNotFalse(operand)
+            | Expr::IsNotUnknown(operand) => self.demand([&**operand], &DataType::Boolean),
             Expr::Case(case) => {
                 let tests = case.when_then_expr.iter().map(|(test, _)| &**test);
                 match case.expr.as_deref() {
@@ -45,15 +55,8 @@ impl ParameterTypes {
                 let results = case.when_then_expr.iter().map(|(_, result)| &**result);
                 self.unify(results.chain(case.else_expr.as_deref()), schema)
             }
-            Expr::ScalarFunction(call) => match (call.name(), &call.args[..]) {
-                (_, [left, right]) if call.func == *MULTIPLY => {
-                    self.operands(left, Operator::Multiply, right, schema)
-                }
-                ("coalesce" | "greatest" | "least" | "nullif" | "make_array", all) => {
-                    self.unify(all, schema)
-                }
-                _ => {}
-            },
+            Expr::ScalarFunction(call) => self.arguments(call, schema),
+            Expr::AggregateFunction(call) => self.leave_open(&call.params.args),
             Expr::WindowFunction(call) => {
                 if let ("lag" | "lead", [value, _, default]) =
                     (call.fun.name(), &call.params.args[..])
@@ -67,12 +70,56 @@ impl ParameterTypes {
         typed.map(|it| it.data).unwrap_or_default()
     }
 
+    fn arguments(&mut self, call: &ScalarFunction, schema: &DFSchema) {
+        match (call.name(), &call.args[..]) {
+            (_, [left, right]) if call.func == *MULTIPLY => {
+                self.operands(left, Operator::Multiply, right, schema)
+            }
+            ("coalesce" | "greatest" | "least" | "nullif" | "make_array" | "array_concat", all) => {
+                self.unify(all, schema)
+            }
+            ("generate_series", all) => {
+                let known = common(all.iter().filter_map(|it| self.known_type(it, schema)));
+                match known {
+                    Some(DataType::Null) => self.demand(all, &DataType::Int32),
+                    Some(number) if number.is_numeric() => self.demand(all, &number),
+                    _ => {}
+                }
+            }
+            ("array_append", [list, item]) | ("array_prepend", [item, list]) => {
+                match (self.known_type(list, schema), self.known_type(item, schema)) {
+                    (Some(DataType::List(of)), _) => self.demand([item], of.data_type()),
+                    (_, own) => {
+                        self.demand([list], &DataType::new_list(own.unwrap_or(TEXT), true));
+                    }
+                }
+            }
+            ("sha224" | "sha256" | "sha384" | "sha512", all) => self.demand(all, &DataType::Binary),
+            ("json_path", [_, path]) => self.demand([path], &DataType::new_list(TEXT, true)),
+            // It reads the text of a timestamp too.
+            ("time_to_timestamp", [seconds]) => self.accept([seconds], &DataType::Float64),
+            (_, all) => self.leave_open(all),
+        }
+    }
+
+    fn leave_open(&mut self, arguments: &[Expr]) {
+        self.open_arguments = arguments.iter().filter_map(name_of).map(String::from).collect();
+    }
+
     /// Notes what the remaining placeholders meet, now that their node is typed.
     pub(super) fn look_back_at(&mut self, typed: &Expr) {
         if let Expr::InSubquery(test) = typed
             && let Some(column) = test.subquery.subquery.schema().fields().first()
         {
-            self.demand([&*test.expr], column.data_type());
+            match &*test.expr {
+                Expr::ScalarFunction(row) if row.func == *ROW => {
+                    let rows = test.subquery.subquery.inputs();
+                    let columns = rows.iter().flat_map(|it| it.schema().fields());
+                    (row.args.iter().zip(columns))
+                        .for_each(|(item, column)| self.demand([item], column.data_type()))
+                }
+                value => self.demand([value], column.data_type()),
+            }
         }
         let _ = typed.apply(|part| {
             if let Expr::Cast(cast) = part
@@ -82,12 +129,20 @@ impl ParameterTypes {
             }
             Ok(TreeNodeRecursion::Continue)
         });
+        // Where a function takes one of these, the planner refuses a quoted constant.
+        for name in std::mem::take(&mut self.open_arguments) {
+            let taken = self.accepted.get(&name);
+            if let Some(taken) = taken.filter(|it| it.is_numeric() || **it == DataType::Boolean) {
+                self.demanded.entry(name).or_insert_with(|| taken.clone());
+            }
+        }
     }
 
     /// Types the placeholders that are whole expressions of `node`, or whole columns of its inputs.
     pub(super) fn look_over(&mut self, node: &LogicalPlan) {
         match node {
             LogicalPlan::Filter(filter) => self.demand([&filter.predicate], &DataType::Boolean),
+            LogicalPlan::Join(join) => self.demand(&join.filter, &DataType::Boolean),
             LogicalPlan::Limit(limit) => {
                 self.demand(limit.skip.iter().chain(&limit.fetch).map(|it| &**it), &DataType::Int64)
             }
@@ -126,7 +181,7 @@ impl ParameterTypes {
         }
         let Some(other) = self.known_type(left, schema).or(self.known_type(right, schema)) else {
             if is_comparison(op) {
-                self.accept_texts([left, right]);
+                self.accept([left, right], &Utf8);
             }
             return;
         };
@@ -139,7 +194,8 @@ impl ParameterTypes {
             (Eq, Int32) if is_wide(left, right) || is_wide(right, left) => Int64,
             (Multiply | Divide, Interval(_) | Duration(_)) => Float64,
             (Plus, Date32) => return,
-            (StringConcat, it) if it.is_binary() => other,
+            (BitwiseShiftLeft | BitwiseShiftRight, _) if name_of(right).is_some() => Int32,
+            (StringConcat, it) if is_bytea(it) => other,
             (StringConcat, _) => Utf8,
             _ if is_comparison(op) || op.is_numerical_operators() || other.is_integer() => other,
             _ => return,
@@ -151,16 +207,16 @@ impl ParameterTypes {
         let operands: Vec<_> = operands.into_iter().collect();
         let common = common(operands.iter().filter_map(|it| self.known_type(it, schema)));
         match common {
-            Some(DataType::Null) => self.accept_texts(operands),
+            Some(DataType::Null) => self.accept(operands, &DataType::Utf8),
             Some(common) => self.demand(operands, &common),
             None => {}
         }
     }
 
-    /// Operands that meet, and of which none has a type, are texts unless another use says otherwise.
-    fn accept_texts<'a>(&mut self, operands: impl IntoIterator<Item = &'a Expr>) {
+    /// They have this type unless another use says otherwise.
+    fn accept<'a>(&mut self, operands: impl IntoIterator<Item = &'a Expr>, usual: &DataType) {
         for name in operands.into_iter().filter_map(name_of) {
-            self.accepted.entry(name.into()).or_insert(DataType::Utf8);
+            self.accepted.entry(name.into()).or_insert_with(|| usual.clone());
         }
     }
 

@@ -5,15 +5,18 @@
 
 use std::ops::ControlFlow;
 
-use arrow::datatypes::DataType;
+use arrow::datatypes::{DataType, IntervalUnit};
 use datafusion::sql::sqlparser::ast::{
     self, Expr, FunctionArg, FunctionArgExpr, SelectItem, SetExpr, VisitMut, VisitorMut,
 };
 use itertools::Itertools;
-use pivotwell_dialect::ParameterTypes;
+use pivotwell_dialect::{ParameterTypes, call};
 use pivotwell_protocol::{Error, Result, SqlState};
 
-use super::{Parameter, index, literal, parameter, placeholder, rewrite, sql_type};
+use super::{
+    Parameter, Purpose, Value, escape_of, frames, index, literal, parameter, placeholder, rewrite,
+    sql_type,
+};
 
 /// One placeholder in the text.
 #[derive(Default)]
@@ -27,8 +30,10 @@ struct Use {
     stored_as: Option<DataType>,
     /// It is cast on its way to that column.
     is_cast: bool,
-    /// It is an argument that the planner must see an integer for.
-    is_count: bool,
+    /// Its type, in a place where the planner must see a constant.
+    fixed: Option<DataType>,
+    /// It is the offset of a `RANGE`, and has been put beside that frame's key.
+    is_distance: bool,
 }
 
 /// Gives each use a name of its own, so that each is typed by itself.
@@ -49,8 +54,10 @@ pub async fn infer<Typing: Future<Output = Result<ParameterTypes>>>(
     columns: &[DataType],
     types_in: impl Fn(Box<ast::Query>) -> Typing,
 ) -> Result<Vec<Result<DataType>>> {
+    frames::bind(&mut query, parameters, Purpose::Typing)?;
     rewrite(&mut query, |expr| {
         if let Some(Parameter { data_type: Some(declared), value }) = parameter(expr, parameters)? {
+            let value = if matches!(value, Value::JustAbove(_)) { &Value::Null } else { value };
             *expr = literal(value, Some(declared))?;
         }
         Ok(())
@@ -82,8 +89,12 @@ fn settle(parameter: &mut Parameter, uses: &[Use], found: &ParameterTypes) -> Re
         };
     let demanded = |it: &Use| {
         let fallback = || found.accepted.get(&it.name).filter(|_| it.is_list);
-        of(it, found.demanded.get(&it.name).or_else(fallback))
-            .or(it.is_count.then_some(DataType::Int32))
+        match of(it, found.demanded.get(&it.name).or_else(fallback)).or(it.fixed.clone()) {
+            Some(key) if it.is_distance && key.is_temporal() => {
+                Some(DataType::Interval(IntervalUnit::MonthDayNano))
+            }
+            own => own,
+        }
     };
     let (stored, computed): (Vec<_>, Vec<_>) = uses.iter().partition(|it| it.stored_as.is_some());
     parameter.data_type = parameter.data_type.take().or(computed.into_iter().find_map(demanded));
@@ -118,6 +129,7 @@ impl Uses {
             SetExpr::Values(values) => {
                 values.rows.iter().flat_map(|row| row.iter().zip(columns)).collect()
             }
+            SetExpr::Query(inner) => return self.note_columns(inner, columns),
             SetExpr::Select(select) => (select.projection.iter().zip(columns))
                 .filter_map(|(item, column)| match item {
                     SelectItem::UnnamedExpr(expr) | SelectItem::ExprWithAlias { expr, .. } => {
@@ -140,30 +152,55 @@ impl Uses {
         }
     }
 
-    fn note_counts(&mut self, function: &ast::ObjectName, arguments: &[FunctionArg]) {
+    fn note_constants(&mut self, function: &ast::ObjectName, arguments: &[FunctionArg]) {
         let arguments = arguments.iter().filter_map(|argument| match argument {
             FunctionArg::Unnamed(FunctionArgExpr::Expr(expr)) => Some(expr),
             _ => None,
         });
         let is_count =
             |it: &Expr| placeholder(it).is_some() || it.to_string().parse::<i64>().is_ok();
-        let first = match &*function.to_string().to_lowercase() {
-            "round" | "trunc" => 1,
-            "generate_series" | "range" if arguments.clone().all(is_count) => 0,
+        let (places, fixed) = match &*function.to_string().to_lowercase() {
+            "ntile" | "factorial" => (0..1, DataType::Int32),
+            "round" | "trunc" | "lag" | "lead" | "nth_value" => (1..2, DataType::Int32),
+            "array_position" => (2..3, DataType::Int32),
+            "percentile_cont" | "percentile_disc" if arguments.clone().count() == 1 => {
+                (0..1, DataType::Float64)
+            }
+            "generate_series" | "range" if arguments.clone().all(is_count) => {
+                (0..3, DataType::Int32)
+            }
             _ => return,
         };
-        for argument in arguments.skip(first) {
-            self.find(argument).into_iter().for_each(|it| it.is_count = true);
+        for argument in arguments.take(places.end).skip(places.start) {
+            self.find(argument).into_iter().for_each(|it| it.fixed = Some(fixed.clone()));
         }
+    }
+
+    /// No placeholder can be planned in a frame, so one that has any is dropped.
+    fn note_frame(&mut self, window: &mut ast::WindowSpec) {
+        let Some(frame) = &mut window.window_frame else { return };
+        let (is_range, mut is_open) = (frame.units == ast::WindowFrameUnits::Range, false);
+        for offset in frames::offsets(frame) {
+            let Some(it) = self.find(offset) else { continue };
+            is_open = true;
+            match &mut window.order_by[..] {
+                [key] if is_range => {
+                    it.is_distance = true;
+                    key.expr = call("coalesce", vec![key.expr.clone(), offset.clone()]);
+                }
+                _ => it.fixed = Some(DataType::Int64),
+            }
+        }
+        window.window_frame.take_if(|_| is_open);
     }
 
     /// The query to plan.
     fn spelled(&mut self, mut query: Box<ast::Query>) -> Result<Box<ast::Query>> {
         rewrite(&mut query, |expr| {
             if let Some(it) = self.find(expr) {
-                *expr = Expr::value(match it.is_count {
-                    true => ast::Value::Number("1".into(), false),
-                    false => ast::Value::Placeholder(it.name.clone()),
+                *expr = Expr::value(match it.fixed {
+                    Some(_) => ast::Value::Number("1".into(), false),
+                    None => ast::Value::Placeholder(it.name.clone()),
                 });
             }
             Ok(())
@@ -187,9 +224,14 @@ impl VisitorMut for Uses {
         }
     }
 
+    fn post_visit_select(&mut self, select: &mut ast::Select) -> ControlFlow<()> {
+        frames::named_in(select).for_each(|window| self.note_frame(window));
+        ControlFlow::Continue(())
+    }
+
     fn post_visit_table_factor(&mut self, table: &mut ast::TableFactor) -> ControlFlow<()> {
         if let ast::TableFactor::Table { name, args: Some(list), .. } = table {
-            self.note_counts(name, &list.args);
+            self.note_constants(name, &list.args);
         }
         ControlFlow::Continue(())
     }
@@ -198,8 +240,10 @@ impl VisitorMut for Uses {
         if let Expr::Function(call) = expr
             && let ast::FunctionArguments::List(list) = &call.args
         {
-            self.note_counts(&call.name, &list.args);
+            self.note_constants(&call.name, &list.args);
         }
+        frames::window_of(expr).into_iter().for_each(|window| self.note_frame(window));
+        escape_of(expr).into_iter().for_each(|it| *it = ast::Value::SingleQuotedString("".into()));
         if let Some(parameter) = placeholder(expr).and_then(index) {
             let name = format!("${}", self.0.len() + 1);
             *expr = Expr::value(ast::Value::Placeholder(format!("{NAMED}{}", self.0.len())));
