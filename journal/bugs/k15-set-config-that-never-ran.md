@@ -11,3 +11,7 @@ folded, and counts only if the statement runs and yields a row.
 **Tests.** `test_k15_…`, and `test_set_config_counts_if_it_is_called_and_its_statement_succeeds`.
 
 **Cost.** Anywhere else in a query that reads a table, the call is refused with 0A000.
+
+**Second try.** 29 statements with a call that runs or does not were held against PostgreSQL. That found k51. Two others
+still differ: a cursor's call counts from `DECLARE`, where its query starts, and one whose rows are all skipped by
+`OFFSET` does not count.

@@ -119,7 +119,8 @@ impl Request {
         let failure = |error| conceal_for(&plan, to_error(error));
         let may_set = state.scalar_functions().contains_key(SET_CONFIG);
         let running = stream::once(async {
-            run_locally(once::with_marked_computed(plan.clone(), &state).await?, state).await
+            let wanted = once::without_unwanted(plan.clone())?;
+            run_locally(once::with_marked_computed(wanted, &state).await?, state).await
         });
         let mut batches = running.try_flatten().boxed_local();
         // The session takes its settings before any row, and only running shows which are made.

@@ -4,10 +4,12 @@
 use std::sync::Arc;
 
 use datafusion::common::Result;
-use datafusion::common::tree_node::{Transformed, TreeNodeRecursion};
+use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::datasource::{MemTable, provider_as_source};
 use datafusion::execution::SessionState;
-use datafusion::logical_expr::{LogicalPlan, LogicalPlanBuilder, SubqueryAlias};
+use datafusion::logical_expr::{
+    EmptyRelation, FetchType, LogicalPlan, LogicalPlanBuilder, SubqueryAlias,
+};
 use futures::TryStreamExt;
 use pivotwell_dialect::computed_once;
 use pivotwell_sql::compile::run_locally;
@@ -31,6 +33,20 @@ pub(super) async fn with_marked_computed(
         plan = plan.transform_down_with_subqueries(replace)?.data;
     }
     Ok(plan)
+}
+
+/// DataFusion computes a first batch even under `LIMIT 0`, and would call `set_config` for it.
+pub(super) fn without_unwanted(plan: LogicalPlan) -> Result<LogicalPlan> {
+    let pruned = plan.transform_down(|node| match &node {
+        LogicalPlan::Limit(limit)
+            if let FetchType::Literal(Some(0)) = limit.get_fetch_type()? =>
+        {
+            let none = EmptyRelation { produce_one_row: false, schema: node.schema().clone() };
+            Ok(Transformed::yes(LogicalPlan::EmptyRelation(none)))
+        }
+        _ => Ok(Transformed::no(node)),
+    });
+    Ok(pruned?.data)
 }
 
 /// Parents are visited first, so the last one has none inside it.
