@@ -1,11 +1,13 @@
-# k34: Flight SQL's metadata has none of the users' views (open)
+# k34: Flight SQL's metadata had none of the users' views
 
-**How it showed.** ADBC's `adbc_get_objects` lists tables and the views of `system`, but no view that a user made, and
-`adbc_get_table_schema` of one is `NOT_FOUND`. Queries of it work. The test also asks for the types that the view has
-after its table is replaced (q5).
+**How it showed.** ADBC's `adbc_get_objects` listed tables and the views of `system`, but no view that a user made, and
+`adbc_get_table_schema` of one was `NOT_FOUND`.
 
-**Cause.** Not traced further than `Engine::relations`, whose list lacks them.
+**Cause.** `Engine::relations` walked DataFusion's catalog, which has no stored views.
 
-**Tests.** `test_k34_…` in `tests/bugs/test_limits.py`, expected to fail.
+**Fix.** A sandbox is asked for the columns that each view has now, as for `pg_catalog`. Those that the user may read
+are listed.
 
-**Fix.** Not tried.
+**Tests.** `test_k34_…` in `tests/bugs/test_limits.py` and in `tests/bugs/test_drivers.py`.
+
+**Cost.** Browsing tables over Flight SQL takes a sandbox for a moment.

@@ -223,7 +223,6 @@ def test_k32_a_bound_interval_is_not_cut_to_microseconds(cluster):
         assert cursor.fetchall() == [(True,)]
 
 
-@known_issue("Flight SQL's metadata does not list a user's views, or describe their columns")
 def test_k34_flight_describes_a_view_with_the_types_that_it_has_now(cluster):
     run(cluster, "CREATE TABLE t AS SELECT 1 AS n; CREATE VIEW v AS SELECT n FROM t")
     with over_flight(cluster) as connection:

@@ -21,7 +21,7 @@ const TABLE: &str = "TABLE";
 const VIEW: &str = "VIEW";
 
 pub async fn answer(
-    engine: &Engine,
+    engine: &Arc<Engine>,
     tables: &Tables,
     reader: &Identity,
     command: Command,

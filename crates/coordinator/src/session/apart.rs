@@ -5,11 +5,12 @@ use std::sync::Arc;
 use arrow::datatypes::SchemaRef;
 use datafusion::logical_expr::TableType;
 use parking_lot::Mutex;
+use pivotwell_catalog::encoding::SentSchema;
 use pivotwell_dialect::{CATALOG, SCHEMA, to_error};
 use pivotwell_protocol::{Adaptation, Error, Identity, QueryId, Result};
 use pivotwell_sql::tables::Tables;
 
-use super::{Engine, Interrupt, Session};
+use super::{Answer, Engine, Interrupt, Session, planning};
 
 /// The last query that a statement has sent to the cluster. Clones share it.
 #[derive(Clone, Default)]
@@ -69,9 +70,14 @@ impl Engine {
     }
 
     /// Those that `reader` may read.
-    pub async fn relations(&self, tables: &Tables, reader: &Identity) -> Result<Vec<Relation>> {
+    pub async fn relations(
+        self: &Arc<Self>,
+        tables: &Tables,
+        reader: &Identity,
+    ) -> Result<Vec<Relation>> {
         self.storage.await_catalog().await?;
         let (tables, reader) = (tables.clone(), self.logins.current(reader).await?);
+        let views = planning::describe_views(self, &tables, &reader).await?;
         let listing = async move {
             tables.catalog().refresh()?;
             let database = tables.catalog_list().catalog(CATALOG);
@@ -87,6 +93,16 @@ impl Engine {
                     let (is_view, columns) =
                         (table.table_type() == TableType::View, table.schema());
                     relations.push(Relation { schema: schema.clone(), name, is_view, columns });
+                }
+            }
+            for (name, SentSchema(columns)) in views {
+                if users.may_read(&reader, &name) {
+                    relations.push(Relation {
+                        schema: SCHEMA.into(),
+                        name,
+                        is_view: true,
+                        columns,
+                    });
                 }
             }
             Ok(relations)

@@ -7,11 +7,11 @@ use pivotwell_protocol::{Bytes, Error, Result};
 use pivotwell_sql::tables::remote::{RemoteTables, SentQuery};
 use serde::Serialize;
 
-use super::Statement;
 use super::activity::{SessionRow, SignalKind};
 use super::jobs::{Inputs, Job, Report, SentType, Task};
 use super::request::Request;
 use super::script::number_placeholders;
+use super::{Statement, views};
 use crate::sandbox::{Channel, confined};
 
 /// An error may quote a value of any size.
@@ -57,6 +57,11 @@ impl Host {
             Job::Parse { sql, marks } => {
                 let sql = if marks { number_placeholders(&sql).into() } else { sql };
                 let encoded = encode(Statement::parse_all(&sql));
+                return Report::Done { encoded, assignments: Vec::new() };
+            }
+            Job::DescribeViews(changes) => {
+                self.tables.catch_up(changes);
+                let encoded = encode(views::describe_all(&self.tables).await);
                 return Report::Done { encoded, assignments: Vec::new() };
             }
             Job::Plan { task, inputs, changes } => {

@@ -34,6 +34,8 @@ pub enum Job {
         inputs: Arc<Inputs>,
         changes: Changes,
     },
+    /// Yields `Vec<(String, SentSchema)>`: the columns that each view has now.
+    DescribeViews(Changes),
 }
 
 /// What to do with a statement, and what that yields.

@@ -68,6 +68,7 @@ struct RowSink {
 enum Wanted {
     Parse { sql: Arc<str>, marks: bool },
     Plan(Task, Arc<Inputs>),
+    DescribeViews,
 }
 
 pub async fn parse(
@@ -80,6 +81,17 @@ pub async fn parse(
     let wanted = Wanted::Parse { sql: sql.into(), marks };
     Conversation::new(engine.clone(), engine.tables.clone(), user)
         .hold(wanted, |parsed, _| Ok(parsed))
+        .await
+}
+
+/// The name and the columns of each view, whoever may read it.
+pub async fn describe_views(
+    engine: &Arc<Engine>,
+    tables: &Tables,
+    user: &Identity,
+) -> Result<Vec<(String, SentSchema)>> {
+    Conversation::new(engine.clone(), tables.clone(), user)
+        .hold(Wanted::DescribeViews, |views, _| Ok(views))
         .await
 }
 
@@ -291,6 +303,10 @@ impl Conversation {
             Wanted::Parse { ref sql, marks } => Job::Parse { sql: sql.clone(), marks },
             Wanted::Plan(task, ref inputs) => match self.tables.changes(sent) {
                 Ok(changes) => Job::Plan { task, inputs: inputs.clone(), changes },
+                Err(error) => return Ok(Err(error)),
+            },
+            Wanted::DescribeViews => match self.tables.changes(sent) {
+                Ok(changes) => Job::DescribeViews(changes),
                 Err(error) => return Ok(Err(error)),
             },
         })?;

@@ -14,6 +14,7 @@ use datafusion::sql::sqlparser::ast::Query;
 use datafusion::sql::sqlparser::keywords::Keyword as K;
 use datafusion::sql::sqlparser::parser::{IsOptional, Parser};
 use itertools::Itertools;
+use pivotwell_catalog::encoding::SentSchema;
 use pivotwell_catalog::{Catalog, Reads, Users, View, Views};
 use pivotwell_dialect::{
     self as dialect, Definition, Relations, SCHEMA, StoredView, UsedViews, folded, quote_identifier,
@@ -206,6 +207,16 @@ pub async fn current_columns(
     };
     let planned = if has_changed { planning.await.ok() } else { None };
     Ok(planned.unwrap_or_else(|| view.schema.clone()))
+}
+
+/// The name of each view, and its [`current_columns`].
+pub async fn describe_all(catalog: &RemoteTables) -> Result<Vec<(String, SentSchema)>> {
+    let (tables, mut described) = (catalog.outlines()?, Vec::new());
+    for view in catalog.views()?.values() {
+        let columns = current_columns(view, &tables, catalog).await?;
+        described.push((view.name.clone(), SentSchema(columns)));
+    }
+    Ok(described)
 }
 
 /// Earlier versions did not record the columns that a view reads. It is held to those of now.
