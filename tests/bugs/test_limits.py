@@ -120,9 +120,6 @@ def test_s28_a_node_overwrites_no_file_that_it_did_not_make(tmp_path, name):
     assert own.read_text() == "the only copy"
 
 
-@known_issue(
-    "a Flight SQL call whose last query fails after 16 MiB keeps its earlier writes", strict=False
-)
 def test_k31_a_flight_call_that_fails_late_changes_nothing(cluster):
     """The error is in the last row of 230 MB. Should that row be computed early, it is in time."""
     late = "SELECT repeat(n::text, 200), 1 / (200000 - n) FROM generate_series(1, 200000) g(n)"

@@ -69,6 +69,7 @@ const SMALLEST_CLUSTER: Capacity =
 pub struct Driver {
     pub tenures: Arc<Tenures>,
     pub whereabouts: Arc<whereabouts::Whereabouts>,
+    pub spool: Spool,
     tails: Arc<Tails>,
     catalog: Catalog,
     scheduler: Arc<Mutex<Scheduler>>,
@@ -94,6 +95,7 @@ impl Driver {
         let driver = Self {
             tenures: Arc::default(),
             whereabouts: Arc::default(),
+            spool: Spool::new(spool_dir, SPOOL_MEMORY)?,
             tails,
             catalog,
             scheduler: Arc::new(Mutex::new(Scheduler::new(limits))),
@@ -101,7 +103,7 @@ impl Driver {
             album: Arc::new(Album::new()),
             pivots: Labelled::default(),
         };
-        let actor = Actor::new(driver.clone(), Spool::new(spool_dir, SPOOL_MEMORY)?);
+        let actor = Actor::new(driver.clone());
         let thread = std::thread::Builder::new().name("scheduler".into()).stack_size(STACK_BYTES);
         // Without this thread the coordinator would be up and do nothing, so it crashes, and says so.
         let run = move || {

@@ -5,6 +5,7 @@
 //! limit allows, and from then on in a file. They are verified again when they are decoded.
 
 mod account;
+mod whole;
 
 use std::collections::VecDeque;
 use std::fmt::Display;
@@ -31,6 +32,7 @@ use tokio::task::JoinHandle;
 
 pub use self::account::Account;
 use self::account::{Batches, Charge};
+pub use self::whole::WholeAnswer;
 
 const FRAMES_A_READ: usize = 8;
 
@@ -169,6 +171,10 @@ impl Kept {
     async fn push(&mut self, frame: &Frame, spool: &Spool) -> std::io::Result<()> {
         let mut bytes = Vec::with_capacity(frame.stored_bytes());
         frame.write_to(&mut bytes)?;
+        self.push_bytes(bytes, spool).await
+    }
+
+    async fn push_bytes(&mut self, bytes: Vec<u8>, spool: &Spool) -> std::io::Result<()> {
         let file = match &mut self.file {
             Some(file) => file,
             None => {

@@ -15,7 +15,7 @@ use tokio::sync::mpsc::UnboundedSender;
 
 use super::running::Delivery;
 use super::{Driver, Owned, TICK, TIME_TO_RECORD};
-use crate::spool::{Collected, Spool};
+use crate::spool::Collected;
 
 /// The slots that these set free stand idle until the last of them has been taken up.
 const MOST_REPORTS_A_STEP: usize = 128;
@@ -50,7 +50,6 @@ pub enum Message {
 
 pub struct Actor {
     driver: Driver,
-    spool: Spool,
     runtime: tokio::runtime::Handle,
     started: Instant,
     links: HashMap<WorkerId, (UnboundedSender<Order>, AbortHandle)>,
@@ -69,10 +68,10 @@ struct Client {
 }
 
 impl Actor {
-    pub fn new(driver: Driver, spool: Spool) -> Self {
+    pub fn new(driver: Driver) -> Self {
         let (runtime, started) = (tokio::runtime::Handle::current(), driver.album.epoch);
         let (links, clients, coordinators) = Default::default();
-        Self { driver, spool, runtime, started, links, clients, coordinators }
+        Self { driver, runtime, started, links, clients, coordinators }
     }
 
     pub fn run(mut self, messages: &mpsc::Receiver<Message>) {
@@ -192,7 +191,8 @@ impl Actor {
                 let Some(owned) = self.clients.get(&query).map(|it| it.owned.clone()) else {
                     return;
                 };
-                let (driver, spool) = (self.driver.clone(), self.spool.charging(&owned.spooled));
+                let (driver, spool) =
+                    (self.driver.clone(), self.driver.spool.charging(&owned.spooled));
                 self.runtime.spawn(async move {
                     let outcome = loop {
                         match spool

@@ -21,9 +21,6 @@ use crate::session::{
     Account, Activity, Done, Interrupt, LatestQuery, Outcome, Parameter, Session, lost_transaction,
 };
 
-/// So much of an answer is read before the changes that came with it commit.
-const READ_BEFORE_COMMIT_BYTES: usize = 16 << 20;
-
 pub struct Guest {
     /// As it was at the login.
     pub identity: Identity,
@@ -203,21 +200,20 @@ impl Guest {
     ) -> Result<(Outcome, Interrupt)> {
         let work = |mut session: Turn| async move {
             let running = async {
-                let mut outcome = run_text(&mut session, &sql, parameters, true).await?;
-                if let Outcome::Rows(answer) = &mut outcome {
-                    // It waits for a reader, like a cursor.
-                    match session.charge_cursor(0) {
-                        Ok(cursor) => answer.count_as(cursor).await,
-                        Err(error) => {
-                            answer.fail(&error).await;
-                            return Err(error);
-                        }
-                    }
-                    if !session.in_transaction() && session.has_uncommitted_changes() {
-                        answer.read_ahead(READ_BEFORE_COMMIT_BYTES).await?;
+                let mut answer = match run_text(&mut session, &sql, parameters, true).await? {
+                    Outcome::Rows(answer) => session.before_commit(answer).await?,
+                    done => return Ok(done),
+                };
+                // It waits for a reader, like a cursor.
+                match session.charge_cursor(0) {
+                    Ok(cursor) => answer.count_as(cursor).await,
+                    Err(error) => {
+                        answer.fail(&error).await;
+                        return Err(error);
                     }
                 }
-                Ok(outcome)
+                session.keep_settings_provisional();
+                Ok(Outcome::Rows(answer))
             };
             let outcome = running.await;
             let outcome = end_call(&mut session, outcome).await?;

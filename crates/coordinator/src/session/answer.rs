@@ -10,14 +10,15 @@ use arrow::array::{ArrayRef, RecordBatch, StringArray};
 use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
 use futures::stream::BoxStream;
 use futures::{FutureExt, StreamExt};
-use pivotwell_protocol::{Error, QueryId, Result, Totals};
+use pivotwell_protocol::{Bytes, Error, QueryId, Result, SqlState, Totals};
 use tokio::sync::Mutex;
 
 use super::history::{Record, abandoned};
 use super::planning::LateRecord;
 use super::transaction::Origin;
-use super::{Charge, CopyOptions, Interrupt};
+use super::{Charge, CopyOptions, Interrupt, exceeded};
 use crate::driver::{Receipts, RunningQuery};
+use crate::spool::{Spool, WholeAnswer};
 
 pub struct Answer {
     schema: SchemaRef,
@@ -134,28 +135,39 @@ impl Answer {
         self.origin = origin;
     }
 
-    /// Finds any error among the first `bytes` of its rows now. No other coordinator can go on
-    /// with it afterwards.
-    pub async fn read_ahead(&mut self, bytes: usize) -> Result<()> {
-        if self.verb.reads_cursor() {
-            return Ok(());
+    /// Computes all of its rows now, so that no error of its query comes later. They wait in the
+    /// `spool`, and may take so much `room`. No other coordinator can go on with the new answer.
+    pub(super) async fn computed(mut self, spool: Spool, room: Bytes) -> Result<Self> {
+        let mut whole = WholeAnswer::new(spool);
+        let computing = async {
+            while let Some(batch) = self.next(u64::MAX).await? {
+                whole.push(batch).await?;
+                if whole.size() > room {
+                    let message = "the answer is too large to wait for the commit of its call";
+                    return Err(exceeded(message, room, "max_spool")
+                        .with_hint("Send the query in a call of its own."));
+                }
+            }
+            whole.finish().await
+        };
+        match computing.await {
+            Ok(batches) => {
+                let source = Source::Coordinator(batches, LateRecord::default());
+                Ok(Self::new(Verb::Select, self.schema, source, None, self.interrupt))
+            }
+            Err(error) => {
+                self.fail(&error).await;
+                Err(error)
+            }
         }
-        let (mut batches, mut size) = (VecDeque::new(), 0);
-        while size < bytes
-            && let Some(batch) = self.next(u64::MAX).await?
-        {
-            size += batch.get_array_memory_size();
-            batches.push_back(batch);
-        }
-        let held = &mut self.reader.lock().await.held;
-        batches.append(held);
-        (*held, self.query) = (batches, None);
-        Ok(())
     }
 
+    /// No other coordinator can go on with it afterwards.
     pub(super) async fn has_a_row(&mut self) -> Result<bool> {
-        self.read_ahead(1).await?;
-        Ok(!self.reader.lock().await.held.is_empty())
+        self.query = None;
+        let Some(first) = self.next(u64::MAX).await? else { return Ok(false) };
+        self.reader.lock().await.held.push_front(first);
+        Ok(true)
     }
 
     pub(super) fn copied(self, options: CopyOptions) -> Self {

@@ -43,6 +43,16 @@ impl Session {
         (self.interrupt.clone(), self.latest_query.clone())
     }
 
+    /// The last answer of a call, whose changes commit before it is read. So its query must not be
+    /// able to fail after that.
+    pub async fn before_commit(&self, answer: Answer) -> Result<Answer> {
+        if self.in_transaction() || !self.has_uncommitted_changes() {
+            return Ok(answer);
+        }
+        let room = self.engine.quotas.limits(&self.identity.name).spool;
+        answer.computed(self.engine.driver.spool.clone(), room).await
+    }
+
     pub fn all_variables(&self) -> impl Iterator<Item = (&'static str, String)> {
         self.variables.all()
     }
