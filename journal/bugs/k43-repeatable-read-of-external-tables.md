@@ -1,10 +1,14 @@
-# k43, L23: `REPEATABLE READ` does not hold for an external table (open)
+# k43: `REPEATABLE READ` gave other rows once an external table's files had changed
 
-**How it showed.** A file is added to a table's folder between two equal queries of one transaction. The sum goes from 1 to 3,
-with no error.
+**How it showed.** The same `SELECT sum(n)` gave 1 and then 3, after a file was added.
 
-**Cause.** Each query lists the files anew, and the transaction's snapshot does not say what was listed.
+**Cause.** The snapshot knew only stored tables and views.
 
-**Tests.** `test_k43_…` in `tests/bugs/test_admitted.py`, expected to fail.
+**Fix.** When such a transaction first reads an external table, it notes the name, size, time, tag and deleted rows of
+every file. A later query fails with 40001 if it would read a file that is not among those, or one of them is gone. A
+new file in a partition that it rules out does no harm.
 
-**Tried.** Nothing yet.
+**Tests.** `test_k43_…` in `tests/bugs/test_admitted.py` and in `tests/bugs/test_drivers.py`.
+
+**Cost.** In such a transaction each query lists all files of its external tables, also of the partitions that it rules
+out. The files count from the first read of their table, not from the transaction's first query.

@@ -65,7 +65,6 @@ def test_c28_a_users_limit_is_that_of_the_cluster(tmp_path):
             cluster.connect(second, user="bob").close()
 
 
-@known_issue("a REPEATABLE READ gives other rows once an external table's files have changed")
 def test_k43_a_repeatable_read_of_an_external_table_gives_the_same_rows_or_fails(tmp_path):
     write(tmp_path / "t/a.parquet", n=[1])
     with small_cluster(tmp_path) as cluster, contextlib.closing(cluster.connect()) as connection:

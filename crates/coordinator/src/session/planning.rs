@@ -13,7 +13,7 @@ use pivotwell_dialect::barrier::conceal;
 use pivotwell_protocol::{Error, Identity, QueryId, Result, SqlState};
 use pivotwell_sql::lower::Lowered;
 use pivotwell_sql::tables::Tables;
-use pivotwell_sql::tables::remote::{SentQuery, TableServer};
+use pivotwell_sql::tables::remote::{Listings, SentQuery, TableServer};
 use serde::de::DeserializeOwned;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
 use tokio_util::task::AbortOnDropHandle;
@@ -44,6 +44,8 @@ pub struct Planning {
     pub assignments: Arc<Mutex<Vec<Assignment>>>,
     /// What it must find in the stored tables, in a transaction that is repeatable.
     pub snapshot: Option<Arc<Snapshot>>,
+    /// And in the external ones.
+    pub listings: Option<Arc<Listings>>,
 }
 
 /// Where a query that runs in a sandbox leaves its row in the history, once it has one.
@@ -214,11 +216,12 @@ impl Planning {
     }
 
     fn into_conversation(self) -> Conversation {
-        let conversation = Conversation::new(
+        let mut conversation = Conversation::new(
             self.engine.clone(),
             self.tables.clone(),
             &self.inputs.viewer.identity,
         );
+        conversation.tables.listings.clone_from(&self.listings);
         Conversation { planning: Some(self), ..conversation }
     }
 }

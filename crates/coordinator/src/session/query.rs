@@ -179,6 +179,7 @@ impl Session {
             prepared: prepared.collect(),
             assignments: self.assignments.clone(),
             snapshot: self.snapshot(),
+            listings: self.listings(),
         }
     }
 }

@@ -20,6 +20,7 @@ use pivotwell_catalog::Scope;
 use pivotwell_dialect::StartTimes;
 use pivotwell_protocol::{Error, Result, SqlState};
 use pivotwell_sql::tables::Tables;
+use pivotwell_sql::tables::remote::Listings;
 use serde::{Deserialize, Serialize};
 
 pub use self::modes::{Control, Isolation, Modes};
@@ -148,6 +149,11 @@ impl Session {
     /// Whether a block is open.
     pub fn in_transaction(&self) -> bool {
         self.block().is_some()
+    }
+
+    /// Whether the transaction may have another statement after the one at hand.
+    pub(super) fn outlasts_statement(&self) -> bool {
+        self.transaction.as_ref().is_some_and(|it| it.kind != Kind::Statement)
     }
 
     pub fn has_failed(&self) -> bool {
@@ -407,6 +413,12 @@ impl Session {
     /// than the snapshot has, but then every other query that reads them fails.
     pub(super) fn snapshot(&self) -> Option<Arc<Snapshot>> {
         self.transaction.as_ref().filter(|it| it.is_bound)?.snapshot.clone()
+    }
+
+    /// Where a repeatable query notes the files of external tables, for the queries after it.
+    pub(super) fn listings(&self) -> Option<Arc<Listings>> {
+        let snapshot = self.transaction.as_ref()?.snapshot.as_ref();
+        snapshot.filter(|_| self.outlasts_statement()).map(|it| it.listings.clone())
     }
 
     pub(super) async fn control(

@@ -13,6 +13,7 @@
 //! - Tables, views and users are sent when they have changed since that process last had them.
 
 mod filter;
+mod listings;
 mod server;
 
 use std::collections::HashMap;
@@ -40,6 +41,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use self::filter::Filter;
+pub use self::listings::Listings;
 pub use self::server::{Sent, TableServer};
 use super::{PinnedTable, Selection};
 use crate::lower::Lowered;

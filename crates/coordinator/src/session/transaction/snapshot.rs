@@ -2,8 +2,8 @@
 //!
 //! Rows are only ever added to a stored table, and a table that is replaced gets a new id. So a query
 //! has the snapshot's rows if its views are the same, its tables have the same ids, and none has been
-//! added to, however the files were compacted since. The files of external tables are outside it, as
-//! PostgreSQL's foreign tables are.
+//! added to, however the files were compacted since. The files of an external table are noted when it
+//! is first read.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -13,19 +13,25 @@ use datafusion::sql::sqlparser::ast::Query;
 use pivotwell_catalog::{Catalog, Contents, Table, Views, conflict};
 use pivotwell_dialect::{SCHEMA, name_with_queries_in, relations_of_view, to_error};
 use pivotwell_protocol::Result;
+use pivotwell_sql::tables::remote::Listings;
 
 use crate::session::statement::as_statement;
 
 pub struct Snapshot {
     revision: u64,
     contents: Contents,
+    pub listings: Arc<Listings>,
 }
 
 impl Snapshot {
     /// It may wait for the catalog.
     pub fn take(catalog: &Catalog) -> Result<Self> {
         catalog.refresh()?;
-        Ok(Self { revision: catalog.revision(), contents: catalog.contents()? })
+        Ok(Self {
+            revision: catalog.revision(),
+            contents: catalog.contents()?,
+            listings: Arc::default(),
+        })
     }
 
     /// For [`check_views`].

@@ -18,7 +18,7 @@ use pivotwell_protocol::{Error, File, Identity, Result};
 use serde::Serialize;
 
 use super::filter::Filter;
-use super::{Changes, Link, Outline, Pin, Question, Reply, SentQuery};
+use super::{Changes, Link, Listings, Outline, Pin, Question, Reply, SentQuery};
 use crate::lower::Lowered;
 use crate::program::{Program, SentTable};
 use crate::system;
@@ -47,6 +47,8 @@ pub struct TableServer {
     pinned_last: usize,
     lists: Vec<Arc<Vec<ListedFile>>>,
     written: Option<Arc<Table>>,
+    /// Set in a transaction that is repeatable.
+    pub listings: Option<Arc<Listings>>,
 }
 
 impl TableServer {
@@ -61,6 +63,7 @@ impl TableServer {
             pinned_last: 0,
             lists,
             written,
+            listings: None,
         }
     }
 
@@ -179,8 +182,15 @@ impl TableServer {
         let functions = self.tables.0.no_functions.clone();
         let listing = tables.into_iter().map(async |(number, scans)| {
             let table = self.pinned.get(number).ok_or_else(|| Error::internal("no such table"))?;
-            let scans = into_exprs(scans, &link, &functions)?;
-            table.select(&scans.iter().map(Vec::as_slice).collect_vec()).await
+            let mut scans = into_exprs(scans, &link, &functions)?;
+            scans.extend(self.listings.is_some().then(Vec::new));
+            let mut selected = table.select(&scans.iter().map(Vec::as_slice).collect_vec()).await?;
+            if let Some(listings) = &self.listings
+                && let Some(all) = selected.pop()
+            {
+                listings.check(table.table(), &selected, &all)?;
+            }
+            Result::<_>::Ok(selected)
         });
         let listed = try_join_all(listing.collect_vec()).await;
         open.lock().take();
