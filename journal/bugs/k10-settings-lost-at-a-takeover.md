@@ -8,3 +8,6 @@
 A pass whose settings do not fit says so, and the new session fails its first statement with 55000.
 
 **Test.** `test_k10_…`. **Cost.** One new header.
+
+**Second try.** Settings made by `set_config`, `SET LOCAL`, `RESET ALL` and in three spellings of a zone outlived a
+kill, and local ones too long for the pass failed the next statement.

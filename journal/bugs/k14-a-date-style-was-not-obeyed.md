@@ -9,3 +9,6 @@
 **Test.** `test_k14_…` in `tests/bugs/test_clients.py`.
 
 **Cost.** A client that sets it now gets an error.
+
+**Second try.** Fifteen settings were given by `SET`, by `set_config` and at login, `DateStyle` in twelve spellings.
+Each that was accepted had PostgreSQL's effect.

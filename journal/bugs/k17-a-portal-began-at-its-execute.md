@@ -7,3 +7,7 @@
 **Fix.** `Bind` starts a query that reads tables, as `Describe` of a portal already did.
 
 **Test.** `test_k17_…`. **Cost.** Such a portal counts as a running query from its `Bind`, like a cursor.
+
+**Second try.** Portals of a view, `WITH`, a subquery, `VALUES` and `EXECUTE` did not see later rows of their own
+session or another. One outlived `ROLLBACK TO` (k52). One that reads only `pg_catalog` still begins at its first
+`Execute`.

@@ -9,3 +9,6 @@
 **Test.** `test_k18_…` in `tests/bugs/test_clients.py`.
 
 **Cost.** None.
+
+**Second try.** Ctrl-C ended an endless `FETCH` and `MOVE` at once, and a timeout a `MOVE`. When the shell was killed,
+the query ended within 10 s.

@@ -9,3 +9,6 @@
 **Test.** `test_k21_…` in `tests/bugs/test_clients.py`.
 
 **Cost.** They keep a journal, as the shell's other queries do.
+
+**Second try.** `COPY … TO STDOUT`, `EXECUTE` with a computed argument in a block, and a sorted `EXECUTE` each gave all
+200,000 rows once through a kill.

@@ -10,3 +10,6 @@ after it.
 **Test.** `test_k22_…` in `tests/bugs/test_clients.py`.
 
 **Cost.** None.
+
+**Second try.** Cancels after asyncpg's `cursor`, `fetch` and `forward` hit nothing, and a timeout did not count the
+time between calls.

@@ -9,3 +9,6 @@
 **Test.** `test_k25_…` in `tests/bugs/test_clients.py`.
 
 **Cost.** None.
+
+**Second try.** 22 options of `COPY` and 20 values of `SET` were held against PostgreSQL. No quote was kept. `NULL -1.0`
+is refused, and some values that PostgreSQL refuses are taken as written.

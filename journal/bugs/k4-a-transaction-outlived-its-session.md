@@ -13,3 +13,7 @@ block is ended. Flight SQL's transaction ids now name their session, for clients
 **Cost.** The pass has a new entry while a transaction is open, which an older coordinator refuses.
 
 **Tried.** Failing every transaction that had set something broke `test_settings_outlive_a_restart_of_the_coordinator`, since ADBC is always in one.
+
+**Second try.** The shell's coordinator was killed in 21 states of a session: with a savepoint, a cursor, a write, local
+and lasting settings, and after `AND CHAIN`. Each went on as it would have, or failed. One thing was lost: that a
+transaction had read, so that it could still be made `READ WRITE`. The pass carries that now.

@@ -1,9 +1,11 @@
-# k44: `pg_stat_activity` does not say that a transaction has failed (open)
+# k44: `pg_stat_activity` did not show a failed transaction
 
-**How it showed.** After `BEGIN` and an error the state is `idle in transaction`. PostgreSQL adds `(aborted)`.
+**How it showed.** A session whose transaction had failed was `idle in transaction`.
 
-**Cause.** `session/pg_catalog/activity.rs` knows only whether a session is busy, and whether it has a transaction.
+**Cause.** A session's row had no such state.
 
-**Tests.** `test_k44_…` in `tests/bugs/test_admitted.py`, expected to fail.
+**Fix.** It has, and is `idle in transaction (aborted)`.
 
-**Tried.** Nothing yet.
+**Tests.** `test_k44_…` in `tests/bugs/test_admitted.py`.
+
+**Cost.** The news that coordinators exchange has one more field.

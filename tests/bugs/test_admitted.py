@@ -154,7 +154,6 @@ def test_a19_tpcds_67_keeps_the_fifth_promise(tmp_path):
         assert seconds() <= 1.5 * best
 
 
-@known_issue("pg_stat_activity does not say that a session's transaction has failed")
 def test_k44_the_activity_shows_a_failed_transaction(tmp_path):
     state = "SELECT state FROM pg_stat_activity WHERE usename = 'bob'"
     with small_cluster(tmp_path) as cluster, contextlib.closing(cluster.connect(user="bob")) as bob:

@@ -237,6 +237,12 @@ def test_k4_a_read_only_transaction_never_writes(pair, survivor):
     assert keys(survivor) == [1]
 
 
+def test_k4_a_transaction_that_has_read_stays_read_only(pair, survivor):
+    after = "SET TRANSACTION READ WRITE; INSERT INTO t VALUES (2); COMMIT"
+    through_a_kill(pair, "BEGIN READ ONLY", after)
+    assert keys(survivor) == [1]
+
+
 def test_k4_a_rollback_that_undid_nothing_does_not_succeed(pair, survivor):
     status, _ = through_a_kill(pair, "BEGIN; INSERT INTO t VALUES (2)", "ROLLBACK")
     assert status != 0 or keys(survivor) == [1]

@@ -46,8 +46,8 @@ use parking_lot::Mutex;
 use pivotwell_protocol::{Error, Identity, Result, SqlState};
 
 pub use activity::{Activity, SESSION_BITS, SessionRow, Signal, pid_prefix};
-pub use answer::Answer;
 use answer::text_schema;
+pub use answer::{Answer, unread};
 pub use apart::LatestQuery;
 pub use copy_out::{CopyFormat, CopyOptions};
 use cursors::Cursor;
@@ -63,7 +63,7 @@ pub use quotas::{Account, Charge, SMALL_MESSAGE_BYTES, exceeded};
 pub use resume::{TIME_TO_RETURN, adopt, orphaned, remind};
 use statement::Command;
 pub use statement::Statement;
-use transaction::Transaction;
+use transaction::{Provisional, Transaction};
 pub use transaction::{Remains, lost_transaction};
 use upkeep::{INCOMPLETE_TABLES, Upkeep};
 use variables::Variables;
@@ -86,6 +86,8 @@ pub struct Session {
     /// What `RESET` goes back to.
     at_startup: Variables,
     transaction: Option<Transaction>,
+    provisional: Option<Provisional>,
+    savepoints_made: u64,
     /// The write at hand has made its files, and its row in the history waits for its end.
     unrecorded: Option<Unrecorded>,
     /// The last statement ended with a commit whose outcome is unknown.
@@ -117,8 +119,10 @@ pub struct Done {
 pub enum Release {
     /// One prepared statement, or all.
     Prepared(Option<String>),
-    /// Every answer that is partly read.
-    Answers,
+    /// One answer that is partly read, or all.
+    Answers(Option<String>),
+    /// Those that began after the savepoint of this number.
+    AnswersSince(u64),
 }
 
 pub struct Description {
@@ -143,7 +147,7 @@ impl Session {
             Default::default();
         let variables = at_startup.clone();
         let activity = engine.sessions.open(engine.peers.own_id(), &identity, &interrupt);
-        activity.note_session(variables.application_name(), false);
+        activity.note_session(variables.application_name(), false, false);
         Ok(Self {
             activity,
             account,
@@ -156,6 +160,8 @@ impl Session {
             variables,
             at_startup,
             transaction,
+            provisional: None,
+            savepoints_made: 0,
             unrecorded: None,
             commit_is_in_doubt: false,
             loss: None,
@@ -283,8 +289,14 @@ impl Session {
             Ok(Outcome::Done(_)) => {}
             Err(_) => self.fail().await,
         }
-        self.activity.note_session(self.variables.application_name(), self.in_transaction());
+        self.note_state();
         outcome.map_err(|error| statement.locate(error))
+    }
+
+    /// For `pg_stat_activity`.
+    fn note_state(&self) {
+        let application = self.variables.application_name();
+        self.activity.note_session(application, self.in_transaction(), self.has_failed());
     }
 
     /// Whether any statement since the last call may have changed a table, a user or a file.
@@ -340,7 +352,11 @@ impl Session {
                 self.cursors.insert(name, Cursor { answer, outlives_transaction: hold, _charge });
                 "DECLARE CURSOR"
             }
-            Command::Close(name) => self.close_cursor(name).await?,
+            Command::Close(name) => {
+                self.close_cursor(name.as_ref()).await?;
+                let tag = if name.is_some() { "CLOSE CURSOR" } else { "CLOSE CURSOR ALL" };
+                return done(tag, vec![Release::Answers(name)]);
+            }
             Command::Write => &self.write(statement, parameters).await?,
             Command::Cancel(query) => self.cancel(query).await?,
             Command::Load(_) => &self.load(statement).await?,
@@ -368,7 +384,7 @@ impl Session {
                 self.close().await;
                 self.reset_all();
                 self.prepared.clear();
-                return done("DISCARD ALL", vec![Release::Prepared(None), Release::Answers]);
+                return done("DISCARD ALL", vec![Release::Prepared(None), Release::Answers(None)]);
             }
             Command::Nothing(tag) => return done(&tag, Vec::new()),
         };

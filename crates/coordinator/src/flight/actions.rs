@@ -48,7 +48,7 @@ impl Service {
             "ClosePreparedStatement" => return Ok(None),
             "BeginTransaction" => {
                 run(guest, "BEGIN").await?;
-                guest.with_session(Session::let_reads_outlive_errors).await;
+                guest.with_session(Session::leave_block_to_driver).await;
                 pack(&ActionBeginTransactionResult {
                     transaction_id: guest.transaction_id().into(),
                 })
@@ -57,6 +57,7 @@ impl Service {
                 let request: ActionEndTransactionRequest = unpack(body)?;
                 let commit = request.action() == EndTransaction::Commit;
                 guest.check_transaction(commit.then_some(&request.transaction_id))?;
+                guest.with_session(Session::unchain).await;
                 return run(guest, if commit { "COMMIT" } else { "ROLLBACK" }).await.map(|()| None);
             }
             "CancelFlightInfo" => {
@@ -76,6 +77,7 @@ impl Service {
             }
             "GetSessionOptions" => guest.with_session(options::get).await.encode_to_vec(),
             "CloseSession" => {
+                guest.with_session(Session::unchain).await;
                 // The first may only tell of what an earlier session has lost.
                 let _ = run(guest, "ROLLBACK").await;
                 run(guest, "DISCARD ALL").await?;

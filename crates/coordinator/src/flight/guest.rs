@@ -141,7 +141,9 @@ impl Guest {
     }
 
     async fn turn(self: &Arc<Self>) -> Turn {
-        Turn { session: self.session.clone().lock_owned().await, guest: self.clone() }
+        let mut session = self.session.clone().lock_owned().await;
+        session.settle_settings();
+        Turn { session, guest: self.clone() }
     }
 
     pub async fn with_session<T>(self: &Arc<Self>, change: impl FnOnce(&mut Session) -> T) -> T {

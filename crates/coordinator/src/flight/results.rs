@@ -26,7 +26,7 @@ use super::pages::{Page, client_schema, paginate};
 use crate::clock;
 use crate::driver::Receipts;
 use crate::memory::Meter;
-use crate::session::{Answer, Interrupt};
+use crate::session::{Answer, Interrupt, unread};
 use reading::Backlog;
 pub use reading::Confirmations;
 
@@ -225,8 +225,4 @@ impl Delivery {
             let _ = pages.send(ending.map(|()| None)).await;
         }
     }
-}
-
-fn unread() -> Error {
-    Error::new(SqlState::QUERY_CANCELED, "canceling statement because nobody reads its answer")
 }

@@ -37,6 +37,8 @@ pub struct Portal {
     format_codes: Vec<i16>,
     /// Its statement's, until the portal is known to keep it.
     promise: Option<Promise>,
+    /// The number of the last savepoint before its `Bind`.
+    since: u64,
     _charge: Option<Charge>,
 }
 
@@ -151,10 +153,9 @@ impl Connection {
             state: statement.map_or(PortalState::Empty, |bound| PortalState::Bound(bound, values)),
             format_codes: bind.result_column_format_codes,
             promise: Some(prepared.promise.clone()),
+            since: self.session.savepoints_made(),
         };
-        if let Some(replaced) = self.portals.remove(&name) {
-            replaced.close().await;
-        }
+        self.close_portal(&name).await;
         if matches!(&portal.state, PortalState::Bound(it, _) if self.session.scans_tables(it)) {
             self.session.begin_statement();
             self.open(&mut portal, false).await?;
@@ -294,8 +295,8 @@ impl Connection {
         let name = close.name.unwrap_or_default();
         if close.target_type == TARGET_TYPE_BYTE_STATEMENT {
             self.prepared.remove(&name);
-        } else if let Some(portal) = self.portals.remove(&name) {
-            portal.close().await;
+        } else {
+            self.close_portal(&name).await;
         }
         self.outbox.push(CloseComplete::new());
         Ok(())
@@ -307,10 +308,23 @@ impl Connection {
             match release {
                 Release::Prepared(Some(name)) => drop(self.prepared.remove(&name)),
                 Release::Prepared(None) => self.prepared.retain(|name, _| name.is_empty()),
-                Release::Answers => self.close_portals().await,
+                Release::Answers(Some(name)) => self.close_portal(&name).await,
+                Release::Answers(None) => self.close_portals().await,
+                Release::AnswersSince(savepoint) => {
+                    let undone = self.portals.extract_if(|_, portal| portal.since >= savepoint);
+                    for (_, portal) in undone.collect::<Vec<_>>() {
+                        portal.close().await;
+                    }
+                }
             }
         }
         done.tag
+    }
+
+    async fn close_portal(&mut self, name: &str) {
+        if let Some(portal) = self.portals.remove(name) {
+            portal.close().await;
+        }
     }
 
     pub(super) async fn close_portals(&mut self) {
@@ -325,7 +339,7 @@ impl Connection {
             return Ok(portal);
         }
         let state = PortalState::Open(self.session.fetch(name, u64::MAX)?);
-        Ok(Portal { state, format_codes: Vec::new(), promise: None, _charge: None })
+        Ok(Portal { state, format_codes: Vec::new(), promise: None, since: 0, _charge: None })
     }
 
     fn put_portal(&mut self, name: String, portal: Portal) {

@@ -36,6 +36,7 @@ pub struct SessionRow {
     pub began_at: DateTime<Utc>,
     pub is_active: bool,
     pub in_transaction: bool,
+    pub has_failed: bool,
     /// Its running statement, or else its last.
     pub query: String,
     pub query_began_at: Option<DateTime<Utc>>,
@@ -241,10 +242,10 @@ impl Activity {
         self.state.lock().row.query_id = Some(query);
     }
 
-    pub fn note_session(&self, application: &str, in_transaction: bool) {
+    pub fn note_session(&self, application: &str, in_transaction: bool, has_failed: bool) {
         let row = &mut self.state.lock().row;
         application[..application.floor_char_boundary(NAME_BYTES)].clone_into(&mut row.application);
-        row.in_transaction = in_transaction;
+        (row.in_transaction, row.has_failed) = (in_transaction, has_failed);
     }
 
     /// Ends its statements and its cursors, and lets it begin no other.

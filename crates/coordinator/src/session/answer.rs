@@ -234,7 +234,8 @@ impl Answer {
         };
         let batch = reader.next(most.min(remaining), &self.interrupt).await;
         // Drivers cancel an answer of which they have read enough.
-        if batch.as_ref().is_err_and(|error| ![Error::cancelled(), abandoned()].contains(error)) {
+        if batch.as_ref().is_err_and(|it| ![Error::cancelled(), abandoned(), unread()].contains(it))
+        {
             self.origin.as_ref().inspect(|origin| origin.fail());
         }
         if let (Verb::Fetch { remaining }, Ok(Some(batch))) = (&mut self.verb, &batch) {
@@ -329,6 +330,10 @@ impl Source {
             Self::Coordinator(..) => Totals::default(),
         }
     }
+}
+
+pub fn unread() -> Error {
+    Error::new(SqlState::QUERY_CANCELED, "canceling statement because nobody reads its answer")
 }
 
 pub(super) fn text_schema<'a>(names: impl IntoIterator<Item = &'a str>) -> SchemaRef {

@@ -36,7 +36,8 @@ impl Session {
             let message = format!("cursor \"{name}\" already exists");
             return Err(Error::new(SqlState::DUPLICATE_CURSOR, message));
         }
-        if hold || self.in_transaction() { Ok(()) } else { Err(no_transaction("DECLARE CURSOR")) }
+        let can_be_read = hold || self.outlasts_statement();
+        if can_be_read { Ok(()) } else { Err(no_transaction("DECLARE CURSOR")) }
     }
 
     pub(super) async fn skip(&self, name: &str, count: u64) -> Result<String> {
@@ -47,14 +48,16 @@ impl Session {
         Ok(format!("MOVE {skipped}"))
     }
 
-    pub(super) async fn close_cursor(&mut self, name: Option<String>) -> Result<&'static str> {
+    /// A portal that has been lent is for the protocol to close.
+    pub(super) async fn close_cursor(&mut self, name: Option<&String>) -> Result<()> {
         match name {
-            Some(name) => {
-                self.cursors.remove(&name).ok_or_else(|| no_cursor(&name))?.answer.close().await
-            }
+            Some(name) => match self.cursors.remove(name) {
+                Some(cursor) => cursor.answer.close().await,
+                None => drop(self.fetch(name, 0)?),
+            },
             None => self.close().await,
         }
-        Ok("CLOSE CURSOR")
+        Ok(())
     }
 
     pub(super) async fn close_cursors(&mut self, which: impl Fn(&String, &Cursor) -> bool) {

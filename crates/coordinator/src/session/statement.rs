@@ -174,9 +174,12 @@ impl Statement {
         self.parameter_count
     }
 
-    /// The cursor that it fetches from or moves.
+    /// The cursor that it fetches from, moves or closes.
     pub fn cursor(&self) -> Option<&str> {
-        if let Command::Fetch { name, .. } = &self.command { Some(name) } else { None }
+        match &self.command {
+            Command::Fetch { name, .. } | Command::Close(Some(name)) => Some(name),
+            _ => None,
+        }
     }
 
     /// Whether it is planned for values that are not in its own query.

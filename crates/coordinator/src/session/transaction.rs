@@ -45,8 +45,10 @@ pub struct Transaction {
     failed: Arc<AtomicBool>,
     /// It stands for a block that has ended with an earlier session.
     is_lost: bool,
-    /// See [`Session::let_reads_outlive_errors`].
+    /// See [`Session::leave_block_to_driver`].
     is_lenient: bool,
+    /// Whatever ends it begins the next.
+    is_chained: bool,
     /// What the variables become when it commits.
     on_commit: Variables,
     /// What a rollback goes back to.
@@ -83,6 +85,8 @@ struct Mark {
 
 struct Savepoint {
     name: String,
+    /// See [`Session::savepoints_made`].
+    number: u64,
     mark: Mark,
     _charge: Charge,
 }
@@ -94,6 +98,12 @@ pub struct Origin {
     _writes: Vec<Arc<Write>>,
 }
 
+/// Settings that have committed while the last query of their call could still fail.
+pub struct Provisional {
+    failed: Arc<AtomicBool>,
+    before: Variables,
+}
+
 /// What another session can know of a block whose own session is gone.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Remains {
@@ -102,6 +112,7 @@ pub enum Remains {
         began: DateTime<Utc>,
         /// Each with its value, and whether that is local.
         settings: Vec<(String, String, bool)>,
+        has_read: bool,
         has_failed: bool,
         is_lenient: bool,
     },
@@ -173,19 +184,45 @@ impl Session {
         self.commit().await
     }
 
+    /// For a call that is about to conclude with its rows unread.
+    pub fn keep_settings_provisional(&mut self) {
+        let implicit = self.transaction.as_ref().filter(|it| it.kind != Kind::Block);
+        self.provisional = implicit.map(|it| Provisional {
+            failed: it.failed.clone(),
+            before: it.start.variables.clone(),
+        });
+    }
+
+    /// Takes the last call's settings back if its query has failed by now.
+    pub fn settle_settings(&mut self) {
+        if let Some(last) = self.provisional.take().filter(|it| it.failed.load(Relaxed)) {
+            self.variables = last.before;
+            self.note_state();
+        }
+    }
+
     /// For each error that the client is told of.
     pub async fn fail(&mut self) {
         match self.block() {
             Some(block) => block.failed.store(true, Relaxed),
             None => self.end_transaction(false).await,
         }
+        self.note_state();
     }
 
     /// For a block that a driver has opened unasked. While it has no changes, an error bars only
-    /// changes from it, and not the user's next query.
-    pub fn let_reads_outlive_errors(&mut self) {
+    /// changes from it, and not the user's next query. The driver does not notice if the user ends
+    /// it in SQL, so another block then takes its place.
+    pub fn leave_block_to_driver(&mut self) {
         if let Some(block) = &mut self.transaction {
-            block.is_lenient = true;
+            (block.is_lenient, block.is_chained) = (true, true);
+        }
+    }
+
+    /// The driver itself is about to end its block.
+    pub fn unchain(&mut self) {
+        if let Some(block) = &mut self.transaction {
+            block.is_chained = false;
         }
     }
 
@@ -222,25 +259,28 @@ impl Session {
             let changed = after.all().zip(before.all()).filter(|(now, then)| now != then);
             settings.extend(changed.map(|((name, value), _)| (name.to_owned(), value, local)));
         }
-        let (began, has_failed, is_lenient) =
-            (block.times.transaction, self.has_failed(), block.is_lenient);
-        Some(Remains::Whole { began, settings, has_failed, is_lenient })
+        let Transaction { has_read, is_lenient, .. } = *block;
+        let (began, has_failed) = (block.times.transaction, self.has_failed());
+        Some(Remains::Whole { began, settings, has_read, has_failed, is_lenient })
     }
 
     /// For a client that was in a block when its last session ended.
     pub fn take_over(&mut self, remains: Remains) -> Result<()> {
         self.begin(self.variables.modes());
         let block = self.block_for("a pass")?;
-        let Remains::Whole { began, settings, has_failed, is_lenient } = remains else {
+        let Remains::Whole { began, settings, has_read, has_failed, is_lenient } = remains else {
             block.failed.store(true, Relaxed);
             block.is_lost = true;
             self.loss = Some(lost_transaction());
             return Ok(());
         };
         block.failed.store(has_failed, Relaxed);
-        (block.times.transaction, block.is_lenient) = (began, is_lenient);
-        let mut settings = settings.into_iter();
-        settings.try_for_each(|(name, value, local)| self.set(&name, Some(value), local).map(drop))
+        block.times.transaction = began;
+        (block.is_lenient, block.is_chained) = (is_lenient, is_lenient);
+        for (name, value, local) in settings {
+            self.set(&name, Some(value), local)?;
+        }
+        self.block_for("a pass").map(|block| block.has_read = has_read)
     }
 
     /// The next statement fails with `error`, and does not run.
@@ -312,7 +352,7 @@ impl Session {
         value: Option<String>,
         local: bool,
     ) -> Result<&'static str> {
-        if local && self.transaction.as_ref().is_none_or(|it| it.kind == Kind::Statement) {
+        if local && !self.outlasts_statement() {
             return Err(no_transaction("SET LOCAL"));
         }
         self.set(name, value, local)
@@ -433,7 +473,7 @@ impl Session {
             Control::SetModes(modes) => self.set_modes("", modes).map(|()| "SET")?,
             Control::SetDefaultModes(modes) => self.set_modes("default_", modes).map(|()| "SET")?,
             Control::End { commit, chain } => {
-                return Ok((self.end(commit, chain).await?, vec![Release::Answers]));
+                return Ok((self.end(commit, chain).await?, vec![Release::Answers(None)]));
             }
             Control::Savepoint(name) => self.save(name).map(|()| "SAVEPOINT")?,
             Control::Release(name) => {
@@ -441,7 +481,10 @@ impl Session {
                 transaction.savepoints.truncate(at);
                 "RELEASE"
             }
-            Control::RollBackTo(name) => self.roll_back_to(&name).await.map(|()| "ROLLBACK")?,
+            Control::RollBackTo(name) => {
+                let number = self.roll_back_to(&name).await?;
+                return Ok(("ROLLBACK", vec![Release::AnswersSince(number)]));
+            }
         };
         Ok((tag, Vec::new()))
     }
@@ -462,6 +505,7 @@ impl Session {
                 failed: Arc::default(),
                 is_lost: false,
                 is_lenient: false,
+                is_chained: false,
                 on_commit: self.variables.clone(),
                 start: self.mark(),
                 savepoints: Vec::new(),
@@ -489,22 +533,24 @@ impl Session {
             return Err(no_transaction("AND CHAIN"));
         }
         let commits = commit && (!self.has_failed() || self.has_nothing_to_protect());
-        let modes = self.variables.modes();
-        match commits {
-            true => self.commit().await?,
-            false => self.end_transaction(false).await,
+        let (modes, is_drivers) =
+            (self.variables.modes(), self.block().is_some_and(|it| it.is_chained));
+        let outcome = if commits { self.commit().await } else { Ok(()) };
+        self.end_transaction(false).await;
+        if chain && outcome.is_ok() || is_drivers {
+            self.begin(if chain { modes } else { self.variables.modes() });
         }
-        if chain {
-            self.begin(modes);
+        if is_drivers {
+            self.leave_block_to_driver();
         }
-        Ok(if commits { "COMMIT" } else { "ROLLBACK" })
+        outcome.map(|()| if commits { "COMMIT" } else { "ROLLBACK" })
     }
 
     /// Whatever it has not committed is gone.
     pub(super) async fn end_transaction(&mut self, committed: bool) {
         let Some(Transaction { on_commit, start, .. }) = self.transaction.take() else { return };
         self.variables = if committed { on_commit } else { start.variables }.within(None);
-        self.activity.note_session(self.variables.application_name(), false);
+        self.note_state();
         let stays = |name: &String| committed || start.cursors.contains(name);
         self.close_cursors(|name, cursor| !(cursor.outlives_transaction && stays(name))).await;
     }
@@ -520,30 +566,40 @@ impl Session {
         }
     }
 
+    /// The number of the session's latest savepoint. It tells what began before a savepoint from
+    /// what began after it.
+    pub fn savepoints_made(&self) -> u64 {
+        self.savepoints_made
+    }
+
     fn save(&mut self, name: String) -> Result<()> {
         let values = self.variables.all().map(|(_, value)| 2 * value.len());
         let names = self.cursors.keys().chain([&name]).map(String::len);
         let (_charge, mark) = (self.charge_prepared(values.chain(names).sum())?, self.mark());
+        self.savepoints_made += 1;
+        let number = self.savepoints_made;
         let transaction = self.block_for("SAVEPOINT")?;
         if transaction.savepoints.len() >= MOST_SAVEPOINTS {
             let message = format!("a transaction has at most {MOST_SAVEPOINTS} savepoints");
             return Err(Error::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message));
         }
-        transaction.savepoints.push(Savepoint { name, mark, _charge });
+        transaction.savepoints.push(Savepoint { name, number, mark, _charge });
         Ok(())
     }
 
-    async fn roll_back_to(&mut self, name: &str) -> Result<()> {
+    /// Returns the savepoint's number.
+    async fn roll_back_to(&mut self, name: &str) -> Result<u64> {
         let (transaction, at) = self.find_savepoint("ROLLBACK TO SAVEPOINT", name)?;
         transaction.savepoints.truncate(at + 1);
-        let mark = transaction.savepoints[at].mark.clone();
+        let Savepoint { number, ref mark, .. } = transaction.savepoints[at];
+        let mark = mark.clone();
         transaction.tables.roll_back_to(mark.edits)?;
         transaction.writes.truncate(mark.writes);
         transaction.failed.store(false, Relaxed);
         transaction.on_commit = mark.on_commit;
         self.variables = mark.variables;
         self.close_cursors(|name, _| !mark.cursors.contains(name)).await;
-        Ok(())
+        Ok(number)
     }
 
     fn block_for(&mut self, verb: &str) -> Result<&mut Transaction> {

@@ -58,6 +58,7 @@ pub fn columns(snapshot: &Snapshot) -> Result<Columns> {
 fn state(row: &SessionRow) -> &'static str {
     match (row.is_active, row.in_transaction) {
         (true, _) => "active",
+        (false, true) if row.has_failed => "idle in transaction (aborted)",
         (false, true) => "idle in transaction",
         (false, false) => "idle",
     }

@@ -1,0 +1,254 @@
+"""Sessions and Arrow's parameters, through real drivers. Expected values are PostgreSQL 15's."""
+
+import asyncio
+import contextlib
+import datetime
+import uuid
+from decimal import Decimal
+
+import adbc_driver_flightsql.dbapi as adbc
+import asyncpg
+import psycopg
+import pyarrow as pa
+import pyarrow.parquet
+import pytest
+
+from harness.cluster import Cluster, wait_until
+
+SMALL = {"workers": 2, "slots": 2, "memory": "512MiB", "disk": "512MiB"}
+#: 40 MB, which is more than waits for a reader.
+LONG = "SELECT n, repeat('x', 200) FROM generate_series(1, 200000) g(n)"
+FAILS_LATE = f"{LONG} WHERE 1 / (200000 - n) >= 0 ORDER BY n"
+
+
+@pytest.fixture(scope="module")
+def files(tmp_path_factory):
+    return tmp_path_factory.mktemp("files")
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory, files):
+    with Cluster(tmp_path_factory.mktemp("cluster"), allow=[files], **SMALL) as cluster:
+        yield cluster
+
+
+@pytest.fixture
+def db(cluster):
+    """An autocommit connection. The table `t` has the key 1."""
+    with cluster.connect(prepare_threshold=None) as connection:
+        connection.execute("CREATE OR REPLACE TABLE t AS SELECT 1 AS a")
+        yield connection
+
+
+def keys(db) -> list[int]:
+    return [a for (a,) in db.execute("SELECT a FROM t ORDER BY a")]
+
+
+def over_flight(cluster, autocommit=True):
+    return adbc.connect(f"grpc://{cluster.addresses['flight']}", autocommit=autocommit)
+
+
+def ask(connection, sql, *values: pa.Array) -> list[tuple]:
+    with connection.cursor() as cursor:
+        names = [f"p{at}" for at in range(len(values))]
+        cursor.execute(sql, pa.record_batch(list(values), names) if values else None)
+        return cursor.fetchall()
+
+
+def with_asyncpg(cluster, work):
+    async def run():
+        connection = await asyncpg.connect(cluster.url)
+        try:
+            return await work(connection)
+        finally:
+            await connection.close()
+
+    return asyncio.run(run())
+
+
+def test_k31_a_call_that_writes_gives_all_rows_of_its_query_in_order(cluster, db):
+    with over_flight(cluster) as connection, connection.cursor() as cursor:
+        cursor.execute(f"INSERT INTO t VALUES (2); {LONG} ORDER BY n")
+        assert keys(db) == [1, 2]
+        assert cursor.fetch_arrow_table()["n"].to_pylist() == list(range(1, 200001))
+
+
+def test_k31_a_call_that_ends_with_a_failing_fetch_changes_nothing(cluster, db):
+    with over_flight(cluster) as connection:
+        ask(connection, f"DECLARE c CURSOR WITH HOLD FOR {FAILS_LATE}")
+        with pytest.raises(adbc.Error, match="division by zero"):
+            ask(connection, "INSERT INTO t VALUES (2); FETCH ALL c")
+    assert keys(db) == [1]
+
+
+@pytest.mark.parametrize("nanoseconds", [1, 1400, -1, -1600])
+@pytest.mark.parametrize("kind", ["interval", "duration"])
+def test_k32_a_fine_interval_is_compared_exactly(cluster, kind, nanoseconds):
+    fine = pa.array([nanoseconds], pa.duration("ns"))
+    if kind == "interval":
+        fine = pa.array([pa.MonthDayNano([0, 0, nanoseconds])])
+    tests = "s < $1, s <= $1, $1 < s, $1 <= s, s = $1, $1 <> s, s BETWEEN $1 AND interval '1 day'"
+    spans = "SELECT n, n * interval '1 microsecond' AS s FROM generate_series(-2, 2) g(n)"
+    with over_flight(cluster) as connection:
+        found = ask(connection, f"SELECT {tests} FROM ({spans}) z ORDER BY n", fine)
+        with pytest.raises(adbc.Error, match="finer than microseconds"):
+            ask(connection, "SELECT $1 * 1000", fine)
+    less = [n * 1000 < nanoseconds for n in range(-2, 3)]
+    assert found == [(it, it, not it, not it, False, True, not it) for it in less]
+
+
+def test_k34_a_view_is_listed_from_its_making_to_its_drop(cluster, db):
+    def views() -> list[str]:
+        found = connection.adbc_get_objects(db_schema_filter="public", table_types_filter=["VIEW"])
+        (schema,) = found.read_all().to_pylist()[0]["catalog_db_schemas"]
+        return [table["table_name"] for table in schema["db_schema_tables"]]
+
+    with over_flight(cluster, autocommit=False) as connection:
+        ask(connection, "CREATE VIEW listed AS SELECT a FROM t")
+        assert views() == ["listed"]
+        connection.rollback()
+        assert views() == []
+
+
+@pytest.mark.parametrize("zone", ["UTC", "Asia/Kolkata"])
+def test_k35_an_instant_of_nanoseconds_finds_only_its_own_row(cluster, db, files, zone):
+    nanoseconds = [-1001, -1000, -999, -1, 0, 1, 1000, 1001]
+    at, path = pa.array(nanoseconds, pa.timestamp("ns", "UTC")), files / "instants.parquet"
+    pa.parquet.write_table(pa.table({"id": range(len(at)), "at": at}), path)
+    db.execute("DROP TABLE IF EXISTS instants")
+    db.execute(f"CREATE EXTERNAL TABLE instants STORED AS PARQUET LOCATION '{path}'")
+    with over_flight(cluster) as connection:
+        ask(connection, f"SET TIME ZONE '{zone}'")
+        for row in range(len(at)):
+            sql = "SELECT max(id) FILTER (WHERE at = $1), count(*) FROM instants WHERE at <= $1"
+            assert ask(connection, sql, at[row : row + 1]) == [(row, row + 1)]
+    before = "SELECT count(*) FROM instants WHERE at::timestamptz < '1970-01-01 00:00+00'"
+    assert db.execute(before).fetchall() == [(4,)]
+
+
+@pytest.mark.parametrize(
+    ("name", "items"),
+    [
+        ("smallint", [1, None]),
+        ("bigint", [2**62]),
+        ("numeric", [Decimal("1.5")]),
+        ("float8", [0.1]),
+        ("boolean", [True]),
+        ("date", [datetime.date(2020, 1, 2)]),
+        ("timestamptz", [datetime.datetime(2020, 1, 2, tzinfo=datetime.UTC)]),
+        ("interval", [datetime.timedelta(1)]),
+        ("uuid", [uuid.UUID(int=7)]),
+        ("bytea", [b"\\"]),
+        ("jsonb", ["[1]"]),
+        ("int", []),
+    ],
+)
+def test_k40_asyncpg_sends_and_reads_arrays(cluster, name, items):
+    sql = f"SELECT $1::{name}[]"
+    assert with_asyncpg(cluster, lambda connection: connection.fetchval(sql, items)) == items
+
+
+@pytest.mark.parametrize("change", ["rewrite", "delete", "add"])
+def test_k43_only_a_change_that_a_repeatable_query_could_see_fails_it(db, files, change):
+    def write(day: int, name: str, *numbers: int) -> None:
+        (folder / f"day={day}").mkdir(parents=True, exist_ok=True)
+        pa.parquet.write_table(pa.table({"n": numbers}), folder / f"day={day}" / name)
+
+    folder, sql = files / change, "SELECT sum(n) FROM days WHERE day = {}"
+    for day, name in [(1, "a.parquet"), (2, "a.parquet"), (2, "b.parquet")]:
+        write(day, name, day)
+    db.execute("DROP TABLE IF EXISTS days")
+    db.execute(f"CREATE EXTERNAL TABLE days STORED AS PARQUET LOCATION '{folder}'")
+    db.execute("BEGIN ISOLATION LEVEL REPEATABLE READ")
+    assert db.execute(sql.format(1)).fetchall() == [(1,)]
+    write(3, "a.parquet", 3)
+    assert db.execute(sql.format(2)).fetchall() == [(4,)]
+    if change == "delete":
+        (folder / "day=2/b.parquet").unlink()
+    else:
+        write(2, "b.parquet" if change == "rewrite" else "c.parquet", 5, 6)
+    with pytest.raises(psycopg.errors.SerializationFailure):
+        db.execute(sql.format(2))
+    db.execute("ROLLBACK")
+
+
+def test_k47_a_value_that_flight_has_sent_can_be_bound(cluster, db, files):
+    columns = {
+        "big": pa.array([2**64 - 1, 2**64 - 2], pa.uint64()),
+        "pair": pa.array([b"ab", b"cd"], pa.binary(2)),
+    }
+    pa.parquet.write_table(pa.table({"id": [1, 2], **columns}), files / "odd.parquet")
+    db.execute(f"CREATE EXTERNAL TABLE odd STORED AS PARQUET LOCATION '{files}/odd.parquet'")
+    rows = "(SELECT *, md5(id::text)::uuid AS key FROM odd) z"
+    with over_flight(cluster) as connection:
+        with connection.cursor() as cursor:
+            cursor.execute(f"SELECT big, pair, key FROM {rows} WHERE id = 1")
+            first = cursor.fetch_arrow_table()
+        for name in first.column_names:
+            sql = f"SELECT id FROM {rows} WHERE {name} = ?"
+            assert ask(connection, sql, first[name].combine_chunks()) == [(1,)]
+        assert ask(connection, "SELECT id FROM odd WHERE id = ANY(?)", pa.array([[]])) == []
+
+
+@pytest.mark.parametrize("ending", ["COMMIT", "ROLLBACK", "COMMIT AND CHAIN"])
+def test_k48_a_drivers_rollback_undoes_what_follows_an_ending_in_sql(cluster, db, ending):
+    with over_flight(cluster, autocommit=False) as connection:
+        for sql in (ending, "DROP TABLE t"):
+            ask(connection, sql)
+        connection.rollback()
+        ask(connection, f"{ending}; INSERT INTO t VALUES (2)")
+        assert keys(db) == [1]
+        connection.commit()
+        connection.adbc_connection.set_autocommit(True)
+        ask(connection, "INSERT INTO t VALUES (3)")
+        assert keys(db) == [1, 2, 3]
+
+
+def test_k49_an_answer_that_is_left_unread_does_not_fail_its_transaction(cluster, db):
+    endless = "SELECT n AS unread FROM generate_series(1, 1000000000000) g(n)"
+    endless += " WHERE n < 10 OR n % 1000003 = 1000004"
+    ended = "SELECT 1 FROM system.queries WHERE sql = %s AND finished_at IS NOT NULL"
+    with over_flight(cluster, autocommit=False) as connection:
+        ask(connection, "INSERT INTO t VALUES (2)")
+        with connection.cursor() as cursor:
+            cursor.execute(endless)
+            cursor.fetchone()
+        wait_until(lambda: db.execute(ended, [endless]).fetchall(), "the query's end")
+        connection.commit()
+    assert keys(db) == [1, 2]
+
+
+@pytest.mark.parametrize("query", ["SELECT 1 / (a - 1) FROM t", "SELECT 1 / 0", FAILS_LATE])
+def test_k50_a_flight_call_that_fails_keeps_no_setting(cluster, db, query):
+    with over_flight(cluster) as connection:
+        ask(connection, "SET TIME ZONE 'Europe/Oslo'; SELECT a FROM t")
+        with pytest.raises(Exception, match="division by zero"):
+            ask(connection, f"SET TIME ZONE 'Asia/Tokyo'; {query}")
+        assert ask(connection, "SHOW timezone") == [("Europe/Oslo",)]
+
+
+def test_k51_set_config_is_not_called_under_limit_0(db):
+    db.execute("SELECT * FROM (SELECT set_config('timezone', 'Asia/Tokyo', false)) z LIMIT 0")
+    assert db.execute("SHOW timezone").fetchall() == [("UTC",)]
+
+
+def test_k52_a_rollback_to_a_savepoint_ends_the_portals_made_after_it(cluster, db):
+    async def work(connection):
+        async with connection.transaction():
+            earlier = await connection.cursor("SELECT max(a) FROM t")
+            with contextlib.suppress(KeyError):
+                async with connection.transaction():
+                    await connection.execute("INSERT INTO t VALUES (2)")
+                    later = await connection.cursor("SELECT max(a) FROM t")
+                    raise KeyError
+            assert tuple(await earlier.fetchrow()) == (1,)
+            with pytest.raises(asyncpg.InvalidCursorNameError):
+                await later.fetchrow()
+
+    with_asyncpg(cluster, work)
+
+
+def test_k52_a_cursor_needs_no_block_within_one_text(db):
+    found = db.execute("DECLARE c CURSOR FOR SELECT a FROM t; FETCH c; CLOSE ALL")
+    assert found.nextset() and found.fetchall() == [(1,)]
+    assert found.nextset() and found.statusmessage == "CLOSE CURSOR ALL"
