@@ -2,7 +2,8 @@
 
 import pytest
 
-from tests.fuzz import bounds, conditions, statements
+from tests.fuzz import bounds, conditions, parameters, sessions, statements
+from tests.fuzz.expressions.run import servers
 from tests.fuzz.rounds import FIRST_VOLATILE_SEED, play
 
 ROUNDS = 4
@@ -36,3 +37,19 @@ def test_whole_statements_agree_with_postgres(tmp_path, first):
 def test_false_statistics_change_no_answer(tmp_path):
     findings, _ = bounds.fuzz(tmp_path, range(len(bounds.FORGERIES)), filters=25)
     assert not findings, "\n".join(findings[:3])
+
+
+@pytest.fixture(scope="module")
+def both(tmp_path_factory):
+    with servers(tmp_path_factory.mktemp("servers")) as both:
+        yield both
+
+
+def test_conversations_agree_with_postgres(both):
+    for seed in range(1, 13):
+        assert not sessions.converse(both, seed)
+
+
+def test_parameters_agree_with_postgres(both):
+    compared, found = parameters.fuzz(both, 1, r"^(lag|substr\(|round|make_|array_app)| (\*|IN) ")
+    assert compared.total() > 400 and not found

@@ -46,8 +46,8 @@ pub use empty::assume_empty;
 pub use error::{raise, to_error};
 pub use functions::{
     CHECK_UNIQUE, FIT_LENGTH, FIT_SCALE, Json, Kind, TO_CHARACTER, TO_VARYING, UNCONSTRAINED, UUID,
-    array_items, as_cast, float_text, is_internal, is_row, is_varying, operator_of, padded, padded_width, print,
-    quote_name, read_bytea, varying,
+    array_items, as_cast, float_text, is_internal, is_row, is_varying, operator_of, padded,
+    padded_width, print, quote_name, read_bytea, varying,
 };
 pub use limits::check_length;
 pub use local_time::{
