@@ -1,16 +1,27 @@
-# p16, L11: a lost embedded catalog costs every write since its last backup (open)
+# p16, L11: a lost embedded catalog cost every write since its last backup
 
-**How it showed.** Back up, insert, lose the catalog, restore and accept. The confirmed row is gone, and its file is set
+**How it showed.** Back up, insert, lose the catalog, restore and accept. The confirmed row was gone, and its file set
 aside.
 
-**Cause.** The catalog is the only record of a commit. The disks are told its stamp, which shows that it is missing, and
-not what it changed.
+**Cause.** The catalog was the only record of a commit. The disks were told its stamp, which shows that it is missing,
+and not what it changed.
 
-**Tests.** `test_p16_…`, expected to fail.
+**Fix.** Five disks keep an archive of the catalog: a snapshot, and records of the rows that have changed since. A commit
+reaches most of them before any witness hears of it. `ALTER SYSTEM RECOVER CATALOG` makes an old catalog what the latest
+archive describes, in one transaction. The catalog is then believed by the usual rule, so an archive that ends too early
+leaves it refused. Records are encrypted with a key that is only in the catalog, and so in every backup of it.
 
-**Tried.** Only a design, and no code. A commit would send its edits to the disks with its stamp, each naming the stamp
-before it, and `ACCEPT CATALOG` would replay the longest unbroken chain. Three things are unsolved. A commit is told
-only to most disks, so the chain must be pieced together from several, and must last until the next backup. Edits hold
-password verifiers and the options of buckets, and the key that would seal them is in the catalog that was lost. And the
-keeper's own commits raise the revision with no stamp, so a replayed commit needs a new one. Nothing shows that a fix is
-impossible.
+**Test.** `test_p16_…` in `tests/bugs/test_recovery.py`, on SQLite and PostgreSQL, and `crates/filestore/src/archive.rs`.
+The first test ran `ACCEPT CATALOG` and expected the later row. The tests of s5 and s14 run the same steps and expect
+the rows of the backup, which is how a wrong update is undone. So catching up has a statement of its own.
+
+**Cost.** A commit reads its changes back, and waits for two more syncs on up to three disks. Up to five disks hold the
+catalog's manifests again, at most twice over. Workers have new requests and files, `tables/catalog-*.record`. A backup from
+before this change lacks the key. The history of queries and the samples of `ANALYZE` are not archived.
+
+**Tried.** The first design sent each commit's edits to all disks, to be replayed. A coordinator that died between a
+commit and its telling would have broken that chain for good, and it would have grown until the next backup. Records that
+are read from the catalog, from wherever a disk's archive ends, have neither fault.
+
+Catching up unasked was rejected. No node can tell a lost catalog from one that is mislaid or still in use, and two
+catalogs that were both believed would each delete the other's files.

@@ -15,25 +15,9 @@ from harness.web import ask, log_in
 from tests.bugs import known_issue, test_security
 from tests.bugs.test_catalog import kill_all, snapshot
 from tests.bugs.test_files import attach, may_refuse, write
-from tests.bugs.test_storage import (
-    catalog_command,
-    remove_catalog,
-    restore_and_accept,
-    run,
-    small_cluster,
-)
+from tests.bugs.test_storage import remove_catalog, run, small_cluster
 
 ROWS = 300_000
-
-
-@known_issue("a lost embedded catalog costs every write since its last backup")
-def test_p16_a_restored_catalog_catches_up_with_confirmed_writes(tmp_path):
-    with small_cluster(tmp_path) as cluster:
-        run(cluster, "CREATE TABLE t AS SELECT 1 AS n")
-        assert catalog_command(cluster, "backup", "--to", tmp_path / "monday.db")
-        run(cluster, "INSERT INTO t VALUES (2)")
-        restore_and_accept(cluster, tmp_path / "monday.db")
-        assert run(cluster, "SELECT n FROM t ORDER BY n") == [(1,), (2,)]
 
 
 def read_across_the_death_of_a_coordinator(cluster: Cluster) -> int:

@@ -133,17 +133,25 @@ fn copy(source: &Transaction, target: &Transaction) -> Result<()> {
     source.take_time().and_then(|()| target.take_time())?;
     for table in migrations::tables() {
         target.execute(&format!("DELETE FROM {table}"), &[])?;
-        // SQLite does not say which type a NULL has, so NULLs are written into the statement.
-        let mut by_statement = BTreeMap::<String, Vec<Vec<Value>>>::new();
-        for row in source.map(&format!("SELECT * FROM {table}"), &[], |row| Ok(row.clone()))? {
-            let (places, values) = without_nulls(&row);
-            by_statement.entry(places).or_default().push(values);
-        }
-        for (places, rows) in by_statement {
-            target.execute_each(&format!("INSERT INTO {table} VALUES ({places})"), rows)?;
-        }
+        insert(target, table, &source.rows(&format!("SELECT * FROM {table}"), &[])?)?;
     }
     Ok(())
+}
+
+/// The rows may be from either kind of database.
+pub(crate) fn insert<'a>(
+    db: &Transaction,
+    table: &str,
+    rows: impl IntoIterator<Item = &'a Row>,
+) -> Result<()> {
+    // SQLite does not say which type a NULL has, so NULLs are written into the statement.
+    let mut by_statement = BTreeMap::<String, Vec<Vec<Value>>>::new();
+    for (places, values) in rows.into_iter().map(without_nulls) {
+        by_statement.entry(places).or_default().push(values);
+    }
+    by_statement.into_iter().try_for_each(|(places, rows)| {
+        db.execute_each(&format!("INSERT INTO {table} VALUES ({places})"), rows).map(drop)
+    })
 }
 
 fn without_nulls(row: &Row) -> (String, Vec<Value>) {

@@ -414,6 +414,10 @@ impl Transaction {
         Ok(self.connection.borrow_mut().execute(sql, &each)?.into_iter().sum())
     }
 
+    pub fn rows(&self, sql: &str, parameters: &[Value]) -> Result<Vec<Row>> {
+        self.connection.borrow_mut().rows(sql, parameters)
+    }
+
     /// What `read` makes of each row.
     pub fn map<T>(
         &self,
@@ -421,8 +425,7 @@ impl Transaction {
         parameters: &[Value],
         read: impl FnMut(&Row) -> Result<T>,
     ) -> Result<Vec<T>> {
-        let rows = self.connection.borrow_mut().rows(sql, parameters)?;
-        rows.iter().map(read).collect()
+        self.rows(sql, parameters)?.iter().map(read).collect()
     }
 
     /// The first column of the first row, if there is one.

@@ -5,6 +5,7 @@
 //! operating system's hands before it is confirmed, so it survives the death of the process, and
 //! reaches the disk a moment later. No crash of either kind makes a query id come round again.
 
+mod archive;
 mod backup;
 mod cached;
 mod contents;
@@ -35,6 +36,7 @@ use pivotwell_protocol::{EpochId, Error, Result};
 use cached::Cached;
 use database::{Database, Durability, Row, ToValue, Transaction, Value};
 
+pub use archive::ArchiveRecord;
 pub use backup::{back_up, restore};
 pub use contents::{Contents, Written, conflict, is_conflict, keys_conflict};
 pub use counts::{Count, Health};

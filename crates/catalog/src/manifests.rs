@@ -24,7 +24,7 @@ pub use self::changes::{Change, Relisting};
 pub(crate) use self::changes::{has_rows_since, mark_dropped, save_written, stamp};
 pub(crate) use self::disks::check as check_disks;
 pub use self::disks::{Checked, disks_changed};
-pub(crate) use self::epochs::Stamps;
+pub(crate) use self::epochs::{Stamps, accounts_for, add_epochs, read_epochs};
 pub use self::kept::is_uncommitted;
 pub(crate) use self::kept::{begin_backup, end_backup};
 use crate::{Catalog, Row, Transaction, values};

@@ -34,6 +34,9 @@ const MIGRATIONS: &[(&str, &str)] = &[
     migration!("ended-tokens"),
 ];
 
+/// Rises with every change of the layout.
+pub(crate) const LAYOUT: u64 = MIGRATIONS.len() as u64;
+
 /// The tables that the scripts make, in their order.
 pub(crate) fn tables() -> impl Iterator<Item = &'static str> {
     let lines = MIGRATIONS.iter().flat_map(|(_, script)| script.lines());

@@ -85,6 +85,14 @@ impl Statistics {
     }
 }
 
+/// Of encoded statistics. The sample is by far their largest part.
+pub(crate) fn without_sample(encoded: &[u8]) -> Result<Vec<u8>, Error> {
+    // It is also their last.
+    let ((rows, bytes, columns), _) =
+        postcard::take_from_bytes(encoded).map_err(Error::internal)?;
+    postcard::to_stdvec(&Stored { rows, bytes, columns, sample: None }).map_err(Error::internal)
+}
+
 fn encode_range((min, max): (ScalarValue, ScalarValue)) -> Result<Vec<u8>, CodecError> {
     let schema = Schema::new(vec![Field::new("range", min.data_type(), true)]);
     let values = ScalarValue::iter_to_array([min, max])?;

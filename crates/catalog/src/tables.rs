@@ -88,7 +88,8 @@ impl Registry {
     pub fn within(&self, db: &Transaction) -> Result<(u64, Arc<ByName>)> {
         let ((shown, mut tables), version) = (self.shown.read().clone(), db.counter(VERSION)?);
         if version != shown {
-            let ids: Vec<i64> = db.map("SELECT id FROM tables ORDER BY id", &[], |it| it.get(0))?;
+            let same = "SELECT id FROM tables WHERE version <= $1 ORDER BY id";
+            let ids: Vec<i64> = db.map(same, &values![shown], |it| it.get(0))?;
             let changed = select(db, "version > $1", &values![shown])?.into_iter();
             let tables = Arc::make_mut(&mut tables);
             tables.retain(|_, table| ids.binary_search(&table.id).is_ok());

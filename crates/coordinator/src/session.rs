@@ -258,7 +258,9 @@ impl Session {
         };
         let columns = match &statement.command {
             Command::Explain { .. } => Some(text_schema([PLAN_COLUMN])),
-            Command::Upkeep(Upkeep::AcceptCatalog) => Some(text_schema(INCOMPLETE_TABLES)),
+            Command::Upkeep(Upkeep::AcceptCatalog | Upkeep::RecoverCatalog) => {
+                Some(text_schema(INCOMPLETE_TABLES))
+            }
             Command::Show(name) => Some(self.show(name.as_deref())?.schema().clone()),
             Command::Execute { name, arguments } => {
                 let Prepared { query, parameters, .. } = self.prepared_for(name, arguments)?;
@@ -366,6 +368,9 @@ impl Session {
             }
             Command::Upkeep(Upkeep::AcceptCatalog) => {
                 return self.accept_catalog().await.map(Outcome::Rows);
+            }
+            Command::Upkeep(Upkeep::RecoverCatalog) => {
+                return self.recover_catalog().await.map(Outcome::Rows);
             }
             Command::Define => self.define(statement).await?,
             Command::Analyze => self.analyze(statement).await?,

@@ -5,11 +5,13 @@
 //!   a write -> writing: check, commit, tell       roster: who has which disk
 //! ```
 //!
-//! The [`witnesses`] tell whether the catalog is the latest.
+//! The [`witnesses`] tell whether the catalog is the latest, and the [`archives`] bring it
+//! up to date if it is not.
 //!
 //! Every coordinator reconciles the disks that join it, and says in the catalog what it is reading
 //! and writing. The one that has the lease also copies and deletes.
 
+mod archives;
 mod committing;
 mod locating;
 mod reading;
@@ -26,7 +28,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use pivotwell_catalog::Catalog;
+use pivotwell_catalog::{ArchiveRecord, Catalog};
 use pivotwell_keeper::{Activity, Transfer};
 use pivotwell_protocol::{EpochId, Result};
 use pivotwell_transport::flight::Client;
@@ -58,6 +60,8 @@ struct Shared {
     /// Held from a look at the workers until the roster shows it.
     looking: Mutex<()>,
     witnesses: Witnesses,
+    /// The last that was made for a commit. Held while another is.
+    archived: Mutex<Option<Arc<ArchiveRecord>>>,
     writes: Mutex<Writes>,
     listings: Mutex<Listings>,
     /// Held from the making of a report until it is stored, so that none overtakes a later one.
@@ -86,6 +90,7 @@ impl Storage {
         let (writes, listings, reporting, has_lease, underway, round_wanted) = Default::default();
         let storage = Self(Arc::new(Shared {
             witnesses: Witnesses::open(dir, &catalog)?,
+            archived: Mutex::default(),
             catalog,
             driver,
             workers: Client::new(tokio::runtime::Handle::current()),
@@ -110,6 +115,7 @@ impl Storage {
         writable.get_or_init(|| Box::new(move || roster.borrow().writable()));
         tokio::spawn(storage.clone().keep_reporting());
         tokio::spawn(storage.clone().keep_reviewing());
+        tokio::spawn(storage.clone().keep_archiving());
         tokio::spawn(storage.clone().follow_workers());
         tokio::spawn(storage.clone().run_rounds());
         Ok(storage)

@@ -4,6 +4,7 @@
 //!   disk            this disk's id
 //!   stamp           the latest commit that it has been told of
 //!   ID.parquet      a copy
+//!   catalog-*       the archive, from which the catalog can be recovered
 //!   drafts/         files that are being written; emptied at each start
 //!   set-aside/      files that a restored catalog does not know
 //! ```
@@ -23,6 +24,7 @@ use pivotwell_operators::disk::{Disk, Kept};
 use pivotwell_protocol::{Bytes, DiskId, EpochId, FileId, Health, Inventory, Stamp};
 use tempfile::NamedTempFile;
 
+use crate::archive::ArchiveFiles;
 use crate::seal::{Sealed, damaged, is_damage, pieces};
 
 const FOLDER: &str = "tables";
@@ -34,6 +36,7 @@ const EXTENSION: &str = ".parquet";
 
 pub struct Folder {
     pub disk: DiskId,
+    pub archive: ArchiveFiles,
     path: PathBuf,
     budget: Arc<Disk>,
     /// Held while a file is given or loses its name, so that the two never disagree.
@@ -52,8 +55,8 @@ struct Copy {
 
 /// It changes when a file is written to or replaced.
 #[derive(Clone, Copy, PartialEq)]
-struct Fingerprint {
-    size: u64,
+pub struct Fingerprint {
+    pub size: u64,
     inode: u64,
     modified: (i64, i64),
 }
@@ -85,7 +88,8 @@ impl Folder {
             _ => None,
         };
         let (copies, stamp, fence) = (Mutex::default(), stamp.into(), rand::random::<u64>().into());
-        let folder = Self { disk, path, budget, copies, stamp, fence };
+        let archive = ArchiveFiles::new(path.clone(), budget.clone());
+        let folder = Self { disk, archive, path, budget, copies, stamp, fence };
         folder.lay_out()?;
         // The worker's folder may be new as well. One that it cannot open, it has not made.
         let above = std::path::absolute(dir)?;
@@ -276,7 +280,10 @@ impl Folder {
         let disk = self.path.ancestors().find_map(|folder| rustix::fs::statvfs(folder).ok());
         let free = disk.map_or(u64::MAX, |disk| disk.f_bavail * disk.f_frsize);
         let room = self.budget.room_to_keep().min(Bytes(free));
-        Ok(Inventory { serial, stamp: *self.stamp.lock(), room, copies })
+        // An archive that cannot be read is as good as none, and the copies still serve.
+        let archive = self.archive.look().unwrap_or_default();
+        let stamp = archive.head.map(|head| head.stamp).max(*self.stamp.lock());
+        Ok(Inventory { serial, stamp, archive, room, copies })
     }
 
     /// Does nothing if another inventory has been fenced since the one with this serial number.
@@ -320,7 +327,7 @@ impl Write for Incoming {
 }
 
 impl Fingerprint {
-    fn of(metadata: &Metadata) -> Self {
+    pub fn of(metadata: &Metadata) -> Self {
         let modified = (metadata.mtime(), metadata.mtime_nsec());
         Self { size: metadata.len(), inode: metadata.ino(), modified }
     }
@@ -343,7 +350,7 @@ fn list(folder: &Path) -> io::Result<Vec<(FileId, Fingerprint)>> {
     Ok(found)
 }
 
-fn absent_is_fine<T: Default>(outcome: io::Result<T>) -> io::Result<T> {
+pub fn absent_is_fine<T: Default>(outcome: io::Result<T>) -> io::Result<T> {
     match outcome {
         Err(cause) if cause.kind() == io::ErrorKind::NotFound => Ok(T::default()),
         outcome => outcome,

@@ -26,12 +26,7 @@ impl FileService for FileStore {
         }
         match request {
             FileRequest::Read { id, checksum, range, urgency } => {
-                let pieces = self.clone().pieces(id, checksum, range, urgency);
-                let replies = pieces.map(|piece| match piece {
-                    Ok(bytes) => (FileReply::More, bytes),
-                    Err(error) => last(Err(error)),
-                });
-                replies.chain(stream::iter([last(Ok(FileReply::Done))])).boxed()
+                with_end(self.clone().pieces(id, checksum, range, urgency))
             }
             FileRequest::Keep { file, urgency } => {
                 let (progress, mut signs) = mpsc::channel(1);
@@ -53,6 +48,10 @@ impl FileService for FileStore {
             FileRequest::Remove { inventory, delete, set_aside } => self.reply(move |folder| {
                 folder.remove(inventory, &delete, &set_aside).map(|()| FileReply::Done)
             }),
+            FileRequest::ExtendArchive(piece) => {
+                self.reply(move |folder| folder.archive.extend(&piece).map(FileReply::Archive))
+            }
+            FileRequest::ReadArchive => with_end(self.clone().archived_bytes()),
         }
     }
 }
@@ -64,6 +63,17 @@ impl FileStore {
     ) -> Replies {
         let store = self.clone();
         async move { last(store.on_disk(work).await.map_err(write_error)) }.into_stream().boxed()
+    }
+
+    fn archived_bytes(self) -> impl Stream<Item = Result<Bytes>> {
+        let opening = async move {
+            let pieces = self.on_disk(|folder| Ok(folder.archive.pieces())).await?;
+            Ok(stream::iter(pieces).then(move |piece| {
+                let store = self.clone();
+                async move { store.on_disk(move |_| piece.read()).await }
+            }))
+        };
+        opening.try_flatten_stream().map_err(|cause| read_error(&cause))
     }
 
     pub(crate) fn pieces(
@@ -95,6 +105,14 @@ impl FileStore {
         };
         opening.try_flatten_stream().map_err(|cause| read_error(&cause))
     }
+}
+
+fn with_end(pieces: impl Stream<Item = Result<Bytes>> + Send + 'static) -> Replies {
+    let replies = pieces.map(|piece| match piece {
+        Ok(bytes) => (FileReply::More, bytes),
+        Err(error) => last(Err(error)),
+    });
+    replies.chain(stream::iter([last(Ok(FileReply::Done))])).boxed()
 }
 
 fn last(outcome: Result<FileReply>) -> (FileReply, Bytes) {

@@ -40,8 +40,9 @@ pub fn back_up(BackupFlags { catalog, to }: BackupFlags) -> Result<()> {
 pub fn restore(RestoreFlags { catalog, from }: RestoreFlags) -> Result<()> {
     pivotwell_catalog::restore(&from, &catalog.catalog)?;
     eprintln!(
-        "The catalog is restored. If stored tables have changed since the backup, they are not \
-         served until an administrator runs ALTER SYSTEM ACCEPT CATALOG."
+        "The catalog is restored. If anything has changed since the backup, nothing is served \
+         until an administrator runs ALTER SYSTEM RECOVER CATALOG, which fetches those changes \
+         from the workers, or ALTER SYSTEM ACCEPT CATALOG, which gives them up."
     );
     Ok(())
 }

@@ -172,6 +172,56 @@ pub enum FileRequest {
     Inventory { fence: bool },
     /// `set_aside` are moved to a folder that only a person empties.
     Remove { inventory: u64, delete: Vec<FileId>, set_aside: Vec<FileId> },
+    /// Answered with the archive as it is afterwards, whether or not the record fitted.
+    ExtendArchive(ArchivePiece),
+    /// The bytes of the archive's records, oldest first.
+    ReadArchive,
+}
+
+/// A disk's archive of the catalog: a snapshot, and records of what has changed since. Only a
+/// catalog of the cluster has the key to them.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Archive {
+    /// How far it goes without a gap.
+    pub head: Option<ArchiveMark>,
+    /// So many records follow its snapshot that a new one should take their place.
+    pub is_long: bool,
+}
+
+/// A moment of the catalog, from which it can tell what has changed since.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ArchiveMark {
+    /// The last commit by then.
+    pub stamp: Stamp,
+    /// Drawn anew when a catalog is accepted or recovered. Records of two lineages never join.
+    pub lineage: u64,
+    /// Of the tables, the views and the users.
+    pub versions: [u64; 3],
+}
+
+/// What a record is for: it brings an archive that has got as far as the revision `since`, or
+/// further, up to `mark`. A snapshot is since 0.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ArchiveSpan {
+    pub since: u64,
+    pub mark: ArchiveMark,
+}
+
+/// The pieces of a record are sent in order.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ArchivePiece {
+    /// Drawn at random for each sending of a record.
+    pub upload: u64,
+    pub offset: u64,
+    pub bytes: Vec<u8>,
+    /// Set in the last.
+    pub span: Option<ArchiveSpan>,
+}
+
+impl Archive {
+    pub fn has(&self, stamp: Stamp) -> bool {
+        self.head.is_some_and(|head| head.stamp.revision >= stamp.revision)
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -190,6 +240,7 @@ pub enum FileReply {
     Done,
     Lacking(Vec<FileId>),
     Inventory(Inventory),
+    Archive(Archive),
     Failed(Error),
 }
 
@@ -198,6 +249,7 @@ pub enum FileReply {
 pub struct Inventory {
     pub serial: u64,
     pub stamp: Option<Stamp>,
+    pub archive: Archive,
     /// How much more it can store.
     pub room: Bytes,
     pub copies: Vec<(FileId, Bytes, Health)>,

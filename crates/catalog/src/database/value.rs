@@ -35,6 +35,10 @@ impl Row {
         &self.0
     }
 
+    pub(crate) fn set(&mut self, column: usize, value: &impl ToValue) {
+        self.0[column] = value.to_value();
+    }
+
     /// Columns count from 0.
     pub fn get<T: FromValue>(&self, column: usize) -> Result<T> {
         self.0.get(column).and_then(T::from_value).ok_or_else(|| {

@@ -7,6 +7,7 @@ use pivotwell_protocol::{EpochId, Error, Result, Stamp};
 
 use super::changes::stamp;
 use super::{REVISION, decode, encode};
+use crate::archive::begin_lineage;
 use crate::database::{SYNCS, repeated};
 use crate::{Catalog, Durability, Transaction, values};
 
@@ -46,10 +47,13 @@ impl Catalog {
             let sql = "SELECT committed FROM epochs WHERE id = $1";
             Ok(db.value(sql, &values![stamp.epoch.0 as i64])? >= Some(stamp.revision))
         };
-        let (stamp, value) = self.database().write_for_certain(
-            |db| Ok((epoch.map(|epoch| leave_stamp(db, epoch)).transpose()?, change(db)?)),
-            has_committed,
-        )?;
+        let mark = |db: &Transaction| match epoch {
+            Some(epoch) => leave_stamp(db, epoch).map(Some),
+            // It has no epoch yet, so an archive could not tell a catalog that lacks this change.
+            None => begin_lineage(db).map(|()| None),
+        };
+        let (stamp, value) =
+            self.database().write_for_certain(|db| Ok((mark(db)?, change(db)?)), has_committed)?;
         let mut stamps = self.0.stamps.lock();
         stamps.last = stamps.last.max(stamp);
         Ok(value)
@@ -62,10 +66,7 @@ impl Catalog {
 
     /// Whether it has this commit, or has been accepted without it.
     pub fn accounts_for(&self, stamp: Stamp) -> Result<bool> {
-        let revision = self.database().read(|db| db.counter(REVISION))?;
-        Ok(stamp.revision == 0
-            || revision > stamp.revision + LEAP / 2
-            || self.epochs()?.know(stamp))
+        self.database().read(|db| Ok(accounts_for(&read_epochs(db)?, stamp)))
     }
 
     /// Says whether the epoch is still open.
@@ -92,15 +93,7 @@ impl Catalog {
     }
 
     pub fn epochs(&self) -> Result<Epochs> {
-        let sql = "SELECT id, committed, closed, doubted, activity FROM epochs";
-        let epochs = self.database().read(|db| {
-            db.map(sql, &[], |row| {
-                let (committed, closed, doubted) = (row.get(1)?, row.get(2)?, row.get(3)?);
-                let epoch = Epoch { committed, closed, doubted, activity: decode(row, 4)? };
-                Ok((EpochId(row.get::<i64>(0)? as u64), epoch))
-            })
-        })?;
-        Ok(Epochs(epochs.into_iter().collect()))
+        self.database().read(read_epochs)
     }
 
     /// Returns once all that has been read so far would outlast a loss of power.
@@ -120,7 +113,36 @@ impl Catalog {
             db.execute(sql, &values![own.0 as i64])?;
             let latest = ahead.iter().map(|stamp| stamp.revision).max().unwrap_or(0);
             db.advance(REVISION, latest.saturating_sub(db.counter(REVISION)?) + LEAP)?;
+            begin_lineage(db)?;
             stamp(db, own).map(drop)
         })
     }
+}
+
+pub(crate) fn read_epochs(db: &Transaction) -> Result<Epochs> {
+    let sql = "SELECT id, committed, closed, doubted, activity FROM epochs";
+    let epochs = db.map(sql, &[], |row| {
+        let (committed, closed, doubted) = (row.get(1)?, row.get(2)?, row.get(3)?);
+        let epoch = Epoch { committed, closed, doubted, activity: decode(row, 4)? };
+        Ok((EpochId(row.get::<i64>(0)? as u64), epoch))
+    })?;
+    Ok(Epochs(epochs.into_iter().collect()))
+}
+
+/// Whether the catalog that has these epochs has this commit, or has been accepted without it.
+pub(crate) fn accounts_for(epochs: &Epochs, stamp: Stamp) -> bool {
+    let has_leapt = |last: Stamp| last.revision > stamp.revision + LEAP / 2;
+    stamp.revision == 0 || epochs.know(stamp) || epochs.stamp().is_some_and(has_leapt)
+}
+
+/// Takes in the epochs of a catalog that was further than this one. What they had begun is over.
+pub(crate) fn add_epochs(db: &Transaction, epochs: &Epochs) -> Result<()> {
+    let no_activity = encode(&Activity::default())?;
+    db.execute_each(
+        "INSERT INTO epochs VALUES ($1, $2, 0, 1, $3, $4)
+         ON CONFLICT (id) DO UPDATE SET committed = $2, closed = 1, doubted = $3
+         WHERE epochs.committed < $2 OR epochs.doubted < $3",
+        epochs.0.iter().map(|(id, it)| values![id.0 as i64, it.committed, it.doubted, no_activity]),
+    )
+    .map(drop)
 }

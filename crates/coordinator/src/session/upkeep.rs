@@ -10,6 +10,7 @@ use super::{Answer, Session};
 pub(super) enum Upkeep {
     Retire { worker: String, retiring: bool },
     AcceptCatalog,
+    RecoverCatalog,
 }
 
 impl Upkeep {
@@ -29,12 +30,13 @@ impl Upkeep {
             (["ALTER", "WORKER", ..], _) => Err(Error::new(SqlState::SYNTAX_ERROR, "syntax error")
                 .with_hint("Write ALTER WORKER 'name' RETIRE, or RESUME.")),
             (["ALTER", "SYSTEM", "ACCEPT", "CATALOG"], _) => Ok(Some(Self::AcceptCatalog)),
+            (["ALTER", "SYSTEM", "RECOVER", "CATALOG"], _) => Ok(Some(Self::RecoverCatalog)),
             _ => Ok(None),
         }
     }
 }
 
-/// Of the answer to `ACCEPT CATALOG`, which has a row for each table that it cannot bring back.
+/// Of the answers to `ACCEPT` and `RECOVER CATALOG`: a row for each table that cannot be brought back.
 pub(super) const INCOMPLETE_TABLES: [&str; 2] = ["incomplete_table", "missing_files"];
 
 impl Session {
@@ -44,6 +46,15 @@ impl Session {
 
     pub(super) async fn accept_catalog(&self) -> Result<Answer> {
         self.engine.storage.accept_catalog().await?;
+        self.incomplete_tables().await
+    }
+
+    pub(super) async fn recover_catalog(&self) -> Result<Answer> {
+        self.engine.storage.recover_catalog().await?;
+        self.incomplete_tables().await
+    }
+
+    async fn incomplete_tables(&self) -> Result<Answer> {
         let incomplete = self.engine.storage.incomplete_tables().await?.into_iter();
         let (tables, files) = incomplete.map(|(table, files)| (table, files.to_string())).unzip();
         let columns = INCOMPLETE_TABLES.into_iter().zip([tables, files]);

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use pivotwell_protocol::{Bytes, DiskId, Holder, Mount, Result, Stamp};
+use pivotwell_protocol::{Archive, Bytes, DiskId, Holder, Mount, Result, Stamp};
 use pivotwell_sql::system::{WorkerRow, WorkerState};
 
 use super::Storage;
@@ -42,6 +42,10 @@ pub(super) struct Member {
     pub reconciled: bool,
     /// It remembers this commit, and the catalog does not.
     pub ahead: Option<Stamp>,
+    /// As it was when the disk last said so.
+    pub archive: Archive,
+    /// Held while its archive is brought up to a commit.
+    pub archiving: Arc<tokio::sync::Mutex<()>>,
     /// Since when it has not been live, or has given no inventory.
     pub missed_since: Option<Instant>,
     pub failed_at: Option<Instant>,
@@ -104,6 +108,8 @@ impl Roster {
                 changes_recorded: 0,
                 reconciled: false,
                 ahead: earlier.and_then(|it| it.ahead),
+                archive: Archive::default(),
+                archiving: Arc::default(),
                 missed_since: Some(
                     earlier.and_then(|it| it.missed_since).unwrap_or(Instant::now()),
                 ),

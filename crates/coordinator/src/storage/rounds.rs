@@ -122,7 +122,15 @@ impl Storage {
         let Errands { stamp, calls, transfers, more } =
             self.blocking(|it| it.decide(asked)).await?;
         let cost = began.elapsed();
-        join_all(calls.into_values().map(|call| self.make_call(call, stamp))).await;
+        // No disk hears of a commit, or deletes a file on its strength, before the archives have it.
+        let archiving = async {
+            if let Some(stamp) = stamp.filter(|_| !calls.is_empty()) {
+                self.archive(stamp).await;
+            }
+        };
+        if clock::timeout(FOR_A_SLOW_DISK, archiving).await.is_some() {
+            join_all(calls.into_values().map(|call| self.make_call(call, stamp))).await;
+        }
         for (transfer, target, file) in transfers {
             self.0.underway.lock().insert(transfer);
             tokio::spawn(self.clone().transfer(transfer, target, file));
@@ -220,6 +228,7 @@ impl Storage {
                     tracing::error!(worker, "the catalog is older than this worker's files");
                 }
                 roster.version += u64::from(member.has_failed());
+                member.archive = inventory.archive;
                 (member.ahead, member.missed_since, member.inventories_missed) = (ahead, None, 0);
             }
             let current = |disk: &DiskId| asked.members[disk].run == roster.members[disk].run;

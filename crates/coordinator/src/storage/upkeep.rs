@@ -9,6 +9,7 @@ use pivotwell_keeper::Fate;
 use pivotwell_protocol::{Error, FileReply, FileRequest, Health, Inventory, Result, SqlState};
 
 use super::Storage;
+use super::roster::Roster;
 
 /// After this long without a report, a coordinator's writes are given up and its pins lapse.
 const SILENT_COORDINATOR: Duration = Duration::from_secs(10);
@@ -114,17 +115,42 @@ impl Storage {
         }
         let mut ahead: Vec<_> = self.0.roster.borrow().ahead().map(|(_, stamp)| stamp).collect();
         ahead.extend(self.0.witnesses.ahead());
-        self.blocking(move |storage| {
+        let accepting = self.blocking(move |storage| {
             storage.0.catalog.accept_as_latest(storage.epoch(), &ahead)?;
-            storage.believe_catalog()
-        })
-        .await?;
-        self.0.round_wanted.notify_one();
-        self.await_roster(FOR_A_ROUND, |it| {
-            it.members.values().all(|it| it.reconciled || !it.live)
-        })
-        .await;
+            storage.believe_catalog()?;
+            Ok(storage.0.catalog.epochs()?.stamp())
+        });
+        let accepted = accepting.await?;
+        self.await_reconciled().await;
+        match accepted {
+            Some(stamp) => self.witness(stamp, BTreeSet::new()).await,
+            None => Ok(()),
+        }
+    }
+
+    /// Brings an old catalog up to the last commit that any witness knows of. If the archives do not
+    /// go so far, it takes what they have, and fails.
+    pub async fn recover_catalog(&self) -> Result<()> {
+        match self.await_disks().await {
+            Err(error) if error.state == SqlState::NOT_IN_PREREQUISITE_STATE => {}
+            nothing_to_recover => return nothing_to_recover,
+        }
+        // The archives may name more disks than the old catalog knew, which have yet to join.
+        while self.await_witnesses().await.and(self.restore_from_archives().await)? {}
+        self.await_catalog().await.map_err(|error| {
+            error.with_hint(
+                "The catalog has all that the archives of the live workers have. Start the other \
+                 workers, and try again. ALTER SYSTEM ACCEPT CATALOG gives up the rest.",
+            )
+        })?;
+        self.await_reconciled().await;
         Ok(())
+    }
+
+    async fn await_reconciled(&self) {
+        self.0.round_wanted.notify_one();
+        let all = |it: &Roster| it.members.values().all(|it| it.reconciled || !it.live);
+        self.await_roster(FOR_A_ROUND, all).await;
     }
 
     /// The tables that have files which no live worker has a copy of, with the number of those.

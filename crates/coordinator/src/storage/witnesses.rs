@@ -155,7 +155,19 @@ impl Storage {
         })
     }
 
-    /// Takes note of it, if the catalog has just been accepted at another coordinator.
+    /// Waits for the disks that have yet to speak, if this coordinator's record cannot stand in.
+    pub(super) async fn await_witnesses(&self) -> Result<()> {
+        let known = self.blocking(|storage| storage.0.catalog.manifests()).await?;
+        let is_unproven = *self.0.witnesses.standing.lock() == Standing::Unproven;
+        let enough = |it: &Roster| {
+            !it.members.values().any(|member| member.live && member.is_coming())
+                && (!is_unproven || it.has_heard_most(&known))
+        };
+        self.await_roster(FOR_MOST_DISKS, enough).await;
+        Ok(())
+    }
+
+    /// Takes note of it, if the catalog has just been accepted or recovered at another coordinator.
     async fn await_acceptance(&self) -> Result<()> {
         let ahead: Vec<_> = self.0.roster.borrow().ahead().map(|(_, stamp)| stamp).collect();
         let epochs = self.blocking(|storage| storage.0.catalog.epochs()).await?;
@@ -180,7 +192,8 @@ impl Storage {
             ))
             .with_hint(
                 "Start the coordinator with the latest catalog. If that is lost for good, run \
-                 ALTER SYSTEM ACCEPT CATALOG.",
+                 ALTER SYSTEM RECOVER CATALOG, which fetches the later commits from the workers. \
+                 ALTER SYSTEM ACCEPT CATALOG gives them up.",
             ))
     }
 
@@ -193,8 +206,8 @@ impl Storage {
         }
     }
 
-    /// Takes note of who has spoken, and brings the record up to the commits of other coordinators.
-    fn review_catalog(&self) -> Result<()> {
+    /// Takes note of who has spoken.
+    pub(super) fn review_catalog(&self) -> Result<()> {
         let (catalog, witnesses) = (&self.0.catalog, &self.0.witnesses);
         let standing = *witnesses.standing.lock();
         let is_proven = match standing {
@@ -212,12 +225,19 @@ impl Storage {
     }
 
     pub(super) fn believe_catalog(&self) -> Result<()> {
-        let (catalog, witnesses) = (&self.0.catalog, &self.0.witnesses);
-        *witnesses.standing.lock() = Standing::Believed;
-        let stamp = catalog.epochs()?.stamp().unwrap_or(Stamp { revision: 0, epoch: self.epoch() });
-        if *witnesses.recorded.lock() < Some(stamp.revision) {
-            catalog.make_durable()?;
-            if let Err(cause) = witnesses.record(stamp) {
+        *self.0.witnesses.standing.lock() = Standing::Believed;
+        if self.0.witnesses.recorded.lock().is_some() {
+            return Ok(());
+        }
+        let last = self.0.catalog.epochs()?.stamp();
+        self.record_commit(last.unwrap_or(Stamp { revision: 0, epoch: self.epoch() }))
+    }
+
+    /// Brings this coordinator's record up to a commit that may be another's.
+    pub(super) fn record_commit(&self, stamp: Stamp) -> Result<()> {
+        if *self.0.witnesses.recorded.lock() < Some(stamp.revision) {
+            self.0.catalog.make_durable()?;
+            if let Err(cause) = self.0.witnesses.record(stamp) {
                 tracing::warn!(%cause, "the last commit could not be recorded");
             }
         }
@@ -235,6 +255,7 @@ impl Storage {
 
     /// Tells all disks of a commit. It waits for most of them, and for the `holders` of its files.
     pub(super) async fn witness(&self, stamp: Stamp, mut holders: BTreeSet<DiskId>) -> Result<()> {
+        self.archive(stamp).await;
         let serving: Vec<_> = {
             let roster = self.0.roster.borrow();
             roster.members.values().filter(|it| it.serves()).map(|it| it.holder.clone()).collect()

@@ -1,0 +1,184 @@
+//! Keeps an archive of the catalog on a few disks, and brings an old catalog up to date from one.
+//!
+//! A commit goes to the archives before any witness hears of it, and so before its client does. So
+//! whatever a witness knows that a catalog lacks, an archive has, unless no disk could take it.
+
+use std::cmp::Reverse;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::stream::FuturesUnordered;
+use futures::{StreamExt, TryStreamExt};
+use pivotwell_catalog::ArchiveRecord;
+use pivotwell_protocol::{
+    Archive, ArchiveMark, ArchivePiece, Error, FileReply, FileRequest, Holder, Result, Stamp,
+    take_apart,
+};
+
+use super::Storage;
+use super::roster::Roster;
+
+/// So many disks keep an archive. A commit waits for most of them.
+const ARCHIVES: usize = 5;
+const PIECE_BYTES: usize = 1 << 20;
+/// A disk may turn out to have less than it last said, and then needs another record.
+const TRIES: usize = 3;
+const REVIEW_INTERVAL: Duration = Duration::from_secs(1);
+
+impl Roster {
+    /// The disks that serve, in the order in which they are asked to keep an archive. The first are
+    /// in different zones, and those that are leaving come last.
+    fn archivists(&self) -> Vec<Arc<Holder>> {
+        let (mut staying, mut first) = (self.writable(), Vec::new());
+        while first.len() < ARCHIVES
+            && let Some(next) = take_apart(&mut staying, &first)
+        {
+            first.push(next);
+        }
+        let leaving =
+            self.members.values().filter(|it| it.serves() && (it.draining || it.retiring));
+        first.into_iter().chain(staying).chain(leaving.map(|it| it.holder.clone())).collect()
+    }
+}
+
+impl Storage {
+    /// Returns once most archives have this commit. The next disk stands in for one that fails, and
+    /// if none is left the commit goes without: a full cluster must still be able to drop a table.
+    pub(super) async fn archive(&self, stamp: Stamp) {
+        let mut disks = self.0.roster.borrow().archivists().into_iter();
+        let send = |holder| tokio::spawn(self.clone().archive_on(holder, stamp));
+        let mut sending: FuturesUnordered<_> = disks.by_ref().take(ARCHIVES).map(send).collect();
+        let mut wanted = sending.len() / 2 + 1;
+        while wanted > 0
+            && let Some(outcome) = sending.next().await
+        {
+            match outcome {
+                Ok(true) => wanted -= 1,
+                _ => sending.extend(disks.next().map(send)),
+            }
+        }
+    }
+
+    /// Says whether the disk's archive has the commit now.
+    async fn archive_on(self, holder: Arc<Holder>, stamp: Stamp) -> bool {
+        let mut roster = self.0.roster.subscribe();
+        let Some(turn) = roster.borrow().members.get(&holder.disk).map(|it| it.archiving.clone())
+        else {
+            return false;
+        };
+        let sending = async {
+            let (_in_turn, mut archive) = (turn.lock().await, self.archive_of(&holder));
+            for _ in 0..TRIES {
+                if !archive.has(stamp) {
+                    let record =
+                        self.blocking(move |it| it.record_for(archive.head, stamp)).await?;
+                    archive = self.send_record(&holder, &record).await?;
+                }
+            }
+            Result::Ok(archive.has(stamp))
+        };
+        tokio::select! {
+            outcome = sending => outcome.unwrap_or_else(|error: Error| {
+                tracing::warn!(worker = holder.name, %error, "a commit could not be archived");
+                false
+            }),
+            _ = roster.wait_for(|it| !it.serves(holder.disk)) => false,
+        }
+    }
+
+    fn archive_of(&self, holder: &Holder) -> Archive {
+        self.0.roster.borrow().members.get(&holder.disk).map(|it| it.archive).unwrap_or_default()
+    }
+
+    /// Most archives need the same record. A snapshot is large, so it is neither waited for nor kept.
+    fn record_for(&self, head: Option<ArchiveMark>, stamp: Stamp) -> Result<Arc<ArchiveRecord>> {
+        let make = || self.0.catalog.archive_record(head).map(Arc::new);
+        let Some(head) = head else { return make() };
+        let mut last = self.0.archived.lock();
+        let fits = |it: &&Arc<ArchiveRecord>| {
+            it.span.mark.lineage == head.lineage
+                && it.span.since <= head.stamp.revision
+                && it.span.mark.stamp.revision >= stamp.revision
+        };
+        let record = last.as_ref().filter(fits).cloned().map_or_else(make, Ok)?;
+        *last = Some(record.clone()).filter(|it| it.span.since > 0);
+        Ok(record)
+    }
+
+    async fn send_record(&self, holder: &Holder, record: &ArchiveRecord) -> Result<Archive> {
+        let (upload, mut offset, mut archive) = (rand::random(), 0, Archive::default());
+        for bytes in record.bytes.chunks(PIECE_BYTES) {
+            let span = (offset + bytes.len() == record.bytes.len()).then_some(record.span);
+            let piece = ArchivePiece { upload, offset: offset as u64, bytes: bytes.into(), span };
+            match self.0.workers.ask(holder, FileRequest::ExtendArchive(piece)).await? {
+                FileReply::Archive(now) => (archive, offset) = (now, offset + bytes.len()),
+                _ => return Err(Error::internal("a disk did not describe its archive")),
+            }
+        }
+        // Nobody waits for this to change.
+        self.0.roster.send_if_modified(|roster| {
+            roster.members.entry(holder.disk).and_modify(|it| it.archive = archive);
+            false
+        });
+        Ok(archive)
+    }
+
+    pub(super) async fn keep_archiving(self) {
+        loop {
+            if let Err(error) = self.tend_archives().await {
+                tracing::debug!(%error, "the archives of the catalog could not be looked after");
+            }
+            tokio::time::sleep(REVIEW_INTERVAL).await;
+        }
+    }
+
+    /// Fills the archives of disks that are new or were away, and shortens those that are long.
+    async fn tend_archives(&self) -> Result<()> {
+        if !self.0.witnesses.believe() || self.check_catalog().is_err() {
+            return Ok(());
+        }
+        let Some(stamp) = self.blocking(|it| it.0.catalog.epochs()).await?.stamp() else {
+            return Ok(());
+        };
+        self.archive(stamp).await;
+        self.blocking(move |storage| storage.record_commit(stamp)).await?;
+        let mut long = self.0.roster.borrow().archivists();
+        long.retain(|holder| self.is_keeper() && self.archive_of(holder).is_long);
+        if !long.is_empty() {
+            let snapshot = self.blocking(|it| it.0.catalog.archive_record(None)).await?;
+            let sending = long.iter().map(|holder| self.send_record(holder, &snapshot));
+            futures::future::join_all(sending).await.into_iter().try_for_each(|it| it.map(drop))?;
+        }
+        Ok(())
+    }
+
+    /// Gives the catalog the latest archive that it can read. Says whether that had any news for it.
+    pub(super) async fn restore_from_archives(&self) -> Result<bool> {
+        let members = self.0.roster.borrow().members.clone().into_values().filter(|it| it.live);
+        let mut heads =
+            Vec::from_iter(members.filter_map(|it| Some((it.archive.head?.stamp, it.holder))));
+        heads.sort_by_key(|(stamp, _)| Reverse(*stamp));
+        let mut failure = None;
+        for (stamp, holder) in heads {
+            if self.blocking(move |it| it.0.catalog.accounts_for(stamp)).await? {
+                continue;
+            }
+            let recovering = async {
+                let pieces = self.0.workers.read(&holder, FileRequest::ReadArchive);
+                let archive = pieces.map_ok(Vec::from).try_concat().await?;
+                self.blocking(|storage| storage.0.catalog.recover(archive)).await
+            };
+            match recovering.await {
+                Ok(false) => {}
+                Ok(true) => {
+                    tracing::warn!(worker = holder.name, "the catalog has been recovered");
+                    return Ok(true);
+                }
+                Err(error) => {
+                    failure.get_or_insert(error.with_detail(format!("It is on {}.", holder.name)));
+                }
+            }
+        }
+        failure.map_or(Ok(false), Err)
+    }
+}

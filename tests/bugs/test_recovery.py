@@ -1,0 +1,226 @@
+"""A catalog that is lost or old catches up from the archives that the workers keep."""
+
+import concurrent.futures
+import contextlib
+import itertools
+import subprocess
+import threading
+from pathlib import Path
+
+import psycopg
+import pytest
+
+from harness import disks, paths
+from harness.cluster import Cluster, Node, wait_until
+from tests.bugs.test_catalog import kill_all, state_of
+from tests.bugs.test_storage import error_of, run
+
+RECOVER, ACCEPT = "ALTER SYSTEM RECOVER CATALOG", "ALTER SYSTEM ACCEPT CATALOG"
+NUMBERS = "SELECT n FROM t ORDER BY n"
+on_each_catalog = pytest.mark.parametrize("catalog", ["sqlite", "postgres"])
+_lost = itertools.count()
+
+
+def started(folder: Path, workers: int = 2, **options) -> Cluster:
+    sizes = {"slots": 1, "memory": "512MiB", "disk": "512MiB"}
+    return Cluster(folder / "cluster", allow=[folder], workers=workers, **sizes, **options)
+
+
+@pytest.fixture
+def cluster(tmp_path):
+    with started(tmp_path, workers=3) as cluster:
+        run(cluster, "CREATE TABLE t AS SELECT 1 AS n")
+        yield cluster
+
+
+def back_up(cluster: Cluster, name: str = "monday") -> Path:
+    to = cluster.folder.with_name(f"{name}.db")
+    subprocess.run([paths.PROGRAM, "backup", "--catalog", cluster.catalog, "--to", to], check=True)
+    return to
+
+
+def replace_catalog(cluster: Cluster, backup: Path) -> None:
+    """Kills every node, and leaves the cluster stopped with only this backup for a catalog."""
+    for node in cluster.nodes:
+        if node.alive:
+            node.kill()
+    cluster.stop()
+    cluster.set_catalog_aside(f"lost_{next(_lost)}")
+    command = [paths.PROGRAM, "restore", "--catalog", cluster.catalog, "--from", backup]
+    subprocess.run(command, check=True)
+
+
+def lose_catalog(cluster: Cluster, backup: Path) -> None:
+    """With the coordinators' whole disks."""
+    replace_catalog(cluster, backup)
+    for node in cluster.coordinators:
+        (node.dir / "stamp").unlink(missing_ok=True)
+    cluster.start()
+
+
+def records(worker: Node) -> list[Path]:
+    return sorted((worker.dir / "tables").glob("catalog-*.record"))
+
+
+def await_workers(cluster: Cluster, count: int) -> None:
+    def have_joined() -> bool:
+        with contextlib.suppress(psycopg.OperationalError):
+            return len(disks.worker_states(cluster)) == count
+
+    wait_until(have_joined, "the workers")
+
+
+@on_each_catalog
+def test_p16_a_restored_catalog_catches_up_with_every_kind_of_change(tmp_path, catalog):
+    def as_user(user: str, sql: str, password: str | None = None) -> list[tuple] | str:
+        try:
+            with cluster.connect(user=user, password=password or user) as connection:
+                cursor = connection.execute(sql)
+                return cursor.fetchall() if cursor.description else []
+        except psycopg.Error as error:
+            return error.sqlstate or "no connection"
+
+    def everything() -> list:
+        return [as_user(user, sql) for user in ["root", "ada", "bob", "eve"] for sql in looks]
+
+    names = ["t", "updated", "dropped", "later", "outside", "v", "gone", "w"]
+    looks = [f"SELECT * FROM {name} ORDER BY 1" for name in names]
+    looks += ["SHOW statement_timeout", "INSERT INTO later (n) VALUES (1)"]
+    looks += ["SELECT name, kind, copies FROM system.tables ORDER BY 1"]
+    before = """
+        CREATE USER root SUPERUSER PASSWORD 'root'; CREATE USER ada PASSWORD 'old';
+        CREATE USER eve PASSWORD 'eve'; CREATE TABLE t AS SELECT 1 AS n;
+        CREATE TABLE updated AS SELECT 1 AS n; CREATE TABLE dropped AS SELECT 1 AS n;
+        CREATE VIEW v AS SELECT 1 AS n; CREATE VIEW gone AS SELECT 1; GRANT SELECT ON t, v TO ada"""
+    since = f"""
+        INSERT INTO t VALUES (2); CREATE OR REPLACE TABLE updated AS SELECT n + 1 AS n FROM updated;
+        DROP TABLE dropped; CREATE TABLE later (n INT PRIMARY KEY, x TEXT DEFAULT 'x') WITH (copies = 1);
+        INSERT INTO later (n) VALUES (1); COPY (SELECT 5 AS n) TO '{tmp_path}/outside.parquet';
+        CREATE EXTERNAL TABLE outside STORED AS PARQUET LOCATION '{tmp_path}/outside.parquet';
+        CREATE OR REPLACE VIEW v AS SELECT 'a secret of a view' AS n; DROP VIEW gone; ANALYZE t;
+        CREATE VIEW w AS SELECT * FROM later; REVOKE SELECT ON t FROM ada; DROP USER eve;
+        ALTER USER ada PASSWORD 'ada'; CREATE USER bob PASSWORD 'bob'; GRANT SELECT ON w TO bob;
+        ALTER USER bob SET statement_timeout = '77s'"""
+    with started(tmp_path, catalog=catalog) as cluster:
+        run(cluster, before)
+        backup = back_up(cluster)
+        assert all(as_user("root", sql) == [] for sql in since.split(";"))
+        expected = everything()
+        kept = b"".join(it.read_bytes() for worker in cluster.workers for it in records(worker))
+        assert kept and b"SCRAM" not in kept and b"secret" not in kept
+        lose_catalog(cluster, backup)
+        assert as_user("root", NUMBERS) == "55000"
+        assert as_user("ada", RECOVER, password="old") == "42501"
+        assert as_user("root", RECOVER) == []
+        assert everything() == expected
+        assert as_user("ada", "SELECT 1", password="old") == "no connection"
+
+        assert as_user("root", "INSERT INTO t VALUES (3)") == []
+        lose_catalog(cluster, backup)
+        assert as_user("root", RECOVER) == []
+        assert as_user("root", NUMBERS) == [(1,), (2,), (3,)]
+
+
+@on_each_catalog
+def test_p16_no_write_is_lost_that_was_confirmed_before_the_kill(tmp_path, catalog):
+    """Two coordinators take inserts, which are merged meanwhile, and more than one snapshot's."""
+    confirmed, tried, enough = set(), itertools.count(), threading.Event()
+
+    def insert(coordinator: Node) -> None:
+        with contextlib.suppress(psycopg.Error), cluster.connect(coordinator) as connection:
+            for n in tried:
+                connection.execute(f"INSERT INTO t VALUES ({n})")
+                confirmed.add(n)
+                if len(confirmed) > 200:
+                    enough.set()
+
+    with started(tmp_path, workers=3, coordinators=2, catalog=catalog) as cluster:
+        backup = back_up(cluster)
+        run(cluster, "CREATE TABLE t (n INT)")
+        with concurrent.futures.ThreadPoolExecutor() as pool:
+            pool.map(insert, cluster.coordinators * 2)
+            enough.wait(120)
+            kill_all(cluster)
+        assert enough.is_set()
+        lose_catalog(cluster, backup)
+        assert run(cluster, RECOVER) == []
+        with cluster.connect(cluster.coordinators[1]) as other:
+            found = [n for (n,) in other.execute(NUMBERS)]
+        assert len(found) == len(set(found)) and confirmed <= set(found)
+        assert len(found) <= len(confirmed) + 4
+        disks.wait_until_whole(cluster)
+
+
+def test_p16_a_backup_of_any_age_is_enough_and_archives_stay_short(cluster):
+    backup = back_up(cluster)
+    run(cluster, "CREATE OR REPLACE TABLE t AS SELECT 2 AS n")
+    for n in range(100):
+        run(cluster, f"CREATE OR REPLACE VIEW v AS SELECT n + {n} AS n FROM t")
+    for _ in range(2):
+        back_up(cluster, "later")
+    disks.wait_until_whole(cluster)
+    wait_until(lambda: all(len(records(it)) < 70 for it in cluster.workers), "new snapshots")
+    lose_catalog(cluster, backup)
+    assert run(cluster, RECOVER) == []
+    assert run(cluster, "SELECT n FROM v") == [(101,)]
+
+
+def test_p16_the_archives_outlive_their_disks(cluster):
+    backup = back_up(cluster)
+    run(cluster, "INSERT INTO t VALUES (2)")
+    for worker in cluster.workers:
+        cluster.restart(worker, empty_disk=True)
+        wait_until(lambda worker=worker: records(worker), "its archive")
+        disks.wait_until_whole(cluster)
+    replace_catalog(cluster, backup)
+    for record in records(cluster.workers[0]):
+        record.write_bytes(record.read_bytes()[:-1] + b"?")
+    cluster.start()
+    cluster.workers[1].kill()
+    assert run(cluster, RECOVER) == []
+    assert run(cluster, NUMBERS) == [(1,), (2,)]
+
+
+def test_p16_an_archive_that_ends_too_early_is_not_taken_for_all(cluster):
+    missed, *told = cluster.workers
+    backup = back_up(cluster)
+    run(cluster, "CREATE VIEW v AS SELECT 1")
+    wait_until(lambda: len(records(missed)) == max(len(records(it)) for it in told), "the view")
+    missed.kill()
+    run(cluster, "CREATE OR REPLACE VIEW v AS SELECT 2")
+    replace_catalog(cluster, backup)
+    for node in [cluster.coordinator, missed]:
+        cluster.restart(node)
+    await_workers(cluster, 1)
+    assert state_of(cluster, RECOVER) == "55000"
+    assert state_of(cluster, "SELECT * FROM v") == "55000"
+    for node in told:
+        cluster.restart(node)
+    await_workers(cluster, 3)
+    assert run(cluster, RECOVER) == []
+    assert run(cluster, "SELECT * FROM v") == [(2,)]
+
+
+def test_p16_what_was_given_up_stays_given_up(cluster):
+    monday = back_up(cluster)
+    run(cluster, "CREATE TABLE u AS SELECT 2 AS n")
+    tuesday = back_up(cluster, "tuesday")
+    lose_catalog(cluster, monday)
+    run(cluster, ACCEPT)
+    run(cluster, "CREATE TABLE other AS SELECT 3 AS n")
+    lose_catalog(cluster, tuesday)
+    assert run(cluster, RECOVER) == []
+    assert run(cluster, "SELECT name FROM system.tables ORDER BY 1") == [("other",), ("t",)]
+    assert run(cluster, "SELECT n FROM other") == [(3,)]
+
+
+def test_p16_another_clusters_catalog_cannot_read_an_archive(cluster, tmp_path):
+    with started(tmp_path / "other", workers=1) as other:
+        backup = back_up(other)
+    replace_catalog(cluster, backup)
+    for worker in cluster.workers:
+        (worker.dir / "cluster").unlink()
+    before = [records(worker) for worker in cluster.workers]
+    cluster.start()
+    assert "lacks its key" in str(error_of(cluster, RECOVER))
+    assert [records(worker) for worker in cluster.workers] == before
