@@ -1,6 +1,7 @@
 """Promises that the documents admit are broken. `journal/bugs/` has the reason for each."""
 
 import contextlib
+import subprocess
 
 import adbc_driver_flightsql.dbapi as adbc
 import psycopg
@@ -8,7 +9,7 @@ import pyarrow as pa
 import pytest
 from pyiceberg.catalog.sql import SqlCatalog
 
-from harness import parquet
+from harness import parquet, paths
 from harness.client import Client
 from harness.cluster import Cluster, wait_until
 from harness.web import ask, log_in
@@ -92,8 +93,10 @@ def over_flight(cluster: Cluster) -> adbc.Connection:
     return adbc.connect(f"grpc://{cluster.addresses['flight']}", autocommit=True)
 
 
-@known_issue("a start overwrites a user's own file named stamp or cluster.new in a node's folder")
-@pytest.mark.parametrize("name", ["coordinator-0/stamp", "worker-0/cluster.new"])
+@pytest.mark.parametrize(
+    "name",
+    ["coordinator-0/stamp", "worker-0/cluster.new", "worker-1/tables/disk", "worker-0/tables/stamp"],
+)
 def test_s28_a_node_overwrites_no_file_that_it_did_not_make(tmp_path, name):
     own = tmp_path / "cluster" / name
     own.parent.mkdir(parents=True)
@@ -102,6 +105,13 @@ def test_s28_a_node_overwrites_no_file_that_it_did_not_make(tmp_path, name):
         run(cluster, "CREATE TABLE t AS SELECT 1 AS n")
     assert own.exists()
     assert own.read_text() == "the only copy"
+
+
+def test_s28_a_cluster_deletes_no_description_that_it_did_not_make(tmp_path):
+    (tmp_path / "cluster.json").write_text("the only copy")
+    command = [paths.PROGRAM, "cluster", "--dir", tmp_path, "--port", "0"]
+    assert subprocess.run(command, timeout=60).returncode != 0
+    assert (tmp_path / "cluster.json").read_text() == "the only copy"
 
 
 def test_k31_a_flight_call_that_fails_late_changes_nothing(cluster):

@@ -239,8 +239,9 @@ impl Cluster {
 
 /// Takes the lock that keeps a second cluster out of `dir`. It ends with the process.
 fn claim(dir: &Path) -> Result<File> {
+    own_files::CLUSTER.claim(dir)?;
     let lock = std::fs::create_dir_all(dir.join("logs"))
-        .and_then(|()| File::create(dir.join(own_files::CLUSTER.mark)))
+        .and_then(|()| File::open(dir.join(own_files::CLUSTER.mark)))
         .with_context(|| format!("could not write to {}", dir.display()))?;
     match lock.try_lock() {
         Ok(()) => Ok(lock),

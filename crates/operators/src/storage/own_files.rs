@@ -26,19 +26,27 @@ pub struct Owner {
     names: &'static [&'static str],
     /// The folders that it empties at each start.
     scratch: &'static [&'static str],
+    /// The files that it overwrites or deletes.
+    notes: &'static [&'static str],
 }
 
 pub const WORKER: Owner = Owner {
     mark: ".pivotwell-worker",
     names: &["tables", "outputs", "spills", "cluster", "cluster.new"],
     scratch: &["outputs", "spills", "tables/drafts"],
+    notes: &["cluster", "cluster.new", "tables/disk", "tables/stamp"],
 };
-pub const COORDINATOR: Owner =
-    Owner { mark: ".pivotwell-coordinator", names: &["spool", "stamp"], scratch: &["spool"] };
+pub const COORDINATOR: Owner = Owner {
+    mark: ".pivotwell-coordinator",
+    names: &["spool", "stamp"],
+    scratch: &["spool"],
+    notes: &["stamp"],
+};
 pub const CLUSTER: Owner = Owner {
     mark: "cluster.lock",
     names: &["cluster.json", "logs", "certificates", "catalog.db", "catalog.db-wal", "catalog.url"],
     scratch: &[],
+    notes: &["cluster.json", "catalog.url"],
 };
 
 /// Each as it was given, and where that led.
@@ -48,14 +56,10 @@ impl Owner {
     /// Marks `dir`. Fails if it is new to this owner, and has files where the owner would delete them.
     pub fn claim(&self, dir: &Path) -> Result<()> {
         let mark = dir.join(self.mark);
-        // Earlier versions left no mark, but a worker has always given its disk an id.
-        let is_new = !mark.exists() && !dir.join("tables/disk").exists();
-        let scratch = self.scratch.iter().filter(|_| is_new).map(|name| dir.join(name).read_dir());
-        let mut found = scratch.flatten().flatten().flatten();
-        if let Some(foreign) = found.find(|entry| !is_left_over(&entry.file_name())) {
-            let message = format!("{} is not Pivotwell's to delete", foreign.path().display());
+        if let Some(foreign) = self.foreign_file(dir).filter(|_| !mark.exists()) {
+            let message = format!("{} is not Pivotwell's to delete", foreign.display());
             return Err(Error::new(SqlState::DUPLICATE_FILE, message)
-                .with_hint("A node empties that folder at each start. Give it another --dir."));
+                .with_hint("It needs that place for files of its own. Give it another --dir."));
         }
         create_durably(dir, &mark).map_err(|cause| {
             Error::new(SqlState::IO_ERROR, format!("cannot prepare {}: {cause}", dir.display()))
@@ -65,10 +69,28 @@ impl Owner {
         Ok(())
     }
 
+    /// Earlier versions left no mark. But a worker's disk has always had an id, and its notes are ids.
+    fn foreign_file(&self, dir: &Path) -> Option<PathBuf> {
+        let was_used = holds_ids(&dir.join("tables/disk"));
+        let scratch = self.scratch.iter().filter(|_| !was_used).map(|it| dir.join(it).read_dir());
+        let scratch = scratch.flatten().flatten().flatten();
+        let scratch = scratch.filter(|entry| !is_left_over(&entry.file_name())).map(|it| it.path());
+        let notes = self.notes.iter().map(|name| dir.join(name));
+        let notes = notes.filter(|it| it.metadata().is_ok_and(|it| it.len() > 0) && !holds_ids(it));
+        scratch.chain(notes).next()
+    }
+
     fn keeps(&self, folder: &Path, name: &OsStr) -> bool {
         name == self.mark
             || self.names.iter().any(|own| name == *own) && folder.join(self.mark).exists()
     }
+}
+
+fn holds_ids(file: &Path) -> bool {
+    const SIZES: std::ops::RangeInclusive<u64> = 16..=64;
+    let is_of_an_id = |byte: &u8| byte.is_ascii_hexdigit() || b"- \n".contains(byte);
+    file.metadata().is_ok_and(|it| SIZES.contains(&it.len()))
+        && fs::read(file).is_ok_and(|text| text.iter().all(is_of_an_id))
 }
 
 /// What an unmarked spool or a new file system has.
