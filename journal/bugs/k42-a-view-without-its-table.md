@@ -1,10 +1,13 @@
-# k42: `RESTRICT` and `CASCADE` overlook a view that is made at the same time (open)
+# k42: `RESTRICT` and `CASCADE` overlooked a view that was made at the same time
 
-**How it showed.** One connection makes a view and another drops its table with `RESTRICT` or `CASCADE`, either of them
-in a transaction. Both commit, and the view fails when it is read. A bare `DROP TABLE` leaves views behind by design.
+**How it showed.** One connection made a view and another dropped its table with `RESTRICT` or `CASCADE`, either of them
+in a transaction. Both committed, and the view failed when it was read. It was found in the second try at k1.
 
-**Cause.** Not traced. Neither commit is refused because of the other.
+**Cause.** A commit checked only the names that it changed. The two change different names, and each rests on the other's.
 
-**Fix.** None. It was found in the second try at k1.
+**Fix.** An edit may state a premise, which is checked again inside the commit. A new view requires that what it reads
+still exists. Such a drop requires that no more views depend on what it drops.
 
-**Test.** `test_k42_…` in `tests/bugs/test_clients.py`, expected to fail.
+**Test.** `test_k42_…` in `tests/bugs/test_clients.py`, for tables and views.
+
+**Cost.** A transaction that makes a view gets 40001 also after a bare `DROP TABLE` of what the view reads.

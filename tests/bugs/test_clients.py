@@ -24,7 +24,6 @@ from harness import paths
 from harness.browser import chromium
 from harness.cluster import Cluster
 from harness.terminal import Terminal
-from tests.bugs import known_issue
 
 SMALL = {"workers": 2, "slots": 2, "memory": "512MiB", "disk": "512MiB"}
 #: The date is the 2nd in Tokyo, and the 1st in UTC.
@@ -584,15 +583,15 @@ def test_k29_a_portal_can_be_moved(cluster, db):
     assert with_asyncpg(cluster, work) == (2,)
 
 
-@known_issue("DROP TABLE with RESTRICT or CASCADE overlooks a view that is made at the same time")
 @pytest.mark.parametrize("last", ["view", "drop"])
 @pytest.mark.parametrize("how", ["restrict", "cascade"])
-def test_k42_a_view_and_the_drop_of_its_table_do_not_both_commit(cluster, db, last, how):
-    table, view = f"k42_{last}_{how}", f"k42_{last}_{how}_view"
-    db.execute(f"CREATE TABLE {table} (a int)")
+@pytest.mark.parametrize("kind", ["table", "view"])
+def test_k42_a_view_and_the_drop_of_its_table_do_not_both_commit(cluster, db, last, how, kind):
+    table, view = f"k42_{last}_{how}_{kind}", f"k42_{last}_{how}_{kind}_view"
+    db.execute(f"CREATE {kind} {table} AS SELECT 1 AS a WHERE false")
     changes = {
         "view": f"CREATE VIEW {view} AS SELECT a FROM {table}",
-        "drop": f"DROP TABLE {table} {how}",
+        "drop": f"DROP {kind} {table} {how}",
     }
     with cluster.connect() as other:
         other.execute("BEGIN")

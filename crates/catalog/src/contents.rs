@@ -49,6 +49,8 @@ pub(crate) enum Meaning {
 
 pub(crate) type Revise = Box<dyn Fn(&Table) -> Result<Table> + Send + Sync>;
 
+pub(crate) type Premise = Box<dyn Fn(&Contents) -> Result<()> + Send + Sync>;
+
 pub(crate) enum Edit {
     /// A stored table has a layout.
     CreateTable {
@@ -100,6 +102,8 @@ pub(crate) enum Edit {
         meaning: Meaning,
         revision: Option<u64>,
     },
+    /// Anything else that the edits around it rest on.
+    Require(Premise),
     /// No key was in the table twice, with the rows that it had at `revision`.
     KeysChecked {
         table: Arc<Table>,
@@ -132,7 +136,7 @@ pub fn is_conflict(error: &Error) -> bool {
 impl Edit {
     /// Whether it only notes what the others rest on.
     pub fn is_premise(&self) -> bool {
-        matches!(self, Self::Read { .. } | Self::Expect { .. } | Self::KeysChecked { .. })
+        matches!(self, Self::Read { .. } | Self::Expect { .. } | Self::Require(_) | Self::KeysChecked { .. })
     }
 
     /// The name whose table it makes or removes.
@@ -235,6 +239,7 @@ impl Contents {
             Edit::Expect { name, meaning, .. } if self.meaning(name) != *meaning => {
                 return Err(conflict(name));
             }
+            Edit::Require(premise) => premise(self)?,
             Edit::DropView { .. }
             | Edit::Expect { .. }
             | Edit::Read { .. }

@@ -7,7 +7,7 @@ use arrow::datatypes::SchemaRef;
 use pivotwell_protocol::{Error, Result, SqlState};
 use serde::{Deserialize, Serialize};
 
-use crate::contents::Edit;
+use crate::contents::{Contents, Edit, Meaning, conflict};
 use crate::statistics::{decode_schema, encode_schema};
 use crate::{Cached, Catalog, Transaction, values};
 
@@ -62,7 +62,20 @@ impl Catalog {
     /// Fails with [`SqlState::DUPLICATE_TABLE`] if the name is a table's, or a view's that it is not
     /// told to `replace`.
     pub fn create_view(&self, view: &View, replace: bool) -> Result<()> {
-        self.edit([Edit::CreateView { view: view.clone(), replace }])
+        let read: Vec<_> = view.reads.keys().cloned().collect();
+        let all_exist = move |now: &Contents| {
+            let gone = read.iter().find(|name| now.meaning(name) == Meaning::Nothing);
+            gone.map_or(Ok(()), |name| Err(conflict(name)))
+        };
+        self.edit([Edit::Require(Box::new(all_exist)), Edit::CreateView { view: view.clone(), replace }])
+    }
+
+    /// The transaction commits only if `premise` then holds of the views, as its edits so far leave them.
+    pub fn require_of_views(
+        &self,
+        premise: impl Fn(&Views) -> Result<()> + Send + Sync + 'static,
+    ) -> Result<()> {
+        self.edit([Edit::Require(Box::new(move |now| premise(&now.views)))])
     }
 
     /// For a view that an earlier version made. Does nothing if it has changed since it was read.

@@ -15,7 +15,7 @@ use datafusion::sql::sqlparser::keywords::Keyword as K;
 use datafusion::sql::sqlparser::parser::{IsOptional, Parser};
 use itertools::Itertools;
 use pivotwell_catalog::encoding::SentSchema;
-use pivotwell_catalog::{Catalog, Reads, Users, View, Views};
+use pivotwell_catalog::{Catalog, Reads, Users, View, Views, conflict};
 use pivotwell_dialect::{
     self as dialect, Definition, Relations, SCHEMA, StoredView, UsedViews, folded, quote_identifier,
 };
@@ -56,11 +56,22 @@ impl Dependents {
         }
     }
 
-    /// The other views that must go with the relations of these `names`.
-    pub fn to_drop(self, names: &[String], views: &Views) -> Result<Vec<String>> {
+    /// The other views that must go with the relations of these `names`. The transaction does not
+    /// commit if there are more by then.
+    pub fn to_drop(self, names: &[String], catalog: &Catalog) -> Result<Vec<String>> {
         if self == Self::Stay {
             return Ok(Vec::new());
         }
+        let found = self.among(names, &*catalog.views()?)?;
+        let (names, known) = (names.to_vec(), found.clone());
+        catalog.require_of_views(move |views| {
+            let now = Self::Cascade.among(&names, views)?;
+            now.iter().find(|view| !known.contains(view)).map_or(Ok(()), |it| Err(conflict(it)))
+        })?;
+        Ok(found)
+    }
+
+    fn among(self, names: &[String], views: &Views) -> Result<Vec<String>> {
         let reads =
             views.values().map(|view| Ok((&view.name, dialect::relations_of_view(&view.query)?)));
         let reads: Vec<_> = reads.collect::<Result<_>>()?;
@@ -281,7 +292,7 @@ impl Session {
             let views = catalog.views()?;
             let existing: Vec<_> =
                 names.iter().filter(|it| views.contains_key(*it)).cloned().collect();
-            catalog.drop_views(&[names, dependents.to_drop(&existing, &views)?].concat(), if_exists)
+            catalog.drop_views(&[names, dependents.to_drop(&existing, &catalog)?].concat(), if_exists)
         });
         dropping.await.map(|()| "DROP VIEW")
     }
