@@ -181,7 +181,6 @@ def test_f33_iceberg_data_apart_from_its_log_gives_no_deleted_row(cluster, tmp_p
         assert run(cluster, "SELECT n FROM t ORDER BY n") == [(2,)]
 
 
-@known_issue("a seeded TABLESAMPLE gives other rows once a table's small files have been merged")
 def test_s29_a_merge_does_not_change_a_seeded_sample(cluster):
     """The inserts that bring the merge about add only rows that the query leaves out."""
     sample = "SELECT n FROM t TABLESAMPLE BERNOULLI (50) REPEATABLE (7) WHERE n > 0 ORDER BY n"
@@ -191,6 +190,24 @@ def test_s29_a_merge_does_not_change_a_seeded_sample(cluster):
         run(cluster, "INSERT INTO t SELECT -n FROM generate_series(1, 100) g(n)")
     wait_until(lambda: run(cluster, "SELECT files FROM system.tables") == [(1,)], "a merge")
     assert run(cluster, sample) == before
+
+
+@pytest.mark.parametrize("method", ["BERNOULLI", "SYSTEM"])
+def test_s29_a_seeded_sample_outlasts_merges_of_files_that_are_not_neighbours(cluster, method):
+    """Files of three sizes take turns, and some are read in their transaction."""
+    sample = f"SELECT n FROM t TABLESAMPLE {method} (50) REPEATABLE (7) ORDER BY n"
+    run(cluster, "CREATE TABLE t (n BIGINT)")
+    first, taken = 0, []
+    for size in [60, 600, 60, 7000] * 9:
+        insert = f"INSERT INTO t SELECT * FROM generate_series({first}, {first + size - 1})"
+        run(cluster, f"BEGIN; {insert}; {sample}; COMMIT")
+        earlier, taken = taken, run(cluster, sample)
+        assert [row for row in taken if row[0] < first] == earlier
+        first += size
+    wait_until(lambda: run(cluster, "SELECT files < 15 FROM system.tables") == [(True,)], "merges")
+    cluster.stop()
+    cluster.start()
+    assert run(cluster, sample) == taken and 0.25 < len(taken) / first < 0.75
 
 
 @known_issue("an integer that overflows inside a formula is no error, unlike in PostgreSQL")

@@ -8,11 +8,12 @@ mod changes;
 mod disks;
 mod epochs;
 mod kept;
+mod row_numbers;
 #[cfg(test)]
 mod tests;
 
 use std::collections::BTreeMap;
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 
 use parking_lot::Mutex;
@@ -104,6 +105,8 @@ pub enum Rounding {
 pub struct Entry {
     pub id: FileId,
     pub description: Description,
+    /// Of a file that a merge has made: the numbers that its rows had before.
+    pub inherited: Vec<Range<u64>>,
     pub holders: Vec<DiskId>,
     pub added: u64,
     pub changed: u64,
@@ -202,11 +205,12 @@ fn catch_up(db: &Transaction, old: &Manifests) -> Result<Manifests> {
     Ok(Manifests { revision, tables, disks, backups })
 }
 
-/// Each part follows the earlier ones, unless the table is older than that part is.
+/// Each part follows the earlier ones, unless the row is older than that part is.
+fn next<T: Default + DeserializeOwned>(rest: &[u8]) -> postcard::Result<(T, &[u8])> {
+    if rest.is_empty() { Ok((T::default(), rest)) } else { postcard::take_from_bytes(rest) }
+}
+
 fn read_layout(copies: usize, encoded: &[u8]) -> postcard::Result<Layout> {
-    fn next<T: Default + DeserializeOwned>(rest: &[u8]) -> postcard::Result<(T, &[u8])> {
-        if rest.is_empty() { Ok((T::default(), rest)) } else { postcard::take_from_bytes(rest) }
-    }
     let (rules, rest) = postcard::take_from_bytes(encoded)?;
     let ((keys, lengths), rest) = next(rest)?;
     let (conversions, _) = next(rest)?;
@@ -215,10 +219,12 @@ fn read_layout(copies: usize, encoded: &[u8]) -> postcard::Result<Layout> {
 }
 
 fn read_entry(row: &Row) -> Result<((u64, u64), Arc<Entry>)> {
-    let id = row.get::<String>(2)?;
+    let (id, described) = (row.get::<String>(2)?, row.get::<bytes::Bytes>(3)?);
+    let (description, rest) = postcard::take_from_bytes(&described).map_err(Error::internal)?;
     let entry = Entry {
         id: id.parse().map_err(|()| Error::internal(format!("{id} is not the id of a file")))?,
-        description: decode(row, 3)?,
+        description,
+        inherited: next(rest).map_err(Error::internal)?.0,
         holders: decode(row, 4)?,
         added: row.get(0)?,
         changed: row.get(5)?,

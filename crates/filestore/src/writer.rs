@@ -103,7 +103,7 @@ impl Table {
         let held_by = |holders| File {
             location: id.location(&self.target.table),
             size,
-            stored: Some(Stored { id, checksum, holders }),
+            stored: Some(Stored { id, checksum, holders, row_numbers: Vec::new() }),
             ..File::default()
         };
         let keeps_own = self.disks.iter().any(|holder| holder.disk == self.own.disk);

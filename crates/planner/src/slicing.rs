@@ -121,7 +121,10 @@ impl Slicer<'_> {
             (Origin::Table(scan), cut) => {
                 let (wanted, skipped) = self.facts.sift(scan);
                 let mut portions = match cut {
-                    Cut::Whole => vec![Portion::of_extents(wanted)],
+                    // The rows of a merge must stay in their order.
+                    _ if cut == Cut::Whole || self.facts.filing == Some(Filing::OneFile) => {
+                        vec![Portion::of_extents(wanted)]
+                    }
                     _ => spread(
                         self.by_rows(&wanted)
                             .into_iter()

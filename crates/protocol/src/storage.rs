@@ -115,6 +115,9 @@ pub struct Stored {
     pub checksum: u64,
     /// In the order in which to try them.
     pub holders: Vec<Arc<Holder>>,
+    /// The numbers of its rows, in their order. A table's rows are numbered as they are committed,
+    /// and a merge keeps their numbers. Empty before the commit.
+    pub row_numbers: Vec<Range<u64>>,
 }
 
 /// Where a query's rows go, if not to its client.

@@ -17,7 +17,7 @@ pub enum Change {
         replace: bool,
     },
     Append(Arc<Table>),
-    /// The files have the rows of `merged`, and take their place.
+    /// The files have the rows of `merged`, in the order of the manifest, and take their place.
     Merge {
         table: Arc<Table>,
         merged: Vec<FileId>,
@@ -47,7 +47,7 @@ impl Catalog {
     pub fn write(
         &self,
         change: Change,
-        files: Vec<Arc<WrittenFile>>,
+        mut files: Vec<Arc<WrittenFile>>,
         grown: impl Fn(&Statistics) -> Statistics + Send + Sync + 'static,
         (read, revision): (Vec<Arc<Table>>, u64),
     ) -> Result<()> {
@@ -72,6 +72,9 @@ impl Catalog {
                 table
             }
             Change::Merge { table, merged } => {
+                if let Some(manifest) = self.manifests()?.tables.get(&table.id) {
+                    manifest.pass_on_numbers(&merged, &mut files);
+                }
                 return self.edit([Edit::Merge { table: table.id, files, merged }]);
             }
         };
@@ -168,8 +171,8 @@ pub(super) fn add(
             let stored =
                 file.stored.as_ref().ok_or_else(|| Error::internal("a file is not stored"))?;
             let (size, checksum, row_groups) = (file.size, stored.checksum, row_groups.clone());
-            let description =
-                encode(&Description { size, checksum, row_groups, zones: zones.clone() })?;
+            let description = Description { size, checksum, row_groups, zones: zones.clone() };
+            let description = encode(&(description, &stored.row_numbers))?;
             let holders = encode(&stored.holders.iter().map(|it| it.disk).collect::<Vec<_>>())?;
             Ok(values![stored.id.to_string(), table, revision, ordinal, holders, description])
         });

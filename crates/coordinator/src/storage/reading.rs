@@ -167,9 +167,10 @@ pub(super) fn manifest_of<'a>(manifests: &'a Manifests, table: &Table) -> Result
 /// been given least of this table.
 fn list(table: &str, manifest: &Manifest, all: &Manifests, roster: &Roster) -> Vec<ListedFile> {
     let mut given = HashMap::<DiskId, u64>::new();
-    let listed = manifest.files().map(|entry| {
+    let listed = manifest.numbered_files().map(|(entry, numbers)| {
         let mut file = file_of(table, entry, all, roster);
-        if let Some(Stored { holders, .. }) = &mut file.stored {
+        if let Some(Stored { holders, row_numbers, .. }) = &mut file.stored {
+            *row_numbers = numbers;
             holders.sort_by_key(|it| (!roster.serves(it.disk), given.get(&it.disk).copied()));
             if let Some(first) = holders.first() {
                 *given.entry(first.disk).or_default() += file.size.0;
@@ -196,11 +197,11 @@ pub(super) fn holders_of(entry: &Entry, all: &Manifests, roster: &Roster) -> Vec
 }
 
 pub(super) fn file_of(table: &str, entry: &Entry, all: &Manifests, roster: &Roster) -> File {
-    let holders = holders_of(entry, all, roster);
+    let (holders, checksum) = (holders_of(entry, all, roster), entry.description.checksum);
     File {
         location: entry.id.location(table),
         size: entry.description.size,
-        stored: Some(Stored { id: entry.id, checksum: entry.description.checksum, holders }),
+        stored: Some(Stored { id: entry.id, checksum, holders, row_numbers: Vec::new() }),
         ..File::default()
     }
 }

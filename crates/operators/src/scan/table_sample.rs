@@ -1,7 +1,8 @@
 //! Which rows of a file `TABLESAMPLE` takes.
 //!
 //! That is a function of the seed, the file's location and the row's position in it, and of nothing
-//! else. So a sampled scan can be cut, filtered and repeated like any other.
+//! else. So a sampled scan can be cut, filtered and repeated like any other. Of a stored table it is
+//! the table's name and the row's number instead, which a merge of its files does not change.
 
 use arrow::array::BooleanBufferBuilder;
 use parquet::arrow::arrow_reader::RowSelection;
@@ -15,6 +16,8 @@ const BLOCK_BYTES: u64 = 64 << 10;
 
 pub(super) struct Sampler {
     file_seed: u64,
+    /// The position and the number of the first row of each run of rows with consecutive numbers.
+    runs: Vec<(u64, u64)>,
     /// A block is taken if its hash is below this. At 100% it is above every hash.
     threshold: u128,
     block_bits: u32,
@@ -30,8 +33,15 @@ impl Sampler {
     }
 
     fn new(sample: &TableSample, file: &File, block: u64) -> Self {
+        let numbers = file.stored.as_ref().map_or(&[][..], |stored| &stored.row_numbers);
+        let runs = numbers.iter().scan(0, |position, run| {
+            Some((std::mem::replace(position, *position + run.end - run.start), run.start))
+        });
+        let table = file.location.rsplit_once('/').filter(|_| !numbers.is_empty());
+        let origin = table.map_or(&*file.location, |(table, _)| table);
         Self {
-            file_seed: xxh3_64_with_seed(file.location.as_bytes(), sample.seed),
+            file_seed: xxh3_64_with_seed(origin.as_bytes(), sample.seed),
+            runs: runs.collect(),
             threshold: (sample.percent / 100.0 * 2_f64.powi(64)) as u128,
             block_bits: match sample.method {
                 SampleMethod::Bernoulli => 0,
@@ -41,7 +51,9 @@ impl Sampler {
     }
 
     pub fn takes(&self, position: u64) -> bool {
-        let block = position >> self.block_bits;
+        let begun = &self.runs[..self.runs.partition_point(|&(start, _)| start <= position)];
+        let number = begun.last().map_or(position, |(start, first)| first + position - start);
+        let block = number >> self.block_bits;
         u128::from(xxh3_64_with_seed(&block.to_le_bytes(), self.file_seed)) < self.threshold
     }
 

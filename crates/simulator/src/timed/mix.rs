@@ -92,7 +92,7 @@ fn store(rows: u64, workers: u32, random: &mut Random) -> Vec<ListedFile> {
         let second = number + random.random_range(1..=NEIGHBOURS.min(workers - 1));
         let holders = vec![holder(number % workers), holder(second % workers)];
         let id = FileId { part: number.into(), ..FileId::default() };
-        let stored = Some(Stored { id, checksum: 0, holders });
+        let stored = Some(Stored { id, holders, ..Stored::default() });
         let groups = cut(rows, ROW_GROUP).map(|rows| (Rows(rows), Bytes(rows * ROW_BYTES)));
         let file = Arc::new(File { stored, ..File::default() });
         ListedFile { file, row_groups: groups.collect(), zones: Arc::default() }
