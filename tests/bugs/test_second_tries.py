@@ -94,7 +94,6 @@ def test_k41_substr_takes_small_integers_as_parameters(db):
     assert db.execute(sql, [2, 1]).fetchall() == [("b",)]
 
 
-@known_issue("a stale clone of a worker's folder that joins first hides the original's files")
 def test_s30_a_clone_that_joins_first_does_not_hide_the_original(tmp_path):
     with (
         Cluster(tmp_path / "cluster", **SMALL | {"workers": 1}) as cluster,

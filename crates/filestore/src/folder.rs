@@ -13,7 +13,7 @@
 //! written or verified all of it, has synced it, and has seen nothing touch it since.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::fs::{self, File, Metadata};
+use std::fs::{self, File, Metadata, TryLockError};
 use std::io::{self, Write};
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
@@ -44,6 +44,7 @@ pub struct Folder {
     stamp: Mutex<Option<Stamp>>,
     /// The serial number of the inventory on which removals must rest.
     fence: Mutex<u64>,
+    _lock: File,
 }
 
 struct Copy {
@@ -75,6 +76,11 @@ pub fn stored_bytes(dir: &Path) -> Bytes {
 impl Folder {
     pub fn open(dir: &Path, budget: Arc<Disk>) -> io::Result<Self> {
         let path = dir.join(FOLDER);
+        // The worker has locked `dir`, but this may be a link to the folder of another.
+        let lock = fs::create_dir_all(&path).and_then(|()| File::open(&path))?;
+        if let Err(TryLockError::WouldBlock) = lock.try_lock() {
+            return Err(io::Error::other("its folder of tables is in use by another worker"));
+        }
         absent_is_fine(fs::remove_dir_all(path.join(DRAFTS)))?;
         let numbers = |name| {
             let text = absent_is_fine(fs::read(path.join(name)))?;
@@ -89,7 +95,7 @@ impl Folder {
         };
         let (copies, stamp, fence) = (Mutex::default(), stamp.into(), rand::random::<u64>().into());
         let archive = ArchiveFiles::new(path.clone(), budget.clone());
-        let folder = Self { disk, archive, path, budget, copies, stamp, fence };
+        let folder = Self { disk, archive, path, budget, copies, stamp, fence, _lock: lock };
         folder.lay_out()?;
         // The worker's folder may be new as well. One that it cannot open, it has not made.
         let above = std::path::absolute(dir)?;
@@ -116,6 +122,21 @@ impl Folder {
         file.write_all_at(line.as_bytes(), 0)?;
         file.set_len(line.len() as u64)?;
         file.sync_data()
+    }
+
+    /// At its next opening it is a new disk, with the same files.
+    pub fn give_up_id(&self) -> io::Result<()> {
+        self.overwrite(IDENTITY, &format!("{}\n", DiskId(rand::random())))
+    }
+
+    /// No lock keeps out a worker of another machine. If one has given the folder a new id, its copies
+    /// would count twice.
+    fn check_id(&self) -> io::Result<()> {
+        let text = fs::read_to_string(self.path.join(IDENTITY)).unwrap_or_default();
+        match u64::from_str_radix(text.trim(), 16) {
+            Ok(id) if DiskId(id) != self.disk => Err(io::Error::other("it is another disk now")),
+            _ => Ok(()),
+        }
     }
 
     pub fn remember(&self, stamp: Stamp) -> io::Result<()> {
@@ -263,6 +284,7 @@ impl Folder {
     }
 
     pub fn inventory(&self, fence: bool) -> io::Result<Inventory> {
+        self.check_id()?;
         let serial = {
             let mut serial = self.fence.lock();
             *serial = serial.wrapping_add(fence.into());
@@ -292,6 +314,7 @@ impl Folder {
         if *fence != serial {
             return Ok(());
         }
+        self.check_id()?;
         for &id in set_aside {
             let aside = self.path.join(SET_ASIDE);
             fs::create_dir_all(&aside)?;
@@ -378,16 +401,27 @@ mod tests {
     }
 
     #[test]
+    fn a_folder_that_has_been_given_another_id_serves_no_more_under_the_old_one() {
+        let dir = tempfile::tempdir().unwrap();
+        let folder = open(dir.path());
+        folder.give_up_id().unwrap();
+        assert!(folder.inventory(false).is_err());
+    }
+
+    #[test]
     fn a_restart_keeps_the_id_and_the_latest_stamp_and_believes_no_copy() {
         let (dir, id) = (tempfile::tempdir().unwrap(), FileId::default());
         let before = open(dir.path());
         before.vouch_for(id, &before.admit(before.incoming().unwrap(), id).unwrap()).unwrap();
         let stamp = |revision| Stamp { revision, epoch: EpochId(u64::MAX) };
         [7, 3].into_iter().for_each(|revision| before.remember(stamp(revision)).unwrap());
+        let disk = before.disk;
+        assert!(Folder::open(dir.path(), Disk::new(Bytes::mib(1))).is_err());
+        drop(before);
 
         let after = open(dir.path());
         let found = after.inventory(false).unwrap();
-        assert_eq!((after.disk, found.stamp), (before.disk, Some(stamp(7))));
+        assert_eq!((after.disk, found.stamp), (disk, Some(stamp(7))));
         assert_eq!(found.copies, [(id, Bytes(0), Health::Unverified)]);
     }
 }

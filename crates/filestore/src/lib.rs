@@ -81,6 +81,11 @@ impl FileStore {
         Mount { id: self.disk(), run: self.0.run }
     }
 
+    /// The process must start again, since it goes on answering for the old one.
+    pub async fn give_up_disk_id(&self) -> Result<()> {
+        self.on_disk(Folder::give_up_id).await.map_err(write_error)
+    }
+
     fn disk(&self) -> DiskId {
         self.0.folder.disk
     }

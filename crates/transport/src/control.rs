@@ -121,7 +121,8 @@ pub fn accept(listener: TcpListener, host: Host) -> BoxStream<'static, WorkerLin
 }
 
 /// The worker's end. `reports` is pulled only as fast as the coordinator reads. The orders end,
-/// or fail, when the stream breaks.
+/// or fail, when the stream breaks. It fails with [`SqlState::DUPLICATE_OBJECT`] while another worker
+/// has its disk's id.
 pub async fn join(
     coordinator: &str,
     hello: Hello,
@@ -146,6 +147,7 @@ fn broken(status: Status) -> Error {
     let state = match status.code() {
         tonic::Code::FailedPrecondition => SqlState::PROTOCOL_VIOLATION,
         tonic::Code::PermissionDenied => SqlState::INVALID_CATALOG_NAME,
+        tonic::Code::AlreadyExists => SqlState::DUPLICATE_OBJECT,
         _ => SqlState::CONNECTION_FAILURE,
     };
     Error::new(state, reason_for(&status))

@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use futures::stream::BoxStream;
 use parking_lot::Mutex;
@@ -22,6 +22,8 @@ use crate::node::Node;
 
 const FIRST_RETRY: Duration = Duration::from_millis(5);
 const LONGEST_RETRY: Duration = Duration::from_millis(250);
+/// A worker that is refused its disk's id for this long has not merely met its own earlier stream.
+const FOR_ITS_DISK: Duration = Duration::from_secs(4);
 const JOIN_TIMEOUT: Duration = Duration::from_secs(10);
 const CLUSTER_FILE: &str = "cluster";
 
@@ -116,12 +118,20 @@ async fn call(
     given: bool,
     draining: &CancellationToken,
 ) -> Result<()> {
-    let (mut delay, mut last_refusal) = (FIRST_RETRY, None);
+    let (mut delay, mut last_refusal, mut disk_taken_since) = (FIRST_RETRY, None, None);
     while given || node.coordinators.not_joined().iter().any(|listed| listed == address) {
         let (reports, unsent) = mpsc::channel(MAX_UNSENT_REPORTS);
         let Some(joined) = draining.run_until_cancelled(join(node, address, unsent)).await else {
             break;
         };
+        let is_taken = joined.as_ref().is_err_and(|it| it.state == SqlState::DUPLICATE_OBJECT);
+        disk_taken_since = is_taken.then(|| disk_taken_since.unwrap_or_else(Instant::now));
+        if disk_taken_since.is_some_and(|since: Instant| since.elapsed() > FOR_ITS_DISK) {
+            // Nothing tells an original from its copy, and either may have files that the other lacks.
+            tracing::warn!("another worker has this disk's id, so it starts again as a new disk");
+            node.stored.give_up_disk_id().await?;
+            pivotwell_containment::restart::now();
+        }
         match joined {
             Ok((host, orders)) => {
                 tracing::info!(coordinator = host.name, address, "joined");

@@ -33,7 +33,7 @@ impl Claims {
             let has_moved = other.name == hello.name && heard_at.elapsed() > SILENCE_BEFORE_A_MOVE;
             if other.address != hello.address && !has_moved {
                 return Err(format!(
-                    "{} at {} has the disk {}. If this folder is a copy of that one, empty it",
+                    "{} at {} has the disk {}, so one of the two folders is a copy",
                     other.name, other.address, hello.disk.id
                 ));
             }
