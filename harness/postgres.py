@@ -30,6 +30,14 @@ class Postgres:
     def start(self) -> None:
         self._order("start")
 
+    def lag(self) -> None:
+        """Its standby hears of no later commit."""
+        self._order("lag")
+
+    def fail_over(self) -> None:
+        """It crashes, and its standby takes its place and its address."""
+        self._order("fail-over")
+
     def administer(self, *statements: str) -> None:
         """Runs them from another database, so that they can rename or drop the one of `url`."""
         with psycopg.connect(self.url, dbname="template1", autocommit=True) as connection:

@@ -95,7 +95,12 @@ def over_flight(cluster: Cluster) -> adbc.Connection:
 
 @pytest.mark.parametrize(
     "name",
-    ["coordinator-0/stamp", "worker-0/cluster.new", "worker-1/tables/disk", "worker-0/tables/stamp"],
+    [
+        "coordinator-0/stamp",
+        "worker-0/cluster.new",
+        "worker-1/tables/disk",
+        "worker-0/tables/stamp",
+    ],
 )
 def test_s28_a_node_overwrites_no_file_that_it_did_not_make(tmp_path, name):
     own = tmp_path / "cluster" / name

@@ -180,7 +180,8 @@ impl Changes {
         if own.stamp().is_some_and(|last| !accounts_for(&archived, last)) {
             return Err(refusal(
                 "the catalog and the archive each have commits that the other lacks",
-            ));
+            )
+            .with_hint("Restore a backup from before they parted."));
         }
         add_epochs(db, &archived)?;
         self.save_tables(db)?;
@@ -249,10 +250,7 @@ fn read_tables(db: &Transaction, since: u64) -> Result<(Keyed<i64>, u64)> {
     Ok((Keyed { changed, left }, versions.iter().map(|it| it.1).max().unwrap_or(0)))
 }
 
-fn read_manifests(
-    db: &Transaction,
-    since: u64,
-) -> Result<(Keyed<i64>, Files)> {
+fn read_manifests(db: &Transaction, since: u64) -> Result<(Keyed<i64>, Files)> {
     fn by_key<K: Ord + crate::database::FromValue>(rows: Vec<Row>) -> Result<BTreeMap<K, Row>> {
         rows.into_iter().map(|row| Ok((row.get(0)?, row))).collect()
     }

@@ -136,7 +136,10 @@ pub fn is_conflict(error: &Error) -> bool {
 impl Edit {
     /// Whether it only notes what the others rest on.
     pub fn is_premise(&self) -> bool {
-        matches!(self, Self::Read { .. } | Self::Expect { .. } | Self::Require(_) | Self::KeysChecked { .. })
+        matches!(
+            self,
+            Self::Read { .. } | Self::Expect { .. } | Self::Require(_) | Self::KeysChecked { .. }
+        )
     }
 
     /// The name whose table it makes or removes.

@@ -7,6 +7,8 @@
 //! - `ON CONFLICT`, `RETURNING`, `WITH` and partial indexes work. A `sum` is cast to `BIGINT`, and
 //!   the greater of two values is a `CASE`.
 //! - `now_micros()` is the database's clock, the only one that all coordinators share.
+//! - `timeline()` changes with each failover, and is NULL where there is none to see.
+//!   `may_lose_commits()` says whether a failover could now take a commit back.
 //!
 //! Calls block their thread, and none for longer than a few seconds. A connection is used by one
 //! thread at a time, so no read, however long, holds up a write.

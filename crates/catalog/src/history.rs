@@ -23,6 +23,8 @@ pub use retention::{Retention, SavedPicture};
 
 /// How many query ids one synced write reserves. A restart skips the unused ones.
 const IDS_RESERVED_AT_ONCE: u64 = 1000;
+/// A standby may never have heard of the last ids, and clients still come for those queries' rows.
+const IDS_SKIPPED_AT_A_FAILOVER: u64 = 10_000 * IDS_RESERVED_AT_ONCE;
 /// Ids that have waited this long while another coordinator reserved later ones are skipped too, so
 /// that the order of ids is that of time, give or take this much.
 const IDS_STALE_AFTER: Duration = Duration::from_secs(1);
@@ -101,7 +103,14 @@ pub(crate) struct QueryIds {
 
 impl QueryIds {
     pub fn reserve(database: &Database) -> Result<Self> {
-        let reserve = |db: &Transaction| db.advance(QUERY_IDS, IDS_RESERVED_AT_ONCE);
+        let reserve = |db: &Transaction| {
+            let first = "INSERT INTO counters SELECT 'timeline', timeline()
+                         WHERE timeline() IS NOT NULL ON CONFLICT DO NOTHING";
+            let later = "UPDATE counters SET value = timeline()
+                         WHERE name = 'timeline' AND value <> timeline()";
+            let failovers = db.execute(first, &[]).and_then(|_| db.execute(later, &[]))?;
+            db.advance(QUERY_IDS, failovers * IDS_SKIPPED_AT_A_FAILOVER + IDS_RESERVED_AT_ONCE)
+        };
         let end = database.write_rows(Durability::Now, reserve)? + 1;
         Ok(Self { unused: end - IDS_RESERVED_AT_ONCE..end, reserved_at: Instant::now() })
     }

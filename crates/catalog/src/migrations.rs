@@ -32,6 +32,7 @@ const MIGRATIONS: &[(&str, &str)] = &[
     migration!("copies"),
     migration!("accounts"),
     migration!("ended-tokens"),
+    migration!("timelines"),
 ];
 
 /// Rises with every change of the layout.

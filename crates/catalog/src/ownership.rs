@@ -153,14 +153,15 @@ impl Catalog {
     }
 
     /// Ends the tenure `from`, and begins the next one here. Returns it with all parts of the
-    /// journal, or `None` if that tenure is over already or the query has no journal.
+    /// journal, or `None` if that tenure is over already or the query has no whole journal.
     pub fn take_over(&self, from: Tenure) -> Result<Option<(Tenure, Vec<bytes::Bytes>)>> {
         let (id, member) = self.member();
         self.database().write_rows(Durability::Soon, |db| {
+            db.execute(crate::recorder::FAIL_OVER, &values![from.query])?;
             let taken = db.execute(
                 "UPDATE queries SET epoch = epoch + 1, owner = $1, coordinator = $2
                  WHERE query_id = $3 AND epoch = $4 AND epoch < $5 AND finished_at IS NULL
-                     AND EXISTS (SELECT 1 FROM journals WHERE query_id = $3)",
+                     AND (SELECT max(part) + 1 = count(*) FROM journals WHERE query_id = $3)",
                 &values![id, member.name, from.query, from.epoch, Tenure::LAST_EPOCH],
             )?;
             if taken == 0 {

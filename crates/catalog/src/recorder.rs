@@ -189,8 +189,19 @@ const UPDATE: &str = "UPDATE queries SET
 const PIVOT: &str = "INSERT INTO adaptations
     SELECT $1, $3, $4, $5, $6, $7, $8, $9, $10, $11, $12, $13, $14, $15, $16, $17 FROM queries
     WHERE query_id = $1 AND epoch = $2 AND finished_at IS NULL ON CONFLICT DO NOTHING";
-const PART: &str = "INSERT INTO journals SELECT $1, $3, $4 FROM queries
+const PART: &str = "INSERT INTO journals
+    SELECT $1, $3, $4, CASE WHEN may_lose_commits() THEN timeline() END FROM queries
     WHERE query_id = $1 AND epoch = $2 AND finished_at IS NULL ON CONFLICT DO NOTHING";
+
+/// A failover may have taken back a takeover, or saves whose pages have gone out. The query could then
+/// have two owners, or send rows again in another order. So it fails, which fences every owner.
+pub(crate) const FAIL_OVER: &str = "UPDATE queries SET state = 'failed', sqlstate = '40001',
+        error = 'the catalog''s database failed over to a standby that may lack commits',
+        finished_at = now_micros()
+    WHERE query_id = $1 AND finished_at IS NULL AND EXISTS (
+        SELECT 1 FROM journals
+        WHERE query_id = $1 AND part = 0 AND timeline IS NOT NULL AND timeline <> timeline()
+    )";
 
 const DENY: &str = "UPDATE queries SET state = 'failed', error = $3, sqlstate = $4
     WHERE query_id = $1 AND epoch = $2 AND state = 'finished'";
@@ -203,13 +214,13 @@ const RENEW: &str = "UPDATE coordinators SET renewed_at = now_micros()
     WHERE id = $1 AND renewed_at < now_micros() - 2000000";
 
 /// Where [`statements`] has the updates of queries that go on, and of those that end.
-const UPDATES: [usize; 2] = [1, 4];
+const UPDATES: [usize; 2] = [2, 5];
 
 /// None depends on the answer to another, so all can be sent at once.
-fn statements(batch: &[Pending]) -> [Runs; 7] {
-    let sql = [BEGIN, UPDATE, PIVOT, PART, UPDATE, FORGET, RENEW];
+fn statements(batch: &[Pending]) -> [Runs; 8] {
+    let sql = [FAIL_OVER, BEGIN, UPDATE, PIVOT, PART, UPDATE, FORGET, RENEW];
     let mut statements = sql.map(|sql| (sql.to_owned(), Vec::new()));
-    let [begins, updates, pivots, parts, ends, ended, owners] =
+    let [journaled, begins, updates, pivots, parts, ends, ended, owners] =
         statements.each_mut().map(|it| &mut it.1);
     for pending @ Pending { tenure, change, at, .. } in batch {
         begins.extend(begin(pending).map(Vec::from));
@@ -219,6 +230,7 @@ fn statements(batch: &[Pending]) -> [Runs; 7] {
         match change {
             QueryChange::Save(Save { pivots: new, journal, .. }) => {
                 pivots.extend(new.iter().map(|it| pivot(*tenure, it.0, *at, &it.1).into()));
+                journaled.extend(journal.iter().map(|_| values![tenure.query].into()));
                 parts.extend(
                     journal.iter().map(|it| values![tenure.query, tenure.epoch, it.0, it.1].into()),
                 );

@@ -67,7 +67,10 @@ impl Catalog {
             let gone = read.iter().find(|name| now.meaning(name) == Meaning::Nothing);
             gone.map_or(Ok(()), |name| Err(conflict(name)))
         };
-        self.edit([Edit::Require(Box::new(all_exist)), Edit::CreateView { view: view.clone(), replace }])
+        self.edit([
+            Edit::Require(Box::new(all_exist)),
+            Edit::CreateView { view: view.clone(), replace },
+        ])
     }
 
     /// The transaction commits only if `premise` then holds of the views, as its edits so far leave them.

@@ -34,6 +34,12 @@ const SESSION_SETTINGS: &str = "SET idle_in_transaction_session_timeout = '2s';
     SELECT set_config('synchronous_commit',
         coalesce(nullif(current_setting('synchronous_commit'), 'off'), 'on'), false)";
 
+/// The name of a file of the log begins with its timeline.
+const TIMELINE: &str =
+    "('x' || substr(pg_walfile_name(pg_current_wal_lsn()), 1, 8))::bit(32)::bigint";
+const MAY_LOSE_COMMITS: &str = "(current_setting('synchronous_standby_names') = ''
+    OR current_setting('synchronous_commit') = 'local')";
+
 /// Drives the connections, so that a caller on any runtime or on none can block for an answer.
 static SOCKETS: LazyLock<std::io::Result<Runtime>> = LazyLock::new(|| {
     let mut builder = tokio::runtime::Builder::new_multi_thread();
@@ -56,6 +62,8 @@ struct Session {
     place: Arc<str>,
     prepared: HashMap<(String, Vec<Type>), Statement>,
     time_to_answer: Duration,
+    /// Some hosted servers have no log of this kind, or do not show it.
+    shows_timeline: bool,
     /// Of its transaction. `Glance` if it has none.
     access: Access,
     /// No later than its last answer.
@@ -89,10 +97,15 @@ impl Server {
             place: self.place.clone(),
             prepared: HashMap::new(),
             time_to_answer: TIME_TO_ANSWER,
+            shows_timeline: true,
             access: Access::Read,
             answered_at: Cell::new(Instant::now()),
         };
         session.script(SESSION_SETTINGS)?;
+        match session.script(&format!("SELECT {TIMELINE} WHERE NOT pg_is_in_recovery()")) {
+            Err(error) if error.state == SqlState::CANNOT_CONNECT_NOW => return Err(error),
+            asked => session.shows_timeline = asked.is_ok(),
+        }
         Ok(session)
     }
 }
@@ -164,7 +177,9 @@ impl Session {
             return Ok(statement.clone());
         }
         let clock = "CAST(extract(epoch FROM clock_timestamp()) * 1000000 AS BIGINT)";
-        let sql = sql.replace("now_micros()", clock);
+        let timeline = if self.shows_timeline { TIMELINE } else { "NULL::bigint" };
+        let sql = sql.replace("now_micros()", clock).replace("timeline()", timeline);
+        let sql = sql.replace("may_lose_commits()", MAY_LOSE_COMMITS);
         let statement = self.wait(self.client.prepare_typed(&sql, &key.1))?;
         self.prepared.insert(key, statement.clone());
         Ok(statement)

@@ -229,6 +229,7 @@ impl Handle {
     ) -> Result<T> {
         let clock = "CAST(unixepoch('subsec') * 1000000 AS INTEGER)";
         let sql = sql.replace('$', "?").replace("now_micros()", clock);
+        let sql = sql.replace("timeline()", "NULL").replace("may_lose_commits()", "false");
         let outcome = self.connection.prepare_cached(&sql).and_then(|mut it| run(&mut it));
         outcome.map_err(|error| failed(&self.path, &error))
     }

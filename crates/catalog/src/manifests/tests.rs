@@ -16,7 +16,12 @@ fn id(part: u64) -> FileId {
 
 fn written(parts: &[u64]) -> Vec<WrittenFile> {
     let files = parts.iter().map(|&part| {
-        let stored = Stored { id: id(part), checksum: u64::MAX, holders: vec![Arc::default()], ..Stored::default() };
+        let stored = Stored {
+            id: id(part),
+            checksum: u64::MAX,
+            holders: vec![Arc::default()],
+            ..Stored::default()
+        };
         let (row_groups, zones, value_bytes) = Default::default();
         let file = File { stored: Some(stored), ..File::default() };
         WrittenFile { file, row_groups, zones, value_bytes }

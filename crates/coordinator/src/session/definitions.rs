@@ -55,8 +55,7 @@ async fn drop_or_alter(tables: &Tables, statement: &ast::Statement) -> Result<&'
             let catalog = tables.catalog();
             let existing = names.iter().filter_map(|name| public_name(name).ok());
             let existing: Vec<_> = existing.filter(|it| catalog.table(it).is_some()).collect();
-            let views =
-                Dependents::of(*cascade, *restrict).to_drop(&existing, catalog)?;
+            let views = Dependents::of(*cascade, *restrict).to_drop(&existing, catalog)?;
             tables.drop(names, *if_exists).await?;
             if !views.is_empty() {
                 catalog.drop_views(&views, true)?;

@@ -292,7 +292,8 @@ impl Session {
             let views = catalog.views()?;
             let existing: Vec<_> =
                 names.iter().filter(|it| views.contains_key(*it)).cloned().collect();
-            catalog.drop_views(&[names, dependents.to_drop(&existing, &catalog)?].concat(), if_exists)
+            catalog
+                .drop_views(&[names, dependents.to_drop(&existing, &catalog)?].concat(), if_exists)
         });
         dropping.await.map(|()| "DROP VIEW")
     }

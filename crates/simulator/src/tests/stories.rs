@@ -71,7 +71,8 @@ impl Story {
         let mut case = builder.finish(scan, Settings::default());
         let file = |part: u64| {
             let holders = vec![Arc::new(Holder { disk: DiskId(part % 2), ..Holder::default() })];
-            let stored = Stored { id: FileId { part, ..FileId::default() }, holders, ..Stored::default() };
+            let stored =
+                Stored { id: FileId { part, ..FileId::default() }, holders, ..Stored::default() };
             let file = Arc::new(File { stored: Some(stored), ..File::default() });
             ListedFile {
                 file,

@@ -1,0 +1,97 @@
+"""The catalog's database fails over while a query that can be taken over is being read."""
+
+import contextlib
+
+import psycopg
+import pyarrow
+import pyarrow.flight
+import pytest
+
+from harness import flight
+from harness.cluster import Cluster, Node, wait_until
+from harness.postgres import Postgres
+from tests.bugs.test_storage import run
+
+ROWS = 3_000_000
+#: Its pages can come in any order, and are far more than a coordinator fetches ahead of its client.
+LONG = f"SELECT n, repeat(n::text, 20) FROM generate_series(1::int8, {ROWS}) t(n)"
+#: With no senders the server waits for no standby, whatever it is told to.
+SYNCHRONOUS = {"synchronous_standby_names": "standby", "max_wal_senders": 0, "hot_standby": "on"}
+
+
+@contextlib.contextmanager
+def started(folder, **settings):
+    with contextlib.closing(Postgres(**settings)) as postgres:
+        options = {"workers": 2, "slots": 1, "memory": "512MiB", "coordinators": 2}
+        with Cluster(folder, catalog="sqlite", flags=["--catalog", postgres.url], **options) as it:
+            yield it, postgres
+
+
+class Reader:
+    """Goes on from its next row at whichever coordinator it is told to, as the shell does."""
+
+    def __init__(self, cluster: Cluster):
+        self._first, self.numbers = flight.bare(cluster), []
+        self._first.get_flight_info(flight.query(LONG))
+        ((self.query_id,),) = run(cluster, "SELECT min(query_id) FROM system.queries")
+
+    def read(self, at: Node, until: int = ROWS + 1) -> None:
+        self._client = pyarrow.flight.connect(f"grpc://{at.doors['flight']}")
+        ticket = flight.ticket(self.query_id, len(self.numbers))
+        descriptor = pyarrow.flight.FlightDescriptor.for_command(ticket)
+        self._writer, self._chunks = self._client.do_exchange(descriptor)
+        for chunk in self._chunks:
+            self.numbers += chunk.data[0].to_pylist()
+            self._writer.write_metadata(str(len(self.numbers)).encode())
+            if len(self.numbers) >= until:
+                return
+
+
+def await_service(cluster: Cluster, node: Node) -> None:
+    def answers() -> bool:
+        with contextlib.suppress(psycopg.OperationalError), cluster.connect(node) as connection:
+            return bool(connection.execute("SELECT * FROM generate_series(1, 1)").fetchall())
+
+    wait_until(answers, "the coordinator")
+
+
+def test_p30_a_query_is_not_taken_over_from_a_journal_that_may_have_lost_its_end(tmp_path):
+    with started(tmp_path) as (cluster, postgres):
+        (owner, other), reader = cluster.coordinators, Reader(cluster)
+        reader.read(owner, until=1000)
+        postgres.lag()
+        reader.read(owner, until=ROWS // 2)
+        owner.kill()
+        postgres.fail_over()
+        await_service(cluster, other)
+        cluster.addresses = other.doors
+        own = f"FROM system.queries WHERE query_id = {reader.query_id}"
+        acted = f"SELECT takeovers, sqlstate {own} AND (takeovers > 0 OR state = 'failed')"
+        assert wait_until(lambda: run(cluster, acted), "its adoption") == [(0, "40001")]
+        with pytest.raises(pyarrow.ArrowException, match="failed over"):
+            reader.read(other)
+
+
+def test_p30_the_id_of_a_query_that_a_failover_has_lost_is_not_given_out_again(tmp_path):
+    latest = "SELECT max(query_id) FROM system.queries"
+    with started(tmp_path) as (cluster, postgres):
+        postgres.lag()
+        cluster.restart(cluster.coordinator)
+        await_service(cluster, cluster.coordinator)
+        lost = run(cluster, latest)
+        cluster.stop()
+        postgres.fail_over()
+        cluster.start()
+        run(cluster, "SELECT * FROM generate_series(1, 1)")
+        assert run(cluster, "SELECT min(query_id) - 5000 FROM system.queries") > lost
+
+
+def test_p30_a_query_outlives_its_coordinator_and_a_synchronous_failover(tmp_path):
+    with started(tmp_path, **SYNCHRONOUS) as (cluster, postgres):
+        (owner, other), reader = cluster.coordinators, Reader(cluster)
+        reader.read(owner, until=1000)
+        owner.kill()
+        postgres.fail_over()
+        await_service(cluster, other)
+        reader.read(other)
+        assert sorted(reader.numbers) == list(range(1, ROWS + 1))
