@@ -134,7 +134,9 @@ def test_k31_a_flight_call_that_fails_late_changes_nothing(cluster):
     assert run(cluster, "SELECT n FROM t ORDER BY n") == [(1,)]
 
 
-@known_issue("a coordinator's rolled-back disk gives old answers if no worker knows", strict=False)
+@known_issue(
+    "a catalog that is rolled back while every other disk is emptied is believed", strict=False
+)
 def test_p26_a_disk_that_is_rolled_back_gives_no_old_answer(cluster, tmp_path):
     """The stamp is written in place, and so keeps its time of birth, as in a disk's snapshot."""
     stamp = cluster.folder / "coordinator-0" / "stamp"

@@ -94,7 +94,8 @@ def test_p16_a_restored_catalog_catches_up_with_every_kind_of_change(tmp_path, c
         CREATE VIEW v AS SELECT 1 AS n; CREATE VIEW gone AS SELECT 1; GRANT SELECT ON t, v TO ada"""
     since = f"""
         INSERT INTO t VALUES (2); CREATE OR REPLACE TABLE updated AS SELECT n + 1 AS n FROM updated;
-        DROP TABLE dropped; CREATE TABLE later (n INT PRIMARY KEY, x TEXT DEFAULT 'x') WITH (copies = 1);
+        DROP TABLE dropped;
+        CREATE TABLE later (n INT PRIMARY KEY, x TEXT DEFAULT 'x') WITH (copies = 1);
         INSERT INTO later (n) VALUES (1); COPY (SELECT 5 AS n) TO '{tmp_path}/outside.parquet';
         CREATE EXTERNAL TABLE outside STORED AS PARQUET LOCATION '{tmp_path}/outside.parquet';
         CREATE OR REPLACE VIEW v AS SELECT 'a secret of a view' AS n; DROP VIEW gone; ANALYZE t;
@@ -224,3 +225,31 @@ def test_p16_another_clusters_catalog_cannot_read_an_archive(cluster, tmp_path):
     cluster.start()
     assert "lacks its key" in str(error_of(cluster, RECOVER))
     assert [records(worker) for worker in cluster.workers] == before
+
+
+@pytest.mark.parametrize("why", ["a restart of its machine", "another coordinator"])
+def test_p26_a_record_that_may_be_old_does_not_vouch_for_a_catalog(tmp_path, why):
+    """Its record lacks a commit, and at first only a worker that missed it is back."""
+    with started(tmp_path, workers=3, coordinators=1 + (why == "another coordinator")) as cluster:
+        first, (missed, *told) = cluster.coordinator, cluster.workers
+        run(cluster, "CREATE VIEW v AS SELECT 1")
+        stamp, backup = first.dir / "stamp", back_up(cluster)
+        missed.kill()
+        if why == "another coordinator":
+            wait_until(lambda: "shared" in stamp.read_text(), "it to take note of the other")
+            first.kill()
+        boot = Path("/proc/sys/kernel/random/boot_id").read_text().strip()
+        old_stamp = stamp.read_text().replace(boot, "earlier")
+        with cluster.connect(cluster.coordinators[-1]) as connection:
+            connection.execute("CREATE OR REPLACE VIEW v AS SELECT 2")
+        replace_catalog(cluster, backup)
+        stamp.write_text(old_stamp)
+        for node in [first, missed]:
+            cluster.restart(node)
+        await_workers(cluster, 1)
+        assert state_of(cluster, "SET statement_timeout = '4s'; SELECT * FROM v") == "57014"
+        for node in told:
+            cluster.restart(node)
+        assert state_of(cluster, "SELECT * FROM v") == "55000"
+        assert run(cluster, RECOVER) == []
+        assert run(cluster, "SELECT * FROM v") == [(2,)]

@@ -28,6 +28,7 @@ mod views;
 
 use std::ffi::OsStr;
 use std::path::PathBuf;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
@@ -74,6 +75,7 @@ struct Shared {
     query_ids: Mutex<history::QueryIds>,
     recorder: recorder::Recorder,
     member: OnceLock<(u64, Member)>,
+    is_shared: AtomicBool,
     /// The last that this process has opened.
     epoch: Mutex<EpochId>,
 }
@@ -95,6 +97,7 @@ impl Catalog {
             query_ids,
             recorder,
             member,
+            is_shared: AtomicBool::new(false),
             epoch: Mutex::default(),
         });
         Ok(Self(shared, None))
@@ -103,7 +106,12 @@ impl Catalog {
     /// Says that other coordinators use the database too. This program must have the subcommand
     /// [`SCRIBE_COMMAND`].
     pub fn share(&self) {
+        self.0.is_shared.store(true, Relaxed);
         self.0.database.share();
+    }
+
+    pub fn is_shared(&self) -> bool {
+        self.0.is_shared.load(Relaxed)
     }
 
     /// Those that SQLite may keep it in. Nothing else in this process may open them.

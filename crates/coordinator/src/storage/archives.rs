@@ -137,10 +137,11 @@ impl Storage {
         if !self.0.witnesses.believe() || self.check_catalog().is_err() {
             return Ok(());
         }
-        let Some(stamp) = self.blocking(|it| it.0.catalog.epochs()).await?.stamp() else {
-            return Ok(());
-        };
-        self.archive(stamp).await;
+        let last = self.blocking(|it| it.0.catalog.epochs()).await?.stamp();
+        if let Some(last) = last {
+            self.archive(last).await;
+        }
+        let stamp = last.unwrap_or(Stamp { revision: 0, epoch: self.epoch() });
         self.blocking(move |storage| storage.record_commit(stamp)).await?;
         let mut long = self.0.roster.borrow().archivists();
         long.retain(|holder| self.is_keeper() && self.archive_of(holder).is_long);

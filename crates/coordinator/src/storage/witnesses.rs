@@ -5,7 +5,7 @@
 //! catalog that lacks the stamp of any witness is old, and nothing is answered from it.
 //!
 //! So after a start the catalog is believed only once a witness has spoken that was told: this
-//! coordinator's own record, or if that is gone, most of the disks.
+//! coordinator's own record, or if that may be old itself, enough of the disks.
 
 use std::collections::BTreeSet;
 use std::fs::File;
@@ -24,6 +24,10 @@ use super::Storage;
 use super::roster::Roster;
 
 const RECORD: &str = "stamp";
+/// Linux draws it at each boot.
+const BOOT_ID: &str = "/proc/sys/kernel/random/boot_id";
+/// Stands in the record for the boot, once the catalog has had two coordinators at a time.
+const SHARED: &str = "shared";
 const REVIEW_INTERVAL: Duration = Duration::from_secs(1);
 /// After its start, a coordinator waits this long for all the disks that it knows of.
 const FOR_ALL_DISKS: Duration = Duration::from_secs(2);
@@ -32,74 +36,110 @@ const FOR_MOST_DISKS: Duration = Duration::from_secs(45);
 pub(super) struct Witnesses {
     path: PathBuf,
     cluster: String,
+    boot: String,
+    was_shared: bool,
     standing: Mutex<Standing>,
-    /// The revision that the file has. Held while it is written.
-    recorded: Mutex<Option<u64>>,
+    /// The revision that the file has, and whether it says [`SHARED`]. Held while it is written.
+    recorded: Mutex<Option<(u64, bool)>>,
     /// The latest revision that enough witnesses have.
     told: Mutex<u64>,
 }
 
+/// The catalog is believed once nothing stands against it, and then until a disk is found to be ahead.
+#[derive(Clone, Copy, Default, PartialEq)]
+struct Standing {
+    /// This coordinator's record has this commit, and the catalog lacks it.
+    behind: Option<Stamp>,
+    /// So many disks have yet to speak.
+    awaited: Option<Quorum>,
+}
+
 #[derive(Clone, Copy, PartialEq)]
-enum Standing {
-    /// Until a disk is found to be ahead.
-    Believed,
-    /// This coordinator has no record, and too few disks have spoken.
-    Unproven,
-    /// This coordinator's record has a commit that the catalog lacks.
-    Behind(Stamp),
+enum Quorum {
+    /// The record is this coordinator's own, and may yet lack a commit: its disk can have been rolled
+    /// back while the machine was down, and another coordinator can have gone on without it.
+    Half,
+    /// It has no record, or only a copy of one.
+    Most,
+}
+
+/// What the file says.
+struct Record {
+    stamp: Stamp,
+    born: String,
+    boot: String,
 }
 
 impl Witnesses {
     pub fn open(dir: &Path, catalog: &Catalog) -> Result<Self> {
         let (path, cluster) = (dir.join(RECORD), catalog.cluster_id()?);
-        let standing = match read_record(&path, &cluster) {
-            Some(stamp) if catalog.accounts_for(stamp)? => Standing::Believed,
-            Some(stamp) => Standing::Behind(stamp),
-            None => Standing::Unproven,
+        let boot = std::fs::read_to_string(BOOT_ID).unwrap_or("unknown".into()).trim().to_owned();
+        let record = Record::read(&path, &cluster);
+        let awaited = match record.as_ref().filter(|it| it.born == birth(&path)) {
+            Some(own) => (own.boot != boot).then_some(Quorum::Half),
+            None => Some(Quorum::Most),
         };
+        let behind = match &record {
+            Some(Record { stamp, .. }) if !catalog.accounts_for(*stamp)? => Some(*stamp),
+            _ => None,
+        };
+        let (standing, was_shared) =
+            (Mutex::new(Standing { behind, awaited }), record.is_some_and(|it| it.boot == SHARED));
         let (recorded, told) = Default::default();
-        Ok(Self { path, cluster, standing: Mutex::new(standing), recorded, told })
+        Ok(Self { path, cluster, boot, was_shared, standing, recorded, told })
     }
 
     pub fn believe(&self) -> bool {
-        *self.standing.lock() == Standing::Believed
+        *self.standing.lock() == Standing::default()
     }
 
     /// The commit that this coordinator remembers, and the catalog does not.
     pub fn ahead(&self) -> Option<Stamp> {
-        if let Standing::Behind(stamp) = *self.standing.lock() { Some(stamp) } else { None }
+        self.standing.lock().behind
+    }
+
+    fn awaited(&self) -> Option<Quorum> {
+        self.standing.lock().awaited
+    }
+
+    /// What to record, unless the file has it.
+    fn news(&self, stamp: Stamp, catalog: &Catalog) -> Option<(u64, bool)> {
+        let news = (stamp.revision, self.was_shared || catalog.is_shared());
+        (*self.recorded.lock() < Some(news)).then_some(news)
     }
 
     /// The line lies within one sector, so a crash leaves the old one or the new.
-    fn record(&self, Stamp { revision, epoch }: Stamp) -> io::Result<()> {
-        let mut recorded = self.recorded.lock();
-        if *recorded < Some(revision) {
-            let mut options = File::options();
-            let file =
-                options.write(true).create(true).truncate(false).mode(0o600).open(&self.path)?;
-            let line = format!("{revision:016x} {:016x} {}", epoch.0, seal(&file, &self.cluster));
-            file.write_all_at(line.as_bytes(), 0)?;
-            file.set_len(line.len() as u64)?;
-            file.sync_data()?;
-            *recorded = Some(revision);
-        }
+    fn record(&self, stamp: Stamp, catalog: &Catalog) -> io::Result<()> {
+        let (news, mut recorded) = (self.news(stamp, catalog), self.recorded.lock());
+        let Some((revision, is_shared)) = news.filter(|_| *recorded < news) else { return Ok(()) };
+        let mut options = File::options();
+        let file = options.write(true).create(true).truncate(false).mode(0o600).open(&self.path)?;
+        let (born, boot) = (birth(&self.path), if is_shared { SHARED } else { &self.boot });
+        let line = format!("{revision:016x} {} {} {born} {boot:36}\n", stamp.epoch, self.cluster);
+        file.write_all_at(line.as_bytes(), 0)?;
+        file.set_len(line.len() as u64)?;
+        file.sync_data()?;
+        *recorded = news;
         Ok(())
     }
 }
 
 /// A copy of the file may be as old as the catalog that came with it, and has another time of birth.
-fn seal(file: &File, cluster: &str) -> String {
-    let born = file.metadata().and_then(|it| it.created()).ok();
+fn birth(path: &Path) -> String {
+    let born = path.metadata().and_then(|it| it.created()).ok();
     let born = born.and_then(|at| at.duration_since(UNIX_EPOCH).ok()).unwrap_or_default();
-    format!("{cluster} {}\n", born.as_nanos())
+    born.as_nanos().to_string()
 }
 
-fn read_record(path: &Path, cluster: &str) -> Option<Stamp> {
-    let file = File::open(path).ok()?;
-    let text = io::read_to_string(&file).ok()?;
-    let numbers = text.strip_suffix(&seal(&file, cluster))?.split_whitespace();
-    let mut numbers = numbers.map(|word| u64::from_str_radix(word, 16).ok());
-    Some(Stamp { revision: numbers.next()??, epoch: EpochId(numbers.next()??) })
+impl Record {
+    fn read(path: &Path, cluster: &str) -> Option<Self> {
+        let text = std::fs::read_to_string(path).ok()?;
+        let mut words = text.split_whitespace();
+        let mut number = || u64::from_str_radix(words.next()?, 16).ok();
+        let stamp = Stamp { revision: number()?, epoch: EpochId(number()?) };
+        words.next().filter(|own| *own == cluster)?;
+        Some(Self { stamp, born: words.next()?.into(), boot: words.next().unwrap_or("").into() })
+    }
 }
 
 impl Roster {
@@ -108,14 +148,18 @@ impl Roster {
     }
 
     /// A disk that was retired or replaced will never speak, and is not counted.
-    fn has_heard_most(&self, known: &Manifests) -> bool {
+    fn has_heard_enough(&self, known: &Manifests, quorum: Option<Quorum>) -> bool {
         let names: BTreeSet<_> = self.members.values().map(|it| &it.holder.name).collect();
         let expected = known.disks.iter().filter(|(disk, it)| {
             self.members.contains_key(disk) || !it.retiring && !names.contains(&it.holder.name)
         });
         let (heard, silent): (Vec<_>, Vec<_>) =
             expected.partition(|(disk, _)| self.has_heard(**disk));
-        silent.is_empty() || heard.len() > silent.len()
+        match quorum {
+            None => true,
+            Some(Quorum::Half) => heard.len() >= silent.len(),
+            Some(Quorum::Most) => silent.is_empty() || heard.len() > silent.len(),
+        }
     }
 }
 
@@ -129,22 +173,22 @@ impl Storage {
 
     /// Returns once the catalog is known to be the latest, and fails if it is not.
     pub async fn await_catalog(&self) -> Result<()> {
-        let for_all = FOR_ALL_DISKS.checked_sub(self.0.started.elapsed());
-        let is_unproven = || *self.0.witnesses.standing.lock() == Standing::Unproven;
-        if for_all.is_some() || is_unproven() {
+        if let Some(for_all) = FOR_ALL_DISKS.checked_sub(self.0.started.elapsed()) {
             let known = self.blocking(|storage| storage.0.catalog.manifests()).await?;
             let all = |roster: &Roster| known.disks.keys().all(|&disk| roster.has_heard(disk));
-            self.await_roster(for_all.unwrap_or_default(), all).await;
-            let enough = |it: &Roster| {
-                !is_unproven() || it.ahead().next().is_some() || it.has_heard_most(&known)
-            };
-            self.await_roster(FOR_MOST_DISKS, enough).await;
-            if is_unproven() {
-                self.blocking(Self::review_catalog).await?;
-            }
+            self.await_roster(for_all, all).await;
         }
         if self.check_catalog().is_err() {
             self.await_acceptance().await?;
+        }
+        let witnesses = &self.0.witnesses;
+        if witnesses.awaited().is_some() && witnesses.ahead().is_none() {
+            let known = self.blocking(|storage| storage.0.catalog.manifests()).await?;
+            let enough = |it: &Roster| {
+                it.ahead().next().is_some() || it.has_heard_enough(&known, witnesses.awaited())
+            };
+            self.await_roster(FOR_MOST_DISKS, enough).await;
+            self.blocking(Self::review_catalog).await?;
         }
         self.check_catalog()?;
         self.0.witnesses.believe().then_some(()).ok_or_else(|| {
@@ -158,10 +202,9 @@ impl Storage {
     /// Waits for the disks that have yet to speak, if this coordinator's record cannot stand in.
     pub(super) async fn await_witnesses(&self) -> Result<()> {
         let known = self.blocking(|storage| storage.0.catalog.manifests()).await?;
-        let is_unproven = *self.0.witnesses.standing.lock() == Standing::Unproven;
         let enough = |it: &Roster| {
             !it.members.values().any(|member| member.live && member.is_coming())
-                && (!is_unproven || it.has_heard_most(&known))
+                && it.has_heard_enough(&known, self.0.witnesses.awaited())
         };
         self.await_roster(FOR_MOST_DISKS, enough).await;
         Ok(())
@@ -207,17 +250,15 @@ impl Storage {
     }
 
     /// Takes note of who has spoken.
-    pub(super) fn review_catalog(&self) -> Result<()> {
+    fn review_catalog(&self) -> Result<()> {
         let (catalog, witnesses) = (&self.0.catalog, &self.0.witnesses);
-        let standing = *witnesses.standing.lock();
-        let is_proven = match standing {
-            Standing::Believed => true,
-            Standing::Unproven => {
-                let known = catalog.manifests()?;
-                self.0.roster.borrow().has_heard_most(&known)
-            }
-            Standing::Behind(stamp) => catalog.accounts_for(stamp)?,
-        };
+        let Standing { behind, awaited } = *witnesses.standing.lock();
+        if behind.is_some_and(|stamp| catalog.accounts_for(stamp) == Ok(true)) {
+            witnesses.standing.lock().behind = None;
+        }
+        let known = catalog.manifests()?;
+        let is_proven =
+            witnesses.ahead().is_none() && self.0.roster.borrow().has_heard_enough(&known, awaited);
         if is_proven && self.0.roster.borrow().ahead().next().is_none() {
             self.believe_catalog()?;
         }
@@ -225,7 +266,7 @@ impl Storage {
     }
 
     pub(super) fn believe_catalog(&self) -> Result<()> {
-        *self.0.witnesses.standing.lock() = Standing::Believed;
+        *self.0.witnesses.standing.lock() = Standing::default();
         if self.0.witnesses.recorded.lock().is_some() {
             return Ok(());
         }
@@ -235,9 +276,9 @@ impl Storage {
 
     /// Brings this coordinator's record up to a commit that may be another's.
     pub(super) fn record_commit(&self, stamp: Stamp) -> Result<()> {
-        if *self.0.witnesses.recorded.lock() < Some(stamp.revision) {
+        if self.0.witnesses.news(stamp, &self.0.catalog).is_some() {
             self.0.catalog.make_durable()?;
-            if let Err(cause) = self.0.witnesses.record(stamp) {
+            if let Err(cause) = self.0.witnesses.record(stamp, &self.0.catalog) {
                 tracing::warn!(%cause, "the last commit could not be recorded");
             }
         }
@@ -275,8 +316,11 @@ impl Storage {
             })
         });
         let (mut telling, mut told) = (telling.collect::<FuturesUnordered<_>>(), 0);
-        let recorded =
-            self.blocking(move |it| it.0.witnesses.record(stamp).map_err(Error::internal)).await;
+        let recorded = self
+            .blocking(move |it| {
+                it.0.witnesses.record(stamp, &it.0.catalog).map_err(Error::internal)
+            })
+            .await;
         while (told < most || !holders.is_empty())
             && let Some(Ok((disk, has_it))) = telling.next().await
         {
