@@ -14,6 +14,7 @@ import pytest
 
 from harness import disks, flight, paths
 from harness.cluster import Cluster, wait_until
+from harness.postgres import Postgres
 from harness.preload import preloading
 from tests.bugs.test_storage import catalog_command, error_of, remove_catalog, run, small_cluster
 
@@ -313,3 +314,30 @@ def test_p21_a_catalog_that_one_coordinator_has_accepted_is_believed_by_all(tmp_
         with cluster.connect(cluster.coordinators[1]) as other:
             run(cluster, "ALTER SYSTEM ACCEPT CATALOG")
             assert other.execute("SELECT n FROM t").fetchall() == [(1,)]
+
+
+@pytest.mark.parametrize("source", ["an empty file", "an empty database", "a new catalog"])
+def test_s31_a_lost_catalog_is_not_backed_up_over_the_last_backup(cluster, tmp_path, source):
+    backup, catalog = tmp_path / "nightly.db", tmp_path / "new" / "cluster" / "catalog.db"
+    assert catalog_command(cluster, "backup", "--to", backup)
+    before = backup.read_bytes()
+    catalog.parent.mkdir(parents=True)
+    catalog.touch()
+    with contextlib.ExitStack() as stack:
+        if source == "an empty database":
+            catalog = stack.enter_context(contextlib.closing(Postgres())).url
+        elif source == "a new catalog":
+            stack.enter_context(small_cluster(tmp_path / "new", workers=1))
+        assert not pivotwell("backup", "--catalog", catalog, "--to", backup)
+    assert backup.read_bytes() == before
+
+
+def test_s31_a_backup_changes_no_file_that_is_neither_a_catalog_nor_its_backup(cluster, tmp_path):
+    own, copy = tmp_path / "own.db", disks.copies_on(cluster.workers[0])[0]
+    with contextlib.closing(sqlite3.connect(own)) as database:
+        database.execute("CREATE TABLE mail (text)")
+    files = [own, copy, cluster.folder / "certificates" / "tls.key"]
+    before = [file.read_bytes() for file in files]
+    assert not pivotwell("backup", "--catalog", own, "--to", tmp_path / "new.db")
+    assert not any(catalog_command(cluster, "backup", "--to", file) for file in files)
+    assert [file.read_bytes() for file in files] == before

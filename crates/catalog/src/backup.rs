@@ -20,15 +20,25 @@ use crate::{Database, Durability, Row, Transaction, Value, migrations, values};
 pub fn back_up(location: &str, to: &Path) -> Result<()> {
     check_replaceable(to)?;
     if !location.contains("://") {
-        fs::metadata(location).map_err(|cause| unusable(location.as_ref(), &cause))?;
+        check_is_catalog(location.as_ref())?;
     }
     let catalog = Database::open(location)?;
     // A catalog that had never been opened is known for one only now.
     check_replaceable(to)?;
+    check_same_cluster(&catalog, to)?;
     let began = catalog.write(Durability::Now, begin_backup)?;
     let revision = write_backup(&catalog, to, began);
     catalog.write(Durability::Now, |db| end_backup(db, began, revision.clone().ok()))?;
     revision.map(drop)
+}
+
+/// Opening any other database would make it one.
+fn check_is_catalog(path: &Path) -> Result<()> {
+    let size = fs::metadata(path).map_err(|cause| unusable(path, &cause))?.len();
+    match size == 0 || log::has_commits_in_log(path) || sqlite::is_catalog(path) {
+        true => Ok(()),
+        false => Err(unusable(path, &io::Error::other("it is no catalog"))),
+    }
 }
 
 fn check_replaceable(to: &Path) -> Result<()> {
@@ -38,6 +48,21 @@ fn check_replaceable(to: &Path) -> Result<()> {
     let message = format!("{} belongs to a catalog, and is not replaced", to.display());
     Err(Error::new(SqlState::DUPLICATE_FILE, message)
         .with_hint("--catalog names what is backed up, and --to a new file or an earlier backup."))
+}
+
+/// A coordinator that has lost its catalog starts with a new one, whose backup must not take the place
+/// of the only one that can bring the cluster back.
+fn check_same_cluster(catalog: &Database, to: &Path) -> Result<()> {
+    if !to.metadata().is_ok_and(|it| it.len() > 0) {
+        return Ok(());
+    }
+    let own = catalog.read(|db| db.value::<String>("SELECT id FROM cluster", &[]))?;
+    if sqlite::cluster_of(to).is_ok_and(|other| other.is_none() || other == own) {
+        return Ok(());
+    }
+    let message = format!("{} is no backup of this catalog, and is not replaced", to.display());
+    Err(Error::new(SqlState::DUPLICATE_FILE, message)
+        .with_hint("Give --to another name, or delete that file if it is of no use."))
 }
 
 /// `location` must have no tables, views or users, since it could be the only record of them. The user

@@ -104,6 +104,13 @@ pub fn is_catalog(path: &Path) -> bool {
     Handle::open(path).and_then(|mut it| it.rows("SELECT 1 FROM migrations", &[])).is_ok()
 }
 
+/// Of the catalog in this file, which is only read. `None` if no coordinator has ever used it.
+pub fn cluster_of(path: &Path) -> Result<Option<String>> {
+    rusqlite::Connection::open_with_flags(path, OpenFlags::SQLITE_OPEN_READ_ONLY)
+        .and_then(|it| it.query_row("SELECT max(id) FROM cluster", [], |row| row.get(0)))
+        .map_err(|error| failed(path, &error))
+}
+
 impl Backend for DatabaseFile {
     fn begin(
         &self,
