@@ -341,3 +341,15 @@ def test_s31_a_backup_changes_no_file_that_is_neither_a_catalog_nor_its_backup(c
     assert not pivotwell("backup", "--catalog", own, "--to", tmp_path / "new.db")
     assert not any(catalog_command(cluster, "backup", "--to", file) for file in files)
     assert [file.read_bytes() for file in files] == before
+
+
+@pytest.mark.parametrize("damage", ["a bit", "its end", "a part of a page", "none"])
+def test_s32_a_damaged_backup_is_not_restored(cluster, tmp_path, damage):
+    backup = tmp_path / "monday.db"
+    run(cluster, "CREATE VIEW v AS SELECT 1234567 AS n")
+    assert catalog_command(cluster, "backup", "--to", backup)
+    whole = backup.read_bytes()
+    damaged = {"a bit": whole.replace(b"1234567", b"1234566"), "none": whole}
+    backup.write_bytes(damaged.get(damage) or whole[: -1 if damage == "its end" else -100])
+    restored = pivotwell("restore", "--catalog", tmp_path / "new.db", "--from", backup)
+    assert restored == (damage == "none")

@@ -5,15 +5,22 @@
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
-use std::os::unix::fs::OpenOptionsExt;
+use std::io;
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::Path;
 
 use pivotwell_protocol::{Error, Result, SqlState};
+use ring::digest;
 
 use crate::database::{log, sqlite};
 use crate::manifests::{REVISION, begin_backup, end_backup};
 use crate::ownership::LEASE;
 use crate::{Database, Durability, Row, Transaction, Value, migrations, values};
+
+/// SQLite's, and where its header counts the changes to the file.
+const PAGE_BYTES: u64 = 4096;
+const CHANGES_AT: u64 = 24;
+const PIECE_BYTES: u64 = 1 << 20;
 
 /// Replaces the file `to`, all at once. The files that it names are kept, whatever becomes of their
 /// tables, until two more backups have been made.
@@ -110,19 +117,53 @@ fn check_unused(catalog: &Database) -> Result<()> {
 /// `from` may also be a catalog whose coordinator was killed, or still runs.
 fn copy_file(from: &Path, to: &Path) -> Result<()> {
     let failed = |cause| unusable(from, &cause);
-    let mut private =
-        File::options().write(true).create_new(true).mode(0o600).open(to).map_err(failed)?;
+    let mut private = File::options()
+        .read(true)
+        .write(true)
+        .create_new(true)
+        .mode(0o600)
+        .open(to)
+        .map_err(failed)?;
     if log::has_commits_in_log(from) {
         sqlite::copy_with_log(from, to)?;
     } else {
-        File::open(from).and_then(|mut it| std::io::copy(&mut it, &mut private)).map_err(failed)?;
+        File::open(from).and_then(|mut it| io::copy(&mut it, &mut private)).map_err(failed)?;
     }
-    if sqlite::is_catalog(to) {
+    if is_undamaged(&private).map_err(failed)? && sqlite::is_catalog(to) {
         return Ok(());
     }
     let message = format!("{} is neither a backup nor a whole catalog", from.display());
-    Err(Error::new(SqlState::DATA_CORRUPTED, message)
-        .with_hint("A catalog that was not stopped cleanly needs its -wal file beside it."))
+    Err(Error::new(SqlState::DATA_CORRUPTED, message).with_hint(
+        "It may be damaged. A catalog that was not stopped cleanly needs its -wal file beside it.",
+    ))
+}
+
+/// SQLite has no checksums, and reads the missing end of a page as zeros. So a backup ends in a seal:
+/// the count of changes from its header, and a digest of its pages. SQLite ignores those bytes.
+fn seal_of(file: &File, pages_end: u64) -> io::Result<Vec<u8>> {
+    let (mut digest, mut piece) = (digest::Context::new(&digest::SHA256), Vec::new());
+    for start in (0..pages_end).step_by(PIECE_BYTES as usize) {
+        piece.resize(PIECE_BYTES.min(pages_end - start) as usize, 0);
+        file.read_exact_at(&mut piece, start)?;
+        digest.update(&piece);
+    }
+    let mut changes = [0; 4];
+    file.read_exact_at(&mut changes, CHANGES_AT)?;
+    Ok([&changes, digest.finish().as_ref()].concat())
+}
+
+/// A file has no seal if it is a catalog or an older backup, and none that counts once SQLite has
+/// written to it.
+fn is_undamaged(file: &File) -> io::Result<bool> {
+    let size = file.metadata()?.len();
+    let mut seal = vec![0; (size % PAGE_BYTES) as usize];
+    let pages_end = size - seal.len() as u64;
+    if seal.is_empty() || pages_end == 0 {
+        return Ok(pages_end > 0);
+    }
+    file.read_exact_at(&mut seal, pages_end)?;
+    let due = seal_of(file, pages_end)?;
+    Ok(seal.len() == due.len() && (seal == due || seal[..4] != due[..4]))
 }
 
 /// Returns the revision that it has.
@@ -144,10 +185,17 @@ fn write_backup(catalog: &Database, to: &Path, began: u64) -> Result<u64> {
     drop(backup);
     sqlite::detach_from_log(&draft)?;
     if draft.with_extension("db-wal").exists() {
-        return Err(failed(std::io::Error::other("its log could not be folded in")));
+        return Err(failed(io::Error::other("its log could not be folded in")));
     }
-    File::open(&draft)
-        .and_then(|file| file.sync_all())
+    let seal = |file: File| {
+        let end = file.metadata()?.len();
+        file.write_all_at(&seal_of(&file, end)?, end).and_then(|()| file.sync_all())
+    };
+    File::options()
+        .read(true)
+        .write(true)
+        .open(&draft)
+        .and_then(seal)
         .and_then(|()| fs::rename(&draft, &to))
         .and_then(|()| File::open(folder)?.sync_all())
         .map_err(failed)?;
@@ -188,6 +236,6 @@ fn without_nulls(row: &Row) -> (String, Vec<Value>) {
     (places.join(", "), values)
 }
 
-fn unusable(path: &Path, cause: &std::io::Error) -> Error {
+fn unusable(path: &Path, cause: &io::Error) -> Error {
     Error::new(SqlState::IO_ERROR, format!("cannot use {}: {cause}", path.display()))
 }

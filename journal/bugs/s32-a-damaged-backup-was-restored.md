@@ -1,0 +1,13 @@
+# s32: a damaged backup was restored as if it were whole
+
+**How it showed.** In a second try at s3. A backup that lacked its last 100 bytes was restored. So was one with a flipped
+bit in the text of a view.
+
+**Cause.** SQLite has no checksums, and reads the missing end of a page as zeros.
+
+**Fix.** A backup ends in a digest of its pages, which SQLite ignores. `restore` checks it, and refuses a file that ends
+inside a page.
+
+**Test.** `test_s32_…` in `tests/bugs/test_catalog.py`.
+
+**Cost.** A backup is 36 bytes longer, and is read once more. One from before has no digest, and only its length is checked.
