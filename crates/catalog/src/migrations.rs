@@ -5,7 +5,7 @@
 
 use pivotwell_protocol::{Error, Result, SqlState};
 
-use crate::{Database, Durability, values};
+use crate::{Database, Durability, LEASE, values};
 
 macro_rules! migration {
     ($name:literal) => {
@@ -44,7 +44,22 @@ pub(crate) fn tables() -> impl Iterator<Item = &'static str> {
     lines.filter_map(|line| line.strip_prefix("CREATE TABLE ")?.split([' ', '(']).next())
 }
 
+/// Fails if the layout would change under a coordinator that runs. The lease of one that was just
+/// killed is waited out.
 pub(crate) fn apply(database: &Database) -> Result<()> {
+    let Some(renewed_at) = apply_unless_used(database, 0)? else { return Ok(()) };
+    std::thread::sleep(LEASE);
+    if apply_unless_used(database, renewed_at)?.is_none() {
+        return Ok(());
+    }
+    let message = format!("an earlier version is using the catalog {}", database.place());
+    Err(Error::new(SqlState::NOT_IN_PREREQUISITE_STATE, message).with_hint(
+        "Stop its coordinators before the upgrade. Until then, back up with their program.",
+    ))
+}
+
+/// Or else returns when a lease that still holds was renewed, if that was after `since`.
+fn apply_unless_used(database: &Database, since: i64) -> Result<Option<i64>> {
     database.write(Durability::Now, |db| {
         db.script("CREATE TABLE IF NOT EXISTS migrations (name TEXT PRIMARY KEY)")?;
         let applied: Vec<String> = db.map("SELECT name FROM migrations", &[], |row| row.get(0))?;
@@ -53,10 +68,17 @@ pub(crate) fn apply(database: &Database) -> Result<()> {
             return Err(Error::new(SqlState::FEATURE_NOT_SUPPORTED, message)
                 .with_hint("Start the version that last used it, or a later one."));
         }
+        if applied.len() < MIGRATIONS.len() && applied.iter().any(|name| name == "ownership") {
+            let sql = "SELECT max(renewed_at) FROM coordinators
+                       WHERE gone = 0 AND renewed_at > $1 AND renewed_at > now_micros() - $2";
+            if let Some(renewed_at) = db.value(sql, &values![since, LEASE])?.flatten() {
+                return Ok(Some(renewed_at));
+            }
+        }
         for (name, script) in MIGRATIONS.iter().filter(|it| applied.iter().all(|was| was != it.0)) {
             db.script(script)?;
             db.execute("INSERT INTO migrations VALUES ($1)", &values![name])?;
         }
-        Ok(())
+        Ok(None)
     })
 }
