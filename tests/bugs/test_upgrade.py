@@ -1,0 +1,210 @@
+"""A cluster that was made by `2a11e0a` opens with all that it had, also if its upgrade is killed.
+
+`made_by_2a11e0a.tar.gz` has its folder after a kill, and a backup of it. To make another,
+run `python -m tests.bugs.test_upgrade PROGRAM`.
+"""
+
+import contextlib
+import itertools
+import sqlite3
+import subprocess
+import sys
+import tarfile
+import tempfile
+import threading
+from pathlib import Path
+
+import psycopg
+import pytest
+
+from harness import disks, paths
+from harness.cluster import Cluster, wait_until
+from harness.preload import preloading
+from tests.bugs.test_recovery import RECOVER, back_up, lose_catalog, on_each_catalog, started
+
+EARLIER = Path(__file__).with_name("made_by_2a11e0a.tar.gz")
+SCRIPTS = paths.ROOT / "crates" / "catalog" / "src" / "migrations"
+#: What the later migrations change, in their order.
+CHANGED = ["views", "disks", "stored_tables", "coordinators", "counters", "queries", "journals"]
+MADE = [
+    "CREATE USER root SUPERUSER PASSWORD 'root'",
+    "CREATE USER ada PASSWORD 'ada'",
+    "CREATE TABLE t (n INT PRIMARY KEY, x TEXT DEFAULT 'x')",
+    *(f"INSERT INTO t (n) VALUES ({n})" for n in range(5)),
+    "CREATE VIEW v AS SELECT n FROM t WHERE n > 7",
+    "GRANT SELECT ON v TO ada",
+]
+MADE_AFTER_THE_BACKUP = [f"INSERT INTO t (n) VALUES ({n})" for n in range(5, 10)]
+#: The process is killed at the write to the catalog that `KILL_AT_WRITE` counts to.
+KILL_AT_WRITE = r"""
+#define _GNU_SOURCE
+#include <signal.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+ssize_t pwrite64(int fd, const void *bytes, size_t count, off64_t at) {
+    static int writes;
+    char own[64], path[4096] = "";
+    snprintf(own, sizeof own, "/proc/self/fd/%d", fd);
+    readlink(own, path, sizeof path - 1);
+    if (strstr(path, "catalog.db-wal") && ++writes == atoi(getenv("KILL_AT_WRITE"))) {
+        syscall(SYS_pwrite64, fd, bytes, count / 2, at);
+        kill(getpid(), SIGKILL);
+    }
+    return syscall(SYS_pwrite64, fd, bytes, count, at);
+}
+"""
+
+
+def make_earlier(program: str) -> None:
+    with tempfile.TemporaryDirectory() as name, started(Path(name), program=program) as cluster:
+        with cluster.connect() as connection:
+            connection.execute(MADE[0])
+        with cluster.connect(user="root", password="root") as root:
+            backup = [program, "backup", "--catalog", cluster.catalog, "--to", f"{name}/old.db"]
+            for sql in [*MADE[1:], None, *MADE_AFTER_THE_BACKUP]:
+                root.execute(sql) if sql else subprocess.run(backup, check=True)
+            merged = "SELECT 1 FROM system.tables WHERE files < 5"
+            wait_until(lambda: root.execute(merged).fetchall(), "a merge")
+        for node in cluster.nodes:
+            node.kill()
+        with tarfile.open(EARLIER, "w:gz") as archive:
+            for pattern in ["old.db", "cluster/catalog.db*", "cluster/worker-*"]:
+                for path in Path(name).glob(pattern):
+                    archive.add(path, path.relative_to(name))
+
+
+@contextlib.contextmanager
+def earlier(folder: Path, catalog: str):
+    """That cluster, not yet started."""
+    with tarfile.open(EARLIER) as archive:
+        archive.extractall(folder, filter="data")
+    cluster = started(folder, catalog=catalog)
+    with contextlib.ExitStack() as stack:
+        stack.push(cluster)
+        if cluster.postgres:
+            move_to_postgres(cluster)
+        yield cluster
+
+
+def move_to_postgres(cluster: Cluster) -> None:
+    """Without the program, which would bring the layout up to date."""
+    with (
+        contextlib.closing(sqlite3.connect(cluster.folder / "catalog.db")) as source,
+        psycopg.connect(cluster.catalog) as target,
+    ):
+        target.execute("CREATE TABLE migrations (name TEXT PRIMARY KEY)")
+        for (name,) in source.execute("SELECT name FROM migrations ORDER BY rowid").fetchall():
+            target.execute((SCRIPTS / f"{name}.sql").read_text())
+        for (table,) in source.execute("SELECT name FROM sqlite_schema WHERE type = 'table'"):
+            for row in source.execute(f"SELECT * FROM {table}"):
+                target.execute(f"INSERT INTO {table} VALUES ({', '.join(['%s'] * len(row))})", row)
+
+
+def in_catalog(cluster: Cluster, sql: str) -> list[tuple]:
+    connect = psycopg.connect if cluster.postgres else sqlite3.connect
+    with contextlib.closing(connect(cluster.catalog)) as catalog:
+        cursor = catalog.execute(sql)
+        rows = cursor.fetchall() if cursor.description else []
+        catalog.commit()
+        return rows
+
+
+def migrations_of(cluster: Cluster) -> int:
+    return in_catalog(cluster, "SELECT count(*) FROM migrations")[0][0]
+
+
+def upgrading(cluster: Cluster) -> list:
+    """Any opening of the catalog brings its layout up to date."""
+    to = cluster.folder.with_name("upgraded.db")
+    return [paths.PROGRAM, "backup", "--catalog", cluster.catalog, "--to", to]
+
+
+def as_user(cluster: Cluster, user: str, sql: str) -> list[tuple]:
+    with cluster.connect(user=user, password=user) as connection:
+        cursor = connection.execute(sql)
+        return cursor.fetchall() if cursor.description else []
+
+
+def check_all_is_there(cluster: Cluster) -> None:
+    cluster.start()
+    assert as_user(cluster, "ada", "SELECT n FROM v ORDER BY n") == [(8,), (9,)]
+    with pytest.raises(psycopg.errors.UniqueViolation):
+        as_user(cluster, "root", "INSERT INTO t (n) VALUES (3)")
+    backup = back_up(cluster)
+    as_user(cluster, "root", "INSERT INTO t (n) VALUES (10)")
+    lose_catalog(cluster, backup)
+    assert as_user(cluster, "root", RECOVER) == []
+    assert as_user(cluster, "root", "SELECT * FROM t ORDER BY n") == [(n, "x") for n in range(11)]
+
+
+def test_an_upgrade_of_sqlite_that_is_killed_at_any_write_is_whole_or_not_there(tmp_path):
+    source = tmp_path / "kill.c"
+    source.write_text(KILL_AT_WRITE)
+    environment, all_of_them = preloading(source, tmp_path), len(list(SCRIPTS.iterdir()))
+    with earlier(tmp_path, "sqlite") as cluster:
+        before = migrations_of(cluster)
+        for write in itertools.count(1):
+            killing = environment | {"KILL_AT_WRITE": str(write)}
+            assert subprocess.run(upgrading(cluster), env=killing).returncode == -9
+            if migrations_of(cluster) != before:
+                break
+        assert write > 10 and migrations_of(cluster) == all_of_them
+        check_all_is_there(cluster)
+
+
+def test_an_upgrade_of_postgres_that_is_killed_in_any_migration_is_not_there(tmp_path):
+    waiting = "SELECT pid FROM pg_locks WHERE NOT granted"
+    with earlier(tmp_path, "postgres") as cluster:
+        before = migrations_of(cluster)
+        for table in CHANGED:
+            with psycopg.connect(cluster.catalog) as holder:
+                holder.execute(f"LOCK TABLE {table} IN EXCLUSIVE MODE")
+                with subprocess.Popen(upgrading(cluster)) as upgrade:
+                    wait_until(lambda: holder.execute(waiting).fetchall(), "the migration")
+                    upgrade.kill()
+            wait_until(lambda: not in_catalog(cluster, waiting), "its end")
+            assert migrations_of(cluster) == before
+        check_all_is_there(cluster)
+
+
+@on_each_catalog
+def test_a_backup_from_before_an_upgrade_is_still_restored(tmp_path, catalog):
+    with earlier(tmp_path, catalog) as cluster:
+        cluster.start()
+        as_user(cluster, "root", "DROP VIEW v; DROP TABLE t")
+        wait_until(lambda: len(disks.copy_counts(cluster.workers)) == 5, "the later files to go")
+        lose_catalog(cluster, tmp_path / "old.db")
+        with pytest.raises(psycopg.Error, match="lacks its key"):
+            as_user(cluster, "root", RECOVER)
+        assert as_user(cluster, "root", "ALTER SYSTEM ACCEPT CATALOG") == []
+        assert as_user(cluster, "root", "SELECT n FROM t ORDER BY n") == [(n,) for n in range(5)]
+
+
+@on_each_catalog
+def test_s33_no_layout_changes_under_a_coordinator_that_renews_its_lease(tmp_path, catalog):
+    stop, later = threading.Event(), itertools.count(2**62)
+
+    def renew() -> None:
+        in_catalog(cluster, f"UPDATE coordinators SET gone = 0, renewed_at = {next(later)}")
+
+    def keep_renewing() -> None:
+        while not stop.wait(0.2):
+            renew()
+
+    with earlier(tmp_path, catalog) as cluster:
+        before, coordinator = migrations_of(cluster), threading.Thread(target=keep_renewing)
+        renew()
+        coordinator.start()
+        refusal = subprocess.run(upgrading(cluster), capture_output=True, text=True).stderr
+        stop.set()
+        coordinator.join()
+        assert "an earlier version is using" in refusal and migrations_of(cluster) == before
+        assert subprocess.run(upgrading(cluster)).returncode == 0
+
+
+if __name__ == "__main__":
+    make_earlier(sys.argv[1])
