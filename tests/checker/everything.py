@@ -25,6 +25,8 @@ RUNS = [
     ["tests.checker.hostile"],
     ["tests.checker.writes.keys"],
     ["tests.checker.writes.transactions"],
+    ["tests.checker.writes.upkeep"],
+    ["tests.checker.writes.upkeep", "--catalog", "postgres"],
     ["tests.checker.takeover", "--queries", "200", "--faults", "100", "--kinds", *_OF_PAGES],
     ["tests.checker.writes", "--queries", "1000", "--faults", "30", "--kinds", *_OF_RACES],
 ]

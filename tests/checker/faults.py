@@ -174,4 +174,9 @@ KINDS = {
 }
 
 #: The only faults that may cost a client its connection.
-COORDINATOR_DEATHS = {"kill_coordinator", "kill_and_empty_coordinator", "terminate_coordinator"}
+COORDINATOR_DEATHS = {
+    "kill_coordinator",
+    "kill_and_empty_coordinator",
+    "terminate_coordinator",
+    "fail_syncs_of_coordinator",
+}

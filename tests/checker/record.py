@@ -11,7 +11,7 @@ ROWS_PER_CHUNK = 100
 #: Under these faults a worker still serves all that it holds, if late or by a detour.
 _KEEP_COPIES_IN_REACH = {"slow", "cut_one_link", "cut_many_links"}
 #: After these a copy is gone, and not just out of reach.
-_DESTROY_COPIES = {"kill_and_empty", "kill_and_roll_back", "spoil_copies"}
+_DESTROY_COPIES = {"kill_and_empty", "kill_and_roll_back", "spoil_copies", "empty_before_a_commit"}
 #: A worker may take this long to serve again once its fault has ended. TCP doubles its waits.
 _RECOVERY_SECONDS = 20
 
