@@ -1,4 +1,4 @@
-# p35: a coordinator that is stopping answers 58030 (open)
+# p35: a coordinator that is stopping answered 58030
 
 **How it showed.** In the promise check, `coordinators` with seed 13, a Flight SQL login met its coordinator's SIGTERM, and got
 `58030 the catalog … cannot be used: it has been closed`. The documents promise 57P01 or a lost connection, on which
@@ -6,6 +6,9 @@ a client turns to another coordinator.
 
 **Cause.** A clean stop closes the SQLite catalog while connections are still served, and `close` marks the log as failed.
 
-**Tests.** `test_p35_…` in `tests/bugs/test_admitted.py`, expected to fail.
+**Fix.** A catalog that has been closed refuses with 57P01. One whose log has failed, and whose coordinator is about to
+start again, refuses with 57P03.
 
-**Tried.** Nothing yet.
+**Test.** `test_p35_…` in `tests/bugs/test_admitted.py`.
+
+**Cost.** None.

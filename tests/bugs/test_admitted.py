@@ -244,7 +244,6 @@ def test_p32_the_shell_names_a_long_outage_of_the_database_by_its_sqlstate(tmp_p
                 assert "ERROR 57P03" in str(error)
 
 
-@known_issue("a coordinator that is stopping can answer 58030, and not 57P01", strict=False)
 def test_p35_a_coordinator_that_stops_does_not_blame_its_catalog(tmp_path):
     """Flight SQL clients log in again and again, until their connections are gone."""
 

@@ -34,6 +34,7 @@ pub struct DatabaseFile {
     log: Arc<Log>,
     unsynced: SyncSender<()>,
     sharing: Arc<Sharing>,
+    closed: AtomicBool,
 }
 
 #[derive(Default)]
@@ -82,7 +83,19 @@ impl DatabaseFile {
         let syncing = std::thread::Builder::new().name("catalog-sync".into());
         syncing.spawn(move || sync_behind(&behind, &wakeups)).map_err(|it| unusable(path, &it))?;
         let (anchor, sharing) = (Mutex::new(Some(anchor)), Arc::default());
-        Ok(Self { path: path.clone(), anchor, log, unsynced, sharing })
+        Ok(Self { path: path.clone(), anchor, log, unsynced, sharing, closed: false.into() })
+    }
+
+    /// Its coordinator is stopping or about to start again, unless the catalog is gone. A client
+    /// should then try another.
+    fn refusal(&self, cause: &std::io::Error) -> Error {
+        match (self.closed.load(Relaxed), self.log.catalog_is_in_place()) {
+            (true, _) => Error::shutting_down(),
+            (_, true) => {
+                Error { state: SqlState::CANNOT_CONNECT_NOW, ..unusable(&self.path, cause) }
+            }
+            (_, false) => unusable(&self.path, cause),
+        }
     }
 }
 
@@ -118,7 +131,7 @@ impl Backend for DatabaseFile {
         access: Access,
     ) -> Result<Box<dyn Connection>> {
         if idle.is_none() || matches!(access, Access::Serial | Access::Rows) {
-            self.log.check().map_err(|error| unusable(&self.path, &error))?;
+            self.log.check().map_err(|cause| self.refusal(&cause))?;
         }
         let mut connection = match idle {
             Some(idle) => idle,
@@ -163,6 +176,7 @@ impl Backend for DatabaseFile {
     fn close(&self) {
         // After a failed sync the log may have a hole, which only its next opening looks for.
         let is_whole = self.log.check().is_ok() || !self.log.is_in_place();
+        self.closed.store(true, Relaxed);
         self.log.fail("it has been closed".into());
         self.sharing.idle_scribe.lock().take();
         let Some(anchor) = self.anchor.lock().take() else { return };
