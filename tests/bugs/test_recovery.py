@@ -12,6 +12,7 @@ import pytest
 
 from harness import disks, paths
 from harness.cluster import Cluster, Node, wait_until
+from harness.web import ask, log_in
 from tests.bugs.test_catalog import kill_all, state_of
 from tests.bugs.test_storage import error_of, run
 
@@ -253,3 +254,16 @@ def test_p26_a_record_that_may_be_old_does_not_vouch_for_a_catalog(tmp_path, why
         assert state_of(cluster, "SELECT * FROM v") == "55000"
         assert run(cluster, RECOVER) == []
         assert run(cluster, "SELECT * FROM v") == [(2,)]
+
+
+def test_p16_a_logout_is_recovered_and_none_is_made_in_an_old_catalog(cluster):
+    run(cluster, "CREATE USER root SUPERUSER PASSWORD 'root'")
+    backup = back_up(cluster)
+    ended, open_ = (log_in(cluster.addresses["http"], "root", "root") for _ in range(2))
+    assert ask(cluster.addresses["http"], "/api/logout", {}, Cookie=ended).status == 200
+    lose_catalog(cluster, backup)
+    address = cluster.addresses["http"]
+    assert ask(address, "/api/logout", {}, Cookie=open_).status != 200
+    with cluster.connect(user="root", password="root") as root:
+        root.execute(RECOVER)
+    assert [ask(address, "/api/queries", Cookie=it).status for it in (ended, open_)] == [401, 200]

@@ -70,7 +70,10 @@ pub async fn log_out(
     Extension(Connection { peer, .. }): Extension<Connection>,
     headers: HeaderMap,
 ) -> Reply<impl IntoResponse> {
+    // It is a commit. An old catalog that had one of its own could no longer be recovered.
+    site.engine.storage.await_catalog().await?;
     site.engine.logins.log_out(peer, token(&headers).unwrap_or_default()).await?;
+    site.engine.storage.witness_changes().await?;
     Ok(cookie("", "; Max-Age=0"))
 }
 
