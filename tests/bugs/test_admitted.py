@@ -176,9 +176,6 @@ def test_p28_a_worker_of_an_older_protocol_is_refused(tmp_path):
     assert "this worker runs 0.1.0" in urllib.parse.unquote(answer), answer
 
 
-@known_issue(
-    "after a loss of power the history can call a query failed that had finished", strict=False
-)
 def test_p29_a_client_hears_of_no_end_that_is_not_on_disk(tmp_path):
     source, hold = tmp_path / "syncs.c", tmp_path / "hold"
     source.write_text(HOLD_SYNCS)
@@ -198,7 +195,6 @@ def test_p29_a_client_hears_of_no_end_that_is_not_on_disk(tmp_path):
         assert running.result() == [(1,)]
 
 
-@known_issue("a Flight SQL query fails when the workers die with another coordinator", strict=False)
 def test_p31_a_coordinator_is_not_cut_off_by_the_word_of_a_dead_one(tmp_path):
     """The workers stay away until the dead coordinator's lease has run out."""
     seen = "SELECT 1 FROM pg_stat_activity WHERE usename = 'bob'"

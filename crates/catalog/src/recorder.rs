@@ -141,11 +141,15 @@ impl Writer {
             let denials = (DENY.to_owned(), self.denials.lock().iter().map(denial).collect());
             statements(batch).into_iter().chain([denials]).collect()
         };
-        // No work is done under a plan version that a loss of power could take out of the log.
-        let is_pivot =
-            |it: &Pending| matches!(&it.change, QueryChange::Save(save) if !save.pivots.is_empty());
+        // No work is done under a plan version that a loss of power could take out of the log,
+        // and no client hears of an end that it could take out of the history.
+        let is_acted_on = |it: &Pending| match &it.change {
+            QueryChange::Save(save) => !save.pivots.is_empty(),
+            QueryChange::End { .. } => true,
+            QueryChange::Begin { .. } | QueryChange::Queued(_) => false,
+        };
         let durability =
-            if batch.iter().any(is_pivot) { Durability::Now } else { Durability::Soon };
+            if batch.iter().any(is_acted_on) { Durability::Now } else { Durability::Soon };
         loop {
             match self.database.write_at_once(durability, statements) {
                 Err(error) if error.is_catalog_away() => std::thread::sleep(TIME_BETWEEN_TRIES),
