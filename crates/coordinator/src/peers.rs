@@ -275,11 +275,16 @@ impl Rounds {
         if others.clone().next().is_some() {
             self.catalog.share();
         }
-        let most = others.map(|(_, news)| news.active_workers).max().unwrap_or(0);
-        if self.engine.driver.active_workers() * 2 >= most {
+        let own = self.engine.driver.active_workers();
+        let better_off = others.filter(|(_, news)| news.active_workers > own * 2);
+        let age_of_news = better_off.map(|(it, _)| it.silence).min();
+        if age_of_news.is_none() {
             self.reached_workers_at = Instant::now();
         }
-        let cut_off = self.reached_workers_at.max(self.witness_since).elapsed() > CUT_OFF_AFTER;
+        // One that died with the workers still says that it has them, until its lease runs out.
+        let lacked_for = self.reached_workers_at.max(self.witness_since).elapsed();
+        let cut_off =
+            lacked_for > CUT_OFF_AFTER && age_of_news.is_some_and(|age| age + RENEWAL < lacked_for);
         *self.engine.peers.view.write() = View { own_id: self.id, coordinators, cut_off };
         let alive = self.engine.peers.alive().into_iter();
         self.engine.driver.introduce(alive.map(|it| (it.member.name, it.member.address)).collect());
