@@ -1,13 +1,17 @@
-# p19, L8: the history can say `finished` of an answer that never arrived (open)
+# p19, L8: the history said `finished` of an answer that never arrived (one instant is left)
 
-**How it showed.** A query ends and its coordinator is killed before the client has read the last rows. The row says
-`finished`.
+**How it showed.** A client that left, or whose coordinator died, while megabytes of its answer were unsent had the row
+`finished`. So had a Flight SQL client that never fetched its ticket.
 
-**Cause.** The row is completed before the client is told of the end, so that the two agree for a client that looks at
-once. A PostgreSQL client never says what it has received.
+**Cause.** Both protocols read a few batches ahead of what they have sent, and the end was recorded when it was read.
 
-**Tests.** `test_p19_…`, expected to fail.
+**Fix.** The end is recorded only when the last row has been written to the socket, or taken by the Flight stream.
 
-**Tried.** Nothing in code. Recording the end after sending it would make the opposite row false, `failed` for an answer
-that arrived, and no order of the two steps survives a death between them. Where the coordinator lives to know that its
-client got an error, the row now says so (p10).
+**Tests.** Two `test_p19_…` in `tests/bugs/test_history.py`.
+
+**Cost.** Recording the end no longer overlaps with sending the last rows.
+
+**Left, since no fix is possible.** The coordinator can die after it has recorded the end and before the client has read
+it. The row must be complete before the client is told, and a PostgreSQL client never says what it has read. So the
+catalog holds the very same whether the death came just before or just after the client heard, and whichever word a
+survivor chose would be false in one of the two. `test_p19_…` in `tests/bugs/test_limits.py` shows that, and is expected to fail.

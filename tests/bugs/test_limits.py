@@ -58,7 +58,7 @@ def test_p18_a_query_that_has_sent_random_rows_outlives_all_their_holders(tmp_pa
         assert connection.execute("MOVE ALL IN c").statusmessage == "MOVE 599999"
 
 
-@known_issue("the history says finished of a query whose last rows never reached its client")
+@known_issue("a query stays finished if its coordinator dies before the client reads its end")
 def test_p19_the_history_knows_that_a_client_never_got_its_answer(tmp_path):
     state = "SELECT state FROM system.queries WHERE application_name = 'reader'"
     with small_cluster(tmp_path) as cluster:
@@ -71,7 +71,6 @@ def test_p19_the_history_knows_that_a_client_never_got_its_answer(tmp_path):
         assert run(cluster, state) != [("finished",)]
 
 
-@known_issue("a pivot that rests on a projection logs it as observed_rows", strict=False)
 def test_p20_observed_rows_is_a_count(tmp_path):
     """No row passes the filter, so each count of its rows is 0."""
     rows = "SELECT value AS n, value % 5000 AS k FROM generate_series(1, 3000000)"

@@ -190,7 +190,7 @@ impl Delivery {
             let moving = async {
                 let slice_after = |rows| receipts.as_ref().and_then(|it| it.page_end(rows));
                 let batches = stream::try_unfold((&mut answer, rows), |(answer, at)| async move {
-                    Ok::<_, Error>(answer.next(u64::MAX).await?.map(|batch| {
+                    Ok::<_, Error>(answer.next_ahead(u64::MAX).await?.map(|batch| {
                         let end = at + batch.num_rows() as u64;
                         ((slice_after(at), batch), (answer, end))
                     }))
@@ -206,6 +206,9 @@ impl Delivery {
                         interrupt.guard(room).await?.map_err(|_| unread())?.send(Ok(Some(page)));
                     }
                 }
+                // There is room for as many pages as ever once the reader has taken the last.
+                let all_taken = async { Ok(pages.reserve_many(pages.max_capacity()).await) };
+                interrupt.guard(meter.unless_hoarding(all_taken)).await?.map_err(|_| unread())?;
                 Ok(())
             };
             let stopping = async {
@@ -216,6 +219,10 @@ impl Delivery {
             let ending: Result<()> = tokio::select! {
                 ending = moving => ending,
                 ending = stopping => ending,
+            };
+            let ending = match ending {
+                Ok(()) => answer.all_sent().await,
+                failed => failed,
             };
             if let Err(error) = &ending {
                 answer.fail(error).await;

@@ -122,7 +122,8 @@ impl Connection {
                     })?);
                 }
             }
-            Ok(sent)
+            drop(encodings);
+            answer.all_sent().await.map(|()| sent)
         };
         let sent: Result<u64> = sending.await;
         if let Err(error) = &sent {
@@ -144,7 +145,7 @@ fn encodings<'a>(
     most: u64,
 ) -> BoxStream<'a, Result<(Encoding, Arc<Held>)>> {
     let batches = stream::try_unfold((answer, 0), move |(answer, taken)| async move {
-        let Some(batch) = answer.next((most - taken).min(BATCH_ROWS)).await? else {
+        let Some(batch) = answer.next_ahead((most - taken).min(BATCH_ROWS)).await? else {
             return Ok(None);
         };
         let rows = batch.num_rows() as u64;

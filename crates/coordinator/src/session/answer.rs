@@ -1,7 +1,7 @@
 //! The rows of a statement, as its client takes them.
 //!
 //! An answer ends once, with its last row or with an error, and its row in the history is complete
-//! before anyone is told which. After an error it repeats that error, and never looks complete.
+//! before anyone is told which, but not before its last row has been sent. After an error it repeats that error, and never looks complete.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -62,6 +62,8 @@ struct Reader {
     /// Rows that were read ahead, or the rest of a batch of which fewer were asked for.
     held: VecDeque<RecordBatch>,
     state: State,
+    /// The source has given its last row, which may not have been sent yet.
+    is_drained: bool,
     /// Held until it ends.
     charge: Option<Charge>,
 }
@@ -83,6 +85,7 @@ impl Answer {
         let reader = Reader {
             current: None,
             held: VecDeque::new(),
+            is_drained: false,
             charge: None,
             state: State::Open { source, record },
         };
@@ -223,6 +226,28 @@ impl Answer {
 
     /// From one row to `most`. `None` at the end, or if `most` is 0.
     pub async fn next(&mut self, most: u64) -> Result<Option<RecordBatch>> {
+        let batch = self.next_ahead(most).await?;
+        if batch.is_none() {
+            self.all_sent().await?;
+        }
+        Ok(batch)
+    }
+
+    /// All rows that were taken have gone to the client. If they were the last, the query has finished.
+    pub async fn all_sent(&mut self) -> Result<()> {
+        let mut reader = self.reader.lock().await;
+        if !reader.is_drained {
+            return Ok(());
+        }
+        reader.end(Ok(())).await;
+        let State::Ended(Err(error)) = &reader.state else { return Ok(()) };
+        self.origin.as_ref().inspect(|origin| origin.fail());
+        Err(error.clone())
+    }
+
+    /// Like [`Self::next`], for a caller that takes rows before it has sent the earlier ones. The
+    /// query does not finish until [`Self::all_sent`].
+    pub async fn next_ahead(&mut self, most: u64) -> Result<Option<RecordBatch>> {
         let mut reader = self.reader.lock().await;
         let remaining = match &mut self.verb {
             Verb::Fetch { remaining } => *remaining,
@@ -257,8 +282,9 @@ impl Answer {
         }
         let reader = &mut *self.reader.lock().await;
         if let State::Open { source, .. } = &mut reader.state {
-            let all_taken =
-                reader.held.is_empty() && matches!(source.next().now_or_never(), Some(Ok(None)));
+            let all_taken = reader.held.is_empty()
+                && !reader.is_drained
+                && matches!(source.next().now_or_never(), Some(Ok(None)));
             reader.end(if all_taken { Ok(()) } else { Err(abandoned()) }).await;
         }
     }
@@ -279,12 +305,14 @@ impl Reader {
                 return Ok(Some(batch.slice(0, taken)));
             }
             let source = match &mut self.state {
+                State::Open { .. } if self.is_drained => return Ok(None),
                 State::Open { source, .. } => source,
                 State::Ended(outcome) => return outcome.clone().map(|()| None),
             };
             match interrupt.guard(source.next()).await {
                 Ok(Some(batch)) => self.held.extend(Some(batch).filter(|it| it.num_rows() > 0)),
-                outcome => self.end(outcome.map(drop)).await,
+                Ok(None) => self.is_drained = true,
+                Err(error) => self.end(Err(error)).await,
             }
         }
     }
