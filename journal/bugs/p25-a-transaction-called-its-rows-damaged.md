@@ -5,6 +5,9 @@
 **Cause.** Only the commit asked whether the transaction's epoch was still open.
 
 **Fix.** Each statement that may read the transaction's files asks first, and fails with 40001. The files cannot be kept, since nobody
-can tell that coordinator from a dead one. A pause that falls between that question and the listing of the files can still give XX001.
+can tell that coordinator from a dead one.
 
-**Test.** `test_p25_…`. **Cost.** None.
+A pause between that question and the start of the query still gave XX001. Now the question comes after the query has
+begun, and from that moment on any long gap in the coordinator's reports turns a missing file into 40001.
+
+**Tests.** `test_p25_…` in `tests/bugs/test_promises.py` and `tests/bugs/test_history.py`. **Cost.** None.

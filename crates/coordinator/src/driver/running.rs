@@ -221,7 +221,7 @@ impl RunningQuery {
                 Some(Delivery::Retraction) => self.retracted = true,
                 Some(Delivery::End { outcome, totals, planner }) => {
                     self.last = Some((totals, planner));
-                    let listed_at = (self.owned.tenure.epoch == 0).then_some(self.submitted);
+                    let listed_at = (self.owned.tenure.epoch == 0).then_some(self.owned.began);
                     let excused = |error| self.driver.whereabouts.excuse(error, listed_at);
                     return Poll::Ready(
                         outcome.map(|()| None).map_err(excused).map_err(|it| self.concealed(it)),

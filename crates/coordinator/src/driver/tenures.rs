@@ -3,6 +3,7 @@
 
 use std::collections::HashMap;
 use std::sync::{Arc, OnceLock};
+use std::time::Instant;
 
 use futures::FutureExt;
 use parking_lot::Mutex;
@@ -15,6 +16,8 @@ use crate::spool::Account;
 pub struct Owned {
     pub tenure: Tenure,
     pub user: String,
+    /// Before any of its files was listed.
+    pub began: Instant,
     pub spooled: Arc<Account>,
     /// The size of its program, which holds its constants.
     pub program_bytes: OnceLock<Bytes>,
@@ -63,6 +66,7 @@ impl Tenures {
         let owned = Arc::new(Owned {
             tenure,
             user,
+            began: Instant::now(),
             spooled,
             program_bytes,
             final_totals,

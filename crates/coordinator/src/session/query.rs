@@ -152,12 +152,21 @@ impl Session {
         if statement.place() != Some(Place::Cluster) {
             return Ok(None);
         }
+        self.begin_record(text, lasting).await.map(Some)
+    }
+
+    pub(super) async fn begin_record(&self, text: &str, lasting: bool) -> Result<Record> {
         let application = self.variables.application_name();
         let record =
             Record::begin(&self.engine, application, &self.identity, text, lasting).await?;
         self.latest_query.set(record.id);
         self.activity.note_query(record.id);
-        Ok(Some(record))
+        // From the record's beginning on, the driver tells files that were given up from lost ones.
+        if let Err(error) = self.check_writes_open().await {
+            let _ = record.end(Totals::default(), Some(&error)).await;
+            return Err(error);
+        }
+        Ok(record)
     }
 
     pub(super) fn request(&self, statement: &Statement, parameters: Vec<Parameter>) -> Planning {

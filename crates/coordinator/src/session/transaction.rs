@@ -397,6 +397,14 @@ impl Session {
         Ok(())
     }
 
+    /// Fails if the transaction's new files have been given up, with its coordinator.
+    pub(super) async fn check_writes_open(&self) -> Result<()> {
+        match self.transaction.as_ref().and_then(|it| it.writes.first()) {
+            Some(first) => self.interrupt.guard(first.check_open()).await,
+            None => Ok(()),
+        }
+    }
+
     /// Fails if the transaction's state or its modes forbid the statement that is about to run.
     pub(super) async fn enter(&mut self, statement: &Statement) -> Result<()> {
         let command = &statement.command;
@@ -433,10 +441,6 @@ impl Session {
         if command.writes() && isolation.is_repeatable() && transaction.kind == Kind::Block {
             return Err(Error::unsupported(format!("writing in a {isolation} transaction"))
                 .with_hint("Write at the isolation level READ COMMITTED."));
-        }
-        let may_read = command.reads_tables() || !command.is_for_everyone();
-        if let Some(first) = transaction.writes.first().filter(|_| may_read) {
-            self.interrupt.guard(first.check_open()).await?;
         }
         transaction.snapshot.take_if(|_| command.writes());
         transaction.is_bound = transaction.snapshot.is_some();

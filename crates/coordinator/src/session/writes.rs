@@ -130,11 +130,7 @@ impl Session {
 
     pub(super) async fn writer(&self, statement: &Statement) -> Result<Writer> {
         let (engine, user) = (self.engine.clone(), self.identity.name.clone());
-        let application = self.variables.application_name();
-        let record =
-            Record::begin(&engine, application, &self.identity, &statement.text, false).await?;
-        self.latest_query.set(record.id);
-        self.activity.note_query(record.id);
+        let record = self.begin_record(&statement.text, false).await?;
         let (settings, interrupt) = (self.variables.settings.clone(), self.interrupt.clone());
         Ok(Writer { engine, tables: self.tables().clone(), record, user, settings, interrupt })
     }
