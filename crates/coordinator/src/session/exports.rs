@@ -96,6 +96,7 @@ impl Exporter {
         let written = self.while_wanted(writing).await;
         *totals = running.totals();
         written?;
+        self.may_publish().await?;
         Ok(file.finish(&self.reservation).await.map_err(to_error)?.rows())
     }
 
@@ -122,8 +123,14 @@ impl Exporter {
             let empty = self.begin(&staging.outlet().child("empty.tmp"))?;
             files.push(empty.finish(&self.reservation).await.map_err(to_error)?);
         }
+        self.may_publish().await?;
         staging.publish(&files, extension).await?;
         Ok(files.iter().map(WrittenFile::rows).sum())
+    }
+
+    /// The history may have said already that it failed.
+    async fn may_publish(&self) -> Result<()> {
+        self.while_wanted(self.writer.interrupt.guard(self.writer.record.check_owned())).await
     }
 
     fn begin(&self, outlet: &Outlet) -> Result<FileWriter> {

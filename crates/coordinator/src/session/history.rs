@@ -61,6 +61,17 @@ impl Record {
         }
     }
 
+    /// Fails if the catalog has given the query up, as after a long pause of its coordinator.
+    pub async fn check_owned(&self) -> Result<()> {
+        let (done, written) = oneshot::channel();
+        let (catalog, change) = (self.engine.catalog(), QueryChange::Queued(false));
+        catalog.record(self.owned.tenure, change, |outcome| drop(done.send(outcome)));
+        match clock::timeout(TIME_TO_RECORD, written).await {
+            Some(outcome) => outcome.unwrap_or_else(|_| Err(Error::taken_over())),
+            None => Err(catalog.away()),
+        }
+    }
+
     /// Returns once the row is complete. If this fails, the history does not say that the query has
     /// finished, and so neither may anybody else.
     pub async fn end(mut self, totals: Totals, error: Option<&Error>) -> Result<()> {
