@@ -42,7 +42,20 @@ pub struct Save {
     pub totals: Totals,
 }
 
+const LOST_ROWS: &str = "rows that cannot be computed again were lost";
+
 impl Error {
+    /// The query would start over, but has released rows.
+    pub fn lost_rows(holder: &str) -> Self {
+        Self::new(SqlState::SERIALIZATION_FAILURE, format!("{LOST_ROWS} with {holder}"))
+            .with_detail("They came from a LIMIT, a window with ties or a volatile function, and later work depends on them.")
+            .with_hint("Run the query again.")
+    }
+
+    pub fn is_lost_rows(&self) -> bool {
+        self.state == SqlState::SERIALIZATION_FAILURE && self.message.starts_with(LOST_ROWS)
+    }
+
     /// Ends a tenure, and not its query.
     pub fn taken_over() -> Self {
         Self::new(SqlState::OBJECT_IN_USE, "this coordinator no longer owns the query")

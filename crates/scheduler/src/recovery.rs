@@ -293,7 +293,7 @@ impl Run {
     /// has none of it yet.
     pub fn start_over(&mut self, cx: &mut Context<'_>, lost_with: &str) {
         if self.has_answered() || self.starts == MAX_STARTS {
-            self.ending = Some(Err(unrepeatable(lost_with)));
+            self.ending = Some(Err(Error::lost_rows(lost_with)));
             return;
         }
         self.trace.fault(
@@ -409,10 +409,4 @@ pub fn without_broadcasts(mut task: Task, refused: &BTreeSet<JoinId>) -> Task {
         build.broadcast.take_if(|_| refused.contains(id));
     }
     task
-}
-
-fn unrepeatable(holder: &str) -> Error {
-    Error::new(SqlState::SERIALIZATION_FAILURE, format!("rows that cannot be computed again were lost with {holder}"))
-        .with_detail("They came from a LIMIT, a window with ties or a volatile function, and later work depends on them.")
-        .with_hint("Run the query again.")
 }

@@ -75,6 +75,11 @@ impl Session {
             let is_in_vain = |error: &Error| match *error == lost_file() {
                 // Before a commit, only this statement's own files are looked at.
                 true => (is_alone || !commits && !is_control) && tries < MOST_TRIES,
+                // Its rows went into a file or were only counted, so the client has none of them.
+                false if error.is_lost_rows() => {
+                    matches!(statement.command, Command::Export(_) | Command::Explain { .. })
+                        && tries < MOST_TRIES
+                }
                 false => {
                     is_alone && (is_conflict(error) || came_second(error)) && tries < most_tries
                 }
