@@ -1,12 +1,16 @@
-# p20, L10: `observed_rows` can be a projection (open)
+# p20, L10: `observed_rows` could be a projection
 
-**How it showed.** A pivot whose reason says "on course for N" has N in `observed_rows`. The count so far is only in the
-reason.
+**How it showed.** A pivot whose reason said "on course for N" had N in `observed_rows`.
 
-**Cause.** A trigger has one size, which serves both to weigh the surprise and for the log.
+**Cause.** A trigger had one size, which served both to weigh the surprise and for the log.
 
-**Tests.** `test_p20_…`, expected to fail.
+**Fix.** The surprise is weighed by the projection, and the trigger has the count so far. Its estimate is what was expected
+of that same part, so the two still compare. Where several small errors cause a pivot together, it has the count that
+was furthest off since the last review. The projection is in the reason.
 
-**Tried.** Only read. Logging the count so far would set it beside an estimate of the whole, and the console draws the
-two as one misestimate. A pivot that several small errors cause together has no single count. A fix needs a column for
-the projection, and a trigger that has both. No answer depends on it.
+**Tests.** `test_p20_…` in `tests/bugs/test_limits.py` and `tests/bugs/test_history.py`.
+
+**Cost.** In those rows `estimated_rows` is that of a part. The bytes of rows that were not written are still their number times an estimated width.
+
+**Tried.** With the count that was furthest off in the whole query, seed 9179890 of the simulator had one count in the
+log for two swaps.

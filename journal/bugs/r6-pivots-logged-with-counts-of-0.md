@@ -12,6 +12,6 @@ the bytes of their join's columns. Spills are also logged from heartbeats and fr
 **Test.** The two `test_r6_…` in `tests/bugs/test_core.py`.
 
 **Also.** Starting over had no row, and gave the joins ids that `EXPLAIN` does not have. It is now a pivot of
-its own, `start_over`, and the joins keep their ids.
+its own (r11 says of which kind), and the joins keep their ids.
 
-**Cost.** One more value of `kind` in `system.adaptations`.
+**Cost.** None.

@@ -196,6 +196,11 @@ def test_r6_a_pivot_after_starting_over_logs_the_count_that_caused_it(tmp_path):
             assert result.rows == [(1_000_001,)]
             assert [it for it in result.adaptations if not it.observed_rows] == []
         assert {it.join_id for it in struck.adaptations} <= {1, None}
+        # r11: starting over is logged under one of the kinds that scripts know.
+        assert [it.kind for it in struck.adaptations if it.join_id is None] in (
+            [],
+            ["reorder_joins"],
+        )
 
 
 def test_r6_a_pivot_on_a_projection_logs_its_bytes(tmp_path):

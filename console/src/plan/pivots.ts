@@ -10,7 +10,6 @@ const NAMES: Record<string, string> = {
   resize: "Resized the slices",
   spill: "Spilled to disk",
   prune: "Pruned needless work",
-  start_over: "Started over",
 };
 
 export const nameOf = (pivot: Pivot) => NAMES[pivot.kind] ?? pivot.kind;

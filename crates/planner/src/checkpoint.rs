@@ -6,7 +6,7 @@ mod running;
 use std::collections::BTreeMap;
 
 use pivotwell_protocol::{
-    ColumnId, ExchangeId, JoinId, Layout, Rows, Size, Sketch, StageId, TableId,
+    Bytes, ColumnId, ExchangeId, JoinId, Layout, Rows, Size, Sketch, StageId, TableId,
 };
 
 use crate::facts::{Exchange, factor_between};
@@ -24,17 +24,54 @@ const FURTHER_GROWTH: f64 = 1.5;
 #[derive(Clone, Debug, Default)]
 pub struct Trigger {
     pub reason: String,
+    /// What was expected of the work that has been `observed`.
     pub estimated: Option<Size>,
+    /// A count, and never a projection.
     pub observed: Size,
 }
 
-impl Trigger {
-    fn factor(&self) -> f64 {
-        const NOTEWORTHY_BYTES: f64 = 1e6;
-        let (estimated, observed) = (self.estimated.unwrap_or(self.observed), self.observed);
-        let bytes = |size: Size| (size.bytes.0 as f64).max(NOTEWORTHY_BYTES);
-        factor_between(estimated.rows.0 as f64, observed.rows.0 as f64)
-            .max(factor_between(bytes(estimated), bytes(observed)))
+/// A trigger, with the factor by which it takes the whole of something from its estimate.
+#[derive(Clone, Debug)]
+pub struct Surprise {
+    pub trigger: Trigger,
+    factor: f64,
+}
+
+impl From<Trigger> for Surprise {
+    fn from(trigger: Trigger) -> Self {
+        let factor = factor(trigger.estimated.unwrap_or(trigger.observed), trigger.observed);
+        Self { trigger, factor }
+    }
+}
+
+fn factor(estimated: Size, observed: Size) -> f64 {
+    const NOTEWORTHY_BYTES: f64 = 1e6;
+    let bytes = |size: Size| (size.bytes.0 as f64).max(NOTEWORTHY_BYTES);
+    factor_between(estimated.rows.0 as f64, observed.rows.0 as f64)
+        .max(factor_between(bytes(estimated), bytes(observed)))
+}
+
+/// The size that something is on course for, by the rows that were `counted` in a `share` of it.
+#[derive(Clone, Copy)]
+pub struct Projection {
+    pub whole: Size,
+    pub counted: Size,
+    pub share: f64,
+}
+
+impl Projection {
+    fn surprise(self, estimated: Size, reason: String) -> Surprise {
+        let part = |whole: u64| (whole as f64 * self.share).round() as u64;
+        let of_share =
+            Size { rows: Rows(part(estimated.rows.0)), bytes: Bytes(part(estimated.bytes.0)) };
+        let trigger = Trigger { reason, estimated: Some(of_share), observed: self.counted };
+        Surprise { trigger, factor: factor(estimated, self.whole) }
+    }
+}
+
+impl From<Size> for Projection {
+    fn from(counted: Size) -> Self {
+        Self { whole: counted, counted, share: 1.0 }
     }
 }
 
@@ -43,29 +80,33 @@ impl Planner {
     pub(crate) fn compare(
         &mut self,
         estimated: Size,
-        observed: Size,
+        observed: impl Into<Projection>,
         reason: impl FnOnce(&Self) -> String,
     ) -> bool {
-        let mut trigger = Trigger { reason: String::new(), estimated: Some(estimated), observed };
-        let factor = trigger.factor();
+        let mut surprise = observed.into().surprise(estimated, String::new());
+        let factor = surprise.factor;
         let diverges = factor >= self.settings.divergence_threshold;
-        let exceeds =
-            |known: &Option<Trigger>| known.as_ref().is_none_or(|it| it.factor() < factor);
+        let exceeds = |known: &Option<Surprise>| known.as_ref().is_none_or(|it| it.factor < factor);
         let (is_greatest, is_news) =
             (exceeds(&self.greatest_surprise), diverges && exceeds(&self.surprise));
-        if is_greatest || is_news {
-            trigger.reason = reason(self);
+        let is_greatest_of_late = exceeds(&self.greatest_since_review);
+        if is_greatest || is_greatest_of_late || is_news {
+            surprise.trigger.reason = reason(self);
+        }
+        if is_greatest_of_late {
+            self.greatest_since_review = Some(surprise.clone());
         }
         if is_greatest {
-            self.greatest_surprise = Some(trigger.clone());
+            self.greatest_surprise = Some(surprise.clone());
         }
         if is_news {
-            self.surprise = Some(trigger);
+            self.surprise = Some(surprise);
         }
         diverges
     }
 
     /// Counts that each stay near their estimates can together take a later join far above its own.
+    /// The one that was furthest off stands for them.
     pub(crate) fn drift(&self) -> Option<Trigger> {
         const NOTEWORTHY_ROWS: f64 = 100_000.0;
         if !self.settings.adaptive {
@@ -76,14 +117,16 @@ impl Planner {
             let most = NOTEWORTHY_ROWS.max(believed * self.settings.divergence_threshold);
             (rows > most).then_some((id, believed, rows))
         })?;
-        let columns = self.plans.iter().flat_map(Plan::joins).find(|join| join.id == id)?.columns();
-        Some(Trigger {
-            reason: format!(
-                "by the counts so far, {id} will make {rows:.0} rows and not {believed:.0}"
-            ),
-            estimated: Some(self.facts.size(believed, &columns)),
-            observed: self.facts.size(rows, &columns),
-        })
+        let reason =
+            format!("by the counts so far, {id} will make {rows:.0} rows and not {believed:.0}");
+        Some(
+            match self.greatest_since_review.as_ref().or(self.greatest_surprise.as_ref()).cloned() {
+                Some(Surprise { trigger, .. }) => {
+                    Trigger { reason: format!("{reason}, and {}", trigger.reason), ..trigger }
+                }
+                None => Trigger { reason, ..Trigger::default() },
+            },
+        )
     }
 
     pub(crate) fn join_estimates(&self) -> BTreeMap<JoinId, f64> {
@@ -157,7 +200,10 @@ impl Planner {
         let selectivity = (passed.0 as f64).max(0.5) / read.max(1.0);
         let (believed, rows) = (self.facts.scan_rows(scan), self.facts.listed_rows(table).0 as f64);
         let columns = self.facts.columns_of(table);
-        let diverged = self.compare(self.facts.size(believed, &columns), self.facts.size(rows * selectivity, &columns), |planner| {
+        let size = |rows| self.facts.size(rows, &columns);
+        let (whole, counted) = (size(rows * selectivity), size(passed.0 as f64));
+        let projection = Projection { whole, counted, share: read / rows.max(1.0) };
+        let diverged = self.compare(size(believed), projection, |planner| {
             let name = &planner.facts.tables[table.index()].name;
             format!("the scan of {name} has yielded {passed} rows, on course for {:.0} and not {believed:.0}", rows * selectivity)
         });
@@ -196,20 +242,28 @@ impl Planner {
         }
         self.facts.observe_width(&columns, committed);
         let projected = self.facts.size(rows, &columns);
+        let counted = match so_far > committed.rows.0 as f64 {
+            true => self.facts.size(so_far, &columns),
+            false => committed,
+        };
+        let share = match counted.rows.0 {
+            0 => self.stages[id.index()].share_done(),
+            counted => counted as f64 / rows.max(counted as f64),
+        };
+        let projection = Projection { whole: projected, counted, share };
         let reason = |planner: &Self| {
             format!(
                 "{} has {} rows so far, on course for {rows:.0} and not {}",
                 planner.describe_exchange(target),
-                (committed.rows.0 as f64).max(so_far),
+                counted.rows,
                 expected.rows
             )
         };
         let growth = rows / (expected.rows.0 as f64).max(1.0);
-        let mut diverged = self.compare(expected, projected, reason);
+        let mut diverged = self.compare(expected, projection, reason);
         if self.stages[id.index()].overflowed && growth > FURTHER_GROWTH && !diverged {
-            let trigger =
-                Trigger { reason: reason(self), estimated: Some(expected), observed: projected };
-            self.surprise.get_or_insert(trigger);
+            let surprise = projection.surprise(expected, reason(self));
+            self.surprise.get_or_insert(surprise);
             diverged = true;
         }
         if diverged {
@@ -284,7 +338,7 @@ impl Planner {
             let name = &self.facts.columns[column.index()].name;
             let reason =
                 format!("{name} lies within {room} neighbouring values, not among {believed:.0}");
-            self.surprise.get_or_insert(Trigger { reason, estimated: None, observed });
+            self.surprise.get_or_insert(Trigger { reason, estimated: None, observed }.into());
         }
     }
 }

@@ -10,7 +10,7 @@ use pivotwell_protocol::{
 };
 
 use crate::adapt::{self, Allowance, Chaos, Gate, Review};
-use crate::checkpoint::{ROWS_TO_JUDGE, Trigger};
+use crate::checkpoint::{ROWS_TO_JUDGE, Surprise, Trigger};
 use crate::cost::{Capacity, Costs};
 use crate::facts::Facts;
 use crate::legality;
@@ -56,9 +56,11 @@ pub struct Planner {
     /// Where the last launch stopped.
     pub(crate) gates: BTreeMap<JoinId, Gate>,
     /// The largest divergence that the plan has not been reconsidered for.
-    pub(crate) surprise: Option<Trigger>,
+    pub(crate) surprise: Option<Surprise>,
     /// The largest that there has been, however small, in case the query has to start over.
-    pub(crate) greatest_surprise: Option<Trigger>,
+    pub(crate) greatest_surprise: Option<Surprise>,
+    /// The same since the last review, in case several small ones together call for the next.
+    pub(crate) greatest_since_review: Option<Surprise>,
     /// What each join was expected to yield when the order was last considered.
     pub(crate) considered: BTreeMap<JoinId, f64>,
     pub(crate) chaos: Option<Chaos>,
@@ -102,6 +104,7 @@ impl Planner {
             gates: BTreeMap::new(),
             surprise: None,
             greatest_surprise: None,
+            greatest_since_review: None,
             considered: BTreeMap::new(),
             adaptations: Vec::new(),
             commands: Vec::new(),
@@ -353,16 +356,16 @@ impl Planner {
         let void = self.facts.exchanges.iter_mut().filter(|it| it.layout != Layout::Discarded);
         let void: Size =
             void.filter_map(|it| (!replace(&mut it.given_up, true)).then_some(it.size)).sum();
-        if self.settings.adaptive {
+        if self.version > PlanVersion(1) {
             self.record_start_over(void);
         }
         self.allowance.renew();
         self.begin(self.first_plans.clone());
         self.considered = self.join_estimates();
-        self.surprise = self.greatest_surprise.clone().map(|trigger| Trigger {
-            reason: format!("the query started over, having found that {}", trigger.reason),
-            ..trigger
-        });
+        self.surprise = self.greatest_surprise.clone();
+        if let Some(Surprise { trigger, .. }) = &mut self.surprise {
+            trigger.reason.insert_str(0, "the query started over, having found that ");
+        }
         self.advance()
     }
 

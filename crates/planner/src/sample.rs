@@ -12,6 +12,7 @@ use std::ops::RangeInclusive;
 
 use pivotwell_protocol::{ColumnId, Layout, Sink, Size, StageId};
 
+use crate::checkpoint::Projection;
 use crate::pipeline::Pipeline;
 use crate::plan::{Columns, Extent, Origin, Plan, Scan, Source};
 use crate::planner::Planner;
@@ -152,6 +153,8 @@ impl Planner {
             passed => passed as f64 / read,
         };
         let is_trial = !stage.fragment.runtime_filters().is_empty();
+        let is_filtered = is_trial || facts.filtered;
+        let share = share_read.min(1.0);
         self.facts.count_table(table);
         let facts = &mut self.facts.scans[scan.0];
         if is_trial {
@@ -162,7 +165,13 @@ impl Planner {
             facts.exact |= share_read >= 1.0;
         }
         let rows = self.facts.scan_rows(scan);
-        self.compare(self.facts.size(believed, &columns), self.facts.size(rows, &columns), |planner| {
+        let size = |rows| self.facts.size(rows, &columns);
+        let projection = match is_filtered {
+            true => Projection { whole: size(rows), counted: size(passed.0 as f64), share },
+            // The footers have counted all that it will yield.
+            false => size(rows).into(),
+        };
+        self.compare(size(believed), projection, |planner| {
             let (name, percent) = (&planner.facts.tables[table.index()].name, 100.0 * share_read);
             let filters = if is_trial { " through its runtime filters" } else { "" };
             format!("{percent:.1}% of {name} yielded {passed} rows{filters}, so all of it has about {rows:.0} and not {believed:.0}")

@@ -38,8 +38,6 @@ pub enum PivotKind {
     Resize,
     Spill,
     Prune,
-    /// All that had been committed is void, and the plan is that of version 1 again.
-    StartOver,
 }
 
 /// How the two sides of a join meet.

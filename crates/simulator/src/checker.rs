@@ -131,7 +131,8 @@ impl Witness {
         require(*position as usize == self.pivots_after.len(), || {
             format!("{pivot:?} is out of place in the log")
         })?;
-        if pivot.kind == PivotKind::StartOver {
+        self.logged.add(pivot);
+        if pivot.join.is_none() {
             coverage.note("a query started over");
             (self.pivots, self.paid, self.strategies, self.swaps, self.reorders) =
                 Default::default();

@@ -45,7 +45,7 @@ impl Planner {
         }
         pivot.narrowings.iter().for_each(|narrowing| narrowing.note(&mut self.facts));
         if pivot.narrowings.iter().any(|narrowing| narrowing.upsets_order()) {
-            self.surprise.get_or_insert(pivot.trigger.clone());
+            self.surprise.get_or_insert(pivot.trigger.clone().into());
         }
         self.reserve_ids(&pivot.replacement);
         // The reference run keeps the memory budget too, but it has only one version.
@@ -125,17 +125,18 @@ impl Planner {
         }
     }
 
-    /// Begins the next plan version with that of version 1, and without the `void` rows.
+    /// Begins the next plan version with that of version 1, and without the `void` rows. That puts
+    /// all joins back in their first order, and so names none of them.
     pub(crate) fn record_start_over(&mut self, void: Size) {
         self.version.advance();
         let adaptation = Adaptation {
             version: self.version,
-            kind: PivotKind::StartOver,
+            kind: PivotKind::ReorderJoins,
             join: None,
             from: None,
             to: None,
             reason: format!(
-                "rows that cannot be computed again were lost, so all {} are made anew",
+                "rows that cannot be computed again were lost, so all {} are made anew by plan version 1",
                 void.rows
             ),
             estimated: None,

@@ -5,7 +5,7 @@
 
 use pivotwell_protocol::{JoinKind, Layout, Operator, StageId};
 
-use super::{ROWS_TO_JUDGE, Trigger};
+use super::{Projection, ROWS_TO_JUDGE, Trigger};
 use crate::adapt::{Review, rejoined};
 use crate::cost::RESTART;
 use crate::legality;
@@ -48,7 +48,9 @@ impl Planner {
             let (counted, probed) = (so_far.joins[step], rest.joins[step].probed);
             let (expected, projected) = (probed * believed, probed * fanout);
             let size = |rows| self.facts.size(rows, &join.output);
-            diverged |= self.compare(size(expected), size(projected), |_| {
+            let (whole, share) = (size(projected), counted.probed / probed);
+            let projection = Projection { whole, counted: size(counted.yielded), share };
+            diverged |= self.compare(size(expected), projection, |_| {
                 format!(
                     "{} has made {:.0} rows of {:.0}, and the rest is on course for {projected:.0}, not {expected:.0}",
                     join.id, counted.yielded, counted.probed
@@ -75,7 +77,7 @@ impl Planner {
             projected / expected.max(1.0)
         );
 
-        self.surprise.get_or_insert(Trigger { reason, estimated: None, observed });
+        self.surprise.get_or_insert(Trigger { reason, estimated: None, observed }.into());
         true
     }
 
@@ -85,7 +87,8 @@ impl Planner {
         if self.facts.effort.is_spent() {
             return None;
         }
-        let trigger = self.surprise.take().or_else(|| self.drift())?;
+        let trigger = self.surprise.take().map(|it| it.trigger).or_else(|| self.drift())?;
+        self.greatest_since_review = None;
         let mut plans = std::mem::take(&mut self.plans);
         for plan in &mut plans {
             plan.rewrite(&mut |node| self.calibrate(node));

@@ -1,0 +1,129 @@
+"""The history and the adaptation log, held against what a client got."""
+
+import concurrent.futures
+import contextlib
+import re
+import time
+
+import psycopg
+import pytest
+
+from harness import disks, flight
+from harness.client import Client
+from harness.cluster import Cluster, wait_until
+from tests.bugs.test_files import write
+from tests.bugs.test_promises import stage
+from tests.bugs.test_storage import run, small_cluster
+
+#: Each row is far more than a socket holds.
+PRINTS_LONG = "SELECT repeat(n::text, 6000000)::bytea FROM generate_series(1, 2) g(n)"
+
+
+def state_of(cluster: Cluster, sql: str) -> str:
+    """Waits until the query that contains `sql` has ended."""
+    ended = f"""SELECT state FROM system.queries
+        WHERE strpos(sql, $${sql}$$) > 0 AND finished_at IS NOT NULL"""
+    return wait_until(lambda: run(cluster, ended), "its end")[0][0]
+
+
+def test_p19_a_query_whose_last_rows_were_never_sent_has_not_finished(tmp_path):
+    computed = "SELECT 1 FROM system.queries WHERE rows_streamed = 2"
+    with small_cluster(tmp_path) as cluster:
+        with contextlib.closing(cluster.connect()) as connection:
+            connection.execute(f"BEGIN; DECLARE c CURSOR FOR {PRINTS_LONG}; FETCH 1 FROM c")
+            wait_until(lambda: run(cluster, computed), "its rows")
+            connection.pgconn.send_query(b"FETCH ALL FROM c")
+            with contextlib.suppress(TimeoutError):
+                finished = "SELECT 1 FROM system.queries WHERE state = 'finished'"
+                wait_until(lambda: run(cluster, finished), "a false end", 1)
+        assert state_of(cluster, PRINTS_LONG) != "finished"
+
+
+def test_p19_a_flight_query_finishes_only_once_its_rows_are_fetched(tmp_path):
+    finished = "SELECT count(*) FROM system.queries WHERE state = 'finished' AND rows_streamed = 9"
+    with small_cluster(tmp_path) as cluster, flight.bare(cluster) as client:
+        info = client.get_flight_info(flight.query("SELECT * FROM generate_series(1, 9)"))
+        with pytest.raises(TimeoutError):
+            wait_until(lambda: run(cluster, finished) == [(1,)], "a false end", 1)
+        assert client.do_get(info.endpoints[0].ticket).read_all().num_rows == 9
+        assert run(cluster, finished) == [(1,)]
+
+
+def test_p20_a_sample_is_logged_with_the_rows_that_it_counted(tmp_path):
+    rows = "SELECT value AS n, value % 5000 AS k FROM generate_series(1, 3000000)"
+    sql = "SELECT count(*) FROM t a JOIN t b USING (n) WHERE a.n + a.k <> a.k + a.n"
+    with small_cluster(tmp_path) as cluster:
+        client = Client(cluster)
+        client.execute(f"CREATE TABLE t AS {rows}")
+        pivots = client.run(sql, join_order="written").adaptations
+        counted = [(re.search(r"yielded (\d+) rows", it.reason), it) for it in pivots]
+        pairs = [(int(count[1]), it.observed_rows) for count, it in counted if count]
+        assert pairs
+        assert all(said == logged for said, logged in pairs), pivots
+
+
+def test_p25_a_pause_as_a_query_begins_does_not_call_its_table_damaged(tmp_path):
+    """The query is held where it reserves its id, which it must once the other has a later one."""
+    blocked = "FROM pg_stat_activity WHERE wait_event_type = 'Lock'"
+    with (
+        stage(tmp_path, coordinators=2, catalog="postgres") as it,
+        concurrent.futures.ThreadPoolExecutor() as pool,
+        psycopg.connect(it.cluster.postgres.url, autocommit=True) as database,
+        psycopg.connect(it.cluster.postgres.url) as locker,
+        it.cluster.connect(it.owner) as writer,
+    ):
+        assert it.run("CREATE TABLE t (n BIGINT)") == []
+        writer.execute("BEGIN; INSERT INTO t VALUES (1)")
+        database.execute("UPDATE counters SET value = value + 1000 WHERE name = 'query_ids'")
+        time.sleep(1.5)
+        locker.execute("SELECT FROM counters WHERE name = 'query_ids' FOR UPDATE")
+        reading = pool.submit(lambda: writer.execute("SELECT n FROM t").fetchall())
+        wait_until(lambda: reading.done() or database.execute(f"SELECT {blocked}").rowcount, "it")
+        it.owner.pause()
+        database.execute(f"SELECT pg_terminate_backend(pid) {blocked}")
+        locker.rollback()
+        with contextlib.suppress(TimeoutError):
+            wait_until(lambda: not disks.copy_counts(it.cluster.workers), "its files to go", 40)
+        it.owner.resume()
+        with contextlib.suppress(psycopg.errors.SerializationFailure, psycopg.errors.ObjectInUse):
+            assert reading.result() == [(1,)]
+
+
+#: Five rows at once. The others are drawn and counted, and their sum then waits for the gate.
+DRAWN = """SELECT 1::int8 AS n FROM generate_series(1, 5) UNION ALL SELECT count(r) FROM (
+    SELECT max(r) OVER (PARTITION BY r) AS r
+    FROM (SELECT random() AS r FROM generate_series(1, 100000)) drawn
+    UNION ALL SELECT n FROM small WHERE n % 2 = 2) u"""
+
+
+def test_p33_rows_that_no_client_has_do_not_keep_a_statement_from_starting_over(tmp_path):
+    file = tmp_path / "out.csv"
+    counted = "SELECT 1 FROM system.queries WHERE state = 'running'"
+    counted += " AND rows_streamed > 0 AND bytes_shuffled > 0"
+    write(tmp_path / "lake/small/0.parquet", n=[1, 2])
+    with stage(tmp_path, workers=1) as it:
+        it.run(
+            f"CREATE EXTERNAL TABLE small STORED AS PARQUET LOCATION '{it.gate.location}/small/'"
+        )
+        assert it.run("SELECT sum(n) FROM small") == [(3,)]
+        for sql in f"COPY ({DRAWN}) TO '{file}'", f"EXPLAIN ANALYZE {DRAWN}":
+            running = it.hold(f"SET pivotwell.sampling = off; {sql}")
+            wait_until(lambda: it.run(counted), "the first counts")
+            it.cluster.restart(it.cluster.workers[0])
+            it.release()
+            assert isinstance(running.result(), list), running.result()
+    assert sorted(filter(str.isdigit, file.read_text().split())) == ["1"] * 5 + ["100000"]
+
+
+def test_p34_an_export_that_the_history_calls_failed_is_not_published(tmp_path):
+    file, state = tmp_path / "out.csv", "SELECT state FROM system.queries WHERE sql LIKE 'COPY%'"
+    with stage(tmp_path, workers=1, coordinators=2, catalog="postgres") as it:
+        export = f"COPY (SELECT n FROM gated WHERE n % 2 = 2) TO '{file}'"
+        running = it.hold(f"SET pivotwell.sampling = off; {export}")
+        wait_until(lambda: it.run("SELECT 1 FROM system.workers WHERE running_tasks > 0"), "a task")
+        with it.cut_owner_from_database():
+            wait_until(lambda: it.run(state) == [("failed",)], "it to be given up")
+            it.release()
+            concurrent.futures.wait([running], timeout=2)
+        assert isinstance(running.result(), str)
+        assert not file.exists()
