@@ -14,4 +14,4 @@ round of the cold one, which is how the whole was.
 **Cost.** None.
 
 **Left.** The 80,000 seeds from 6,000,000 passed after this. In a run of the seeds from 8,000,000, stopped early,
-8019398, 8037629, 8059201 and 8122922 failed the checks against thrash. They were not diagnosed.
+8019398, 8037629, 8059201 and 8122922 failed the checks against thrash. They are a17.

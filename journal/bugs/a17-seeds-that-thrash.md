@@ -1,7 +1,11 @@
-# a17: four seeds of the simulator fail its checks against thrash (open)
+# a17: four seeds of the simulator failed its checks against thrash
 
-**Shows.** Seeds 8019398, 8037629, 8059201 and 8122922. In the first a join goes from broadcast to shuffle three times.
+**Showed.** Seeds 8019398, 8037629, 8059201 and 8122922. The judge was right about all four, and is unchanged.
 
-**Cause.** Not diagnosed. It may be the planner's or the judge's. No fix has been tried.
+**Cause.** In the first two, `pivot_chaos` turned a join back into a broadcast for nothing, where a count would have had
+to pay. In the others, the expected size of an exchange under a `LIMIT` was never brought up to date. So a table's size
+was news once when it was counted and again when that exchange sealed, and the sides changed places twice.
 
-**Test.** `a17_no_join_thrashes`, which is expected to fail.
+**Fix.** Chaos pays for a second change of strategy on one build side. A review corrects such an exchange like any other.
+
+**Test.** `a17_no_join_thrashes`, now with all four seeds. **Cost.** None.

@@ -120,6 +120,8 @@ pub enum Role {
 pub struct History {
     /// The strategy has been weighed against the size of the sealed build side.
     pub weighed: bool,
+    /// Its strategy has changed since it has had this build side.
+    pub switched: bool,
     /// The rules have seen it with its build side sealed, and then as a shuffle with both sealed.
     pub offered: bool,
     pub cleared: bool,
@@ -454,6 +456,7 @@ impl History {
     fn flipped(self) -> Self {
         Self {
             weighed: false,
+            switched: false,
             offered: false,
             mirrored: !self.mirrored,
             cleared: false,

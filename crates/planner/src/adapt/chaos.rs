@@ -112,7 +112,8 @@ impl Planner {
                 Some(strategy::refuse(&situation, join, trigger.reason))
             }
             Choice::Strategy(to) => {
-                Some(strategy::change(&situation, situation.halted_join(join), to, trigger))
+                let pivot = strategy::change(&situation, situation.halted_join(join), to, trigger);
+                Some(if join.history.switched { pivot.paid_by(join) } else { pivot })
             }
             Choice::Swap => Some(swap::swap(&situation, join, trigger.reason)),
             Choice::Reorder => {

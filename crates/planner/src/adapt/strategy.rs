@@ -109,7 +109,7 @@ pub fn may_broadcast(situation: &Situation<'_>, join: &Join) -> bool {
 pub fn change(situation: &Situation<'_>, mut rest: Join, to: Strategy, trigger: Trigger) -> Pivot {
     rest.strategy = to;
     rest.history.weighed = rest.build.sealed_parts().is_some();
-    rest.history.cleared = false;
+    (rest.history.switched, rest.history.cleared) = (true, false);
     let kind = match to {
         Strategy::Shuffle => PivotKind::BroadcastToShuffle,
         Strategy::Broadcast => {

@@ -121,7 +121,15 @@ impl Planner {
             Plan::Filling(filling) => {
                 let exchange = self.facts.exchange(filling.exchange);
                 let Some(input) = &filling.input else { return };
-                if exchange.layout == Layout::Result || exchange.enough.is_some() {
+                if exchange.layout == Layout::Result {
+                    return;
+                }
+                // Slices that a limit ends early say nothing of the rest, but other counts do.
+                if exchange.enough.is_some() {
+                    let to_come = self.facts.rows(&self.situation().halted(input));
+                    let rows = exchange.size.rows.0 as f64 + to_come;
+                    self.facts.exchange_mut(filling.exchange).expected =
+                        self.facts.size(rows, &filling.columns);
                     return;
                 }
                 let writers: Vec<_> =
