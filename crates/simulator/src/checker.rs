@@ -1,5 +1,7 @@
 //! Judges what the scheduler does, from outside, after every step.
 
+mod shapes;
+
 use std::collections::{BTreeMap, BTreeSet};
 
 use pivotwell_protocol::{
@@ -7,6 +9,7 @@ use pivotwell_protocol::{
     Totals,
 };
 
+use self::shapes::{Logged, Shapes};
 use crate::queries::Case;
 use crate::rows::{self, Row};
 
@@ -56,6 +59,9 @@ pub struct Witness {
     /// Any of these may have given any join another build side.
     reorders: usize,
     rows_handled: u64,
+    /// By epoch. A new owner may give the ids of stages that were never saved to other ones.
+    shapes: BTreeMap<u32, Shapes>,
+    logged: Logged,
 }
 
 fn require(holds: bool, otherwise: impl FnOnce() -> String) -> Verdict {
@@ -91,6 +97,8 @@ impl Witness {
             swaps: Vec::new(),
             reorders: 0,
             rows_handled: 0,
+            shapes: BTreeMap::new(),
+            logged: Logged::default(),
         }
     }
 
@@ -197,8 +205,12 @@ impl Witness {
         self.pivots.values().map(Vec::as_slice)
     }
 
-    /// Nothing larger than the limit is ever sent to be broadcast.
-    pub fn dispatch(&self, task: &Task) -> Verdict {
+    /// Nothing larger than the limit is ever sent to be broadcast, and no task has a plan that the log
+    /// does not account for.
+    pub fn dispatch(&mut self, task: &Task, epoch: u32) -> Verdict {
+        if self.case.settings.adaptive {
+            self.shapes.entry(epoch).or_default().dispatch(task, self.logged)?;
+        }
         let limit = self.case.settings.broadcast_limit;
         let mut broadcasts = task.fragment.joins().filter(|join| join.build.broadcast.is_some());
         let oversized =
@@ -227,7 +239,7 @@ impl Witness {
             });
         }
         let unrepeatable = self.case.ordered
-            || self.case.splits_groups
+            || self.case.has_limit
             || self.case.query.exprs.iter().any(|expr| expr.volatile);
         require(self.fatal_retries <= 1 || self.strikes > 0 || self.worker_restarted, || {
             "poison had more than one more try".into()

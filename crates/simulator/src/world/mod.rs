@@ -359,7 +359,8 @@ impl World {
                     if coordinator.unsaved_pivots.get(&task.query).is_some_and(|&count| count > 0) {
                         return Err("a task was sent before a pivot was logged".into());
                     }
-                    self.witnesses[task.query.index()].dispatch(task)?;
+                    let epoch = coordinator.tenures.get(&task.query).copied().unwrap_or_default();
+                    self.witnesses[task.query.index()].dispatch(task, epoch)?;
                     self.perhaps_strike(0.03);
                     self.perhaps_trouble(at, 0.02);
                 }

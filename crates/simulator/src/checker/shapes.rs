@@ -1,0 +1,98 @@
+//! Tells from the tasks alone when a plan has changed, so that a pivot cannot hide by having no version.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use pivotwell_protocol::{
+    Adaptation, ExchangeId, JoinId, Piece, PivotKind, StageId, Strategy, Task,
+};
+
+use super::{Verdict, require};
+
+#[derive(Default)]
+pub struct Shapes {
+    stages: BTreeSet<StageId>,
+    /// The joins that the rows of each exchange have passed through.
+    behind: BTreeMap<ExchangeId, BTreeSet<JoinId>>,
+    /// For two joins, which of them rows meet first.
+    orders: BTreeMap<(JoinId, JoinId), Latest<JoinId>>,
+    strategies: BTreeMap<JoinId, Latest<Strategy>>,
+}
+
+#[derive(Clone, Copy, Default)]
+pub struct Logged {
+    pivots: usize,
+    reorders: usize,
+}
+
+impl Logged {
+    pub fn add(&mut self, pivot: &Adaptation) {
+        self.pivots += 1;
+        self.reorders += usize::from(pivot.kind == PivotKind::ReorderJoins);
+    }
+}
+
+/// How something was in the latest stage that showed it, and how often it has changed.
+struct Latest<T> {
+    stage: StageId,
+    value: T,
+    changes: usize,
+}
+
+impl<T: PartialEq> Latest<T> {
+    fn first(stage: StageId, value: T) -> Self {
+        Self { stage, value, changes: 0 }
+    }
+
+    fn note(&mut self, stage: StageId, value: T) -> usize {
+        if stage > self.stage {
+            self.changes += usize::from(value != self.value);
+            (self.stage, self.value) = (stage, value);
+        }
+        self.changes
+    }
+}
+
+impl Shapes {
+    /// Fails if the plan has changed more often than the log says.
+    pub fn dispatch(&mut self, task: &Task, logged: Logged) -> Verdict {
+        let (stage, is_new) = (task.stage, self.stages.insert(task.stage));
+        let mut passed = BTreeSet::<JoinId>::new();
+        for piece in &task.slice.pieces {
+            if let Piece::Blocks(blocks) = piece {
+                passed.extend(self.behind.get(&blocks.exchange).into_iter().flatten());
+            }
+        }
+        for join in task.fragment.joins() {
+            let built = join.build.side.iter().filter_map(|it| self.behind.get(&it.exchange));
+            passed.extend(built.flatten());
+            // A slice that is computed again may do without its broadcast, which is no pivot.
+            if is_new {
+                self.note_join(stage, join.id, join.strategy(), &passed, logged)?;
+            }
+            passed.insert(join.id);
+        }
+        self.behind.entry(task.fragment.sink.exchange).or_default().extend(passed);
+        Ok(())
+    }
+
+    fn note_join(
+        &mut self,
+        stage: StageId,
+        join: JoinId,
+        strategy: Strategy,
+        earlier: &BTreeSet<JoinId>,
+        logged: Logged,
+    ) -> Verdict {
+        for &first in earlier.iter().filter(|&&first| first != join) {
+            let pair = (first.min(join), first.max(join));
+            let order = self.orders.entry(pair).or_insert(Latest::first(stage, first));
+            require(order.note(stage, first) <= logged.reorders, || {
+                format!("{first} and {join} changed places with no row in the log")
+            })?;
+        }
+        let latest = self.strategies.entry(join).or_insert(Latest::first(stage, strategy));
+        require(latest.note(stage, strategy) <= logged.pivots, || {
+            format!("{join} became a {strategy} with no row in the log")
+        })
+    }
+}
