@@ -311,7 +311,6 @@ def test_p13_a_rank_spills_beside_other_work_on_a_worker_that_has_run_much_code(
         assert list(threads.map(outcome, [small] * 6, [sql] * 6)) == [[(200_000, 1)]] * 6
 
 
-@known_issue("a query whose spill files are damaged at every try ends in XX001", strict=False)
 def test_c22_a_query_outlasts_a_spell_of_damage_to_its_spill_files(small):
     """The damage stops after 20 s, or when the query has ended."""
     sql = f"SELECT count(*) FROM ({SPILLING['window']}) q WHERE w > 0"

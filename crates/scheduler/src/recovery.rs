@@ -27,8 +27,10 @@ use crate::run::{Context, Run};
 use crate::takeover::NOBODY;
 use crate::workers::Liveness;
 
-/// A slice that has failed this often fails its query.
+/// A slice that has failed this often fails its query. The pauses between its tries add up to 15 s.
 const MAX_FAILURES: u32 = 12;
+/// For damage or a broken link they add up to 45 s, as long as a silent holder is waited for.
+const MAX_FAILURES_BY_FAULTS: u32 = 18;
 const MAX_STARTS: u32 = 8;
 const SLOW_FACTOR: u32 = 4;
 const FIRST_BACKOFF: Duration = Duration::from_millis(20);
@@ -75,6 +77,11 @@ impl Run {
         let unreadable = || {
             Error::new(SqlState::IO_ERROR, failure.to_string())
                 .with_hint("Check the network between the nodes, and their disks.")
+        };
+        let is_fault = match &failure {
+            Failure::Unreadable { .. } | Failure::Interrupted(_) => true,
+            Failure::Worker(error) => error.state == SqlState::DATA_CORRUPTED,
+            _ => false,
         };
         let shunned_before = self.suspicions.shunned.len();
         let error = match failure {
@@ -124,7 +131,8 @@ impl Run {
         };
         // A failure that rules out one more worker is that worker's, however many of them there are.
         if self.suspicions.has_shunned_all || self.suspicions.shunned.len() == shunned_before {
-            self.count_failure(cx, &attempt, error);
+            let most = if is_fault { MAX_FAILURES_BY_FAULTS } else { MAX_FAILURES };
+            self.count_failure(cx, &attempt, error, most);
         }
     }
 
@@ -150,11 +158,11 @@ impl Run {
         (!entry.lost.contains(&position)).then_some(entry.outputs[position].holder)
     }
 
-    fn count_failure(&mut self, cx: &Context<'_>, attempt: &Attempt, error: Error) {
+    fn count_failure(&mut self, cx: &Context<'_>, attempt: &Attempt, error: Error, most: u32) {
         let Some(stage) = self.ledger.stages.get_mut(&attempt.stage) else { return };
         let failures = &mut stage.slices[attempt.slice].failures;
         *failures += 1;
-        if *failures >= MAX_FAILURES {
+        if *failures >= most {
             let detail = error.detail.clone().unwrap_or_else(|| {
                 format!("A task failed {failures} times, and this was the last.")
             });
