@@ -355,11 +355,86 @@ impl Ledger {
         dismissed
     }
 
-    /// Retires the slices of a stage that have never committed.
+    /// Retires the slices of a stage that have never committed, and those of its relays.
     pub fn retire(&mut self, stage: StageId) -> Dismissed {
-        let slices = self.stages.get(&stage).map_or(&[][..], |entry| &entry.slices);
-        let uncommitted: Vec<_> =
-            (0..slices.len()).filter(|&slice| slices[slice].places.is_none()).collect();
-        uncommitted.into_iter().flat_map(|slice| self.set(stage, slice, Slice::Retired)).collect()
+        let Some(entry) = self.stages.get(&stage) else { return Vec::new() };
+        let relays: Vec<_> = entry.reads.iter().filter_map(|&id| self.relay_of(id)).collect();
+        let uncommitted = self.uncommitted(stage).into_iter();
+        let mut dismissed: Dismissed =
+            uncommitted.flat_map(|slice| self.set(stage, slice, Slice::Retired)).collect();
+        dismissed.extend(relays.into_iter().flat_map(|relay| self.retire(relay)));
+        dismissed
+    }
+
+    /// A committed slice that must be computed again needs the relays that were retired with its stage.
+    pub fn resume_relay(&mut self, exchange: ExchangeId) {
+        let Some(relay) = self.relay_of(exchange) else { return };
+        // They are retired together.
+        let is_retired = |it: &SliceEntry| it.state == Slice::Retired;
+        if self.stages[&relay].slices.iter().any(is_retired) {
+            for slice in self.uncommitted(relay) {
+                self.set(relay, slice, Slice::Waiting);
+            }
+        }
+    }
+
+    fn relay_of(&self, exchange: ExchangeId) -> Option<StageId> {
+        let writer = self.exchanges.get(&exchange)?.outputs.first()?.stage;
+        self.stages[&writer].stage.relay.map(|_| writer)
+    }
+
+    fn uncommitted(&self, stage: StageId) -> Vec<usize> {
+        let slices = &self.stages[&stage].slices;
+        (0..slices.len()).filter(|&slice| !self.has_committed(&slices[slice])).collect()
+    }
+
+    /// Whether it ever has. A relay's slices have their places before they have run.
+    pub fn has_committed(&self, slice: &SliceEntry) -> bool {
+        slice.places.iter().flatten().any(|&(exchange, position)| {
+            let entry = self.exchanges.get(&exchange);
+            entry.is_none_or(|entry| !entry.outputs[position].address.is_empty())
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use pivotwell_protocol::{ALL_BUCKETS, Blocks, Fragment, PlanVersion, Selection, Sink, Source};
+
+    use super::*;
+
+    /// Stage `id` reads the exchange of that number, and writes the next.
+    fn stage(id: u32, relay: Option<Relay>) -> Stage {
+        let (exchange, layout) = (ExchangeId(id + 1), Layout::Hashed(vec![]));
+        let sink = Sink { exchange, columns: vec![], layout, sketch: vec![] };
+        let source = Source::Exchange { columns: vec![] };
+        let selection = Selection::Buckets(ALL_BUCKETS);
+        let blocks = Blocks { exchange: ExchangeId(id), outputs: 0..1, selection };
+        let slice =
+            pivotwell_protocol::Slice { pieces: vec![Piece::Blocks(blocks)], buckets: ALL_BUCKETS };
+        Stage {
+            id: StageId(id),
+            version: PlanVersion(1),
+            fragment: Arc::new(Fragment { source, steps: vec![], sink, multiways: vec![] }),
+            slices: vec![PlannedSlice { slice, near: None, rows: 0.0 }],
+            usual: Duration::ZERO,
+            ordered: false,
+            repeatable: true,
+            steady_marks: false,
+            owns_source: false,
+            relay,
+        }
+    }
+
+    #[test]
+    fn r10_relays_stop_with_their_reader_until_it_needs_them_again() {
+        let (mut ledger, relay) = (Ledger::default(), Some(Relay { copies: 1 }));
+        for stage in [stage(0, relay), stage(1, relay), stage(2, None)] {
+            ledger.add_stage(stage);
+        }
+        ledger.retire(StageId(2));
+        assert!(ledger.wanting.is_empty());
+        ledger.resume_relay(ExchangeId(2));
+        assert_eq!(ledger.wanting, [StageId(1)].into());
     }
 }

@@ -278,6 +278,7 @@ impl Run {
         for (id, outputs) in relied_on {
             let Some(entry) = self.ledger.exchanges.get(&id) else { continue };
             if entry.unwritten > 0 {
+                self.ledger.resume_relay(id);
                 return false;
             }
             let missing = entry.lost.iter().map(|&position| &entry.outputs[position]);
@@ -345,15 +346,10 @@ impl Run {
 
     /// Whether anything that stands may have been made from what the stage has read.
     fn has_had_effect(&self, reader: &StageEntry) -> bool {
-        // A relay's slices have their places before they have run.
-        let is_written = |&(exchange, position): &(ExchangeId, usize)| {
-            let entry = self.ledger.exchanges.get(&exchange);
-            entry.is_none_or(|entry| !entry.outputs[position].address.is_empty())
-        };
         reader.slices.iter().any(|slice| {
             match reader.stage.repeatable || reader.stage.steady_marks {
                 // Its own output may be lost too, and what was made from that may stand.
-                true => slice.places.iter().flatten().any(is_written),
+                true => self.ledger.has_committed(slice),
                 // It would not be made again if anything had been made from it.
                 false => matches!(slice.state, Slice::Committed { .. }),
             }
