@@ -1,8 +1,16 @@
-# r7: one strike beside poison ends a simulated query in 40001
+# r7: one strike beside poison ended a simulated query in 40001
 
-**Showed.** Seed 8109333 of the simulator, with poison. It is open, and its cause is not known.
+**Showed.** Seed 8109333 of the simulator, with poison.
 
-**Tried.** It fails just the same if workers that hold unrepeatable rows are never told to restart, so c10's
-fix does not seem to be the cause.
+**Cause.** Poison had worn both workers. While one restarted, the other was the only one, so its unrepeatable rows were
+read with no second copy. Then it was cut off. Also, two lost outputs of which one was made from the other were looked
+at in that order, so the first seemed to have had an effect though the second was about to be made again.
 
-**Test.** `r7_…` in `crates/simulator/src/tests.rs`, which is expected to fail.
+**Fix.** A reader waits for its copies while a worn worker restarts, for 30 s at most. Lost outputs are recomputed from
+the latest stage back.
+
+**Test.** `r7_…` in `crates/simulator/src/tests.rs`.
+
+**Cost.** On two workers, a query with unrepeatable rows waits out the other's restart.
+
+**Tried.** Never restarting a worker that holds such rows changed nothing: this one held none.

@@ -81,8 +81,14 @@ impl Ledger {
     }
 
     /// Whether all that `stage` relies on has the copies it should have. If not, sets about making them.
-    /// If there is an `only` worker that could make any, what it holds itself must do without.
-    pub fn ensure_copies(&mut self, stage: StageId, only: Option<WorkerId>) -> bool {
+    /// If there is an `only` worker that could make any, what it holds itself must do without,
+    /// unless another is `returning`.
+    pub fn ensure_copies(
+        &mut self,
+        stage: StageId,
+        only: Option<WorkerId>,
+        returning: bool,
+    ) -> bool {
         let reader = &self.stages[&stage];
         // A lone slice that is itself unrepeatable commits or not as one, and is copied in its turn.
         // What it alone reads is of no more use after that.
@@ -94,21 +100,23 @@ impl Ledger {
         let (version, mut copied) = (reader.stage.version, true);
         for (exchange, outputs) in self.relied_on_by(stage) {
             let Some(entry) = self.exchanges.get_mut(&exchange) else { continue };
-            entry.went_without |= only.is_some();
+            entry.went_without |= only.is_some() && !returning;
             let is_due =
                 |output: &OutputEntry| outputs.contains(output) && Some(output.holder) != only;
             let may_copy = |&position: &usize| is_due(&entry.outputs[position]);
             for position in entry.uncopied.extract_if(.., may_copy).collect::<Vec<_>>() {
                 self.ask_for_copy(exchange, position, version);
             }
-            let (entry, Some(copier)) =
-                (&self.exchanges[&exchange], self.stages.get(&copier_of(exchange)))
-            else {
-                continue;
+            let entry = &self.exchanges[&exchange];
+            let is_awaited = |&position: &usize| {
+                let output = &entry.outputs[position];
+                is_due(output) || returning && outputs.contains(output)
             };
-            copied &= entry.copiers.iter().all(|(&position, &slice)| {
+            copied &= !entry.uncopied.iter().any(is_awaited);
+            let Some(copier) = self.stages.get(&copier_of(exchange)) else { continue };
+            copied &= entry.copiers.iter().all(|(position, &slice)| {
                 matches!(copier.slices[slice].state, Slice::Committed { .. })
-                    || !is_due(&entry.outputs[position])
+                    || !is_awaited(position)
             });
         }
         copied

@@ -7,6 +7,7 @@
 //! A broken link is not seen here, since a read goes round it. An output is called unreadable only
 //! when no node that was asked could get it from its holder.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
@@ -284,6 +285,8 @@ impl Run {
             let missing = entry.lost.iter().map(|&position| &entry.outputs[position]);
             lost.extend(missing.filter(|it| outputs.contains(it)).map(|it| (id, it.clone())));
         }
+        // What was made from a lost output has had no effect if it is lost too, and is made anew first.
+        lost.sort_by_key(|(_, output)| Reverse(output.stage));
         let starts = self.starts;
         for (exchange, output) in &lost {
             if self.starts == starts
@@ -295,7 +298,8 @@ impl Run {
                 self.recompute(cx, *exchange, output);
             }
         }
-        lost.is_empty() && (nobody || self.ledger.ensure_copies(stage, only))
+        let awaits_restart = cx.workers.is_one_restarting(cx.now);
+        lost.is_empty() && (nobody || self.ledger.ensure_copies(stage, only, awaits_restart))
     }
 
     /// Rows that later work depends on are gone for good, so all of it is done again if the client

@@ -20,7 +20,7 @@ const LONGEST_WAIT_FOR_READERS: Duration = Duration::from_secs(15);
 /// A worker that restarts is given so long for its attempts to end and its outputs to be read.
 const GRACE: Duration = Duration::from_secs(1);
 /// The next one does not wait for longer than this for it to come back.
-const LONGEST_RESTART: Duration = Duration::from_secs(30);
+pub const LONGEST_RESTART: Duration = Duration::from_secs(30);
 /// After it is back, the next waits so long for it to be known as a holder of its files again.
 const SETTLING: Duration = Duration::from_millis(300);
 

@@ -11,6 +11,7 @@ use pivotwell_protocol::{
 
 use crate::links::{Links, choose_detours};
 use crate::patience::{self, Patience};
+use crate::restarts::LONGEST_RESTART;
 use crate::shares::Dearness;
 use crate::shares::Shares;
 use crate::slow_holders::Rests;
@@ -82,6 +83,8 @@ pub struct Workers {
     by_disk: BTreeMap<DiskId, WorkerId>,
     /// Those that have asked to leave, even before their `Hello` was taken up.
     leaving: BTreeSet<WorkerId>,
+    /// By address, the worn ones that have begun to restart, and until when each is expected back.
+    restarting: BTreeMap<String, Duration>,
     slots: u32,
     tasks_sent: u64,
     pub dearness: Dearness,
@@ -221,6 +224,7 @@ impl Workers {
     }
 
     pub fn add(&mut self, id: WorkerId, hello: Hello, now: Duration) {
+        self.restarting.retain(|address, until| *address != hello.address && now < *until);
         self.by_disk.insert(hello.disk.id, id);
         self.by_address.insert(hello.address.clone(), id);
         let (memory_peak, running) = (Bytes(0), BTreeSet::new());
@@ -256,6 +260,13 @@ impl Workers {
     pub fn drain(&mut self, id: WorkerId, now: Duration) {
         self.leaving.insert(id);
         self.update(id, |worker| (worker.draining, worker.draining_since) = (true, now));
+        if let Some(worker) = self.all.get(&id).filter(|worker| worker.wear != Wear::None) {
+            self.restarting.insert(worker.hello.address.clone(), now + LONGEST_RESTART);
+        }
+    }
+
+    pub fn is_one_restarting(&self, now: Duration) -> bool {
+        self.restarting.values().any(|&until| now < until)
     }
 
     pub fn remove(&mut self, id: WorkerId) -> Option<Worker> {
