@@ -11,12 +11,14 @@ early and would be short, or has passed over an empty output that now has rows. 
 seals early only once there are enough rows without any one holder, or four times enough. A recomputed slice
 that reaches its limit seals the exchange, so that no verdict is given from its incomplete marks.
 
-**Test.** `test_r3_…` in `tests/bugs/test_core.py`.
+That left three ways to fall short. A stage that also wrote marks had to seal at once, so now such a stage has no limit
+of its own if its count can vary. Four times one row is little, so the margin is now four times and 64 rows more. And a
+lone slice counted as steady though its input had no copy. The planner now knows of each output whether its count can vary.
 
-**Cost.** A `LIMIT` above something volatile may read up to four times the rows that it needs.
+**Tests.** `test_r3_…` in `tests/bugs/test_core.py`, and `r3_r8_and_r9_…` in `crates/simulator/src/tests.rs`.
 
-**Left.** If the same stage writes marks, the exchange is sealed as soon as it has enough. A slice that is
-then lost and comes back short still starts the query over.
+**Cost.** A `LIMIT` above something volatile may read four times the rows that it needs, and 64 more. Above an outer
+join with marks, its slices run to their end.
 
 **Second try.** `LIMIT` above a volatile filter, also above an outer join and behind streamed rows: some twenty
 runs of each on 2 and 64 workers, under chaos, false statistics and one kill or SIGTERM a run, with a client

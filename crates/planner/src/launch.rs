@@ -355,21 +355,27 @@ impl Planner {
         let written = self.facts.exchange_mut(fragment.sink.exchange);
         written.repeatable &= stage.repeatable;
         written.is_partial |= pipeline.is_partial;
-        written.count_varies |= pipeline.count_varies;
-        written.has_marks |= pipeline.writes_marks();
+        let may_gain_rows = !stage.repeatable && pipeline.writes_marks();
+        written.may_gain_rows |= may_gain_rows && written.layout != Layout::Result;
+        // What a lone slice alone reads has no second copy, and so may be made anew with it.
+        let count_varies = pipeline.count_varies
+            || stage.owns_source && !pipeline.writes_marks() && pipeline.reads_unrepeatable;
         let rows: Vec<_> = stage.slices.iter().map(|slice| slice.rows).collect();
         let written = pipeline.input_rows * pipeline.flow;
         let expected =
             Flow::estimated(rows.iter().sum(), pipeline.source_rows, &pipeline.fanouts, written);
         self.relay_inputs(&mut stage, pipeline);
         for marks in fragment.joins().filter_map(|join| join.marks.as_ref()) {
-            self.facts.exchange_mut(marks.exchange).repeatable &= !pipeline.marks_vary;
+            let marks = self.facts.exchange_mut(marks.exchange);
+            marks.repeatable &= !pipeline.marks_vary;
+            marks.may_gain_rows |= pipeline.marks_vary;
         }
         self.hand_over(stage);
         self.stages.push(Launched {
             version: self.version,
             fragment,
             cut: pipeline.cut,
+            count_varies,
             committed: vec![false; portions.len()],
             slices_left: portions.len(),
             input_rows: portions.iter().map(|portion| portion.rows).sum(),

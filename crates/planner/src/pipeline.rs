@@ -54,6 +54,8 @@ pub struct Pipeline {
     pub marks_vary: bool,
     /// Two attempts could bring different numbers of rows to a limit.
     pub count_varies: bool,
+    /// Its source could come out differently if it were made again.
+    pub reads_unrepeatable: bool,
     /// What flows now are partial groups.
     pub is_partial: bool,
     source_columns: Vec<ColumnId>,
@@ -97,6 +99,8 @@ impl Pipeline {
                 if scan.filters.iter().any(|&expr| facts.expr(expr).volatile)),
             marks_vary: false,
             count_varies: false,
+            reads_unrepeatable: matches!(&source.origin, Origin::Sealed { parts, .. }
+                if parts.iter().any(|part| !facts.exchange(part.exchange).repeatable)),
             is_partial: matches!(&source.origin, Origin::Sealed { parts, .. }
                 if parts.iter().any(|part| facts.exchange(part.exchange).is_partial)),
             source_columns,
@@ -158,7 +162,8 @@ impl Pipeline {
         let hashed = matches!(&self.layout, Some(Layout::Hashed(by)) if by == keys);
         let aligned = self.path.is_empty()
             && if self.is_bare() {
-                hashed || self.input_rows == 0.0
+                hashed
+                    || matches!(&self.source.origin, Origin::Sealed { parts, .. } if parts.is_empty())
             } else {
                 hashed && !self.skewed
             };
@@ -218,8 +223,15 @@ impl Pipeline {
             }
             Operator::Shortlist(_) => {}
             Operator::Sort { fetch, .. } => self.repeatable &= fetch.is_none(),
+            // A task that a limit ends early leaves its marks incomplete, so its rows must be the
+            // last that are needed. Those that might not come back if they were lost cannot be that.
+            Operator::Limit { .. }
+                if self.writes_marks() && !self.repeatable && !self.path.is_empty() =>
+            {
+                self.count_varies = true;
+                return;
+            }
             Operator::Limit { .. } => {
-                // It may end the task before a join below has written its marks.
                 self.marks_vary |= self.writes_marks();
                 self.count_varies |= !self.repeatable;
                 self.repeatable = false;

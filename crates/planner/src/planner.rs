@@ -195,6 +195,10 @@ impl Planner {
         self.facts.filing.is_some()
     }
 
+    pub fn broadcast_limit(&self) -> Bytes {
+        self.costs.broadcast_limit
+    }
+
     pub fn version(&self) -> PlanVersion {
         self.version
     }
@@ -234,13 +238,13 @@ impl Planner {
         let stage = &mut self.stages[id.index()];
         stage.commit(slice, &finished.counts);
         self.allowance.earn(stage.forecast.commit(slice, &finished.counts));
-        let complete = stage.slices_left == 0;
+        let (complete, count_varies) = (stage.slices_left == 0, stage.count_varies);
         let mut decisive = complete;
         self.record_spills(id, &finished.counts);
         for output in &finished.outputs {
             let exchange = self.facts.exchange_mut(output.exchange);
             let fitted = exchange.size.bytes <= self.costs.broadcast_limit;
-            exchange.add(holder, output);
+            exchange.add(holder, output, count_varies);
             decisive |= fitted && exchange.size.bytes > self.costs.broadcast_limit;
             decisive |= exchange.has_enough();
         }
@@ -261,8 +265,23 @@ impl Planner {
             let (before, now) = (exchange.outputs[position].size.rows.0, output.size.rows.0);
             let rows = Rows(exchange.size.rows.0 - before + now);
             let falls_short = exchange.is_cut_short && Some(rows) < exchange.enough;
-            !falls_short && (before > 0 || now == 0 || self.is_filling(id))
+            !falls_short && (before > 0 || now == 0 || exchange.may_gain_rows)
         })
+    }
+
+    /// By how much each of them is larger than the one whose place it takes.
+    pub fn growth(
+        &self,
+        places: &[(ExchangeId, usize)],
+        finished: &Finished,
+    ) -> Vec<(ExchangeId, Size)> {
+        let all = places.iter().zip(&finished.outputs).map(|(&(id, position), output)| {
+            let (before, now) = (self.facts.exchange(id).outputs[position].size, output.size);
+            let rows = Rows(now.rows.0.saturating_sub(before.rows.0));
+            (id, Size { rows, bytes: Bytes(now.bytes.0.saturating_sub(before.bytes.0)) })
+        });
+        let varies = |id| !self.facts.exchange(id).repeatable;
+        all.filter(|&(id, growth)| varies(id) && growth != Size::default()).collect()
     }
 
     fn is_filling(&self, id: ExchangeId) -> bool {

@@ -282,7 +282,7 @@ fn weight(size: Size) -> f64 {
     size.bytes.0.max(size.rows.0) as f64
 }
 
-/// The outputs in `parts` that have rows, with their weights. Those far above `largest` are divided.
+/// The outputs in `parts` that can have rows, with their weights. Those far above `largest` are divided.
 pub fn by_holder(
     facts: &Facts,
     parts: &[Blocks],
@@ -292,7 +292,7 @@ pub fn by_holder(
     for part in parts {
         let exchange = facts.exchange(part.exchange);
         let outputs = part.outputs.clone().map(|at| (at, &exchange.outputs[at as usize]));
-        for (position, output) in outputs.filter(|(_, output)| output.size.rows.0 > 0) {
+        for (position, output) in outputs.filter(|(_, output)| exchange.must_read(output)) {
             let blocks = Blocks { outputs: position..position + 1, ..part.clone() };
             let size = exchange.size_of(&blocks);
             let ways = ((weight(size) / largest).round() as u64).clamp(1, size.rows.0.max(1));

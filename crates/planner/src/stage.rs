@@ -70,6 +70,8 @@ pub struct Launched {
     pub version: PlanVersion,
     pub fragment: Arc<Fragment>,
     pub cut: Cut,
+    /// Two attempts at a slice could bring different numbers of rows to a limit.
+    pub count_varies: bool,
     pub portions: Vec<Portion>,
     pub committed: Vec<bool>,
     pub slices_left: usize,

@@ -5,11 +5,13 @@
 //! worker writes, however late, is never read.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::time::Duration;
 
 use pivotwell_planner::{PlannedSlice, Relay, Stage};
 use pivotwell_protocol::{
-    AttemptId, Bytes, ExchangeId, Finished, JoinId, Layout, Piece, Rows, StageId, WorkerId,
+    AttemptId, Bytes, ExchangeId, Finished, Join, JoinId, Layout, Piece, Rows, Size, StageId, Step,
+    WorkerId,
 };
 
 use crate::copies::{Spare, copier_of};
@@ -331,6 +333,25 @@ impl Ledger {
             }
         }
         Some((rivals, first))
+    }
+
+    /// An output of `exchange` has been replaced by one that is larger by `growth`. Workers reserve
+    /// memory by the size of a build side, and one that passes `limit` is no longer broadcast.
+    pub fn grow(&mut self, exchange: ExchangeId, growth: Size, limit: Bytes) {
+        let mut relays = Vec::new();
+        for entry in self.stages.values_mut().filter(|entry| entry.reads.contains(&exchange)) {
+            relays.extend(entry.stage.relay.map(|_| entry.stage.fragment.sink.exchange));
+            for step in &mut Arc::make_mut(&mut entry.stage.fragment).steps {
+                let Step::Join(Join { id, build, .. }) = step else { continue };
+                if build.side.iter().any(|blocks| blocks.exchange == exchange) {
+                    build.size += growth;
+                    if build.broadcast.is_some() && build.size.bytes > limit {
+                        entry.refused.insert(*id);
+                    }
+                }
+            }
+        }
+        relays.into_iter().for_each(|relay| self.grow(relay, growth, limit));
     }
 
     /// Voids everything, committed or not.

@@ -325,6 +325,9 @@ impl Run {
             let entry = &self.ledger.stages[&stage];
             if let Some(places) = entry.slices[slice].places.clone().filter(|_| entry.is_planned())
             {
+                for (exchange, growth) in self.planner.growth(&places, finished) {
+                    self.ledger.grow(exchange, growth, self.planner.broadcast_limit());
+                }
                 self.consult(cx, |planner| planner.recommit(stage, &places, worker, finished));
             }
             return;

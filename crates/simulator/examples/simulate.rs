@@ -1,11 +1,9 @@
-//! `simulate FIRST COUNT` plays that many seeds, each plain, with takeovers, with poison and with
-//! hazards, and prints what they reached or which ones failed.
+//! `simulate FIRST COUNT` plays that many seeds, each plain, with takeovers, with poison, with
+//! hazards and with draws, and prints what they reached or which ones failed.
 
 use std::process::ExitCode;
 
-use pivotwell_simulator::{
-    Coverage, simulate, simulate_hazards, simulate_poison, simulate_takeovers,
-};
+use pivotwell_simulator::{Coverage, KINDS};
 use rayon::prelude::*;
 
 fn main() -> ExitCode {
@@ -16,8 +14,7 @@ fn main() -> ExitCode {
     };
     let play = |seed| {
         let played = std::panic::catch_unwind(|| {
-            let kinds = [simulate, simulate_takeovers, simulate_poison, simulate_hazards];
-            kinds.iter().try_fold(Coverage::default(), |all, kind| Ok(all.merge(kind(seed)?)))
+            KINDS.iter().try_fold(Coverage::default(), |all, kind| Ok(all.merge(kind(seed)?)))
         });
         played.unwrap_or_else(|_| {
             Err(format!("seed {seed}: a worker was given a task that makes no sense"))

@@ -53,6 +53,24 @@ pub fn simulate_hazards(seed: u64) -> Result<Coverage, String> {
     played.map_err(|broken| format!("with hazards, seed {seed}: {broken}"))
 }
 
+/// One query whose slices differ in size each time, and one crash, which must never end it.
+pub fn simulate_draws(seed: u64) -> Result<Coverage, String> {
+    let mut random = Random::seed_from_u64(seed);
+    let cases = vec![queries::Builder::case_of_draws(&mut random)];
+    let strike = |_: &mut Random| faults::Strike {
+        fault: faults::Fault::Crash { noticed: true },
+        lasting: std::time::Duration::from_millis(100),
+    };
+    let (workers, scenario) = (2 + seed as usize % 3, world::Scenario::random(&mut random));
+    let scenario = world::Scenario { cases, workers, faults: 1, strike, ..scenario };
+    let played = world::World::new(scenario, random).run();
+    played.map_err(|broken| format!("with draws, seed {seed}: {broken}"))
+}
+
+/// All the ways to play a seed.
+pub const KINDS: [fn(u64) -> Result<Coverage, String>; 5] =
+    [simulate, simulate_takeovers, simulate_poison, simulate_hazards, simulate_draws];
+
 fn play(seed: u64, troubles: u32) -> Result<Coverage, String> {
     let mut random = Random::seed_from_u64(seed);
     let scenario = world::Scenario { troubles, ..world::Scenario::random(&mut random) };

@@ -11,7 +11,10 @@ use rayon::prelude::*;
 use crate::faults::{Fault, Strike};
 use crate::queries::{Builder, Case};
 use crate::world::{Scenario, World};
-use crate::{Coverage, Random, simulate, simulate_hazards, simulate_poison, simulate_takeovers};
+use crate::{
+    Coverage, KINDS, Random, simulate, simulate_draws, simulate_hazards, simulate_poison,
+    simulate_takeovers,
+};
 
 #[test]
 fn the_promises_hold_and_the_rare_branches_are_reached() {
@@ -176,19 +179,23 @@ fn the_promises_hold_where_two_attempts_can_differ() {
     }
 }
 
-/// A known issue: beside poison, one strike ends a query in 40001.
 #[test]
-#[should_panic(expected = "40001")]
+fn r3_r8_and_r9_one_crash_ends_no_query_whose_slices_differ_in_size() {
+    let runs = (0..20_000).into_par_iter().map(simulate_draws);
+    let reached = runs.try_reduce(Coverage::default, |a, b| Ok(a.merge(b))).unwrap().0;
+    assert!(reached.contains_key("queries that retried"));
+}
+
+/// One of two workers was restarting, and the other was struck.
+#[test]
 fn r7_one_strike_beside_poison_ends_no_query() {
     simulate_poison(8_109_333).unwrap();
 }
 
-/// A known issue: under faults, a join can change more often than the judge of thrash allows.
 #[test]
-#[should_panic(expected = "thrashed")]
 fn a17_no_join_thrashes() {
-    for kind in [simulate, simulate_takeovers, simulate_poison, simulate_hazards] {
-        kind(8_019_398).unwrap();
+    for seed in [8_019_398, 8_037_629, 8_059_201, 8_122_922] {
+        KINDS.iter().for_each(|kind| drop(kind(seed).unwrap()));
     }
 }
 

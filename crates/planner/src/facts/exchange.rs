@@ -10,8 +10,10 @@ use pivotwell_protocol::{
 
 use super::Scans;
 
-/// So many times the rows that a `LIMIT` needs will do even on one holder, which may be the only one.
-const AMPLE: u64 = 4;
+/// So many times the rows that a `LIMIT` needs, and so many more, will do even on one holder, which
+/// may be the only one. The chance that another draw then falls short is below one in 10¹².
+const AMPLE_FACTOR: u64 = 4;
+const AMPLE_MARGIN: u64 = 64;
 
 #[derive(Clone, Debug)]
 pub struct Exchange {
@@ -32,10 +34,9 @@ pub struct Exchange {
     pub samples: Vec<(SortBoundary, f64)>,
     /// Under a `LIMIT`: it may be sealed as soon as it has this many rows.
     pub enough: Option<Rows>,
-    /// An output that is made again can have fewer rows.
-    pub count_varies: bool,
-    /// Its writers write marks too, which are incomplete once one of them has reached the limit.
-    pub has_marks: bool,
+    /// An output with no rows is never lost, but can be made again for the sake of another that its
+    /// slice wrote, and then have some. So none is passed over, and nothing is pruned for it.
+    pub may_gain_rows: bool,
     /// It was sealed for having enough, with work left undone.
     pub is_cut_short: bool,
     /// Its plan still describes all of it, committed or not.
@@ -60,6 +61,8 @@ pub struct Exchange {
 pub struct Held {
     pub holder: WorkerId,
     pub size: Size,
+    /// Made again, it can have fewer rows.
+    count_varies: bool,
     hot_buckets: Vec<HotBucket>,
 }
 
@@ -76,8 +79,7 @@ impl Exchange {
             hot_buckets: BTreeMap::new(),
             samples: Vec::new(),
             enough: None,
-            count_varies: false,
-            has_marks: false,
+            may_gain_rows: false,
             is_cut_short: false,
             intact: true,
             given_up: false,
@@ -90,11 +92,12 @@ impl Exchange {
         }
     }
 
-    pub fn add(&mut self, holder: WorkerId, output: &Output) {
+    pub fn add(&mut self, holder: WorkerId, output: &Output, count_varies: bool) {
         self.size += output.size;
         self.outputs.push(Held {
             holder,
             size: output.size,
+            count_varies,
             hot_buckets: output.hot_buckets.clone(),
         });
         for hot in &output.hot_buckets {
@@ -114,8 +117,9 @@ impl Exchange {
 
     /// Notes the size of an unrepeatable output that was made again.
     pub fn replace(&mut self, position: usize, holder: WorkerId, output: &Output) {
-        self.outputs[position] =
-            Held { holder, size: output.size, hot_buckets: output.hot_buckets.clone() };
+        let held = &mut self.outputs[position];
+        (held.holder, held.size) = (holder, output.size);
+        held.hot_buckets.clone_from(&output.hot_buckets);
         self.size = self.outputs.iter().map(|held| held.size).sum();
         self.hot_buckets.clear();
         for hot in self.outputs.iter().flat_map(|held| &held.hot_buckets) {
@@ -130,12 +134,14 @@ impl Exchange {
         let Some(Rows(enough)) = self.enough.filter(|enough| rows >= enough.0) else {
             return false;
         };
-        if !self.count_varies || self.has_marks || rows / AMPLE >= enough {
+        if rows.saturating_sub(AMPLE_MARGIN) / AMPLE_FACTOR >= enough {
             return true;
         }
-        let mut held = BTreeMap::<_, u64>::new();
-        self.outputs.iter().for_each(|it| *held.entry(it.holder).or_default() += it.size.rows.0);
-        held.values().all(|own| rows - own >= enough)
+        let mut at_risk = BTreeMap::<_, u64>::new();
+        for output in self.outputs.iter().filter(|output| output.count_varies) {
+            *at_risk.entry(output.holder).or_default() += output.size.rows.0;
+        }
+        at_risk.values().all(|own| rows - own >= enough)
     }
 
     /// Unlike the rest of a sketch this is relied on, so it must have seen every row for good.
@@ -149,7 +155,12 @@ impl Exchange {
     pub fn parts(&self, id: ExchangeId) -> Vec<Blocks> {
         let outputs = 0..self.outputs.len() as u32;
         let all = Blocks { exchange: id, outputs, selection: Selection::Buckets(ALL_BUCKETS) };
-        if self.size.rows.0 == 0 { Vec::new() } else { vec![all] }
+        let is_read = self.size.rows.0 > 0 || self.may_gain_rows && !self.outputs.is_empty();
+        if is_read { vec![all] } else { Vec::new() }
+    }
+
+    pub fn must_read(&self, output: &Held) -> bool {
+        output.size.rows.0 > 0 || self.may_gain_rows
     }
 
     pub fn size_of(&self, blocks: &Blocks) -> Size {

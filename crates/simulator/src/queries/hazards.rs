@@ -4,18 +4,16 @@
 //! that reads none is drawn anew for each row or pair of rows.
 
 use pivotwell_planner::query::{Equality, JoinType, Relation};
-use pivotwell_protocol::{Aggregate, Value};
+use pivotwell_protocol::{Aggregate, ColumnId, Value};
 use rand::RngExt;
 use rand::seq::IndexedRandom;
 
 use super::{Builder, Case, Part, random_settings};
-use crate::{Random, rows};
+use crate::Random;
+use crate::rows::{self, Row};
 
 impl<'a> Builder<'a> {
-    /// A hazard, often beside a branch whose rows are streamed meanwhile.
     pub fn hazardous_case(random: &'a mut Random) -> Case {
-        let weight = *[1, 1_000, 100_000].choose(random).unwrap_or(&1);
-        let mut builder = Self::new(weight, random);
         let hazards = [
             Self::volatile_condition,
             Self::volatile_around_outer_join,
@@ -24,6 +22,25 @@ impl<'a> Builder<'a> {
             Self::pruned_readers,
             Self::few_groups,
         ];
+        Self::one_of(&hazards, random)
+    }
+
+    /// How many rows and marks a slice has changes when it is made again.
+    pub fn case_of_draws(random: &'a mut Random) -> Case {
+        let hazards = [
+            Self::limit_of_a_draw,
+            Self::limit_over_marks,
+            Self::limit_of_random_groups,
+            Self::marks_of_a_draw,
+            Self::draw_above_marks,
+        ];
+        Self::one_of(&hazards, random)
+    }
+
+    /// A hazard, often beside a branch whose rows are streamed meanwhile.
+    fn one_of(hazards: &[fn(&mut Self) -> Part], random: &'a mut Random) -> Case {
+        let weight = *[1, 1_000, 100_000].choose(random).unwrap_or(&1);
+        let mut builder = Self::new(weight, random);
         let hazard = hazards[builder.random.random_range(0..hazards.len())];
         let mut part = hazard(&mut builder);
         if builder.random.random_bool(0.6) {
@@ -53,6 +70,11 @@ impl<'a> Builder<'a> {
         let (left, right) = (self.scan(numbered, lie, 2), self.random_scan());
         let (keys, rows) = (left.columns.clone(), left.rows.clone());
         let joined = self.outer_join(left, right, true);
+        self.preserved(joined, keys, rows)
+    }
+
+    /// The distinct `keys` of an outer join's left side, whose `rows` these are.
+    fn preserved(&mut self, joined: Part, keys: Vec<ColumnId>, rows: Vec<Row>) -> Part {
         let aggregate = Aggregate { keys: keys.clone(), sets: None, calls: Vec::new() };
         let relation = Relation::Aggregate { input: Box::new(joined.relation), aggregate };
         // No padded row passes a filter on these.
@@ -89,6 +111,7 @@ impl<'a> Builder<'a> {
     }
 
     fn unlimited(&mut self, part: Part) -> Part {
+        self.case.has_limit = true;
         let input = Box::new(part.relation);
         Part { relation: Relation::Limit { input, skip: 0, fetch: Some(1 << 40) }, ..part }
     }
@@ -97,11 +120,72 @@ impl<'a> Builder<'a> {
     fn limit_of_a_draw(&mut self) -> Part {
         // A limit counts rows as they are, and the planner as they are reported.
         self.case.weight = 1;
-        let [mut drawn, sure] =
-            [40, 6].map(|count| self.scan(vec![vec![Some(1); 2]; count], 1.0, 2));
+        let [mut drawn, sure] = [40, 6].map(|count| self.alike(count));
         let predicate = self.expr(Vec::new(), true);
         drawn.relation = Relation::Filter { input: Box::new(drawn.relation), predicate };
-        let mut part = self.union(drawn, sure);
+        self.some_of(drawn, sure)
+    }
+
+    fn alike(&mut self, count: usize) -> Part {
+        self.scan(vec![vec![Some(1); 2]; count], 1.0, 2)
+    }
+
+    /// Some of its rows, and quite often none of a slice. Its `rows` are still all of them.
+    fn drawn(&mut self, mut part: Part) -> Part {
+        for _ in 0..self.random.random_range(1..=3) {
+            let predicate = self.expr(Vec::new(), true);
+            part.relation = Relation::Filter { input: Box::new(part.relation), predicate };
+        }
+        part
+    }
+
+    /// The same, where the slices that a limit may end early write marks too.
+    fn limit_over_marks(&mut self) -> Part {
+        self.case.weight = 1;
+        let [left, mut right, sure] = [2, 40, 6].map(|count| self.alike(count));
+        let columns = left.columns.clone();
+        if self.random.random() {
+            right = self.drawn(right);
+        }
+        let key = Equality { left: left.columns[0], right: right.columns[0], null_safe: false };
+        let mut joined = self.join(JoinType::Left, left, right, vec![key], Vec::new());
+        if self.random.random() {
+            joined = self.drawn(joined);
+        }
+        self.some_of(Part { columns, ..joined }, sure)
+    }
+
+    /// The count of a lone slice rests on rows that have no second copy.
+    fn limit_of_random_groups(&mut self) -> Part {
+        self.case.weight = 1;
+        let [many, sure] = [8, 6].map(|count| self.alike(count));
+        let groups = self.random_groups(many);
+        self.some_of(Part { columns: vec![groups.columns[0]], ..groups }, sure)
+    }
+
+    /// A slice can have rows and no marks, or marks and no rows, and both when it is made again.
+    fn marks_of_a_draw(&mut self) -> Part {
+        let numbered = (0..4).map(|row| vec![Some(row % 3), Some(row)]).collect();
+        let (left, right) = (self.scan(numbered, 1.0, 2), self.random_scan());
+        let (keys, rows, right) = (left.columns.clone(), left.rows.clone(), self.drawn(right));
+        let joined = self.outer_join(left, right, false);
+        self.preserved(joined, keys, rows)
+    }
+
+    /// Whatever is drawn of an outer join's rows is among those of its left side, which are added.
+    fn draw_above_marks(&mut self) -> Part {
+        let [left, right, sure] = [3, 12, 1].map(|count| self.alike(count));
+        let columns = left.columns.clone();
+        let joined = self.outer_join(left, right, false);
+        let drawn = self.drawn(Part { columns, ..joined });
+        let all = self.union(drawn, sure);
+        let (keys, rows) = (all.columns.clone(), all.rows[..1].to_vec());
+        self.preserved(all, keys, rows)
+    }
+
+    /// A limit over `varying` and six `sure` rows, all of which are alike.
+    fn some_of(&mut self, varying: Part, sure: Part) -> Part {
+        let mut part = self.union(varying, sure);
         let fetch = self.random.random_range(1..=6);
         part.rows.truncate(fetch as usize);
         part.relation =
