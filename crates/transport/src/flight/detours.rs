@@ -9,8 +9,11 @@
 //!                                                                       none has: NoWay
 //! ```
 //!
-//! A detour has one hop, and a node that is asked for one never looks for another. So however many
-//! links are broken, each costs a bounded number of messages a second.
+//! A detour has one hop, and a node that is asked for one never looks for another.
+//!
+//! Load can look like a broken link, and every ping adds to the load. Two rules keep that from feeding
+//! itself. The direct ping's head start grows with how late such pings have lately been answered. And
+//! only a few links are tried again at once, unless a call waits for one.
 
 use std::collections::{BTreeSet, HashMap};
 use std::future::pending;
@@ -20,14 +23,14 @@ use std::time::{Duration, Instant};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use pivotwell_protocol::LinkHealth;
-use tokio::sync::{Notify, watch};
+use tokio::sync::{Notify, Semaphore, watch};
 use tokio::time::{sleep, timeout};
 
 use super::Client;
 use super::client::Trouble;
 use crate::socket;
 
-/// The direct ping is this far ahead of any other, so that a peer which is only busy wins the race.
+/// The direct ping is at least this far ahead of any other, so that a peer which is only busy wins the race.
 const HEAD_START: Duration = Duration::from_millis(100);
 /// How many workers are asked in each wave, and how long they have until the next.
 const WAVES: [(usize, Duration); 2] =
@@ -41,6 +44,11 @@ const ROUNDS_FOR_A_DETOUR: u32 = 8;
 const FORGOTTEN_AFTER: Duration = Duration::from_secs(60);
 /// Links seldom break alone, so a broken one has all others checked, at most this often.
 const TIME_BETWEEN_SURVEYS: Duration = Duration::from_secs(5);
+
+const RETRIES_AT_ONCE: usize = 16;
+const LATENESS_HALF_LIFE: Duration = Duration::from_secs(10);
+/// The lateness is a mean of about so many pings, so one short cut hardly moves it.
+const LATENESS_SAMPLES: u32 = 8;
 
 /// How a peer can be reached.
 #[derive(Clone, Debug, PartialEq)]
@@ -65,6 +73,36 @@ pub(super) struct Links {
     searches: usize,
     /// Of the last survey, or of the next if one is planned.
     survey_at: Option<Instant>,
+    lateness: Lateness,
+    retries: Retries,
+}
+
+/// How long doubted peers that were well have lately taken to answer, and when the last one did.
+#[derive(Default)]
+struct Lateness(Option<(Duration, Instant)>);
+
+impl Lateness {
+    fn at(&self, now: Instant) -> Duration {
+        self.0.map_or(Duration::ZERO, |(mean, at)| {
+            mean.mul_f64(0.5_f64.powf((now - at).div_duration_f64(LATENESS_HALF_LIFE)))
+        })
+    }
+
+    fn observe(&mut self, wait: Duration, now: Instant) {
+        self.0 = Some(((self.at(now) * (LATENESS_SAMPLES - 1) + wait) / LATENESS_SAMPLES, now));
+    }
+
+    fn head_start(&self, now: Instant) -> Duration {
+        HEAD_START.max(4 * self.at(now))
+    }
+}
+
+struct Retries(Arc<Semaphore>);
+
+impl Default for Retries {
+    fn default() -> Self {
+        Self(Arc::new(Semaphore::new(RETRIES_AT_ONCE)))
+    }
 }
 
 #[derive(Default)]
@@ -199,17 +237,26 @@ impl Client {
 
     async fn look_after(self, peer: String, link: Arc<Link>) {
         let (mut way, mut unchecked, mut length) = (Way::Direct, 0, SHORTEST_ROUND);
-        loop {
-            let answers = self.ping(&peer).map(|outcome| outcome.is_ok()).boxed().shared();
+        let (retries, mut is_awaited) = (self.links.lock().retries.0.clone(), true);
+        for is_first in std::iter::once(true).chain(std::iter::repeat(false)) {
+            let turn = tokio::select! {
+                biased;
+                () = std::future::ready(()), if is_awaited => None,
+                turn = retries.acquire() => turn.ok(),
+                () = link.search_again.notified() => { unchecked = 0; None }
+            };
+            let began = Instant::now();
+            let answers =
+                self.ping(&peer).map(|outcome| (outcome.is_ok(), turn).0).boxed().shared();
             let ping_ends_as = async |wanted| {
                 if answers.clone().await != wanted {
                     pending::<()>().await;
                 }
             };
             let round = async {
-                let began = Instant::now();
                 if unchecked == 0 {
-                    let _ = timeout(HEAD_START, ping_ends_as(false)).await;
+                    let head_start = self.links.lock().lateness.head_start(began);
+                    let _ = timeout(head_start, ping_ends_as(false)).await;
                     // A busy peer is slow to shake hands, but its machine has answered.
                     while self.is_shaking_hands(&peer) && began.elapsed() < socket::patience() / 3 {
                         sleep(HEAD_START / 4).await;
@@ -226,16 +273,21 @@ impl Client {
                 let is_settled = matches!(way, Way::Worker(_));
                 let rest =
                     ping_ends_as(false).then(|()| sleep(length.saturating_sub(began.elapsed())));
-                unchecked = tokio::select! {
-                    () = rest => if is_settled { (unchecked + 1) % ROUNDS_FOR_A_DETOUR } else { 0 },
-                    () = link.search_again.notified() => 0,
+                is_awaited = tokio::select! {
+                    () = rest => false,
+                    () = link.search_again.notified() => true,
                 };
+                let goes_on = is_settled && !is_awaited;
+                unchecked = if goes_on { (unchecked + 1) % ROUNDS_FOR_A_DETOUR } else { 0 };
             };
             let healed = tokio::select! {
                 () = ping_ends_as(true) => true,
                 () = round => false,
             };
             let mut links = self.links.lock();
+            if healed && is_first {
+                links.lateness.observe(began.elapsed(), Instant::now());
+            }
             let unwanted =
                 links.doubted.get(&peer).is_none_or(|it| it.1.elapsed() > FORGOTTEN_AFTER);
             if healed || unwanted && way == (Way::None { isolated: false }) {
@@ -309,5 +361,19 @@ impl Client {
             }
         }
         Way::None { isolated }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn m3_late_answers_lengthen_the_head_start_for_a_while() {
+        let (mut lateness, now) = (Lateness::default(), Instant::now());
+        assert_eq!(lateness.head_start(now), HEAD_START);
+        (0..20).for_each(|_| lateness.observe(Duration::from_secs(1), now));
+        assert!(lateness.head_start(now) > Duration::from_secs(3));
+        assert_eq!(lateness.head_start(now + Duration::from_secs(60)), HEAD_START);
     }
 }
