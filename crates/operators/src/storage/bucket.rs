@@ -125,6 +125,8 @@ impl Object {
     ) -> Result<PaginatedListResult, Error> {
         if let Some(last) = from.page_token.as_deref().and_then(answers::key_in) {
             (from.page_token, from.offset) = (None, Some(last));
+            // Such a store has not said how much it sends at once either.
+            from.max_keys.get_or_insert(KEYS_A_PAGE);
         }
         let page = self.client.list_paginated(Some(prefix).filter(|it| !it.is_empty()), from);
         page.await.map_err(|cause| self.error("list", &cause))
