@@ -30,7 +30,6 @@ SELECT l.k, l.s FROM a, LATERAL (SELECT a.k, s) AS l;
 SELECT id FROM a WHERE v IN (SELECT v FROM b WHERE k IN (SELECT k FROM (SELECT a.k) AS own));
 
 -- By the standard this aggregates the rows of `a`.
--- error: 0A000
 SELECT (SELECT max(a.v)) FROM a;
 
 SELECT x, k FROM a AS t (x);
