@@ -41,3 +41,11 @@ def test_k3_the_driver_prepares_again_for_a_replaced_table(small):
     command = ["java", "-Xmx256m", "-cp", driver, Path(__file__).with_name("Replaced.java"), url]
     ended = subprocess.run(command, capture_output=True, text=True)
     assert ended.stdout.split() == ["42.0"] * 8 + ["42.5"] * 8, ended.stderr
+
+
+def test_k53_the_driver_rounds_no_numeric_to_an_earlier_scale(small):
+    driver = maven.jar("org.postgresql:postgresql:42.7.13")
+    url = f"jdbc:postgresql://{small.cluster.addresses['sql']}/pivotwell"
+    command = ["java", "-Xmx256m", "-cp", driver, Path(__file__).with_name("Scales.java"), url]
+    ended = subprocess.run(command, capture_output=True, text=True)
+    assert ended.stdout.split() == ["1.5"] * 16 + ["1.125"] * 16, ended.stderr

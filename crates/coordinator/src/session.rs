@@ -54,7 +54,7 @@ use cursors::Cursor;
 pub use engine::Engine;
 pub use host::serve_as_sandbox;
 pub use interrupt::Interrupt;
-pub use parameters::{Parameter, Value};
+pub use parameters::{Parameter, Value, has_open_modifier};
 use pg_catalog::Assignment;
 use prepared::Prepared;
 pub use prepared::{duplicate_statement, no_statement};

@@ -43,11 +43,8 @@ pub struct Portal {
 }
 
 /// What the client has been told of a statement's columns. Its portals share it.
-#[derive(Clone)]
-struct Promise {
-    told: Arc<Mutex<Told>>,
-    has_arguments: bool,
-}
+#[derive(Clone, Default)]
+struct Promise(Arc<Mutex<Told>>);
 
 #[derive(Default)]
 enum Told {
@@ -64,12 +61,15 @@ impl Promise {
     /// Fails unless the client will read rows of `schema` for what they are. If it `is_asking`, it
     /// is about to be told.
     fn keep(&self, schema: &Schema, is_asking: bool) -> Result<()> {
-        let (columns, mut told) = (Columns::of(schema, self.has_arguments), self.told.lock());
+        let mut told = self.0.lock();
         match &*told {
-            Told::Nothing if is_asking => *told = Told::OfPortal(columns),
+            Told::Nothing if is_asking => *told = Told::OfPortal(Columns::of(schema)),
             Told::Nothing => {}
-            Told::OfStatement(before) | Told::OfPortal(before) if *before == columns => {}
-            Told::OfPortal(_) | Told::Contradicted if is_asking => *told = Told::Contradicted,
+            Told::OfPortal(before) if is_asking && *before != Columns::of(schema) => {
+                *told = Told::Contradicted
+            }
+            Told::OfStatement(before) | Told::OfPortal(before) if before.describe(schema) => {}
+            Told::Contradicted if is_asking => {}
             _ => return Err(changed_columns()),
         }
         Ok(())
@@ -107,8 +107,7 @@ impl Connection {
         let bytes = name.len() + sql.len() + size_of_val(&parameters[..]);
         let _charge =
             counts(&name, bytes).then(|| self.session.charge_prepared(bytes)).transpose()?;
-        let has_arguments = statement.as_ref().is_some_and(Statement::has_arguments);
-        let promise = Promise { told: Arc::default(), has_arguments };
+        let promise = Promise::default();
         self.prepared.insert(name, Prepared { statement, parameters, promise, bytes, _charge });
         self.outbox.push(ParseComplete::new());
         Ok(())
@@ -202,8 +201,7 @@ impl Connection {
             None => None,
         };
         if let Some(columns) = &columns {
-            let Promise { told, has_arguments } = &prepared.promise;
-            *told.lock() = Told::OfStatement(Columns::of(columns, *has_arguments));
+            *prepared.promise.0.lock() = Told::OfStatement(Columns::of(columns));
         }
         let oids = prepared.parameters.iter().map(Type::oid).collect();
         self.outbox.push(ParameterDescription::new(oids));

@@ -1,13 +1,14 @@
 //! Which PostgreSQL type stands for each Arrow type. No value loses digits on the way, except
 //! that PostgreSQL's clock stops at microseconds.
 
-use arrow::datatypes::{DataType, Schema, TimeUnit};
+use arrow::datatypes::{DataType, Field, FieldRef, Schema, TimeUnit};
 use pgwire::api::Type;
 use pgwire::messages::data::{FieldDescription, RowDescription};
 use pivotwell_dialect::{Json, Kind, UUID, is_row};
 use pivotwell_protocol::Result;
 
 use super::wire::violation;
+use crate::session::has_open_modifier;
 
 /// From 1970-01-01, where Arrow counts from, to 2000-01-01, where PostgreSQL does.
 pub const EPOCH_DAYS: i64 = 10_957;
@@ -111,16 +112,25 @@ pub fn column_types(schema: &Schema) -> Vec<Type> {
 
 /// What a client is told of each column: its name, its type and that type's modifier.
 #[derive(Clone, PartialEq)]
-pub struct Columns(Vec<(String, Type, Option<i32>)>);
+pub struct Columns(Vec<(String, Type, i32)>);
 
 impl Columns {
-    /// Where the digits of a value may decide a modifier, that is no part of the promise.
-    pub fn of(schema: &Schema, has_arguments: bool) -> Self {
+    pub fn of(schema: &Schema) -> Self {
         let columns = schema.fields().iter().map(|field| {
-            let modifier = (!has_arguments).then(|| type_modifier(field.data_type()));
-            (field.name().clone(), postgres_type(field.data_type()), modifier)
+            let (postgres, modifier) = as_read(field);
+            (field.name().clone(), postgres, modifier)
         });
         Self(columns.collect())
+    }
+
+    /// Whether they are true of rows of `schema`. No modifier is true of any value.
+    pub fn describe(&self, schema: &Schema) -> bool {
+        let is_true = |((name, postgres, modifier), field): (&(String, Type, i32), &FieldRef)| {
+            let (own, shown) = as_read(field);
+            (name, postgres) == (field.name(), &own)
+                && [-1, shown, type_modifier(field.data_type())].contains(modifier)
+        };
+        self.0.len() == schema.fields().len() && self.0.iter().zip(schema.fields()).all(is_true)
     }
 }
 
@@ -173,15 +183,29 @@ pub fn type_modifier(data_type: &DataType) -> i32 {
     }
 }
 
+/// The same as [`described`], but for a width, by which no text is read.
+fn as_read(field: &Field) -> (Type, i32) {
+    match described(field) {
+        (Type::BPCHAR, _) => (Type::TEXT, -1),
+        other => other,
+    }
+}
+
+/// A column's type and its modifier.
+fn described(field: &Field) -> (Type, i32) {
+    match (pivotwell_dialect::padded_width(field), Kind::of(field)) {
+        (Some(0), _) => (Type::BPCHAR, -1),
+        (Some(width), _) => (Type::BPCHAR, (width as i32).saturating_add(4)),
+        (_, Some(Kind::Bits)) => (Type::BIT, -1),
+        (_, Some(Kind::ZonedTime)) => (Type::TIMETZ, -1),
+        _ if has_open_modifier(field) => (Type::NUMERIC, -1),
+        _ => (postgres_type(field.data_type()), type_modifier(field.data_type())),
+    }
+}
+
 pub fn row_description(schema: &Schema, formats: &[Format]) -> RowDescription {
     let fields = schema.fields().iter().zip(formats).map(|(field, format)| {
-        let (postgres, modifier) = match (pivotwell_dialect::padded_width(field), Kind::of(field)) {
-            (Some(0), _) => (Type::BPCHAR, -1),
-            (Some(width), _) => (Type::BPCHAR, (width as i32).saturating_add(4)),
-            (_, Some(Kind::Bits)) => (Type::BIT, -1),
-            (_, Some(Kind::ZonedTime)) => (Type::TIMETZ, -1),
-            _ => (postgres_type(field.data_type()), type_modifier(field.data_type())),
-        };
+        let (postgres, modifier) = described(field);
         let size = type_size(&postgres);
         let name = field.name().replace('\0', "");
         FieldDescription::new(name, 0, 0, postgres.oid(), size, modifier, *format as i16)

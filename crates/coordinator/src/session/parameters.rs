@@ -6,10 +6,11 @@
 mod frames;
 mod inexact;
 mod inference;
+mod modifiers;
 
 use std::ops::ControlFlow;
 
-use arrow::datatypes::{DataType, TimeUnit};
+use arrow::datatypes::{DataType, IntervalUnit, TimeUnit};
 use datafusion::sql::sqlparser::ast::{
     self, BinaryOperator, Expr, SelectItem, VisitMut, VisitorMut,
 };
@@ -20,6 +21,7 @@ use pivotwell_protocol::{Error, Result, SqlState};
 use serde::{Deserialize, Serialize};
 
 pub use self::inference::infer;
+pub use self::modifiers::{has_open_modifier, mark_open_modifiers};
 
 /// The most that a decimal has.
 const MAX_DIGITS: usize = 76;

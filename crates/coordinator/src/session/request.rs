@@ -271,7 +271,11 @@ impl Request {
 
     async fn plan(&self, pinned: Pinned) -> Result<Planned> {
         let (state, plan) = self.bind(pinned).await?;
-        let planned = self.optimize(state, plan)?;
+        let written = (!self.parameters.is_empty()).then(|| plan.clone());
+        let mut planned = self.optimize(state, plan)?;
+        if let Some(written) = written {
+            planned.schema = parameters::mark_open_modifiers(&written, &planned.schema);
+        }
         Ok(Planned { plan: dialect::with_spaces(planned.plan).map_err(to_error)?, ..planned })
     }
 

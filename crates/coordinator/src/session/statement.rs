@@ -182,11 +182,6 @@ impl Statement {
         }
     }
 
-    /// Whether it is planned for values that are not in its own query.
-    pub fn has_arguments(&self) -> bool {
-        self.parameter_count > 0 || matches!(self.command, Command::Execute { .. })
-    }
-
     pub fn has_rows(&self) -> bool {
         use Command::*;
         matches!(
