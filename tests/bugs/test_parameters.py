@@ -94,6 +94,7 @@ CONSTANTS = [
     ("SELECT sum(id) OVER (ORDER BY at RANGE $1 PRECEDING) FROM r", "12 hours"),
     ("SELECT sum(id) OVER w FROM r WINDOW w AS (ORDER BY km RANGE $1 PRECEDING)", "1.25"),
     ("SELECT sum(id) OVER (ORDER BY day GROUPS $1 PRECEDING) FROM r WHERE id > $2", "1", "1"),
+    ("SELECT sum(id) OVER (ORDER BY id RANGE $1::INTEGER PRECEDING) FROM r", "1"),
     ("SELECT id FROM r WHERE name LIKE $1 ESCAPE $2", "#b%", "#"),
 ]
 EDGES = {
@@ -168,6 +169,14 @@ def test_k46_a_bound_offset_is_checked(both, offset, state):
         with pytest.raises(psycopg.Error) as raised:
             connection.execute("SELECT sum(id) OVER (ROWS %s PRECEDING) FROM r", [offset])
         assert raised.value.sqlstate == state
+
+
+def test_k54_a_cast_types_a_parameter_in_a_query_of_what_we_never_have(both):
+    sql = b"SELECT generate_subscripts(indkey, $1::INTEGER) FROM pg_index WHERE $2::bool"
+    for connection in both:
+        connection.pgconn.prepare(b"", sql)
+        described = connection.pgconn.describe_prepared(b"")
+        assert [described.param_type(at) for at in range(2)] == [23, 16]
 
 
 def check_place(both, case: tuple[str, ...]) -> None:

@@ -326,6 +326,18 @@ fn decimal(text: &str) -> Result<(String, String)> {
     Ok((plain, format!("DECIMAL({}, {scale})", digits.len().min(MAX_DIGITS))))
 }
 
+/// The commonest types that a driver casts to, as far as they can be told without a plan.
+fn plain_type(written: &ast::DataType) -> Option<DataType> {
+    Some(match &*written.to_string().to_lowercase() {
+        "boolean" | "bool" => DataType::Boolean,
+        "smallint" | "int2" => DataType::Int16,
+        "integer" | "int" | "int4" => DataType::Int32,
+        "bigint" | "int8" | "oid" => DataType::Int64,
+        "interval" => DataType::Interval(IntervalUnit::MonthDayNano),
+        _ => return None,
+    })
+}
+
 /// The type as SQL spells it, or a wider one of the same kind. Binding never narrows a value.
 pub(super) fn sql_type(data_type: &DataType) -> Option<String> {
     use DataType::*;

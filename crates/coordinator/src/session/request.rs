@@ -222,9 +222,14 @@ impl Request {
             let types_in = |query| {
                 views.plan(&state, query).map_ok(|plan| dialect::parameter_types(&state, plan))
             };
-            self.inferred =
-                parameters::infer(query.clone(), &mut self.parameters, &self.stored_in, types_in)
-                    .await?;
+            self.inferred = parameters::infer(
+                query.clone(),
+                &written,
+                &mut self.parameters,
+                &self.stored_in,
+                types_in,
+            )
+            .await?;
         }
         Ok(Pinned { query, views, state })
     }

@@ -8,7 +8,7 @@ use datafusion::sql::sqlparser::ast::{
 };
 use pivotwell_protocol::{Error, Result, SqlState};
 
-use super::{Parameter, Purpose, Value, decimal, inexact, parameter};
+use super::{Parameter, Purpose, Value, decimal, inexact, parameter, plain_type};
 
 pub fn bind(query: &mut ast::Query, parameters: &[Parameter], purpose: Purpose) -> Result<()> {
     query.visit(&mut Binder { parameters, purpose }).break_value().map_or(Ok(()), Err)
@@ -35,6 +35,19 @@ pub fn offsets(frame: &mut ast::WindowFrame) -> impl Iterator<Item = &mut Expr> 
     })
 }
 
+/// SQLAlchemy writes each parameter with a cast, which an offset can do without.
+pub fn bare(offset: &Expr) -> &Expr {
+    match offset {
+        Expr::Nested(inner) => bare(inner),
+        Expr::Cast { expr, data_type, .. }
+            if plain_type(data_type).is_some_and(|it| it.is_integer() || it.is_temporal()) =>
+        {
+            bare(expr)
+        }
+        _ => offset,
+    }
+}
+
 struct Binder<'a> {
     parameters: &'a [Parameter],
     purpose: Purpose,
@@ -43,7 +56,8 @@ struct Binder<'a> {
 impl Binder<'_> {
     fn bind(&self, window: &mut WindowSpec) -> Result<()> {
         for offset in window.window_frame.iter_mut().flat_map(offsets) {
-            let Some(Parameter { data_type, value }) = parameter(offset, self.parameters)? else {
+            let Some(Parameter { data_type, value }) = parameter(bare(offset), self.parameters)?
+            else {
                 continue;
             };
             let text = match (value, self.purpose) {
@@ -56,6 +70,9 @@ impl Binder<'_> {
                     return Err(Error::new(SqlState::NULL_VALUE_NOT_ALLOWED, message));
                 }
             };
+            if bare(offset) != offset && text.parse::<f64>().is_ok_and(|it| it.fract() != 0.0) {
+                return Err(Error::unsupported("casting a fraction in the offset of a frame"));
+            }
             *offset = constant(text, data_type.as_ref())?;
         }
         Ok(())

@@ -3,6 +3,7 @@
 //! As in PostgreSQL, the first use that calls for a type decides: that of `WITH`, then of `FROM`,
 //! then in the order of the text. The column that an `INSERT` stores it in comes last.
 
+use std::collections::HashMap;
 use std::ops::ControlFlow;
 
 use arrow::datatypes::{DataType, IntervalUnit};
@@ -14,8 +15,8 @@ use pivotwell_dialect::{ParameterTypes, call};
 use pivotwell_protocol::{Error, Result, SqlState};
 
 use super::{
-    Parameter, Purpose, Value, escape_of, frames, index, literal, parameter, placeholder, rewrite,
-    sql_type,
+    Parameter, Purpose, Value, escape_of, frames, index, literal, parameter, placeholder,
+    plain_type, rewrite, sql_type,
 };
 
 /// One placeholder in the text.
@@ -44,12 +45,14 @@ struct Uses(Vec<Use>);
 const NAMED: char = '#';
 
 /// Gives each parameter of no type the one that its uses demand, if any. Returns the type to describe
-/// each by. `columns` are those that the query's rows are stored in.
+/// each by. `columns` are those that the query's rows are stored in. It was `written` with more, if it
+/// has parts that are known to yield nothing.
 ///
 /// A query that cannot be planned around its placeholders tells nothing, and may still be right with
 /// values.
 pub async fn infer<Typing: Future<Output = Result<ParameterTypes>>>(
     mut query: Box<ast::Query>,
+    written: &ast::Query,
     parameters: &mut [Parameter],
     columns: &[DataType],
     types_in: impl Fn(Box<ast::Query>) -> Typing,
@@ -73,13 +76,34 @@ pub async fn infer<Typing: Future<Output = Result<ParameterTypes>>>(
     }
     let found = found.unwrap_or_default();
     let mut by_parameter = uses.0.into_iter().into_group_map_by(|it| it.parameter);
+    let mut casts = first_casts(written);
     let settled = parameters.iter_mut().enumerate().map(|(at, parameter)| {
-        settle(parameter, &by_parameter.remove(&at).unwrap_or_default(), &found)
+        settle(parameter, &by_parameter.remove(&at).unwrap_or_default(), &found, casts.remove(&at))
     });
     Ok(settled.collect())
 }
 
-fn settle(parameter: &mut Parameter, uses: &[Use], found: &ParameterTypes) -> Result<DataType> {
+/// What each parameter is first cast to. It counts where the plan tells nothing.
+fn first_casts(query: &ast::Query) -> HashMap<usize, DataType> {
+    let mut casts = HashMap::new();
+    let _ = ast::visit_expressions(query, |expr| {
+        if let Expr::Cast { expr, data_type, .. } = expr
+            && let Some(parameter) = placeholder(expr).and_then(index)
+            && let Some(own) = plain_type(data_type)
+        {
+            casts.entry(parameter).or_insert(own);
+        }
+        ControlFlow::<()>::Continue(())
+    });
+    casts
+}
+
+fn settle(
+    parameter: &mut Parameter,
+    uses: &[Use],
+    found: &ParameterTypes,
+    cast: Option<DataType>,
+) -> Result<DataType> {
     let of =
         |it: &Use, element: Option<&DataType>| match element.filter(|it| sql_type(it).is_some()) {
             element if it.is_list => {
@@ -109,7 +133,7 @@ fn settle(parameter: &mut Parameter, uses: &[Use], found: &ParameterTypes) -> Re
         Ok(Some(only)) => Ok(parameter.data_type.insert(only).clone()),
         Ok(None) => {
             let accepted = uses.iter().find_map(|it| of(it, found.accepted.get(&it.name)));
-            Ok(accepted.unwrap_or(DataType::Utf8))
+            Ok(accepted.or(cast).unwrap_or(DataType::Utf8))
         }
         Err(_) => first_cast.ok_or_else(|| {
             let number = uses.first().map_or(0, |it| it.parameter + 1);
@@ -181,6 +205,7 @@ impl Uses {
         let Some(frame) = &mut window.window_frame else { return };
         let (is_range, mut is_open) = (frame.units == ast::WindowFrameUnits::Range, false);
         for offset in frames::offsets(frame) {
+            let offset = frames::bare(offset);
             let Some(it) = self.find(offset) else { continue };
             is_open = true;
             match &mut window.order_by[..] {
