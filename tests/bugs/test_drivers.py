@@ -252,3 +252,14 @@ def test_k52_a_cursor_needs_no_block_within_one_text(db):
     found = db.execute("DECLARE c CURSOR FOR SELECT a FROM t; FETCH c; CLOSE ALL")
     assert found.nextset() and found.fetchall() == [(1,)]
     assert found.nextset() and found.statusmessage == "CLOSE CURSOR ALL"
+
+
+@pytest.mark.parametrize(("count", "after"), [("5", [(6,)]), ("ALL", [])])
+def test_k55_a_fetch_moves_its_cursor_however_little_of_it_is_read(cluster, count, after):
+    async def work(connection):
+        async with connection.transaction():
+            await connection.execute("DECLARE c CURSOR FOR SELECT generate_series(1, 9) ORDER BY 1")
+            await connection.fetchrow(f"FETCH {count} FROM c")
+            return [tuple(row) for row in await connection.fetch("FETCH 1 FROM c")]
+
+    assert with_asyncpg(cluster, work) == after

@@ -343,7 +343,7 @@ impl Session {
             }
             Command::Show(name) => return self.show(name.as_deref()).map(Outcome::Rows),
             Command::Fetch { name, count, skip: false } => {
-                return self.fetch(&name, count).map(Outcome::Rows);
+                return self.fetch(&name, count)?.take_turn().await.map(Outcome::Rows);
             }
             Command::Fetch { name, count, skip: true } => &self.skip(&name, count).await?,
             Command::Declare { name, hold, .. } => {

@@ -26,6 +26,8 @@ pub struct Answer {
     query: Option<QueryId>,
     copy: Option<Arc<CopyOptions>>,
     reader: Arc<Mutex<Reader>>,
+    /// Which of its cursor's `FETCH`es it is.
+    turn: Option<u64>,
     origin: Option<Origin>,
     /// That of the statement which reads it.
     interrupt: Interrupt,
@@ -59,6 +61,10 @@ pub(super) enum Source {
 struct Reader {
     /// The row that a cursor stands on.
     current: Option<RecordBatch>,
+    /// How many `FETCH`es a cursor has had.
+    turns: u64,
+    /// The rows that the latest has yet to take.
+    owed: u64,
     /// Rows that were read ahead, or the rest of a batch of which fewer were asked for.
     held: VecDeque<RecordBatch>,
     state: State,
@@ -84,6 +90,8 @@ impl Answer {
         let query = record.as_ref().map(|record| record.id);
         let reader = Reader {
             current: None,
+            turns: 0,
+            owed: 0,
             held: VecDeque::new(),
             is_drained: false,
             charge: None,
@@ -95,6 +103,7 @@ impl Answer {
             query,
             copy: None,
             reader: Arc::new(Mutex::new(reader)),
+            turn: None,
             origin: None,
             interrupt,
         }
@@ -124,9 +133,26 @@ impl Answer {
             query: None,
             copy: None,
             reader: self.reader.clone(),
+            turn: None,
             origin: None,
             interrupt,
         }
+    }
+
+    /// For a `FETCH` that is run. It begins after all rows of the one before, whether or not the
+    /// client has read those.
+    pub(super) async fn take_turn(mut self) -> Result<Self> {
+        let mut reader = self.reader.lock().await;
+        while let owed @ 1.. = reader.owed {
+            let batch = reader.next(owed, &self.interrupt).await?;
+            reader.owed = batch.as_ref().map_or(0, |it| owed - it.num_rows() as u64);
+            reader.current = batch.map(|it| it.slice(it.num_rows() - 1, 1));
+        }
+        reader.turns += 1;
+        reader.owed = if let Verb::Fetch { remaining } = self.verb { remaining } else { 0 };
+        self.turn = Some(reader.turns);
+        drop(reader);
+        Ok(self)
     }
 
     /// The query whose whole result this is.
@@ -249,7 +275,12 @@ impl Answer {
     /// query does not finish until [`Self::all_sent`].
     pub async fn next_ahead(&mut self, most: u64) -> Result<Option<RecordBatch>> {
         let mut reader = self.reader.lock().await;
+        let is_latest = self.turn == Some(reader.turns);
         let remaining = match &mut self.verb {
+            Verb::Fetch { remaining: 1.. } if self.turn.is_some() && !is_latest => {
+                let message = "the cursor has been moved past the rest of these rows";
+                return Err(Error::new(SqlState::NOT_IN_PREREQUISITE_STATE, message));
+            }
             Verb::Fetch { remaining } => *remaining,
             Verb::Refetch { is_done } => {
                 let is_due = most > 0 && !std::mem::replace(is_done, true);
@@ -266,6 +297,7 @@ impl Answer {
         if let (Verb::Fetch { remaining }, Ok(Some(batch))) = (&mut self.verb, &batch) {
             *remaining -= batch.num_rows() as u64;
             reader.current = Some(batch.slice(batch.num_rows() - 1, 1));
+            reader.owed = if is_latest { *remaining } else { reader.owed };
         }
         batch
     }

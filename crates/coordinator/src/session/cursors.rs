@@ -41,7 +41,7 @@ impl Session {
     }
 
     pub(super) async fn skip(&self, name: &str, count: u64) -> Result<String> {
-        let (mut rows, mut skipped) = (self.fetch(name, count)?, 0);
+        let (mut rows, mut skipped) = (self.fetch(name, count)?.take_turn().await?, 0);
         while let Some(batch) = rows.next(u64::MAX).await? {
             skipped += batch.num_rows();
         }
