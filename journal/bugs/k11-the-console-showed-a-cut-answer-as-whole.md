@@ -9,3 +9,7 @@
 **Test.** `test_k11_…` in `tests/bugs/test_clients.py`, in a browser.
 
 **Cost.** None.
+
+**Second try.** Sixteen scripts were run in Chromium, with 1,000 and 1,001 rows, wide rows, `COPY`, cursors, and errors
+and other answers after a cut one. Each cut answer was called so. After a cut `FETCH` the cursor stood on the wrong row
+(k55).

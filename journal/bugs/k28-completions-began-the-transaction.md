@@ -10,3 +10,6 @@
 
 **Cost.** A short second connection after each statement that may change names. Tables that are not yet
 committed are not completed.
+
+**Second try.** At a terminal, `SET TRANSACTION` also worked after `COMMIT AND CHAIN`, and completions disturbed neither
+a savepoint nor a failed block.

@@ -10,3 +10,6 @@
 **Test.** `test_k30_…` in `tests/test_transactions.py`.
 
 **Cost.** None.
+
+**Second try.** A column that arrived under a savepoint was read after `ROLLBACK TO`, `ROLLBACK` and `COMMIT`, of a
+table made in the transaction and before it.

@@ -8,3 +8,6 @@
 transaction. After 08007, a `ROLLBACK` or `COMMIT` that follows fails with 08007 too.
 
 **Test.** `test_s23_…`. **Cost.** None.
+
+**Second try.** Sixteen texts that write and then set, cancel, export, grant or drop something were sent as one message,
+as a pipeline and over Flight SQL. Each either failed or changed the tables, and never both.

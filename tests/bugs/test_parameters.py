@@ -67,7 +67,7 @@ PLACES = [
 ]
 #: The same for places that the planner cannot look into while they hold a placeholder.
 CLOSED_PLACES = [
-    ("SELECT id FROM r GROUP BY id HAVING avg(id) * $1 > 2", "1.5"),
+    ("SELECT (avg(id) * $1)::numeric(5, 1) AS n FROM r", "1.5"),
     (
         "SELECT lag(id, $1) OVER w, nth_value(id, $2) OVER w FROM r WINDOW w AS (ORDER BY id)",
         "2",
@@ -105,16 +105,26 @@ EDGES = {
     "float8": ["0.1", "5e-324", "1.7976931348623157e308", "Infinity"],
     "numeric(38, 30)": ["1.23456789012345678901E-7", "-0.5", "0E-40", "12e+2"],
     "numeric(20, 0)": ["9007199254740993E+1", "1E+19", "+.5e1"],
-    "text": ["", "a'b\\c", "{b,c}", "NULL", "ü"],
+    "varchar(3)": ["abc  ", "é😀é", ""],
+    "char(3)": ["a", "abc ", ""],
+    "text": ["$1", "a\r\nb", "", "a'b\\c", "{b,c}", "NULL", "ü"],
     "bytea": ["\\x", "\\x5c783431", "\\x00ff"],
     "boolean": ["t", "f"],
-    "date": ["0044-03-15 BC", "9999-12-31"],
-    "time": ["23:59:59.999999"],
-    "timestamp": ["1969-12-31 23:59:59.999999", "0001-01-01"],
-    "timestamptz": ["2020-06-01 12:00:00.000001+05:30"],
-    "interval": ["-1 mon 2 days -00:00:00.000001"],
+    "date": ["4713-01-01 BC", "5874897-12-31", "0044-03-15 BC", "9999-12-31"],
+    "time": ["00:00", "24:00:00", "23:59:59.999999"],
+    "timestamp": ["1969-12-31 23:59:59.999999", "0001-01-01", "4713-01-01 BC", "290000-01-01"],
+    "timestamptz": ["2020-06-01 12:00:00.000001+05:30", "0001-01-01 00:00+14"],
+    "interval": ["-1 mon 2 days -00:00:00.000001", "178000000 years", "3000000 hours"],
     "uuid": ["a0eebc99-9c0b-4ef8-bb6d-6bb9bd380a11"],
-    "jsonb": ['{"a": [1, null]}'],
+    "json": ['{"a": 1,  "a":2}', "null"],
+    "jsonb": ['{"a": [1, null]}', "12345678901234567890123"],
+    "int8[]": ["{9223372036854775807,1}"],
+    "float8[]": ["{0.1,NaN,-0,-Infinity}"],
+    "numeric(10, 2)[]": ["{1.005,2}"],
+    "boolean[]": ["{t,f,NULL}"],
+    "date[]": ["{2020-01-01,NULL}"],
+    "timestamptz[]": ['{"2020-01-01 10:00+02"}'],
+    "uuid[]": ["{a0eebc99-9c0b-4ef8-bb6d-6bb9bd380a11}"],
     "int4[]": ["{}", "{1,NULL}", "{NULL}"],
     "text[]": ['{"",NULL,"a, b"}'],
 }
@@ -214,6 +224,11 @@ def test_k6_k26_an_edge_value_is_stored_as_it_was_sent(both, name):
             assert not result.error_message, (sql, value, oid, form)
     stored, expected = (rows_of(it.pgconn.exec_(b"SELECT * FROM e")) for it in both)
     assert stored == expected
+    for value, oid, form in sent:
+        sql, bound = f"SELECT $1::{name} AS x".encode(), ([value], [oid], [form])
+        for shown in (0, 1):
+            echo, expected = (rows_of(it.pgconn.exec_params(sql, *bound, shown)) for it in both)
+            assert echo == expected, (value, oid, form, shown)
 
 
 def test_k6_a_number_that_no_decimal_holds_is_not_rounded_unasked(both):
