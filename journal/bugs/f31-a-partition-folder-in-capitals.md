@@ -11,3 +11,6 @@ there. With both spellings at `CREATE`, the table had two columns that were each
 **Test.** `test_f31_…` in `tests/bugs/test_limits.py` and `test_files.py`.
 
 **Cost.** A new table over `day=1` and `DAY=2` has one column, not two. Earlier tables keep theirs.
+
+**Second try.** Three spellings in one table with a filter on the column, and capitals beyond ASCII, gave the right
+rows.

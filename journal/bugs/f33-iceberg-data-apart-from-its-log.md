@@ -14,3 +14,6 @@ Trino's id of a query and a UUID. Such a folder is refused with `42809`. One fil
 
 **Not used.** Field ids and the note `iceberg.schema` in a footer. pyarrow keeps both in a file that it derives, so plain
 exports would be refused. A file that `add_files` took over keeps its own name, and nothing in it or near it tells of the table.
+
+**Second try.** Nine names as Spark, Hive, pyarrow and scripts give them, each with a UUID, were still read. Two of
+Iceberg's were refused.

@@ -16,3 +16,9 @@ unbounded.
 `test_m3_a_worker_that_all_others_have_called_can_still_scan`.
 
 **Cost.** On a cluster with more workers than that bound, more handshakes. Two short locks for each call.
+
+**Second try.** The long test then failed in another way on 16 cores. After its query was cancelled, the 1,000 workers never
+calmed down: 12,000 changes of links with no cut. Each late answer had a worker ask nine others, and each of those pings needed
+a handshake. With m7 there were 300 changes, and 63 scans were right before the test's ten minutes ran out, on a crowded machine.
+Since then the direct ping's head start also follows how late such pings have been, and only 16 links are tried again at once
+(`m3_late_answers_…`). Under load, or just after a short cut, a detour can therefore be found up to one patience later.

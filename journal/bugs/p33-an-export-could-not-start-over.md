@@ -7,3 +7,6 @@
 **Fix.** These two statements run again when they have lost rows that cannot be computed again, as a write does when it has lost a file.
 
 **Test.** `test_p33_…`. **Cost.** Each try that failed leaves its row in the history.
+
+**Second try.** Eight exports of 3 million rows in a random order, with one worker or both restarted in the middle, had
+each row once.
