@@ -45,7 +45,7 @@ pub use self::arrays::{
 };
 pub use self::bytes::{BYTE_LENGTH, TO_BYTEA, TO_UUID, UUID, is_bytea, read_bytea};
 pub use self::casts::{
-    NARROW, TO_NUMBER, TO_NUMERIC, TRY_NUMBER, as_cast, float_digits, numeric_type, read_decimal,
+    TO_NUMBER, TO_NUMERIC, TRY_NUMBER, as_cast, float_digits, numeric_type, read_decimal,
     to_number,
 };
 pub use self::clock::{STATEMENT_TIMESTAMP, instant};

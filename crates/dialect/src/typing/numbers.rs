@@ -11,7 +11,7 @@ use datafusion::logical_expr::{
 
 use super::implicit::{Meeting, check_cast, is_quoted};
 use crate::functions::{
-    Decimal, Fault, MOST_DIGITS, NARROW, TO_NUMBER, TRY_NUMBER, float_digits, numeric_type,
+    Decimal, Fault, MOST_DIGITS, TO_NUMBER, TRY_NUMBER, float_digits, numeric_type,
     read_decimal, to_number,
 };
 use crate::names::type_name;
@@ -58,30 +58,10 @@ pub fn convert(value: Expr, from: &DataType, to: &DataType) -> Expr {
     {
         return lit(constant);
     }
-    let (value, from) = unnarrowed(value, from);
     match ScalarValue::new_default(to) {
         _ if from == to => value,
         Ok(like) if !is_widening(from, to) => TO_NUMBER.call(vec![value, lit(like)]),
         _ => cast(value, to.clone()),
-    }
-}
-
-/// A result that was computed as a `bigint`, as the integer that it is in PostgreSQL.
-pub fn narrowed(computed: Expr, to: &DataType) -> Result<Expr> {
-    Ok(match to {
-        DataType::Int64 => computed,
-        _ => NARROW.call(vec![computed, lit(ScalarValue::new_zero(to)?)]),
-    })
-}
-
-/// A result of `integer` arithmetic as the `bigint` that it was computed in. Whoever reads it so
-/// gets the true value, and needs no check that could fail.
-pub fn unnarrowed(value: Expr, from: &DataType) -> (Expr, &DataType) {
-    match value {
-        Expr::ScalarFunction(mut call) if call.func == *NARROW => {
-            (call.args.swap_remove(0), &DataType::Int64)
-        }
-        other => (other, from),
     }
 }
 
@@ -126,7 +106,6 @@ fn digits(exact: &DataType) -> Option<(i32, i32)> {
 
 /// The cast to a `numeric` of no stated scale. A constant keeps the decimals that it has.
 pub fn to_numeric(value: Expr, from: &DataType) -> Result<Expr> {
-    let (value, from) = unnarrowed(value, from);
     let own = match value.as_literal() {
         Some(ScalarValue::Float32(Some(real))) => float_digits((*real).into(), f32::DIGITS).ok(),
         Some(ScalarValue::Float64(Some(double))) => float_digits(*double, f64::DIGITS).ok(),
@@ -219,11 +198,6 @@ pub fn unify(operands: &mut [&mut Expr], types: &[DataType], meeting: Meeting) -
         Expr::Literal(whole, _) if has_decimal && data_type.is_integer() => {
             let exact = Decimal::of_scalar(whole).and_then(Decimal::to_scalar);
             exact.map_or_else(|| data_type.clone(), |exact| exact.data_type())
-        }
-        Expr::ScalarFunction(call)
-            if call.func == *NARROW && (has_decimal || !matches!(meeting, Meeting::Choice(_))) =>
-        {
-            DataType::Int64
         }
         _ => data_type.clone(),
     });
